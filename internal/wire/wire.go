@@ -1,0 +1,122 @@
+// Package wire is how roles reach each other: HTTP/2, under mutual TLS unless
+// the cluster runs without keys.
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/api/apiconnect"
+)
+
+// MaxMessage bounds every request: 8 MiB of file, as base64 in JSON, and room to spare.
+const MaxMessage = 16 << 20
+
+// A peer that is cut off sends no reset, so silence is probed.
+const (
+	pingAfter   = 2 * time.Second
+	pingTimeout = 8 * time.Second
+	dialTimeout = 5 * time.Second
+)
+
+// Serve answers HTTP/1.1 and HTTP/2 on listener until ctx ends.
+func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
+	server := &http.Server{
+		Handler:           handler,
+		TLSConfig:         config,
+		Protocols:         new(http.Protocols),
+		ReadHeaderTimeout: time.Minute,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          4096,
+			MaxReceiveBufferPerConnection: 4<<20 - 1,
+			SendPingTimeout:               15 * time.Second,
+			PingTimeout:                   time.Minute,
+		},
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+
+	var err error
+	if config != nil {
+		err = server.ServeTLS(listener, "", "")
+	} else {
+		err = server.Serve(listener)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// HandlerOptions are those of every service. classify gives errors their kind.
+func HandlerOptions(classify func(error) *api.Failure) connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(MaxMessage),
+		connect.WithInterceptors(api.Classify(classify)),
+		// Compressing costs more than it saves inside a data centre.
+		connect.WithCompression("gzip", nil, nil),
+	)
+}
+
+// Dialer makes clients of other roles. They share its connections.
+type Dialer struct {
+	HTTP   *http.Client
+	scheme string
+}
+
+// NewDialer returns a Dialer that authenticates with keys.
+func NewDialer(keys *Keys) *Dialer {
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     keys.Mutual(),
+		TLSHandshakeTimeout: pingTimeout,
+		Protocols:           new(http.Protocols),
+		DisableCompression:  true,
+		// Else a burst of first calls opens one connection each.
+		MaxConnsPerHost: 2,
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+	}
+	d := &Dialer{HTTP: &http.Client{Transport: transport}, scheme: "https://"}
+	if keys == nil {
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		d.scheme = "http://"
+	} else {
+		transport.Protocols.SetHTTP2(true)
+	}
+	return d
+}
+
+// URL returns the base URL of the role at addr.
+func (d *Dialer) URL(addr string) string { return d.scheme + addr }
+
+// Host returns a client of the host at addr.
+func (d *Dialer) Host(addr string) apiconnect.HostClient {
+	return apiconnect.NewHostClient(d.HTTP, d.URL(addr))
+}
+
+// Guest returns a client of the sandboxes on the host at addr.
+func (d *Dialer) Guest(addr string) apiconnect.GuestClient {
+	return apiconnect.NewGuestClient(d.HTTP, d.URL(addr))
+}
+
+// Janitor returns a client of the janitor at addr.
+func (d *Dialer) Janitor(addr string) apiconnect.JanitorClient {
+	return apiconnect.NewJanitorClient(d.HTTP, d.URL(addr))
+}
+
+// IsLoopback reports whether only this machine can reach listener.
+func IsLoopback(listener net.Listener) bool {
+	addr, ok := listener.Addr().(*net.TCPAddr)
+	return ok && addr.IP.IsLoopback()
+}
