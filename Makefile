@@ -1,0 +1,61 @@
+# Every target installs what it is missing: Debian packages by name, and everything else under .cache/.
+# Sandboxes need root, so `demo`, `test` and `faults` do too.
+
+SHELL := bash
+.SHELLFLAGS := -euo pipefail -c
+.DELETE_ON_ERROR:
+
+TOOLS := $(CURDIR)/.cache/bin
+VENV := $(CURDIR)/.cache/venv
+export PATH := $(TOOLS):$(PATH)
+
+GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12 \
+	connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
+
+RUN_PACKAGES := mmdebstrap debian-archive-keyring e2fsprogs
+TEST_PACKAGES := $(RUN_PACKAGES) gcc libc6-dev git python3 python3-venv
+FAULT_PACKAGES := $(TEST_PACKAGES) nftables iproute2
+
+.PHONY: build test test-go test-python demo faults lint generate clean run-deps test-deps
+
+build:
+	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
+
+demo: run-deps build
+	@scripts/demo.sh
+
+test: lint test-go test-python
+
+test-go: test-deps build
+	go test -race -timeout 9m ./...
+
+test-python: test-deps build $(VENV)/ready
+	cd sdk/python && $(VENV)/bin/pytest -q
+
+faults: build
+	@scripts/install.sh debian $(FAULT_PACKAGES)
+	go test -tags ceph -count=1 -p 1 -timeout 60m ./internal/blob/... ./test/faults/...
+
+lint: $(VENV)/ready
+	@scripts/install.sh go $(TOOLS) $(GOLANGCI_LINT)
+	golangci-lint run
+	cd sdk/python && $(VENV)/bin/ruff check && $(VENV)/bin/ruff format --check && $(VENV)/bin/mypy
+
+generate:
+	@scripts/install.sh go $(TOOLS) $(GENERATORS)
+	buf generate
+
+clean:
+	rm -rf bin .cache
+
+run-deps:
+	@scripts/install.sh debian $(RUN_PACKAGES)
+
+test-deps:
+	@scripts/install.sh debian $(TEST_PACKAGES)
+
+$(VENV)/ready: sdk/python/pyproject.toml | test-deps
+	python3 -m venv $(VENV)
+	$(VENV)/bin/pip install -q --disable-pip-version-check -e './sdk/python[test]'
+	touch $@

@@ -1,0 +1,145 @@
+package image
+
+import (
+	"archive/tar"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/google/go-containerregistry/pkg/authn"
+	"github.com/google/go-containerregistry/pkg/name"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/layout"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+const (
+	layoutFile = "oci-layout"
+	// layerRecord, in a global PAX header, starts a layer. See Import.
+	layerRecord = "FORKYARD.layer"
+)
+
+var platform = v1.Platform{OS: "linux", Architecture: runtime.GOARCH}
+
+// Pull is Open for a registry's reference alone: it never reads a local image.
+// With no login it uses the credentials that docker or podman has stored.
+func Pull(ctx context.Context, reference string, login *Login) (io.ReadCloser, *api.Spec, error) {
+	ref, err := name.ParseReference(strings.TrimPrefix(reference, "docker://"))
+	if err != nil {
+		return nil, nil, fmt.Errorf("%q is neither a file nor an image reference: %w", reference, err)
+	}
+	auth := remote.WithAuthFromKeychain(authn.DefaultKeychain)
+	if login != nil {
+		auth = remote.WithAuth(login)
+	}
+	img, err := remote.Image(ref, remote.WithContext(ctx), remote.WithPlatform(platform), auth)
+	if err != nil {
+		return nil, nil, fmt.Errorf("pulling %s: %w", ref, err)
+	}
+	return stackLayers(img, func() {})
+}
+
+func openLayout(dir string, done func()) (io.ReadCloser, *api.Spec, error) {
+	index, err := layout.ImageIndexFromPath(dir)
+	var img v1.Image
+	if err == nil {
+		img, err = pickImage(index, 4)
+	}
+	if err != nil {
+		done()
+		return nil, nil, fmt.Errorf("reading the OCI layout: %w", err)
+	}
+	return stackLayers(img, done)
+}
+
+// pickImage returns the first image for this platform, at most depth indexes down.
+func pickImage(index v1.ImageIndex, depth int) (v1.Image, error) {
+	manifest, err := index.IndexManifest()
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range manifest.Manifests {
+		switch {
+		case entry.Platform != nil && !entry.Platform.Satisfies(platform):
+		case entry.MediaType.IsImage():
+			return index.Image(entry.Digest)
+		case entry.MediaType.IsIndex() && depth > 0:
+			child, err := index.ImageIndex(entry.Digest)
+			if err != nil {
+				return nil, err
+			}
+			return pickImage(child, depth-1)
+		}
+	}
+	return nil, errors.New("it holds no image for " + platform.String())
+}
+
+// stackLayers streams an image's layers, lowest first, and calls done when it no longer needs them.
+//
+// Whiteouts are left for Import to apply. Flattening here would take a second
+// pass to get hard links and linked directories right, and Import has the tree anyway.
+func stackLayers(img v1.Image, done func()) (io.ReadCloser, *api.Spec, error) {
+	spec, err := specOf(img)
+	var layers []v1.Layer
+	if err == nil {
+		layers, err = img.Layers()
+	}
+	if err != nil {
+		done()
+		return nil, nil, err
+	}
+	return pipeTar(func(w *tar.Writer) error {
+		defer done()
+		for i, layer := range layers {
+			if err := copyLayer(w, layer); err != nil {
+				return fmt.Errorf("layer %d of %d: %w", i+1, len(layers), err)
+			}
+		}
+		return nil
+	}), spec, nil
+}
+
+func copyLayer(w *tar.Writer, layer v1.Layer) error {
+	if err := w.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: map[string]string{layerRecord: "1"}}); err != nil {
+		return err
+	}
+	return eachEntry(layer.Uncompressed, func(h *tar.Header, body io.Reader) error {
+		switch h.Typeflag {
+		case tar.TypeXGlobalHeader, tar.TypeChar, tar.TypeBlock:
+			return nil
+		case tar.TypeGNUSparse:
+			h.Typeflag = tar.TypeReg
+		}
+		// PAX is the one format that can say all that the others can.
+		h.Format, h.AccessTime, h.ChangeTime, h.Devmajor, h.Devminor = tar.FormatPAX, time.Time{}, time.Time{}, 0, 0
+		if err := w.WriteHeader(h); err != nil {
+			return err
+		}
+		_, err := io.Copy(w, body)
+		return err
+	})
+}
+
+func specOf(img v1.Image) (*api.Spec, error) {
+	file, err := img.ConfigFile()
+	if err != nil {
+		return nil, err
+	}
+	if file.Architecture != "" && file.Architecture != platform.Architecture {
+		return nil, fmt.Errorf("the image is for %s, not %s", file.Architecture, platform.Architecture)
+	}
+	spec := plainSpec()
+	spec.User, spec.Workdir = file.Config.User, file.Config.WorkingDir
+	for _, pair := range file.Config.Env {
+		if key, value, ok := strings.Cut(pair, "="); ok {
+			spec.Env[key] = value
+		}
+	}
+	return spec, nil
+}

@@ -1,0 +1,187 @@
+package image
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/go-containerregistry/pkg/authn"
+	"github.com/google/go-containerregistry/pkg/v1/tarball"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// Open returns the tar that Import reads, and the image's ENV, USER and WORKDIR.
+// The source is one of:
+//
+//   - a directory that holds a root file system, or an OCI layout;
+//   - a tar of either, or one from `docker save`, plain or compressed by gzip or zstd;
+//   - a registry's reference, read with the credentials that docker or podman has stored.
+func Open(ctx context.Context, source string) (io.ReadCloser, *api.Spec, error) {
+	info, err := os.Stat(source)
+	switch {
+	case err != nil && (strings.HasPrefix(source, "/") || strings.HasPrefix(source, ".") || strings.Contains(filepath.Ext(source), "tar")):
+		return nil, nil, err
+	case err != nil:
+		return Pull(ctx, source, nil)
+	case !info.IsDir():
+		return openArchive(source)
+	}
+	if _, err := os.Stat(filepath.Join(source, layoutFile)); err == nil {
+		return openLayout(source, func() {})
+	}
+	return pipeTar(func(w *tar.Writer) error { return writeDir(w, source) }), plainSpec(), nil
+}
+
+// Login is a user name and password for a registry.
+type Login = authn.Basic
+
+// plainSpec describes a root file system that came with no configuration.
+func plainSpec() *api.Spec { return &api.Spec{Env: map[string]string{"PATH": defaultPath}} }
+
+func openArchive(file string) (io.ReadCloser, *api.Spec, error) {
+	open := func() (io.ReadCloser, error) { return openCompressed(file) }
+	var isDocker, isLayout, isRoot bool
+	err := eachEntry(open, func(h *tar.Header, _ io.Reader) error {
+		switch path.Clean(h.Name) {
+		case "manifest.json":
+			isDocker = true
+		case layoutFile:
+			isLayout = true
+		case "bin", "etc", "usr":
+			isRoot = true
+			return io.EOF
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return nil, nil, fmt.Errorf("reading %s as a tar: %w", file, err)
+	case isLayout:
+		dir, err := os.MkdirTemp("", "forkyard-image-")
+		if err != nil {
+			return nil, nil, err
+		}
+		remove := func() { _ = os.RemoveAll(dir) }
+		if err := unpackLayout(open, dir); err != nil {
+			remove()
+			return nil, nil, fmt.Errorf("unpacking %s: %w", file, err)
+		}
+		return openLayout(dir, remove)
+	case isDocker && !isRoot:
+		img, err := tarball.Image(open, nil)
+		if err != nil {
+			return nil, nil, fmt.Errorf("reading %s as a docker archive: %w", file, err)
+		}
+		return stackLayers(img, func() {})
+	}
+	r, err := open()
+	return r, plainSpec(), err
+}
+
+// unpackLayout copies an archive's regular files, and nothing else, beneath dir.
+func unpackLayout(open tarball.Opener, dir string) error {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return eachEntry(open, func(h *tar.Header, body io.Reader) error {
+		if h.Typeflag != tar.TypeReg {
+			return nil
+		}
+		if err := root.MkdirAll(path.Dir(h.Name), 0o700); err != nil {
+			return err
+		}
+		f, err := root.Create(h.Name)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(f, body)
+		return errors.Join(err, f.Close())
+	})
+}
+
+// eachEntry calls visit for the entries of a tar, until that returns an error or io.EOF.
+func eachEntry(open tarball.Opener, visit func(*tar.Header, io.Reader) error) error {
+	r, err := open()
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	for entries := tar.NewReader(r); ; {
+		h, err := entries.Next()
+		if err == nil {
+			err = visit(h, entries)
+		}
+		if err == io.EOF {
+			// A layer's digest is checked only once all of it has been read.
+			if h == nil {
+				_, err = io.Copy(io.Discard, r)
+				return err
+			}
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func openCompressed(file string) (io.ReadCloser, error) {
+	f, err := os.Open(file)
+	if err != nil {
+		return nil, err
+	}
+	magic := make([]byte, 4)
+	_, _ = f.ReadAt(magic, 0) // a shorter file is not compressed
+	var r io.ReadCloser
+	switch {
+	case bytes.HasPrefix(magic, []byte{0x1f, 0x8b}):
+		r, err = gzip.NewReader(f)
+	case bytes.Equal(magic, []byte{0x28, 0xb5, 0x2f, 0xfd}):
+		var d *zstd.Decoder
+		if d, err = zstd.NewReader(f); err == nil {
+			r = d.IOReadCloser()
+		}
+	default:
+		return f, nil
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return decompressed{r, f}, nil
+}
+
+type decompressed struct {
+	io.ReadCloser
+	file *os.File
+}
+
+func (d decompressed) Close() error { return errors.Join(d.ReadCloser.Close(), d.file.Close()) }
+
+// pipeTar returns what write writes. Closing the result makes write fail.
+func pipeTar(write func(*tar.Writer) error) io.ReadCloser {
+	r, w := io.Pipe()
+	go func() {
+		buffered := bufio.NewWriterSize(w, 256<<10)
+		entries := tar.NewWriter(buffered)
+		err := write(entries)
+		if err == nil {
+			err = errors.Join(entries.Close(), buffered.Flush())
+		}
+		w.CloseWithError(err)
+	}()
+	return r
+}
