@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// Batch names sandboxes by handle, or by labels that must all match.
+type Batch struct {
+	Sandboxes []*Sandbox
+	Labels    map[string]string
+	// Host and Queue are for Resume: where to, and how long to wait for room.
+	Host  string
+	Queue time.Duration
+	// Progress, if set, hears of each sandbox once, when its outcome is final.
+	Progress func(outcome *api.Outcome, done, total int)
+}
+
+// BatchError names the sandboxes that a batch failed for. The others are done.
+// api.KindOf gives the kind of the first.
+type BatchError struct {
+	Failed []*api.Outcome
+	Total  int
+}
+
+func (e *BatchError) Error() string {
+	const shown = 3
+	var parts []string
+	for _, o := range e.Failed[:min(shown, len(e.Failed))] {
+		parts = append(parts, o.Id+": "+o.Failure.Message)
+	}
+	if len(e.Failed) > shown {
+		parts = append(parts, fmt.Sprintf("and %d more", len(e.Failed)-shown))
+	}
+	if e.Total == 1 {
+		return parts[0]
+	}
+	return fmt.Sprintf("%d of %d sandboxes failed: %s", len(e.Failed), e.Total, strings.Join(parts, "; "))
+}
+
+func (e *BatchError) Unwrap() error { return e.Failed[0].Failure.Err() }
+
+// Pause saves sandboxes and takes them off their hosts. Like the other batches
+// it returns every final outcome, and a *BatchError if some are failures.
+func (c *Client) Pause(ctx context.Context, b Batch) ([]*api.Outcome, error) {
+	return c.batch(ctx, c.Yard.Pause, b)
+}
+
+// Park moves sandboxes' memory to their hosts' disks.
+func (c *Client) Park(ctx context.Context, b Batch) ([]*api.Outcome, error) {
+	return c.batch(ctx, c.Yard.Park, b)
+}
+
+// Destroy removes sandboxes.
+func (c *Client) Destroy(ctx context.Context, b Batch) ([]*api.Outcome, error) {
+	return c.batch(ctx, c.Yard.Destroy, b)
+}
+
+// Resume does what Sandbox.Resume does for many. Only the handles in the batch
+// accept a new generation; any other handle still reports the loss.
+func (c *Client) Resume(ctx context.Context, b Batch) ([]*api.Outcome, error) {
+	handles := make(map[string]*Sandbox, len(b.Sandboxes))
+	for _, s := range b.Sandboxes {
+		handles[s.ID] = s
+	}
+	progress := b.Progress
+	b.Progress = func(o *api.Outcome, done, total int) {
+		if s := handles[o.Id]; s != nil && o.Failure == nil {
+			s.adopt(o.Generation, o.Host)
+		}
+		if progress != nil {
+			progress(o, done, total)
+		}
+	}
+	return c.batch(ctx, c.Yard.Resume, b)
+}
+
+type batchMethod func(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error)
+
+func (c *Client) batch(ctx context.Context, method batchMethod, b Batch) ([]*api.Outcome, error) {
+	if len(b.Sandboxes) == 0 && len(b.Labels) == 0 {
+		return nil, nil
+	}
+	req := &api.BatchRequest{Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue)}
+	for _, s := range b.Sandboxes {
+		req.Ids = append(req.Ids, s.ID)
+	}
+	var outcomes, failed []*api.Outcome
+	final, total := map[string]bool{}, 0
+	err := c.retry(ctx, func(progressed func()) error {
+		stream, err := method(ctx, req)
+		if err != nil {
+			return err
+		}
+		undecided := &BatchError{}
+		err = receive(stream, func(p *api.Progress) error {
+			total = max(total, int(p.Total))
+			for _, o := range p.Outcomes {
+				if kind := o.Failure.GetKind(); kind == api.Unavailable || kind == api.Moved {
+					undecided.Failed = append(undecided.Failed, o)
+				} else if !final[o.Id] {
+					progressed()
+					final[o.Id], outcomes = true, append(outcomes, o)
+					if o.Failure != nil {
+						failed = append(failed, o)
+					}
+					if b.Progress != nil {
+						b.Progress(o, len(outcomes), total)
+					}
+				}
+			}
+			return nil
+		})
+		if err != nil || len(undecided.Failed) == 0 {
+			return err
+		}
+		// The stream was whole, so only the undecided need be asked about again.
+		req = &api.BatchRequest{Key: req.Key, Host: req.Host, Queue: req.Queue}
+		for _, o := range undecided.Failed {
+			req.Ids = append(req.Ids, o.Id)
+		}
+		undecided.Failed, undecided.Total = append(undecided.Failed, failed...), total
+		return undecided
+	})
+	if err == nil && len(failed) > 0 {
+		err = &BatchError{Failed: failed, Total: total}
+	}
+	return outcomes, err
+}

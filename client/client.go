@@ -1,0 +1,180 @@
+// Package client is Forkyard's Go SDK.
+//
+//	yard, err := client.FromEnv()
+//	box, err := yard.Create(ctx, "base")
+//	result, err := box.Run(ctx, "pytest -q")
+//	snap, err := box.Snapshot(ctx)
+//	children, err := snap.Fork(ctx, 16)
+//
+// Every call that changes something carries a key, and is repeated with that
+// key, on any of the gateways, for as long as the answer is api.Unavailable and
+// the context lasts. Other errors come back at once; api.KindOf tells them apart.
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net/http"
+	"os"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/api/apiconnect"
+)
+
+// Client talks to one cluster. It and its handles are safe for concurrent use.
+type Client struct {
+	// Yard and Guest are the raw stubs, which add no keys and never retry. See Call.
+	Yard  apiconnect.YardClient
+	Guest apiconnect.GuestClient
+
+	pool     *pool
+	caFile   string
+	patience time.Duration
+	onRetry  func(error)
+}
+
+// Option configures a Client.
+type Option func(*Client)
+
+// WithCA trusts the certificates in a PEM file, in place of the system's.
+func WithCA(file string) Option { return func(c *Client) { c.caFile = file } }
+
+// WithPatience ends a call that has been unavailable for d, even if its context goes on.
+func WithPatience(d time.Duration) Option { return func(c *Client) { c.patience = d } }
+
+// WithRetryHook calls f with each error that is about to be retried.
+func WithRetryHook(f func(error)) Option { return func(c *Client) { c.onRetry = f } }
+
+// New returns a client of the gateways in urls, which are separated by commas.
+// It makes no call.
+func New(urls, key string, options ...Option) (*Client, error) {
+	c := &Client{onRetry: func(error) {}}
+	for _, option := range options {
+		option(c)
+	}
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if c.caFile != "" {
+		pem, err := os.ReadFile(c.caFile)
+		if err != nil {
+			return nil, fmt.Errorf("read CA: %w", err)
+		}
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", c.caFile)
+		}
+	}
+	var err error
+	if c.pool, err = newPool(urls, key, config); err != nil {
+		return nil, err
+	}
+	// The pool replaces this host with a gateway's. Compression costs more than it saves in a data centre.
+	const base = "http://gateway"
+	web, plain := &http.Client{Transport: c.pool}, connect.WithAcceptCompression("gzip", nil, nil)
+	c.Yard = apiconnect.NewYardClient(web, base, plain)
+	c.Guest = apiconnect.NewGuestClient(web, base, plain)
+	return c, nil
+}
+
+// FromEnv returns a client of the cluster named by FORKYARD_URL,
+// FORKYARD_API_KEY and, for a private authority, FORKYARD_CA.
+func FromEnv(options ...Option) (*Client, error) {
+	urls := os.Getenv("FORKYARD_URL")
+	if urls == "" {
+		return nil, errors.New("FORKYARD_URL is not set: start a cluster with `forkyard up`, and source the env file that it writes")
+	}
+	return New(urls, os.Getenv("FORKYARD_API_KEY"), append([]Option{WithCA(os.Getenv("FORKYARD_CA"))}, options...)...)
+}
+
+// Close drops every connection. Sandboxes and their commands carry on.
+func (c *Client) Close() { c.pool.close() }
+
+// NewKey returns a fresh idempotency key.
+func NewKey() string { return rand.Text() }
+
+// Call repeats a raw unary call while it is unavailable:
+//
+//	image, err := client.Call(ctx, c, c.Yard.GetImage, &api.GetRequest{Id: "base"})
+func Call[Req, Res any](ctx context.Context, c *Client, method func(context.Context, *Req) (*Res, error), req *Req) (*Res, error) {
+	var res *Res
+	err := c.retry(ctx, func(func()) (err error) {
+		res, err = method(ctx, req)
+		return err
+	})
+	return res, err
+}
+
+// Status describes the cluster. A quick one uses what hosts last reported and
+// leaves out the stored bytes.
+func (c *Client) Status(ctx context.Context, quick bool) (*api.StatusResponse, error) {
+	return Call(ctx, c, c.Yard.Status, &api.StatusRequest{Quick: quick})
+}
+
+// Collect runs one whole cycle of expiry, compaction and garbage collection.
+func (c *Client) Collect(ctx context.Context) (*api.CollectResponse, error) {
+	return Call(ctx, c, c.Yard.Collect, &api.CollectRequest{})
+}
+
+// Evict empties the caches of the named host, or of all hosts if the name is empty.
+func (c *Client) Evict(ctx context.Context, host string) error {
+	_, err := Call(ctx, c, c.Yard.Evict, &api.EvictRequest{Host: host})
+	return err
+}
+
+const (
+	firstBackoff = 10 * time.Millisecond
+	lastBackoff  = time.Second
+)
+
+// localError is a failure of the caller's own writer or callback. It looks
+// unavailable, as any untyped error does, but no retry can cure it.
+type localError struct{ error }
+
+// retry runs try until it ends in anything but Unavailable. A stream calls
+// progressed when it has got further, which renews the client's patience.
+func (c *Client) retry(ctx context.Context, try func(progressed func()) error) error {
+	var since time.Time
+	backoff := firstBackoff
+	progressed := func() { since, backoff = time.Time{}, firstBackoff }
+	for {
+		err := try(progressed)
+		if local, ok := errors.AsType[localError](err); ok {
+			return local.error
+		}
+		failure := api.FailureOf(err)
+		if failure.GetKind() != api.Unavailable && failure.GetKind() != api.Moved || ctx.Err() != nil || errors.Is(err, errClosed) {
+			return err
+		}
+		if since.IsZero() {
+			since = time.Now()
+		}
+		if c.patience > 0 && time.Since(since) > c.patience {
+			return err
+		}
+		c.onRetry(err)
+		select {
+		case <-time.After(max(failure.GetRetryAfter().AsDuration(), backoff/2+mathrand.N(backoff/2))):
+		case <-ctx.Done():
+			return fmt.Errorf("%w, after: %w", ctx.Err(), err)
+		}
+		backoff = min(2*backoff, lastBackoff)
+	}
+}
+
+// receive hands each message of a stream to each, and closes the stream.
+func receive[T any](stream *connect.ServerStreamForClient[T], each func(*T) error) error {
+	defer func() { _ = stream.Close() }()
+	for stream.Receive() {
+		if err := each(stream.Msg()); err != nil {
+			return localError{err}
+		}
+	}
+	return stream.Err()
+}

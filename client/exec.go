@@ -1,0 +1,137 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// Result is what a command did. A non-zero exit is a result, not an error.
+type Result struct {
+	// Command is the id for Attach, Input, Signal and Resize.
+	Command        string
+	PID            uint32
+	Stdout, Stderr []byte
+	// Exit is nil for a command left in the background.
+	Exit *api.Exit
+}
+
+// Output says where a command's events go as they come. Any field may be nil.
+// Output that has no writer is kept in the Result.
+type Output struct {
+	Stdout, Stderr io.Writer
+	Started        func(*api.Started)
+}
+
+// Run runs a bash script and collects its output.
+func (s *Sandbox) Run(ctx context.Context, script string) (*Result, error) {
+	return s.Exec(ctx, &api.ExecRequest{Script: script}, Output{})
+}
+
+// Exec runs a command exactly once, and delivers each byte of its output exactly
+// once, though the stream be cut or the sandbox paused and moved meanwhile.
+// It fills in the target. The result holds what came before any error.
+// Cancelling ctx leaves the command running.
+func (s *Sandbox) Exec(ctx context.Context, req *api.ExecRequest, out Output) (*Result, error) {
+	target := s.Target()
+	return s.follow(ctx, target, out, req.Background, func(stdout, stderr uint64) (*execStream, error) {
+		try := proto.CloneOf(req)
+		try.Target, try.StdoutOffset, try.StderrOffset = target, stdout, stderr
+		return s.client.Guest.Exec(ctx, try)
+	})
+}
+
+// Attach follows a command that was started before, from the start of its output.
+func (s *Sandbox) Attach(ctx context.Context, command string, out Output) (*Result, error) {
+	target := s.Target()
+	return s.follow(ctx, target, out, false, func(stdout, stderr uint64) (*execStream, error) {
+		return s.client.Guest.Attach(ctx, &api.AttachRequest{Target: target, Command: command, StdoutOffset: stdout, StderrOffset: stderr})
+	})
+}
+
+type execStream = connect.ServerStreamForClient[api.ExecEvent]
+
+// tap counts what it passes on, so that a new stream knows where to begin.
+type tap struct {
+	to     io.Writer
+	kept   bytes.Buffer
+	offset uint64
+}
+
+func (t *tap) write(p []byte) (err error) {
+	t.offset += uint64(len(p))
+	if t.to == nil {
+		_, err = t.kept.Write(p)
+	} else {
+		_, err = t.to.Write(p)
+	}
+	return err
+}
+
+func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, background bool,
+	open func(stdout, stderr uint64) (*execStream, error),
+) (*Result, error) {
+	result, stdout, stderr := &Result{}, tap{to: out.Stdout}, tap{to: out.Stderr}
+	started := false
+	err := s.client.retry(ctx, func(progressed func()) error {
+		stream, err := open(stdout.offset, stderr.offset)
+		if err != nil {
+			return err
+		}
+		err = receive(stream, func(event *api.ExecEvent) error {
+			switch e := event.Event.(type) {
+			case *api.ExecEvent_Started:
+				// From here on a retry must find this very state, or it would run the command again.
+				target.Generation = e.Started.Generation
+				s.observe(e.Started.Generation)
+				result.Command, result.PID = e.Started.Command, e.Started.Pid
+				if !started && out.Started != nil {
+					out.Started(e.Started)
+				}
+				started = true
+			case *api.ExecEvent_Stdout:
+				progressed()
+				return stdout.write(e.Stdout)
+			case *api.ExecEvent_Stderr:
+				progressed()
+				return stderr.write(e.Stderr)
+			case *api.ExecEvent_Exit:
+				result.Exit = e.Exit
+			}
+			return nil
+		})
+		done := result.Exit != nil || background && started
+		switch {
+		case done && api.KindOf(err) == api.Unavailable:
+			return nil
+		case !done && err == nil:
+			return api.Errorf(api.Unavailable, "the stream ended before the command did")
+		}
+		return err
+	})
+	result.Stdout, result.Stderr = stdout.kept.Bytes(), stderr.kept.Bytes()
+	return result, err
+}
+
+// Input writes to the stdin of a command started with KeepStdin or a pty, and then closes it if asked.
+func (s *Sandbox) Input(ctx context.Context, command string, data []byte, thenClose bool) error {
+	_, err := guestCall(ctx, s, s.client.Guest.Input, &api.InputRequest{Target: s.Target(), Command: command, Data: data, Close: thenClose})
+	return err
+}
+
+// Signal sends a signal to a command.
+func (s *Sandbox) Signal(ctx context.Context, command string, signal int32) error {
+	_, err := guestCall(ctx, s, s.client.Guest.Signal, &api.SignalRequest{Target: s.Target(), Command: command, Signal: signal})
+	return err
+}
+
+// Resize sets the size of a command's pty.
+func (s *Sandbox) Resize(ctx context.Context, command string, window *api.Window) error {
+	_, err := guestCall(ctx, s, s.client.Guest.Resize, &api.ResizeRequest{Target: s.Target(), Command: command, Window: window})
+	return err
+}

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// writeSize is well within what one WriteFile call may carry.
+const writeSize = 4 << 20
+
+// Read returns a whole file.
+func (s *Sandbox) Read(ctx context.Context, path string) ([]byte, error) {
+	var data bytes.Buffer
+	err := s.Download(ctx, path, &data)
+	return data.Bytes(), err
+}
+
+// Download copies a file to w, carrying on from where a cut stream stopped.
+func (s *Sandbox) Download(ctx context.Context, path string, w io.Writer) error {
+	target, out := s.Target(), tap{to: w}
+	return s.client.retry(ctx, func(progressed func()) error {
+		stream, err := s.client.Guest.ReadFile(ctx, &api.ReadFileRequest{Target: target, Path: path, Offset: out.offset})
+		if err != nil {
+			return err
+		}
+		return receive(stream, func(res *api.ReadFileResponse) error {
+			progressed()
+			s.observe(res.Generation)
+			target.Generation = max(target.Generation, res.Generation)
+			return out.write(res.Data)
+		})
+	})
+}
+
+// Write creates or replaces a file, and its parents as needed.
+func (s *Sandbox) Write(ctx context.Context, path string, data []byte) error {
+	return s.Upload(ctx, path, bytes.NewReader(data), 0)
+}
+
+// Upload is Write from a reader. Mode zero means 0644.
+func (s *Sandbox) Upload(ctx context.Context, path string, r io.Reader, mode uint32) error {
+	for offset := uint64(0); ; {
+		var piece bytes.Buffer
+		n, err := io.CopyN(&piece, r, writeSize)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if n > 0 || offset == 0 {
+			req := &api.WriteFileRequest{Target: s.Target(), Path: path, Data: piece.Bytes(), Offset: offset, Keep: offset > 0, Mode: mode}
+			if _, err := guestCall(ctx, s, s.client.Guest.WriteFile, req); err != nil {
+				return err
+			}
+		}
+		if n < writeSize {
+			return nil
+		}
+		offset += writeSize
+	}
+}
+
+// Stat describes a path, without following a link.
+func (s *Sandbox) Stat(ctx context.Context, path string) (*api.FileInfo, error) {
+	res, err := guestCall(ctx, s, s.client.Guest.Stat, &api.PathRequest{Target: s.Target(), Path: path})
+	return res.GetInfo(), err
+}
+
+// ListDir describes what is in a directory.
+func (s *Sandbox) ListDir(ctx context.Context, path string) ([]*api.FileInfo, error) {
+	res, err := guestCall(ctx, s, s.client.Guest.ListDir, &api.PathRequest{Target: s.Target(), Path: path})
+	return res.GetEntries(), err
+}
+
+// MakeDir creates a directory.
+func (s *Sandbox) MakeDir(ctx context.Context, path string) error {
+	_, err := guestCall(ctx, s, s.client.Guest.MakeDir, &api.PathRequest{Target: s.Target(), Path: path})
+	return err
+}
+
+// Remove deletes a file or a directory.
+func (s *Sandbox) Remove(ctx context.Context, path string) error {
+	_, err := guestCall(ctx, s, s.client.Guest.Remove, &api.PathRequest{Target: s.Target(), Path: path})
+	return err
+}

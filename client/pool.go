@@ -1,0 +1,206 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+const (
+	callsPerConn = 128
+	dialTimeout  = 3 * time.Second
+	redialAfter  = time.Second
+	// A dead machine sends no reset, so a connection that stays silent through a ping is dropped.
+	pingAfter   = 2 * time.Second
+	pingTimeout = 5 * time.Second
+)
+
+var errClosed = errors.New("the client is closed")
+
+// pool spreads requests over HTTP/2 connections to the gateways that answer.
+// http.Transport will not do: under a burst it dials once for each waiting
+// request, and it keeps sending to a gateway that accepts and then says nothing.
+type pool struct {
+	key      string
+	gateways []*gateway
+	turn     atomic.Uint64
+}
+
+func newPool(urls, key string, config *tls.Config) (*pool, error) {
+	transport := &http.Transport{
+		TLSClientConfig:    config,
+		DisableCompression: true,
+		Protocols:          new(http.Protocols),
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: pingAfter + pingTimeout},
+	}
+	transport.Protocols.SetHTTP2(true)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	p := &pool{key: key}
+	for raw := range strings.SplitSeq(urls, ",") {
+		u, err := url.Parse(strings.TrimRight(strings.TrimSpace(raw), "/"))
+		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("gateway %q is not a URL like http://host:port", raw)
+		}
+		p.gateways = append(p.gateways, &gateway{url: u, transport: transport})
+	}
+	return p, nil
+}
+
+// RoundTrip implements http.RoundTripper.
+func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
+	g := p.pick()
+	conn, err := g.reserve(req.Context())
+	if err != nil {
+		if req.Body != nil {
+			_ = req.Body.Close()
+		}
+		return nil, fmt.Errorf("gateway %s: %w", g.url, err)
+	}
+	req = req.Clone(req.Context())
+	req.URL.Scheme, req.URL.Host, req.URL.Path, req.Host = g.url.Scheme, g.url.Host, g.url.Path+req.URL.Path, ""
+	req.Header.Set(api.KeyHeader, p.key)
+	return conn.RoundTrip(req)
+}
+
+// pick takes turns among the gateways that are up, or among all if none is.
+func (p *pool) pick() *gateway {
+	var g *gateway
+	first := p.turn.Add(1)
+	for i := range uint64(len(p.gateways)) {
+		if g = p.gateways[(first+i)%uint64(len(p.gateways))]; g.up() {
+			break
+		}
+	}
+	return g
+}
+
+func (p *pool) close() {
+	for _, g := range p.gateways {
+		g.mu.Lock()
+		conns := g.conns
+		g.closed, g.conns = true, nil
+		g.mu.Unlock()
+		for _, conn := range conns {
+			_ = conn.Close()
+		}
+	}
+}
+
+// gateway holds the connections to one gateway, and makes one at a time.
+type gateway struct {
+	url       *url.URL
+	transport *http.Transport
+
+	mu       sync.Mutex
+	conns    []*http.ClientConn
+	current  int           // the connection that last had room
+	dialing  chan struct{} // closed when the dial under way ends
+	dialedAt time.Time
+	dialErr  error
+	closed   bool
+}
+
+// up reports whether g has a working connection. If not, it tries for one in the background.
+func (g *gateway) up() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for len(g.conns) > 0 && g.conns[0].Err() != nil {
+		g.conns = g.conns[1:]
+	}
+	if len(g.conns) == 0 && !g.closed && time.Since(g.dialedAt) > redialAfter {
+		g.dialLocked()
+	}
+	return len(g.conns) > 0
+}
+
+// reserve returns a connection with room set aside for one request.
+func (g *gateway) reserve(ctx context.Context) (*http.ClientConn, error) {
+	for waited := false; ; waited = true {
+		g.mu.Lock()
+		conn, err := g.reserveLocked(), g.dialErr
+		if g.closed {
+			waited, err = true, errClosed
+		}
+		if conn != nil {
+			g.mu.Unlock()
+			return conn, nil
+		}
+		if waited && err != nil {
+			g.mu.Unlock()
+			return nil, err
+		}
+		dialed := g.dialLocked()
+		g.mu.Unlock()
+		select {
+		case <-dialed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (g *gateway) reserveLocked() *http.ClientConn {
+	for range g.conns {
+		g.current %= len(g.conns)
+		if conn := g.conns[g.current]; conn.InFlight() < callsPerConn && conn.Reserve() == nil {
+			return conn
+		}
+		g.current++
+	}
+	return nil
+}
+
+func (g *gateway) dialLocked() <-chan struct{} {
+	if g.dialing != nil {
+		return g.dialing
+	}
+	g.dialing = make(chan struct{})
+	go func() {
+		conn, err := g.dial()
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.conns = slices.DeleteFunc(g.conns, func(c *http.ClientConn) bool { return c.Err() != nil })
+		if err == nil && g.closed {
+			_ = conn.Close()
+		} else if err == nil {
+			g.current, g.conns = len(g.conns), append(g.conns, conn)
+		}
+		close(g.dialing)
+		g.dialing, g.dialedAt, g.dialErr = nil, time.Now(), err
+	}()
+	return g.dialing
+}
+
+// dial connects, and waits for any answer: the kernel accepts even for a stopped process.
+func (g *gateway) dial() (*http.ClientConn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	defer cancel()
+	port := g.url.Port()
+	if port == "" {
+		port = map[string]string{"http": "80", "https": "443"}[g.url.Scheme]
+	}
+	conn, err := g.transport.NewClientConn(ctx, g.url.Scheme, net.JoinHostPort(g.url.Hostname(), port))
+	if err != nil {
+		return nil, err
+	}
+	probe := &http.Request{Method: http.MethodHead, URL: new(*g.url), Header: http.Header{}}
+	probe.URL.Path += "/healthz"
+	res, err := conn.RoundTrip(probe.WithContext(ctx))
+	if err != nil {
+		_ = conn.Close()
+		// Not wrapped: the deadline that passed is the dial's, not the caller's.
+		return nil, errors.New("no answer: " + err.Error())
+	}
+	return conn, res.Body.Close()
+}

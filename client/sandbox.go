@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// Sandbox is a handle on one sandbox. It remembers the generation that it first
+// saw, and only Resume and Rollback move that on. So state never goes backwards
+// unnoticed: after a loss every call fails with api.SandboxLost until Resume.
+type Sandbox struct {
+	ID string
+
+	client     *Client
+	mu         sync.Mutex
+	generation uint64
+	host       string
+}
+
+// Sandbox returns a handle, with no call.
+func (c *Client) Sandbox(id string) *Sandbox { return &Sandbox{ID: id, client: c} }
+
+// Generation returns the generation that calls carry, or zero before the first answer.
+func (s *Sandbox) Generation() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.generation
+}
+
+// Host returns where the sandbox was last forked or resumed through this handle.
+func (s *Sandbox) Host() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.host
+}
+
+// Target opens one raw call to the sandbox, with a fresh key.
+func (s *Sandbox) Target() *api.Target {
+	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey()}
+}
+
+// observe notes the generation of an answer, if it is the handle's first.
+func (s *Sandbox) observe(generation uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.generation == 0 {
+		s.generation = generation
+	}
+}
+
+// adopt accepts a generation that the caller asked for.
+func (s *Sandbox) adopt(generation uint64, host string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.generation, s.host = max(s.generation, generation), host
+}
+
+// guestCall is Call for answers that carry a generation.
+func guestCall[Req, Res any, P interface {
+	*Res
+	GetGeneration() uint64
+}](ctx context.Context, s *Sandbox, method func(context.Context, *Req) (*Res, error), req *Req) (*Res, error) {
+	res, err := Call(ctx, s.client, method, req)
+	s.observe(P(res).GetGeneration())
+	return res, err
+}
+
+// Get reads the sandbox's record and what it now uses.
+func (s *Sandbox) Get(ctx context.Context) (*api.Sandbox, error) {
+	return guestCall(ctx, s, s.client.Yard.GetSandbox, &api.GetRequest{Id: s.ID})
+}
+
+// Snapshot saves the sandbox, which runs on, and returns once storage has acknowledged it.
+func (s *Sandbox) Snapshot(ctx context.Context, options ...Options) (*Snapshot, error) {
+	o := only(options)
+	info, err := Call(ctx, s.client, s.client.Yard.TakeSnapshot,
+		&api.TakeSnapshotRequest{Target: s.Target(), Labels: o.Labels, Ttl: duration(o.TTL)})
+	if err != nil {
+		return nil, err
+	}
+	return &Snapshot{ID: info.Id, Info: info, client: s.client}, nil
+}
+
+// Rollback replaces the sandbox's state with a snapshot's.
+func (s *Sandbox) Rollback(ctx context.Context, to *Snapshot) error {
+	info, err := Call(ctx, s.client, s.client.Yard.Rollback, &api.RollbackRequest{Target: s.Target(), Snapshot: to.ID})
+	if err == nil {
+		s.adopt(info.Generation, info.Host)
+	}
+	return err
+}
+
+// Pause saves the sandbox and takes it off its host. Any call resumes it.
+func (s *Sandbox) Pause(ctx context.Context) error { return s.alone(ctx, s.client.Pause, Options{}) }
+
+// Resume starts a paused sandbox, takes a lost one back to its last acknowledged
+// state, and leaves a live one as it is. Of the options it uses Host and Queue.
+func (s *Sandbox) Resume(ctx context.Context, options ...Options) error {
+	return s.alone(ctx, s.client.Resume, only(options))
+}
+
+// Park moves the sandbox's memory to its host's disk. That is not a save.
+func (s *Sandbox) Park(ctx context.Context) error { return s.alone(ctx, s.client.Park, Options{}) }
+
+// Destroy removes the sandbox, and succeeds if it is gone.
+func (s *Sandbox) Destroy(ctx context.Context) error {
+	return s.alone(ctx, s.client.Destroy, Options{})
+}
+
+func (s *Sandbox) alone(ctx context.Context, do func(context.Context, Batch) ([]*api.Outcome, error), o Options) error {
+	_, err := do(ctx, Batch{Sandboxes: []*Sandbox{s}, Host: o.Host, Queue: o.Queue})
+	return err
+}
