@@ -1,0 +1,105 @@
+// Package blob keeps immutable objects in S3 or in a directory.
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+)
+
+// ErrNotFound is the store's own answer that an object does not exist.
+var ErrNotFound = errors.New("object not found")
+
+// ToEnd, as the length of a Get, asks for the rest of the object.
+const ToEnd = -1
+
+// Store holds objects under slash-separated names. A name is only ever given one content, which makes every call
+// safe to repeat. Calls ride out passing faults themselves, until ctx ends or the store has been away for minutes.
+type Store interface {
+	// Put returns once the object is durable. Nobody ever sees a part of it.
+	Put(ctx context.Context, name string, data []byte) error
+	// Get returns n bytes from off, or fewer if the object ends first.
+	Get(ctx context.Context, name string, off, n int64) ([]byte, error)
+	// List calls fn once for each object whose name starts with prefix, in no set order, until fn fails.
+	List(ctx context.Context, prefix string, fn func(Info) error) error
+	// Delete removes an object, if it exists.
+	Delete(ctx context.Context, name string) error
+}
+
+// Info describes an object.
+type Info struct {
+	Name     string
+	Size     int64
+	Modified time.Time
+}
+
+// Open opens a store, making its directory or bucket if need be. The forms of url are
+//
+//	/dir or file:///dir
+//	s3://[KEY:SECRET@]host:port[,host:port...]/bucket[?tls=0&region=NAME]
+//
+// Without a key, S3 credentials come from the AWS_* variables.
+func Open(ctx context.Context, url string) (Store, error) {
+	scheme, rest, found := strings.Cut(url, "://")
+	switch {
+	case !found:
+		return openDir(url)
+	case scheme == "file":
+		return openDir(rest)
+	}
+	return nil, fmt.Errorf("unknown kind of store %q: use a directory or s3://", scheme)
+}
+
+// Replicated reports whether the store is a service of its own, as opposed to one copy on this machine.
+func Replicated(s Store) bool {
+	if p, ok := s.(prefixed); ok {
+		return Replicated(p.store)
+	}
+	_, local := s.(dirStore)
+	return !local
+}
+
+// Prefixed returns the part of a store that belongs to one cluster.
+func Prefixed(s Store, clusterID string) Store { return prefixed{s, clusterID + "/"} }
+
+type prefixed struct {
+	store  Store
+	prefix string
+}
+
+func (p prefixed) Put(ctx context.Context, name string, data []byte) error {
+	return p.store.Put(ctx, p.prefix+name, data)
+}
+
+func (p prefixed) Get(ctx context.Context, name string, off, n int64) ([]byte, error) {
+	return p.store.Get(ctx, p.prefix+name, off, n)
+}
+
+func (p prefixed) List(ctx context.Context, prefix string, fn func(Info) error) error {
+	return p.store.List(ctx, p.prefix+prefix, func(info Info) error {
+		info.Name = strings.TrimPrefix(info.Name, p.prefix)
+		return fn(info)
+	})
+}
+
+func (p prefixed) Delete(ctx context.Context, name string) error {
+	return p.store.Delete(ctx, p.prefix+name)
+}
+
+// checkCall refuses what no store should act on. Names that start with a dot are the stores' own.
+func checkCall(ctx context.Context, name string) error {
+	if !fs.ValidPath(name) || name[0] == '.' {
+		return fmt.Errorf("%q is not an object name", name)
+	}
+	return ctx.Err()
+}
+
+func checkRange(off, n int64) error {
+	if off < 0 || n < ToEnd || off+n < ToEnd {
+		return fmt.Errorf("cannot read %d bytes at %d", n, off)
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package chunk
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// A record is a chunk as a pack holds it: a codec byte and a body. No codec is zero, so a hole is never a record.
+const (
+	codecRaw  = 1
+	codecZstd = 2
+
+	// MaxRecordSize bounds a record.
+	MaxRecordSize = MaxSize + 1
+
+	minCompressSize = 128
+	minSavedShare   = 16 // compression must save one part in this many to be worth decompressing on every read
+)
+
+var encoder = sync.OnceValue(func() *zstd.Encoder {
+	return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithWindowSize(128<<10), zstd.WithSingleSegment(true), zstd.WithLowerEncoderMem(true)))
+})
+
+var decoder = sync.OnceValue(func() *zstd.Decoder {
+	return must(zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxSize), zstd.WithDecoderConcurrency(0)))
+})
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err) // the options are constants
+	}
+	return v
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Encode returns the record for data, compressed if that pays and if it decompresses to data again.
+func Encode(data []byte) []byte {
+	if len(data) >= minCompressSize {
+		buf := buffers.Get().(*[]byte)
+		defer buffers.Put(buf)
+		*buf = encoder().EncodeAll(data, append((*buf)[:0], codecZstd))
+		if len(*buf) < len(data)-len(data)/minSavedShare {
+			record := bytes.Clone(*buf)
+			back, err := decoder().DecodeAll(record[1:], (*buf)[:0])
+			if err == nil && bytes.Equal(back, data) {
+				*buf = back
+				return record
+			}
+		}
+	}
+	return append(append(make([]byte, 0, len(data)+1), codecRaw), data...)
+}
+
+// Decode returns the chunk in a record, checked against h. The result may share memory with record.
+func Decode(h Hash, record []byte) ([]byte, error) {
+	if len(record) == 0 {
+		return nil, fmt.Errorf("%w: empty record", ErrCorrupt)
+	}
+	data := record[1:]
+	switch record[0] {
+	case codecRaw:
+	case codecZstd:
+		var err error
+		if data, err = decoder().DecodeAll(data, nil); err != nil {
+			return nil, fmt.Errorf("%w: chunk %s: %w", ErrCorrupt, h, err)
+		}
+	default:
+		return nil, fmt.Errorf("%w: chunk %s has unknown codec %d", ErrCorrupt, h, record[0])
+	}
+	if err := Verify(h, data); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
