@@ -1,0 +1,327 @@
+package jail
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// controllers are the cgroup v1 controllers that every group is made in.
+var controllers = []string{"memory", "pids", "cpu", "cpuacct", "freezer"}
+
+// selfLeaf is where processes move on cgroup v2, which lets a group have
+// either processes or controllers for its children.
+const selfLeaf = "forkyard-self"
+
+// A Cgroup is one control group, in every hierarchy that matters. It holds no
+// descriptors and is safe for concurrent use.
+type Cgroup struct {
+	v2   bool
+	dirs map[string]string // by controller; on v2 they are all the same
+}
+
+// OwnCgroup returns the group that this process was started in.
+func OwnCgroup() (*Cgroup, error) {
+	own, err := os.ReadFile("/proc/self/cgroup")
+	if err != nil {
+		return nil, err
+	}
+	mounts, err := os.ReadFile("/proc/self/mountinfo")
+	if err != nil {
+		return nil, err
+	}
+	return findCgroup(string(own), string(mounts))
+}
+
+func findCgroup(own, mountinfo string) (*Cgroup, error) {
+	paths := map[string]string{} // by controller, and "" for v2
+	for line := range strings.Lines(own) {
+		if f := strings.SplitN(strings.TrimSpace(line), ":", 3); len(f) == 3 {
+			for name := range strings.SplitSeq(f[1], ",") {
+				paths[name] = f[2]
+			}
+		}
+	}
+	dirs := map[string]string{}
+	for line := range strings.Lines(mountinfo) {
+		before, after, _ := strings.Cut(line, " - ")
+		mount, super := strings.Fields(before), strings.Fields(after)
+		if len(mount) < 5 || len(super) < 3 || !strings.HasPrefix(super[0], "cgroup") {
+			continue
+		}
+		names := strings.Split(super[2], ",")
+		if super[0] == "cgroup2" {
+			names = []string{""}
+		}
+		for _, name := range names {
+			if rest, ok := strings.CutPrefix(paths[name], mount[3]); ok {
+				dirs[name] = filepath.Join(mount[4], rest)
+			}
+		}
+	}
+	c := &Cgroup{v2: dirs["memory"] == "", dirs: map[string]string{}}
+	for _, name := range controllers {
+		c.dirs[name] = dirs[name]
+		if c.v2 {
+			c.dirs[name] = strings.TrimSuffix(dirs[""], "/"+selfLeaf)
+		}
+		if c.dirs[name] == "" {
+			return nil, fmt.Errorf("cgroup controller %s is not mounted", name)
+		}
+	}
+	return c, nil
+}
+
+// OpenCgroup returns the existing group with the given Name.
+func OpenCgroup(name string) (*Cgroup, error) {
+	c := &Cgroup{}
+	if err := json.Unmarshal([]byte(name), &c.dirs); err != nil {
+		return nil, fmt.Errorf("cgroup name %q: %w", name, err)
+	}
+	var st unix.Statfs_t
+	if err := unix.Statfs(c.dirs["memory"], &st); err != nil {
+		return nil, &fs.PathError{Op: "open cgroup", Path: c.dirs["memory"], Err: err}
+	}
+	c.v2 = st.Type == unix.CGROUP2_SUPER_MAGIC
+	return c, nil
+}
+
+// Name identifies c to OpenCgroup in any process of this machine.
+func (c *Cgroup) Name() string {
+	name, _ := json.Marshal(c.dirs) // a map of strings always encodes
+	return string(name)
+}
+
+// Child returns the group of that name beneath c, and makes it if need be.
+func (c *Cgroup) Child(name string) (*Cgroup, error) {
+	if c.v2 {
+		if err := c.delegate(); err != nil {
+			return nil, err
+		}
+	}
+	child := c.at(name)
+	for _, dir := range child.distinct() {
+		if err := os.Mkdir(dir, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, errors.Join(err, child.Remove())
+		}
+	}
+	return child, nil
+}
+
+func (c *Cgroup) at(name string) *Cgroup {
+	child := &Cgroup{v2: c.v2, dirs: make(map[string]string, len(c.dirs))}
+	for controller, dir := range c.dirs {
+		child.dirs[controller] = filepath.Join(dir, name)
+	}
+	return child
+}
+
+func (c *Cgroup) distinct() []string { return slices.Compact(slices.Sorted(maps.Values(c.dirs))) }
+
+// delegate hands c's v2 controllers down to its children.
+func (c *Cgroup) delegate() error {
+	const want = "+memory +pids +cpu"
+	err := c.write("memory", "cgroup.subtree_control", want)
+	if !errors.Is(err, unix.EBUSY) {
+		return err
+	}
+	leaf := c.at(selfLeaf)
+	if err := os.MkdirAll(leaf.dirs["memory"], 0o755); err != nil {
+		return err
+	}
+	procs, err := c.read("memory", "cgroup.procs")
+	if err != nil {
+		return err
+	}
+	for pid := range strings.FieldsSeq(procs) {
+		if err := leaf.write("memory", "cgroup.procs", pid); err != nil && !errors.Is(err, unix.ESRCH) {
+			return err
+		}
+	}
+	return c.write("memory", "cgroup.subtree_control", want)
+}
+
+// Add moves a process into c. It can take 25 ms, so sandboxes join by themselves.
+func (c *Cgroup) Add(pid int) error {
+	for _, dir := range c.distinct() {
+		if err := writeFile(dir+"/cgroup.procs", strconv.Itoa(pid)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Freeze stops everything beneath c. It does not wait: a task that is in the
+// kernel may finish its call, but runs no further instruction of its own.
+func (c *Cgroup) Freeze() error { return c.setFrozen("1", "FROZEN") }
+
+// Thaw undoes Freeze. Groups beneath c that were frozen themselves stay so.
+func (c *Cgroup) Thaw() error { return c.setFrozen("0", "THAWED") }
+
+func (c *Cgroup) setFrozen(v2, v1 string) error {
+	if c.v2 {
+		return c.write("freezer", "cgroup.freeze", v2)
+	}
+	return c.write("freezer", "freezer.state", v1)
+}
+
+// Frozen reports whether c, or a group above it, has been told to freeze.
+// On v2 that shows only once every task has stopped, unless c itself was told.
+func (c *Cgroup) Frozen() bool {
+	if c.v2 {
+		own, _ := c.read("freezer", "cgroup.freeze")
+		events, _ := c.read("freezer", "cgroup.events")
+		return own == "1" || field(events, "frozen") == 1
+	}
+	state, _ := c.read("freezer", "freezer.state")
+	return state != "THAWED"
+}
+
+// Kill kills everything beneath c, frozen or not, and waits until it is gone.
+// Nothing that was frozen runs again. It leaves c thawed.
+func (c *Cgroup) Kill(ctx context.Context) error {
+	for delay := time.Millisecond; ; delay = min(2*delay, 50*time.Millisecond) {
+		// Freezing first keeps pids from being reused, and forks from outrunning us.
+		if err := c.Freeze(); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		groups, left := c.descendants(), 0
+		for _, g := range groups {
+			procs, _ := g.read("freezer", "cgroup.procs") // the group may be gone
+			for pid := range strings.FieldsSeq(procs) {
+				if n, _ := strconv.Atoi(pid); n > 0 && unix.Kill(n, unix.SIGKILL) == nil {
+					left++
+				}
+			}
+		}
+		for _, g := range groups {
+			_ = g.Thaw() // the group may be gone
+		}
+		if left == 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%d processes outlive SIGKILL in %s: %w", left, c.dirs["freezer"], ctx.Err())
+		case <-time.After(delay):
+		}
+	}
+}
+
+// descendants lists the groups beneath c, children first, and c itself last.
+func (c *Cgroup) descendants() []*Cgroup {
+	var all []*Cgroup
+	for _, name := range subdirs(c.dirs["freezer"]) {
+		all = append(all, c.at(name).descendants()...)
+	}
+	return append(all, c)
+}
+
+// Remove deletes c and the groups beneath it, which must hold no live process.
+// A group that is already gone is no error.
+func (c *Cgroup) Remove() error {
+	var errs []error
+	for _, dir := range c.distinct() {
+		errs = append(errs, removeGroup(dir))
+	}
+	return errors.Join(errs...)
+}
+
+func removeGroup(dir string) error {
+	// A task stays in its group for a moment after it has left cgroup.procs.
+	for delay := time.Millisecond; ; delay *= 2 {
+		err := unix.Rmdir(dir)
+		if err == nil || errors.Is(err, unix.ENOENT) {
+			return nil
+		}
+		if !errors.Is(err, unix.EBUSY) || delay > time.Second {
+			return &fs.PathError{Op: "remove cgroup", Path: dir, Err: err}
+		}
+		for _, name := range subdirs(dir) {
+			if err := removeGroup(dir + "/" + name); err != nil {
+				return err
+			}
+		}
+		time.Sleep(delay)
+	}
+}
+
+func subdirs(dir string) (names []string) {
+	entries, _ := os.ReadDir(dir) // a missing directory has none
+	for _, e := range entries {
+		if e.IsDir() {
+			names = append(names, e.Name())
+		}
+	}
+	return names
+}
+
+func (c *Cgroup) write(controller, file, value string) error {
+	return writeFile(c.dirs[controller]+"/"+file, value)
+}
+
+// read and writeFile avoid package os, which would register each file with the poller.
+func (c *Cgroup) read(controller, file string) (string, error) {
+	path := c.dirs[controller] + "/" + file
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer closeAll(fd)
+	var text []byte
+	var buf [2048]byte
+	for {
+		n, err := unix.Read(fd, buf[:])
+		if err != nil {
+			return "", &fs.PathError{Op: "read", Path: path, Err: err}
+		}
+		if n == 0 {
+			return strings.TrimSpace(string(text)), nil
+		}
+		text = append(text, buf[:n]...)
+	}
+}
+
+func writeFile(path, value string) error {
+	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		defer closeAll(fd)
+		for _, err = unix.Write(fd, []byte(value)); errors.Is(err, unix.EINTR); {
+			_, err = unix.Write(fd, []byte(value))
+		}
+	}
+	if err != nil {
+		return &fs.PathError{Op: "write " + strconv.Quote(value) + " to", Path: path, Err: err}
+	}
+	return nil
+}
+
+// field returns the number after name in lines of "name number", or zero.
+func field(text, name string) uint64 {
+	for line := range strings.Lines(text) {
+		if key, value, _ := strings.Cut(line, " "); key == name {
+			n, _ := strconv.ParseUint(strings.TrimSpace(value), 10, 64)
+			return n
+		}
+	}
+	return 0
+}
+
+func closeAll(fds ...int) {
+	for _, fd := range fds {
+		_ = unix.Close(fd) // nothing is buffered in these
+	}
+}

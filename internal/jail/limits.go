@@ -1,0 +1,130 @@
+package jail
+
+import (
+	"errors"
+	"io/fs"
+	"strconv"
+)
+
+// SetMemory limits c to that many bytes, page cache and kernel memory included.
+// The kernel kills a process of a group that cannot keep to it.
+func (c *Cgroup) SetMemory(bytes uint64) error {
+	if c.v2 {
+		return errors.Join(c.setNumber("memory", "memory.max", bytes), c.denySwap())
+	}
+	// The setting is inherited, and the ceiling above has it on.
+	return errors.Join(c.write("memory", "memory.oom_control", "0"),
+		c.setNumber("memory", "memory.limit_in_bytes", bytes), c.denySwap())
+}
+
+// SetCeiling limits c like SetMemory, but what reaches the limit waits for room
+// and is never killed.
+func (c *Cgroup) SetCeiling(bytes uint64) error {
+	if c.v2 {
+		return errors.Join(c.setNumber("memory", "memory.high", bytes), c.denySwap())
+	}
+	return errors.Join(c.write("memory", "memory.oom_control", "1"),
+		c.setNumber("memory", "memory.limit_in_bytes", bytes), c.denySwap())
+}
+
+// Ceiling returns what SetCeiling set, or a huge number.
+func (c *Cgroup) Ceiling() uint64 {
+	file := "memory.limit_in_bytes"
+	if c.v2 {
+		file = "memory.high"
+	}
+	if n := c.number("memory", file); n > 0 {
+		return n
+	}
+	return 1 << 62
+}
+
+func (c *Cgroup) denySwap() error {
+	file := "memory.swappiness"
+	if c.v2 {
+		file = "memory.swap.max"
+	}
+	if err := c.write("memory", file, "0"); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// SetProcesses limits the number of threads beneath c.
+func (c *Cgroup) SetProcesses(n uint64) error { return c.setNumber("pids", "pids.max", n) }
+
+// SetCPUWeight sets c's share of a busy machine. The usual weight is 100.
+func (c *Cgroup) SetCPUWeight(weight uint64) error {
+	weight = min(max(weight, 1), 10000)
+	if c.v2 {
+		return c.setNumber("cpu", "cpu.weight", weight)
+	}
+	return c.setNumber("cpu", "cpu.shares", weight*1024/100)
+}
+
+// Memory is what a group and those beneath it hold, in bytes.
+type Memory struct {
+	// Total includes page cache, which the kernel drops when it needs room.
+	Total uint64
+	// Private is anonymous, shared-memory and kernel memory.
+	Private uint64
+	// Kernel is the kernel's part of Private. On v1 it includes cached
+	// directory entries and inodes, which could be dropped.
+	Kernel uint64
+}
+
+// Usage is what a group and those beneath it use.
+type Usage struct {
+	Memory
+	Threads   uint64
+	CPUMicros uint64
+}
+
+// Memory reads the kernel's running totals; it visits no group beneath c.
+func (c *Cgroup) Memory() (Memory, error) {
+	stat, err := c.read("memory", "memory.stat")
+	if c.v2 {
+		kernel := field(stat, "kernel") + field(stat, "sock") - field(stat, "slab_reclaimable")
+		return Memory{c.number("memory", "memory.current"), field(stat, "anon") + field(stat, "shmem") + kernel, kernel}, err
+	}
+	kernel := c.number("memory", "memory.kmem.usage_in_bytes")
+	return Memory{c.number("memory", "memory.usage_in_bytes"), field(stat, "total_rss") + field(stat, "total_shmem") + kernel, kernel}, err
+}
+
+// Usage adds threads and CPU time to Memory.
+func (c *Cgroup) Usage() (Usage, error) {
+	memory, err := c.Memory()
+	return Usage{memory, c.Threads(), c.CPUMicros()}, err
+}
+
+// Threads counts the threads beneath c.
+func (c *Cgroup) Threads() uint64 { return c.number("pids", "pids.current") }
+
+// CPUMicros returns the CPU time used beneath c.
+func (c *Cgroup) CPUMicros() uint64 {
+	if c.v2 {
+		stat, _ := c.read("cpu", "cpu.stat") // a removed group has used none
+		return field(stat, "usage_usec")
+	}
+	return c.number("cpuacct", "cpuacct.usage") / 1000
+}
+
+// OOMKills counts the processes of c that were killed for want of memory.
+func (c *Cgroup) OOMKills() uint64 {
+	file := "memory.oom_control"
+	if c.v2 {
+		file = "memory.events"
+	}
+	text, _ := c.read("memory", file) // a removed group has none
+	return field(text, "oom_kill")
+}
+
+func (c *Cgroup) number(controller, file string) uint64 {
+	text, _ := c.read(controller, file) // a removed group counts nothing
+	n, _ := strconv.ParseUint(text, 10, 64)
+	return n
+}
+
+func (c *Cgroup) setNumber(controller, file string, n uint64) error {
+	return c.write(controller, file, strconv.FormatUint(n, 10))
+}
