@@ -1,0 +1,102 @@
+package tracee
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Mapping is one line of /proc/pid/maps.
+type Mapping struct {
+	Range
+	Prot       int
+	Shared     bool
+	Offset     uint64
+	Dev, Inode uint64
+	// Path is as the kernel prints it: empty for anonymous memory, in brackets for the kernel's own areas.
+	// A program chooses it, so it proves nothing.
+	Path string
+
+	// The rest is set only by ReadSmaps.
+	Flags   string // VmFlags
+	Private uint64 // bytes of anonymous pages, in memory or in swap
+	Key     int    // protection key
+}
+
+// Has reports whether the mapping has one of the two-letter VmFlags.
+func (m *Mapping) Has(flag string) bool { return strings.Contains(m.Flags, flag) }
+
+// MapFile returns the name under /proc/pid of the link to the mapped file.
+func (m *Mapping) MapFile() string { return fmt.Sprintf("map_files/%x-%x", m.Start, m.End) }
+
+// ReadMaps returns the mappings of a process in order, without the vsyscall page.
+func ReadMaps(pid int) ([]Mapping, error) { return readMappings(pid, "maps") }
+
+// ReadSmaps is ReadMaps with every field set. It walks the page tables.
+func ReadSmaps(pid int) ([]Mapping, error) { return readMappings(pid, "smaps") }
+
+func readMappings(pid int, name string) ([]Mapping, error) {
+	text, err := ReadFile(pid, name)
+	if err != nil {
+		return nil, err
+	}
+	var maps []Mapping
+	for line := range strings.Lines(text) {
+		if c := line[0]; c < 'A' || c > 'Z' {
+			m, ok := parseMapping(line)
+			if !ok {
+				return nil, fmt.Errorf("%s: malformed line %q", Path(pid, name), line)
+			}
+			if m.Start >= 1<<63 {
+				break
+			}
+			maps = append(maps, m)
+		} else if len(maps) > 0 {
+			maps[len(maps)-1].parseDetail(line)
+		}
+	}
+	return maps, nil
+}
+
+func parseMapping(line string) (m Mapping, ok bool) {
+	ok = true
+	word := func(end string) (w string) {
+		w, line, _ = strings.Cut(line, end)
+		return w
+	}
+	number := func(end string, base int) uint64 {
+		n, err := strconv.ParseUint(word(end), base, 64)
+		ok = ok && err == nil
+		return n
+	}
+	m.Start, m.End = number("-", 16), number(" ", 16)
+	perms := word(" ")
+	m.Offset = number(" ", 16)
+	m.Dev = unix.Mkdev(uint32(number(":", 16)), uint32(number(" ", 16)))
+	m.Inode = number(" ", 10)
+	m.Path = strings.TrimLeft(strings.TrimSuffix(line, "\n"), " ")
+	if len(perms) != 4 {
+		return m, false
+	}
+	for i := range 3 {
+		if perms[i] != '-' {
+			m.Prot |= 1 << i
+		}
+	}
+	m.Shared = perms[3] == 's'
+	return m, ok
+}
+
+func (m *Mapping) parseDetail(line string) {
+	switch key, value, _ := strings.Cut(line, ":"); key {
+	case "Anonymous", "Swap":
+		kib, _ := strconv.ParseUint(strings.Trim(value, " kB\n"), 10, 64)
+		m.Private += kib << 10
+	case "ProtectionKey":
+		m.Key, _ = strconv.Atoi(strings.TrimSpace(value))
+	case "VmFlags":
+		m.Flags = strings.TrimSpace(value)
+	}
+}

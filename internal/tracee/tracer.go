@@ -1,0 +1,75 @@
+// Package tracee stops threads with ptrace and runs system calls inside them.
+//
+// The kernel ties a traced thread to the OS thread that attached to it, so every method of Thread and Scratch
+// must be called from inside Tracer.Do. A Tracer waits only for the threads that it traces, by id, and lets go of
+// them before they exit, so it never takes an exit status from their parent.
+//
+// Running calls in a thread leaves no mark on it: registers and the signal mask are put back by Detach, and no
+// signal handler is touched.
+package tracee
+
+import (
+	"errors"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrGone reports that a traced thread has exited or was killed.
+var ErrGone = errors.New("thread is gone")
+
+// A Tracer is an OS thread set aside for ptrace.
+type Tracer struct {
+	work    chan func()
+	threads []*Thread
+}
+
+// NewTracer starts a Tracer. The caller must Close it.
+func NewTracer() *Tracer {
+	tr := &Tracer{work: make(chan func())}
+	go tr.serve(nil)
+	return tr
+}
+
+func (tr *Tracer) serve(locked chan<- struct{}) {
+	runtime.LockOSThread()
+	if locked != nil {
+		close(locked)
+	}
+	if unix.Gettid() == unix.Getpid() {
+		// The main thread cannot exit, so occupy it until another has been found.
+		other := make(chan struct{})
+		go tr.serve(other)
+		<-other
+		runtime.UnlockOSThread()
+		return
+	}
+	for f := range tr.work {
+		f()
+	}
+	// A thread that never stopped cannot be detached. Returning while locked ends the OS thread, which frees it.
+	for _, t := range tr.threads {
+		if t.state != released {
+			return
+		}
+	}
+	runtime.UnlockOSThread()
+}
+
+// Do runs f on the tracer's OS thread. It must not be nested.
+func (tr *Tracer) Do(f func() error) error {
+	done := make(chan error, 1)
+	tr.work <- func() { done <- f() }
+	return <-done
+}
+
+// Close detaches from every thread that is still traced, and ends the Tracer.
+func (tr *Tracer) Close() {
+	_ = tr.Do(func() error {
+		for _, t := range tr.threads {
+			_ = t.Detach() // fails only for threads that are gone or have never stopped
+		}
+		return nil
+	})
+	close(tr.work)
+}
