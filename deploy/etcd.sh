@@ -1,0 +1,94 @@
+#!/bin/bash
+# Runs etcd members from a layout file. See README.md.
+set -euo pipefail
+kinds=etcd
+# shellcheck source=deploy/lib.sh
+. "$(dirname "$0")/lib.sh"
+etcd=${ETCD:-$here/../bin/etcd}
+
+default_layout() {
+	for i in 0 1 2; do echo "etcd$i 127.0.0.1 $((${BASE_PORT:-12379} + 2 * i))"; done
+}
+
+client_url() { echo "http://$(address "$1"):$(port "$1")"; }
+peer_url() { echo "http://$(address "$1"):$(($(port "$1") + 1))"; }
+post() { curl -sf --noproxy '*' -m 3 "$(client_url "$1")/v3/$2" -d "$3"; }
+
+# ask NAME PATH JSON: posts to the first member but NAME that agrees.
+ask() {
+	local other
+	for other in $(members etcd); do
+		if [[ $other != "$1" ]] && post "$other" "$2" "$3"; then return; fi
+	done
+	return 1
+}
+
+# entry NAME: what a quorum knows of the member, as JSON; empty if it is not one.
+entry() {
+	ask "$1" cluster/member/list '{"linearizable":true}' | { grep -o "{\"ID\":[^}]*\"$(peer_url "$1")\"[^}]*}" || true; }
+}
+id_in() { cut -d'"' -f4 <<<"$1"; }
+
+remove() {
+	local old
+	old=$(entry "$1") || return
+	[[ -z $old ]] || ask "$1" cluster/member/remove "{\"ID\":\"$(id_in "$old")\"}" >/dev/null
+}
+
+add_learner() {
+	local new
+	new=$(entry "$1") || return
+	[[ -n $new ]] || ask "$1" cluster/member/add "{\"peerURLs\":[\"$(peer_url "$1")\"],\"isLearner\":true}" >/dev/null
+}
+
+# etcd refuses to promote a learner until it has caught up.
+promote() {
+	local now
+	now=$(entry "$1") || return
+	[[ $now != *isLearner* ]] || ask "$1" cluster/member/promote "{\"ID\":\"$(id_in "$now")\"}" >/dev/null
+}
+
+format() { :; }
+
+# The old identity has cast votes that this disk does not remember, so it is
+# retired, and the member comes back as a learner with a new one.
+reformat() {
+	retry remove "$1"
+	retry add_learner "$1"
+	touch "$dir/$1/joined"
+}
+
+serve() {
+	[[ -x $etcd ]] || die "$etcd is missing: run '$0 build'"
+	local name state=new peers=()
+	for name in $(members etcd); do peers+=("$name=$(peer_url "$name")"); done
+	if [[ -e $dir/$1/joined ]]; then
+		state=existing
+		(until promote "$1"; do kill -0 $$ && sleep 0.5 || exit; done) &
+	fi
+	exec "$etcd" --name "$1" --data-dir "$dir/$1/data" --log-level warn \
+		--listen-client-urls "$(client_url "$1")" --advertise-client-urls "$(client_url "$1")" \
+		--listen-peer-urls "$(peer_url "$1")" --initial-advertise-peer-urls "$(peer_url "$1")" \
+		--initial-cluster "$(IFS=,; echo "${peers[*]}")" --initial-cluster-state "$state" \
+		--quota-backend-bytes $((8 << 30)) --max-txn-ops 1024 --max-request-bytes $((8 << 20)) \
+		--auto-compaction-mode periodic --auto-compaction-retention 5m --grpc-keepalive-min-time 1s
+}
+
+# Only a voter that has caught up answers a linearizable read.
+await() {
+	local name
+	for name in $(members etcd); do retry post "$name" kv/range '{"key":"AA=="}' >/dev/null; done
+}
+
+if [[ ${1:-} == build ]]; then
+	cd "$here/.." && exec go build -o "$etcd" go.etcd.io/etcd/server/v3
+fi
+(($# >= 2)) || die "usage: $0 build | DIR up|create|start|run|stop|replace|wait|url [NAME...]"
+etcd=$(realpath -m "$etcd")
+export ETCD=$etcd
+open_dir "$1"
+shift
+case $1 in
+url) join http:// etcd ;;
+*) dispatch "$@" ;;
+esac

@@ -1,0 +1,113 @@
+# shellcheck shell=bash
+# What ceph.sh and etcd.sh share: the layout file, and daemons known by pid file.
+# The caller sets $kinds, and defines default_layout, format, reformat, serve and await.
+
+here=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
+self=$here/$(basename "$0")
+patience=${PATIENCE:-180}
+
+die() { echo "$(basename "$0"): $*" >&2; exit 1; }
+
+# retry COMMAND...: runs it until it succeeds, for $patience seconds at most.
+retry() {
+	local end=$((SECONDS + patience))
+	until "$@"; do
+		((SECONDS < end)) || die "gave up after $patience s on: $* (see $dir/log)"
+		sleep 0.3
+	done
+}
+
+# members KINDS: the names of those kinds in the layout, in its order.
+members() { awk -v kinds="^($1)[0-9]+\$" '$1 ~ kinds { print $1 }' "$dir/layout"; }
+port() { awk -v name="$1" '$1 == name { print $3 }' "$dir/layout"; }
+address() {
+	local host
+	host=$(awk -v name="$1" '$1 == name { print $2 }' "$dir/layout")
+	[[ $host =~ ^[0-9.]+$ ]] || host=$(getent ahostsv4 "$host" | awk 'NR == 1 { print $1 }')
+	echo "${host:?cannot find the address of $1}"
+}
+
+# join PREFIX KINDS: PREFIXaddress:port for each member, with commas between.
+join() {
+	local name
+	for name in $(members "$2"); do echo "$1$(address "$name"):$(port "$name")"; done | paste -sd,
+}
+
+# The members whose address belongs to this machine, or to this network namespace.
+local_members() {
+	local name mine
+	mine=" $(hostname -I) "
+	for name in $(members "$kinds"); do
+		if [[ $(address "$name") == 127.* || $mine == *" $(address "$name") "* ]]; then echo "$name"; fi
+	done
+}
+
+# A pid file may outlive its process, so the process must also be working in $dir.
+running() {
+	local pid
+	pid=$(cat "$dir/$1.pid" 2>/dev/null) && [[ $(readlink "/proc/$pid/cwd") == "$dir" ]]
+}
+
+# spawn VERB NAME: runs this script's VERB in the background, where it becomes the daemon.
+spawn() {
+	running "$2" && return
+	setsid "$self" "$dir" "$1" "$2" >>"$dir/log/$2.log" 2>&1 </dev/null &
+	echo $! >"$dir/$2.pid"
+}
+
+stop() {
+	local name end=$((SECONDS + 10))
+	for name; do
+		if running "$name"; then kill -TERM "$(<"$dir/$name.pid")" && kill -CONT "$(<"$dir/$name.pid")" || true; fi
+	done
+	for name; do
+		while running "$name"; do
+			((SECONDS < end)) || kill -KILL "$(<"$dir/$name.pid")" || true
+			sleep 0.1
+		done
+		rm -f "$dir/$name.pid"
+	done
+}
+
+open_dir() {
+	mkdir -p "$1/log"
+	dir=$(cd "$1" && pwd -P)
+	cd "$dir" || exit
+	[[ -n $(members "$kinds" 2>/dev/null) ]] || default_layout >>layout
+}
+
+# dispatch VERB [NAME...]
+dispatch() {
+	local verb=$1 name names
+	shift
+	for name; do members "$kinds" | grep -x "$name" >/dev/null || die "$name is not in $dir/layout"; done
+	names=${*:-$(local_members)}
+	# shellcheck disable=SC2086 # names are single words
+	case $verb in
+	create) for name in $names; do spawn first-run "$name"; done ;;
+	start) for name in $names; do spawn run "$name"; done ;;
+	up) dispatch create $names && await ;;
+	wait) await ;;
+	stop) stop $names ;;
+	replace)
+		stop "${1:?name what to replace}"
+		rm -rf "${dir:?}/$1"
+		spawn run "$1"
+		await
+		;;
+	first-run | run)
+		echo $$ >"$dir/${1:?name what to run}.pid"
+		# Only a first run may found a cluster. Any other empty disk has lost what it once promised.
+		if [[ ! -e $dir/$1/formatted ]]; then
+			rm -rf "${dir:?}/$1"
+			mkdir -m 700 "$dir/$1"
+			if [[ $verb == first-run && ! -e $dir/$1.created ]]; then format "$1"; else reformat "$1"; fi
+			sync -f "$dir/$1"
+			touch "$dir/$1/formatted" "$dir/$1.created"
+			sync "$dir/$1" "$dir"
+		fi
+		serve "$1"
+		;;
+	*) die "unknown command '$verb'; see $here/README.md" ;;
+	esac
+}
