@@ -192,26 +192,9 @@ func (c *Cgroup) Frozen() bool {
 // Nothing that was frozen runs again. It leaves c thawed.
 func (c *Cgroup) Kill(ctx context.Context) error {
 	for delay := time.Millisecond; ; delay = min(2*delay, 50*time.Millisecond) {
-		// Freezing first keeps pids from being reused, and forks from outrunning us.
-		if err := c.Freeze(); errors.Is(err, fs.ErrNotExist) {
-			return nil
-		} else if err != nil {
+		left, err := c.signalKill()
+		if left == 0 || err != nil {
 			return err
-		}
-		groups, left := c.descendants(), 0
-		for _, g := range groups {
-			procs, _ := g.read("freezer", "cgroup.procs") // the group may be gone
-			for pid := range strings.FieldsSeq(procs) {
-				if n, _ := strconv.Atoi(pid); n > 0 && unix.Kill(n, unix.SIGKILL) == nil {
-					left++
-				}
-			}
-		}
-		for _, g := range groups {
-			_ = g.Thaw() // the group may be gone
-		}
-		if left == 0 {
-			return nil
 		}
 		select {
 		case <-ctx.Done():
@@ -219,6 +202,30 @@ func (c *Cgroup) Kill(ctx context.Context) error {
 		case <-time.After(delay):
 		}
 	}
+}
+
+// signalKill sends SIGKILL to everything beneath c, and says to how many processes.
+func (c *Cgroup) signalKill() (killed int, err error) {
+	// Freezing first keeps pids from being reused, forks from outrunning us, and
+	// any process from seeing another die.
+	if err := c.Freeze(); errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	groups := c.descendants()
+	for _, g := range groups {
+		procs, _ := g.read("freezer", "cgroup.procs") // the group may be gone
+		for pid := range strings.FieldsSeq(procs) {
+			if n, _ := strconv.Atoi(pid); n > 0 && unix.Kill(n, unix.SIGKILL) == nil {
+				killed++
+			}
+		}
+	}
+	for _, g := range groups {
+		_ = g.Thaw() // the group may be gone
+	}
+	return killed, nil
 }
 
 // descendants lists the groups beneath c, children first, and c itself last.

@@ -1,0 +1,333 @@
+package jail
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Config configures a Factory.
+type Config struct {
+	// Parent is the group beneath which jails run. It takes one Factory at a
+	// time: a new one kills whatever the last left behind.
+	Parent *Cgroup
+	// Pool is how many jails are kept ready.
+	Pool int
+	// Notify is given the seccomp listener of all jails, and must serve and
+	// close it. If it is nil, the calls that it would hear of just go through.
+	Notify func(listener int)
+}
+
+// A Factory makes jails. It is safe for concurrent use.
+type Factory struct {
+	group     *Cgroup
+	ids       *idAllocator
+	key       uint64
+	zygote    *control
+	zygotePID int
+	serial    atomic.Uint64
+
+	ready   chan *Jail
+	wanted  chan struct{} // one token for each jail that the pool lacks
+	stop    context.CancelFunc
+	fillers sync.WaitGroup
+}
+
+// poolFillers is low so that refilling takes little from the sandboxes just started.
+const poolFillers = 2
+
+// NewFactory starts the zygote and begins to fill the pool.
+func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
+	const name = "jails"
+	if stale := cfg.Parent.at(name); stale.Kill(ctx) == nil {
+		if err := stale.Remove(); err != nil {
+			return nil, err
+		}
+	}
+	var key [8]byte
+	_, _ = rand.Read(key[:]) // never fails
+	f := &Factory{key: le.Uint64(key[:]), ready: make(chan *Jail, cfg.Pool), wanted: make(chan struct{}, cfg.Pool)}
+	if f.group, err = cfg.Parent.Child(name); err != nil {
+		return nil, err
+	}
+	background, stop := context.WithCancel(context.Background())
+	f.stop = stop
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, f.Close())
+		}
+	}()
+	if f.ids, err = newIDAllocator(); err != nil {
+		return nil, err
+	}
+	if err := f.startZygote(); err != nil {
+		return nil, fmt.Errorf("start the zygote: %w", err)
+	}
+	if err := f.prepareZygote(ctx, cfg.Notify); err != nil {
+		return nil, fmt.Errorf("prepare the zygote: %w", err)
+	}
+	for range cfg.Pool {
+		f.wanted <- struct{}{}
+	}
+	for range poolFillers {
+		f.fillers.Go(func() { f.fill(background) })
+	}
+	return f, nil
+}
+
+func (f *Factory) startZygote() error {
+	program, err := initProgram()
+	if err != nil {
+		return err
+	}
+	defer closeAll(program)
+	// A signalfd reports the signals of whoever reads it, so all inits share one.
+	signals, err := unix.Signalfd(-1, &unix.Sigset_t{Val: [16]uint64{1 << (unix.SIGCHLD - 1)}}, unix.SFD_NONBLOCK|unix.SFD_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	defer closeAll(signals)
+	var theirs int
+	if f.zygote, theirs, err = newControl(false); err != nil {
+		return err
+	}
+	defer closeAll(theirs)
+	const closed = ^uintptr(0)
+	f.zygotePID, err = syscall.ForkExec("/proc/self/fd/5", []string{"init"}, &syscall.ProcAttr{
+		Files: []uintptr{closed, closed, closed, controlFD: uintptr(theirs), signalFD: uintptr(signals), uintptr(program)},
+		Sys:   &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWNS},
+	})
+	return err
+}
+
+func (f *Factory) prepareZygote(ctx context.Context, notify func(int)) error {
+	// Whatever the daemon inherited must not show in sandboxes.
+	t := f.newTable()
+	defaultAction := t.word(make([]byte, 32))
+	for signal := 1; signal <= 64; signal++ {
+		t.call("reset signal", unix.SYS_RT_SIGACTION, signal, defaultAction, 0, 8).tolerated = unix.EINVAL
+	}
+	t.call("block SIGCHLD", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, t.words(1<<(int(unix.SIGCHLD)-1)), 0, 8)
+	t.call("umask", unix.SYS_UMASK, 0)
+	t.call("set name", unix.SYS_PRCTL, unix.PR_SET_NAME, "init")
+	t.call("drop groups", unix.SYS_SETGROUPS, 0, 0)
+	t.call("keep capabilities", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, secureNoSetuidFixup)
+	t.call("hide signalfd", unix.SYS_FCNTL, signalFD, unix.F_SETFD, unix.FD_CLOEXEC)
+	t.setLimit(unix.RLIMIT_NOFILE, MaxOpenFiles(), MaxOpenFiles())
+	// Zero would still let a crash start the host's core_pattern helper. One does not.
+	t.setLimit(unix.RLIMIT_CORE, 1, 1).tolerated = unix.EPERM
+	if _, err := f.zygote.run(ctx, t, nil); err != nil {
+		return err
+	}
+
+	group, err := f.group.Child("zygote")
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(group.SetCPUWeight(1000), group.Add(f.zygotePID)); err != nil {
+		return err
+	}
+	template, err := newTemplate()
+	if err != nil {
+		return err
+	}
+	defer closeAll(template)
+	t = f.newTable()
+	t.enterTemplate(t.pass(template))
+	t.installFilter(policy(f.key, notify != nil))
+	t.giveBack(1)
+	listener, err := f.zygote.fetch(ctx, t, 1)
+	if err != nil {
+		return err
+	}
+	if notify == nil {
+		closeAll(listener...)
+	} else {
+		notify(listener[0])
+	}
+	return nil
+}
+
+const secureNoSetuidFixup = 1 << 2
+
+// MaxOpenFiles is the highest limit on descriptors that a command can have.
+func MaxOpenFiles() uint64 {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // cannot fail
+	return limit.Max
+}
+
+func (f *Factory) newTable() *table { return &table{key: f.key} }
+
+func (t *table) setLimit(resource int, soft, hard uint64) *record {
+	return t.call("set limit "+strconv.Itoa(resource), unix.SYS_SETRLIMIT, resource, t.words(soft, hard))
+}
+
+func (f *Factory) fill(ctx context.Context) {
+	for {
+		select {
+		case <-f.wanted:
+		case <-ctx.Done():
+			return
+		}
+		j, err := f.build(ctx)
+		if err == nil {
+			f.ready <- j
+			continue
+		}
+		f.wanted <- struct{}{}
+		select {
+		case <-time.After(time.Second):
+			slog.Warn("cannot refill the pool of jails", "err", err)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// take returns an empty jail, from the pool if it has one.
+func (f *Factory) take(ctx context.Context) (*Jail, error) {
+	select {
+	case j := <-f.ready:
+		f.wanted <- struct{}{}
+		return j, nil
+	default:
+		return f.build(ctx)
+	}
+}
+
+// build makes a jail that lacks only its disk, limits and clocks.
+func (f *Factory) build(ctx context.Context) (_ *Jail, err error) {
+	j := &Jail{factory: f}
+	if j.firstID, err = f.ids.claim(); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			go j.Close()
+		}
+	}()
+	if j.group, err = f.group.Child(strconv.FormatUint(f.serial.Add(1), 10)); err != nil {
+		return nil, err
+	}
+	if err := f.forkInit(ctx, j); err != nil {
+		return nil, err
+	}
+	ids := fmt.Sprintf("0 %d %d", j.firstID, IDs)
+	if err := errors.Join(writeFile(j.proc("uid_map"), ids), writeFile(j.proc("gid_map"), ids)); err != nil {
+		return nil, err
+	}
+
+	t := f.newTable()
+	defer func() { closeAll(t.files...) }()
+	if err := t.joinV1(j.group); err != nil {
+		return nil, err
+	}
+	t.call("become root", unix.SYS_SETRESGID, 0, 0, 0)
+	t.call("become root", unix.SYS_SETRESUID, 0, 0, 0)
+	t.call("forbid tracing", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
+	t.call("setsid", unix.SYS_SETSID)
+	// These are made here, not by the zygote, so that jails are built in parallel and pay for their own.
+	t.privileged("make namespaces", unix.SYS_UNSHARE, unix.CLONE_NEWNS|unix.CLONE_NEWNET|unix.CLONE_NEWIPC|
+		unix.CLONE_NEWUTS|unix.CLONE_NEWCGROUP|unix.CLONE_NEWTIME)
+	t.privileged("set host name", unix.SYS_SETHOSTNAME, Hostname, len(Hostname))
+	t.call("open socket", unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_DGRAM, 0)
+	t.call("raise loopback", unix.SYS_IOCTL, 0, unix.SIOCSIFFLAGS, t.words(int('l'|'o'<<8), 0, unix.IFF_UP, 0, 0))
+	t.call("close socket", unix.SYS_CLOSE, 0)
+	t.stageMounts()
+	// Init keeps its own. The bounding set is what root gets from execve.
+	for c := range unix.CAP_LAST_CAP + 4 {
+		if !slices.Contains(capabilities, c) {
+			t.call("drop capability", unix.SYS_PRCTL, unix.PR_CAPBSET_DROP, c).tolerated = unix.EINVAL
+		}
+	}
+	if _, err := j.control.run(ctx, t, nil); err != nil {
+		return nil, fmt.Errorf("prepare a jail: %w", err)
+	}
+	return j, nil
+}
+
+// forkInit gives j its init, in new user and pid namespaces.
+func (f *Factory) forkInit(ctx context.Context, j *Jail) (err error) {
+	var theirs int
+	if j.control, theirs, err = newControl(true); err != nil {
+		return err
+	}
+	t := f.newTable()
+	defer func() { closeAll(t.files...) }()
+	socket := t.pass(theirs)
+	flags, group := unix.CLONE_NEWUSER|unix.CLONE_NEWPID, 0
+	if j.group.v2 {
+		dir, err := unix.Open(j.group.dirs["memory"], unix.O_PATH|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return fmt.Errorf("open cgroup: %w", err)
+		}
+		flags, group = flags|unix.CLONE_INTO_CGROUP, t.pass(dir)
+	}
+	// The namespace's owner is charged for inotify instances, pending signals
+	// and the like. If that were root, all jails would share one allowance.
+	t.call("take the jail's uid", unix.SYS_SETRESUID, -1, j.firstID, -1)
+	args := t.words(flags, 0, 0, 0, int(unix.SIGCHLD), 0, 0, 0, 0, 0, group)
+	t.fork("fork init", unix.SYS_CLONE3, args, len(args))
+	t.call("take control socket", unix.SYS_DUP3, socket, controlFD, unix.O_CLOEXEC)
+	r, err := f.zygote.run(ctx, t, nil)
+	if err != nil {
+		return err
+	}
+	j.pid = r.pid
+	return j.openPIDFD()
+}
+
+// joinV1 has init move itself into group. Moving another process takes a lock
+// that waits for an RCU grace period, some 25 ms; moving oneself does not.
+func (t *table) joinV1(group *Cgroup) error {
+	if group.v2 {
+		return nil
+	}
+	for _, dir := range group.distinct() {
+		tasks, err := unix.Open(dir+"/tasks", unix.O_WRONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return fmt.Errorf("open %s/tasks: %w", dir, err)
+		}
+		fd := t.pass(tasks)
+		t.call("join "+dir, unix.SYS_WRITE, fd, "0", 1)
+		t.call("close tasks", unix.SYS_CLOSE, fd)
+	}
+	return nil
+}
+
+// Close kills every jail, and removes their groups.
+func (f *Factory) Close() error {
+	f.stop()
+	f.fillers.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), teardownTimeout)
+	defer cancel()
+	if f.zygote != nil {
+		f.zygote.close()
+	}
+	var pooled sync.WaitGroup
+	for len(f.ready) > 0 {
+		pooled.Go((<-f.ready).Close)
+	}
+	pooled.Wait()
+	if err := f.group.Kill(ctx); err != nil {
+		return err
+	}
+	if f.zygotePID != 0 {
+		_, _ = unix.Wait4(f.zygotePID, nil, 0, nil) // only to reap it
+	}
+	if f.ids != nil {
+		_ = f.ids.locks.Close() // never written
+	}
+	return f.group.Remove()
+}

@@ -1,0 +1,76 @@
+package jail
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// IDs is how many user and group ids a jail has.
+const IDs = 1 << 16
+
+const (
+	// The ranges lie above those that useradd hands out, and below 2^31.
+	firstID  = 1 << 30
+	idRanges = 1 << 14
+	// idLocks has one byte for each range. Locking it claims the range against
+	// every host of this machine, until the claimant exits.
+	idLocks = "/run/lock/forkyard-ids"
+)
+
+// idAllocator gives each jail ids of its own, because some kernel limits, and
+// every permission, go by uid.
+type idAllocator struct {
+	locks *os.File
+
+	mu   sync.Mutex
+	next int
+	used map[int]bool
+}
+
+func newIDAllocator() (*idAllocator, error) {
+	if err := os.MkdirAll(filepath.Dir(idLocks), 0o755); err != nil {
+		return nil, err
+	}
+	locks, err := os.OpenFile(idLocks, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &idAllocator{locks: locks, next: rand.IntN(idRanges), used: map[int]bool{}}, nil
+}
+
+// claim returns the first id of a free range.
+func (a *idAllocator) claim() (int, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for range idRanges {
+		a.next = (a.next + 1) % idRanges
+		if a.used[a.next] {
+			continue
+		}
+		if err := a.lock(a.next, unix.F_WRLCK); err == nil {
+			a.used[a.next] = true
+			return firstID + a.next*IDs, nil
+		} else if !errors.Is(err, unix.EAGAIN) {
+			return 0, fmt.Errorf("claim ids: %w", err)
+		}
+	}
+	return 0, fmt.Errorf("all %d id ranges of this machine are taken: %w", idRanges, unix.ENOSPC)
+}
+
+func (a *idAllocator) release(first int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	i := (first - firstID) / IDs
+	delete(a.used, i)
+	_ = a.lock(i, unix.F_UNLCK) // if it stays locked, it is still ours to reuse
+}
+
+func (a *idAllocator) lock(i int, kind int16) error {
+	return unix.FcntlFlock(a.locks.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: int64(i), Len: 1})
+}

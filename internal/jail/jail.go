@@ -1,0 +1,204 @@
+package jail
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Hostname is what every jail calls itself.
+const Hostname = "sandbox"
+
+// teardownTimeout bounds the wait for killed processes. One that waits for
+// FUSE outlives SIGKILL until it is answered.
+const teardownTimeout = 30 * time.Second
+
+// Clocks are readings of the two clocks that a time namespace shifts.
+type Clocks struct{ Monotonic, Boottime time.Duration }
+
+// HostClocks reads this machine's clocks.
+func HostClocks() Clocks {
+	read := func(clock int32) time.Duration {
+		var now unix.Timespec
+		_ = unix.ClockGettime(clock, &now) // these clocks always exist
+		return time.Duration(now.Nano())
+	}
+	return Clocks{read(unix.CLOCK_MONOTONIC), read(unix.CLOCK_BOOTTIME)}
+}
+
+// Add returns c shifted by d.
+func (c Clocks) Add(d Clocks) Clocks {
+	return Clocks{c.Monotonic + d.Monotonic, c.Boottime + d.Boottime}
+}
+
+// Sub returns the shift from d to c.
+func (c Clocks) Sub(d Clocks) Clocks {
+	return Clocks{c.Monotonic - d.Monotonic, c.Boottime - d.Boottime}
+}
+
+// Options describe one jail. A limit of zero is none.
+type Options struct {
+	// Root is a detached mount whose ids are the jail's own, from zero.
+	// Start idmaps and attaches it; the caller closes the descriptor.
+	Root int
+	// Offsets are added to the host's clocks, for all processes but init.
+	Offsets Clocks
+
+	MemoryBytes, Processes, CPUWeight uint64
+
+	// OnExit hears of every child that init reaps, orphans included, in order.
+	// It must not wait for any call on the jail.
+	OnExit func(pid int, status unix.WaitStatus)
+}
+
+// A Jail is a set of namespaces and a cgroup, with an init to keep them.
+// It is safe for concurrent use.
+type Jail struct {
+	factory *Factory
+	firstID int
+	group   *Cgroup
+	control *control
+	pid     int
+	pidfd   *os.File
+	killed  sync.Once
+	closed  sync.Once
+}
+
+// Start returns a jail in which only init runs.
+func (f *Factory) Start(ctx context.Context, opts Options) (*Jail, error) {
+	j, err := f.take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := j.furnish(ctx, opts); err != nil {
+		go j.Close()
+		return nil, fmt.Errorf("start a jail: %w", err)
+	}
+	return j, nil
+}
+
+func (j *Jail) furnish(ctx context.Context, opts Options) error {
+	j.control.mu.Lock()
+	j.control.onExit = opts.OnExit
+	j.control.mu.Unlock()
+
+	errs := []error{
+		j.group.SetMemory(cmp.Or(opts.MemoryBytes, 1<<60)),
+		writeFile(j.proc("timens_offsets"), "monotonic "+offset(opts.Offsets.Monotonic)+"boottime "+offset(opts.Offsets.Boottime)),
+	}
+	if opts.Processes != 0 {
+		errs = append(errs, j.group.SetProcesses(opts.Processes+1)) // and init
+	}
+	if opts.CPUWeight != 0 && opts.CPUWeight != 100 {
+		errs = append(errs, j.group.SetCPUWeight(opts.CPUWeight))
+	}
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	users, err := unix.Open(j.proc("ns/user"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open user namespace: %w", err)
+	}
+	defer closeAll(users)
+	attr := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_IDMAP | unix.MOUNT_ATTR_NODEV, Userns_fd: uint64(users), Propagation: unix.MS_PRIVATE}
+	if err := unix.MountSetattr(opts.Root, "", unix.AT_EMPTY_PATH, &attr); err != nil {
+		return fmt.Errorf("idmap the disk: %w", err)
+	}
+	t := j.factory.newTable()
+	t.enterDisk(t.pass(opts.Root))
+	_, err = j.control.run(ctx, t, nil)
+	return err
+}
+
+// offset formats d for timens_offsets, whose nanoseconds cannot be negative.
+func offset(d time.Duration) string {
+	ts := unix.NsecToTimespec(int64(d))
+	return fmt.Sprintf("%d %d\n", ts.Sec, ts.Nsec)
+}
+
+func (j *Jail) proc(file string) string { return "/proc/" + strconv.Itoa(j.pid) + "/" + file }
+
+func (j *Jail) openPIDFD() error {
+	fd, err := unix.PidfdOpen(j.pid, unix.PIDFD_NONBLOCK)
+	if err != nil {
+		return fmt.Errorf("open init's pidfd: %w", err)
+	}
+	j.pidfd = os.NewFile(uintptr(fd), "init")
+	return nil
+}
+
+// PID returns init's pid on the host.
+func (j *Jail) PID() int { return j.pid }
+
+// FirstID returns the host's uid and gid for the jail's root.
+func (j *Jail) FirstID() int { return j.firstID }
+
+// Cgroup returns the group that holds the jail and nothing else.
+func (j *Jail) Cgroup() *Cgroup { return j.group }
+
+// Gone is closed once init has exited or the jail is killed.
+func (j *Jail) Gone() <-chan struct{} { return j.control.gone }
+
+// Sync returns once OnExit has heard of every child that was dead before the call.
+func (j *Jail) Sync(ctx context.Context) error {
+	_, err := j.control.run(ctx, j.factory.newTable(), nil)
+	return err
+}
+
+// Kill kills every process of the jail. When it returns, none will run another
+// instruction, though they may not yet be gone. OnExit hears of none of them.
+func (j *Jail) Kill() { j.killed.Do(j.kill) }
+
+func (j *Jail) kill() {
+	if j.control == nil {
+		return
+	}
+	j.control.mu.Lock()
+	j.control.onExit = nil
+	j.control.mu.Unlock()
+	// Init's exit would kill the rest too, but only once init is scheduled.
+	if _, err := j.group.signalKill(); err != nil {
+		slog.Error("cannot kill a jail's group", "init", j.pid, "err", err)
+	}
+	j.control.close()
+}
+
+// Close kills the jail, waits until its processes are gone, and frees it.
+func (j *Jail) Close() {
+	j.closed.Do(func() {
+		j.Kill()
+		if err := j.free(); err != nil {
+			// Its ids stay claimed, as something may still run under them.
+			slog.Error("cannot free a jail", "init", j.pid, "err", err)
+			return
+		}
+		j.factory.ids.release(j.firstID)
+	})
+}
+
+func (j *Jail) free() error {
+	if j.group == nil {
+		return nil
+	}
+	if j.pidfd != nil {
+		defer j.pidfd.Close()
+		// Init is the last of its namespace to exit.
+		raw, _ := j.pidfd.SyscallConn() // fails only for a nil file
+		err := errors.Join(j.pidfd.SetReadDeadline(time.Now().Add(teardownTimeout)), raw.Read(func(fd uintptr) bool {
+			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			return n > 0
+		}))
+		if err != nil {
+			return err
+		}
+	}
+	return j.group.Remove()
+}

@@ -1,0 +1,161 @@
+package jail
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// The zygote's root is a small read-only tmpfs, so that copying its mount
+// namespace is cheap and shows nothing of the host:
+//
+//	/proc         the kernel mounts a new proc only where one is in view
+//	/stage/dev    a jail's /dev
+//	/stage/sys    a jail's /sys: copies of the few files that programs read
+//	/stage/proc   where a waiting jail keeps its proc
+//	/stage/root   where its disk arrives
+//	/stage/empty  covers directories
+
+var devices = map[string]uint64{
+	"null": unix.Mkdev(1, 3), "zero": unix.Mkdev(1, 5), "full": unix.Mkdev(1, 7),
+	"random": unix.Mkdev(1, 8), "urandom": unix.Mkdev(1, 9), "tty": unix.Mkdev(5, 0),
+}
+
+var deviceLinks = map[string]string{
+	"fd": "/proc/self/fd", "stdin": "/proc/self/fd/0", "stdout": "/proc/self/fd/1", "stderr": "/proc/self/fd/2",
+	"ptmx": "pts/ptmx",
+}
+
+var sysFiles = []string{
+	"/sys/devices/system/cpu/online", "/sys/devices/system/cpu/possible",
+	"/sys/devices/system/cpu/present", "/sys/devices/system/cpu/kernel_max",
+	"/sys/devices/system/cpu/cpu[0-9]*/topology/*", "/sys/devices/system/cpu/cpu0/cache/index*/*",
+	"/sys/kernel/mm/transparent_hugepage/enabled", "/sys/kernel/mm/transparent_hugepage/hpage_pmd_size",
+}
+
+// What /proc would tell anybody about the host. The rest of its secrets need the real root.
+var (
+	maskedFiles = []string{"cmdline", "config.gz", "diskstats", "interrupts", "kallsyms", "key-users", "keys", "modules", "partitions", "softirqs"}
+	maskedDirs  = []string{"acpi", "asound", "bus", "fs", "irq", "scsi"}
+)
+
+// newTemplate returns the zygote's root as a detached mount.
+func newTemplate() (int, error) {
+	fs, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return -1, fmt.Errorf("open tmpfs: %w", err)
+	}
+	defer closeAll(fs)
+	if err := errors.Join(unix.FsconfigSetString(fs, "mode", "755"), unix.FsconfigCreate(fs)); err != nil {
+		return -1, fmt.Errorf("make tmpfs: %w", err)
+	}
+	mount, err := unix.Fsmount(fs, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NOEXEC)
+	if err != nil {
+		return -1, fmt.Errorf("mount tmpfs: %w", err)
+	}
+	if err = fillTemplate(fmt.Sprintf("/proc/self/fd/%d/", mount)); err == nil {
+		err = unix.MountSetattr(mount, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})
+	}
+	if err != nil {
+		closeAll(mount)
+		return -1, fmt.Errorf("fill /dev and /sys: %w", err)
+	}
+	return mount, nil
+}
+
+func fillTemplate(root string) error {
+	var errs []error
+	for _, dir := range []string{"proc", "stage/dev/pts", "stage/dev/shm", "stage/sys/fs/cgroup", "stage/proc", "stage/root", "stage/empty"} {
+		errs = append(errs, os.MkdirAll(root+dir, 0o755))
+	}
+	for name, number := range devices {
+		path := root + "stage/dev/" + name
+		errs = append(errs, unix.Mknod(path, unix.S_IFCHR, int(number)), os.Chmod(path, 0o666))
+	}
+	for name, target := range deviceLinks {
+		errs = append(errs, os.Symlink(target, root+"stage/dev/"+name))
+	}
+	for _, pattern := range sysFiles {
+		paths, _ := filepath.Glob(pattern) // the patterns are valid
+		for _, path := range paths {
+			if text, err := os.ReadFile(path); err == nil {
+				copied := root + "stage" + path
+				errs = append(errs, os.MkdirAll(filepath.Dir(copied), 0o755), os.WriteFile(copied, text, 0o444))
+			}
+		}
+	}
+	// Undo the daemon's umask.
+	errs = append(errs, filepath.WalkDir(root+"stage", func(path string, d os.DirEntry, err error) error {
+		switch {
+		case err == nil && d.IsDir():
+			return os.Chmod(path, 0o755)
+		case err == nil && d.Type().IsRegular():
+			return os.Chmod(path, 0o444)
+		}
+		return err
+	}))
+	return errors.Join(errs...)
+}
+
+const procFlags = unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC
+
+// enterTemplate leaves the zygote with nothing but the template.
+func (t *table) enterTemplate(template int) {
+	t.mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "")
+	t.privileged("attach template", unix.SYS_MOVE_MOUNT, template, "", unix.AT_FDCWD, "/sys", unix.MOVE_MOUNT_F_EMPTY_PATH)
+	t.call("enter template", unix.SYS_CHDIR, "/sys")
+	t.mount("proc", "proc", "proc", procFlags, "")
+	t.pivot()
+}
+
+// pivot makes the working directory the root, and drops the old one.
+func (t *table) pivot() {
+	t.privileged("pivot_root", unix.SYS_PIVOT_ROOT, ".", ".")
+	t.privileged("detach old root", unix.SYS_UMOUNT2, ".", unix.MNT_DETACH)
+}
+
+// stageMounts makes every mount that does not depend on the disk.
+func (t *table) stageMounts() {
+	t.mount("/stage", "/stage", "", unix.MS_BIND, "")
+	t.call("enter stage", unix.SYS_CHDIR, "/stage")
+	t.mount("dev", "dev", "", unix.MS_BIND, "")
+	t.mount("sys", "sys", "", unix.MS_BIND, "")
+	t.mount("devpts", "dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "ptmxmode=0666,mode=0620,gid=5,max=128")
+	t.mount("proc", "proc", "proc", procFlags, "")
+	// clone3 hides its flags from seccomp.
+	t.writeFile("proc/sys/user/max_user_namespaces", "0")
+	// A changed sysctl is state that capture would miss.
+	t.mount("proc/sys", "proc/sys", "", unix.MS_BIND, "")
+	t.mount("", "proc/sys", "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY|procFlags, "")
+	for _, name := range maskedFiles {
+		t.mount("dev/null", "proc/"+name, "", unix.MS_BIND, "").tolerated = unix.ENOENT
+	}
+	for _, name := range maskedDirs {
+		t.mount("empty", "proc/"+name, "", unix.MS_BIND, "").tolerated = unix.ENOENT
+	}
+	t.pivot()
+}
+
+// enterDisk lays the disk over the stage. Unlike a pivot it unmounts nothing,
+// and so waits for no RCU grace period. Links in a hostile disk can lead only
+// to the stage.
+func (t *table) enterDisk(disk int) {
+	t.privileged("attach disk", unix.SYS_MOVE_MOUNT, disk, "", unix.AT_FDCWD, "root", unix.MOVE_MOUNT_F_EMPTY_PATH)
+	mkdir := func(path string, mode int) {
+		t.call("mkdir "+path, unix.SYS_MKDIR, "root"+path, mode).tolerated = unix.EEXIST
+	}
+	mkdir("/dev", 0o755)
+	mkdir("/proc", 0o555)
+	mkdir("/sys", 0o555)
+	mkdir("/dev/shm", 0o1777)
+	t.mount("root/dev/shm", "dev/shm", "", unix.MS_BIND, "")
+	for _, name := range []string{"dev", "proc", "sys"} {
+		t.mount(name, "root/"+name, "", unix.MS_MOVE, "")
+	}
+	t.call("enter disk", unix.SYS_CHDIR, "root")
+	t.mount(".", "/", "", unix.MS_MOVE, "")
+	t.call("chroot", unix.SYS_CHROOT, ".")
+}

@@ -1,0 +1,110 @@
+package jail
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Command is a program to start in a jail.
+type Command struct {
+	// Paths are tried in turn, until one exists.
+	Paths     []string
+	Argv, Env []string
+	Dir       string
+	// Files become its standard input, output and error. The caller closes them.
+	Files [3]int
+	// TTY makes its standard input its controlling terminal.
+	TTY       bool
+	UID, GID  uint32
+	Groups    []uint32
+	OpenFiles uint64
+	// OnStart is told the pid before OnExit can be, even if Spawn has given up
+	// waiting. It must not wait for any call on the jail.
+	OnStart func(pid int)
+}
+
+// The steps of Spawn that a caller's mistake can fail, as CallError.What has them.
+const (
+	StepFork  = "fork"
+	StepChdir = "chdir"
+	StepExec  = "exec"
+)
+
+// Spawn starts c as a child of init, in a session of its own, and returns its
+// pid in the jail. By then it has left init's code, and so can be captured.
+func (j *Jail) Spawn(ctx context.Context, c Command) (int, error) {
+	t := j.factory.newTable()
+	for _, fd := range c.Files {
+		t.pass(fd)
+	}
+	// Not CLONE_VM: the child is about to lose the privileges that guard init's memory.
+	t.fork(StepFork, unix.SYS_CLONE, unix.CLONE_VFORK|int(unix.SIGCHLD))
+	t.call("setsid", unix.SYS_SETSID)
+	if c.TTY {
+		t.call("take terminal", unix.SYS_IOCTL, 0, unix.TIOCSCTTY, 0)
+		t.call("own terminal", unix.SYS_FCHOWN, 0, c.UID, -1)
+	}
+	files := min(cmp.Or(c.OpenFiles, 4096), MaxOpenFiles())
+	t.setLimit(unix.RLIMIT_NOFILE, files, files)
+	t.call("umask", unix.SYS_UMASK, 0o022)
+	if c.UID != 0 || c.GID != 0 || len(c.Groups) > 0 {
+		groups, _ := binary.Append(nil, le, c.Groups) // fixed-size values always encode
+		t.call("setgroups", unix.SYS_SETGROUPS, len(c.Groups), groups)
+		t.call("setgid", unix.SYS_SETRESGID, c.GID, c.GID, c.GID)
+		t.call("setuid", unix.SYS_SETRESUID, c.UID, c.UID, c.UID)
+	}
+	t.call(StepChdir, unix.SYS_CHDIR, cmp.Or(c.Dir, "/"))
+	t.call("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, t.words(0), 0, 8)
+	argv, env := t.strings(c.Argv), t.strings(c.Env)
+	paths := c.Paths
+	if len(paths) == 0 {
+		paths = c.Argv[:1]
+	}
+	for i, path := range paths {
+		if r := t.call(StepExec, unix.SYS_EXECVE, path, argv, env); i < len(paths)-1 {
+			r.tolerated = unix.ENOENT
+		}
+	}
+	r, err := j.control.run(ctx, t, c.OnStart)
+	if err != nil {
+		return 0, err
+	}
+	return r.pid, nil
+}
+
+// Signal sends a signal as kill(2) in the jail would: a negative pid is a group.
+func (j *Jail) Signal(ctx context.Context, pid int, signal unix.Signal) error {
+	t := j.factory.newTable()
+	t.call("kill", unix.SYS_KILL, pid, int(signal))
+	_, err := j.control.run(ctx, t, nil)
+	return err
+}
+
+// OpenPTY returns both ends of a new terminal of the jail. The master does not block.
+func (j *Jail) OpenPTY(ctx context.Context) (master, slave int, err error) {
+	t := j.factory.newTable()
+	t.call("open a terminal", unix.SYS_OPEN, "/dev/pts/ptmx", unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK)
+	t.call("unlock terminal", unix.SYS_IOCTL, 0, unix.TIOCSPTLCK, t.words(0))
+	t.call("open terminal's slave", unix.SYS_IOCTL, 0, unix.TIOCGPTPEER, unix.O_RDWR|unix.O_NOCTTY)
+	t.giveBack(0, 1)
+	fds, err := j.control.fetch(ctx, t, 2)
+	if err != nil {
+		return -1, -1, err
+	}
+	return fds[0], fds[1], nil
+}
+
+// socket returns a non-blocking socket of the jail's network namespace.
+func (j *Jail) socket(ctx context.Context, family, kind, protocol int) (int, error) {
+	t := j.factory.newTable()
+	t.privileged("open socket", unix.SYS_SOCKET, family, kind|unix.SOCK_NONBLOCK, protocol)
+	t.giveBack(0)
+	fds, err := j.control.fetch(ctx, t, 1)
+	if err != nil {
+		return -1, err
+	}
+	return fds[0], nil
+}
