@@ -1,0 +1,67 @@
+// Package embedded runs a one-member etcd inside this process, for `forkyard
+// up` and for tests. It is one copy of the ledger.
+package embedded
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+)
+
+// Config says where an embedded etcd lives.
+type Config struct {
+	// Dir holds its data. Starting again on the same Dir keeps every record.
+	Dir string
+	// Listen is its host:port; by default a free port on loopback.
+	Listen string
+	// NoSync skips fsync, and is only for tests.
+	NoSync bool
+}
+
+// Server is a running etcd.
+type Server struct{ etcd *embed.Etcd }
+
+// Start returns once the server answers.
+func Start(ctx context.Context, config Config) (*Server, error) {
+	if config.Listen == "" {
+		config.Listen = "127.0.0.1:0"
+	}
+	c := embed.NewConfig()
+	c.Dir = config.Dir
+	c.ListenClientUrls = []url.URL{{Scheme: "http", Host: config.Listen}}
+	c.ListenPeerUrls = nil
+	c.EnableGRPCGateway = false
+	c.UnsafeNoFsync = config.NoSync
+	c.QuotaBackendBytes = 8 << 30
+	// A lone member has nobody to wait for before it elects itself.
+	c.TickMs, c.ElectionMs = 20, 200
+	// Janitors compact sooner. This is for when none runs.
+	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, (10 * time.Minute).String()
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	etcd, err := embed.StartEtcd(c)
+	if err != nil {
+		return nil, fmt.Errorf("starting etcd in %s: %w", config.Dir, err)
+	}
+	select {
+	case <-etcd.Server.ReadyNotify():
+		return &Server{etcd}, nil
+	case err = <-etcd.Err():
+	case <-ctx.Done():
+	}
+	etcd.Server.Stop()
+	etcd.Close()
+	return nil, fmt.Errorf("starting etcd in %s: %w", config.Dir, errors.Join(err, ctx.Err()))
+}
+
+// Endpoints is what to give ledger.Config.
+func (s *Server) Endpoints() []string {
+	return []string{"http://" + s.etcd.Clients[0].Addr().String()}
+}
+
+// Close stops the server.
+func (s *Server) Close() { s.etcd.Close() }

@@ -1,0 +1,310 @@
+package ledger
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+)
+
+const (
+	// MaxFork is the most children that one fork can have.
+	MaxFork = 1 << (4 * childLen)
+	// ForkMemory is how long a fork's key is remembered after its last child has gone.
+	ForkMemory = time.Hour
+	// forkPatience is how long a fork waits for another try with the same key,
+	// before it takes that one for dead.
+	forkPatience = 5 * time.Second
+	// forkReserve is the guards and writes that a fork needs beside its children's.
+	forkReserve = 3
+)
+
+var (
+	errKeyTaken = errors.New("another fork has this key")
+	errAborted  = fmt.Errorf("%w: the fork took too long and was undone", ErrUnavailable)
+)
+
+// Fork creates children from source, a *Snapshot or an *Image as it was read:
+// all of them or none. The caller sets each child's Incarnation, Spec, Labels
+// and TTL; Fork sets the rest, and returns the same slice. It fails with a
+// *ConflictError if source has changed, and a *DeadError if an incarnation is
+// not live. A host that dies during the call may still get children, lost ones.
+//
+// If key has been used, Fork returns what Forked does and repeated is true.
+func (l *Ledger) Fork(ctx context.Context, key string, source Record, children []*Sandbox) (_ []*Sandbox, repeated bool, err error) {
+	f, err := newFork(key, source, children)
+	if err != nil {
+		return nil, false, err
+	}
+	for began := time.Now(); ; {
+		if err = l.tryFork(ctx, f); !errors.Is(err, errKeyTaken) {
+			if err != nil {
+				return nil, false, err
+			}
+			return children, false, nil
+		}
+		res, err := l.read(ctx, kv.Get(familyPrefix+f.family), kv.Get(pendingPrefix+f.family))
+		if err != nil {
+			return nil, false, err
+		}
+		receipt, pending := res.Replies[0].One(), res.Replies[1].One()
+		switch {
+		case receipt.Rev != 0:
+			children, err = l.childrenOf(ctx, receipt, f.receipt)
+			return children, err == nil, err
+		case pending.Rev != 0 && time.Since(began) > forkPatience:
+			err, began = l.AbortFork(ctx, PendingFork{f.family, pending.Rev}), time.Now()
+		default:
+			err = sleep(ctx, 100*time.Millisecond)
+		}
+		if err != nil {
+			return nil, false, err
+		}
+	}
+}
+
+// Forked returns the children of the fork with this key as they are now, or
+// nothing if there was none. One that is gone has only its ID and Destroyed set.
+// Asking first lets a repeated call succeed after its source was deleted.
+func (l *Ledger) Forked(ctx context.Context, key string) ([]*Sandbox, error) {
+	reply, err := l.readOne(ctx, kv.Get(familyPrefix+familyName(key)))
+	if err != nil || len(reply.Pairs) == 0 {
+		return nil, err
+	}
+	return l.childrenOf(ctx, reply.One(), nil)
+}
+
+// childrenOf checks the receipt against want, if that is given.
+func (l *Ledger) childrenOf(ctx context.Context, receipt kv.Pair, want *recordpb.Family) ([]*Sandbox, error) {
+	var m recordpb.Family
+	if err := unmarshal(receipt, &m); err != nil {
+		return nil, err
+	}
+	if want != nil && (want.Source != m.Source || want.Count != m.Count) {
+		return nil, invalid("the key was used to fork %s %d ways", m.Source, m.Count)
+	}
+	ids := make([]string, min(m.Count, MaxFork))
+	for i := range ids {
+		ids[i] = childID(suffix(receipt.Key, familyPrefix, 0), i)
+	}
+	children, err := l.GetSandboxes(ctx, ids)
+	for i, child := range children {
+		if child == nil {
+			children[i] = &Sandbox{ID: ids[i], Destroyed: true}
+		}
+	}
+	return children, err
+}
+
+// A fork is cut into parts that each fit a transaction.
+type fork struct {
+	family   string
+	source   Record
+	receipt  *recordpb.Family
+	parts    []change
+	children [][]*Sandbox // by part
+}
+
+func newFork(key string, source Record, children []*Sandbox) (*fork, error) {
+	if key == "" || len(children) == 0 || len(children) > MaxFork {
+		return nil, invalid("a fork needs a key, and 1 to %d children", MaxFork)
+	}
+	now := time.Now()
+	var first Sandbox
+	switch was := source.stored().(type) {
+	case *Snapshot:
+		first = Sandbox{Root: was.Root, Needs: was.Needs, Parent: was.ID, Saved: &api.Saved{Snapshot: was.ID, At: timestamp(was.Created)}}
+	case *Image:
+		first = Sandbox{Root: was.Root, Needs: was.Needs, Saved: &api.Saved{Snapshot: was.Name, At: timestamp(was.Created)}}
+	default:
+		return nil, invalid("a fork's source must be a snapshot or an image that was read from the ledger")
+	}
+	first.Saved.Digest = first.Root.Digest().String()
+
+	f := &fork{family: familyName(key), source: source}
+	labels := map[string]bool{}
+	for i, s := range children {
+		*s = Sandbox{
+			ID: childID(f.family, i), Incarnation: s.Incarnation, Spec: s.Spec, Labels: s.Labels, TTL: s.TTL,
+			Root: first.Root, Needs: first.Needs, Parent: first.Parent, Line: first.Parent, Saved: first.Saved,
+			Epoch: 1, Generation: 1, Created: now,
+		}
+		if s.TTL > 0 {
+			s.Expires = now.Add(s.TTL)
+		}
+		if i == 0 || !maps.Equal(s.Labels, children[i-1].Labels) {
+			for _, hash := range labelHashes(s.Labels) {
+				labels[hash] = true
+			}
+		}
+		if err := f.add(s); err != nil {
+			return nil, err
+		}
+	}
+	if len(labels) > MaxLabels {
+		return nil, invalid("a fork can have at most %d labels", MaxLabels)
+	}
+	f.receipt = &recordpb.Family{Source: source.String(), Count: uint32(len(children)), Labels: slices.Sorted(maps.Keys(labels))}
+	return f, nil
+}
+
+func (f *fork) add(s *Sandbox) error {
+	n := len(f.parts) - 1
+	if n < 0 || len(f.parts[n].guards) >= kv.MaxNestedCmps-forkReserve ||
+		len(f.parts[n].writes) >= kv.MaxNestedWrites-MaxLabels-2*forkReserve || f.parts[n].bytes >= maxBytes/2 {
+		f.parts, f.children, n = append(f.parts, change{}), append(f.children, nil), n+1
+	}
+	if !s.Paused() {
+		s.Running = s.Root.Packs
+		f.parts[n].requireLive(s.Incarnation)
+	}
+	f.children[n] = append(f.children[n], s)
+	return f.parts[n].putRecord(s)
+}
+
+// begin returns a change that needs the key to be free and the source unchanged.
+func (f *fork) begin() *change {
+	ch := new(change)
+	ch.require(kv.Absent(familyPrefix+f.family), errKeyTaken)
+	ch.require(kv.Absent(pendingPrefix+f.family), errKeyTaken)
+	ch.require(kv.Unchanged(f.source.key(), f.source.revision()), &ConflictError{f.source})
+	return ch
+}
+
+// publish adds the receipt and the label index to ch.
+func (f *fork) publish(ch *change) *change {
+	ch.put(familyPrefix+f.family, mustMarshal(f.receipt))
+	for _, hash := range f.receipt.Labels {
+		ch.put(familyLabelPrefix+hash+f.family, binary.AppendUvarint(nil, uint64(f.receipt.Count)))
+	}
+	return ch
+}
+
+// with adds other's guards and writes to c.
+func (c *change) with(other change) *change {
+	c.guards, c.refusals = append(c.guards, other.guards...), append(c.refusals, other.refusals...)
+	c.writes, c.bytes = append(c.writes, other.writes...), c.bytes+other.bytes
+	return c
+}
+
+func (l *Ledger) tryFork(ctx context.Context, f *fork) (err error) {
+	revs := make([]int64, len(f.parts))
+	if len(f.parts) == 1 {
+		revs[0], err = l.apply(ctx, f.publish(f.begin().with(f.parts[0])))
+	} else {
+		err = l.forkInParts(ctx, f, revs)
+	}
+	if err != nil {
+		return err
+	}
+	for i, children := range f.children {
+		for _, s := range children {
+			s.landed(revs[i])
+		}
+	}
+	return nil
+}
+
+// forkInParts writes the children under a pending root, which holds the source's
+// packs and hides them, and then removes it.
+func (l *Ledger) forkInParts(ctx context.Context, f *fork, revs []int64) (err error) {
+	begin := f.begin()
+	begin.put(pendingPrefix+f.family, mustMarshal(&recordpb.Pending{Root: encodeRoot(*RootOf(f.source.stored()))}))
+	pending := PendingFork{family: f.family}
+	if pending.rev, err = l.apply(ctx, begin); err != nil {
+		return err
+	}
+	err = inChunks(ctx, f.parts, 1, func(ctx context.Context, i int, part []change) (err error) {
+		revs[i], err = l.apply(ctx, pending.guarded().with(part[0]))
+		return err
+	})
+	if err != nil {
+		// If this fails too, a janitor finishes it. The children stay hidden.
+		_ = l.AbortFork(ctx, pending)
+		return err
+	}
+	reveal := f.publish(pending.guarded())
+	reveal.delete(pendingPrefix + f.family)
+	_, err = l.apply(ctx, reveal)
+	return err
+}
+
+// PendingFork is one try at a large fork, whose children are still hidden.
+type PendingFork struct {
+	family string
+	rev    int64
+}
+
+func (p PendingFork) guarded() *change {
+	ch := new(change)
+	ch.require(kv.Unchanged(pendingPrefix+p.family, p.rev), errAborted)
+	return ch
+}
+
+// PendingForks lists the forks that are under way or were left unfinished.
+func (l *Ledger) PendingForks(ctx context.Context) (forks []PendingFork, err error) {
+	reply, err := l.readOne(ctx, kv.Prefix(pendingPrefix).Keys())
+	for _, p := range reply.Pairs {
+		forks = append(forks, PendingFork{suffix(p.Key, pendingPrefix, 0), p.Rev})
+	}
+	return forks, err
+}
+
+// AbortFork makes p fail and removes its children, unless it has ended already.
+// It is safe at any time.
+func (l *Ledger) AbortFork(ctx context.Context, p PendingFork) error {
+	if err := l.abortFork(ctx, p); !errors.Is(err, errAborted) {
+		return err
+	}
+	return nil
+}
+
+func (l *Ledger) abortFork(ctx context.Context, p PendingFork) error {
+	key := pendingPrefix + p.family
+	reply, err := l.readOne(ctx, kv.Get(key))
+	if err != nil || reply.One().Rev != p.rev {
+		return err
+	}
+	var m recordpb.Pending
+	if err := unmarshal(reply.One(), &m); err != nil {
+		return err
+	}
+	if !m.Aborted {
+		// A new revision stops the fork's own writes.
+		m.Aborted = true
+		ch := p.guarded()
+		ch.put(key, mustMarshal(&m))
+		if p.rev, err = l.apply(ctx, ch); err != nil {
+			return err
+		}
+	}
+	for {
+		// A child has at most three keys.
+		reply, err := l.readOne(ctx, kv.Prefix(sandboxPrefix+p.family).First(kv.MaxNestedWrites/4))
+		if err != nil {
+			return err
+		}
+		ch := p.guarded()
+		for _, pair := range reply.Pairs {
+			child, err := decodeSandbox(pair)
+			if err != nil {
+				return err
+			}
+			ch.deleteRecord(child)
+		}
+		last := reply.Count == len(reply.Pairs)
+		if last {
+			ch.delete(key)
+		}
+		if _, err := l.apply(ctx, ch); err != nil || last {
+			return err
+		}
+	}
+}

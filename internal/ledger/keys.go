@@ -1,0 +1,97 @@
+package ledger
+
+import (
+	"crypto/rand"
+	"encoding/base32"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/blake3"
+)
+
+// The key space. Keys are short because etcd holds every one in memory.
+const (
+	// Roots.
+	sandboxPrefix  = "fy/s/" // + id
+	snapshotPrefix = "fy/n/" // + id
+	imagePrefix    = "fy/i/" // + name
+	uploadPrefix   = "fy/u/" // + incarnation + upload
+	pendingPrefix  = "fy/p/" // + family: hides its children
+
+	// A family is the children of one fork, whose ids start with its name.
+	// Labels are indexed by family, which makes a fork 16 times cheaper.
+	familyPrefix      = "fy/f/" // + family
+	familyLabelPrefix = "fy/l/" // + label hash + family: its size
+	shrunkPrefix      = "fy/x/" // + family: it may be empty now
+	forgetPrefix      = "fy/r/" // + time + family: it is empty, and can go then
+
+	// Indexes, written in the same transaction as their records.
+	snapshotLabelPrefix  = "fy/k/" // + label hash + id
+	ownerPrefix          = "fy/o/" // + incarnation + id
+	tombstonePrefix      = "fy/t/" // + id
+	sandboxExpiryPrefix  = "fy/e/" // + time + id
+	snapshotExpiryPrefix = "fy/d/" // + time + id
+
+	memberPrefix      = "fy/m/" // + incarnation: exists until it is fenced
+	beatPrefix        = "fy/b/" // + incarnation: its load; exists while it is live
+	reservationPrefix = "fy/v/" // + incarnation
+	lanePrefix        = "fy/w/" // + a random name
+
+	clusterKey    = "fy/cluster"
+	rosterKey     = "fy/roster" // put whenever a member record may have changed
+	capacityKey   = "fy/capacity"
+	usageKey      = "fy/usage"
+	markKey       = "fy/mark"
+	storedMarkKey = "fy/mark-stored"
+	restoredKey   = "fy/restored"
+)
+
+// Names are lower-case letters and digits, so that ids fit in host names.
+const (
+	alphabet = "0123456789abcdefghjkmnpqrstvwxyz"
+	nameLen  = 16 // 80 bits
+	childLen = 4  // hexadecimal digits
+	timeLen  = 12 // hexadecimal digits, of milliseconds
+)
+
+var nameEncoding = base32.NewEncoding(alphabet).WithPadding(base32.NoPadding)
+
+// DeriveID returns the id that parts stand for: 16 letters and digits. Deriving
+// a snapshot's id from its idempotency key makes a repeated call conflict.
+func DeriveID(parts ...string) string {
+	sum := blake3.Sum256(fmt.Appendf(nil, "%q", parts))
+	return nameEncoding.EncodeToString(sum[:nameLen*5/8])
+}
+
+func randomName() string { return DeriveID(rand.Text()) }
+
+func familyName(key string) string { return DeriveID("fork", key) }
+
+func childID(family string, i int) string { return fmt.Sprintf("%s%0*x", family, childLen, i) }
+
+// Family returns what a sandbox's id shares with those of its siblings.
+func Family(id string) string { return id[:min(len(id), nameLen)] }
+
+// labelHashes returns each label's name in the indexes. Readers check
+// the labels themselves, so a collision would only cost time.
+func labelHashes(labels map[string]string) []string {
+	hashes := make([]string, 0, len(labels))
+	for _, name := range slices.Sorted(maps.Keys(labels)) {
+		hashes = append(hashes, DeriveID("label", name, labels[name]))
+	}
+	return hashes
+}
+
+// timeKey rounds up, so that nothing is due early.
+func timeKey(t time.Time) string {
+	return fmt.Sprintf("%0*x", timeLen, min(max(t.UnixMilli()+1, 0), 1<<(4*timeLen)-1))
+}
+
+// suffix returns what follows prefix and skip more bytes in key.
+func suffix(key, prefix string, skip int) string {
+	rest := strings.TrimPrefix(key, prefix)
+	return rest[min(skip, len(rest)):]
+}

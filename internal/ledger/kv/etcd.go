@@ -1,0 +1,175 @@
+package kv
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// etcd stays with one member until a try fails there, then moves to the next.
+// The stock client takes members in turn, so a frozen one would stall a third
+// of all calls for as long as gRPC's keepalive takes to notice.
+type etcd struct {
+	conns   []*grpc.ClientConn
+	current atomic.Uint32
+}
+
+// Dial returns a Store on the etcd cluster at endpoints, which are URLs or
+// host:port. It connects in the background.
+func Dial(endpoints []string, config *tls.Config) (Store, error) {
+	if len(endpoints) == 0 {
+		return nil, errors.New("no etcd endpoints")
+	}
+	e := new(etcd)
+	for _, endpoint := range endpoints {
+		address, secure := strings.CutPrefix(endpoint, "https://")
+		address, plain := strings.CutPrefix(address, "http://")
+		transport := insecure.NewCredentials()
+		if secure || config != nil && !plain {
+			transport = credentials.NewTLS(config)
+		}
+		conn, err := grpc.NewClient("passthrough:///"+strings.TrimSuffix(address, "/"),
+			grpc.WithTransportCredentials(transport),
+			grpc.WithNoProxy(),
+			// Hosts must be heard again soon after an outage, however long it was.
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: time.Second},
+				MinConnectTimeout: 2 * time.Second,
+			}),
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("etcd endpoint %s: %w", endpoint, err), e.Close())
+		}
+		e.conns = append(e.conns, conn)
+	}
+	e.current.Store(rand.Uint32N(uint32(len(e.conns))))
+	return e, nil
+}
+
+func (e *etcd) Close() (err error) {
+	for _, conn := range e.conns {
+		err = errors.Join(err, conn.Close())
+	}
+	return err
+}
+
+func (e *etcd) try(ctx context.Context, call func(context.Context, pb.KVClient) error) error {
+	// A member cut off from the leader then refuses at once.
+	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
+	i := e.current.Load()
+	err := call(ctx, pb.NewKVClient(e.conns[i]))
+	switch status.Code(err) {
+	case codes.OK:
+		return nil
+	case codes.InvalidArgument:
+		return fmt.Errorf("%w: %w", ErrRejected, err)
+	case codes.OutOfRange:
+		return fmt.Errorf("%w: %w", ErrCompacted, err)
+	}
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		e.current.CompareAndSwap(i, (i+1)%uint32(len(e.conns)))
+	}
+	return fmt.Errorf("%s: %w", strings.TrimPrefix(e.conns[i].Target(), "passthrough:///"), err)
+}
+
+func (e *etcd) Compact(ctx context.Context, rev int64) error {
+	return e.try(ctx, func(ctx context.Context, c pb.KVClient) error {
+		_, err := c.Compact(ctx, &pb.CompactionRequest{Revision: rev})
+		return err
+	})
+}
+
+func (e *etcd) Txn(ctx context.Context, txn Txn) (result Result, err error) {
+	err = e.try(ctx, func(ctx context.Context, c pb.KVClient) error {
+		res, err := c.Txn(ctx, request(txn))
+		if err == nil {
+			result = Result{Succeeded: res.Succeeded, Replies: replies(res), Rev: res.Header.Revision, Cluster: res.Header.ClusterId}
+		}
+		return err
+	})
+	return result, err
+}
+
+func request(txn Txn) *pb.TxnRequest {
+	req := &pb.TxnRequest{Success: requestOps(txn.Then), Failure: requestOps(txn.Else)}
+	for _, c := range txn.If {
+		cmp := &pb.Compare{Key: []byte(c.Key), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: c.Rev}}
+		if c.MinVersion > 0 {
+			cmp.Result, cmp.Target = pb.Compare_GREATER, pb.Compare_VERSION
+			cmp.TargetUnion = &pb.Compare_Version{Version: c.MinVersion - 1}
+		}
+		req.Compare = append(req.Compare, cmp)
+	}
+	return req
+}
+
+func requestOps(ops []Op) []*pb.RequestOp {
+	out := make([]*pb.RequestOp, len(ops))
+	for i, op := range ops {
+		key := []byte(op.Key)
+		switch op.Kind {
+		case KindGet:
+			out[i] = &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{
+				Key: key, RangeEnd: []byte(op.End), Revision: op.Rev, Limit: int64(op.Limit), KeysOnly: op.KeysOnly, CountOnly: op.CountOnly,
+			}}}
+		case KindPut:
+			out[i] = &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: op.Value}}}
+		case KindDelete:
+			out[i] = &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}}
+		case KindTxn:
+			out[i] = nest(grouped(request(*op.Txn)))
+		}
+	}
+	return out
+}
+
+func nest(req *pb.TxnRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: req}}
+}
+
+func grouped(req *pb.TxnRequest) *pb.TxnRequest {
+	if writes := req.Success; len(writes) > MaxNestedCmps {
+		req.Success = nil
+		for group := range slices.Chunk(writes, groupSize) {
+			req.Success = append(req.Success, nest(&pb.TxnRequest{Success: group}))
+		}
+	}
+	return req
+}
+
+func replies(res *pb.TxnResponse) []Reply {
+	out := make([]Reply, len(res.Responses))
+	for i, r := range res.Responses {
+		if nested := r.GetResponseTxn(); nested != nil {
+			out[i].Nested = &Result{Succeeded: nested.Succeeded}
+			if !nested.Succeeded {
+				out[i].Nested.Replies = replies(nested)
+			}
+		} else if read := r.GetResponseRange(); read != nil {
+			out[i].Count = int(read.Count)
+			for _, p := range read.Kvs {
+				out[i].Pairs = append(out[i].Pairs, Pair{Key: string(p.Key), Value: p.Value, Rev: p.ModRevision, Version: p.Version})
+			}
+		}
+	}
+	return out
+}

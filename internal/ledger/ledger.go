@@ -1,0 +1,144 @@
+// Package ledger holds every etcd record and transaction: who owns what, and
+// what is saved. It keeps these invariants itself, whatever its callers do.
+//
+//  1. A record changes only by compare-and-swap, and only while its writer's
+//     incarnation, if it has one, is live.
+//  2. A record comes to hold a pack only from an upload that is still open, or
+//     from another root that the same transaction finds unchanged. So a pack
+//     that no root reaches at some revision is never reached again.
+//  3. A sandbox leaves an incarnation only by that incarnation's own act, or
+//     once it is fenced. Incarnations go from live to dead to fenced, never back.
+//  4. A fork's children appear together or not at all, and once for each key.
+//
+// Every read is linearizable. Every call retries, with a timeout for each try,
+// until it has a definite outcome or its context ends. A write is applied at
+// most once however many tries it takes; lane.go says how.
+package ledger
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+)
+
+// Config says how to reach etcd.
+type Config struct {
+	Endpoints []string
+	TLS       *tls.Config
+}
+
+// Ledger is a connection to one cluster's records. It is safe for concurrent use.
+type Ledger struct {
+	store   kv.Store
+	cluster string
+	lanes   lanes
+	// closed ends with Close.
+	closed context.Context
+	close  context.CancelFunc
+}
+
+// Open waits until etcd answers. In an empty one it starts a new cluster.
+func Open(ctx context.Context, config Config) (*Ledger, error) {
+	store, err := kv.Dial(config.Endpoints, config.TLS)
+	if err != nil {
+		return nil, err
+	}
+	return OpenStore(ctx, store)
+}
+
+// OpenStore is Open on any store, which it takes over.
+func OpenStore(ctx context.Context, store kv.Store) (*Ledger, error) {
+	l := &Ledger{store: store}
+	l.closed, l.close = context.WithCancel(context.Background())
+	res, err := l.retry(ctx, kv.Txn{
+		If:   []kv.Cmp{kv.Absent(clusterKey)},
+		Then: []kv.Op{kv.Put(clusterKey, []byte(randomName())), kv.Get(clusterKey)},
+		Else: []kv.Op{kv.Get(clusterKey)},
+	})
+	if err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	l.cluster = string(res.Replies[len(res.Replies)-1].One().Value)
+	return l, nil
+}
+
+// ClusterID is the random name under which this cluster's packs lie.
+func (l *Ledger) ClusterID() string { return l.cluster }
+
+// Close ends all calls. It retires no incarnation.
+func (l *Ledger) Close() error {
+	l.close()
+	return l.store.Close()
+}
+
+// tryTimeout is short, to leave a frozen member soon, until every member has
+// had a turn. Then it grows, so that an overloaded etcd still gets work done.
+func tryTimeout(try int) time.Duration { return time.Second << min(try/3, 2) }
+
+// try sends txn once, after a pause if it is not the first time.
+func (l *Ledger) try(ctx context.Context, try int, txn kv.Txn) (kv.Result, error) {
+	if try > 0 {
+		if err := sleep(ctx, 5*time.Millisecond<<min(try, 6)); err != nil {
+			return kv.Result{}, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, tryTimeout(try))
+	defer cancel()
+	return l.store.Txn(ctx, txn)
+}
+
+// retry is for transactions that do no harm if applied twice or late.
+func (l *Ledger) retry(ctx context.Context, txn kv.Txn) (kv.Result, error) {
+	for try := 0; ; try++ {
+		res, err := l.try(ctx, try, txn)
+		if err == nil || errors.Is(err, kv.ErrRejected) || errors.Is(err, kv.ErrCompacted) {
+			return res, err
+		}
+		if ctx.Err() != nil || l.closed.Err() != nil {
+			return res, fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(ctx.Err(), err))
+		}
+	}
+}
+
+// read runs at most kv.MaxOps reads at one revision.
+func (l *Ledger) read(ctx context.Context, ops ...kv.Op) (kv.Result, error) {
+	return l.retry(ctx, kv.Txn{Then: ops})
+}
+
+func (l *Ledger) readOne(ctx context.Context, op kv.Op) (kv.Reply, error) {
+	res, err := l.read(ctx, op)
+	if err != nil {
+		return kv.Reply{}, err
+	}
+	return res.Replies[0], nil
+}
+
+// inChunks calls do on consecutive chunks of items, several at a time, with the
+// index at which each starts.
+func inChunks[T any](ctx context.Context, items []T, size int, do func(ctx context.Context, start int, chunk []T) error) error {
+	if len(items) <= size {
+		return do(ctx, 0, items)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for start := 0; start < len(items); start += size {
+		group.Go(func() error { return do(ctx, start, slices.Clip(items[start:min(start+size, len(items))])) })
+	}
+	return group.Wait()
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,227 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/pack"
+)
+
+// A member that renews every RenewInterval with DefaultTerm rides out an etcd
+// election, and is fenced about two terms after it dies.
+const (
+	DefaultTerm   = 6 * time.Second
+	RenewInterval = time.Second
+)
+
+// IncarnationID names one life of a member. It is never used again.
+type IncarnationID string
+
+// Role is what a member does.
+type Role string
+
+// The roles that register.
+const (
+	Host    Role = "host"
+	Janitor Role = "janitor"
+)
+
+// Member is what a host or a janitor says of itself.
+type Member struct {
+	Name    string
+	Role    Role
+	Address string
+	// Term is how long it may act after it sent a renewal. Zero means DefaultTerm.
+	Term  time.Duration
+	Cores uint32
+	// Class says which snapshots it can run.
+	Class string
+}
+
+// Incarnation is a member's own handle on its registration.
+type Incarnation struct {
+	ID IncarnationID
+	Member
+
+	mu sync.Mutex
+	// beats is how often its beat key is known to have been put.
+	beats int64
+	// abandoned has uploads that could not be closed, for Renew to close.
+	abandoned []pack.UploadID
+}
+
+// State is how far an incarnation's life has gone.
+type State uint8
+
+// The states of an incarnation.
+const (
+	// Fenced runs nothing any more. So does every incarnation that has no record.
+	Fenced State = iota
+	// Dead can neither renew nor commit, but its last term may not be over.
+	Dead
+	// Live has not been marked dead.
+	Live
+)
+
+func (s State) String() string { return [...]string{"fenced", "dead", "live"}[s] }
+
+// Status is what the ledger knows of an incarnation. A fenced one has only its ID.
+type Status struct {
+	ID IncarnationID
+	Member
+	State State
+	// Load is from its last renewal, and Beat rises with each.
+	Load *api.Load
+	Beat int64
+	// Heard is when a Members view last saw Beat rise.
+	Heard time.Time
+
+	rev int64
+}
+
+func (m Member) encode(dead bool) ([]byte, error) {
+	return marshal(&recordpb.Member{
+		Name: m.Name, Role: string(m.Role), Address: m.Address, TermNs: int64(m.Term), Cores: m.Cores, Class: m.Class, Dead: dead,
+	})
+}
+
+func decodeStatus(p kv.Pair) (Status, error) {
+	var m recordpb.Member
+	err := unmarshal(p, &m)
+	s := Status{
+		ID: IncarnationID(suffix(p.Key, memberPrefix, 0)), State: Live, rev: p.Rev,
+		Member: Member{Name: m.Name, Role: Role(m.Role), Address: m.Address, Term: time.Duration(m.TermNs), Cores: m.Cores, Class: m.Class},
+	}
+	if m.Dead {
+		s.State = Dead
+	}
+	return s, err
+}
+
+// Register starts a new incarnation. That counts as its first renewal.
+func (l *Ledger) Register(ctx context.Context, m Member) (*Incarnation, error) {
+	if m.Term <= 0 {
+		m.Term = DefaultTerm
+	}
+	value, err := m.encode(false)
+	if err != nil {
+		return nil, err
+	}
+	inc := &Incarnation{ID: IncarnationID(randomName()), Member: m, beats: 1}
+	ch := &change{hints: []string{rosterKey}}
+	ch.put(memberPrefix+string(inc.ID), value)
+	ch.put(beatPrefix+string(inc.ID), mustMarshal(new(api.Load)))
+	if _, err := l.apply(ctx, ch); err != nil {
+		return nil, err
+	}
+	return inc, nil
+}
+
+// Renew reports load, which may be nil. If it succeeds, inc may act until its
+// Term has passed since Renew was called. A *DeadError is final: kill every
+// sandbox and register again. After any other error, call it again.
+func (l *Ledger) Renew(ctx context.Context, inc *Incarnation, load *api.Load) error {
+	key := beatPrefix + string(inc.ID)
+	inc.mu.Lock()
+	beats, abandoned := inc.beats, slices.Clone(inc.abandoned[:min(len(inc.abandoned), kv.MaxOps/2)])
+	inc.mu.Unlock()
+
+	// It takes no lane, so nothing queues before it. Landing late or twice only
+	// makes inc look alive for longer.
+	txn := kv.Txn{
+		If:   []kv.Cmp{{Key: key, MinVersion: beats}},
+		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys()},
+		Else: []kv.Op{kv.Get(key).Keys()},
+	}
+	for _, id := range abandoned {
+		txn.Then = append(txn.Then, kv.Delete(uploadKey(inc.ID, id)))
+	}
+	res, err := l.retry(ctx, txn)
+	if err != nil {
+		return err
+	}
+	if !res.Succeeded {
+		if res.Replies[0].One().Rev != 0 {
+			// etcd has forgotten renewals that it acknowledged.
+			err = l.declareRestored(ctx, kv.Exists(key))
+		}
+		return errors.Join(&DeadError{inc.ID}, err)
+	}
+	inc.mu.Lock()
+	defer inc.mu.Unlock()
+	inc.beats = max(inc.beats, res.Replies[1].One().Version)
+	inc.abandoned = slices.DeleteFunc(inc.abandoned, func(id pack.UploadID) bool { return slices.Contains(abandoned, id) })
+	return nil
+}
+
+// Retire fences an incarnation at once. The caller must know that none of its
+// sandboxes runs: it is that incarnation, or the warden that killed them.
+func (l *Ledger) Retire(ctx context.Context, id IncarnationID) error {
+	ch := &change{hints: []string{rosterKey}}
+	ch.delete(memberPrefix + string(id))
+	ch.delete(beatPrefix + string(id))
+	if _, err := l.apply(ctx, ch); err != nil {
+		return err
+	}
+	return l.closeUploadsOf(ctx, id)
+}
+
+// MarkDead marks s dead, or fails with ErrConflict if it has renewed or changed
+// since it was read, with its load.
+func (l *Ledger) MarkDead(ctx context.Context, s Status) error {
+	ch, err := markDead(s)
+	if err == nil {
+		ch.require(kv.Unchanged(beatPrefix+string(s.ID), s.Beat), ErrConflict)
+		_, err = l.apply(ctx, ch)
+	}
+	return err
+}
+
+func markDead(s Status) (*change, error) {
+	value, err := s.encode(true)
+	ch := &change{hints: []string{rosterKey}}
+	ch.require(kv.Unchanged(memberPrefix+string(s.ID), s.rev), ErrConflict)
+	ch.put(memberPrefix+string(s.ID), value)
+	ch.delete(beatPrefix + string(s.ID))
+	return ch, err
+}
+
+// Fence lets others take the sandboxes of s. The caller must have read s as
+// Dead, and then waited out its Term and a margin.
+func (l *Ledger) Fence(ctx context.Context, s Status) error {
+	if s.State != Dead {
+		return invalid("incarnation %s is %v", s.ID, s.State)
+	}
+	return l.Retire(ctx, s.ID)
+}
+
+// GetMember returns an incarnation's status, without its load.
+func (l *Ledger) GetMember(ctx context.Context, id IncarnationID) (Status, error) {
+	found, err := getAll(ctx, l, memberPrefix, []string{string(id)}, decodeStatus)
+	if len(found) == 0 {
+		return Status{ID: id}, err
+	}
+	return found[0], nil
+}
+
+// fencedOwners returns which of the records' incarnations are fenced.
+func (l *Ledger) fencedOwners(ctx context.Context, records []*Sandbox) (map[IncarnationID]bool, error) {
+	fenced := map[IncarnationID]bool{}
+	var ids []string
+	for _, s := range records {
+		if !s.Paused() && !fenced[s.Incarnation] {
+			fenced[s.Incarnation], ids = true, append(ids, string(s.Incarnation))
+		}
+	}
+	present, err := getAll(ctx, l, memberPrefix, ids, decodeStatus)
+	for _, s := range present {
+		delete(fenced, s.ID)
+	}
+	return fenced, err
+}

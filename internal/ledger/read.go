@@ -1,0 +1,314 @@
+package ledger
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+)
+
+// The size of a page when none is asked for, and at most.
+const (
+	DefaultPage = 1000
+	MaxPage     = 10000
+)
+
+// readSandboxes runs fewer than kv.MaxOps reads of sandbox records, and passes
+// each record to visit with the index of its read, unless its fork is pending
+// at the same revision.
+func (l *Ledger) readSandboxes(ctx context.Context, ops []kv.Op, visit func(op int, s *Sandbox)) ([]kv.Reply, error) {
+	res, err := l.read(ctx, append(slices.Clip(ops), kv.Prefix(pendingPrefix).Keys())...)
+	if err != nil {
+		return nil, err
+	}
+	hidden := map[string]bool{}
+	for _, p := range res.Replies[len(ops)].Pairs {
+		hidden[suffix(p.Key, pendingPrefix, 0)] = true
+	}
+	for i, reply := range res.Replies[:len(ops)] {
+		for _, p := range reply.Pairs {
+			s, err := decodeSandbox(p)
+			if err != nil {
+				return nil, err
+			}
+			if !hidden[Family(s.ID)] {
+				visit(i, s)
+			}
+		}
+	}
+	return res.Replies[:len(ops)], nil
+}
+
+// GetSandboxes returns a record for each id, tombstones included, and nil for
+// an id that has none. It takes any number of ids.
+func (l *Ledger) GetSandboxes(ctx context.Context, ids []string) ([]*Sandbox, error) {
+	records := make([]*Sandbox, len(ids))
+	if len(ids) == 0 {
+		return records, nil
+	}
+	err := inChunks(ctx, ids, kv.MaxOps-1, func(ctx context.Context, start int, ids []string) error {
+		ops := make([]kv.Op, len(ids))
+		for i, id := range ids {
+			ops[i] = kv.Get(sandboxPrefix + id)
+		}
+		_, err := l.readSandboxes(ctx, ops, func(i int, s *Sandbox) { records[start+i] = s })
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return records, nil
+}
+
+// GetSandbox returns one record, which may be a tombstone, or ErrNotFound.
+func (l *Ledger) GetSandbox(ctx context.Context, id string) (*Sandbox, error) {
+	records, err := l.GetSandboxes(ctx, []string{id})
+	if err != nil {
+		return nil, err
+	}
+	if records[0] == nil {
+		return nil, fmt.Errorf("sandbox %s: %w", id, ErrNotFound)
+	}
+	return records[0], nil
+}
+
+// OwnedBy returns the ids of the sandboxes and tombstones that name an
+// incarnation. Some may belong to a pending fork, and have no record yet.
+func (l *Ledger) OwnedBy(ctx context.Context, id IncarnationID) ([]string, error) {
+	prefix := ownerPrefix + string(id)
+	return l.readIndex(ctx, kv.Prefix(prefix), prefix)
+}
+
+// readIndex returns the suffixes of the keys that op reads.
+func (l *Ledger) readIndex(ctx context.Context, op kv.Op, prefix string) ([]string, error) {
+	reply, err := l.readOne(ctx, op.Keys())
+	return suffixes(reply.Pairs, prefix, 0), err
+}
+
+func pageSize(limit int) int {
+	if limit <= 0 {
+		return DefaultPage
+	}
+	return min(limit, MaxPage)
+}
+
+func matches(have, want map[string]string) bool {
+	for name, value := range want {
+		if got, ok := have[name]; !ok || got != value {
+			return false
+		}
+	}
+	return true
+}
+
+// rarest returns the index under prefix of the label that has fewest entries.
+func (l *Ledger) rarest(ctx context.Context, prefix string, labels map[string]string) (string, error) {
+	hashes := labelHashes(labels)
+	if len(hashes) == 1 {
+		return prefix + hashes[0], nil
+	}
+	ops := make([]kv.Op, min(len(hashes), MaxLabels))
+	for i := range ops {
+		ops[i] = kv.Prefix(prefix + hashes[i]).Count()
+	}
+	res, err := l.read(ctx, ops...)
+	best := 0
+	for i, reply := range res.Replies {
+		if reply.Count < res.Replies[best].Count {
+			best = i
+		}
+	}
+	return prefix + hashes[best], err
+}
+
+// ListSandboxes returns up to limit sandboxes that have all of labels, in order
+// of id and without tombstones. page is empty at first and then the last call's
+// next, which is empty at the end. Only the last page may be empty.
+func (l *Ledger) ListSandboxes(ctx context.Context, labels map[string]string, page string, limit int) (found []*Sandbox, next string, err error) {
+	limit = pageSize(limit)
+	index := ""
+	if len(labels) > 0 {
+		if index, err = l.rarest(ctx, familyLabelPrefix, labels); err != nil {
+			return nil, "", err
+		}
+	}
+	for len(found) < limit {
+		ops, end, err := l.nextRanges(ctx, index, page, limit-len(found))
+		if err != nil {
+			return nil, "", err
+		}
+		byOp := make([][]*Sandbox, len(ops))
+		replies, err := l.readSandboxes(ctx, ops, func(i int, s *Sandbox) {
+			if !s.Destroyed && matches(s.Labels, labels) {
+				byOp[i] = append(byOp[i], s)
+			}
+		})
+		if err != nil {
+			return nil, "", err
+		}
+		for i, reply := range replies {
+			found = append(found, byOp[i]...)
+			if n := len(reply.Pairs); n < reply.Count {
+				end = suffix(reply.Pairs[n-1].Key, sandboxPrefix, 0)
+				break
+			}
+		}
+		if page = end; page == "" {
+			break
+		}
+	}
+	if len(found) > limit {
+		return found[:limit], found[limit-1].ID, nil
+	}
+	return found, page, nil
+}
+
+// nextRanges returns reads of about want sandboxes past the id after, from the
+// families in index or from all. end is an id that follows those reads' ranges,
+// or empty if nothing does.
+func (l *Ledger) nextRanges(ctx context.Context, index, after string, want int) (ops []kv.Op, end string, err error) {
+	if index == "" {
+		return []kv.Op{kv.Prefix(sandboxPrefix).After(sandboxPrefix + after).First(want)}, "", nil
+	}
+	// "~" sorts after every child's number.
+	families := kv.Prefix(index).First(kv.MaxOps - 1)
+	if families.Key = index + Family(after); after == Family(after)+"~" {
+		families = families.After(families.Key)
+	}
+	reply, err := l.readOne(ctx, families)
+	if err != nil {
+		return nil, "", err
+	}
+	// Families shrink, so read as many as could fill the page twice.
+	room := 2 * uint64(want)
+	for _, p := range reply.Pairs {
+		family := suffix(p.Key, index, 0)
+		ops, end = append(ops, kv.Prefix(sandboxPrefix+family).After(sandboxPrefix+after).First(want)), family+"~"
+		size, _ := binary.Uvarint(p.Value)
+		if room -= min(room, size); room == 0 {
+			break
+		}
+	}
+	if len(ops) == reply.Count {
+		end = ""
+	}
+	return ops, end, nil
+}
+
+// getAll returns the records under prefix with these names, without absent ones.
+func getAll[R any](ctx context.Context, l *Ledger, prefix string, names []string, decode func(kv.Pair) (R, error)) ([]R, error) {
+	var pairs []kv.Pair
+	for chunk := range slices.Chunk(names, kv.MaxOps) {
+		ops := make([]kv.Op, len(chunk))
+		for i, name := range chunk {
+			ops[i] = kv.Get(prefix + name)
+		}
+		res, err := l.read(ctx, ops...)
+		if err != nil {
+			return nil, err
+		}
+		for _, reply := range res.Replies {
+			pairs = append(pairs, reply.Pairs...)
+		}
+	}
+	return decodeAll(pairs, decode)
+}
+
+func decodeAll[R any](pairs []kv.Pair, decode func(kv.Pair) (R, error)) (records []R, err error) {
+	records = make([]R, len(pairs))
+	for i, p := range pairs {
+		if records[i], err = decode(p); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+func getOne[R any](ctx context.Context, l *Ledger, kind, prefix, name string, decode func(kv.Pair) (*R, error)) (*R, error) {
+	records, err := getAll(ctx, l, prefix, []string{name}, decode)
+	if err != nil {
+		return nil, err
+	}
+	if len(records) == 0 {
+		return nil, fmt.Errorf("%s %s: %w", kind, name, ErrNotFound)
+	}
+	return records[0], nil
+}
+
+// GetSnapshot returns a snapshot or ErrNotFound.
+func (l *Ledger) GetSnapshot(ctx context.Context, id string) (*Snapshot, error) {
+	return getOne(ctx, l, "snapshot", snapshotPrefix, id, decodeSnapshot)
+}
+
+// GetImage returns an image or ErrNotFound.
+func (l *Ledger) GetImage(ctx context.Context, name string) (*Image, error) {
+	return getOne(ctx, l, "image", imagePrefix, name, decodeImage)
+}
+
+// Reread returns r as it is now, or ErrNotFound.
+func (l *Ledger) Reread(ctx context.Context, r Record) (Record, error) {
+	switch r := r.(type) {
+	case *Sandbox:
+		return l.GetSandbox(ctx, r.ID)
+	case *Snapshot:
+		return l.GetSnapshot(ctx, r.ID)
+	default:
+		return l.GetImage(ctx, r.(*Image).Name)
+	}
+}
+
+// ListSnapshots is like ListSandboxes.
+func (l *Ledger) ListSnapshots(ctx context.Context, labels map[string]string, page string, limit int) (found []*Snapshot, next string, err error) {
+	limit = pageSize(limit)
+	index := snapshotPrefix
+	if len(labels) > 0 {
+		if index, err = l.rarest(ctx, snapshotLabelPrefix, labels); err != nil {
+			return nil, "", err
+		}
+	}
+	for len(found) < limit {
+		want := limit - len(found)
+		ids, err := l.readIndex(ctx, kv.Prefix(index).After(index+page).First(want), index)
+		if err != nil {
+			return nil, "", err
+		}
+		records, err := getAll(ctx, l, snapshotPrefix, ids, decodeSnapshot)
+		if err != nil {
+			return nil, "", err
+		}
+		found = append(found, slices.DeleteFunc(records, func(s *Snapshot) bool { return !matches(s.Labels, labels) })...)
+		if len(ids) < want {
+			return found, "", nil
+		}
+		page = ids[want-1]
+	}
+	return found, page, nil
+}
+
+// ListImages returns every image, in order of name.
+func (l *Ledger) ListImages(ctx context.Context) ([]*Image, error) {
+	reply, err := l.readOne(ctx, kv.Prefix(imagePrefix))
+	if err != nil {
+		return nil, err
+	}
+	return decodeAll(reply.Pairs, decodeImage)
+}
+
+// Counts is how many records there are.
+type Counts struct {
+	// Sandboxes leaves tombstones out, but not the children of pending forks.
+	Sandboxes, Tombstones, Snapshots, Images, Uploads int
+}
+
+// Count walks etcd's index in memory, and reads no record.
+func (l *Ledger) Count(ctx context.Context) (Counts, error) {
+	res, err := l.read(ctx, kv.Prefix(sandboxPrefix).Count(), kv.Prefix(tombstonePrefix).Count(),
+		kv.Prefix(snapshotPrefix).Count(), kv.Prefix(imagePrefix).Count(), kv.Prefix(uploadPrefix).Count())
+	if err != nil {
+		return Counts{}, err
+	}
+	r := res.Replies
+	return Counts{Sandboxes: r[0].Count - r[1].Count, Tombstones: r[1].Count, Snapshots: r[2].Count, Images: r[3].Count, Uploads: r[4].Count}, nil
+}

@@ -1,0 +1,236 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+// Record is a *Sandbox, a *Snapshot or an *Image.
+//
+// A record remembers how it was when it was read or last committed. To change
+// one, set fields on it or on a plain copy (next := *s), and commit that. Copies
+// share maps, slices and messages, so replace those instead of editing them.
+type Record interface {
+	String() string
+	key() string
+	revision() int64
+	// packs lists what the record holds.
+	packs() []pack.ID
+	indexKeys() []string
+	encode() ([]byte, error)
+	// stored returns the record as etcd has it at its revision, or nil.
+	stored() Record
+	// landed notes that etcd has the record as it is now, at rev.
+	landed(rev int64)
+}
+
+// Sandbox is a sandbox's record. It is paused if it names no incarnation, and
+// lost if it names a dead one or has Failed.
+type Sandbox struct {
+	ID   string
+	Spec *api.Spec
+	// Labels never change.
+	Labels map[string]string
+	// Parent is the snapshot that it was forked from, and Line the one that it
+	// last took, was forked from or was rolled back to.
+	Parent, Line string
+
+	Incarnation IncarnationID
+	// Epoch rises whenever an incarnation claims the sandbox, and Generation
+	// whenever its state goes backwards.
+	Epoch, Generation uint64
+	// Failed says why the sandbox was lost on a host that is still live.
+	Failed *api.Failure
+	// Destroyed makes this a tombstone, until the host confirms or is fenced.
+	Destroyed bool
+
+	// Root is the last acknowledged state, which Saved describes to clients.
+	Root  snapshot.Root
+	Saved *api.Saved
+	Needs string
+	// Running holds the packs that its host may still read. Commit empties it
+	// on a pause, and sets it to Root's packs on a claim that leaves it empty.
+	Running []pack.ID
+
+	Created time.Time
+	// Expires is zero for never, and is ignored while the sandbox is paused.
+	// Whoever resumes it sets Expires afresh from TTL.
+	TTL     time.Duration
+	Expires time.Time
+	// LastKey is the idempotency key of the last call that changed the record.
+	LastKey string
+
+	// Rev is the etcd revision at which the record was last written.
+	Rev int64
+	was *Sandbox
+}
+
+// Paused reports whether the sandbox is on no host.
+func (s *Sandbox) Paused() bool { return s.Incarnation == "" }
+
+// API describes s to clients. host is its incarnation's status, unless it is paused.
+func (s *Sandbox) API(host Status) *api.Sandbox {
+	out := &api.Sandbox{
+		Id: s.ID, State: api.Sandbox_PAUSED, Generation: s.Generation, Spec: s.Spec, Labels: s.Labels,
+		Parent: s.Parent, Saved: s.Saved, Created: timestamp(s.Created),
+	}
+	if !s.Paused() {
+		out.State, out.Host, out.Expires = api.Sandbox_LIVE, host.Name, timestamp(s.Expires)
+	}
+	if s.Failed != nil || !s.Paused() && host.State != Live {
+		out.State = api.Sandbox_LOST
+	}
+	return out
+}
+
+func (s *Sandbox) String() string   { return "sandbox " + s.ID }
+func (s *Sandbox) key() string      { return sandboxPrefix + s.ID }
+func (s *Sandbox) revision() int64  { return s.Rev }
+func (s *Sandbox) packs() []pack.ID { return slices.Concat(s.Root.Packs, s.Running) }
+
+func (s *Sandbox) indexKeys() []string {
+	if s.Paused() {
+		return nil
+	}
+	keys := []string{ownerPrefix + string(s.Incarnation) + s.ID}
+	if s.Destroyed {
+		return append(keys, tombstonePrefix+s.ID)
+	}
+	if !s.Expires.IsZero() {
+		return append(keys, sandboxExpiryPrefix+timeKey(s.Expires)+s.ID)
+	}
+	return keys
+}
+
+func (s *Sandbox) stored() Record {
+	if s.was == nil || s.was.Rev != s.Rev || s.was.ID != s.ID {
+		return nil
+	}
+	return s.was
+}
+
+func (s *Sandbox) landed(rev int64) {
+	s.Rev, s.was = rev, nil
+	was := *s
+	was.Root.Packs, was.Running = slices.Clone(s.Root.Packs), slices.Clone(s.Running)
+	s.was = &was
+}
+
+// Snapshot is a snapshot's record. api.Snapshot explains its fields.
+type Snapshot struct {
+	// ID should come from DeriveID.
+	ID, Parent, Sandbox    string
+	Spec                   *api.Spec
+	Labels                 map[string]string
+	Created, Expires       time.Time
+	NewBytes, LogicalBytes uint64
+	Root                   snapshot.Root
+	Needs                  string
+
+	// Rev is zero for a snapshot that is to be created.
+	Rev int64
+	was *Snapshot
+}
+
+// API describes s to clients.
+func (s *Snapshot) API() *api.Snapshot {
+	return &api.Snapshot{
+		Id: s.ID, Parent: s.Parent, Sandbox: s.Sandbox, Digest: s.Root.Digest().String(), Spec: s.Spec, Labels: s.Labels,
+		Created: timestamp(s.Created), Expires: timestamp(s.Expires), NewBytes: s.NewBytes, LogicalBytes: s.LogicalBytes,
+	}
+}
+
+func (s *Snapshot) String() string   { return "snapshot " + s.ID }
+func (s *Snapshot) key() string      { return snapshotPrefix + s.ID }
+func (s *Snapshot) revision() int64  { return s.Rev }
+func (s *Snapshot) packs() []pack.ID { return s.Root.Packs }
+
+func (s *Snapshot) indexKeys() (keys []string) {
+	for _, hash := range labelHashes(s.Labels) {
+		keys = append(keys, snapshotLabelPrefix+hash+s.ID)
+	}
+	if !s.Expires.IsZero() {
+		keys = append(keys, snapshotExpiryPrefix+timeKey(s.Expires)+s.ID)
+	}
+	return keys
+}
+
+func (s *Snapshot) stored() Record {
+	if s.was == nil || s.was.Rev != s.Rev || s.was.ID != s.ID {
+		return nil
+	}
+	return s.was
+}
+
+func (s *Snapshot) landed(rev int64) {
+	s.Rev, s.was = rev, nil
+	was := *s
+	was.Root.Packs, was.Labels = slices.Clone(s.Root.Packs), maps.Clone(s.Labels)
+	s.was = &was
+}
+
+// Image is an image's record.
+type Image struct {
+	Name         string
+	Spec         *api.Spec
+	Created      time.Time
+	LogicalBytes uint64
+	Root         snapshot.Root
+	Needs        string
+
+	// Rev is zero for an image that is to be created. To replace one, set the
+	// fields of the record that GetImage returned.
+	Rev int64
+	was *Image
+}
+
+// API describes i to clients.
+func (i *Image) API() *api.Image {
+	return &api.Image{Name: i.Name, Digest: i.Root.Digest().String(), Spec: i.Spec, Created: timestamp(i.Created), LogicalBytes: i.LogicalBytes}
+}
+
+func (i *Image) String() string      { return "image " + i.Name }
+func (i *Image) key() string         { return imagePrefix + i.Name }
+func (i *Image) revision() int64     { return i.Rev }
+func (i *Image) packs() []pack.ID    { return i.Root.Packs }
+func (i *Image) indexKeys() []string { return nil }
+
+func (i *Image) stored() Record {
+	if i.was == nil || i.was.Rev != i.Rev || i.was.Name != i.Name {
+		return nil
+	}
+	return i.was
+}
+
+func (i *Image) landed(rev int64) {
+	i.Rev, i.was = rev, nil
+	was := *i
+	was.Root.Packs = slices.Clone(i.Root.Packs)
+	i.was = &was
+}
+
+// RootOf returns r's Root field.
+func RootOf(r Record) *snapshot.Root {
+	switch r := r.(type) {
+	case *Sandbox:
+		return &r.Root
+	case *Snapshot:
+		return &r.Root
+	default:
+		return &r.(*Image).Root
+	}
+}
+
+func timestamp(t time.Time) *timestamppb.Timestamp {
+	if t.IsZero() {
+		return nil
+	}
+	return timestamppb.New(t)
+}

@@ -1,0 +1,157 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+)
+
+// sweepPage is how many index entries a sweep takes at a time.
+const sweepPage = 2000
+
+// due reads the entries of a time index that are due at now.
+func due(prefix string, now time.Time) kv.Op {
+	return kv.Op{Key: prefix, End: prefix + timeKey(now)}
+}
+
+// eachPage passes the keys in op's range to do, a page at a time.
+func (l *Ledger) eachPage(ctx context.Context, op kv.Op, do func([]kv.Pair) error) error {
+	for {
+		reply, err := l.readOne(ctx, op.First(sweepPage))
+		n := len(reply.Pairs)
+		if err != nil || n == 0 {
+			return err
+		}
+		op = op.After(reply.Pairs[n-1].Key)
+		if err := do(reply.Pairs); err != nil || n == reply.Count {
+			return err
+		}
+	}
+}
+
+func suffixes(pairs []kv.Pair, prefix string, skip int) []string {
+	names := make([]string, len(pairs))
+	for i, p := range pairs {
+		names[i] = suffix(p.Key, prefix, skip)
+	}
+	return names
+}
+
+// Expire deletes the snapshots and destroys the sandboxes whose time is up at now.
+func (l *Ledger) Expire(ctx context.Context, now time.Time) error {
+	over := func(expires time.Time) bool { return !expires.IsZero() && !expires.After(now) }
+	err := l.eachPage(ctx, due(sandboxExpiryPrefix, now).Keys(), func(pairs []kv.Pair) error {
+		_, err := l.destroyIf(ctx, suffixes(pairs, sandboxExpiryPrefix, timeLen), func(s *Sandbox) bool {
+			return !s.Paused() && over(s.Expires)
+		})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return l.eachPage(ctx, due(snapshotExpiryPrefix, now).Keys(), func(pairs []kv.Pair) error {
+		records, err := getAll(ctx, l, snapshotPrefix, suffixes(pairs, snapshotExpiryPrefix, timeLen), decodeSnapshot)
+		if err != nil {
+			return err
+		}
+		var commits []Commit
+		for _, s := range records {
+			if over(s.Expires) {
+				commits = append(commits, Commit{Delete: []Record{s}})
+			}
+		}
+		return unlessConflict(l.CommitEach(ctx, commits))
+	})
+}
+
+// Tombstones deletes those whose incarnation is fenced, and returns the ids of
+// the others by incarnation.
+func (l *Ledger) Tombstones(ctx context.Context) (map[IncarnationID][]string, error) {
+	waiting := map[IncarnationID][]string{}
+	return waiting, l.eachPage(ctx, kv.Prefix(tombstonePrefix).Keys(), func(pairs []kv.Pair) error {
+		left, err := l.destroyIf(ctx, suffixes(pairs, tombstonePrefix, 0), func(s *Sandbox) bool { return s.Destroyed })
+		for _, s := range left {
+			waiting[s.Incarnation] = append(waiting[s.Incarnation], s.ID)
+		}
+		return err
+	})
+}
+
+// Tidy removes the ledger's own leftovers: uploads of dead incarnations, label
+// entries and old receipts of empty families, and unused lanes.
+func (l *Ledger) Tidy(ctx context.Context, now time.Time) error {
+	return errors.Join(
+		l.closeOrphanedUploads(ctx),
+		l.eachPage(ctx, kv.Prefix(shrunkPrefix).Keys(), func(hints []kv.Pair) error {
+			return inChunks(ctx, hints, kv.MaxOps/2, func(ctx context.Context, _ int, hints []kv.Pair) error {
+				return l.retireFamilies(ctx, hints, now)
+			})
+		}),
+		l.eachPage(ctx, due(forgetPrefix, now), func(pairs []kv.Pair) error {
+			changes := make([]*change, len(pairs))
+			for i, p := range pairs {
+				changes[i] = consume(p)
+				changes[i].delete(familyPrefix + suffix(p.Key, forgetPrefix, timeLen))
+			}
+			return unlessConflict(l.applyEach(ctx, changes))
+		}),
+		l.eachPage(ctx, kv.Prefix(lanePrefix), func(pairs []kv.Pair) error {
+			return l.deleteUnchanged(ctx, slices.DeleteFunc(pairs, func(p kv.Pair) bool {
+				var m recordpb.Lane
+				return unmarshal(p, &m) != nil || now.Sub(decodeTime(m.Used)) < laneLifetime
+			}))
+		}))
+}
+
+// retireFamilies takes the hinted families that are empty out of the label
+// index. A family never grows, so it stays empty for as long as its receipt.
+func (l *Ledger) retireFamilies(ctx context.Context, hints []kv.Pair, now time.Time) error {
+	var ops []kv.Op
+	families := suffixes(hints, shrunkPrefix, 0)
+	for _, family := range families {
+		ops = append(ops, kv.Get(familyPrefix+family), kv.Prefix(sandboxPrefix+family).Count())
+	}
+	res, err := l.read(ctx, ops...)
+	if err != nil {
+		return err
+	}
+	changes := make([]*change, len(hints))
+	for i, family := range families {
+		ch, receipt := consume(hints[i]), res.Replies[2*i].One()
+		changes[i] = ch
+		var m recordpb.Family
+		if err := unmarshal(receipt, &m); err != nil {
+			return err
+		}
+		if receipt.Rev == 0 || m.Empty || res.Replies[2*i+1].Count > 0 {
+			continue
+		}
+		ch.require(kv.Unchanged(receipt.Key, receipt.Rev), ErrConflict)
+		for _, hash := range m.Labels {
+			ch.delete(familyLabelPrefix + hash + family)
+		}
+		m.Labels, m.Empty = nil, true
+		ch.put(receipt.Key, mustMarshal(&m))
+		ch.put(forgetPrefix+timeKey(now.Add(ForkMemory))+family, nil)
+	}
+	return unlessConflict(l.applyEach(ctx, changes))
+}
+
+// Revision returns etcd's present revision.
+func (l *Ledger) Revision(ctx context.Context) (int64, error) {
+	res, err := l.read(ctx, kv.Get(clusterKey))
+	return res.Rev, err
+}
+
+// CompactHistory lets etcd forget what came before rev. A ReadRoots or a write
+// that still needs it fails, so keep a few minutes.
+func (l *Ledger) CompactHistory(ctx context.Context, rev int64) error {
+	if err := l.store.Compact(ctx, rev); !errors.Is(err, kv.ErrCompacted) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/pack"
+)
+
+func uploadKey(owner IncarnationID, id pack.UploadID) string {
+	return uploadPrefix + string(owner) + nameEncoding.EncodeToString(id[:])
+}
+
+func decodeUpload(p kv.Pair) (id pack.UploadID, err error) {
+	raw, err := nameEncoding.DecodeString(suffix(p.Key, uploadPrefix, nameLen))
+	if err != nil || copy(id[:], raw) != len(id) {
+		return id, damaged(p, "bad upload id")
+	}
+	return id, nil
+}
+
+// OpenUpload returns a new upload, whose packs are safe from collection until it
+// is closed. Call it before writing the first one.
+func (l *Ledger) OpenUpload(ctx context.Context, inc *Incarnation) (pack.UploadID, error) {
+	id := pack.NewUploadID()
+	ch := new(change)
+	ch.requireLive(inc.ID)
+	ch.put(uploadKey(inc.ID, id), nil)
+	if _, err := l.apply(ctx, ch); err != nil {
+		if errors.Is(err, ErrUnknown) {
+			inc.abandon(id)
+		}
+		return pack.UploadID{}, err
+	}
+	return id, nil
+}
+
+// CloseUpload succeeds for an upload that is closed already. Once it has, no
+// commit from the upload can land, not even one that returned ErrUnknown. If it
+// fails, a later Renew closes the upload.
+func (l *Ledger) CloseUpload(ctx context.Context, inc *Incarnation, id pack.UploadID) error {
+	ch := new(change)
+	ch.delete(uploadKey(inc.ID, id))
+	_, err := l.apply(ctx, ch)
+	if err != nil {
+		inc.abandon(id)
+	}
+	return err
+}
+
+func (inc *Incarnation) abandon(id pack.UploadID) {
+	inc.mu.Lock()
+	defer inc.mu.Unlock()
+	inc.abandoned = append(inc.abandoned, id)
+}
+
+// closeUploadsOf is for an incarnation that can open no more.
+func (l *Ledger) closeUploadsOf(ctx context.Context, owner IncarnationID) error {
+	reply, err := l.readOne(ctx, kv.Prefix(uploadPrefix+string(owner)).Keys())
+	if err != nil {
+		return err
+	}
+	return l.deleteUnchanged(ctx, reply.Pairs)
+}
+
+// closeOrphanedUploads finishes the work of a Retire that was cut short.
+func (l *Ledger) closeOrphanedUploads(ctx context.Context) error {
+	res, err := l.read(ctx, kv.Prefix(uploadPrefix).Keys(), kv.Prefix(beatPrefix).Keys())
+	if err != nil {
+		return err
+	}
+	live := incarnations(res.Replies[1], beatPrefix)
+	return l.deleteUnchanged(ctx, slices.DeleteFunc(res.Replies[0].Pairs, func(p kv.Pair) bool {
+		rest := suffix(p.Key, uploadPrefix, 0)
+		return live[rest[:min(len(rest), nameLen)]]
+	}))
+}
+
+func incarnations(reply kv.Reply, prefix string) map[string]bool {
+	set := make(map[string]bool, len(reply.Pairs))
+	for _, p := range reply.Pairs {
+		set[suffix(p.Key, prefix, 0)] = true
+	}
+	return set
+}
+
+// deleteUnchanged deletes those of pairs that are still as they were read.
+func (l *Ledger) deleteUnchanged(ctx context.Context, pairs []kv.Pair) error {
+	changes := make([]*change, len(pairs))
+	for i, p := range pairs {
+		changes[i] = consume(p)
+	}
+	return unlessConflict(l.applyEach(ctx, changes))
+}
+
+// consume returns a change that deletes p, if it is unchanged.
+func consume(p kv.Pair) *change {
+	ch := new(change)
+	ch.require(kv.Unchanged(p.Key, p.Rev), ErrConflict)
+	ch.delete(p.Key)
+	return ch
+}
+
+// unlessConflict returns the first error that is not a conflict.
+func unlessConflict(errs []error) error {
+	for _, err := range errs {
+		if err != nil && !errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
+	return nil
+}

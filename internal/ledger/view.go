@@ -1,0 +1,163 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+)
+
+// Members is a recent view of every incarnation that is not fenced. It polls,
+// since a watch on a frozen etcd member looks just like a quiet cluster.
+type Members struct {
+	ledger *Ledger
+	loads  bool
+	view   atomic.Pointer[view]
+}
+
+// A view never changes.
+type view struct {
+	rev, roster int64
+	at          time.Time
+	list        []Status
+	index       map[IncarnationID]int
+}
+
+// WatchMembers returns a view with loads, which is refreshed twice a second
+// until ctx ends. It is for gateways.
+func (l *Ledger) WatchMembers(ctx context.Context) (*Members, error) {
+	return l.NewMembers().watch(ctx, RenewInterval/2)
+}
+
+// WatchPeers returns a view without Load, Beat or Heard, which costs etcd one
+// comparison a second. It is for hosts.
+func (l *Ledger) WatchPeers(ctx context.Context) (*Members, error) {
+	m := l.NewMembers()
+	m.loads = false
+	return m.watch(ctx, RenewInterval)
+}
+
+// NewMembers returns an empty view with loads, which only Refresh changes.
+func (l *Ledger) NewMembers() *Members {
+	m := &Members{ledger: l, loads: true}
+	m.view.Store(&view{roster: -1})
+	return m
+}
+
+func (m *Members) watch(ctx context.Context, interval time.Duration) (*Members, error) {
+	if err := m.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	go func() {
+		for sleep(ctx, interval) == nil && m.ledger.closed.Err() == nil {
+			if err := m.Refresh(ctx); err != nil && ctx.Err() == nil && m.ledger.closed.Err() == nil {
+				slog.Warn("reading members", "err", err)
+			}
+		}
+	}()
+	return m, nil
+}
+
+// Refresh makes the view at least as new as the call.
+func (m *Members) Refresh(ctx context.Context) error {
+	old := m.view.Load()
+	var beats []kv.Op
+	if m.loads {
+		beats = []kv.Op{kv.Prefix(beatPrefix)}
+	}
+	res, err := m.ledger.retry(ctx, kv.Txn{
+		If:   []kv.Cmp{kv.Unchanged(rosterKey, old.roster)},
+		Then: beats,
+		Else: append(slices.Clone(beats), kv.Get(rosterKey), kv.Prefix(memberPrefix)),
+	})
+	if err != nil {
+		return err
+	}
+	next := &view{rev: res.Rev, roster: old.roster, at: time.Now(), list: old.list, index: old.index}
+	if !res.Succeeded {
+		if err := next.setRoster(res.Replies[len(beats)].One(), res.Replies[len(beats)+1].Pairs); err != nil {
+			return err
+		}
+	}
+	if m.loads {
+		if err := next.setBeats(old, res.Replies[0].Pairs); err != nil {
+			return err
+		}
+	}
+	// A concurrent refresh wins only if it is newer. If there was none, an
+	// older revision means that etcd was restored.
+	for !m.view.CompareAndSwap(old, next) {
+		if old = m.view.Load(); old.rev >= next.rev {
+			break
+		}
+	}
+	return nil
+}
+
+func (v *view) setRoster(roster kv.Pair, members []kv.Pair) (err error) {
+	if v.list, err = decodeAll(members, decodeStatus); err != nil {
+		return err
+	}
+	slices.SortFunc(v.list, func(a, b Status) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.rev, b.rev)) })
+	v.roster, v.index = roster.Rev, make(map[IncarnationID]int, len(v.list))
+	for i, s := range v.list {
+		v.index[s.ID] = i
+	}
+	return nil
+}
+
+func (v *view) setBeats(old *view, beats []kv.Pair) error {
+	v.list = slices.Clone(v.list)
+	for _, p := range beats {
+		i, ok := v.index[IncarnationID(suffix(p.Key, beatPrefix, 0))]
+		if !ok {
+			continue
+		}
+		s := &v.list[i]
+		if j, ok := old.index[s.ID]; ok && old.list[j].Beat == p.Rev {
+			s.Load, s.Beat, s.Heard = old.list[j].Load, p.Rev, old.list[j].Heard
+			continue
+		}
+		s.Load, s.Beat, s.Heard = new(api.Load), p.Rev, v.at
+		if err := unmarshal(p, s.Load); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// List returns the members in order of name. Callers must not change the slice.
+func (m *Members) List() []Status { return m.view.Load().list }
+
+// Refreshed returns when etcd last answered. Measure a member's silence from
+// its Heard to this, so that an etcd outage does not count.
+func (m *Members) Refreshed() time.Time { return m.view.Load().at }
+
+// Get returns an incarnation's status as of the last refresh. If the view does
+// not have it, it is either new or fenced.
+func (m *Members) Get(id IncarnationID) (Status, bool) {
+	v := m.view.Load()
+	i, ok := v.index[id]
+	if !ok {
+		return Status{ID: id}, false
+	}
+	return v.list[i], true
+}
+
+// Owner returns the status of the incarnation that s names, and asks etcd only
+// if the view is too old to tell. Live and Dead may be out of date; Fenced is final.
+func (m *Members) Owner(ctx context.Context, s *Sandbox) (Status, error) {
+	rev := m.view.Load().rev
+	status, ok := m.Get(s.Incarnation)
+	if ok || s.Paused() || s.Rev != 0 && s.Rev <= rev {
+		return status, nil
+	}
+	err := m.Refresh(ctx)
+	status, _ = m.Get(s.Incarnation)
+	return status, err
+}
