@@ -44,7 +44,11 @@ func ParseUploadID(s string) (UploadID, error) {
 // IDSize is the length of ID.Bytes.
 const IDSize = 16
 
-const scratchBit = 1 << 31
+// The top bits of ID.Seq say what kind of pack it is, so that a reader needs to ask nobody.
+const (
+	scratchBit = 1 << 31
+	sharedBit  = 1 << 30
+)
 
 // ID names a pack.
 type ID struct {
@@ -54,6 +58,9 @@ type ID struct {
 
 // IsScratch reports whether the pack is a local file that is not in the store.
 func (id ID) IsScratch() bool { return id.Seq&scratchBit != 0 }
+
+// IsShared reports whether the pack's writer expected many hosts to want it.
+func (id ID) IsShared() bool { return id.Seq&sharedBit != 0 }
 
 // Compare orders ids as their bytes and their names are ordered.
 func (id ID) Compare(other ID) int {

@@ -25,6 +25,7 @@ type Uploader struct {
 	store  blob.Store
 	upload UploadID
 	keep   func(ID, []byte)
+	kind   uint32 // bits of ID.Seq
 	// Packs hold many callers' chunks, so puts run under the uploader's own context.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -43,6 +44,13 @@ type Uploader struct {
 func NewUploader(store blob.Store, upload UploadID, keep func(ID, []byte)) *Uploader {
 	u := &Uploader{store: store, upload: upload, keep: keep, turn: make(chan struct{}, 1)}
 	u.ctx, u.fail = context.WithCancelCause(context.Background())
+	return u
+}
+
+// NewSharedUploader is NewUploader for what many hosts will want, such as an image. Caches read its packs through peers.
+func NewSharedUploader(store blob.Store, upload UploadID, keep func(ID, []byte)) *Uploader {
+	u := NewUploader(store, upload, keep)
+	u.kind = sharedBit
 	return u
 }
 
@@ -78,7 +86,7 @@ func (u *Uploader) AddRecord(ctx context.Context, record []byte) (Location, erro
 	return loc, nil
 }
 
-func (u *Uploader) openPackLocked() ID { return ID{u.upload, uint32(len(u.puts))} }
+func (u *Uploader) openPackLocked() ID { return ID{u.upload, u.kind | uint32(len(u.puts))} }
 
 // sealLocked starts to put the open pack, once there is room for another put.
 func (u *Uploader) sealLocked(ctx context.Context) error {

@@ -69,16 +69,14 @@ func (b Blob) Hash() chunk.Hash {
 func (b Blob) Packs() []pack.ID { return reach([]link{b.root}) }
 
 // Marshal returns the blob's size, hash and locations, for another process.
-func (b Blob) Marshal() []byte { return marshalValue(kindBranch, b.size, b.root) }
+func (b Blob) Marshal() []byte {
+	e := encoder{kind: kindBranch}
+	e.blob(b)
+	return e.marshal()
+}
 
 // Unmarshal undoes Marshal.
-func (b *Blob) Unmarshal(data []byte) error {
-	size, root, err := unmarshalValue(kindBranch, data)
-	if err == nil {
-		*b = Blob{size, root}
-	}
-	return err
-}
+func (b *Blob) Unmarshal(data []byte) error { return unmarshal(kindBranch, data, b, (*decoder).blob) }
 
 func (b Blob) level() int {
 	level := 0

@@ -143,5 +143,3 @@ func (d *decoder) optionalLink() link {
 }
 
 func (d *decoder) blob() Blob { return Blob{size: int64(d.uint(MaxBlobSize)), root: d.optionalLink()} }
-
-func (d *decoder) tree() Tree { return Tree{root: d.optionalLink()} }

@@ -238,24 +238,22 @@ func (l link) at(loc pack.Location) link {
 	return l
 }
 
-// marshalValue encodes a Root, Tree or Blob by itself, in a node's form but with no checksum.
-func marshalValue(k kind, size int64, l link) []byte {
-	var links []link
-	if !l.isZero() {
-		links = []link{l}
-	}
-	return appendLocations(appendUints(appendHeader(nil, k, links), uint64(size)), links, reach(links))
+// marshal encodes a Root, Tree or Blob by itself: like a node, but with the locations first and no checksum.
+func (e *encoder) marshal() []byte {
+	return append(appendLocations(appendHeader(nil, e.kind, e.links), e.links, reach(e.links)), e.body...)
 }
 
-func unmarshalValue(want kind, data []byte) (size int64, l link, err error) {
+func unmarshal[T any](want kind, data []byte, into *T, decode func(*decoder) T) error {
 	d := &decoder{rest: data}
 	k, links := d.header()
-	if k != want || len(links) > 1 {
+	if k != want {
 		d.fail("a value of another kind")
 	}
-	size = int64(d.uint(MaxBlobSize))
-	if d.locations(links); len(links) == 1 {
-		l = links[0]
+	d.locations(links)
+	d.links = links
+	v := decode(d)
+	if d.finish() == nil {
+		*into = v
 	}
-	return size, l, d.finish()
+	return d.err
 }

@@ -63,7 +63,8 @@ func (r Root) Marshal() []byte {
 	if r.IsZero() {
 		return nil
 	}
-	return marshalValue(kindManifest, 0, r.link())
+	e := encoder{kind: kindManifest, links: []link{r.link()}}
+	return e.marshal()
 }
 
 // Unmarshal undoes Marshal.
@@ -72,14 +73,13 @@ func (r *Root) Unmarshal(data []byte) error {
 		*r = Root{}
 		return nil
 	}
-	_, l, err := unmarshalValue(kindManifest, data)
-	if err == nil && !l.Hash.IsNode() {
-		err = corrupt("a root without a manifest")
-	}
-	if err == nil {
-		*r = rootOf(l)
-	}
-	return err
+	return unmarshal(kindManifest, data, r, func(d *decoder) Root {
+		l := d.link()
+		if !l.Hash.IsNode() {
+			d.fail("a root without a manifest")
+		}
+		return rootOf(l)
+	})
 }
 
 func (r Root) link() link { return link{Ref: r.Manifest, packs: r.Packs} }
@@ -138,7 +138,7 @@ func Write(ctx context.Context, sink pack.Sink, m *Manifest) (Root, error) {
 		return Root{}, err
 	}
 	e := encoder{kind: kindManifest, hints: m.WorkingSet}
-	e.optionalLink(m.Files.root)
+	e.tree(m.Files)
 	e.uint(uint64(len(m.Memory)))
 	for _, b := range m.Memory {
 		e.blob(b)

@@ -2,15 +2,11 @@ package snapshot
 
 import (
 	"bytes"
-	"context"
-	"fmt"
-	"hash/crc32"
-	"io/fs"
 	"maps"
 	"math"
-	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/chunk"
@@ -28,8 +24,80 @@ const (
 )
 
 // Tree is an immutable directory. The zero Tree is an empty one. A directory's own mode, owner and times are in
-// its parent's entry for it.
-type Tree struct{ root link }
+// its parent's entry for it; the top one has them in Self.
+type Tree struct {
+	root link
+	summary
+	self string // an encoded Entry, or empty
+}
+
+// summary tells of all entries below a directory, so that a disk can be set up without reading any.
+type summary struct {
+	maxIno              uint64
+	maxFileSize         int64
+	hasXattrs, hasLinks bool
+}
+
+func (s *summary) add(e *Entry) {
+	s.maxIno = max(s.maxIno, e.Ino, e.Dir.maxIno)
+	s.maxFileSize = max(s.maxFileSize, e.Data.size, e.Dir.maxFileSize)
+	s.hasXattrs = s.hasXattrs || len(e.Xattrs) > 0 || e.Dir.hasXattrs
+	s.hasLinks = s.hasLinks || e.Nlink > 1 && e.Mode&syscall.S_IFMT != syscall.S_IFDIR || e.Dir.hasLinks
+}
+
+// MaxIno returns the highest inode number below the directory.
+func (s summary) MaxIno() uint64 { return s.maxIno }
+
+// MaxFileSize returns the size of the largest file below the directory.
+func (s summary) MaxFileSize() int64 { return s.maxFileSize }
+
+// HasXattrs reports whether anything below the directory has extended attributes.
+func (s summary) HasXattrs() bool { return s.hasXattrs }
+
+// HasLinks reports whether anything below the directory, other than a directory, has more than one name.
+func (s summary) HasLinks() bool { return s.hasLinks }
+
+func (e *encoder) tree(t Tree) {
+	if e.optionalLink(t.root); !t.IsEmpty() {
+		e.uint(t.maxIno, uint64(t.maxFileSize), flag(t.hasXattrs), flag(t.hasLinks))
+	}
+	e.string(t.self)
+}
+
+func (d *decoder) tree() Tree {
+	t := Tree{root: d.optionalLink()}
+	if !t.IsEmpty() {
+		t.summary = summary{d.uint(math.MaxUint64), int64(d.uint(MaxBlobSize)), d.uint(1) == 1, d.uint(1) == 1}
+	}
+	if t.self = d.string(); t.self != "" {
+		self := &decoder{rest: []byte(t.self)}
+		if self.attributes(new(Entry)); self.finish() != nil {
+			d.fail("a directory's own attributes are malformed")
+		}
+	}
+	return t
+}
+
+// WithSelf returns the tree with attributes of its own, for a top directory. Only e's attributes are kept.
+func (t Tree) WithSelf(e Entry) Tree {
+	var self encoder
+	self.attributes(&e)
+	t.self = string(self.body)
+	return t
+}
+
+// Self returns what WithSelf was given; without that, a directory of root's that all may read.
+func (t Tree) Self() Entry {
+	epoch := time.Unix(0, 0).UTC()
+	e := Entry{Mode: syscall.S_IFDIR | 0o755, Nlink: 2, Mtime: epoch, Ctime: epoch, Atime: epoch, Dir: t}
+	if t.self != "" {
+		(&decoder{rest: []byte(t.self)}).attributes(&e) // checked when the tree was decoded
+	}
+	return e
+}
+
+// Ref identifies the directory's entries together with where they are stored. It is zero if there are none.
+func (t Tree) Ref() pack.Ref { return t.root.Ref }
 
 // Entry is one name in a directory. Hard links are entries with the same Ino.
 type Entry struct {
@@ -47,7 +115,12 @@ type Entry struct {
 }
 
 // Hash identifies the tree wherever it is stored.
-func (t Tree) Hash() chunk.Hash { return t.root.Hash }
+func (t Tree) Hash() chunk.Hash {
+	if t.self == "" {
+		return t.root.Hash
+	}
+	return chunk.Sum(append(t.root.Hash[:], t.self...))
+}
 
 // IsEmpty reports whether the directory has no entries.
 func (t Tree) IsEmpty() bool { return t.root.isZero() }
@@ -59,16 +132,14 @@ func (t Tree) DataBytes() int64 { return t.root.bytes }
 func (t Tree) Packs() []pack.ID { return reach([]link{t.root}) }
 
 // Marshal returns the tree's hash and locations, for another process.
-func (t Tree) Marshal() []byte { return marshalValue(kindEntries, 0, t.root) }
+func (t Tree) Marshal() []byte {
+	e := encoder{kind: kindEntries}
+	e.tree(t)
+	return e.marshal()
+}
 
 // Unmarshal undoes Marshal.
-func (t *Tree) Unmarshal(data []byte) error {
-	_, root, err := unmarshalValue(kindEntries, data)
-	if err == nil {
-		t.root = root
-	}
-	return err
-}
+func (t *Tree) Unmarshal(data []byte) error { return unmarshal(kindEntries, data, t, (*decoder).tree) }
 
 // Equal reports whether two entries have the same name, attributes and contents, wherever those are stored.
 func (e Entry) Equal(other Entry) bool {
@@ -84,6 +155,13 @@ func validName(name string) bool {
 
 func (e *encoder) entry(entry *Entry) {
 	e.string(entry.Name)
+	e.attributes(entry)
+	e.string(entry.Link)
+	e.blob(entry.Data)
+	e.tree(entry.Dir)
+}
+
+func (e *encoder) attributes(entry *Entry) {
 	e.uint(uint64(entry.Mode), uint64(entry.UID), uint64(entry.GID), entry.Ino, uint64(entry.Nlink), entry.Rdev)
 	for _, t := range []time.Time{entry.Mtime, entry.Ctime, entry.Atime} {
 		e.uint(uint64(t.Unix()), uint64(t.Nanosecond()))
@@ -93,9 +171,21 @@ func (e *encoder) entry(entry *Entry) {
 		e.string(key)
 		e.string(string(entry.Xattrs[key]))
 	}
-	e.string(entry.Link)
-	e.blob(entry.Data)
-	e.optionalLink(entry.Dir.root)
+}
+
+func (d *decoder) attributes(e *Entry) {
+	e.Mode, e.UID, e.GID = uint32(d.uint(math.MaxUint32)), uint32(d.uint(math.MaxUint32)), uint32(d.uint(math.MaxUint32))
+	e.Ino, e.Nlink, e.Rdev = d.uint(math.MaxUint64), uint32(d.uint(math.MaxUint32)), d.uint(math.MaxUint64)
+	for _, t := range []*time.Time{&e.Mtime, &e.Ctime, &e.Atime} {
+		*t = time.Unix(int64(d.uint(math.MaxUint64)), int64(d.uint(uint64(time.Second-1)))).UTC()
+	}
+	for i := d.count(2); i > 0 && d.err == nil; i-- {
+		if e.Xattrs == nil {
+			e.Xattrs = map[string][]byte{}
+		}
+		key := d.string()
+		e.Xattrs[key] = d.take(d.count(1))
+	}
 }
 
 func decodeEntries(d *decoder) []Entry {
@@ -105,18 +195,7 @@ func decodeEntries(d *decoder) []Entry {
 		if !validName(e.Name) || len(entries) > 0 && entries[len(entries)-1].Name >= e.Name {
 			d.fail("a name is impossible or out of order")
 		}
-		e.Mode, e.UID, e.GID = uint32(d.uint(math.MaxUint32)), uint32(d.uint(math.MaxUint32)), uint32(d.uint(math.MaxUint32))
-		e.Ino, e.Nlink, e.Rdev = d.uint(math.MaxUint64), uint32(d.uint(math.MaxUint32)), d.uint(math.MaxUint64)
-		for _, t := range []*time.Time{&e.Mtime, &e.Ctime, &e.Atime} {
-			*t = time.Unix(int64(d.uint(math.MaxUint64)), int64(d.uint(uint64(time.Second-1)))).UTC()
-		}
-		for i := d.count(2); i > 0 && d.err == nil; i-- {
-			if e.Xattrs == nil {
-				e.Xattrs = map[string][]byte{}
-			}
-			key := d.string()
-			e.Xattrs[key] = d.take(d.count(1))
-		}
+		d.attributes(&e)
 		e.Link, e.Data, e.Dir = d.string(), d.blob(), d.tree()
 		entries = append(entries, e)
 	}
@@ -132,153 +211,4 @@ func decodePages(d *decoder) []string {
 		firsts = append(firsts, d.string())
 	}
 	return firsts
-}
-
-// WriteDir stores a directory, whose entries may come in any order.
-func WriteDir(ctx context.Context, sink pack.Sink, entries []Entry) (Tree, error) {
-	if len(entries) > maxEntries {
-		return Tree{}, fmt.Errorf("a directory of %d entries is over the limit of %d", len(entries), maxEntries)
-	}
-	sorted := make([]*Entry, len(entries))
-	for i := range entries {
-		sorted[i] = &entries[i]
-	}
-	slices.SortFunc(sorted, func(a, b *Entry) int { return strings.Compare(a.Name, b.Name) })
-	index, page, first := encoder{kind: kindPages}, encoder{kind: kindEntries}, 0
-	for i, e := range sorted {
-		if !validName(e.Name) || i > 0 && sorted[i-1].Name == e.Name {
-			return Tree{}, fmt.Errorf("the name %q is invalid or repeated", e.Name)
-		}
-		page.entry(e)
-		cut := i-first >= minPageEntries && crc32.ChecksumIEEE([]byte(e.Name))%pageCutOneIn == 0
-		if !cut && len(page.body) < maxPageBody && i < len(sorted)-1 {
-			continue
-		}
-		l, err := page.store(ctx, sink, link{}, totalBytes(page.links))
-		if err != nil {
-			return Tree{}, err
-		}
-		index.string(sorted[first].Name)
-		index.links, page, first = append(index.links, l), encoder{kind: kindEntries}, i+1
-	}
-	switch len(index.links) {
-	case 0:
-		return Tree{}, nil
-	case 1:
-		return Tree{index.links[0]}, nil
-	}
-	l, err := index.store(ctx, sink, link{}, totalBytes(index.links))
-	return Tree{l}, err
-}
-
-func totalBytes(links []link) (n int64) {
-	for _, l := range links {
-		n += l.bytes
-	}
-	return n
-}
-
-// ReadDir returns a directory's entries, sorted by name. The slice is the caller's, but not the Xattrs in it.
-func ReadDir(ctx context.Context, r Reader, t Tree) ([]Entry, error) {
-	pages, _, err := t.pages(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	preload(ctx, r, refsOf(pages))
-	var entries []Entry
-	for _, l := range pages {
-		page, err := loadKind(ctx, r, l, kindEntries)
-		if err != nil {
-			return nil, err
-		}
-		if n := len(entries); n > 0 && (entries[n-1].Name >= page.entries[0].Name || n+len(page.entries) > maxEntries) {
-			return nil, corrupt("directory %s is out of order or too large", t.Hash())
-		}
-		entries = append(entries, page.entries...)
-	}
-	return entries, nil
-}
-
-// pages returns the nodes that hold the entries, and a lower bound on the names in each.
-func (t Tree) pages(ctx context.Context, r Reader) (pages []link, firsts []string, err error) {
-	if t.IsEmpty() {
-		return nil, nil, nil
-	}
-	n, err := load(ctx, r, t.root)
-	if err != nil {
-		return nil, nil, err
-	}
-	if n.kind == kindPages {
-		return n.links, n.firsts, nil
-	}
-	return []link{t.root}, []string{""}, nil
-}
-
-// Lookup returns the entry at a slash-separated path below t, or fs.ErrNotExist. It follows no symbolic links.
-func Lookup(ctx context.Context, r Reader, t Tree, name string) (Entry, error) {
-	var e Entry
-	for part := range strings.SplitSeq(strings.TrimPrefix(name, "/"), "/") {
-		pages, firsts, err := t.pages(ctx, r)
-		if err != nil {
-			return Entry{}, err
-		}
-		i, found := slices.BinarySearch(firsts, part)
-		if !found {
-			i--
-		}
-		if i < 0 {
-			return Entry{}, fs.ErrNotExist
-		}
-		page, err := loadKind(ctx, r, pages[i], kindEntries)
-		if err != nil {
-			return Entry{}, err
-		}
-		i, found = slices.BinarySearchFunc(page.entries, part, func(e Entry, s string) int { return strings.Compare(e.Name, s) })
-		if !found {
-			return Entry{}, fs.ErrNotExist
-		}
-		e, t = page.entries[i], page.entries[i].Dir
-	}
-	return e, nil
-}
-
-// DiffTrees calls fn for each path whose entry differs, in order and parents first, skipping what the trees share.
-// before is nil for a path that only b has, and after for one that only a has.
-func DiffTrees(ctx context.Context, r Reader, a, b Tree, fn func(path string, before, after *Entry) error) error {
-	return diffTrees(ctx, r, a, b, "", 0, fn)
-}
-
-func diffTrees(ctx context.Context, r Reader, a, b Tree, dir string, depth int, fn func(string, *Entry, *Entry) error) error {
-	if a.Hash() == b.Hash() {
-		return nil
-	}
-	if depth > maxDepth {
-		return errTooDeep
-	}
-	as, err := ReadDir(ctx, r, a)
-	if err != nil {
-		return err
-	}
-	bs, err := ReadDir(ctx, r, b)
-	for err == nil && len(as)+len(bs) > 0 {
-		var before, after *Entry
-		var name string
-		inA := len(bs) == 0 || len(as) > 0 && as[0].Name <= bs[0].Name
-		inB := len(as) == 0 || len(bs) > 0 && bs[0].Name <= as[0].Name
-		a, b = Tree{}, Tree{}
-		if inA {
-			before, name, a, as = &as[0], as[0].Name, as[0].Dir, as[1:]
-		}
-		if inB {
-			after, name, b, bs = &bs[0], bs[0].Name, bs[0].Dir, bs[1:]
-		}
-		if inA && inB && before.Equal(*after) {
-			continue
-		}
-		name = path.Join(dir, name)
-		if err = fn(name, before, after); err == nil {
-			err = diffTrees(ctx, r, a, b, name, depth+1, fn)
-		}
-	}
-	return err
 }
