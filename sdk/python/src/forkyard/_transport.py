@@ -1,0 +1,184 @@
+"""Connect calls in JSON over HTTP/1.1, repeated until their outcome is known."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import json
+import random
+import socket
+import ssl
+import struct
+import sys
+import time
+import uuid
+from collections.abc import AsyncGenerator, AsyncIterator
+from typing import Any
+
+import aiohttp
+
+from . import _wire
+from ._wire import Message
+from .errors import Invalid, Unauthenticated, Unavailable
+
+_ENVELOPE = struct.Struct(">BI")
+_END_OF_STREAM = 2
+_BROKEN = (aiohttp.ClientError, asyncio.TimeoutError, asyncio.IncompleteReadError, OSError)
+_SHUN_SECONDS = 10
+
+
+def new_key() -> str:
+    # Not from `random`: trainers seed that alike in every process.
+    return uuid.uuid4().hex
+
+
+def _frame(message: Message) -> bytes:
+    body = json.dumps(message).encode()
+    return _ENVELOPE.pack(0, len(body)) + body
+
+
+class Attempts:
+    """Paces the tries of one call, and gives up when it has been unavailable for too long."""
+
+    _jitter = random.SystemRandom()
+
+    def __init__(self, patience: float) -> None:
+        self._patience = patience
+        self.progressed()
+
+    def progressed(self) -> None:
+        self._since: float | None = None
+        self._backoff = 0.02
+
+    async def failed(self, error: Unavailable) -> None:
+        """Waits until it is time for the next try, or raises error."""
+        now = time.monotonic()
+        self._since = self._since or now
+        if now - self._since >= self._patience:
+            raise error
+        await asyncio.sleep(max(error.retry_after, self._backoff * self._jitter.uniform(0.5, 1)))
+        self._backoff = min(2 * self._backoff, 1.0)
+
+
+class Transport:
+    #: A try that hears nothing for this many seconds is repeated, on another gateway if there is one.
+    #: Keys make that safe, and it is the only way to leave a gateway that hangs.
+    silence = 60.0
+
+    def __init__(self, urls: str, api_key: str, ca: str | None, patience: float, max_connections: int) -> None:
+        self._urls = [url.strip().rstrip("/") for url in urls.split(",") if url.strip()]
+        if not self._urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
+            raise Invalid(f"FORKYARD_URL is {urls!r}: run `forkyard up`, and source the env file that it writes")
+        self._shunned_until = dict.fromkeys(self._urls, 0.0)
+        self._turn = random.SystemRandom().randrange(len(self._urls))
+        self._headers = {"X-API-Key": api_key, "Connect-Protocol-Version": "1", "Accept-Encoding": "identity"}
+        self._ssl = ssl.create_default_context(cafile=ca) if ca else True
+        self._patience = patience
+        self._max_connections = max_connections
+        self._session: aiohttp.ClientSession | None = None
+
+    async def close(self) -> None:
+        if self._session:
+            session, self._session = self._session, None
+            await session.close()
+
+    def attempts(self) -> Attempts:
+        return Attempts(self._patience)
+
+    async def call(self, method: str, request: Message, *, slow: bool = False) -> Message:
+        """Makes a unary call. A slow one may be silent for any length of time."""
+        attempts, body = self.attempts(), json.dumps(request).encode()
+        while True:
+            try:
+                async with self._post(method, "application/json", body, slow) as response:
+                    answer: Message = json.loads(await response.read())
+                    return answer
+            except Unavailable as error:
+                await attempts.failed(error)
+
+    async def stream(
+        self, method: str, request: Message | AsyncIterator[Message], *, slow: bool = False
+    ) -> AsyncGenerator[Message, None]:
+        """Makes one try at a streaming call. Only the caller knows how to carry on from the middle of it."""
+        body = _frame(request) if isinstance(request, dict) else (_frame(message) async for message in request)
+        async with self._post(method, "application/connect+json", body, slow) as response:
+            while True:
+                flags, size = _ENVELOPE.unpack(await response.content.readexactly(_ENVELOPE.size))
+                message = json.loads(await response.content.readexactly(size))
+                if flags & _END_OF_STREAM:
+                    break
+                yield message
+            await response.content.read()  # so that the connection can be used again
+        if "error" in message:
+            raise _wire.error(message["error"])
+
+    @contextlib.asynccontextmanager
+    async def _post(self, method: str, kind: str, body: Any, slow: bool) -> AsyncIterator[aiohttp.ClientResponse]:
+        url = self._pick()
+        try:
+            async with self._open().post(
+                f"{url}/forkyard.v1.{method}",
+                data=body,
+                headers={"Content-Type": kind},
+                timeout=aiohttp.ClientTimeout(sock_connect=10, sock_read=None if slow else self.silence),
+            ) as response:
+                if response.status != 200:
+                    raise await _refusal(response)
+                yield response
+        except aiohttp.ClientConnectorCertificateError as error:
+            raise Unauthenticated(f"{error}; FORKYARD_CA names the file of a private authority") from error
+        except _BROKEN as error:
+            self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
+            raise Unavailable(f"{url}: {error or type(error).__name__}") from error
+
+    def _pick(self) -> str:
+        now = time.monotonic()
+        urls = [url for url in self._urls if self._shunned_until[url] < now] or self._urls
+        self._turn += 1
+        return urls[self._turn % len(urls)]
+
+    def _open(self) -> aiohttp.ClientSession:
+        if not self._session:
+            limit = _allow_connections(self._max_connections)
+            connector = aiohttp.TCPConnector(limit=limit, ssl=self._ssl, keepalive_timeout=60, socket_factory=_socket)
+            self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
+        return self._session
+
+
+async def _refusal(response: aiohttp.ClientResponse) -> Exception:
+    text = await response.text(errors="replace")
+    with contextlib.suppress(ValueError):
+        message = json.loads(text)
+        if isinstance(message, dict) and isinstance(message.get("code"), str):
+            return _wire.error(message)
+    # Something in front of the gateway answered.
+    kind = {401: Unauthenticated, 403: Unauthenticated, 404: Invalid, 413: Invalid}.get(response.status, Unavailable)
+    return kind(f"{response.url}: HTTP {response.status}: {text[:200].strip()}")
+
+
+def _socket(address: Any) -> socket.socket:
+    """Makes a socket that notices within 15 seconds when its peer is cut off."""
+    sock = socket.socket(*address[:3])
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    if sys.platform == "linux":
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 5)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 15_000)
+    return sock
+
+
+def _allow_connections(wanted: int) -> int:
+    """Raises the soft limit on open files, which is often 1,024, and returns how many connections fit under it."""
+    if sys.platform == "win32":
+        return wanted
+    import resource
+
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    needed = wanted + 1024 if hard == resource.RLIM_INFINITY else min(wanted + 1024, hard)
+    if soft == resource.RLIM_INFINITY:
+        return wanted
+    if soft < needed:
+        with contextlib.suppress(ValueError, OSError):
+            resource.setrlimit(resource.RLIMIT_NOFILE, (needed, hard))
+            soft = needed
+    return min(wanted, max(soft - 1024, soft // 2))

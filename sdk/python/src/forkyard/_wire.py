@@ -1,0 +1,98 @@
+"""Protobuf's JSON mapping, and the errors of the Connect protocol."""
+
+from __future__ import annotations
+
+import base64
+import functools
+import re
+from datetime import datetime, timezone
+from types import UnionType
+from typing import Any, Literal, TypeVar, cast, get_args, get_origin, get_type_hints
+
+from . import errors
+from .types import Saved
+
+T = TypeVar("T")
+Message = dict[str, Any]
+
+_KINDS: dict[str, type[errors.ForkyardError]] = {
+    "REFUSED": errors.Refused,
+    "UNAVAILABLE": errors.Unavailable,
+    "SANDBOX_LOST": errors.SandboxLost,
+    "NOT_FOUND": errors.NotFound,
+    "COMMAND_TIMEOUT": errors.CommandTimeout,
+    "OUT_OF_MEMORY": errors.OutOfMemory,
+    "UNCAPTURABLE": errors.Uncapturable,
+    "CORRUPT": errors.Corrupt,
+    "INVALID": errors.Invalid,
+    "UNAUTHENTICATED": errors.Unauthenticated,
+    "LIMIT_EXCEEDED": errors.LimitExceeded,
+    "INCOMPATIBLE": errors.Incompatible,
+    "ALREADY_EXISTS": errors.AlreadyExists,
+    "MOVED": errors.Unavailable,
+}
+# For errors that carry no Failure. Any other such error leaves the outcome unknown.
+_CODES = {
+    "unauthenticated": errors.Unauthenticated,
+    "invalid_argument": errors.Invalid,
+    "resource_exhausted": errors.Invalid,
+    "unimplemented": errors.Invalid,
+}
+
+
+def encode(data: bytes | str) -> str:
+    return base64.b64encode(data.encode() if isinstance(data, str) else data).decode()
+
+
+def duration(seconds: float | None) -> str | None:
+    return None if seconds is None else f"{seconds:.6f}s"
+
+
+def present(**fields: Any) -> Message:
+    """Returns a message without the fields that are None."""
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def decode(cls: type[T], message: Message) -> T:
+    """Builds a dataclass from a message, which leaves out whatever is zero."""
+    return cls(**{name: _convert(hint, message.get(key)) for name, key, hint in _fields(cast(Any, cls))})
+
+
+@functools.cache
+def _fields(cls: Any) -> list[tuple[str, str, Any]]:
+    return [(name, re.sub("_(.)", lambda m: m[1].upper(), name), hint) for name, hint in get_type_hints(cls).items()]
+
+
+def _convert(hint: Any, value: Any) -> Any:
+    origin = get_origin(hint)
+    if origin is UnionType:
+        return None if value is None else _convert(get_args(hint)[0], value)
+    if origin is list:
+        return [_convert(get_args(hint)[0], item) for item in value or ()]
+    if origin is dict:
+        return value or {}
+    if origin is Literal:
+        return str(value).lower()
+    if hint is datetime:
+        whole, _, fraction = value.rstrip("Z").partition(".")
+        return datetime.fromisoformat(f"{whole}.{fraction[:6]:0<6}").replace(tzinfo=timezone.utc)
+    if hint in (int, str, bool):
+        return hint() if value is None else hint(value)
+    return decode(hint, value or {})
+
+
+def failure(message: Message) -> errors.ForkyardError:
+    """Converts a Failure."""
+    return _KINDS.get(message.get("kind", ""), errors.ForkyardError)(
+        message.get("message", ""),
+        retry_after=float(message.get("retryAfter", "0s")[:-1]),
+        saved=decode(Saved, message["saved"]) if "saved" in message else None,
+    )
+
+
+def error(message: Message) -> errors.ForkyardError:
+    """Converts a Connect error. Gateways give its Failure as JSON too, which spares us a protobuf library."""
+    for detail in message.get("details", ()):
+        if detail.get("type") == "forkyard.v1.Failure" and "debug" in detail:
+            return failure(detail["debug"])
+    return _CODES.get(message.get("code", ""), errors.Unavailable)(message.get("message") or str(message))

@@ -1,0 +1,262 @@
+"""The client of a cluster."""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import weakref
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextlib import aclosing
+
+from . import _wire
+from ._transport import Transport, new_key
+from ._wire import Message, decode, duration, present
+from .errors import ForkyardError, Invalid, Unavailable
+from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot, Egress, Strings, egress
+from .types import Collected, Image, Outcome, SandboxInfo, SnapshotInfo, Status
+
+#: Called with how many sandboxes are done, and how many there are.
+OnProgress = Callable[[int, int], object]
+
+
+class AsyncClient:
+    """A cluster, named by FORKYARD_URL (gateways, separated by commas), FORKYARD_API_KEY and FORKYARD_CA.
+
+    Every call that changes something carries a key. While the cluster is unavailable the call is repeated with
+    that key, for `patience` seconds, so nothing ever happens twice. Each call in flight takes a connection; the
+    process's soft limit on open files is raised to fit `max_connections`, and further calls wait their turn.
+
+    Leaving `async with` closes the connections, and leaves sandboxes as they are.
+    """
+
+    def __init__(
+        self,
+        url: str | None = None,
+        api_key: str | None = None,
+        *,
+        ca: str | None = None,
+        patience: float = 60,
+        max_connections: int = 8192,
+    ) -> None:
+        url = url or os.environ.get("FORKYARD_URL", "")
+        api_key = os.environ.get("FORKYARD_API_KEY", "") if api_key is None else api_key
+        self._transport = Transport(url, api_key, ca or os.environ.get("FORKYARD_CA"), patience, max_connections)
+        # One handle for each sandbox, so that a resume reaches everyone who holds it.
+        self._sandboxes: weakref.WeakValueDictionary[str, AsyncSandbox] = weakref.WeakValueDictionary()
+
+    async def __aenter__(self) -> AsyncClient:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Closes the connections."""
+        await self._transport.close()
+
+    def sandbox(self, id: str) -> AsyncSandbox:
+        """Returns a handle, with no call."""
+        return self._sandboxes.setdefault(id, AsyncSandbox(self, id))
+
+    def snapshot(self, id: str) -> AsyncSnapshot:
+        """Returns a handle, with no call."""
+        return AsyncSnapshot(self, id)
+
+    async def create(
+        self,
+        image: str = "base",
+        *,
+        labels: Strings | None = None,
+        ttl: float | None = None,
+        memory_mb: int | None = None,
+        disk_mb: int | None = None,
+        processes: int | None = None,
+        env: Strings | None = None,
+        user: str | None = None,
+        cwd: str | None = None,
+        network: Egress | None = None,
+        still_between_calls: bool | None = None,
+        host: str | None = None,
+        queue: float | None = None,
+    ) -> AsyncSandbox:
+        """Starts a sandbox from an image.
+
+        Args:
+            labels: Inherited by its snapshots and their children.
+            ttl: Seconds until it is destroyed, unless it is paused.
+            memory_mb, disk_mb, processes: Ceilings, not reservations: 2,048, 10,240 and 1,024 by default.
+            env, user, cwd: Defaults for its commands.
+            network: True opens egress, and a list opens those addresses and ranges. It is closed by default.
+            still_between_calls: Let its processes stand still between calls, so that it can always be parked.
+            host: Overrides placement.
+            queue: Seconds to wait for room before raising Refused.
+        """
+        spec = present(
+            limits=present(memoryMb=memory_mb, diskMb=disk_mb, processes=processes) or None,
+            env=env and dict(env),
+            user=user,
+            workdir=cwd,
+            network=egress(network),
+            stillBetweenCalls=still_between_calls,
+        )
+        return (await self._fork({"image": image, "count": 1}, spec, labels, ttl, host, queue))[0]
+
+    async def pause(
+        self, ids: Iterable[str] | None = None, *, labels: Strings | None = None, on_progress: OnProgress | None = None
+    ) -> list[Outcome]:
+        """Saves the sandboxes with these ids, or with all these labels, and returns once all are acknowledged.
+
+        One failure stops no other. At the end the first is raised, with all of them in its `failures`.
+        """
+        return await self._batch("Pause", ids, labels, on_progress)
+
+    async def resume(
+        self,
+        ids: Iterable[str] | None = None,
+        *,
+        labels: Strings | None = None,
+        host: str | None = None,
+        queue: float | None = None,
+        on_progress: OnProgress | None = None,
+    ) -> list[Outcome]:
+        """Starts those that are paused, and takes lost ones back to their last acknowledged state.
+
+        This client's handles accept that state, and show it by a higher `generation`. Failures are as in `pause`.
+        """
+        return await self._batch("Resume", ids, labels, on_progress, present(host=host, queue=duration(queue)))
+
+    async def destroy(
+        self, ids: Iterable[str] | None = None, *, labels: Strings | None = None, on_progress: OnProgress | None = None
+    ) -> list[Outcome]:
+        """Removes sandboxes. Failures are as in `pause`."""
+        return await self._batch("Destroy", ids, labels, on_progress)
+
+    async def sandboxes(self, *, labels: Strings | None = None) -> list[SandboxInfo]:
+        """Lists the sandboxes that have all these labels."""
+        return [decode(SandboxInfo, item) async for item in self._list("Sandboxes", labels)]
+
+    async def snapshots(self, *, labels: Strings | None = None) -> list[SnapshotInfo]:
+        """Lists the snapshots that have all these labels."""
+        return [decode(SnapshotInfo, item) async for item in self._list("Snapshots", labels)]
+
+    async def images(self) -> list[Image]:
+        """Lists the images."""
+        return [decode(Image, item) for item in (await self._transport.call("Yard/ListImages", {})).get("images", ())]
+
+    async def import_image(self, name: str, tar: str | os.PathLike[str], *, env: Strings | None = None) -> Image:
+        """Makes an image of an uncompressed tar of a root file system. `forkyard image import` reads other forms."""
+
+        async def messages() -> AsyncIterator[Message]:
+            yield {"name": name, "spec": {"env": dict(env or {})}}
+            while data := await asyncio.to_thread(file.read, 1 << 20):
+                yield {"tar": _wire.encode(data)}
+
+        with await asyncio.to_thread(lambda: open(tar, "rb")) as file:  # noqa: SIM115
+            answers = [answer async for answer in self._transport.stream("Yard/ImportImage", messages(), slow=True)]
+        return decode(Image, answers[0])
+
+    async def delete_image(self, name: str) -> None:
+        """Removes an image. Sandboxes and snapshots that came from it are unharmed."""
+        await self._transport.call("Yard/DeleteImage", {"id": name})
+
+    async def status(self, *, quick: bool = False) -> Status:
+        """Describes the cluster. A quick one uses what hosts last reported, and does not measure the store."""
+        return decode(Status, await self._transport.call("Yard/Status", {"quick": quick}, slow=not quick))
+
+    async def gc(self) -> Collected:
+        """Runs one whole cycle of expiry, compaction and garbage collection."""
+        return decode(Collected, await self._transport.call("Yard/Collect", {}, slow=True))
+
+    async def evict(self, *, host: str | None = None) -> None:
+        """Empties the caches of one host, or of all. This is for benchmarks."""
+        await self._transport.call("Yard/Evict", present(host=host), slow=True)
+
+    async def _list(self, what: str, labels: Strings | None) -> AsyncIterator[Message]:
+        page = ""
+        while True:
+            answer = await self._transport.call(f"Yard/List{what}", {"labels": dict(labels or {}), "page": page})
+            for item in answer.get(what.lower(), ()):
+                yield item
+            if not (page := answer.get("nextPage", "")):
+                return
+
+    async def _fork(
+        self,
+        source: Message,
+        spec: Message,
+        labels: Strings | None,
+        ttl: float | None,
+        host: str | None,
+        queue: float | None,
+    ) -> AsyncGroup:
+        if not 0 < source["count"] < 1 << 32:
+            raise Invalid(f"cannot fork {source['count']} ways")
+        request = present(
+            **source,
+            key=new_key(),
+            spec=spec,
+            labels=dict(labels or {}),
+            ttl=duration(ttl),
+            host=host,
+            queue=duration(queue),
+        )
+        group = AsyncGroup()
+        for child in (await self._transport.call("Yard/Fork", request, slow=bool(queue)))["sandboxes"]:
+            group.append(self.sandbox(child["id"]))
+            group[-1]._adopt(child)
+        return group
+
+    async def _batch(
+        self,
+        method: str,
+        ids: Iterable[str] | None,
+        labels: Strings | None,
+        on_progress: OnProgress | None,
+        options: Message | None = None,
+    ) -> list[Outcome]:
+        if (ids is None) == (not labels):
+            raise Invalid("name the sandboxes either by ids or by labels")
+        request = {"key": new_key(), **(options or {})}
+        chosen: Message = (
+            {"labels": dict(labels)} if labels else {"ids": [ids] if isinstance(ids, str) else list(ids or ())}
+        )
+        done: dict[str, Outcome] = {}
+        failures: dict[str, ForkyardError] = {}
+        attempts, total = self._transport.attempts(), 0
+        while any(chosen.values()):
+            try:
+                async with aclosing(self._transport.stream(f"Yard/{method}", request | chosen, slow=True)) as pages:
+                    async for page in pages:
+                        for outcome in page.get("outcomes", ()):
+                            id = outcome["id"]
+                            if "failure" in outcome:
+                                if id not in done:
+                                    failures[id] = _wire.failure(outcome["failure"])
+                                continue
+                            if id not in done:
+                                attempts.progressed()
+                            done[id] = decode(Outcome, outcome)
+                            failures.pop(id, None)
+                            if method == "Resume" and (handle := self._sandboxes.get(id)):
+                                handle._adopt(outcome)
+                        total = max(total, int(page.get("total", 0)))
+                        if on_progress:
+                            on_progress(len(done), total)
+            except Unavailable as error:
+                await attempts.failed(error)
+                continue
+            # The stream was whole, so only the undecided need be asked about again.
+            undecided = {id: error for id, error in failures.items() if isinstance(error, Unavailable)}
+            chosen = {"ids": list(undecided)}
+            try:
+                if undecided:
+                    await attempts.failed(next(iter(undecided.values())))
+            except Unavailable:
+                break
+        if failures:
+            id, first = next(iter(failures.items()))
+            summary = f"{len(failures)} of {total} sandboxes failed; {id}: {first}" if total > 1 else str(first)
+            whole = type(first)(summary, retry_after=first.retry_after, saved=first.saved)
+            whole.failures = failures
+            raise whole
+        return list(done.values())

@@ -1,0 +1,112 @@
+"""Commands, whose output arrives exactly once however often its stream is cut."""
+
+from __future__ import annotations
+
+import base64
+import codecs
+import signal
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from contextlib import aclosing
+from typing import TYPE_CHECKING, Literal
+
+from . import _wire
+from ._wire import Message
+from .errors import ForkyardError, Unavailable
+from .types import Output, Result
+
+if TYPE_CHECKING:
+    from .sandbox import AsyncSandbox
+
+OnText = Callable[[str], object]
+_STREAMS: tuple[Literal["stdout", "stderr"], ...] = ("stdout", "stderr")
+
+
+class AsyncCommand:
+    """A command in a sandbox. It outlives this handle, and carries on through pauses and in forks.
+
+    `async for piece in command` yields its output as it comes.
+    """
+
+    def __init__(self, sandbox: AsyncSandbox, id: str) -> None:
+        self.id = id
+        #: Its process id inside the sandbox, once known.
+        self.pid: int | None = None
+        self._sandbox = sandbox
+        self._output = {stream: bytearray() for stream in _STREAMS}
+        self._exit: Message | None = None
+
+    def __repr__(self) -> str:
+        return f"<Command {self.id} in {self._sandbox.id}>"
+
+    async def __aiter__(self) -> AsyncIterator[Output]:
+        async with aclosing(self._follow("Attach", {"command": self.id})) as pieces:
+            async for piece in pieces:
+                yield piece
+
+    async def wait(self, *, on_stdout: OnText | None = None, on_stderr: OnText | None = None) -> Result:
+        """Waits for the command to end. The callbacks get the output that this handle has not yet seen."""
+        return await self._finish("Attach", {"command": self.id}, on_stdout, on_stderr)
+
+    async def send(self, data: bytes | str = b"", *, close: bool = False) -> None:
+        """Writes to its terminal, or to the stdin that `keep_stdin` left open, and then closes that if asked."""
+        await self._sandbox._call("Guest/Input", command=self.id, data=_wire.encode(data), close=close)
+
+    async def kill(self, signal: int = signal.SIGKILL) -> None:
+        """Sends it a signal."""
+        await self._sandbox._call("Guest/Signal", command=self.id, signal=int(signal))
+
+    async def resize(self, rows: int, cols: int) -> None:
+        """Sets the size of its terminal."""
+        await self._sandbox._call("Guest/Resize", command=self.id, window={"rows": rows, "cols": cols})
+
+    async def _finish(
+        self, method: str, request: Message, on_stdout: OnText | None, on_stderr: OnText | None
+    ) -> Result:
+        callbacks = {"stdout": on_stdout, "stderr": on_stderr}
+        decoders = {stream: codecs.getincrementaldecoder("utf-8")("replace") for stream in _STREAMS}
+        try:
+            async with aclosing(self._follow(method, request)) as pieces:
+                async for piece in pieces:
+                    if (callback := callbacks[piece.stream]) and (text := decoders[piece.stream].decode(piece.data)):
+                        callback(text)
+        except ForkyardError as error:
+            error.stdout, error.stderr = (self._output[stream].decode(errors="replace") for stream in _STREAMS)
+            raise
+        assert self._exit is not None
+        return Result(
+            exit_code=self._exit.get("code", 0),
+            stdout_bytes=bytes(self._output["stdout"]),
+            stderr_bytes=bytes(self._output["stderr"]),
+            signal=self._exit.get("signal", 0),
+            snapshot=self._exit.get("snapshot", {}).get("id"),
+        )
+
+    async def _follow(self, method: str, request: Message) -> AsyncGenerator[Output, None]:
+        """Yields new output until the command ends or, if the request is for the background, until it starts."""
+        transport, target = self._sandbox._transport, self._sandbox._target()
+        if method == "Exec":
+            target["key"] = self.id
+        attempts = transport.attempts()
+        while self._exit is None:
+            # The offsets are this stream's own, since several may follow one command at once.
+            offsets = {stream: len(self._output[stream]) for stream in _STREAMS}
+            message = {**request, "target": target, **{f"{stream}Offset": at for stream, at in offsets.items()}}
+            try:
+                async with aclosing(transport.stream(f"Guest/{method}", message)) as events:
+                    async for event in events:
+                        attempts.progressed()
+                        if "started" in event:
+                            # From here on a retry must find this very state, or it would run the command again.
+                            target["generation"] = self._sandbox._observe(event["started"])
+                            self.pid = event["started"].get("pid", 0)
+                        self._exit = event.get("exit", self._exit)
+                        for stream in _STREAMS:
+                            if data := base64.b64decode(event.get(stream, "")):
+                                self._output[stream] += data[len(self._output[stream]) - offsets[stream] :]
+                                offsets[stream] += len(data)
+                                yield Output(stream, data)
+                raise Unavailable("the stream ended before the command did")
+            except Unavailable as error:
+                if self._exit is not None or (request.get("background") and self.pid is not None):
+                    return
+                await attempts.failed(error)

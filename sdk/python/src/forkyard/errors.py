@@ -1,0 +1,73 @@
+"""Every failure of the infrastructure is an exception, so that none can be scored as a reward."""
+
+from __future__ import annotations
+
+from .types import Saved
+
+
+class ForkyardError(Exception):
+    """The base of all errors."""
+
+    def __init__(self, message: str, *, retry_after: float = 0.0, saved: Saved | None = None) -> None:
+        super().__init__(message)
+        #: Seconds to wait before trying again.
+        self.retry_after = retry_after
+        #: With SandboxLost, the acknowledged state that `resume` returns to.
+        self.saved = saved
+        #: From a call on many sandboxes, each one that failed, by id. The others are done.
+        self.failures: dict[str, ForkyardError] = {}
+        #: From a command, what it wrote before the error.
+        self.stdout = ""
+        self.stderr = ""
+
+
+class Refused(ForkyardError):
+    """Memory or storage is short. Nothing happened; try again after `retry_after` seconds."""
+
+
+class Unavailable(ForkyardError):
+    """The outcome cannot be decided now, though the client has retried for as long as its patience."""
+
+
+class SandboxLost(ForkyardError):
+    """The sandbox's live state is gone. Every call says so until `resume`, which returns it to `saved`."""
+
+
+class NotFound(ForkyardError):
+    """There is no such sandbox, snapshot, image, command or file."""
+
+
+class CommandTimeout(ForkyardError):
+    """The command ran past its timeout, and was killed."""
+
+
+class OutOfMemory(ForkyardError):
+    """The sandbox passed its own memory limit."""
+
+
+class LimitExceeded(ForkyardError):
+    """The sandbox passed its own limit on disk, output or processes."""
+
+
+class Uncapturable(ForkyardError):
+    """A process holds state that cannot be saved. The sandbox runs on unharmed."""
+
+
+class Corrupt(ForkyardError):
+    """Stored data failed its checksum, or is missing."""
+
+
+class Invalid(ForkyardError):
+    """The request makes no sense."""
+
+
+class Unauthenticated(ForkyardError):
+    """The API key is missing or wrong."""
+
+
+class Incompatible(ForkyardError):
+    """No host's CPU and kernel can run the snapshot."""
+
+
+class AlreadyExists(ForkyardError):
+    """The name is taken."""

@@ -1,0 +1,303 @@
+"""Handles on sandboxes and snapshots."""
+
+from __future__ import annotations
+
+import base64
+from collections.abc import Mapping, Sequence
+from contextlib import aclosing
+from typing import TYPE_CHECKING, Any
+
+from . import _wire
+from ._transport import new_key
+from ._wire import Message, decode, duration, present
+from .command import AsyncCommand, OnText
+from .errors import Invalid, Unavailable
+from .types import Change, CommandInfo, FileInfo, Image, Result, SandboxInfo, SnapshotInfo
+
+if TYPE_CHECKING:
+    from .client import AsyncClient
+
+Strings = Mapping[str, str]
+#: Whether a sandbox may reach the outside, or the addresses and CIDR ranges that it may.
+Egress = bool | Sequence[str]
+
+_WRITE_SIZE = 4 << 20
+
+
+class AsyncSandbox:
+    """A sandbox. Any call to a paused one resumes it. Leaving `async with` destroys it.
+
+    The handle remembers the generation that it first saw, and only `resume` and `rollback` move that on.
+    So state never goes backwards unnoticed: after a loss every call raises SandboxLost until `resume`.
+    """
+
+    def __init__(self, client: AsyncClient, id: str) -> None:
+        self.id = id
+        #: Zero until the first answer.
+        self.generation = 0
+        #: Where this client last forked or resumed it.
+        self.host = ""
+        self._client = client
+        self._transport = client._transport
+
+    def __repr__(self) -> str:
+        return f"<Sandbox {self.id}>"
+
+    async def __aenter__(self) -> AsyncSandbox:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.destroy()
+
+    async def exec(
+        self,
+        command: str | Sequence[str],
+        *,
+        timeout: float | None = None,
+        stdin: bytes | str = b"",
+        env: Strings | None = None,
+        cwd: str | None = None,
+        user: str | None = None,
+        on_stdout: OnText | None = None,
+        on_stderr: OnText | None = None,
+        max_output: int | None = None,
+        snapshot: bool = False,
+    ) -> Result:
+        """Runs a bash script, or an argument list, exactly once. What it starts in the background outlives it.
+
+        Past `timeout` seconds it is killed, and CommandTimeout is raised. Cancelling the call leaves it running.
+        With `snapshot`, one is taken when it ends.
+        """
+        request = _command(command, timeout, stdin, env, cwd, user, maxOutput=max_output, snapshot=snapshot)
+        return await AsyncCommand(self, new_key())._finish("Exec", request, on_stdout, on_stderr)
+
+    async def start(
+        self,
+        command: str | Sequence[str],
+        *,
+        timeout: float | None = None,
+        stdin: bytes | str = b"",
+        env: Strings | None = None,
+        cwd: str | None = None,
+        user: str | None = None,
+        keep_stdin: bool = False,
+        pty: tuple[int, int] | None = None,
+    ) -> AsyncCommand:
+        """Starts a command in the background, on a terminal of `pty=(rows, cols)` if asked."""
+        window = pty and {"rows": pty[0], "cols": pty[1]}
+        request = _command(command, timeout, stdin, env, cwd, user, background=True, keepStdin=keep_stdin, pty=window)
+        started = AsyncCommand(self, new_key())
+        async for _ in started._follow("Exec", request):
+            pass
+        return started
+
+    def command(self, id: str) -> AsyncCommand:
+        """Returns a handle on a command that was started before, here or in an ancestor, with no call."""
+        return AsyncCommand(self, id)
+
+    async def commands(self) -> list[CommandInfo]:
+        """Lists the commands that are still running."""
+        answer = await self._transport.call("Guest/ListCommands", self._target())
+        self._observe(answer)
+        return [decode(CommandInfo, command) for command in answer.get("commands", ())]
+
+    async def read(self, path: str, *, offset: int = 0, length: int | None = None) -> bytes:
+        """Returns a file's bytes."""
+        data, target, attempts = bytearray(), self._target(), self._transport.attempts()
+        while length is None or len(data) < length:
+            request = present(target=target, path=path, offset=offset + len(data), length=length and length - len(data))
+            try:
+                async with aclosing(self._transport.stream("Guest/ReadFile", request)) as pieces:
+                    async for piece in pieces:
+                        attempts.progressed()
+                        target["generation"] = self._observe(piece) or target["generation"]
+                        data += base64.b64decode(piece.get("data", ""))
+                break
+            except Unavailable as error:
+                await attempts.failed(error)
+        return bytes(data)
+
+    async def write(self, path: str, data: bytes | str, *, mode: int | None = None, user: str | None = None) -> None:
+        """Creates or replaces a file, and its parents as needed."""
+        data = data.encode() if isinstance(data, str) else data
+        for offset in range(0, len(data) or 1, _WRITE_SIZE):
+            piece = _wire.encode(data[offset : offset + _WRITE_SIZE])
+            await self._call(
+                "Guest/WriteFile", path=path, data=piece, offset=offset, keep=offset > 0, mode=mode, user=user
+            )
+
+    async def stat(self, path: str) -> FileInfo:
+        """Describes a path, without following a link."""
+        return decode(FileInfo, (await self._call("Guest/Stat", path=path))["info"])
+
+    async def listdir(self, path: str) -> list[FileInfo]:
+        """Describes what is in a directory."""
+        return [decode(FileInfo, entry) for entry in (await self._call("Guest/ListDir", path=path)).get("entries", ())]
+
+    async def mkdir(self, path: str) -> None:
+        """Creates a directory, and its parents as needed."""
+        await self._call("Guest/MakeDir", path=path)
+
+    async def remove(self, path: str) -> None:
+        """Deletes a file, or a directory and all in it."""
+        await self._call("Guest/Remove", path=path)
+
+    async def move(self, source: str, destination: str) -> None:
+        """Renames a file or a directory."""
+        await self._call("Guest/Move", **{"from": source, "to": destination})
+
+    async def info(self) -> SandboxInfo:
+        """Reads the sandbox's record and what it now uses. This does not resume it."""
+        return decode(SandboxInfo, await self._transport.call("Yard/GetSandbox", {"id": self.id}))
+
+    async def update(self, *, ttl: float | None = None, network: Egress | None = None) -> None:
+        """Sets its time to live, in seconds from now (zero is for ever), or what it may reach."""
+        await self._call("Yard/Update", ttl=duration(ttl), network=egress(network))
+
+    async def snapshot(self, *, labels: Strings | None = None, ttl: float | None = None) -> AsyncSnapshot:
+        """Saves memory, processes and files, and returns once storage has acknowledged them. The sandbox runs on."""
+        answer = await self._call("Yard/TakeSnapshot", labels=labels and dict(labels), ttl=duration(ttl))
+        return AsyncSnapshot(self._client, answer["id"])
+
+    async def rollback(self, snapshot: AsyncSnapshot | str) -> None:
+        """Replaces the sandbox's state with a snapshot's. It keeps its id."""
+        self._adopt(await self._call("Yard/Rollback", snapshot=getattr(snapshot, "id", snapshot)))
+
+    async def pause(self) -> None:
+        """Saves the sandbox and takes it off its host. A paused sandbox does not expire."""
+        await self._client.pause(ids=[self.id])
+
+    async def resume(self, *, host: str | None = None, queue: float | None = None) -> None:
+        """Starts a paused sandbox, takes a lost one back to its last acknowledged state, and leaves a live one be."""
+        await self._client.resume(ids=[self.id], host=host, queue=queue)
+
+    async def park(self) -> None:
+        """Moves its memory to its host's disk until the next call. That is not a save."""
+        await self._client._batch("Park", [self.id], None, None)
+
+    async def destroy(self) -> None:
+        """Removes the sandbox, and succeeds if it is gone. Its snapshots stay."""
+        await self._client.destroy(ids=[self.id])
+
+    def _target(self) -> Message:
+        return {"sandbox": self.id, "generation": self.generation, "key": new_key()}
+
+    async def _call(self, method: str, **fields: Any) -> Message:
+        answer = await self._transport.call(method, present(target=self._target(), **fields))
+        self._observe(answer)
+        return answer
+
+    def _observe(self, answer: Message) -> int:
+        generation = int(answer.get("generation", 0))
+        self.generation = self.generation or generation
+        return generation
+
+    def _adopt(self, answer: Message) -> None:
+        self.generation = max(self.generation, int(answer.get("generation", 0)))
+        self.host = answer.get("host", "")
+
+
+class AsyncGroup(list[AsyncSandbox]):
+    """The children of one fork: a list. Leaving `async with` destroys them all."""
+
+    async def __aenter__(self) -> AsyncGroup:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        if self:
+            await self[0]._client.destroy(ids=[child.id for child in self])
+
+
+class AsyncSnapshot:
+    """A saved state. Leaving `async with` deletes it, which harms no descendant."""
+
+    def __init__(self, client: AsyncClient, id: str) -> None:
+        self.id = id
+        self._client = client
+        self._transport = client._transport
+
+    def __repr__(self) -> str:
+        return f"<Snapshot {self.id}>"
+
+    async def __aenter__(self) -> AsyncSnapshot:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.delete()
+
+    async def fork(
+        self,
+        n: int = 1,
+        *,
+        labels: Strings | None = None,
+        ttl: float | None = None,
+        memory_mb: int | None = None,
+        disk_mb: int | None = None,
+        env: Strings | None = None,
+        network: Egress | None = None,
+        still_between_calls: bool | None = None,
+        host: str | None = None,
+        queue: float | None = None,
+    ) -> AsyncGroup:
+        """Starts n sandboxes from exactly this state: all of them or none.
+
+        They inherit whatever is not given; `AsyncClient.create` describes the arguments.
+        """
+        spec = present(
+            limits=present(memoryMb=memory_mb, diskMb=disk_mb) or None,
+            env=env and dict(env),
+            network=egress(network),
+            stillBetweenCalls=still_between_calls,
+        )
+        return await self._client._fork({"snapshot": self.id, "count": n}, spec, labels, ttl, host, queue)
+
+    async def info(self) -> SnapshotInfo:
+        """Reads the snapshot's record."""
+        return decode(SnapshotInfo, await self._transport.call("Yard/GetSnapshot", {"id": self.id}))
+
+    async def diff(self, later: AsyncSnapshot | str) -> list[Change]:
+        """Lists the files that differ between this snapshot and another."""
+        request, attempts = {"from": self.id, "to": getattr(later, "id", later)}, self._transport.attempts()
+        while True:
+            try:
+                pages = self._transport.stream("Yard/Diff", request)
+                return [decode(Change, change) async for page in pages for change in page.get("changes", ())]
+            except Unavailable as error:
+                await attempts.failed(error)
+
+    async def publish(self, name: str) -> Image:
+        """Makes it an image, processes and all, that `create(name)` starts."""
+        return decode(Image, await self._transport.call("Yard/NameImage", {"name": name, "snapshot": self.id}))
+
+    async def delete(self) -> None:
+        """Removes the snapshot, and succeeds if it is gone."""
+        await self._transport.call("Yard/DeleteSnapshot", {"id": self.id})
+
+
+def egress(network: Egress | None) -> Message | None:
+    if isinstance(network, bool):
+        return {"open": network}
+    return None if network is None else {"allow": [network] if isinstance(network, str) else list(network)}
+
+
+def _command(
+    command: str | Sequence[str],
+    timeout: float | None,
+    stdin: bytes | str,
+    env: Strings | None,
+    cwd: str | None,
+    user: str | None,
+    **more: Any,
+) -> Message:
+    if timeout is not None and timeout <= 0:
+        raise Invalid("a timeout must be positive; None means no timeout")
+    what = {"script": command} if isinstance(command, str) else {"argv": list(command)}
+    return present(
+        **what,
+        timeout=duration(timeout),
+        stdin=_wire.encode(stdin),
+        env=env and dict(env),
+        workdir=cwd,
+        user=user,
+        **more,
+    )

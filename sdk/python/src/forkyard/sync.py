@@ -1,0 +1,227 @@
+"""The same API without `await`.
+
+Each method runs its asynchronous twin on one background thread, so any number of threads may share a Client.
+Callbacks run on that thread, and must not make calls of their own.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import os
+import threading
+import weakref
+from collections.abc import Callable, Coroutine, Iterator
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+
+from .client import AsyncClient
+from .command import AsyncCommand
+from .sandbox import AsyncSandbox, AsyncSnapshot
+from .types import Change, Output
+
+P = ParamSpec("P")
+T = TypeVar("T")
+U = TypeVar("U")
+_THREAD = "forkyard"
+_starting = threading.Lock()
+
+
+@functools.cache
+def _loop(pid: int) -> asyncio.AbstractEventLoop:
+    """Starts the background thread, anew in a forked process."""
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, name=_THREAD, daemon=True).start()
+    return loop
+
+
+def _run(coroutine: Coroutine[Any, Any, T]) -> T:
+    if threading.current_thread().name == _THREAD:
+        coroutine.close()
+        raise RuntimeError("a callback cannot make Forkyard calls; iterate over a command from `start` instead")
+    with _starting:
+        loop = _loop(os.getpid())
+    future = asyncio.run_coroutine_threadsafe(coroutine, loop)
+    try:
+        return future.result()
+    finally:
+        future.cancel()  # after Ctrl-C
+
+
+class _Twin(Generic[T]):
+    _inner: T
+
+    def __repr__(self) -> str:
+        return repr(self._inner)
+
+
+def _wrapping(
+    method: Callable[Concatenate[Any, P], Coroutine[Any, Any, T]], wrap: Callable[[Any, T], U]
+) -> Callable[Concatenate[Any, P], U]:
+    """Returns the blocking twin of method, with its signature and its documentation."""
+
+    @functools.wraps(method)
+    def twin(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> U:
+        return wrap(self, _run(method(self._inner, *args, **kwargs)))
+
+    return twin
+
+
+def _blocking(method: Callable[Concatenate[Any, P], Coroutine[Any, Any, T]]) -> Callable[Concatenate[Any, P], T]:
+    return _wrapping(method, lambda _, result: result)
+
+
+class Command(_Twin[AsyncCommand]):
+    """A command in a sandbox. `for piece in command` yields its output as it comes."""
+
+    def __init__(self, client: Client, inner: AsyncCommand) -> None:
+        self._client, self._inner, self.id = client, inner, inner.id
+
+    @property
+    def pid(self) -> int | None:
+        return self._inner.pid
+
+    def __iter__(self) -> Iterator[Output]:
+        pieces = aiter(self._inner)
+
+        async def step() -> Output | None:
+            return await anext(pieces, None)
+
+        while piece := _run(step()):
+            yield piece
+
+    wait = _blocking(AsyncCommand.wait)
+    send = _blocking(AsyncCommand.send)
+    kill = _blocking(AsyncCommand.kill)
+    resize = _blocking(AsyncCommand.resize)
+
+
+class Group(list["Sandbox"]):
+    """The children of one fork: a list. Leaving `with` destroys them all."""
+
+    def __enter__(self) -> Group:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self:
+            self[0]._client.destroy(ids=[child.id for child in self])
+
+
+class Snapshot(_Twin[AsyncSnapshot]):
+    """A saved state. Leaving `with` deletes it, which harms no descendant."""
+
+    def __init__(self, client: Client, inner: AsyncSnapshot) -> None:
+        self._client, self._inner, self.id = client, inner, inner.id
+
+    def __enter__(self) -> Snapshot:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.delete()
+
+    def diff(self, later: Snapshot | str) -> list[Change]:
+        """Lists the files that differ between this snapshot and another."""
+        return _run(self._inner.diff(later if isinstance(later, str) else later.id))
+
+    fork = _wrapping(AsyncSnapshot.fork, lambda self, group: Group(Sandbox(self._client, child) for child in group))
+    info = _blocking(AsyncSnapshot.info)
+    publish = _blocking(AsyncSnapshot.publish)
+    delete = _blocking(AsyncSnapshot.delete)
+
+
+class Sandbox(_Twin[AsyncSandbox]):
+    """A sandbox; see AsyncSandbox. Leaving `with` destroys it."""
+
+    def __init__(self, client: Client, inner: AsyncSandbox) -> None:
+        self._client, self._inner, self.id = client, inner, inner.id
+
+    def __enter__(self) -> Sandbox:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.destroy()
+
+    @property
+    def generation(self) -> int:
+        return self._inner.generation
+
+    @property
+    def host(self) -> str:
+        return self._inner.host
+
+    def command(self, id: str) -> Command:
+        """Returns a handle on a command that was started before, with no call."""
+        return Command(self._client, self._inner.command(id))
+
+    def rollback(self, snapshot: Snapshot | str) -> None:
+        """Replaces the sandbox's state with a snapshot's. It keeps its id."""
+        _run(self._inner.rollback(snapshot if isinstance(snapshot, str) else snapshot.id))
+
+    start = _wrapping(AsyncSandbox.start, lambda self, command: Command(self._client, command))
+    snapshot = _wrapping(AsyncSandbox.snapshot, lambda self, snapshot: Snapshot(self._client, snapshot))
+    exec = _blocking(AsyncSandbox.exec)
+    commands = _blocking(AsyncSandbox.commands)
+    read = _blocking(AsyncSandbox.read)
+    write = _blocking(AsyncSandbox.write)
+    stat = _blocking(AsyncSandbox.stat)
+    listdir = _blocking(AsyncSandbox.listdir)
+    mkdir = _blocking(AsyncSandbox.mkdir)
+    remove = _blocking(AsyncSandbox.remove)
+    move = _blocking(AsyncSandbox.move)
+    info = _blocking(AsyncSandbox.info)
+    update = _blocking(AsyncSandbox.update)
+    pause = _blocking(AsyncSandbox.pause)
+    resume = _blocking(AsyncSandbox.resume)
+    park = _blocking(AsyncSandbox.park)
+    destroy = _blocking(AsyncSandbox.destroy)
+
+
+class Client(_Twin[AsyncClient]):
+    """A cluster; see AsyncClient. Leaving `with` closes the connections, and leaves sandboxes as they are."""
+
+    def __init__(
+        self,
+        url: str | None = None,
+        api_key: str | None = None,
+        *,
+        ca: str | None = None,
+        patience: float = 60,
+        max_connections: int = 8192,
+    ) -> None:
+        self._inner = AsyncClient(url, api_key, ca=ca, patience=patience, max_connections=max_connections)
+        weakref.finalize(self, _abandon, self._inner, os.getpid())
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def sandbox(self, id: str) -> Sandbox:
+        """Returns a handle, with no call."""
+        return Sandbox(self, self._inner.sandbox(id))
+
+    def snapshot(self, id: str) -> Snapshot:
+        """Returns a handle, with no call."""
+        return Snapshot(self, self._inner.snapshot(id))
+
+    create = _wrapping(AsyncClient.create, lambda self, sandbox: Sandbox(self, sandbox))
+    close = _blocking(AsyncClient.close)
+    pause = _blocking(AsyncClient.pause)
+    resume = _blocking(AsyncClient.resume)
+    destroy = _blocking(AsyncClient.destroy)
+    sandboxes = _blocking(AsyncClient.sandboxes)
+    snapshots = _blocking(AsyncClient.snapshots)
+    images = _blocking(AsyncClient.images)
+    import_image = _blocking(AsyncClient.import_image)
+    delete_image = _blocking(AsyncClient.delete_image)
+    status = _blocking(AsyncClient.status)
+    gc = _blocking(AsyncClient.gc)
+    evict = _blocking(AsyncClient.evict)
+
+
+def _abandon(client: AsyncClient, pid: int) -> None:
+    """Closes a client that nobody closed. The collector may call this on any thread."""
+    if client._transport._session and pid == os.getpid():
+        closed = asyncio.run_coroutine_threadsafe(client.close(), _loop(pid))
+        if threading.current_thread().name != _THREAD:
+            closed.result(5)

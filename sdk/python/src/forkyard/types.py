@@ -1,0 +1,201 @@
+"""What calls return. Fields mean what they do in api/yard.proto."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Literal
+
+
+@dataclass(frozen=True)
+class Saved:
+    """A sandbox's last acknowledged state."""
+
+    #: The snapshot or image that it came from or was last saved as; empty after a pause.
+    snapshot: str
+    digest: str
+    at: datetime | None
+
+
+@dataclass(frozen=True)
+class Limits:
+    memory_mb: int
+    disk_mb: int
+    processes: int
+    cpu_weight: int
+    open_files: int
+
+
+@dataclass(frozen=True)
+class Network:
+    open: bool
+    allow: list[str]
+
+
+@dataclass(frozen=True)
+class Spec:
+    """What snapshots and children inherit."""
+
+    image: str
+    limits: Limits
+    network: Network
+    env: dict[str, str]
+    user: str
+    workdir: str
+    still_between_calls: bool
+
+
+@dataclass(frozen=True)
+class Usage:
+    parked: bool
+    private_bytes: int
+    disk_bytes: int
+    threads: int
+    cpu_us: int
+
+
+@dataclass(frozen=True)
+class SandboxInfo:
+    id: str
+    state: Literal["live", "paused", "lost"]
+    generation: int
+    host: str
+    parent: str
+    spec: Spec
+    labels: dict[str, str]
+    saved: Saved
+    created: datetime | None
+    expires: datetime | None
+    #: Lists leave this out.
+    usage: Usage | None
+
+
+@dataclass(frozen=True)
+class SnapshotInfo:
+    id: str
+    parent: str
+    sandbox: str
+    digest: str
+    spec: Spec
+    labels: dict[str, str]
+    created: datetime | None
+    expires: datetime | None
+    #: What taking it added to the store.
+    new_bytes: int
+    logical_bytes: int
+
+
+@dataclass(frozen=True)
+class Image:
+    name: str
+    digest: str
+    spec: Spec
+    created: datetime | None
+    logical_bytes: int
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """Where a call on many sandboxes left one of them."""
+
+    id: str
+    #: Raised by each loss and rollback.
+    generation: int
+    host: str
+
+
+@dataclass(frozen=True)
+class Change:
+    kind: Literal["added", "removed", "modified"]
+    path: str
+    size: int
+
+
+@dataclass(frozen=True)
+class FileInfo:
+    name: str
+    #: st_mode, for the `stat` module. Links are not followed.
+    mode: int
+    size: int
+    uid: int
+    gid: int
+    modified: datetime | None
+    link: str
+
+
+@dataclass(frozen=True)
+class CommandInfo:
+    command: str
+    pid: int
+    argv: list[str]
+    workdir: str
+    pty: bool
+
+
+@dataclass(frozen=True)
+class Load:
+    resident: int
+    parked: int
+    memory_limit: int
+    memory_used: int
+    memory_total: int
+    disk_free: int
+    store_read_bytes: int
+    store_written_bytes: int
+    peer_read_bytes: int
+
+
+@dataclass(frozen=True)
+class Host:
+    name: str
+    state: str
+    cores: int
+    load: Load
+
+
+@dataclass(frozen=True)
+class Status:
+    cluster: str
+    hosts: list[Host]
+    sandboxes: int
+    snapshots: int
+    #: Bytes in the store, before replication.
+    stored_bytes: int
+    replicated: bool
+
+
+@dataclass(frozen=True)
+class Collected:
+    deleted_packs: int
+    deleted_bytes: int
+    rewritten_bytes: int
+    stored_bytes: int
+
+
+@dataclass(frozen=True)
+class Output:
+    """A piece of a command's output. It may end in the middle of a line, or of a character."""
+
+    stream: Literal["stdout", "stderr"]
+    data: bytes
+
+
+@dataclass(frozen=True)
+class Result:
+    """How a command ended. A non-zero exit is a result, not an error."""
+
+    #: 128 plus the signal's number, if a signal ended it.
+    exit_code: int
+    stdout_bytes: bytes
+    stderr_bytes: bytes
+    signal: int = 0
+    #: The id of the snapshot that `exec(snapshot=True)` took.
+    snapshot: str | None = None
+
+    @property
+    def stdout(self) -> str:
+        return self.stdout_bytes.decode(errors="replace")
+
+    @property
+    def stderr(self) -> str:
+        return self.stderr_bytes.decode(errors="replace")
