@@ -1,0 +1,230 @@
+// Package cli holds the commands that talk to a cluster as its client.
+//
+// Results go to stdout: ids one a line, tables, or with --json one value.
+// Progress, remarks and errors go to stderr.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+// patience is how long a command retries while the cluster is unavailable. It outlasts a failover.
+const patience = 30 * time.Second
+
+// Commands returns every client command.
+func Commands() []*cobra.Command {
+	return []*cobra.Command{
+		createCommand(), execCommand(), attachCommand(), shellCommand(), cpCommand(), forwardCommand(),
+		lsCommand(), inspectCommand(), updateCommand(), rmCommand(),
+		snapshotCommand(), forkCommand(), debugCommand(), treeCommand(), diffCommand(), rollbackCommand(),
+		pauseCommand(), resumeCommand(), parkCommand(),
+		imageCommand(), statusCommand(), gcCommand(), fsckCommand(), drainCommand(), evictCommand(),
+	}
+}
+
+// exitStatus ends a command with a status of its own, and no message.
+type exitStatus int
+
+func (e exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(e)) }
+
+var advice = map[api.Failure_Kind]string{
+	api.Refused:         "Nothing happened. Try again later, wait for room with --queue, or free some; `forkyard status` shows the hosts.",
+	api.Unavailable:     "Check FORKYARD_URL and `forkyard status`, then try again.",
+	api.SandboxLost:     "`forkyard resume ID` returns it to its last acknowledged state.",
+	api.CommandTimeout:  "Raise --timeout, or leave the command running with --detach.",
+	api.OutOfMemory:     "Create or fork the sandbox with more --memory.",
+	api.Uncapturable:    "The sandbox runs on unharmed. End that process, and try again.",
+	api.Corrupt:         "`forkyard fsck` lists what is damaged.",
+	api.Unauthenticated: "Set FORKYARD_API_KEY; `forkyard up` writes it to its env file.",
+	api.Incompatible:    "Add a host with the CPU and kernel that the snapshot was taken on.",
+}
+
+// clusterError marks an error of a client command, which may come with advice.
+type clusterError struct {
+	error
+	status int
+}
+
+func (e clusterError) Unwrap() error { return e.error }
+
+// Report prints what a command's error means and what to do next, and returns the process's exit status.
+func Report(w io.Writer, err error) int {
+	if err == nil {
+		return 0
+	}
+	if status, ok := errors.AsType[exitStatus](err); ok {
+		return int(status)
+	}
+	fmt.Fprintln(w, "forkyard:", err)
+	failed, ok := errors.AsType[clusterError](err)
+	if !ok {
+		return 1
+	}
+	if text := advice[kindOf(err)]; text != "" {
+		fmt.Fprintln(w, text)
+	}
+	return failed.status
+}
+
+// kindOf is api.KindOf, except that a local error has no kind.
+func kindOf(err error) api.Failure_Kind {
+	var remote interface{ Message() string }
+	if !errors.As(err, &remote) {
+		return 0
+	}
+	return api.KindOf(err)
+}
+
+// session is one run of a client command.
+type session struct {
+	*client.Client
+	in       io.Reader
+	out, err io.Writer
+	json     bool
+}
+
+// runsPrograms annotates commands that pass on a program's exit status. Their
+// own failures exit with 125, as docker's do, so that scripts can tell the two apart.
+const runsPrograms = "runs-programs"
+
+// define makes cmd connect to the cluster and call run.
+func define(cmd *cobra.Command, run func(ctx context.Context, s *session, args []string) error) *cobra.Command {
+	s, status := &session{}, 125
+	if cmd.Annotations[runsPrograms] == "" {
+		status = 1
+		cmd.Flags().BoolVar(&s.json, "json", false, "print JSON")
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		cmd.SilenceUsage = true
+		s.in, s.out, s.err = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
+		started, told := time.Now(), make(chan struct{}, 1)
+		s.Client, err = client.FromEnv(client.WithPatience(patience), client.WithRetryHook(func(err error) {
+			if time.Since(started) < time.Second {
+				return
+			}
+			select {
+			case told <- struct{}{}:
+				s.remark("Retrying: %v", err)
+			default:
+			}
+		}))
+		if err == nil {
+			defer s.Close()
+			err = run(cmd.Context(), s, args)
+		}
+		if err != nil {
+			return clusterError{err, status}
+		}
+		return nil
+	}
+	return cmd
+}
+
+// subject is what an id names: exactly one of these.
+type subject struct {
+	sandbox  *api.Sandbox
+	snapshot *api.Snapshot
+}
+
+func (s *session) lookUp(ctx context.Context, id string) (subject, error) {
+	missing := func(err error) bool { return api.KindOf(err) == api.NotFound || api.KindOf(err) == api.Invalid }
+	snapshot, err := s.Snapshot(id).Get(ctx)
+	if !missing(err) {
+		return subject{snapshot: snapshot}, err
+	}
+	sandbox, err := s.Sandbox(id).Get(ctx)
+	if missing(err) {
+		err = api.Errorf(api.NotFound, "there is no sandbox or snapshot %q; `forkyard tree` shows what there is", id)
+	}
+	return subject{sandbox: sandbox}, err
+}
+
+// asSnapshot returns the snapshot with this id, or a new one of the sandbox
+// with this id, which release deletes.
+func (s *session) asSnapshot(ctx context.Context, id string) (snap *client.Snapshot, release func(), err error) {
+	found, err := s.lookUp(ctx, id)
+	if err != nil || found.snapshot != nil {
+		return s.Snapshot(id), func() {}, err
+	}
+	// The time to live removes it if this process is killed first.
+	snap, err = s.Sandbox(id).Snapshot(ctx, client.Options{TTL: time.Hour})
+	return snap, func() { _ = snap.Delete(context.WithoutCancel(ctx)) }, err
+}
+
+// A completer lists what an argument may be.
+type completer func(context.Context, *client.Client) []string
+
+var fewEnough = &api.ListRequest{Limit: 500}
+
+func sandboxIDs(ctx context.Context, c *client.Client) (ids []string) {
+	res, _ := c.Yard.ListSandboxes(ctx, fewEnough)
+	for _, box := range res.GetSandboxes() {
+		ids = append(ids, cobra.CompletionWithDesc(box.Id, strings.TrimSpace(state(box)+" "+pairs(box.Labels))))
+	}
+	return ids
+}
+
+func snapshotIDs(ctx context.Context, c *client.Client) (ids []string) {
+	res, _ := c.Yard.ListSnapshots(ctx, fewEnough)
+	for _, snap := range res.GetSnapshots() {
+		ids = append(ids, cobra.CompletionWithDesc(snap.Id, strings.TrimSpace("snapshot "+pairs(snap.Labels))))
+	}
+	return ids
+}
+
+func imageNames(ctx context.Context, c *client.Client) (names []string) {
+	res, _ := c.Yard.ListImages(ctx, &api.Empty{})
+	for _, image := range res.GetImages() {
+		names = append(names, image.Name)
+	}
+	return names
+}
+
+func hostNames(ctx context.Context, c *client.Client) (names []string) {
+	res, _ := c.Yard.Status(ctx, &api.StatusRequest{Quick: true})
+	for _, host := range res.GetHosts() {
+		names = append(names, host.Name)
+	}
+	return names
+}
+
+func complete(completers ...completer) cobra.CompletionFunc {
+	return func(_ *cobra.Command, _ []string, prefix string) (words []string, _ cobra.ShellCompDirective) {
+		c, err := client.FromEnv()
+		if err != nil {
+			return nil, cobra.ShellCompDirectiveNoFileComp
+		}
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+		defer cancel()
+		for _, list := range completers {
+			for _, word := range list(ctx, c) {
+				if strings.HasPrefix(word, prefix) {
+					words = append(words, word)
+				}
+			}
+		}
+		return words, cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+// isDevice reports whether a stream is a terminal or /dev/null, rather than a file or a pipe.
+func isDevice(stream any) bool {
+	f, ok := stream.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := f.Stat()
+	return err != nil || info.Mode()&os.ModeCharDevice != 0
+}

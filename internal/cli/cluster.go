@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status", Short: "Show the hosts, their headroom, and what is stored", Args: cobra.NoArgs}
+	quick := cmd.Flags().Bool("quick", false, "use what hosts last reported, and do not measure the store")
+	return define(cmd, func(ctx context.Context, s *session, _ []string) error {
+		status, err := s.Status(ctx, *quick)
+		if err != nil {
+			return err
+		}
+		summary := fmt.Sprintf("Cluster %s: %s, %s", status.Cluster,
+			plural(int(status.Sandboxes), "sandbox", "sandboxes"), plural(int(status.Snapshots), "snapshot", "snapshots"))
+		if !*quick {
+			summary += ", " + size(status.StoredBytes) + " stored"
+		}
+		if !status.Replicated {
+			summary += " (the store is a directory: one copy)"
+		}
+		rows := [][]string{row(summary), nil, row("HOST", "STATE", "CORES", "RESIDENT", "PARKED", "MEMORY", "DISK FREE")}
+		for _, host := range status.Hosts {
+			load := host.Load
+			memory := size(load.GetMemoryUsed()) + " of " + size(load.GetMemoryLimit())
+			rows = append(rows, row(host.Name, host.State, host.Cores, load.GetResident(), load.GetParked(), memory, size(load.GetDiskFree())))
+		}
+		return s.print(object(status), rows...)
+	})
+}
+
+func gcCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "gc", Short: "Expire, compact and collect garbage now", Args: cobra.NoArgs,
+	}, func(ctx context.Context, s *session, _ []string) error {
+		bar := s.progress("Collecting", nil)
+		res, err := s.Collect(ctx)
+		if bar.stop(); err != nil {
+			return err
+		}
+		return s.print(object(res), row(fmt.Sprintf("Deleted %s (%s) and rewrote %s; %s is stored",
+			plural(int(res.DeletedPacks), "pack", "packs"), size(res.DeletedBytes), size(res.RewrittenBytes), size(res.StoredBytes))))
+	})
+}
+
+func fsckCommand() *cobra.Command {
+	req := &api.FsckRequest{}
+	cmd := &cobra.Command{Use: "fsck", Short: "Check that everything acknowledged is in storage, and intact", Args: cobra.NoArgs}
+	cmd.Flags().BoolVar(&req.Quick, "quick", false, "check trees and that packs exist, without reading data")
+	return define(cmd, func(ctx context.Context, s *session, _ []string) error {
+		bar := s.progress("Checking", nil)
+		res, err := client.Call(ctx, s.Client, s.Yard.Fsck, req)
+		if bar.stop(); err != nil {
+			return err
+		}
+		var rows [][]string
+		for _, what := range res.Missing {
+			rows = append(rows, row("missing", what))
+		}
+		for _, what := range res.Damaged {
+			rows = append(rows, row("damaged", what))
+		}
+		if len(rows) > 0 {
+			err = errors.New("acknowledged data is missing or damaged: restore these objects from the store's replicas or backups")
+		}
+		rows = append(rows, row(fmt.Sprintf("Checked %s: %s live of %s stored; %d missing, %d damaged, %d awaiting collection",
+			plural(int(res.Roots), "root", "roots"), size(res.LiveBytes), size(res.StoredBytes), len(res.Missing), len(res.Damaged), len(res.Leaked))))
+		return errors.Join(err, s.print(object(res), rows...))
+	})
+}
+
+func drainCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "drain HOST", Short: "Pause a host's sandboxes, and place no more there",
+		Long: "Pause a host's sandboxes, and place no more there until it restarts. Each resumes elsewhere at its next call.",
+		Args: cobra.ExactArgs(1), ValidArgsFunction: complete(hostNames),
+	}, func(ctx context.Context, s *session, args []string) error {
+		return s.batch(ctx, (*client.Client).Drain, "Draining", "Paused", nil, &client.Options{Host: args[0]})
+	})
+}
+
+func evictCommand() *cobra.Command {
+	req := &api.EvictRequest{}
+	cmd := &cobra.Command{
+		Use: "evict [ID]", Short: "Empty the caches of every host, or of one sandbox's host",
+		Args: cobra.MaximumNArgs(1), ValidArgsFunction: complete(sandboxIDs),
+	}
+	cmd.Flags().StringVar(&req.Host, "host", "", "only this host")
+	return define(cmd, func(ctx context.Context, s *session, args []string) error {
+		req.Sandbox = append(args, "")[0]
+		res, err := client.Call(ctx, s.Client, s.Yard.Evict, req)
+		if err != nil {
+			return err
+		}
+		return s.print(object(res))
+	})
+}

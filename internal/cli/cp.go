@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+func cpCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "cp SOURCE DESTINATION", Short: "Copy files or directories into or out of a sandbox",
+		Long: "Copy a file or a directory into or out of a sandbox, whose side is written ID:PATH.\n" +
+			"As with cp, it goes inside the destination if that is a directory. \"-\" is stdin or stdout.",
+		Example: "  forkyard cp ./repo $box:/task\n  forkyard cp $box:/task/report.xml .",
+		Args:    cobra.ExactArgs(2),
+	}, func(ctx context.Context, s *session, args []string) error {
+		fromID, from := splitPlace(args[0])
+		toID, to := splitPlace(args[1])
+		switch {
+		case (fromID == "") == (toID == ""):
+			return errors.New("write exactly one side as ID:PATH")
+		case toID != "" && from == "-":
+			return s.Sandbox(toID).Upload(ctx, to, s.in, 0)
+		case fromID != "" && to == "-":
+			return s.Sandbox(fromID).Download(ctx, from, s.out)
+		}
+		c := &copier{box: s.Sandbox(fromID + toID), bar: s.progress("Copying", size)}
+		defer c.bar.stop()
+		if toID != "" {
+			return c.upload(ctx, from, to)
+		}
+		return c.download(ctx, from, to)
+	})
+}
+
+func splitPlace(arg string) (id, path string) {
+	id, path, ok := strings.Cut(arg, ":")
+	if !ok || strings.ContainsAny(id, "/.") {
+		return "", arg
+	}
+	if path == "" {
+		path = "."
+	}
+	return id, path
+}
+
+// copier lists a tree, and then copies its files several at a time.
+type copier struct {
+	box   *client.Sandbox
+	bar   *progress
+	bytes int
+	jobs  []func(context.Context) error
+}
+
+func (c *copier) run(ctx context.Context) error {
+	c.bar.set(0, c.bytes)
+	return each(ctx, c.jobs, func(ctx context.Context, job func(context.Context) error) error { return job(ctx) })
+}
+
+func (c *copier) upload(ctx context.Context, from, to string) error {
+	info, err := c.box.Stat(ctx, to+"/.")
+	if kind := api.KindOf(err); err != nil && kind != api.NotFound && kind != api.Invalid {
+		return err
+	}
+	if info.GetMode()&syscall.S_IFMT == syscall.S_IFDIR || strings.HasSuffix(to, "/") {
+		to = path.Join(to, filepath.Base(from))
+	}
+	if from, err = filepath.EvalSymlinks(from); err != nil {
+		return err
+	}
+	err = filepath.Walk(from, func(local string, info fs.FileInfo, err error) error {
+		if err != nil {
+			return err
+		}
+		below, _ := filepath.Rel(from, local)
+		remote := path.Join(to, below)
+		switch {
+		case info.IsDir():
+			return c.box.MakeDir(ctx, remote)
+		case info.Mode()&fs.ModeSymlink != 0:
+			c.jobs = append(c.jobs, func(ctx context.Context) error { return c.uploadLink(ctx, local, remote) })
+		case info.Mode().IsRegular():
+			c.bytes += int(info.Size())
+			c.jobs = append(c.jobs, func(ctx context.Context) error {
+				f, err := os.Open(local)
+				if err != nil {
+					return err
+				}
+				defer f.Close()
+				return c.box.Upload(ctx, remote, io.TeeReader(f, c.bar), uint32(info.Mode().Perm()))
+			})
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.run(ctx)
+}
+
+func (c *copier) uploadLink(ctx context.Context, local, remote string) error {
+	target, err := os.Readlink(local)
+	if err != nil {
+		return err
+	}
+	result, err := c.box.Exec(ctx, &api.ExecRequest{Argv: []string{"ln", "-sfn", "--", target, remote}, User: "0"}, client.Output{})
+	if err == nil && result.Exit.Code != 0 {
+		err = fmt.Errorf("linking %s: %q", remote, result.Stderr)
+	}
+	return err
+}
+
+func (c *copier) download(ctx context.Context, from, to string) error {
+	info, err := c.box.Stat(ctx, from)
+	if err != nil {
+		return err
+	}
+	if info.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+		// A link that is asked for by name is followed.
+		if info, err = c.box.Stat(ctx, from+"/."); err != nil {
+			info = &api.FileInfo{Mode: syscall.S_IFREG | 0o644}
+		}
+	}
+	if local, err := os.Stat(to); err == nil && local.IsDir() || strings.HasSuffix(to, "/") {
+		to = filepath.Join(to, path.Base(from))
+	}
+	dir, name := filepath.Dir(to), filepath.Base(to)
+	if info.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+		dir, name = to, "."
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	// The sandbox chooses the names and the links, so nothing may lead out of dir.
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err := c.list(ctx, root, from, name, info); err != nil {
+		return err
+	}
+	return c.run(ctx)
+}
+
+// list makes the directories and links at and under remote, and queues the files.
+func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, info *api.FileInfo) error {
+	perm := fs.FileMode(info.Mode).Perm()
+	switch info.Mode & syscall.S_IFMT {
+	case syscall.S_IFLNK:
+		_ = root.Remove(local)
+		return root.Symlink(info.Link, local)
+	case syscall.S_IFREG:
+		c.bytes += int(info.Size)
+		c.jobs = append(c.jobs, func(ctx context.Context) error {
+			f, err := root.OpenFile(local, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, perm)
+			if err != nil {
+				return err
+			}
+			return errors.Join(c.box.Download(ctx, remote, io.MultiWriter(f, c.bar)), f.Close())
+		})
+	case syscall.S_IFDIR:
+		if err := root.MkdirAll(local, perm|0o700); err != nil {
+			return err
+		}
+		entries, err := c.box.ListDir(ctx, remote)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if err := c.list(ctx, root, path.Join(remote, entry.Name), filepath.Join(local, entry.Name), entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

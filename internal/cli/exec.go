@@ -1,0 +1,215 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+var passesStatus = map[string]string{runsPrograms: "yes"}
+
+func commandFlags(cmd *cobra.Command, req *api.ExecRequest) {
+	cmd.Flags().VarP((*pairsFlag)(&req.Env), "env", "e", "set a variable (repeatable)")
+	cmd.Flags().StringVarP(&req.User, "user", "u", "", "run as this user")
+	cmd.Flags().StringVarP(&req.Workdir, "workdir", "w", "", "start in this directory")
+}
+
+func execCommand() *cobra.Command {
+	req := &api.ExecRequest{}
+	cmd := &cobra.Command{
+		Use: "exec ID -- COMMAND [ARG...]", Short: "Run a command in a sandbox",
+		Long: "Run a command in a sandbox. One argument is a bash script, and several are run as they are.\n" +
+			"A pipe or file on stdin is passed on. The exit status is the command's, or 125 if Forkyard failed.",
+		Example: "  forkyard exec $box -- python3 -V\n  forkyard exec $box -- 'cd /task && pytest -q | tail'",
+		Args:    cobra.MinimumNArgs(2), ValidArgsFunction: complete(sandboxIDs), Annotations: passesStatus,
+	}
+	commandFlags(cmd, req)
+	cmd.Flags().BoolVarP(&req.Background, "detach", "d", false, "leave it running, and print an id to attach to")
+	timeout := cmd.Flags().Duration("timeout", 0, "kill it after this long")
+	tty := cmd.Flags().BoolP("tty", "t", false, "give it a terminal")
+	noStdin := cmd.Flags().BoolP("no-stdin", "n", false, "leave stdin unread")
+	return define(cmd, func(ctx context.Context, s *session, args []string) error {
+		if req.Argv = args[1:]; len(args) == 2 {
+			req.Argv, req.Script = nil, args[1]
+		}
+		if *timeout > 0 {
+			req.Timeout = durationpb.New(*timeout)
+		}
+		if req.Background {
+			result, err := s.Sandbox(args[0]).Exec(ctx, req, client.Output{})
+			if err != nil {
+				return err
+			}
+			return s.print(nil, row(result.Command))
+		}
+		req.KeepStdin = !*noStdin && (*tty || !isDevice(s.in))
+		return s.interact(ctx, s.Sandbox(args[0]), req, *tty)
+	})
+}
+
+func attachCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "attach ID COMMAND", Short: "Print a detached command's output, and wait for it to end",
+		Args: cobra.ExactArgs(2), ValidArgsFunction: complete(sandboxIDs), Annotations: passesStatus,
+	}, func(ctx context.Context, s *session, args []string) error {
+		return statusOf(s.Sandbox(args[0]).Attach(ctx, args[1], client.Output{Stdout: s.out, Stderr: s.err}))
+	})
+}
+
+func statusOf(result *client.Result, err error) error {
+	if err == nil && result.Exit.GetCode() != 0 {
+		return exitStatus(result.Exit.Code)
+	}
+	return err
+}
+
+func shellCommand() *cobra.Command {
+	req := &api.ExecRequest{}
+	cmd := &cobra.Command{
+		Use: "shell ID", Short: "Open an interactive shell in a sandbox",
+		Args: cobra.ExactArgs(1), ValidArgsFunction: complete(sandboxIDs), Annotations: passesStatus,
+	}
+	commandFlags(cmd, req)
+	return define(cmd, func(ctx context.Context, s *session, args []string) error {
+		return s.shell(ctx, s.Sandbox(args[0]), req)
+	})
+}
+
+func debugCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "debug ID", Short: "Open a shell in a throwaway fork of a rollout or a snapshot",
+		Long: "Open a shell in a fork of a sandbox or a snapshot, with its processes still running.\n" +
+			"Nothing done there touches the original, and the fork is destroyed when the shell ends.",
+		Args: cobra.ExactArgs(1), ValidArgsFunction: complete(sandboxIDs, snapshotIDs), Annotations: passesStatus,
+	}
+	options := startFlags(cmd)
+	keep := cmd.Flags().Bool("keep", false, "keep the fork afterwards")
+	return define(cmd, func(ctx context.Context, s *session, args []string) error {
+		o := options()
+		if !*keep {
+			o.TTL = cmp.Or(o.TTL, 24*time.Hour) // in case this process is killed
+		}
+		forks, err := s.fork(ctx, args[0], 1, o)
+		if saved := api.FailureOf(err).GetSaved().GetSnapshot(); saved != "" {
+			s.remark("%s is lost, so this is its last acknowledged state, %s.", args[0], saved)
+			forks, err = s.fork(ctx, saved, 1, o)
+		}
+		if err != nil {
+			return err
+		}
+		s.remark("This is %s, a fork of %s.", forks[0].ID, args[0])
+		err = s.shell(ctx, forks[0], &api.ExecRequest{})
+		if !*keep {
+			err = cmp.Or(forks[0].Destroy(context.WithoutCancel(ctx)), err)
+		}
+		return err
+	})
+}
+
+func (s *session) shell(ctx context.Context, box *client.Sandbox, req *api.ExecRequest) error {
+	_, tty := terminal(s.in)
+	req.Script, req.KeepStdin = `exec "${BASH:-sh}"`, true
+	return s.interact(ctx, box, req, tty)
+}
+
+// interact runs a command as if it were local: it gets our stdin, signals and window size.
+func (s *session) interact(ctx context.Context, box *client.Sandbox, req *api.ExecRequest, tty bool) error {
+	// From here on an interrupt is the command's to handle.
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancel(nil)
+	signals := make(chan os.Signal, 4)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGWINCH)
+	defer signal.Stop(signals)
+
+	if tty {
+		req.Pty = s.window()
+		if req.Env["TERM"] == "" {
+			_ = (*pairsFlag)(&req.Env).Set("TERM=xterm-256color") // the image may not know the local terminal
+		}
+		if fd, ok := terminal(s.in); ok {
+			saved, err := term.MakeRaw(fd)
+			if err != nil {
+				return err
+			}
+			defer func() { _ = term.Restore(fd, saved) }()
+		}
+	}
+
+	var mu sync.Mutex
+	var command string
+	go func() {
+		for interrupted := false; ; {
+			select {
+			case <-ctx.Done():
+				return
+			case sig := <-signals:
+				mu.Lock()
+				id := command
+				mu.Unlock()
+				switch {
+				case sig == syscall.SIGWINCH:
+					if tty && id != "" {
+						_ = box.Resize(ctx, id, s.window())
+					}
+				case interrupted || id == "":
+					cancel(exitStatus(128 + sig.(syscall.Signal)))
+				default:
+					interrupted = true
+					go func() { _ = box.Signal(ctx, id, int32(sig.(syscall.Signal))) }()
+				}
+			}
+		}
+	}()
+
+	result, err := box.Exec(ctx, req, client.Output{Stdout: s.out, Stderr: s.err, Started: func(started *api.Started) {
+		mu.Lock()
+		defer mu.Unlock()
+		if command = started.Command; req.KeepStdin {
+			go func() {
+				// Other errors mean that the command has ended, or will reach us by its stream.
+				if err := feed(ctx, box, started.Command, s.in); api.KindOf(err) == api.Unavailable {
+					cancel(err)
+				}
+			}()
+		}
+	}})
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return statusOf(result, err)
+}
+
+func (s *session) window() *api.Window {
+	if fd, ok := terminal(s.out); ok {
+		if cols, rows, err := term.GetSize(fd); err == nil && cols > 0 {
+			return &api.Window{Rows: uint32(rows), Cols: uint32(cols)}
+		}
+	}
+	return &api.Window{Rows: 24, Cols: 80}
+}
+
+// feed copies in to a command's stdin, and then closes that.
+func feed(ctx context.Context, box *client.Sandbox, command string, in io.Reader) error {
+	buf := make([]byte, 256<<10)
+	for {
+		n, err := in.Read(buf)
+		if err != nil && err != io.EOF {
+			return err
+		}
+		if sendErr := box.Input(ctx, command, buf[:n], err != nil); sendErr != nil || err != nil {
+			return sendErr
+		}
+	}
+}

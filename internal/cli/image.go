@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/image"
+)
+
+func imageCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "image", Short: "Import, list and remove images"}
+	cmd.AddCommand(define(&cobra.Command{
+		Use: "import SOURCE [NAME]", Short: "Import an image from a registry, a tar or a directory",
+		Long: "Import an image, with its ENV, USER and WORKDIR, and print its name. The source is a registry's reference\n" +
+			"(read with the credentials of `docker login`), an OCI or docker tar, a tar or directory of a root file system,\n" +
+			"\"-\" for such a tar on stdin, or \"base\" to build the base image from Debian's packages.",
+		Example: "  forkyard image import python:3.12\n  forkyard image import ./task.tar task",
+		Args:    cobra.RangeArgs(1, 2),
+	}, importImage), define(&cobra.Command{
+		Use: "publish SNAPSHOT NAME", Short: "Make an image of a snapshot or a sandbox, processes and all",
+		Args: cobra.ExactArgs(2), ValidArgsFunction: complete(snapshotIDs, sandboxIDs),
+	}, func(ctx context.Context, s *session, args []string) error {
+		snap, release, err := s.asSnapshot(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		defer release()
+		named, err := client.Call(ctx, s.Client, s.Yard.NameImage, &api.NameImageRequest{Snapshot: snap.ID, Name: args[1]})
+		if err != nil {
+			return err
+		}
+		return s.print(object(named), row(named.Name))
+	}), define(&cobra.Command{
+		Use: "ls", Aliases: []string{"list"}, Short: "List images", Args: cobra.NoArgs,
+	}, func(ctx context.Context, s *session, _ []string) error {
+		res, err := client.Call(ctx, s.Client, s.Yard.ListImages, &api.Empty{})
+		if err != nil {
+			return err
+		}
+		rows := [][]string{row("NAME", "DIGEST", "SIZE", "CREATED")}
+		for _, x := range res.Images {
+			rows = append(rows, row(x.Name, x.Digest[:min(12, len(x.Digest))], size(x.LogicalBytes), ago(x.Created)))
+		}
+		return s.print(objects(res.Images), rows...)
+	}), define(&cobra.Command{
+		Use: "rm NAME...", Short: "Remove images; what came from them is unharmed",
+		Args: cobra.MinimumNArgs(1), ValidArgsFunction: complete(imageNames),
+	}, func(ctx context.Context, s *session, names []string) error {
+		return each(ctx, names, func(ctx context.Context, name string) error {
+			_, err := client.Call(ctx, s.Client, s.Yard.DeleteImage, &api.GetRequest{Id: name})
+			return err
+		})
+	}))
+	return cmd
+}
+
+func importImage(ctx context.Context, s *session, args []string) error {
+	source, name := args[0], args[len(args)-1]
+	if _, err := os.Stat(source); err == nil && len(args) == 1 {
+		absolute, _ := filepath.Abs(source)
+		name, _, _ = strings.Cut(filepath.Base(absolute), ".")
+	}
+	var tar io.ReadCloser
+	var spec *api.Spec
+	var err error
+	switch source {
+	case "-":
+		tar = io.NopCloser(s.in)
+	case image.BaseName:
+		if source, spec, err = image.Base(ctx); err == nil {
+			tar, err = os.Open(source)
+		}
+	default:
+		tar, spec, err = image.Open(ctx, source)
+	}
+	if err != nil {
+		return err
+	}
+	defer tar.Close()
+	bar := s.progress("Importing", size)
+	imported, err := s.ImportImage(ctx, name, spec, io.TeeReader(tar, bar))
+	if bar.stop(); err != nil {
+		return err
+	}
+	return s.print(object(imported), row(imported.Name))
+}

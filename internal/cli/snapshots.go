@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+func snapshotCommand() *cobra.Command {
+	var o client.Options
+	cmd := &cobra.Command{
+		Use: "snapshot ID", Short: "Save a sandbox's memory, processes and files, and print the snapshot's id",
+		Args: cobra.ExactArgs(1), ValidArgsFunction: complete(sandboxIDs),
+	}
+	labelFlag(cmd, &o.Labels, "a label, beside those of the sandbox")
+	cmd.Flags().DurationVar(&o.TTL, "ttl", 0, "delete it after this long")
+	return define(cmd, func(ctx context.Context, s *session, args []string) error {
+		bar := s.progress("Saving", nil)
+		snap, err := s.Sandbox(args[0]).Snapshot(ctx, o)
+		if bar.stop(); err != nil {
+			return err
+		}
+		return s.print(object(snap.Info), row(snap.ID))
+	})
+}
+
+func forkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "fork ID", Short: "Start copies of a snapshot, or of a sandbox as it is now, and print their ids",
+		Example: "  forkyard fork $(forkyard snapshot $box) -n 16 --network closed",
+		Args:    cobra.ExactArgs(1), ValidArgsFunction: complete(snapshotIDs, sandboxIDs),
+	}
+	n := cmd.Flags().IntP("count", "n", 1, "how many: all of them start, or none")
+	options := startFlags(cmd)
+	return define(cmd, func(ctx context.Context, s *session, args []string) error {
+		bar := s.progress("Forking", nil)
+		children, err := s.fork(ctx, args[0], *n, options())
+		if bar.stop(); err != nil {
+			return err
+		}
+		var values []any
+		var rows [][]string
+		for _, child := range children {
+			values, rows = append(values, started(child)), append(rows, row(child.ID))
+		}
+		return s.print(values, rows...)
+	})
+}
+
+func (s *session) fork(ctx context.Context, id string, n int, o client.Options) ([]*client.Sandbox, error) {
+	snap, release, err := s.asSnapshot(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return snap.Fork(ctx, n, o)
+}
+
+func rollbackCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "rollback ID SNAPSHOT", Short: "Replace a sandbox's state with a snapshot's",
+		Args: cobra.ExactArgs(2),
+		ValidArgsFunction: func(cmd *cobra.Command, args []string, prefix string) ([]string, cobra.ShellCompDirective) {
+			if len(args) == 0 {
+				return complete(sandboxIDs)(cmd, args, prefix)
+			}
+			return complete(snapshotIDs)(cmd, args, prefix)
+		},
+	}, func(ctx context.Context, s *session, args []string) error {
+		box := s.Sandbox(args[0])
+		if err := box.Rollback(ctx, s.Snapshot(args[1])); err != nil {
+			return err
+		}
+		return s.print(started(box))
+	})
+}
+
+var changeMarks = map[api.Change_Kind]string{api.Change_ADDED: "A", api.Change_REMOVED: "D", api.Change_MODIFIED: "M"}
+
+func diffCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "diff [A] B", Short: "List the files that differ between two snapshots or sandboxes",
+		Long: "List the files that were added (A), modified (M) or deleted (D) between two snapshots or sandboxes.\n" +
+			"Given one, compare it with the snapshot that it came from.",
+		Args: cobra.RangeArgs(1, 2), ValidArgsFunction: complete(snapshotIDs, sandboxIDs),
+	}, func(ctx context.Context, s *session, ids []string) error {
+		if len(ids) == 1 {
+			found, err := s.lookUp(ctx, ids[0])
+			if err != nil {
+				return err
+			}
+			if ids = []string{found.sandbox.GetParent() + found.snapshot.GetParent(), ids[0]}; ids[0] == "" {
+				return errors.New("it came from no snapshot: name one to compare it with")
+			}
+		}
+		for i, id := range ids {
+			snap, release, err := s.asSnapshot(ctx, id)
+			if err != nil {
+				return err
+			}
+			defer release()
+			ids[i] = snap.ID
+		}
+		changes, err := s.Snapshot(ids[0]).Diff(ctx, s.Snapshot(ids[1]))
+		if err != nil {
+			return err
+		}
+		var rows [][]string
+		for _, change := range changes {
+			rows = append(rows, row(changeMarks[change.Kind], size(change.Size), change.Path))
+		}
+		return s.print(objects(changes), rows...)
+	})
+}
