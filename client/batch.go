@@ -81,12 +81,24 @@ func (c *Client) Resume(ctx context.Context, b Batch) ([]*api.Outcome, error) {
 	return c.batch(ctx, c.Yard.Resume, b)
 }
 
+// Drain pauses every sandbox on the batch's Host, and stops placing new ones there.
+func (c *Client) Drain(ctx context.Context, b Batch) ([]*api.Outcome, error) {
+	return c.follow(ctx, func(ctx context.Context, _ *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error) {
+		return c.Yard.Drain(ctx, &api.DrainRequest{Host: b.Host})
+	}, b)
+}
+
 type batchMethod func(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error)
 
 func (c *Client) batch(ctx context.Context, method batchMethod, b Batch) ([]*api.Outcome, error) {
 	if len(b.Sandboxes) == 0 && len(b.Labels) == 0 {
 		return nil, nil
 	}
+	return c.follow(ctx, method, b)
+}
+
+// follow repeats a batch until each of its outcomes is final.
+func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*api.Outcome, error) {
 	req := &api.BatchRequest{Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue)}
 	for _, s := range b.Sandboxes {
 		req.Ids = append(req.Ids, s.ID)

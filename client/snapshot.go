@@ -117,3 +117,20 @@ func list[Res, T any](ctx context.Context, c *Client, method func(context.Contex
 		}
 	}
 }
+
+// Diff lists the files that differ between the snapshot and a later one.
+func (s *Snapshot) Diff(ctx context.Context, later *Snapshot) ([]*api.Change, error) {
+	var changes []*api.Change
+	err := s.client.retry(ctx, func(func()) error {
+		changes = nil
+		stream, err := s.client.Yard.Diff(ctx, &api.DiffRequest{From: s.ID, To: later.ID})
+		if err != nil {
+			return err
+		}
+		return receive(stream, func(res *api.DiffResponse) error {
+			changes = append(changes, res.Changes...)
+			return nil
+		})
+	})
+	return changes, err
+}

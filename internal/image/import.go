@@ -1,0 +1,242 @@
+package image
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+// Limits on one archive. The first two bound Import's memory, to under 1 GiB, and the third its time.
+const (
+	maxEntries  = 2 << 20
+	maxMetadata = 256 << 20
+	maxBytes    = 128 << 30 // holes and overwritten files included
+)
+
+const (
+	// Files up to this size are read whole and stored in the background. Larger ones use several cores by themselves.
+	smallFile = 1 << 20
+	// A sandbox has 65,536 ids. Files of any other belong to nobody.
+	maxID, nobody = 65535, 65534
+
+	whiteoutPrefix = ".wh."
+	opaqueMarker   = ".wh..wh..opq"
+)
+
+// Import stores a tar of a root file system as a snapshot with no processes.
+// A malformed or hostile archive is an api.Invalid error.
+//
+// Later entries replace earlier ones. A global PAX header with the record
+// "FORKYARD.layer" starts a layer, whose whiteouts apply as in OCI images.
+// Device nodes are left out, as are all extended attributes but user.* and
+// file capabilities: overlayfs would obey some of the others.
+func Import(ctx context.Context, archive io.Reader, sink pack.Sink) (snapshot.Root, error) {
+	stores, storeCtx := errgroup.WithContext(ctx)
+	stores.SetLimit(min(runtime.GOMAXPROCS(0), 16))
+	in := &importer{sink: sink, stores: stores, tree: newTree()}
+	err := in.read(storeCtx, &source{ctx: storeCtx, r: bufio.NewReaderSize(archive, 256<<10)})
+	if storeErr := stores.Wait(); storeErr != nil {
+		err = storeErr
+	}
+	if err != nil {
+		return snapshot.Root{}, err
+	}
+	files, err := in.tree.write(ctx, sink)
+	if err != nil {
+		return snapshot.Root{}, err
+	}
+	return snapshot.Write(ctx, sink, &snapshot.Manifest{Files: files})
+}
+
+// source tells a failure of the stream from a fault in the archive.
+type source struct {
+	ctx   context.Context
+	r     io.Reader
+	err   error
+	ended bool
+}
+
+func (s *source) Read(p []byte) (n int, err error) {
+	if err = s.ctx.Err(); err == nil {
+		n, err = s.r.Read(p)
+	}
+	if err == io.EOF {
+		s.ended = n == 0
+	} else if err != nil {
+		s.err = err
+	}
+	return n, err
+}
+
+type importer struct {
+	sink   pack.Sink
+	stores *errgroup.Group
+	tree   *tree
+	bytes  int64
+}
+
+func invalid(format string, args ...any) error {
+	return api.Errorf(api.Invalid, "the image's tar "+format, args...)
+}
+
+func (in *importer) read(ctx context.Context, src *source) error {
+	entries := tar.NewReader(src)
+	for {
+		h, err := entries.Next()
+		if err == nil {
+			err = in.add(ctx, h, entries)
+		} else if err != io.EOF {
+			err = invalid("cannot be read: %v", err)
+		}
+		switch {
+		case src.err != nil:
+			return src.err
+		case src.ended:
+			return invalid("is cut short")
+		case err == io.EOF && len(in.tree.root.children) == 0:
+			return invalid("holds no files")
+		case err == io.EOF:
+			return in.tree.addMountPoints()
+		case err != nil:
+			return err
+		}
+	}
+}
+
+func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) error {
+	if err := in.tree.charge(len(h.Linkname)); err != nil {
+		return err
+	}
+	switch h.Typeflag {
+	case tar.TypeXGlobalHeader:
+		if h.PAXRecords[layerRecord] != "" {
+			in.tree.layer++
+		}
+		return nil
+	case tar.TypeChar, tar.TypeBlock:
+		return nil
+	}
+	dir, name, err := in.tree.parentOf(h.Name, true)
+	switch {
+	case err != nil:
+		return err
+	case name == "." && h.Typeflag == tar.TypeDir:
+		return nil // the root's own attributes are not part of a snapshot
+	case name == ".":
+		return invalid("replaces the root directory")
+	case in.tree.layer > 0 && name == opaqueMarker:
+		in.tree.hideLower(dir)
+		return nil
+	case in.tree.layer > 0 && strings.HasPrefix(name, whiteoutPrefix):
+		in.tree.whiteout(dir, name[len(whiteoutPrefix):])
+		return nil
+	}
+
+	file := &inode{Entry: attributes(h)}
+	for key, value := range file.Xattrs {
+		if err := in.tree.charge(len(key) + len(value)); err != nil {
+			return err
+		}
+	}
+	switch h.Typeflag {
+	case tar.TypeLink:
+		if file, err = in.tree.linkTarget(h.Linkname); err != nil {
+			return err
+		}
+	case tar.TypeDir:
+		file.Mode |= syscall.S_IFDIR
+		if old := dir.children[name].inode; old.isDir() {
+			old.Entry, file = file.Entry, old
+		}
+	case tar.TypeSymlink:
+		if h.Linkname == "" || len(h.Linkname) >= maxPath || strings.ContainsRune(h.Linkname, 0) {
+			return invalid("gives %.200q an impossible target", h.Name)
+		}
+		file.Mode, file.Link = syscall.S_IFLNK|0o777, strings.Clone(h.Linkname)
+	case tar.TypeFifo:
+		file.Mode |= syscall.S_IFIFO
+	case tar.TypeReg, tar.TypeGNUSparse, tar.TypeCont:
+		file.Mode |= syscall.S_IFREG
+		if err := in.store(ctx, file, h.Size, body); err != nil {
+			return err
+		}
+	default:
+		return invalid("gives %.200q the unknown type %q", h.Name, h.Typeflag)
+	}
+	return in.tree.put(dir, name, file)
+}
+
+// store sets file.Data, by the time that in.stores is done.
+func (in *importer) store(ctx context.Context, file *inode, size int64, body io.Reader) (err error) {
+	if size < 0 || size > maxBytes-in.bytes {
+		return invalid("holds more than %d GiB", maxBytes>>30)
+	}
+	in.bytes += size
+	body = checkedBody{ctx, body}
+	if size > smallFile {
+		file.Data, err = snapshot.WriteBlob(ctx, in.sink, body)
+		return err
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(body, data); err != nil || size == 0 {
+		return err
+	}
+	in.stores.Go(func() (err error) {
+		file.Data, err = snapshot.WriteBlob(ctx, in.sink, bytes.NewReader(data))
+		return err
+	})
+	return nil
+}
+
+// checkedBody can be cancelled in the middle of a hole, which reads nothing from the archive.
+type checkedBody struct {
+	ctx context.Context
+	r   io.Reader
+}
+
+func (b checkedBody) Read(p []byte) (int, error) {
+	if err := b.ctx.Err(); err != nil {
+		return 0, err
+	}
+	n, err := b.r.Read(p)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = invalid("cannot be read: %v", err)
+	}
+	return n, err
+}
+
+// attributes returns what a header says of a file, but for its type.
+func attributes(h *tar.Header) snapshot.Entry {
+	id := func(id int) uint32 {
+		if id < 0 || id > maxID {
+			return nobody
+		}
+		return uint32(id)
+	}
+	at := time.Unix(min(max(h.ModTime.Unix(), 0), 1<<33), int64(h.ModTime.Nanosecond()))
+	e := snapshot.Entry{Mode: uint32(h.Mode & 0o7777), UID: id(h.Uid), GID: id(h.Gid), Mtime: at, Ctime: at, Atime: at}
+	for record, value := range h.PAXRecords {
+		key, ok := strings.CutPrefix(record, xattrRecord)
+		wanted := key == "security.capability" || strings.HasPrefix(key, "user.") && !strings.HasPrefix(key, "user.overlay.")
+		if ok && wanted && len(key) <= maxName && len(value) <= 64<<10 {
+			if e.Xattrs == nil {
+				e.Xattrs = map[string][]byte{}
+			}
+			e.Xattrs[strings.Clone(key)] = []byte(value)
+		}
+	}
+	return e
+}

@@ -1,0 +1,213 @@
+package image
+
+import (
+	"context"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+// Linux's own limits, and one on depth that keeps recursion over a tree shallow.
+const (
+	maxPath  = 4096
+	maxName  = 255
+	maxLinks = 40
+	maxDepth = 255
+)
+
+// firstInode leaves room for the numbers that file systems reserve. Disks number new files above an image's.
+const firstInode = 12
+
+// inode is a file, which may have several names, or a directory, which has one.
+type inode struct {
+	snapshot.Entry // without its Name
+
+	parent   *inode
+	children map[string]child
+	depth    int
+	hiddenAt int // the last layer that hid what was lower in it
+}
+
+type child struct {
+	inode *inode
+	layer int // the last one to write it, or anything beneath it
+}
+
+func (n *inode) isDir() bool { return n != nil && n.Mode&syscall.S_IFMT == syscall.S_IFDIR }
+
+// tree is a file system under construction.
+type tree struct {
+	root              *inode
+	layer             int
+	entries, metadata int
+}
+
+func newTree() *tree {
+	t := &tree{root: newDir(0o755)}
+	t.root.parent = t.root
+	return t
+}
+
+func newDir(mode uint32) *inode {
+	epoch := time.Unix(0, 0)
+	return &inode{Entry: snapshot.Entry{Mode: syscall.S_IFDIR | mode, Mtime: epoch, Ctime: epoch, Atime: epoch}}
+}
+
+// charge counts bytes of names, links and attributes.
+func (t *tree) charge(bytes int) error {
+	if t.metadata += bytes; t.metadata > maxMetadata {
+		return invalid("holds more than %d MiB of names and attributes", maxMetadata>>20)
+	}
+	return nil
+}
+
+// put gives n a name in dir, in place of whatever had it.
+func (t *tree) put(dir *inode, name string, n *inode) error {
+	if t.entries++; t.entries > maxEntries {
+		return invalid("holds more than %d files", maxEntries)
+	}
+	if len(name) > maxName || dir.depth >= maxDepth {
+		return invalid("has a name that is too long, or too deep: %.200q", name)
+	}
+	if n.isDir() {
+		n.parent, n.depth = dir, dir.depth+1
+	}
+	if dir.children == nil {
+		dir.children = map[string]child{}
+	}
+	// A name cut out of a PAX header would keep all of that in memory.
+	dir.children[strings.Clone(name)] = child{n, t.layer}
+	return t.charge(len(name))
+}
+
+// parentOf returns the directory that holds an entry, and its name there: "." for the root.
+// Links on the way are followed as they would be with the image as the root.
+func (t *tree) parentOf(entry string, create bool) (*inode, string, error) {
+	clean := path.Clean(strings.TrimLeft(entry, "/"))
+	if clean == ".." || strings.HasPrefix(clean, "../") || len(clean) >= maxPath || strings.ContainsRune(clean, 0) {
+		return nil, "", invalid("has a path that is outside the image: %.200q", entry)
+	}
+	links := 0
+	dir, err := t.walk(t.root, path.Dir(clean), create, &links)
+	return dir, path.Base(clean), err
+}
+
+func (t *tree) walk(dir *inode, way string, create bool, links *int) (_ *inode, err error) {
+	if path.IsAbs(way) {
+		dir = t.root
+	}
+	for name := range strings.SplitSeq(way, "/") {
+		next := dir.children[name].inode
+		switch {
+		case name == "" || name == ".":
+			continue
+		case name == "..":
+			next = dir.parent
+		case next == nil && create:
+			next = newDir(0o755)
+			err = t.put(dir, name, next)
+		case next.isDir():
+			if create {
+				dir.children[strings.Clone(name)] = child{next, t.layer}
+			}
+		case next != nil && next.Link != "" && *links < maxLinks:
+			*links++
+			next, err = t.walk(dir, next.Link, create, links)
+		default:
+			err = invalid("has a path through %.200q, which is not a directory", name)
+		}
+		if err != nil {
+			return nil, err
+		}
+		dir = next
+	}
+	return dir, nil
+}
+
+// linkTarget returns the file that a hard link names.
+func (t *tree) linkTarget(target string) (*inode, error) {
+	dir, name, err := t.parentOf(target, false)
+	if err != nil {
+		return nil, err
+	}
+	n := dir.children[name].inode
+	if n == nil || n.isDir() {
+		return nil, invalid("has a hard link to %.200q, which is not a file in it", target)
+	}
+	return n, nil
+}
+
+// whiteout removes what lower layers have at and under a name.
+func (t *tree) whiteout(dir *inode, name string) {
+	if c := dir.children[name]; c.layer < t.layer {
+		delete(dir.children, name)
+	} else {
+		t.hideLower(c.inode)
+	}
+}
+
+// hideLower removes what lower layers have under dir.
+func (t *tree) hideLower(dir *inode) {
+	if dir.hiddenAt == t.layer {
+		return
+	}
+	dir.hiddenAt = t.layer
+	for name := range dir.children {
+		t.whiteout(dir, name)
+	}
+}
+
+// addMountPoints makes the directories that every sandbox needs, which an image of one static program lacks.
+func (t *tree) addMountPoints() error {
+	for name, mode := range map[string]uint32{"dev": 0o755, "proc": 0o555, "sys": 0o555, "tmp": 0o1777} {
+		if t.root.children[name].inode == nil {
+			if err := t.put(t.root, name, newDir(mode)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// write numbers the inodes in the order of their paths, so that equal images get equal digests, and stores the tree.
+func (t *tree) write(ctx context.Context, sink pack.Sink) (snapshot.Tree, error) {
+	next := uint64(firstInode)
+	t.root.number(&next)
+	return t.root.write(ctx, sink)
+}
+
+func (n *inode) number(next *uint64) {
+	for _, name := range slices.Sorted(maps.Keys(n.children)) {
+		c := n.children[name].inode
+		if c.Nlink++; c.Ino == 0 {
+			c.Ino = *next
+			*next++
+		}
+		if c.isDir() {
+			c.Nlink++ // its "."
+			n.Nlink++ // its ".."
+			c.number(next)
+		}
+	}
+}
+
+func (n *inode) write(ctx context.Context, sink pack.Sink) (_ snapshot.Tree, err error) {
+	entries := make([]snapshot.Entry, 0, len(n.children))
+	for _, name := range slices.Sorted(maps.Keys(n.children)) {
+		c := n.children[name].inode
+		entry := c.Entry
+		if entry.Name = name; c.isDir() {
+			if entry.Dir, err = c.write(ctx, sink); err != nil {
+				return snapshot.Tree{}, err
+			}
+		}
+		entries = append(entries, entry)
+	}
+	return snapshot.WriteDir(ctx, sink, entries)
+}
