@@ -1,0 +1,217 @@
+package blob
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	openTimeout = 30 * time.Second
+	listPage    = 1000
+	// maxObjectSize bounds what a reply can make a reader allocate.
+	maxObjectSize = 1 << 30
+)
+
+// s3Store is a bucket behind one or more equivalent endpoints. The store must be strongly consistent, as S3 and
+// Ceph are.
+type s3Store struct {
+	bucket       string
+	endpoints    *endpoints
+	reads, other *pace
+}
+
+type s3Config struct {
+	hosts          []string
+	bucket, region string
+	tls            bool
+	credentials    *credentials.Credentials
+}
+
+// parseS3 reads what follows "s3://". Its errors never quote the URL, which holds a secret.
+func parseS3(rest string) (s3Config, error) {
+	cfg := s3Config{credentials: credentials.NewEnvAWS()}
+	if at := strings.LastIndex(rest, "@"); at >= 0 {
+		key, secret, found := strings.Cut(rest[:at], ":")
+		secret, err := url.PathUnescape(secret)
+		if !found || err != nil {
+			return cfg, errors.New("the store's credentials must be KEY:SECRET, with any % written as %25")
+		}
+		cfg.credentials, rest = credentials.NewStaticV4(key, secret, ""), rest[at+1:]
+	}
+	rest, rawQuery, _ := strings.Cut(rest, "?")
+	hosts, bucket, _ := strings.Cut(rest, "/")
+	cfg.hosts, cfg.bucket = strings.Split(hosts, ","), strings.TrimSuffix(bucket, "/")
+	query, err := url.ParseQuery(rawQuery)
+	cfg.region = cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), "us-east-1")
+	tls := cmp.Or(query.Get("tls"), "1")
+	cfg.tls = tls == "1"
+	query.Del("region")
+	query.Del("tls")
+	if err != nil || len(query) > 0 || tls != "0" && tls != "1" || hosts == "" || cfg.bucket == "" || strings.Contains(cfg.bucket, "/") {
+		return cfg, errors.New("an S3 store is s3://[KEY:SECRET@]host:port[,host:port...]/bucket[?tls=0&region=NAME]")
+	}
+	return cfg, nil
+}
+
+func openS3(ctx context.Context, rest string) (Store, error) {
+	cfg, err := parseS3(rest)
+	if err != nil {
+		return nil, err
+	}
+	transport, err := minio.DefaultTransport(cfg.tls)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = 64
+	s := &s3Store{
+		bucket: cfg.bucket, endpoints: &endpoints{},
+		reads: newPace(30 * time.Millisecond), other: newPace(200 * time.Millisecond),
+	}
+	for _, host := range cfg.hosts {
+		client, err := minio.NewCore(host, &minio.Options{
+			Creds: cfg.credentials, Secure: cfg.tls, Region: cfg.region, Transport: transport, MaxRetries: 1,
+		})
+		if err != nil {
+			return nil, fmt.Errorf("S3 endpoint: %w", err)
+		}
+		s.endpoints.all = append(s.endpoints.all, &endpoint{client: client})
+	}
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	_, err = call(ctx, s.endpoints, s.other, 0, func(ctx context.Context, c *minio.Core) (bool, error) {
+		exists, err := c.BucketExists(ctx, s.bucket)
+		if err == nil && !exists {
+			err = c.MakeBucket(ctx, s.bucket, minio.MakeBucketOptions{Region: cfg.region})
+		}
+		if errorCode(err) == minio.BucketAlreadyOwnedByYou {
+			err = nil
+		}
+		return exists, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open bucket %s: %w", s.bucket, err)
+	}
+	return s, nil
+}
+
+func errorCode(err error) string { return minio.ToErrorResponse(err).Code }
+
+// isFinal reports whether err is the store's considered answer, which another try would only repeat.
+func isFinal(err error) bool {
+	switch e := minio.ToErrorResponse(err); {
+	case e.StatusCode == http.StatusRequestTimeout, e.StatusCode == http.StatusTooManyRequests,
+		e.Code == "RequestTimeout", e.Code == "BadDigest", e.Code == "IncompleteBody", e.Code == "OperationAborted":
+		return false
+	default:
+		return e.StatusCode >= 400 && e.StatusCode < 500
+	}
+}
+
+func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
+	if err := checkCall(ctx, name); err != nil {
+		return err
+	}
+	// MD5 is the one check that every S3 makes before it acknowledges.
+	sum := md5.Sum(data)
+	digest := base64.StdEncoding.EncodeToString(sum[:])
+	_, err := call(ctx, s.endpoints, s.other, int64(len(data)), func(ctx context.Context, c *minio.Core) (minio.UploadInfo, error) {
+		return c.PutObject(ctx, s.bucket, name, bytes.NewReader(data), int64(len(data)), digest, "",
+			minio.PutObjectOptions{DisableContentSha256: true})
+	})
+	return describe("put", name, err)
+}
+
+func (s *s3Store) Get(ctx context.Context, name string, off, n int64) ([]byte, error) {
+	if err := errors.Join(checkCall(ctx, name), checkRange(off, n)); err != nil {
+		return nil, err
+	}
+	limit, expected := min(n, maxObjectSize), min(n, maxObjectSize)
+	if n == ToEnd {
+		limit, expected = maxObjectSize, 4<<20
+	}
+	data, err := call(ctx, s.endpoints, s.reads, expected, func(ctx context.Context, c *minio.Core) ([]byte, error) {
+		var opts minio.GetObjectOptions
+		opts.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+max(limit, 1)-1))
+		body, info, header, err := c.GetObject(ctx, s.bucket, name, opts)
+		if errorCode(err) == minio.InvalidRange {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		defer body.Close()
+		if info.Size < 0 || off > 0 && info.Size > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", off)) {
+			return nil, errors.New("the reply is not the range that was asked for")
+		}
+		data := make([]byte, min(info.Size, limit))
+		_, err = io.ReadFull(body, data)
+		return data, err
+	})
+	if errorCode(err) == minio.NoSuchKey {
+		err = ErrNotFound
+	}
+	return data, describe("get", name, err)
+}
+
+func (s *s3Store) List(ctx context.Context, prefix string, fn func(Info) error) error {
+	for after := ""; ; {
+		opts := minio.ListObjectsOptions{Prefix: prefix, Recursive: true, StartAfter: after, MaxKeys: listPage}
+		page, err := call(ctx, s.endpoints, s.other, 1<<20, func(ctx context.Context, c *minio.Core) ([]Info, error) {
+			var page []Info
+			for o := range c.ListObjectsIter(ctx, s.bucket, opts) {
+				if o.Err != nil {
+					return nil, o.Err
+				}
+				if page = append(page, Info{Name: o.Key, Size: o.Size, Modified: o.LastModified}); len(page) == listPage {
+					break
+				}
+			}
+			return page, ctx.Err() // a cancelled listing just stops
+		})
+		if err != nil {
+			return describe("list", prefix, err)
+		}
+		for _, info := range page {
+			if err := fn(info); err != nil {
+				return err
+			}
+			after = info.Name
+		}
+		if len(page) < listPage {
+			return nil
+		}
+	}
+}
+
+func (s *s3Store) Delete(ctx context.Context, name string) error {
+	if err := checkCall(ctx, name); err != nil {
+		return err
+	}
+	_, err := call(ctx, s.endpoints, s.other, 0, func(ctx context.Context, c *minio.Core) (struct{}, error) {
+		return struct{}{}, c.RemoveObject(ctx, s.bucket, name, minio.RemoveObjectOptions{})
+	})
+	if errorCode(err) == minio.NoSuchKey {
+		return nil
+	}
+	return describe("delete", name, err)
+}
+
+func describe(verb, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %s: %w", verb, name, err)
+}

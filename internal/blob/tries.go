@@ -1,0 +1,174 @@
+package blob
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// A dead machine sends no reset, so a slow try and a lost one look alike. A call therefore starts a second try
+// elsewhere once the first is late by recent standards, and takes whichever answers.
+const (
+	// callTimeout outlasts the store's own failover, which took up to 33 s on Ceph.
+	callTimeout = 2 * time.Minute
+	// tryTimeout is for the first try of a small request. It doubles, so that a slow store is still usable.
+	tryTimeout    = 2 * time.Second
+	maxTryTimeout = 30 * time.Second
+	// sizeUnit is how many bytes count for as much time as the request itself.
+	sizeUnit = 1 << 20
+
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = 2 * time.Second
+	// endpointRest is how long an endpoint that failed, or was overtaken, is passed over.
+	endpointRest = 5 * time.Second
+
+	// A try is late at lateFactor times the recent mean. Each success earns a tenth of a hedge, so that hedging
+	// cannot add much to the load of a store that is slow for everybody.
+	lateFactor  = 4
+	hedgeIncome = 0.1
+	maxHedges   = 64
+)
+
+type endpoint struct {
+	client  *minio.Core
+	resting time.Time // until when; zero for an endpoint in good standing. Guarded by endpoints.mu.
+}
+
+type endpoints struct {
+	mu  sync.Mutex
+	all []*endpoint
+}
+
+// pick returns an endpoint at random, avoiding last and those at rest if it can. One whose rest is over gets a single
+// request, and rests on unless it answers.
+func (es *endpoints) pick(last *endpoint) *endpoint {
+	es.mu.Lock()
+	defer es.mu.Unlock()
+	now, fallback := time.Now(), last
+	for _, i := range rand.Perm(len(es.all)) {
+		switch e := es.all[i]; {
+		case e == last:
+		case e.resting.IsZero():
+			return e
+		case e.resting.Before(now):
+			e.resting = now.Add(endpointRest)
+			return e
+		default:
+			fallback = e
+		}
+	}
+	return fallback
+}
+
+func (es *endpoints) judge(e *endpoint, answered bool) {
+	es.mu.Lock()
+	defer es.mu.Unlock()
+	if e.resting = (time.Time{}); !answered {
+		e.resting = time.Now().Add(endpointRest)
+	}
+}
+
+// pace learns how long one kind of request takes.
+type pace struct {
+	floor time.Duration // nothing sooner is late
+
+	mu     sync.Mutex
+	mean   time.Duration
+	hedges float64
+}
+
+func newPace(floor time.Duration) *pace { return &pace{floor: floor, hedges: maxHedges} }
+
+func (p *pace) observe(d time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// A stall is capped, or one would put off hedging just when it is needed.
+	p.mean += (min(d, 2*max(p.floor, lateFactor*p.mean)) - p.mean) / 16
+	p.hedges = min(p.hedges+hedgeIncome, maxHedges)
+}
+
+func (p *pace) late() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(p.floor, lateFactor*p.mean)
+}
+
+func (p *pace) mayHedge() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.hedges < 1 {
+		return false
+	}
+	p.hedges--
+	return true
+}
+
+// call runs try, which moves about size bytes and is safe to repeat, until the store answers. At most two run at once.
+func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try func(context.Context, *minio.Core) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	type attempt struct {
+		endpoint *endpoint
+		began    time.Time
+		value    T
+		err      error
+	}
+	var (
+		none    T
+		last    *endpoint
+		lastErr error
+		units   = time.Duration(1 + size/sizeUnit)
+		timeout = tryTimeout
+		backoff = minBackoff
+		running = map[*attempt]bool{}
+		ended   = make(chan *attempt, 2)
+		next    = time.NewTimer(0)
+	)
+	defer next.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			if lastErr != nil {
+				return none, fmt.Errorf("%w; the last try: %s", ctx.Err(), lastErr.Error())
+			}
+			return none, ctx.Err()
+
+		case <-next.C:
+			if len(running) > 1 || len(running) == 1 && !p.mayHedge() {
+				continue
+			}
+			last = es.pick(last)
+			a, limit := &attempt{endpoint: last, began: time.Now()}, timeout*units
+			running[a] = true
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, limit)
+				defer cancel()
+				a.value, a.err = try(ctx, a.endpoint.client)
+				ended <- a
+			}()
+			next.Reset(p.late() * units)
+
+		case a := <-ended:
+			delete(running, a)
+			if a.err == nil || isFinal(a.err) {
+				for other := range running {
+					if other.began.Before(a.began) {
+						es.judge(other.endpoint, false)
+					}
+				}
+				es.judge(a.endpoint, true)
+				p.observe(time.Since(a.began) / units)
+				return a.value, a.err
+			}
+			if ctx.Err() == nil {
+				es.judge(a.endpoint, false)
+				next.Reset(rand.N(backoff))
+				lastErr, timeout, backoff = a.err, min(2*timeout, maxTryTimeout), min(2*backoff, maxBackoff)
+			}
+		}
+	}
+}
