@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -53,13 +51,9 @@ func unmarshal(p kv.Pair, m proto.Message) error {
 
 func damaged(p kv.Pair, why string) error { return fmt.Errorf("%w: %s: %s", ErrDamaged, p.Key, why) }
 
-func comparePacks(a, b pack.ID) int {
-	return cmp.Or(bytes.Compare(a.Upload[:], b.Upload[:]), cmp.Compare(a.Seq, b.Seq))
-}
-
 // encodePacks takes about a byte for each pack, and 13 for each upload.
 func encodePacks(ids []pack.ID) (out []byte) {
-	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), comparePacks))
+	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), pack.ID.Compare))
 	for len(ids) > 0 {
 		n := 1
 		for n < len(ids) && ids[n].Upload == ids[0].Upload {
@@ -103,7 +97,7 @@ func decodePacks(data []byte) (ids []pack.ID, ok bool) {
 func encodeRoot(root snapshot.Root) *recordpb.Root {
 	ref := root.Manifest
 	return &recordpb.Root{
-		Hash: ref.Hash[:], Pack: encodePacks([]pack.ID{ref.Pack}), Offset: ref.Offset, Length: ref.Length,
+		Hash: ref.Hash[:], Pack: encodePacks([]pack.ID{ref.Pack}), Offset: ref.Offset, Length: ref.Length, Lead: ref.Lead,
 		Packs: encodePacks(root.Packs),
 	}
 }
@@ -118,7 +112,7 @@ func decodeRoot(p kv.Pair, m *recordpb.Root) (root snapshot.Root, err error) {
 		return root, damaged(p, "bad root")
 	}
 	copy(ref.Hash[:], m.Hash)
-	ref.Pack, ref.Offset, ref.Length = first[0], m.Offset, m.Length
+	ref.Location = pack.Location{Pack: first[0], Offset: m.Offset, Length: m.Length, Lead: m.Lead}
 	return root, nil
 }
 

@@ -35,6 +35,7 @@ type Root struct {
 	// A set of packs: for each upload its id, a count, and that many gaps
 	// between sequence numbers, as varints.
 	Packs         []byte `protobuf:"bytes,5,opt,name=packs,proto3" json:"packs,omitempty"`
+	Lead          uint32 `protobuf:"varint,6,opt,name=lead,proto3" json:"lead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +103,13 @@ func (x *Root) GetPacks() []byte {
 		return x.Packs
 	}
 	return nil
+}
+
+func (x *Root) GetLead() uint32 {
+	if x != nil {
+		return x.Lead
+	}
+	return 0
 }
 
 type Sandbox struct {
@@ -840,13 +848,14 @@ var File_internal_ledger_internal_recordpb_record_proto protoreflect.FileDescrip
 
 const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\n" +
-	".internal/ledger/internal/recordpb/record.proto\x12\x12forkyard.ledger.v1\x1a\x0eapi/yard.proto\"t\n" +
+	".internal/ledger/internal/recordpb/record.proto\x12\x12forkyard.ledger.v1\x1a\x0eapi/yard.proto\"\x88\x01\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04pack\x18\x02 \x01(\fR\x04pack\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x14\n" +
-	"\x05packs\x18\x05 \x01(\fR\x05packs\"\x8c\x05\n" +
+	"\x05packs\x18\x05 \x01(\fR\x05packs\x12\x12\n" +
+	"\x04lead\x18\x06 \x01(\rR\x04lead\"\x8c\x05\n" +
 	"\aSandbox\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
