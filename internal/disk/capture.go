@@ -1,0 +1,149 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+const (
+	// MaxDepth is how deep a sandbox may nest new directories: as deep as PATH_MAX can name.
+	MaxDepth = 2048
+	// Below shallowDepth only one directory is scanned at a time, in the whole pool.
+	shallowDepth = 32
+)
+
+// ErrTooDeep says that a disk cannot be captured until some directories are removed.
+var ErrTooDeep = fmt.Errorf("directories are nested more than %d deep", MaxDepth)
+
+// A layer is what one capture found in the upper layer. The next shares the
+// parts that have not changed. Nothing in it changes once that capture is over.
+type layer struct {
+	root    *dirState
+	linked  map[uint64]*linkedFile // files with several names, by upper inode
+	indexed map[uint64]*fileState  // copies of lower files with several names, by their number in the tree
+	tree    snapshot.Tree
+	packs   []pack.ID
+}
+
+// A stamp tells whether an inode has changed. The zero stamp matches nothing.
+type stamp struct {
+	ino   uint64
+	ctime unix.Timespec
+}
+
+func (s stamp) matches(st *unix.Stat_t) bool { return s == stamp{st.Ino, st.Ctim} }
+
+// stampOf returns a stamp that any later change will break. A change in the
+// clock's present tick might leave ctime as it is, so it gives none for those.
+func stampOf(st *unix.Stat_t) stamp {
+	var now unix.Timespec
+	if unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now) != nil || st.Ctim.Nano() >= now.Nano() {
+		return stamp{}
+	}
+	return stamp{st.Ino, st.Ctim}
+}
+
+// A capture is one run of Disk.Capture.
+type capture struct {
+	*Disk
+	ctx  context.Context
+	fail context.CancelCauseFunc
+	sink pack.Sink
+
+	// relink has the lower directories with a name of an indexed file in or beneath them.
+	relink map[string]bool
+	// reindexed says that some indexed file differs from the last capture's.
+	reindexed bool
+
+	nextMu sync.Mutex // guards next.linked
+	next   *layer
+}
+
+// Capture returns the disk's contents. Nothing may be writing to it.
+//
+// It stats every file written since Attach, and reads those written since the
+// last Capture. The result reaches into the sink's packs, the attached tree's and
+// the last capture's. Chunks given to sink must be readable through Config.Chunks.
+func (d *Disk) Capture(ctx context.Context, sink pack.Sink) (snapshot.Tree, error) {
+	d.capturing.Lock()
+	defer d.capturing.Unlock()
+	if d.upper == nil {
+		return snapshot.Tree{}, ErrClosed
+	}
+	c := &capture{Disk: d, sink: sink, next: &layer{linked: make(map[uint64]*linkedFile)}}
+	c.ctx, c.fail = context.WithCancelCause(ctx)
+	defer c.fail(nil)
+	c.check(c.run())
+	if err := context.Cause(c.ctx); err != nil {
+		return snapshot.Tree{}, fmt.Errorf("disk: capture: %w", err)
+	}
+	c.next.packs = c.next.tree.Packs()
+	d.remember(c.next)
+	return c.next.tree, nil
+}
+
+// remember makes next the last capture. d.capturing must be held.
+func (d *Disk) remember(next *layer) {
+	if scratch := d.pool.config.Scratch; scratch != nil {
+		scratch.Hold(next.packs)
+		scratch.Release(d.last.packs)
+	}
+	d.last = next
+}
+
+func (c *capture) run() (err error) {
+	if err := c.scanIndex(); err != nil {
+		return fmt.Errorf("hard links: %w", err)
+	}
+	var st unix.Stat_t
+	if err := unix.Fstatat(c.upper.mount, upperDir, &st, 0); err != nil {
+		return err
+	}
+	if c.next.root, err = c.scanDir(&frame{upper: c.upper.mount, depth: -1}, upperDir, &st, c.last.root); err != nil {
+		return err
+	}
+	root, attached := c.next.root.entry, c.tree.Self()
+	root.Ino, root.Nlink = attached.Ino, attached.Nlink
+	if st.Ctim == c.rootTime {
+		root.Ctime = attached.Ctime
+	}
+	if c.next.tree = root.Dir.WithSelf(root); c.next.tree.Hash() == c.tree.WithSelf(attached).Hash() {
+		c.next.tree = c.tree
+	}
+	return nil
+}
+
+// check ends the capture with err, unless that is nil.
+func (c *capture) check(err error) {
+	if err != nil {
+		c.fail(err)
+	}
+}
+
+// spawn runs task on another core if one is free, and otherwise at once.
+func (c *capture) spawn(group *sync.WaitGroup, task func() error) {
+	select {
+	case c.pool.workers <- struct{}{}:
+		group.Go(func() {
+			defer func() { <-c.pool.workers }()
+			c.check(task())
+		})
+	default:
+		c.check(task())
+	}
+}
+
+// wait waits for group, and returns the first error of the whole capture.
+func (c *capture) wait(group *sync.WaitGroup) error {
+	group.Wait()
+	return context.Cause(c.ctx)
+}
+
+var errChanged = errors.New("a file changed while it was being read")

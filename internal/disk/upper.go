@@ -1,0 +1,164 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// The directories of an upper layer's file system.
+const (
+	upperDir = "upper"
+	workDir  = "work"
+	indexDir = "work/index"
+)
+
+// An upper is a mounted ext4 that nothing else uses.
+type upper struct {
+	mount     int
+	device    string // such as loop7
+	inodes    uint64
+	emptyFree uint64 // blocks
+}
+
+func newUpper(dir string, t *template) (*upper, error) {
+	image, err := t.copyTo(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = image.Close() }()
+	loop, device, err := attachLoop(image)
+	if err != nil {
+		return nil, fmt.Errorf("loop device: %w", err)
+	}
+	defer closeFD(loop)
+	mount, err := mountDetached("ext4", "source="+fdPath(loop),
+		// Nothing here outlives a crash, and most of it is never read or written.
+		"nobarrier", "noauto_da_alloc", "noinit_itable", "no_prefetch_block_bitmaps", "noblock_validity", "nombcache",
+		"errors=remount-ro")
+	if err != nil {
+		return nil, err
+	}
+	u := &upper{mount: mount, device: device}
+	var st unix.Statfs_t
+	err = errors.Join(unix.Mkdirat(mount, upperDir, 0o755), unix.Mkdirat(mount, workDir, 0o700), unix.Fstatfs(mount, &st))
+	if err != nil {
+		return nil, errors.Join(err, u.close())
+	}
+	u.inodes, u.emptyFree = st.Files, st.Bfree
+	return u, nil
+}
+
+func (u *upper) path(name string) string { return fdPath(u.mount) + "/" + name }
+
+func (u *upper) used() int64 {
+	var st unix.Statfs_t
+	if unix.Fstatfs(u.mount, &st) != nil {
+		return 0
+	}
+	return max(0, int64(u.emptyFree)-int64(st.Bfree)) * blockSize
+}
+
+func (u *upper) close() error {
+	// Shutting the file system down drops its dirty pages, which unmounting would write.
+	const shutdown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
+	var err error
+	if u.used() > 1<<20 {
+		var root int
+		if root, err = unix.Openat(u.mount, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+			err = unix.IoctlSetPointerInt(root, shutdown, withoutFlush)
+			closeFD(root)
+		}
+	}
+	return errors.Join(err, unix.Close(u.mount))
+}
+
+// numbering gives a file born in the upper layer its number in a tree. That is
+// the number it has now, unless a file of the lower tree may have it too: st_dev
+// tells the two apart here, but would not in a child.
+type numbering struct {
+	taken uint64 // the lower tree's highest
+	shift uint64 // past both that and the upper layer's
+}
+
+func (n numbering) of(ino uint64) uint64 {
+	if ino > n.taken {
+		return ino
+	}
+	return ino + n.shift
+}
+
+var warnUnsteered sync.Once
+
+// steer makes ext4 number new files from just above taken, for as long as it has such numbers.
+func (u *upper) steer(taken uint64) numbering {
+	if taken < u.inodes {
+		if err := os.WriteFile("/sys/fs/ext4/"+u.device+"/inode_goal", strconv.AppendUint(nil, taken+1, 10), 0); err != nil {
+			warnUnsteered.Do(func() { slog.Warn("disk: new files' inode numbers will change across a fork", "err", err) })
+		}
+	}
+	return numbering{taken: taken, shift: max(taken, u.inodes)}
+}
+
+// findingLoop keeps our own goroutines from being offered the same device.
+var findingLoop sync.Mutex
+
+// attachLoop returns an open loop device for image, which detaches itself when its last user is gone.
+func attachLoop(image *os.File) (fd int, device string, err error) {
+	control, err := unix.Open("/dev/loop-control", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return -1, "", err
+	}
+	defer closeFD(control)
+	// Direct I/O keeps each page from being cached twice. Where the image's file system has none, the kernel drops the flag.
+	config := unix.LoopConfig{Fd: uint32(image.Fd()), Size: blockSize}
+	config.Info.Flags = unix.LO_FLAGS_AUTOCLEAR | unix.LO_FLAGS_DIRECT_IO
+	findingLoop.Lock()
+	defer findingLoop.Unlock()
+	for range 1000 {
+		var number int
+		if number, err = unix.IoctlRetInt(control, unix.LOOP_CTL_GET_FREE); err != nil {
+			break
+		}
+		device = "loop" + strconv.Itoa(number)
+		if fd, err = unix.Open("/dev/"+device, unix.O_RDWR|unix.O_CLOEXEC, 0); err == nil {
+			if err = unix.IoctlLoopConfigure(fd, &config); err == nil {
+				return fd, device, nil
+			}
+			closeFD(fd)
+		}
+		if !errors.Is(err, unix.EBUSY) && !errors.Is(err, unix.ENXIO) { // another process got there first
+			break
+		}
+	}
+	return -1, "", err
+}
+
+// mountDetached mounts a file system nowhere. Each option is a flag or key=value.
+func mountDetached(kind string, options ...string) (int, error) {
+	context, err := unix.Fsopen(kind, unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return -1, fmt.Errorf("%s: %w", kind, err)
+	}
+	defer closeFD(context)
+	for _, option := range options {
+		if key, value, ok := strings.Cut(option, "="); ok {
+			err = unix.FsconfigSetString(context, key, value)
+		} else {
+			err = unix.FsconfigSetFlag(context, key)
+		}
+		if err != nil {
+			return -1, fmt.Errorf("%s: %s: %w", kind, option, err)
+		}
+	}
+	if err := unix.FsconfigCreate(context); err != nil {
+		return -1, fmt.Errorf("%s: %w", kind, err)
+	}
+	return unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOATIME|unix.MOUNT_ATTR_NODEV)
+}

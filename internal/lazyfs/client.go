@@ -1,0 +1,209 @@
+package lazyfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/rpc"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+// Client attaches snapshots to a server's mounts. It is safe for concurrent use.
+type Client struct {
+	rpc      *rpc.Client
+	dir      string
+	failures chan Failure
+	closed   chan struct{}
+	close    func() error
+
+	detaching sync.RWMutex // read-locked by each Detach under way; after mu
+
+	mu     sync.Mutex
+	shares map[Target]*share
+}
+
+// A share is one count in the server, held for all equal Attachments.
+type share struct {
+	target Target
+	users  int // guarded by Client.mu
+	ready  chan struct{}
+	name   string // name and err are set before ready is closed
+	err    error
+}
+
+// An Attachment keeps a tree or a blob readable. Its packs must be held until Close.
+type Attachment struct {
+	// Path is the directory or file. Only root can open it, but anybody can use it once open.
+	Path string
+
+	client *Client
+	share  *share
+	once   sync.Once
+}
+
+// A Failure says that a thread is waiting for a chunk that cannot be had. It
+// waits until it is killed or all of Paths are closed, and is reported again
+// every second until then. Reads by the client's own process get EIO instead.
+type Failure struct {
+	// PID is the thread. Kill its sandbox: others that share the file may never need that chunk.
+	PID int
+	// Paths are the open attachments that have the file.
+	Paths []string
+	// Err matches chunk.ErrCorrupt if the chunk is damaged or gone for good.
+	Err error
+}
+
+// Dial returns a client of the server at the other end of control, whose mounts
+// are beneath dir. It waits for the server to start.
+func Dial(control io.ReadWriteCloser, dir string) *Client {
+	c := &Client{
+		rpc:      rpc.NewClient(control),
+		dir:      dir,
+		failures: make(chan Failure, 64),
+		closed:   make(chan struct{}),
+		shares:   make(map[Target]*share),
+	}
+	c.close = sync.OnceValue(func() error {
+		close(c.closed)
+		return c.rpc.Close()
+	})
+	for _, v := range volumes {
+		if err := setReadahead(filepath.Join(dir, v.name), v.readahead); err != nil {
+			slog.Warn("lazyfs: cannot set readahead", "err", err)
+		}
+	}
+	go c.listen()
+	return c
+}
+
+// Close hangs up, which ends the server.
+func (c *Client) Close() error { return c.close() }
+
+// AttachTree shows tree as a directory. It reads no chunk.
+func (c *Client) AttachTree(ctx context.Context, tree snapshot.Tree) (*Attachment, error) {
+	v := filesVolume
+	if tree.HasXattrs() {
+		v = xattrVolume
+	}
+	return c.attach(ctx, Target{v, string(tree.Marshal())})
+}
+
+// AttachBlob shows b as a file. Blobs of equal content are one inode. It reads no chunk.
+func (c *Client) AttachBlob(ctx context.Context, b snapshot.Blob) (*Attachment, error) {
+	return c.attach(ctx, Target{memoryVolume, string(b.Marshal())})
+}
+
+func (c *Client) attach(ctx context.Context, target Target) (*Attachment, error) {
+	c.mu.Lock()
+	s := c.shares[target]
+	if s == nil {
+		s = &share{target: target, ready: make(chan struct{})}
+		c.shares[target] = s
+		go func() {
+			s.err = c.rpc.Call("Control.Attach", target, &s.name)
+			close(s.ready)
+		}()
+	}
+	s.users++
+	c.mu.Unlock()
+
+	err := error(nil)
+	select {
+	case <-s.ready:
+		err = s.err
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		c.release(s)
+		return nil, fmt.Errorf("lazyfs: attach: %w", err)
+	}
+	return &Attachment{Path: filepath.Join(c.dir, volumes[target.Volume].name, s.name), client: c, share: s}, nil
+}
+
+// Close may be called again, and does not wait. Kill whatever uses the files first.
+func (a *Attachment) Close() error {
+	a.once.Do(func() { a.client.release(a.share) })
+	return nil
+}
+
+func (c *Client) release(s *share) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.users--; s.users > 0 {
+		return
+	}
+	delete(c.shares, s.target)
+	c.detaching.RLock()
+	go func() {
+		defer c.detaching.RUnlock()
+		<-s.ready
+		if s.err == nil {
+			// The server counts, so a later Attach may overtake this. It fails only if the server is gone.
+			_ = c.rpc.Call("Control.Detach", s.target, &struct{}{})
+		}
+	}()
+}
+
+// Evict drops the page cache of all files that are not attached, and all that
+// the server has cached, except for the packs in keep.
+func (c *Client) Evict(ctx context.Context, keep ...pack.ID) error {
+	c.detaching.Lock()
+	c.detaching.Unlock() //nolint:staticcheck // only waits for those under way
+	return c.call(ctx, "Control.Evict", keep, &struct{}{})
+}
+
+// Stats returns the server's counters.
+func (c *Client) Stats(ctx context.Context) (Stats, error) {
+	stats := new(Stats)
+	if err := c.call(ctx, "Control.Stats", struct{}{}, stats); err != nil {
+		return Stats{}, err
+	}
+	return *stats, nil
+}
+
+// call returns early if ctx ends; reply must then not be read.
+func (c *Client) call(ctx context.Context, method string, args, reply any) error {
+	select {
+	case call := <-c.rpc.Go(method, args, reply, make(chan *rpc.Call, 1)).Done:
+		if call.Error != nil {
+			return fmt.Errorf("lazyfs: %s: %w", method, call.Error)
+		}
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Failures reports reads that cannot be served. It is closed when the server is gone.
+func (c *Client) Failures() <-chan Failure { return c.failures }
+
+func (c *Client) listen() {
+	defer close(c.failures)
+	for {
+		var stuck Stuck
+		if c.rpc.Call("Control.NextStuck", os.Getpid(), &stuck) != nil {
+			return
+		}
+		f := Failure{PID: stuck.PID, Err: errors.New(stuck.Message)}
+		if stuck.Permanent {
+			f.Err = fmt.Errorf("%w: %s", chunk.ErrCorrupt, stuck.Message)
+		}
+		for _, name := range stuck.Names {
+			f.Paths = append(f.Paths, filepath.Join(c.dir, name))
+		}
+		select {
+		case c.failures <- f:
+		case <-c.closed:
+			return
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package lazyfs
+
+import (
+	"github.com/forkyard/forkyard/internal/cache"
+	"github.com/forkyard/forkyard/internal/pack"
+)
+
+// Stats are the server's counters since it started, and its present size.
+type Stats struct {
+	Lookups, Listings, Reads, ReadBytes int64 // requests from the kernel
+	Retries                             int64 // tries that failed to get a chunk
+	Attachments, Nodes                  int   // closed attachments that are kept count too
+	Cache                               cache.Stats
+}
+
+// Target names a tree or a blob with its locations. Like Stuck, it is
+// exported only for net/rpc: both ends are the same binary.
+type Target struct {
+	Volume volume
+	Value  string
+}
+
+// Stuck is a Failure on the wire.
+type Stuck struct {
+	PID       int
+	Names     []string
+	Message   string
+	Permanent bool
+}
+
+// controller has the methods that a Client calls.
+type controller struct{ *server }
+
+func (c *controller) Attach(target Target, name *string) (err error) {
+	*name, err = c.volumes[target.Volume].attach(target.Value)
+	return err
+}
+
+func (c *controller) Detach(target Target, _ *struct{}) error {
+	c.volumes[target.Volume].detach(target.Value)
+	return nil
+}
+
+func (c *controller) Evict(keep []pack.ID, _ *struct{}) error {
+	for _, fs := range c.volumes {
+		fs.trim(0)
+	}
+	c.decoded.InvalidateAll()
+	return c.chunks.Evict(keep)
+}
+
+func (c *controller) Stats(_ struct{}, stats *Stats) error {
+	*stats = Stats{
+		Lookups:   c.lookups.Load(),
+		Listings:  c.listings.Load(),
+		Reads:     c.reads.Load(),
+		ReadBytes: c.readBytes.Load(),
+		Retries:   c.retries.Load(),
+		Cache:     c.chunks.Stats(),
+	}
+	for _, fs := range c.volumes {
+		fs.mu.Lock()
+		stats.Attachments += len(fs.byValue)
+		stats.Nodes += len(fs.nodes)
+		fs.mu.Unlock()
+	}
+	return nil
+}
+
+// NextStuck waits for a request that cannot be served.
+func (c *controller) NextStuck(clientPID int, stuck *Stuck) error {
+	c.clientID.Store(int64(clientPID))
+	select {
+	case *stuck = <-c.stuck:
+		return nil
+	case <-c.ctx.Done():
+		return c.ctx.Err()
+	}
+}

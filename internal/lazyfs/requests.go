@@ -1,0 +1,221 @@
+package lazyfs
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+// The methods here implement fuse.RawFileSystem. What is left out answers
+// ENOSYS, which the kernel remembers.
+
+// Open is refused so that the kernel opens files by itself, and keeps their pages.
+func (fs *filesystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
+	return fuse.ENOSYS
+}
+
+func (fs *filesystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
+
+func (fs *filesystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	*out = fuse.StatfsOut{Bsize: snapshot.PageSize, Frsize: snapshot.PageSize, NameLen: unix.NAME_MAX}
+	return fuse.OK
+}
+
+func (fs *filesystem) Lookup(_ <-chan struct{}, req *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	fs.lookups.Add(1)
+	switch {
+	case req.NodeId == fuse.FUSE_ROOT_ID:
+		return fs.lookupAttachment(name, out)
+	case name == ".": // a file handle is being opened
+		return fs.serve(req, func(_ context.Context, n *node, e *snapshot.Entry) error {
+			fs.mu.Lock()
+			defer fs.mu.Unlock()
+			n.lookups++
+			fillEntry(out, n, e)
+			return nil
+		})
+	case len(name) > unix.NAME_MAX:
+		return fuse.Status(unix.ENAMETOOLONG)
+	}
+	return fs.serveDir(req, func(n *node, entries []snapshot.Entry) {
+		out.EntryValid = forever // with no node id, this is a cached "no"
+		i, ok := slices.BinarySearchFunc(entries, name, func(e snapshot.Entry, name string) int { return strings.Compare(e.Name, name) })
+		if ok {
+			fillEntry(out, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(i)}, &entries[i]), &entries[i])
+		}
+	})
+}
+
+func (fs *filesystem) lookupAttachment(name string, out *fuse.EntryOut) fuse.Status {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	a := fs.byName[name]
+	if a == nil {
+		return fuse.ENOENT
+	}
+	top := &a.top.fixed[0]
+	fillEntry(out, fs.showLocked(a, fuse.FUSE_ROOT_ID, source{a.top, 0}, top), top)
+	return fuse.OK
+}
+
+var errClosed = errors.New("attachment is closed")
+
+// serveDir calls use, with fs.mu held, on the entries of the directory that req is about.
+func (fs *filesystem) serveDir(req *fuse.InHeader, use func(*node, []snapshot.Entry)) fuse.Status {
+	return fs.serve(req, func(ctx context.Context, n *node, e *snapshot.Entry) error {
+		entries, err := fs.readDir(ctx, e.Dir)
+		if err != nil {
+			return err
+		}
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		if n.dir.owner.users == 0 {
+			return errClosed
+		}
+		fs.bindLocked(n.dir, e.Dir)
+		use(n, entries)
+		return nil
+	})
+}
+
+func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	fs.listings.Add(1)
+	if in.NodeId == fuse.FUSE_ROOT_ID {
+		return fuse.OK
+	}
+	dots := []string{".", ".."}
+	return fs.serveDir(&in.InHeader, func(n *node, entries []snapshot.Entry) {
+		for at := in.Offset; at < uint64(len(dots)+len(entries)); at++ {
+			if at < uint64(len(dots)) {
+				if out.AddDirLookupEntry(fuse.DirEntry{Name: dots[at], Mode: unix.S_IFDIR, Ino: n.id}) == nil {
+					return
+				}
+				continue
+			}
+			i := int(at) - len(dots)
+			e := &entries[i]
+			slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: e.Ino})
+			if slot == nil {
+				return
+			}
+			fillEntry(slot, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(i)}, e), e)
+		}
+	})
+}
+
+func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	out.AttrValid = forever
+	if in.NodeId == fuse.FUSE_ROOT_ID {
+		out.Attr = fuse.Attr{Ino: fuse.FUSE_ROOT_ID, Mode: unix.S_IFDIR | 0o700, Nlink: 2}
+		return fuse.OK
+	}
+	return fs.serve(&in.InHeader, func(_ context.Context, n *node, e *snapshot.Entry) error {
+		fillAttr(&out.Attr, n, e)
+		return nil
+	})
+}
+
+func (fs *filesystem) Readlink(_ <-chan struct{}, req *fuse.InHeader) (target []byte, status fuse.Status) {
+	status = fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
+		target = []byte(e.Link)
+		return nil
+	})
+	return target, status
+}
+
+func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	buf = buf[:in.Size]
+	var length int
+	status := fs.serve(&in.InHeader, func(ctx context.Context, n *node, e *snapshot.Entry) (err error) {
+		fs.readAhead(n, e.Data, int64(in.Offset), int64(in.Size))
+		length, err = e.Data.ReadAt(ctx, fs.chunks, buf, int64(in.Offset))
+		// A short answer would make the kernel fill in zeros, so only the file's true end may give one.
+		if errors.Is(err, io.EOF) && int64(in.Offset)+int64(length) >= e.Data.Size() {
+			return nil
+		}
+		return err
+	})
+	fs.reads.Add(1)
+	fs.readBytes.Add(int64(length))
+	return fuse.ReadResultData(buf[:length]), status
+}
+
+func (fs *filesystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	var found bool
+	status := fs.serve(&in.InHeader, func(ctx context.Context, _ *node, e *snapshot.Entry) (err error) {
+		at, size := int64(in.Offset), e.Data.Size()
+		switch {
+		case at < 0 || at >= size:
+		case in.Whence == unix.SEEK_DATA:
+			at, err = e.Data.NextData(ctx, fs.chunks, at)
+			found = at < size
+		default:
+			at, err = e.Data.NextHole(ctx, fs.chunks, at)
+			found = true
+		}
+		out.Offset = uint64(at)
+		return err
+	})
+	if status.Ok() && !found {
+		return fuse.Status(unix.ENXIO)
+	}
+	return status
+}
+
+func (fs *filesystem) GetXAttr(_ <-chan struct{}, req *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+	if fs.volume != xattrVolume {
+		return 0, fuse.ENOSYS
+	}
+	if hiddenXattr(name) {
+		return 0, fuse.ENODATA
+	}
+	xattrs, status := fs.xattrs(req)
+	if !status.Ok() {
+		return 0, status
+	}
+	value, ok := xattrs[name]
+	if !ok {
+		return 0, fuse.ENODATA
+	}
+	return copyOut(dest, value)
+}
+
+func (fs *filesystem) ListXAttr(_ <-chan struct{}, req *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+	xattrs, status := fs.xattrs(req)
+	if !status.Ok() {
+		return 0, status
+	}
+	var names []byte
+	for _, name := range slices.Sorted(maps.Keys(xattrs)) {
+		if !hiddenXattr(name) {
+			names = append(append(names, name...), 0)
+		}
+	}
+	return copyOut(dest, names)
+}
+
+func (fs *filesystem) xattrs(req *fuse.InHeader) (xattrs map[string][]byte, status fuse.Status) {
+	if fs.volume != xattrVolume || req.NodeId == fuse.FUSE_ROOT_ID {
+		return nil, fuse.OK
+	}
+	status = fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
+		xattrs = e.Xattrs
+		return nil
+	})
+	return xattrs, status
+}
+
+func copyOut(dest, value []byte) (uint32, fuse.Status) {
+	if len(value) > len(dest) {
+		return uint32(len(value)), fuse.ERANGE
+	}
+	return uint32(copy(dest, value)), fuse.OK
+}

@@ -1,0 +1,68 @@
+package lazyfs
+
+import (
+	"context"
+
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+// The kernel reads only one window ahead, which leaves a cold sequential reader
+// waiting for the store at every step. So once a file has been read in order
+// for streamAfter bytes, the server fetches as far ahead again as the reader has
+// come, up to streamWindow.
+const (
+	streamAfter  = 512 << 10
+	streamWindow = 16 << 20
+	// streamSlack is how far apart requests of one run may arrive: the kernel sends several at once.
+	streamSlack = 1 << 20
+)
+
+// stream is the latest run of reads in a file.
+type stream struct {
+	end     int64 // how far it has come
+	length  int64 // how much it has read
+	fetched int64 // how far the server has fetched
+}
+
+// advance notes a read, and returns the range to fetch now, which may be empty.
+func (s *stream) advance(off, n int64) snapshot.Range {
+	if off < s.end-streamSlack || off > s.end+min(s.length, streamSlack) {
+		*s = stream{end: off}
+	}
+	if off+n <= s.end {
+		return snapshot.Range{}
+	}
+	// Gaps count against it, so that faults scattered over a small file do not look like a run.
+	s.length = max(0, s.length+n-max(0, off-s.end)/2)
+	s.end = off + n
+	window := min(s.length, streamWindow)
+	if s.length < streamAfter || s.fetched > s.end+window/2 {
+		return snapshot.Range{}
+	}
+	from := max(s.fetched, s.end)
+	s.fetched = s.end + window
+	return snapshot.Range{Offset: from, Length: s.fetched - from}
+}
+
+func (fs *filesystem) readAhead(n *node, data snapshot.Blob, off, length int64) {
+	if data.Size() <= streamAfter {
+		return
+	}
+	fs.mu.Lock()
+	if n.stream == nil {
+		n.stream = new(stream)
+	}
+	ahead := n.stream.advance(off, length)
+	fs.mu.Unlock()
+	if ahead.Length == 0 || ahead.Offset >= data.Size() {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(fs.ctx, tryTimeout)
+		defer cancel()
+		// What fails here is tried again, and reported, by the read that needs it.
+		if refs, err := data.Refs(ctx, fs.chunks, ahead.Offset, ahead.Length); err == nil {
+			_ = fs.chunks.Prefetch(ctx, refs)
+		}
+	}()
+}
