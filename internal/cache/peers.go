@@ -41,8 +41,9 @@ type block struct {
 }
 
 type peers struct {
-	blocks *otter.Cache[block, []byte] // served to others; a mirror will not do, as only a reader can tell its holes
-	marked *otter.Cache[pack.ID, struct{}]
+	blocks   *otter.Cache[block, []byte] // served to others; a mirror will not do, as only a reader can tell its holes
+	marked   *otter.Cache[pack.ID, struct{}]
+	patience time.Duration
 
 	mu     sync.Mutex
 	list   []peer
@@ -61,7 +62,7 @@ func (p *peers) init(memoryBytes int64) {
 		Weigher:       func(_ block, data []byte) uint32 { return uint32(len(data) + entryOverhead) },
 	})
 	p.marked = otter.Must(&otter.Options[pack.ID, struct{}]{MaximumSize: maxMarked})
-	p.failed = map[string]time.Time{}
+	p.failed, p.patience = map[string]time.Time{}, peerPatience
 }
 
 // SetPeers names the hosts that serve Handler, this one included, by base URL ("https://host:port"). Hosts that
@@ -119,7 +120,7 @@ func (c *Cache) readPeers(s span) ([]byte, bool) {
 	if url, _ := c.peers.owner(block{s.pack, s.from / blockSize}); url == "" {
 		return nil, false
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), peerPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), c.peers.patience)
 	defer cancel()
 	data := make([]byte, s.size())
 	var g errgroup.Group
