@@ -1,0 +1,101 @@
+package janitor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+const (
+	// destroyTimeout bounds one call to a host. What it leaves is asked for again.
+	destroyTimeout = 5 * time.Second
+	// forkLifetime is how long a fork may stay pending before it is undone.
+	forkLifetime = 30 * time.Second
+	// historyKept is how many historyIntervals of etcd's history are kept.
+	historyKept = 2
+)
+
+// expire ends what is past its time to live, and reminds hosts of their tombstones.
+func (j *Janitor) expire(ctx context.Context) error {
+	if err := j.ledger.Expire(ctx, time.Now()); err != nil {
+		return err
+	}
+	waiting, err := j.ledger.Tombstones(ctx)
+	if err != nil {
+		return err
+	}
+	var calls errgroup.Group
+	calls.SetLimit(128)
+	for id, sandboxes := range waiting {
+		host, ok := j.members.Get(id)
+		if !ok || host.State != ledger.Live {
+			continue
+		}
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, destroyTimeout)
+			defer cancel()
+			if _, err := j.config.Hosts(host.Address).Destroy(ctx, &api.HostBatch{Ids: sandboxes}); err != nil {
+				slog.Info("janitor: a host has not confirmed its tombstones", "host", host.Name, "count", len(sandboxes), "err", err)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+// tidier removes what crashes leave in the ledger.
+type tidier struct {
+	ledger *ledger.Ledger
+	// pending has when each pending fork was first seen. Gateways have no
+	// incarnation, so age stands in for death; undoing a live one only fails it.
+	pending map[ledger.PendingFork]time.Time
+}
+
+func (t *tidier) step(ctx context.Context) error {
+	forks, err := t.ledger.PendingForks(ctx)
+	if err != nil {
+		return err
+	}
+	seen := map[ledger.PendingFork]time.Time{}
+	for _, fork := range forks {
+		since, ok := t.pending[fork]
+		if !ok {
+			since = time.Now()
+		}
+		if seen[fork] = since; time.Since(since) >= forkLifetime {
+			err = errors.Join(err, t.ledger.AbortFork(ctx, fork))
+		}
+	}
+	t.pending = seen
+	return errors.Join(err, t.ledger.VoidRestored(ctx), t.ledger.Tidy(ctx, time.Now()))
+}
+
+// history compacts etcd. It counts its own steps and not time, so that writers
+// who lost a reply to an outage can still look up what became of their write.
+type history struct {
+	ledger    *ledger.Ledger
+	revisions []int64
+}
+
+func (h *history) step(ctx context.Context) error {
+	rev, err := h.ledger.Revision(ctx)
+	if err != nil {
+		return err
+	}
+	if n := len(h.revisions); n > 0 && rev < h.revisions[n-1] {
+		h.revisions = nil
+	}
+	if h.revisions = append(h.revisions, rev); len(h.revisions) <= historyKept {
+		return nil
+	}
+	rev, h.revisions = h.revisions[0], h.revisions[1:]
+	ctx, cancel := context.WithTimeout(ctx, historyInterval)
+	defer cancel()
+	return h.ledger.CompactHistory(ctx, rev)
+}

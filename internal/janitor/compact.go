@@ -1,0 +1,296 @@
+package janitor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+const (
+	// windowBytes is how much of the store one step of compaction looks at.
+	windowBytes = 8 << 30
+	// maxCompactions bounds the rounds of one Collect. Moving a chunk kills the
+	// nodes above it, so one round can leave a little for the next.
+	maxCompactions = 3
+	// swapRounds bounds how often a swap is tried with other holders.
+	swapRounds = 8
+)
+
+// compactInBackground leaves young packs alone. Most die soon anyway, and hosts
+// have them in their caches under their present names.
+func (j *Janitor) compactInBackground(ctx context.Context) error {
+	if _, err := j.checkMark(ctx); err != nil {
+		return err
+	}
+	written, err := j.compact(ctx, time.Now().Add(-compactInterval))
+	if written > 0 {
+		slog.Info("janitor: compacted", "written", written)
+	}
+	return err
+}
+
+// A compaction moves snapshots, images and paused sandboxes out of wasteful and
+// scattered packs. It deletes nothing: collection finds the old packs later.
+// Each swap is an ordinary commit, so a wrong plan can only waste time.
+type compaction struct {
+	*Janitor
+	self   *ledger.Incarnation
+	reader snapshot.Reader
+	// records has what may be rewritten, ancestors first. Swaps update it.
+	records []ledger.Record
+	// stale has the records that changed under the compaction, or cannot be read.
+	stale   map[ledger.Record]bool
+	written uint64
+	swapped int
+}
+
+// compact returns how much it wrote for records that it swapped. Unless before
+// is zero, it rewrites only packs older than that.
+func (j *Janitor) compact(ctx context.Context, before time.Time) (uint64, error) {
+	select {
+	case j.compacting <- struct{}{}:
+		defer func() { <-j.compacting }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	reader, err := j.chunks()
+	if err != nil {
+		return 0, err
+	}
+	c := &compaction{Janitor: j, self: j.self.Load(), reader: reader, stale: map[ledger.Record]bool{}}
+	if c.self == nil {
+		return 0, api.Errorf(api.Unavailable, "the janitor is starting")
+	}
+	packs, err := j.list(ctx)
+	if err != nil {
+		return 0, err
+	}
+	roots, err := j.ledger.ReadRoots(ctx, 0, func(r ledger.Record) {
+		if s, ok := r.(*ledger.Sandbox); !ok || s.Paused() {
+			c.records = append(c.records, r)
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	slices.SortStableFunc(c.records, func(a, b ledger.Record) int {
+		return cmp.Or(cmp.Compare(kind(a), kind(b)), created(a).Compare(created(b)))
+	})
+	for _, w := range c.windows(packs, roots, before) {
+		if err = c.step(ctx, w); err != nil {
+			break
+		}
+	}
+	if c.swapped == 0 {
+		return 0, err
+	}
+	return c.written, err
+}
+
+func created(r ledger.Record) time.Time {
+	switch r := r.(type) {
+	case *ledger.Snapshot:
+		return r.Created
+	case *ledger.Sandbox:
+		return r.Created
+	default:
+		return time.Time{}
+	}
+}
+
+// windows cuts the packs that records reach into windows, in the records' order,
+// which keeps relatives together.
+func (c *compaction) windows(packs listing, roots *ledger.Roots, before time.Time) (windows []window) {
+	seen := map[pack.ID]bool{}
+	room := int64(0)
+	for _, r := range c.records {
+		for _, id := range ledger.RootOf(r).Packs {
+			info, listed := packs[id]
+			if !listed || seen[id] {
+				continue
+			}
+			if room < info.Size || windows == nil {
+				windows, room = append(windows, window{sizes: packs, pinned: roots.Packs, movable: map[pack.ID]bool{}}), windowBytes
+			}
+			w := &windows[len(windows)-1]
+			w.packs, room, seen[id] = append(w.packs, id), room-info.Size, true
+			// More records may yet come from an open upload.
+			w.movable[id] = !roots.Uploads[id.Upload] && (before.IsZero() || info.Modified.Before(before))
+		}
+	}
+	return windows
+}
+
+func (c *compaction) step(ctx context.Context, w window) error {
+	if !slices.ContainsFunc(w.packs, func(id pack.ID) bool { return w.movable[id] }) {
+		return nil
+	}
+	within := func(id pack.ID) bool { _, ok := w.movable[id]; return ok }
+	records := slices.DeleteFunc(touching(c.records, within), func(r ledger.Record) bool { return c.stale[r] })
+	s, err := takeSurvey(ctx, c.reader, records, within)
+	if err != nil {
+		return err
+	}
+	for r, err := range s.failed {
+		c.giveUp(r, err)
+		for _, id := range ledger.RootOf(r).Packs {
+			w.pinned[id] = true
+		}
+	}
+	p := makePlan(w, s, records)
+	moved := func(id pack.ID) bool { return p.move[id] }
+	moving := slices.DeleteFunc(touching(records, moved), func(r ledger.Record) bool { return c.stale[r] })
+
+	// One Rewriter keeps relatives sharing. Images get packs of their own, so
+	// that nothing else stays behind with them.
+	sink := &dedupSink{kept: p.kept}
+	rewriter := snapshot.NewRewriter(c.reader, sink, moved)
+	images := 0
+	for images < len(moving) && kind(moving[images]) == 0 {
+		images++
+	}
+	for i, group := range [][]ledger.Record{moving[:images], moving[images:]} {
+		if len(group) == 0 {
+			continue
+		}
+		upload, err := c.ledger.OpenUpload(ctx, c.self)
+		if err != nil {
+			return err
+		}
+		if sink.uploader = pack.NewUploader(c.store, upload, nil); i == 0 {
+			sink.uploader = pack.NewSharedUploader(c.store, upload, nil)
+		}
+		err = c.rewrite(ctx, rewriter, sink.uploader, upload, group, records)
+		sink.uploader.Abort()
+		c.written += uint64(sink.uploader.Bytes())
+		if err := errors.Join(err, c.ledger.CloseUpload(ctx, c.self, upload)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// giveUp leaves r alone from now on. Usually it was deleted and collected meanwhile.
+func (c *compaction) giveUp(r ledger.Record, why error) {
+	c.stale[r] = true
+	slog.Debug("janitor: not compacting", "record", r.String(), "err", why)
+}
+
+// dedupSink stores a chunk only if no pack that stays has it.
+type dedupSink struct {
+	kept     map[chunk.Hash]pack.Location
+	uploader *pack.Uploader
+}
+
+func (s *dedupSink) Add(ctx context.Context, hash chunk.Hash, data []byte) (pack.Location, error) {
+	if at, ok := s.kept[hash]; ok {
+		return at, nil
+	}
+	return s.uploader.Add(ctx, hash, data)
+}
+
+// rewrite moves group's records and swaps their roots. lenders are the records
+// whose packs they may come to share.
+func (c *compaction) rewrite(ctx context.Context, rewriter *snapshot.Rewriter, uploader *pack.Uploader, upload pack.UploadID, group, lenders []ledger.Record) error {
+	roots, errs := make([]snapshot.Root, len(group)), make([]error, len(group))
+	err := byKind(ctx, group, func(i int) { roots[i], errs[i] = rewriter.Rewrite(ctx, *ledger.RootOf(group[i])) })
+	if err != nil {
+		return err
+	}
+	if err := uploader.Flush(ctx); err != nil {
+		return err
+	}
+	var swaps []swap
+	for i, r := range group {
+		if errs[i] != nil {
+			c.giveUp(r, errs[i])
+		} else {
+			swaps = append(swaps, swap{record: r, from: *ledger.RootOf(r), to: roots[i]})
+		}
+	}
+	for round := 0; round < swapRounds && len(swaps) > 0 && err == nil; round++ {
+		swaps, err = c.commit(ctx, upload, swaps, lenders)
+	}
+	return err
+}
+
+// A swap gives a record the same content in other places.
+type swap struct {
+	record   ledger.Record
+	from, to snapshot.Root
+}
+
+// commit makes those swaps that it can, and returns those worth another try.
+func (c *compaction) commit(ctx context.Context, upload pack.UploadID, swaps []swap, lenders []ledger.Record) (again []swap, err error) {
+	holderOf := map[pack.ID]ledger.Record{}
+	for _, r := range slices.Backward(lenders) {
+		if !c.stale[r] {
+			for _, id := range ledger.RootOf(r).Packs {
+				holderOf[id] = r
+			}
+		}
+	}
+	// Within a round a record either lends or changes, so that none conflicts with another.
+	lending, changing := map[ledger.Record]bool{}, map[ledger.Record]bool{}
+	var commits []ledger.Commit
+	var tried []swap
+	for _, s := range swaps {
+		holders, ok := s.holders(upload, holderOf)
+		switch {
+		case !ok || c.stale[s.record]:
+		case lending[s.record] || slices.ContainsFunc(holders, func(r ledger.Record) bool { return changing[r] }):
+			again = append(again, s)
+		default:
+			for _, r := range holders {
+				lending[r] = true
+			}
+			changing[s.record], *ledger.RootOf(s.record) = true, s.to
+			commits = append(commits, ledger.Commit{By: c.self, Upload: upload, Holders: holders, Put: []ledger.Record{s.record}})
+			tried = append(tried, s)
+		}
+	}
+	for i, outcome := range c.ledger.CommitEach(ctx, commits) {
+		if outcome == nil {
+			c.swapped++
+			continue
+		}
+		s := tried[i]
+		*ledger.RootOf(s.record) = s.from
+		if conflict, ok := errors.AsType[*ledger.ConflictError](outcome); ok {
+			c.stale[conflict.Record], again = true, append(again, s)
+		} else if errors.Is(outcome, ledger.ErrInvalid) {
+			c.giveUp(s.record, outcome)
+		} else {
+			err = outcome
+		}
+	}
+	return again, err
+}
+
+// holders returns records that hold what s needs beyond its own packs and the upload's.
+func (s swap) holders(upload pack.UploadID, holderOf map[pack.ID]ledger.Record) (holders []ledger.Record, ok bool) {
+	holds := func(root snapshot.Root, id pack.ID) bool {
+		_, found := slices.BinarySearchFunc(root.Packs, id, pack.ID.Compare)
+		return found
+	}
+	for _, id := range s.to.Packs {
+		if id.Upload == upload || holds(s.from, id) ||
+			slices.ContainsFunc(holders, func(r ledger.Record) bool { return holds(*ledger.RootOf(r), id) }) {
+			continue
+		}
+		if holderOf[id] == nil {
+			return nil, false
+		}
+		holders = append(holders, holderOf[id])
+	}
+	return holders, true
+}

@@ -1,0 +1,139 @@
+package janitor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+// These only decide how soon a member is given up. Safety rests on fenceDelay alone.
+const (
+	// blindGap is the longest time between two looks at etcd that counts as
+	// silence. Beyond it the janitor was away or etcd was, and perhaps for everybody.
+	blindGap = 2 * failoverInterval
+	// maxGrace bounds the wait for members to come back, which is otherwise as
+	// long as the outage was.
+	maxGrace = 30 * time.Second
+	// maxHush is how long hosts are spared when all go silent at once. That is
+	// more likely their way to etcd, and there is no host to fail over to.
+	maxHush = 5 * time.Minute
+)
+
+// fenceDelay is how long after seeing a member dead it is safe to fence it. Its
+// last term began before it was marked; the margin allows for clocks that run at
+// different rates and for the time that its warden takes to freeze.
+func fenceDelay(term time.Duration) time.Duration { return term + term/3 }
+
+// failover marks silent members dead, and fences them later. All its times are
+// from this process's monotonic clock.
+type failover struct {
+	ledger  *ledger.Ledger
+	members *ledger.Members
+	watched map[ledger.IncarnationID]*watched
+	// looked is when etcd last answered, and heard when a host last renewed.
+	looked, heard time.Time
+	// Nobody is marked dead before spared.
+	spared time.Time
+}
+
+type watched struct {
+	beat   int64
+	silent time.Duration
+	dead   time.Time
+}
+
+func newFailover(l *ledger.Ledger, members *ledger.Members) *failover {
+	return &failover{ledger: l, members: members}
+}
+
+// step looks at the members once, and acts on what is due.
+func (f *failover) step(ctx context.Context) error {
+	if err := f.members.Refresh(ctx); err != nil {
+		return err
+	}
+	// The time is taken after the list, so that a dead member was marked before it.
+	list := f.members.List()
+	now := time.Now()
+	hushed := f.observe(list, now)
+
+	heard := map[string]bool{}
+	for _, s := range list {
+		heard[s.Name] = heard[s.Name] || s.State == ledger.Live && f.watched[s.ID].silent < s.Term/2
+	}
+	var acts errgroup.Group
+	for _, s := range list {
+		w := f.watched[s.ID]
+		// A member that is back under a new incarnation has no use for the old one.
+		spared := (now.Before(f.spared) || hushed && s.Role == ledger.Host) && !heard[s.Name]
+		switch {
+		case s.State == ledger.Dead && now.Sub(w.dead) >= fenceDelay(s.Term):
+			acts.Go(func() error { return report("fenced", s, f.ledger.Fence(ctx, s)) })
+		case s.State == ledger.Live && w.silent >= s.Term && !spared:
+			acts.Go(func() error { return report("marked dead", s, f.ledger.MarkDead(ctx, s)) })
+		}
+	}
+	return acts.Wait()
+}
+
+// observe brings the watched members up to date, and reports whether all hosts
+// have lately gone silent together.
+func (f *failover) observe(list []ledger.Status, now time.Time) (hushed bool) {
+	if f.looked.IsZero() {
+		f.looked, f.heard = now, now
+	}
+	gap := now.Sub(f.looked)
+	f.looked = now
+	f.spare(now, gap-blindGap)
+
+	watching := make(map[ledger.IncarnationID]*watched, len(list))
+	hosts, renewed := 0, false
+	for _, s := range list {
+		w := f.watched[s.ID]
+		if w == nil {
+			w = new(watched)
+		}
+		watching[s.ID] = w
+		switch {
+		case s.State == ledger.Dead && w.dead.IsZero():
+			w.dead = now
+		case s.Beat == w.beat:
+			w.silent += min(gap, blindGap)
+		case s.State == ledger.Live:
+			// Only a host that was known before says that an outage is over.
+			if s.Role == ledger.Host && w.beat != 0 && !renewed {
+				f.spare(now, now.Sub(f.heard)-2*ledger.RenewInterval)
+			}
+			w.beat, w.silent, renewed = s.Beat, 0, renewed || s.Role == ledger.Host
+		}
+		if s.State == ledger.Live && s.Role == ledger.Host {
+			hosts++
+		}
+	}
+	f.watched = watching
+	if renewed {
+		f.heard = now
+	}
+	quiet := now.Sub(f.heard)
+	return hosts > 1 && quiet > 2*ledger.RenewInterval && quiet < maxHush
+}
+
+func (f *failover) spare(now time.Time, outage time.Duration) {
+	if until := now.Add(min(outage, maxGrace)); until.After(f.spared) {
+		f.spared = until
+	}
+}
+
+func report(what string, s ledger.Status, err error) error {
+	if err == nil {
+		slog.Warn("janitor: "+what, "role", s.Role, "name", s.Name, "incarnation", s.ID)
+	}
+	if errors.Is(err, ledger.ErrConflict) {
+		return nil
+	}
+	return err
+}

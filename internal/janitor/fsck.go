@@ -1,0 +1,217 @@
+package janitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/blob"
+	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/pack"
+)
+
+// maxFindings bounds each list in a report.
+const maxFindings = 1000
+
+// Fsck reads every root. Leaked packs are those that the next collection will
+// delete. If nothing is missing or damaged, it accepts a restored etcd or a
+// copied store, and collection goes on.
+func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResponse, error) {
+	marks, err := j.checkMark(ctx)
+	stopped := errors.Is(err, errRestored) || errors.Is(err, errWrongStore)
+	if stopped {
+		marks, err = j.readMarks(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	res, err := j.check(ctx, req.Quick)
+	if err != nil {
+		return nil, err
+	}
+	if stopped && len(res.Missing)+len(res.Damaged) == 0 {
+		if err := j.ledger.VoidRestored(ctx); err != nil {
+			return nil, err
+		}
+		if _, err := j.raiseMark(ctx, marks); err != nil {
+			return nil, err
+		}
+	}
+	return res, nil
+}
+
+func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, error) {
+	// A pack is leaked only if it was listed before the roots were read, and
+	// missing only if it is not listed after.
+	before, err := j.list(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var records []ledger.Record
+	roots, err := j.ledger.ReadRoots(ctx, 0, func(r ledger.Record) { records = append(records, r) })
+	if err != nil {
+		return nil, err
+	}
+	after, err := j.list(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := j.chunks()
+	if err != nil {
+		return nil, err
+	}
+	s, err := takeSurvey(ctx, reader, records, func(pack.ID) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	f := findings{missing: map[pack.ID]bool{}, damaged: map[pack.ID]error{}, unreadable: s.failed}
+	for id := range roots.Packs {
+		if _, ok := after[id]; !ok {
+			f.missing[id] = true
+		}
+	}
+	if err := j.checkPacks(ctx, s, after, quick, &f); err != nil {
+		return nil, err
+	}
+
+	res := &api.FsckResponse{Roots: uint64(len(records)), StoredBytes: after.bytes(), LiveBytes: s.distinctBytes()}
+	for id, info := range before {
+		if _, still := after[id]; still && !roots.Reach(id) {
+			res.Leaked = append(res.Leaked, info.Name)
+		}
+	}
+	if err := j.confirm(ctx, f, res); err != nil {
+		return nil, err
+	}
+	res.Missing, res.Damaged, res.Leaked = shorten(res.Missing), shorten(res.Damaged), shorten(res.Leaked)
+	return res, nil
+}
+
+// findings are suspicions: what they are about may have been deleted meanwhile.
+type findings struct {
+	missing    map[pack.ID]bool
+	damaged    map[pack.ID]error
+	unreadable map[ledger.Record]error
+}
+
+// checkPacks verifies every chunk that s found, reading each pack once.
+func (j *Janitor) checkPacks(ctx context.Context, s *survey, listed listing, quick bool, f *findings) error {
+	var mu sync.Mutex
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(storeCalls)
+	for id, refs := range s.chunks {
+		info, ok := listed[id]
+		if !ok {
+			continue
+		}
+		reads.Go(func() error {
+			err := j.checkPack(ctx, info, refs, quick)
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case errors.Is(err, blob.ErrNotFound):
+				f.missing[id] = true
+			case errors.Is(err, chunk.ErrCorrupt):
+				f.damaged[id] = err
+			default:
+				return err
+			}
+			return nil
+		})
+	}
+	return reads.Wait()
+}
+
+func (j *Janitor) checkPack(ctx context.Context, info blob.Info, refs map[uint32]pack.Ref, quick bool) (err error) {
+	var data []byte
+	if !quick {
+		if data, err = j.store.Get(ctx, info.Name, 0, blob.ToEnd); err != nil {
+			return err
+		}
+		info.Size = int64(len(data))
+	}
+	for _, ref := range refs {
+		end := int64(ref.Offset) + int64(ref.Length)
+		if end > info.Size {
+			return fmt.Errorf("%w: the pack ends before chunk %v does", chunk.ErrCorrupt, ref.Hash)
+		}
+		if !quick {
+			if _, err := chunk.Decode(ref.Hash, data[ref.Offset:end]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *survey) distinctBytes() (sum uint64) {
+	seen := map[chunk.Hash]bool{}
+	for _, refs := range s.chunks {
+		for _, ref := range refs {
+			if !seen[ref.Hash] {
+				seen[ref.Hash], sum = true, sum+uint64(ref.Length)
+			}
+		}
+	}
+	return sum
+}
+
+// confirm reports the findings whose subjects are still held. A pack that is
+// held both before and after was held all along, so it was not fairly collected.
+func (j *Janitor) confirm(ctx context.Context, f findings, res *api.FsckResponse) (err error) {
+	if len(f.missing)+len(f.damaged)+len(f.unreadable) == 0 {
+		return nil
+	}
+	unreadable := map[pack.Ref]error{}
+	for r, why := range f.unreadable {
+		unreadable[ledger.RootOf(r).Manifest] = why
+	}
+	users := map[pack.ID][]string{}
+	roots, readErr := j.ledger.ReadRoots(ctx, 0, func(r ledger.Record) {
+		root := ledger.RootOf(r)
+		for _, id := range root.Packs {
+			if f.missing[id] || f.damaged[id] != nil {
+				users[id] = append(users[id], r.String())
+			}
+		}
+		switch why := unreadable[root.Manifest]; {
+		case errors.Is(why, chunk.ErrCorrupt):
+			res.Damaged = append(res.Damaged, fmt.Sprintf("%v: %v", r, why))
+		case errors.Is(why, blob.ErrNotFound):
+			res.Missing = append(res.Missing, fmt.Sprintf("%v: %v", r, why))
+		case why != nil:
+			err = fmt.Errorf("reading %v: %w", r, why)
+		}
+	})
+	if err := errors.Join(err, readErr); err != nil {
+		return err
+	}
+	describe := func(id pack.ID) string {
+		if len(users[id]) == 0 {
+			return fmt.Sprintf("%v, which a host runs on", id)
+		}
+		return fmt.Sprintf("%v, held by %s and %d more", id, users[id][0], len(users[id])-1)
+	}
+	for id := range roots.Packs {
+		if f.missing[id] {
+			res.Missing = append(res.Missing, describe(id))
+		} else if why := f.damaged[id]; why != nil {
+			res.Damaged = append(res.Damaged, fmt.Sprintf("%s: %v", describe(id), why))
+		}
+	}
+	return nil
+}
+
+func shorten(list []string) []string {
+	slices.Sort(list)
+	if len(list) > maxFindings {
+		return append(list[:maxFindings], fmt.Sprintf("and %d more", len(list)-maxFindings))
+	}
+	return list
+}

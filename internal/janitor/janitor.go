@@ -1,0 +1,210 @@
+// Package janitor does the cluster's background work: failover, expiry,
+// collection, compaction and checking.
+//
+// Any number of janitors may run, and any may stop at any point. Each step is a
+// compare-and-swap in the ledger or the deletion of a pack that nothing can
+// reach again, so no two janitors need to agree. To save work, all but the
+// first leave the periodic chores alone.
+package janitor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/blob"
+	"github.com/forkyard/forkyard/internal/cache"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+// How often each chore is done, at most.
+const (
+	failoverInterval = 500 * time.Millisecond
+	expiryInterval   = time.Second
+	tidyInterval     = 10 * time.Second
+	measureInterval  = 5 * time.Second
+	collectInterval  = 30 * time.Second
+	compactInterval  = 10 * time.Minute
+	historyInterval  = time.Minute
+
+	// A chore that reads everything rests this many times as long as it took.
+	restFactor = 10
+)
+
+// Config is what a janitor needs.
+type Config struct {
+	Ledger *ledger.Ledger
+	// Store is the cluster's own part of the store: see blob.Prefixed.
+	Store blob.Store
+	// Self is the name and address under which it registers.
+	Self ledger.Member
+	// Hosts returns a client for the host at an address.
+	Hosts func(address string) apiconnect.HostClient
+	// Capacity limits the cluster's storage in bytes. Zero lifts the limit, so
+	// give every janitor the same.
+	Capacity uint64
+}
+
+// Janitor serves api.Janitor while Run runs.
+type Janitor struct {
+	config  Config
+	ledger  *ledger.Ledger
+	store   blob.Store
+	members *ledger.Members
+	self    atomic.Pointer[ledger.Incarnation]
+	// chunks returns a new reader for each job, which cannot hide damage in the store.
+	chunks func() (snapshot.Reader, error)
+	// compacting is a lock that a caller can give up waiting for.
+	compacting chan struct{}
+}
+
+var _ apiconnect.JanitorHandler = (*Janitor)(nil)
+
+// New returns a janitor that does nothing yet.
+func New(config Config) (*Janitor, error) {
+	if config.Ledger == nil || config.Store == nil || config.Hosts == nil {
+		return nil, errors.New("a janitor needs a ledger, a store and a way to reach hosts")
+	}
+	config.Self.Role = ledger.Janitor
+	return &Janitor{
+		config: config, ledger: config.Ledger, store: config.Store,
+		members: config.Ledger.NewMembers(), compacting: make(chan struct{}, 1),
+		chunks: func() (snapshot.Reader, error) {
+			return cache.New(cache.Config{Store: config.Store, MemoryBytes: 512 << 20})
+		},
+	}, nil
+}
+
+// Run registers the janitor and does its chores until ctx ends, when it returns
+// nil. It rides out any outage, and fails only if etcd holds another cluster.
+func (j *Janitor) Run(parent context.Context) error {
+	ctx, stop := context.WithCancelCause(parent)
+	defer stop(nil)
+	var chores sync.WaitGroup
+	every := func(name string, interval, rest time.Duration, do func(context.Context) error) {
+		chores.Go(func() {
+			for ctx.Err() == nil {
+				began := time.Now()
+				if err := do(ctx); errors.Is(err, ledger.ErrWrongCluster) {
+					stop(err)
+				} else if err != nil && ctx.Err() == nil {
+					slog.Warn("janitor: "+name, "err", err)
+				}
+				select {
+				case <-time.After(max(interval, min(rest*time.Since(began), 20*interval))):
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	every("renewing", ledger.RenewInterval, 0, j.renew)
+	every("failover", failoverInterval, 0, newFailover(j.ledger, j.members).step)
+	every("expiry", expiryInterval, 0, j.ifFirst(j.expire))
+	every("tidying", tidyInterval, 0, j.ifFirst((&tidier{ledger: j.ledger}).step))
+	every("compacting history", historyInterval, 0, j.ifFirst((&history{ledger: j.ledger}).step))
+	every("collection", collectInterval, restFactor, j.ifFirst(j.collectInBackground))
+	every("compaction", compactInterval, restFactor, j.ifFirst(j.compactInBackground))
+	if j.config.Capacity > 0 {
+		every("measuring", measureInterval, restFactor, j.ifFirst(func(ctx context.Context) error {
+			_, err := j.measure(ctx)
+			return err
+		}))
+	}
+	chores.Wait()
+
+	if self := j.self.Swap(nil); self != nil {
+		// If this fails, another janitor fences it.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+		defer cancel()
+		_ = j.ledger.Retire(ctx, self.ID)
+	}
+	if parent.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+// renew keeps the janitor registered. Its incarnation guards only its uploads.
+func (j *Janitor) renew(ctx context.Context) error {
+	if self := j.self.Load(); self != nil {
+		if err := j.ledger.Renew(ctx, self, nil); !errors.Is(err, ledger.ErrDead) {
+			return err
+		}
+	}
+	// Before registering, so that a restore does not void the new incarnation too.
+	checking, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if _, err := j.checkMark(checking); err != nil && ctx.Err() == nil {
+		slog.Warn("janitor: checking the store", "err", err)
+	}
+	if err := j.ledger.SetCapacity(ctx, j.config.Capacity); err != nil {
+		return err
+	}
+	self, err := j.ledger.Register(ctx, j.config.Self)
+	if err == nil {
+		j.self.Store(self)
+	}
+	return err
+}
+
+// ifFirst does a chore only if no live janitor comes before this one.
+func (j *Janitor) ifFirst(do func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		self := j.self.Load()
+		for _, s := range j.members.List() {
+			if s.Role == ledger.Janitor && s.State == ledger.Live {
+				if self != nil && s.ID == self.ID {
+					return do(ctx)
+				}
+				break
+			}
+		}
+		return nil
+	}
+}
+
+// Collect runs one whole cycle of expiry, compaction and collection.
+func (j *Janitor) Collect(ctx context.Context, _ *api.CollectRequest) (*api.CollectResponse, error) {
+	if err := j.expire(ctx); err != nil {
+		return nil, err
+	}
+	if err := j.ledger.Tidy(ctx, time.Now()); err != nil {
+		return nil, err
+	}
+	res := new(api.CollectResponse)
+	for round := 0; ; round++ {
+		// Collecting first makes room for compaction, and shows that the store is ours.
+		if err := j.collect(ctx, res); err != nil {
+			return nil, err
+		}
+		if round == maxCompactions {
+			break
+		}
+		written, err := j.compact(ctx, time.Time{})
+		if err != nil {
+			return nil, err
+		}
+		if written == 0 {
+			break
+		}
+		res.RewrittenBytes += written
+	}
+	var err error
+	res.StoredBytes, err = j.measure(ctx)
+	return res, err
+}
+
+// Measure lists the store.
+func (j *Janitor) Measure(ctx context.Context, _ *api.Empty) (*api.MeasureResponse, error) {
+	stored, err := j.measure(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &api.MeasureResponse{StoredBytes: stored, Replicated: blob.Replicated(j.store)}, nil
+}

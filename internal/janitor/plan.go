@@ -1,0 +1,84 @@
+package janitor
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/pack"
+)
+
+const (
+	// Packs are rewritten, the most wasteful first, until waste is down to this
+	// share of what is live; and any pack that is mostly waste.
+	tolerableWaste = 0.1
+	// A root is scattered if it reaches this many packs smaller than smallPack.
+	scatteredPacks = 32
+	smallPack      = 1 << 20
+)
+
+// A window is the packs that one step of compaction looks at, oldest first. It
+// bounds the step's memory, and is as far as duplicates are looked for.
+type window struct {
+	packs []pack.ID
+	sizes listing
+	// movable packs may be rewritten. Doing so frees those that are not pinned.
+	movable, pinned map[pack.ID]bool
+}
+
+// A plan says which packs to empty.
+type plan struct {
+	move map[pack.ID]bool
+	// kept locates leaves in packs that stay, which need no second copy.
+	kept map[chunk.Hash]pack.Location
+}
+
+func makePlan(w window, s *survey, records []ledger.Record) plan {
+	// A leaf's oldest copy is the live one. Equal nodes differ in their
+	// locations, so each counts as live until its duplicate leaves have moved.
+	first := map[chunk.Hash]pack.Location{}
+	waste := map[pack.ID]int64{}
+	var live, wasted int64
+	var candidates []pack.ID
+	for _, id := range w.packs {
+		used := int64(0)
+		for _, ref := range s.chunks[id] {
+			if _, duplicate := first[ref.Hash]; duplicate {
+				continue
+			}
+			if used += int64(ref.Length); !ref.Hash.IsNode() {
+				first[ref.Hash] = ref.Location
+			}
+		}
+		if live += used; w.movable[id] && !w.pinned[id] {
+			waste[id] = w.sizes[id].Size - used
+			wasted, candidates = wasted+waste[id], append(candidates, id)
+		}
+	}
+	share := func(id pack.ID) float64 { return float64(waste[id]) / float64(max(w.sizes[id].Size, 1)) }
+	slices.SortStableFunc(candidates, func(a, b pack.ID) int { return cmp.Compare(share(b), share(a)) })
+
+	p := plan{move: map[pack.ID]bool{}, kept: first}
+	for _, id := range candidates {
+		if share(id) <= 0.5 && float64(wasted) <= tolerableWaste*float64(live) {
+			break
+		}
+		p.move[id], wasted = true, wasted-waste[id]
+	}
+	// Small packs are worth gathering even while pinned: a deep chain's forks
+	// resume from them, and its tip is pinned for as long as it runs.
+	for _, r := range records {
+		small := slices.DeleteFunc(slices.Clone(ledger.RootOf(r).Packs), func(id pack.ID) bool {
+			return !w.movable[id] || w.sizes[id].Size >= smallPack
+		})
+		if len(small) >= scatteredPacks {
+			for _, id := range small {
+				p.move[id] = true
+			}
+		}
+	}
+	maps.DeleteFunc(p.kept, func(_ chunk.Hash, at pack.Location) bool { return p.move[at.Pack] })
+	return p
+}
