@@ -240,6 +240,7 @@ linters:
           allow:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/client
+            - github.com/forkyard/forkyard/internal/image
             - github.com/forkyard/forkyard/internal/bench
         etcd:
           files: ["!**/internal/ledger/**", "!**/test/**", "!$test"]

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 
@@ -35,10 +36,12 @@ func (s *Sandbox) Run(ctx context.Context, script string) (*Result, error) {
 
 // Exec runs a command exactly once, and delivers each byte of its output exactly
 // once, though the stream be cut or the sandbox paused and moved meanwhile.
-// It fills in the target. The result holds what came before any error.
+// It fills in the target, but keeps a key that is given there: calling again with
+// that key finds the same command. The result holds what came before any error.
 // Cancelling ctx leaves the command running.
 func (s *Sandbox) Exec(ctx context.Context, req *api.ExecRequest, out Output) (*Result, error) {
 	target := s.Target()
+	target.Key = cmp.Or(req.Target.GetKey(), target.Key)
 	return s.follow(ctx, target, out, req.Background, func(stdout, stderr uint64) (*execStream, error) {
 		try := proto.CloneOf(req)
 		try.Target, try.StdoutOffset, try.StderrOffset = target, stdout, stderr

@@ -99,6 +99,10 @@ configure() {
 		# Deleted packs give their space back in minutes, not hours.
 		rgw_gc_obj_min_wait = 60
 		rgw_gc_processor_period = 60
+
+		[osd]
+		# Relative, because a socket's path is short. Without one, "ceph tell" hangs.
+		admin_socket = osd\$id.asok
 	CONF
 	mv "ceph.conf.$$" ceph.conf
 }
@@ -185,16 +189,17 @@ flush_stats() {
 }
 
 await() {
-	local name
+	local name flushes=()
 	for name in $(members rgw); do
 		retry curl -sf --noproxy '*' -m 2 -o /dev/null "http://$(address "$name"):$(port "$name")"
 	done
 	retry all_vote
 	retry osds_up
-	(
-		for name in $(members osd); do retry flush_stats "${name#osd}" & done
-		wait
-	)
+	for name in $(members osd); do
+		retry flush_stats "${name#osd}" &
+		flushes+=($!)
+	done
+	for name in "${flushes[@]}"; do wait "$name"; done
 	retry all_clean
 }
 

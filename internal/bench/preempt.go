@@ -1,0 +1,204 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/bench/report"
+	"github.com/forkyard/forkyard/internal/bench/work"
+)
+
+// preemption takes every enrolled sandbox to storage and back, once.
+type preemption struct {
+	// forks is read-locked around snapshots and forks of rollouts, so that the
+	// preemption begins between them and knows every sandbox.
+	forks sync.RWMutex
+	// begun ends at the pause request.
+	begun context.Context
+	begin context.CancelFunc
+	// unanswered counts the enrolled sandboxes that have neither answered again nor failed.
+	unanswered sync.WaitGroup
+	over       atomic.Bool
+	regrades   chan struct{}
+
+	mu        sync.Mutex
+	tickets   map[string]*ticket
+	pausedAt  time.Time
+	resumedAt time.Time
+}
+
+// ticket is one sandbox's passage through the preemption.
+type ticket struct {
+	box     *client.Sandbox
+	resumed chan struct{}
+	err     error // set before resumed is closed
+	settle  sync.Once
+	done    func()
+	left    atomic.Bool
+}
+
+func newPreemption() *preemption {
+	p := &preemption{tickets: map[string]*ticket{}, regrades: make(chan struct{}, 16)}
+	p.begun, p.begin = context.WithCancel(context.Background())
+	return p
+}
+
+// enrol returns nil for a sandbox that is made after the preemption has begun.
+func (p *preemption) enrol(box *client.Sandbox) *ticket {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.begun.Err() != nil {
+		return nil
+	}
+	p.unanswered.Add(1)
+	p.tickets[box.ID] = &ticket{box: box, resumed: make(chan struct{}), done: sync.OnceFunc(p.unanswered.Done)}
+	return p.tickets[box.ID]
+}
+
+// leave says that the preemption need not wait for this sandbox any longer.
+func (t *ticket) leave() {
+	if t != nil {
+		t.left.Store(true)
+		t.done()
+	}
+}
+
+func (t *ticket) release(err error) { t.settle.Do(func() { t.err = err; close(t.resumed) }) }
+
+func (p *preemption) steady() bool { return p.begun.Err() == nil || p.over.Load() }
+
+func (p *preemption) requested() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pausedAt
+}
+
+// answerAgain waits for a sandbox to be resumed, and has it answer.
+func (r *run) answerAgain(ctx context.Context, t *ticket, answer work.Call) error {
+	defer t.leave()
+	select {
+	case <-t.resumed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	err := t.err
+	if err == nil {
+		err = r.call(ctx, t.box, answer)
+	}
+	r.time(report.Preempted, time.Since(r.preemption.resumedAt), err)
+	return err
+}
+
+// pauseAll begins the preemption, and returns when every rollout of this driver is in storage.
+func (r *run) pauseAll(ctx context.Context) error {
+	p := r.preemption
+	p.forks.Lock()
+	p.mu.Lock()
+	p.pausedAt = time.Now()
+	p.begin()
+	p.mu.Unlock()
+	p.forks.Unlock()
+
+	slog.Info("pausing everything", "sandboxes", len(p.tickets))
+	labels := map[string]string{driverLabel: r.driver()}
+	err := r.do(ctx, func(ctx context.Context) error {
+		_, err := r.yard.Pause(ctx, client.Batch{Labels: labels})
+		return err
+	})
+	r.report.Figure(report.PauseMillis, millis(time.Since(p.pausedAt), err))
+	if err != nil {
+		return fmt.Errorf("pause: %w", err)
+	}
+	// A command that was abandoned on its way can arrive after the pause, and resume its sandbox.
+	return r.do(ctx, func(ctx context.Context) error {
+		records, err := r.yard.ListSandboxes(ctx, labels)
+		var stragglers []*client.Sandbox
+		for _, record := range records {
+			if t := p.tickets[record.Id]; t != nil && record.State == api.Sandbox_LIVE {
+				stragglers = append(stragglers, t.box)
+			}
+		}
+		if len(stragglers) > 0 {
+			slog.Info("pausing again", "sandboxes", len(stragglers))
+			_, err = r.yard.Pause(ctx, client.Batch{Sandboxes: stragglers})
+		}
+		return err
+	})
+}
+
+// resumeAll brings each sandbox back on the live host after the one that it left,
+// and returns when all have answered.
+func (r *run) resumeAll(ctx context.Context) {
+	p, hosts := r.preemption, r.hosts
+	if status, err := r.status(ctx, true); err == nil && len(liveHosts(status)) > 0 {
+		hosts = liveHosts(status)
+	}
+	after := func(host string) string {
+		i, found := slices.BinarySearch(hosts, host)
+		if found {
+			i++
+		}
+		return hosts[i%len(hosts)]
+	}
+	if pin := *r.pin.Load(); pin != "" {
+		r.pin.Store(new(after(pin)))
+	}
+	moves := map[string][]*client.Sandbox{}
+	for _, t := range p.tickets {
+		if to := after(t.box.Host()); !t.left.Load() {
+			moves[to] = append(moves[to], t.box)
+		}
+	}
+
+	slog.Info("resuming everything on other hosts")
+	p.resumedAt = time.Now()
+	each(slices.Collect(maps.Keys(moves)), 0, func(_ int, host string) { r.resumeOn(ctx, host, moves[host]) })
+	for _, t := range p.tickets {
+		t.release(fmt.Errorf("%s was not resumed", t.box.ID))
+	}
+	p.unanswered.Wait()
+	p.over.Store(true)
+	r.report.Figure(report.ResumeMillis, report.Millis(time.Since(p.resumedAt)))
+	slog.Info("everything has answered again", "after", time.Since(p.resumedAt).Round(time.Millisecond))
+}
+
+func (r *run) resumeOn(ctx context.Context, host string, boxes []*client.Sandbox) {
+	tickets := r.preemption.tickets
+	generations := map[string]uint64{}
+	for _, box := range boxes {
+		generations[box.ID] = box.Generation()
+	}
+	err := r.do(ctx, func(ctx context.Context) error {
+		var refused []*client.Sandbox
+		var refusal error
+		_, err := r.yard.Resume(ctx, client.Batch{Sandboxes: boxes, Host: host, Queue: r.Patience / 2,
+			Progress: func(o *api.Outcome, _, _ int) {
+				switch t := tickets[o.Id]; {
+				case o.Failure.GetKind() == api.Refused:
+					refused, refusal = append(refused, t.box), o.Failure.Err()
+				case o.Failure != nil:
+					t.release(fmt.Errorf("resume of %s: %w", o.Id, o.Failure.Err()))
+				case o.Generation != generations[o.Id]:
+					t.release(api.Errorf(api.SandboxLost, "%s was lost before it was paused", o.Id))
+				default:
+					t.release(nil)
+				}
+			}})
+		if refusal != nil && ctx.Err() == nil {
+			boxes = refused
+			return refusal
+		}
+		return err
+	})
+	for _, box := range boxes {
+		tickets[box.ID].release(fmt.Errorf("resume of %s on %s: %w", box.ID, host, err))
+	}
+}
