@@ -156,13 +156,13 @@ func encodeExtents(extents []extent) (e encoder, dataBytes int64) {
 			i, index[x.chunk.Hash] = len(e.links), len(e.links)
 			e.links = append(e.links, x.chunk)
 		}
-		e.uint(uint64(x.from-end), uint64(x.to-x.from), uint64(len(e.links)-1-i)<<1|flag(!seen), uint64(x.skip))
+		e.uint(uint64(x.from-end), uint64(x.to-x.from), uint64(len(e.links)-1-i)<<1|bit(!seen), uint64(x.skip))
 		end, dataBytes = x.to, dataBytes+x.to-x.from
 	}
 	return e, dataBytes
 }
 
-func flag(b bool) uint64 {
+func bit(b bool) uint64 {
 	if b {
 		return 1
 	}

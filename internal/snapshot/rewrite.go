@@ -33,6 +33,10 @@ type recordSink interface {
 //
 // Lock order: writing, then mu.
 type Rewriter struct {
+	// Reuse, if set before the first Rewrite, offers stored copies of leaves, which are then neither read nor
+	// written. Any result may reach their packs, so the caller must be able to vouch for those.
+	Reuse func(chunk.Hash) (pack.Location, bool)
+
 	reader Reader
 	sink   pack.Sink
 	move   func(pack.ID) bool
@@ -41,7 +45,7 @@ type Rewriter struct {
 
 	mu     sync.RWMutex
 	copies map[chunk.Hash]link // the latest copy made of each chunk
-	own    map[pack.ID]bool    // the sink's packs
+	own    map[pack.ID]bool    // the sink's packs, and those from Reuse
 }
 
 // NewRewriter returns a Rewriter that moves chunks out of the packs for which move is true: pack.ID.IsScratch, to save.
@@ -140,13 +144,19 @@ func (j *rewrite) settled(l link) (link, bool) {
 		ok = ok && !c.reaches(func(id pack.ID) bool { return !j.own[id] && !j.allowed[id] })
 		j.mu.RUnlock()
 	}
+	if !ok && j.Reuse != nil && !l.Hash.IsNode() {
+		c = l
+		if c.Location, ok = j.Reuse(l.Hash); ok {
+			j.remember(c)
+		}
+	}
 	if ok {
 		j.found[l.Hash], c.bytes = c, l.bytes
 	}
 	return c, ok
 }
 
-// remember notes a copy that has just been written.
+// remember notes a copy that every later Rewrite may use.
 func (j *rewrite) remember(l link) {
 	j.found[l.Hash] = l
 	j.mu.Lock()

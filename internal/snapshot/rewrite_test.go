@@ -2,10 +2,12 @@ package snapshot
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
 
+	"github.com/forkyard/forkyard/internal/chunk"
 	"github.com/forkyard/forkyard/internal/pack"
 )
 
@@ -107,4 +109,44 @@ func TestOneRootsKnownPacksDoNotLeakIntoAnother(t *testing.T) {
 		t.Errorf("knowing %v gave %v, and not knowing it %v", known.Packs, with.Packs, without.Packs)
 	}
 	audit(r.cold(), without)
+}
+
+func TestStrangersStoreTheirPackagesOnce(t *testing.T) {
+	r, lenders, saved := newRig(t), NewLenders(), map[string]Root{}
+	for task, set := range []uint64{1, 2, 1, 1, 2} {
+		m := &Manifest{Memory: []Blob{r.blob(generate(uint64(task), 256<<10))}, Files: must(WriteDir(ctx, r.sink, []Entry{
+			{Name: fmt.Sprint("venv", task), Dir: r.files(set, task, 5, 20, 40_000)},
+		}))}
+		sample := must(SampleUnsaved(ctx, r.cache, must(Write(ctx, r.sink, m))))
+		var known []Root
+		for _, name := range lenders.Suggest(sample) {
+			known = append(known, saved[name])
+		}
+		root, stored := r.save(m, known...)
+		if seenBefore := task >= 2; seenBefore != (len(known) == 1) || seenBefore != (stored < 200<<10) {
+			t.Errorf("task %d had %d lenders, and stored %d bytes", task, len(known), stored)
+		}
+		audit(r.cold(), root)
+		saved[fmt.Sprint(task)] = root
+		lenders.Add(fmt.Sprint(task), sample)
+	}
+}
+
+func TestOfferedCopiesAreReused(t *testing.T) {
+	r := newRig(t)
+	m := &Manifest{Memory: []Blob{r.blob(generate(1, 1<<20))}}
+	first, _ := r.save(m)
+	copies := map[chunk.Hash]pack.Location{}
+	check(Walk(ctx, r.cache, first, func(ref pack.Ref, _ bool) (bool, error) {
+		copies[ref.Hash] = ref.Location
+		return true, nil
+	}))
+	root := must(Write(ctx, r.sink, m))
+	stored := r.upload(pack.ID.IsScratch, func(w *Rewriter) {
+		w.Reuse = func(h chunk.Hash) (pack.Location, bool) { return copies[h], true }
+		root = must(w.Rewrite(ctx, root))
+	})
+	if audit(r.cold(), root); stored > 2<<10 {
+		t.Errorf("stored %d bytes", stored)
+	}
 }

@@ -59,7 +59,7 @@ func (s summary) HasLinks() bool { return s.hasLinks }
 
 func (e *encoder) tree(t Tree) {
 	if e.optionalLink(t.root); !t.IsEmpty() {
-		e.uint(t.maxIno, uint64(t.maxFileSize), flag(t.hasXattrs), flag(t.hasLinks))
+		e.uint(t.maxIno, uint64(t.maxFileSize), bit(t.hasXattrs), bit(t.hasLinks))
 	}
 	e.string(t.self)
 }

@@ -1,0 +1,86 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/pack"
+)
+
+const (
+	// sampleBytes is how much data one hash of a Sample stands for, on average.
+	sampleBytes = 128 << 10
+	// minMatches keeps a chance likeness from tying a snapshot to a stranger's packs, and scattering its reads.
+	minMatches = 4
+	maxLenders = 3
+	// maxSamples remembers about 16 GiB of data.
+	maxSamples = 1 << 17
+)
+
+// Sample is a few of a snapshot's chunks, chosen by hash, so that whoever has the same data has chosen the same ones.
+type Sample []uint64
+
+// SampleUnsaved samples the data that root has in scratch packs. It reads only nodes, which Rewrite will read anyway.
+func SampleUnsaved(ctx context.Context, r Reader, root Root) (Sample, error) {
+	var sample Sample
+	seen := map[chunk.Hash]bool{}
+	for level := []link{root.link()}; len(level) > 0; {
+		var next []link
+		for _, l := range level {
+			if !l.reaches(pack.ID.IsScratch) {
+				continue
+			}
+			if !l.Hash.IsNode() {
+				if int64(binary.LittleEndian.Uint32(l.Hash[8:])%sampleBytes) < l.bytes {
+					sample = append(sample, binary.LittleEndian.Uint64(l.Hash[:]))
+				}
+			} else if !seen[l.Hash] {
+				n, err := load(ctx, r, l)
+				if err != nil {
+					return nil, err
+				}
+				next, seen[l.Hash] = append(next, n.links...), true
+			}
+		}
+		level = next
+	}
+	slices.Sort(sample)
+	return slices.Compact(sample), nil
+}
+
+// Lenders remembers which saved snapshots hold which data, so that packages installed by many unrelated sandboxes
+// are stored once. It keeps names and no locations, so it can be stale but never wrong: the caller reads the records
+// that it suggests, gives their roots to Rewrite as known, and names them in the commit. It is safe for concurrent use.
+type Lenders struct{ latest *otter.Cache[uint64, string] }
+
+// NewLenders returns an empty Lenders, of bounded size.
+func NewLenders() *Lenders {
+	return &Lenders{otter.Must(&otter.Options[uint64, string]{MaximumSize: maxSamples})}
+}
+
+// Add notes that the named snapshot has been saved with this data. It takes over from older holders, which are
+// likely to be deleted sooner.
+func (ls *Lenders) Add(name string, sample Sample) {
+	for _, s := range sample {
+		ls.latest.Set(s, name)
+	}
+}
+
+// Suggest returns the few snapshots, if any, that hold enough of the sampled data to be worth borrowing from.
+func (ls *Lenders) Suggest(sample Sample) []string {
+	matches := map[string]int{}
+	for _, s := range sample {
+		if name, ok := ls.latest.GetIfPresent(s); ok {
+			matches[name]++
+		}
+	}
+	maps.DeleteFunc(matches, func(_ string, n int) bool { return n < minMatches })
+	names := slices.SortedFunc(maps.Keys(matches), func(a, b string) int { return cmp.Compare(matches[b], matches[a]) })
+	return names[:min(len(names), maxLenders)]
+}
