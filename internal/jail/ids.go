@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -73,4 +75,15 @@ func (a *idAllocator) release(first int) {
 
 func (a *idAllocator) lock(i int, kind int16) error {
 	return unix.FcntlFlock(a.locks.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: int64(i), Len: 1})
+}
+
+// FirstIDOf returns the FirstID of the jail that a thread of the host runs in, or zero.
+func FirstIDOf(tid int) int {
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(tid) + "/status") // a thread that is gone is in none
+	_, rest, _ := strings.Cut(string(status), "\nUid:\t")
+	first, _, _ := strings.Cut(rest, "\t")
+	if uid, _ := strconv.Atoi(first); uid >= firstID {
+		return uid - uid%IDs
+	}
+	return 0
 }

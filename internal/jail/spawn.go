@@ -26,6 +26,9 @@ type Command struct {
 	OnStart func(pid int)
 }
 
+// NullInput, as a Command's first file, stands for the jail's /dev/null.
+const NullInput = -1
+
 // The steps of Spawn that a caller's mistake can fail, as CallError.What has them.
 const (
 	StepFork  = "fork"
@@ -38,11 +41,18 @@ const (
 func (j *Jail) Spawn(ctx context.Context, c Command) (int, error) {
 	t := j.factory.newTable()
 	for _, fd := range c.Files {
+		if fd == NullInput {
+			fd = c.Files[1] // keeps the place
+		}
 		t.pass(fd)
 	}
 	// Not CLONE_VM: the child is about to lose the privileges that guard init's memory.
 	t.fork(StepFork, unix.SYS_CLONE, unix.CLONE_VFORK|int(unix.SIGCHLD))
 	t.call("setsid", unix.SYS_SETSID)
+	if c.Files[0] == NullInput {
+		t.call("close input", unix.SYS_CLOSE, 0)
+		t.call("open /dev/null", unix.SYS_OPEN, "/dev/null", unix.O_RDONLY)
+	}
 	if c.TTY {
 		t.call("take terminal", unix.SYS_IOCTL, 0, unix.TIOCSCTTY, 0)
 		t.call("own terminal", unix.SYS_FCHOWN, 0, c.UID, -1)

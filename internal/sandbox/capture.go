@@ -1,0 +1,221 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/process"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+// transientPatience is how long a capture waits out state that passes by itself, such as a vfork.
+const transientPatience = 5 * time.Second
+
+// A Capture is a snapshot that lies partly in scratch packs.
+type Capture struct {
+	Root snapshot.Root
+	// Stopped is how long the sandbox's processes stood still for it.
+	Stopped time.Duration
+	// Needs is what a host must have to start it; see Compatible.
+	Needs        string
+	LogicalBytes uint64
+
+	release func()
+}
+
+// Release frees the capture's scratch packs. It may be called again.
+func (c *Capture) Release() { c.release() }
+
+// Snapshot captures the sandbox, which runs on. A parked one stays parked.
+func (s *Sandbox) Snapshot(ctx context.Context) (*Capture, error) {
+	ctx, cancel := s.bind(ctx)
+	defer cancel()
+	if err := s.acquire(ctx, wholeGate); err != nil {
+		return nil, s.explain(err)
+	}
+	defer s.gate.Release(wholeGate)
+	c, err := s.capture(ctx, purpose{files: true, runsOn: true})
+	return c, s.explain(err)
+}
+
+// Stop captures the sandbox and leaves it parked, so that its memory is free
+// while the capture is saved. Calls wait until Continue or Destroy. If Stop
+// fails, the sandbox runs on.
+func (s *Sandbox) Stop(ctx context.Context) (*Capture, error) {
+	ctx, cancel := s.bind(ctx)
+	defer cancel()
+	if err := s.acquire(ctx, wholeGate); err != nil {
+		return nil, s.explain(err)
+	}
+	c, err := s.capture(ctx, purpose{files: true})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && s.life.Err() != nil {
+		c.Release()
+		err = ErrClosed
+	}
+	if err != nil {
+		s.gate.Release(wholeGate)
+		return nil, s.explain(err)
+	}
+	s.stopped = true
+	s.setAlarmLocked(process.Never)
+	return c, nil
+}
+
+// Continue undoes Stop.
+func (s *Sandbox) Continue() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopped {
+		s.stopped = false
+		s.gate.Release(wholeGate)
+		s.setAlarmLocked(0)
+	}
+}
+
+type purpose struct {
+	files  bool // make a whole snapshot; otherwise only processes are captured
+	runsOn bool // otherwise the sandbox ends up parked
+}
+
+// An instant is a sandbox's parts, as they were at one moment.
+type instant struct {
+	clocks   jail.Clocks
+	commands *CommandTable
+	tree     snapshot.Tree
+	image    *process.Image
+	stopped  time.Duration
+}
+
+// capture returns nil unless p.files. The caller holds the whole gate.
+func (s *Sandbox) capture(ctx context.Context, p purpose) (*Capture, error) {
+	sink := s.rt.cfg.Scratch.NewWriter()
+	defer sink.Close() // a failed write has failed its Add too
+	r := s.current()
+	if r == nil {
+		at := &instant{clocks: s.clocks(), commands: s.commands.save(), image: s.image}
+		if err := s.captureFiles(ctx, sink, at); err != nil {
+			return nil, err
+		}
+		return s.write(ctx, sink, at)
+	}
+	began := time.Now()
+	for delay := time.Millisecond; ; delay = min(2*delay, 100*time.Millisecond) {
+		c, err := s.captureRun(ctx, r, sink, p)
+		var passing *process.UncapturableError
+		if !errors.As(err, &passing) || !passing.Transient || time.Since(began) > transientPatience {
+			return c, err
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purpose) (c *Capture, err error) {
+	began := time.Now()
+	s.commands.hold()
+	frozen, err := r.processes.Freeze(ctx)
+	if err != nil {
+		s.commands.release()
+		return nil, err
+	}
+	at := &instant{clocks: s.clocks()}
+	// Exactly one of thawing and killing happens.
+	var ending sync.Once
+	thaw := func() {
+		ending.Do(func() {
+			frozen.Thaw()
+			at.stopped = time.Since(began)
+			s.commands.release()
+		})
+	}
+	defer thaw()
+
+	// A command that has ended must be in the table as such: no process is left to say so.
+	if err := r.jail.Sync(ctx); err != nil {
+		return nil, err
+	}
+	at.commands = s.commands.save()
+	var files sync.WaitGroup
+	var filesErr error
+	if p.files {
+		files.Go(func() { filesErr = s.captureFiles(ctx, sink, at) })
+	}
+	pending, err := frozen.Capture(ctx, process.CaptureOptions{Reader: s.rt.cfg.Chunks, Sink: sink, External: s.commands.streams(), RunsOn: p.runsOn})
+	files.Wait()
+	if err != nil {
+		return nil, err
+	}
+	if p.runsOn {
+		thaw()
+	}
+	if at.image, err = pending.Finish(); err != nil {
+		return nil, err
+	}
+	s.replaceHeld(&r.captured, imagePacks(at.image))
+	if filesErr != nil {
+		return nil, filesErr
+	}
+	if p.files {
+		if c, err = s.write(ctx, sink, at); err != nil {
+			return nil, err
+		}
+	}
+	if !p.runsOn {
+		s.setImage(at.image, r.privateBytes())
+		ending.Do(func() {
+			frozen.Kill()
+			s.retire(r)
+		})
+		if c != nil {
+			c.Stopped = time.Since(began)
+		}
+	}
+	return c, nil
+}
+
+func (s *Sandbox) captureFiles(ctx context.Context, sink pack.Sink, at *instant) (err error) {
+	if at.tree, err = s.disk.Capture(ctx, sink); err == nil {
+		s.replaceHeld(&s.treePacks, at.tree.Packs())
+	}
+	return err
+}
+
+func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
+	state, err := proto.MarshalOptions{Deterministic: true}.Marshal(&State{
+		Version: stateVersion, Processes: at.image.State, Needs: at.image.Needs, Commands: at.commands,
+		MonotonicNs: int64(at.clocks.Monotonic), BoottimeNs: int64(at.clocks.Boottime),
+	})
+	if err != nil {
+		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)
+	}
+	manifest := &snapshot.Manifest{Files: at.tree, Memory: at.image.Memory, State: state}
+	root, err := snapshot.Write(ctx, sink, manifest)
+	if err != nil {
+		return nil, err
+	}
+	scratch := s.rt.cfg.Scratch
+	scratch.Hold(root.Packs)
+	return &Capture{
+		Root: root, Stopped: at.stopped, Needs: at.image.Needs, LogicalBytes: uint64(manifest.DataBytes()),
+		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }),
+	}, nil
+}
+
+// replaceHeld holds packs in place of those in *held.
+func (s *Sandbox) replaceHeld(held *[]pack.ID, packs []pack.ID) {
+	s.rt.cfg.Scratch.Hold(packs)
+	s.rt.cfg.Scratch.Release(*held)
+	*held = packs
+}

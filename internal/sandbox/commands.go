@@ -1,0 +1,424 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/jail"
+)
+
+// What a sandbox remembers for retries. A key outlives its command's result by
+// far, so that a late retry gets an error and never a second run.
+const (
+	keptKeys    = 4096
+	keptResults = 64
+	// Finished commands' output is kept up to keptOutput while it is fresh or has
+	// not been sent, and up to keptSentOutput after that and in snapshots.
+	keptOutput     = 32 << 20
+	keptSentOutput = 128 << 10
+	freshFor       = 30 * time.Second
+	// maxOpenCommands bounds the daemon's descriptors that one sandbox can tie up.
+	maxOpenCommands = 256
+)
+
+// commands is a sandbox's table of commands and idempotency keys. It is the
+// daemon's end of their pipes, and outlasts any one jail.
+type commands struct {
+	sandbox *Sandbox
+
+	mu         sync.Mutex
+	changed    chan struct{} // closed at the next change, if anybody waits
+	list       []*command
+	keys       []uint64
+	claimed    map[uint64]bool // keys of calls in progress
+	lastStream uint64
+	jail       *jail.Jail // nil when parked
+	// While held, no pipe is read or written, and exits wait in deferred.
+	held     bool
+	deferred []exit
+	tidying  *time.Timer
+}
+
+type exit struct {
+	pid    int
+	status unix.WaitStatus
+}
+
+type command struct {
+	*CommandState
+	outputs  [2]output
+	input    *os.File
+	feeding  bool
+	readers  map[*reader]bool
+	awaited  time.Time // until when output is kept for a caller that has gone
+	oomKills uint64    // the jail's count when the command began in it
+	timeout  *time.Timer
+}
+
+func newCommand(state *CommandState) *command {
+	c := &command{CommandState: state}
+	c.outputs[0].OutputState, c.outputs[1].OutputState = state.Stdout, state.Stderr
+	if c.Keyed && !c.Background {
+		c.awaited = time.Now().Add(callerGrace)
+	}
+	return c
+}
+
+// open reports whether the command runs, or something that it left behind holds its output.
+func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || c.Stderr.Stream != 0 }
+
+func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
+	t := &commands{sandbox: s, held: true, lastStream: saved.GetLastStream(), claimed: map[uint64]bool{}}
+	if !child {
+		t.keys = saved.GetKeys()
+	}
+	for _, state := range saved.GetCommands() {
+		state.Keyed = state.Keyed && !child
+		c := newCommand(state)
+		if child && c.Exit != nil {
+			c.dropOutput()
+		}
+		if !child || c.open() {
+			t.list = append(t.list, c)
+		}
+	}
+	return t
+}
+
+func (t *commands) now() int64 { return int64(t.sandbox.clocks().Monotonic) }
+
+func (t *commands) notifyLocked() {
+	if t.changed != nil {
+		close(t.changed)
+		t.changed = nil
+	}
+}
+
+// waitLocked gives up mu until the table changes or ctx ends.
+func (t *commands) waitLocked(ctx context.Context) error {
+	if t.changed == nil {
+		t.changed = make(chan struct{})
+	}
+	changed := t.changed
+	t.mu.Unlock()
+	defer t.mu.Lock()
+	select {
+	case <-changed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// once runs f, unless it has succeeded under this key before. An empty key is always new.
+func (t *commands) once(ctx context.Context, key string, f func() error) (err error) {
+	if key == "" {
+		return f()
+	}
+	sum := chunk.Sum([]byte(key))
+	hash := le.Uint64(sum[:])
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for t.claimed[hash] {
+		if err := t.waitLocked(ctx); err != nil {
+			return err
+		}
+	}
+	if slices.Contains(t.keys, hash) {
+		return nil
+	}
+	t.claimed[hash] = true
+	t.mu.Unlock()
+	err = f()
+	t.mu.Lock()
+	delete(t.claimed, hash)
+	if err == nil {
+		t.keys = append(t.keys[max(0, len(t.keys)-keptKeys+1):], hash)
+	}
+	t.notifyLocked()
+	return err
+}
+
+// find returns the latest command with that id, or nil.
+func (t *commands) find(id string) *command {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range slices.Backward(t.list) {
+		if c.Info.Command == id {
+			return c
+		}
+	}
+	return nil
+}
+
+// add enters a command that has just started.
+func (t *commands) add(c *command) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := range c.outputs {
+		if o := &c.outputs[i]; o.file != nil {
+			t.lastStream++
+			o.Stream = t.lastStream
+		}
+	}
+	if c.Info.Pty {
+		c.Stdin.Stream = c.Stdout.Stream
+	} else if c.input != nil {
+		t.lastStream++
+		c.Stdin.Stream = t.lastStream
+	}
+	t.list = append(t.list, c)
+	t.serveLocked(c)
+}
+
+// serveLocked starts moving a command's bytes, and watching its deadline.
+func (t *commands) serveLocked(c *command) {
+	for i := range c.outputs {
+		if o := &c.outputs[i]; o.file != nil {
+			go t.pump(c, o, o.file)
+		}
+	}
+	t.feedLocked(c)
+	switch {
+	case c.Exit != nil:
+	case c.Failure != nil:
+		go t.kill(c)
+	case c.DeadlineNs != 0 && c.timeout == nil:
+		c.timeout = time.AfterFunc(time.Duration(c.DeadlineNs-t.now()), func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.condemnLocked(c, api.CommandTimeout, "the command was killed after "+time.Duration(c.DeadlineNs-c.StartedNs).String())
+		})
+	}
+}
+
+// condemnLocked has a running command killed, for a reason that its callers get as an error.
+func (t *commands) condemnLocked(c *command, kind api.Failure_Kind, message string) {
+	if c.Exit == nil && c.Failure == nil {
+		c.Failure = &api.Failure{Kind: kind, Message: message}
+		go t.kill(c)
+	}
+}
+
+func (t *commands) kill(c *command) {
+	// If the sandbox cannot wake now, serveLocked tries again when it does.
+	s := t.sandbox
+	_ = s.call(context.Background(), func(ctx context.Context) error {
+		return s.inside(ctx, func(r *run) error { return t.signal(ctx, r, c, unix.SIGKILL) })
+	})
+}
+
+// signal signals a command's process group, unless the command has ended.
+func (t *commands) signal(ctx context.Context, r *run, c *command, signal unix.Signal) error {
+	t.mu.Lock()
+	ended, pid := c.Exit != nil, int(c.Info.Pid)
+	t.mu.Unlock()
+	if ended {
+		return nil
+	}
+	if err := r.jail.Signal(ctx, -pid, signal); !errors.Is(err, unix.ESRCH) {
+		return err
+	}
+	return nil
+}
+
+// exited is the jail's OnExit.
+func (t *commands) exited(pid int, status unix.WaitStatus) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.deferred = append(t.deferred, exit{pid, status})
+	if !t.held {
+		t.settleLocked()
+	}
+}
+
+// settleLocked ends the commands whose first process has exited.
+func (t *commands) settleLocked() {
+	for _, e := range t.deferred {
+		i := slices.IndexFunc(t.list, func(c *command) bool { return c.Exit == nil && int(c.Info.Pid) == e.pid })
+		// A death that the sandbox's own end brought about is no result.
+		if i >= 0 && t.sandbox.life.Err() == nil {
+			t.endLocked(t.list[i], e.status)
+		}
+	}
+	t.deferred = nil
+}
+
+func (t *commands) endLocked(c *command, status unix.WaitStatus) {
+	for i := range c.outputs {
+		t.drainLocked(c, &c.outputs[i])
+	}
+	c.EndedNs = t.now()
+	c.Exit = &api.Exit{Code: int32(status.ExitStatus()), Timing: &api.Timing{RunUs: (c.EndedNs - c.StartedNs) / 1000}}
+	if status.Signaled() {
+		c.Exit.Signal = int32(status.Signal())
+		c.Exit.Code = 128 + c.Exit.Signal
+	}
+	if c.Failure == nil && c.Exit.Code != 0 && t.jail.Cgroup().OOMKills() > c.oomKills {
+		c.Failure = &api.Failure{Kind: api.OutOfMemory, Message: "a process was killed, as the sandbox passed its memory limit"}
+	}
+	if c.timeout != nil {
+		c.timeout.Stop()
+	}
+	c.Info = &api.CommandInfo{Command: c.Info.Command, Pid: c.Info.Pid, Pty: c.Info.Pty}
+	c.closeInput()
+	for i := range c.outputs {
+		c.closeIfSpent(&c.outputs[i])
+	}
+	t.tidyLocked()
+	t.notifyLocked()
+}
+
+// tidyLocked forgets old results, and looks again later if fresh ones are large.
+func (t *commands) tidyLocked() {
+	results, all, stale, now := 0, 0, 0, t.now()
+	for i, c := range slices.Backward(t.list) {
+		if c.Exit == nil || len(c.readers) > 0 {
+			continue
+		}
+		results++
+		size := len(c.Stdout.Data) + len(c.Stderr.Data)
+		old := c.allSent() && now-c.EndedNs > int64(freshFor)
+		switch {
+		case results > keptResults && !c.open() && (c.allSent() || results > 16*keptResults):
+			t.list = slices.Delete(t.list, i, i+1)
+		case all+size > keptOutput || old && stale+size > keptSentOutput:
+			c.dropOutput()
+		case old:
+			all, stale = all+size, stale+size
+		default:
+			all += size
+		}
+	}
+	if all > keptSentOutput && t.tidying == nil && slices.ContainsFunc(t.list, func(c *command) bool { return now-c.EndedNs <= int64(freshFor) }) {
+		t.tidying = time.AfterFunc(freshFor, func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.tidying = nil
+			t.tidyLocked()
+		})
+	}
+}
+
+// hold stops all use of the pipes, until release or connect.
+func (t *commands) hold() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.held = true
+}
+
+func (t *commands) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.held = false
+	t.settleLocked()
+	t.notifyLocked()
+}
+
+// save returns a copy of a held table, for a snapshot.
+func (t *commands) save() *CommandTable {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.settleLocked()
+	saved := &CommandTable{Keys: slices.Clone(t.keys), LastStream: t.lastStream}
+	budget := keptSentOutput
+	for _, c := range slices.Backward(t.list) {
+		state := proto.CloneOf(c.CommandState)
+		for _, o := range []*OutputState{state.Stdout, state.Stderr} {
+			replay := savedReplay
+			if c.Exit != nil {
+				replay = min(budget, len(o.Data))
+				budget -= replay
+			}
+			o.dropBefore(o.Sent - min(o.Sent, uint64(replay)))
+		}
+		saved.Commands = append(saved.Commands, state)
+	}
+	slices.Reverse(saved.Commands)
+	return saved
+}
+
+// streams returns the daemon's ends of all pipes and terminals.
+func (t *commands) streams() map[uint64]*os.File {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	streams := map[uint64]*os.File{}
+	for _, c := range t.list {
+		for _, o := range c.outputs {
+			if o.file != nil {
+				streams[o.Stream] = o.file
+			}
+		}
+		if c.input != nil {
+			streams[c.Stdin.Stream] = c.input
+		}
+	}
+	return streams
+}
+
+// flowing reports whether bytes would move if the table were not held.
+func (t *commands) flowing() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.list, func(c *command) bool {
+		return c.feeding && ready(c.input, unix.POLLOUT) || ready(c.outputs[0].file, unix.POLLIN) || ready(c.outputs[1].file, unix.POLLIN)
+	})
+}
+
+// connect takes over the streams of a jail in which the commands were restored, and releases the table.
+func (t *commands) connect(j *jail.Jail, streams map[uint64]*os.File) (err error) {
+	for id, f := range streams {
+		if streams[id], err = adopt(f); err != nil {
+			for _, f := range streams {
+				closeFile(f)
+			}
+			return err
+		}
+	}
+	t.mu.Lock()
+	t.jail = j
+	for _, c := range t.list {
+		c.oomKills = 0
+		if c.input = streams[c.Stdin.Stream]; c.input == nil {
+			c.closeInput()
+		}
+		for i := range c.outputs {
+			o := &c.outputs[i]
+			if o.file, o.atEOF = streams[o.Stream], false; o.file == nil {
+				o.Stream = 0
+			}
+		}
+		t.serveLocked(c)
+	}
+	t.mu.Unlock()
+	t.release()
+	return nil
+}
+
+// disconnect closes the streams of a jail that has been killed, and holds the table.
+func (t *commands) disconnect() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.jail, t.held, t.deferred = nil, true, nil
+	for _, c := range t.list {
+		closeFile(c.input)
+		c.input, c.feeding = nil, false
+		for i := range c.outputs {
+			closeFile(c.outputs[i].file)
+			c.outputs[i].file = nil
+		}
+		if c.timeout != nil && t.sandbox.life.Err() != nil {
+			c.timeout.Stop()
+		}
+	}
+	t.notifyLocked()
+}

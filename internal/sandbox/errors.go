@@ -1,0 +1,67 @@
+package sandbox
+
+import (
+	"errors"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/process"
+)
+
+// ErrClosed ends the calls to a destroyed sandbox. It may live on elsewhere.
+var ErrClosed = api.Errorf(api.Unavailable, "the sandbox has left this host")
+
+// classify gives a kind to an error met while starting or capturing a sandbox.
+func classify(err error) error {
+	var (
+		typed        *connect.Error
+		uncapturable *process.UncapturableError
+		incompatible *process.IncompatibleError
+	)
+	kind := api.Unavailable
+	switch {
+	case err == nil || errors.As(err, &typed):
+		return err
+	case errors.As(err, &uncapturable):
+		kind = api.Uncapturable
+	case errors.As(err, &incompatible):
+		kind = api.Incompatible
+	case isAny(err, chunk.ErrCorrupt, process.ErrCorrupt):
+		kind = api.Corrupt
+	case isAny(err, unix.ENOMEM, unix.ENOSPC, unix.EMFILE, unix.ENFILE, unix.EAGAIN):
+		kind = api.Refused
+	}
+	return api.Errorf(kind, "%v", err)
+}
+
+// fileError gives a kind to an error of a file call.
+func fileError(path string, err error) error {
+	var errno unix.Errno
+	if !errors.As(err, &errno) {
+		return classify(err)
+	}
+	kind := api.Invalid
+	switch errno {
+	case unix.ENOENT:
+		kind = api.NotFound
+	case unix.EEXIST, unix.ENOTEMPTY:
+		kind = api.AlreadyExists
+	case unix.ENOSPC, unix.EDQUOT, unix.EFBIG:
+		kind = api.LimitExceeded
+	case unix.EIO, unix.ENOMEM, unix.EMFILE, unix.ENFILE, unix.EAGAIN, unix.EINTR, unix.ENOTCONN, unix.ESTALE:
+		kind = api.Unavailable
+	}
+	return api.Errorf(kind, "%s: %v", path, errno)
+}
+
+func isAny(err error, targets ...error) bool {
+	for _, target := range targets {
+		if errors.Is(err, target) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,340 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"maps"
+	"math"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/jail"
+)
+
+const (
+	defaultMaxOutput = 256 << 20
+	defaultPath      = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+	maxPathEntries   = 96
+	// Input waits while a command has this much that it has not read.
+	maxPendingInput = 4 << 20
+	endOfFile       = 4 // control-D
+)
+
+var shells = []string{"/bin/bash", "/usr/bin/bash", "/usr/local/bin/bash", "/bin/sh"}
+
+// Exec starts a command, unless its key has started one, and sends its events.
+// Ending ctx leaves the command running.
+func (s *Sandbox) Exec(ctx context.Context, req *api.ExecRequest, send func(*api.ExecEvent) error) error {
+	return s.call(ctx, func(ctx context.Context) error {
+		id := req.Target.GetKey()
+		if id == "" {
+			id = rand.Text()
+		}
+		// A command that runs for long can outlast its key.
+		c := s.commands.find(id)
+		if c == nil || !c.Keyed {
+			if err := s.once(ctx, "exec "+id, func(r *run) error { return s.spawn(r, id, req) }); err != nil {
+				return err
+			}
+			c = s.commands.find(id)
+		} else if err := s.Wake(ctx); err != nil {
+			return err
+		}
+		if c == nil || !c.Keyed {
+			return api.Errorf(api.LimitExceeded, "command %s has run, but its result is no longer kept", id)
+		}
+		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}, owner: true}
+		return s.stream(ctx, c, r, false, !req.Background, send)
+	})
+}
+
+// Attach sends the events of a command that is running or has lately ended.
+func (s *Sandbox) Attach(ctx context.Context, req *api.AttachRequest, send func(*api.ExecEvent) error) error {
+	return s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
+		if err := s.Wake(ctx); err != nil {
+			return err
+		}
+		return s.stream(ctx, c, &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}}, req.FromNow, true, send)
+	})
+}
+
+func (s *Sandbox) stream(ctx context.Context, c *command, r *reader, fromNow, follow bool, send func(*api.ExecEvent) error) error {
+	t := s.commands
+	err := send(&api.ExecEvent{Event: &api.ExecEvent_Started{Started: t.attach(c, r, fromNow)}})
+	if err == nil && follow {
+		return t.follow(ctx, c, r, send)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.detachLocked(c, r)
+	return err
+}
+
+func (s *Sandbox) withCommand(ctx context.Context, id string, f func(context.Context, *command) error) error {
+	return s.call(ctx, func(ctx context.Context) error {
+		c := s.commands.find(id)
+		if c == nil {
+			return api.Errorf(api.NotFound, "the sandbox has no command %q", id)
+		}
+		return f(ctx, c)
+	})
+}
+
+// spawn does not heed the caller's context: a command has started or it has not.
+func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) error {
+	if err := s.commands.checkRoom(); err != nil {
+		return err
+	}
+	program, err := s.describe(req)
+	if err != nil {
+		return err
+	}
+	c := newCommand(&CommandState{
+		Info:  &api.CommandInfo{Command: id, Argv: program.Argv, Env: req.Env, Workdir: program.Dir, Tag: req.Tag, Pty: req.Pty != nil},
+		Keyed: true, Background: req.Background, MaxOutput: cmp.Or(req.MaxOutput, defaultMaxOutput), StartedNs: s.commands.now(),
+		Stdout: &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: slices.Clip(req.Stdin), Closing: !req.KeepStdin && req.Pty == nil},
+	})
+	if timeout := int64(req.Timeout.AsDuration()); timeout > 0 && timeout < math.MaxInt64-c.StartedNs {
+		c.DeadlineNs = c.StartedNs + timeout
+	}
+	c.oomKills = r.jail.Cgroup().OOMKills()
+	var theirs []int
+	defer func() { closeAll(theirs...) }()
+	if req.Pty != nil {
+		theirs, err = c.openTerminal(s.life, r.jail, &program, req.Pty)
+	} else {
+		theirs, err = c.openPipes(&program)
+	}
+	if err == nil {
+		program.OnStart = func(pid int) {
+			c.Info.Pid = uint32(pid)
+			s.commands.add(c)
+		}
+		_, err = r.jail.Spawn(s.life, program)
+	}
+	if err != nil {
+		s.commands.mu.Lock()
+		defer s.commands.mu.Unlock()
+		closeFile(c.input)
+		closeFile(c.outputs[0].file)
+		closeFile(c.outputs[1].file)
+	}
+	return spawnError(program, err)
+}
+
+func (t *commands) checkRoom() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	open := 0
+	for _, c := range t.list {
+		if c.open() {
+			open++
+		}
+	}
+	if open >= maxOpenCommands {
+		return api.Errorf(api.LimitExceeded, "%d commands are running, or have left processes that hold their output", open)
+	}
+	return nil
+}
+
+func spawnError(program jail.Command, err error) error {
+	var failed *jail.CallError
+	switch {
+	case !errors.As(err, &failed):
+		return err
+	case failed.What == jail.StepFork && failed.Errno == unix.EAGAIN:
+		return api.Errorf(api.LimitExceeded, "the sandbox has as many processes as it may")
+	case failed.What == jail.StepChdir:
+		return api.Errorf(api.Invalid, "cannot work in %s: %v", program.Dir, failed.Errno)
+	case failed.What == jail.StepExec && failed.Errno != unix.ENOMEM, failed.Errno == unix.E2BIG:
+		return api.Errorf(api.Invalid, "cannot run %s: %v", program.Argv[0], failed.Errno)
+	}
+	return err
+}
+
+// describe works out what to run, as whom and where.
+func (s *Sandbox) describe(req *api.ExecRequest) (jail.Command, error) {
+	if (req.Script == "") == (len(req.Argv) == 0) {
+		return jail.Command{}, api.Errorf(api.Invalid, "a command needs either a script or argv")
+	}
+	u, err := s.files().lookUpUser(cmp.Or(req.User, s.spec.User))
+	if err != nil {
+		return jail.Command{}, err
+	}
+	env := map[string]string{"PATH": defaultPath, "HOME": u.home, "USER": u.name}
+	if req.Pty != nil {
+		env["TERM"] = "xterm-256color"
+	}
+	maps.Copy(env, s.spec.Env)
+	maps.Copy(env, req.Env)
+	program := jail.Command{
+		Argv: req.Argv, Dir: s.absolute(req.Workdir), TTY: req.Pty != nil,
+		UID: u.uid, GID: u.gid, Groups: u.groups, OpenFiles: uint64(s.limits.OpenFiles),
+	}
+	for _, name := range slices.Sorted(maps.Keys(env)) {
+		program.Env = append(program.Env, name+"="+env[name])
+	}
+	switch {
+	case req.Script != "":
+		program.Paths, program.Argv = shells, []string{"bash", "-c", req.Script}
+	case !strings.Contains(req.Argv[0], "/"):
+		dirs := strings.Split(env["PATH"], ":")
+		for _, dir := range dirs[:min(len(dirs), maxPathEntries)] {
+			program.Paths = append(program.Paths, path.Join(cmp.Or(dir, "."), req.Argv[0]))
+		}
+	}
+	if slices.ContainsFunc(slices.Concat(program.Argv, program.Env, []string{program.Dir}), func(s string) bool { return strings.Contains(s, "\x00") }) {
+		return jail.Command{}, api.Errorf(api.Invalid, "a command cannot contain a NUL byte")
+	}
+	return program, nil
+}
+
+// absolute resolves name against the sandbox's working directory.
+func (s *Sandbox) absolute(name string) string {
+	switch dir := path.Join("/", s.spec.Workdir); {
+	case path.IsAbs(name):
+		return name
+	case name == "":
+		return dir
+	default:
+		return strings.TrimSuffix(dir, "/") + "/" + name // not cleaned: ".." may follow a link
+	}
+}
+
+// openPipes returns the command's ends, for the caller to close.
+func (c *command) openPipes(program *jail.Command) (theirs []int, err error) {
+	program.Files[0] = jail.NullInput
+	for i, ours := range []**os.File{&c.input, &c.outputs[0].file, &c.outputs[1].file} {
+		// Some programs, such as ripgrep, behave differently when their input is a pipe.
+		if i == 0 && c.Stdin.Closing && len(c.Stdin.Pending) == 0 {
+			continue
+		}
+		var ends [2]int
+		if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+			return theirs, err
+		}
+		if i == 0 {
+			ends[0], ends[1] = ends[1], ends[0]
+		}
+		program.Files[i], theirs = ends[1], append(theirs, ends[1])
+		if *ours, err = hostEnd(ends[0]); err != nil {
+			return theirs, err
+		}
+	}
+	return theirs, nil
+}
+
+func (c *command) openTerminal(ctx context.Context, j *jail.Jail, program *jail.Command, size *api.Window) (theirs []int, err error) {
+	master, slave, err := j.OpenPTY(ctx)
+	if errors.Is(err, unix.ENOSPC) {
+		return nil, api.Errorf(api.LimitExceeded, "no terminal is free")
+	} else if err != nil {
+		return nil, err
+	}
+	program.Files = [3]int{slave, slave, slave}
+	if c.input, err = hostEnd(master); err == nil {
+		c.outputs[0].file = c.input
+		err = resize(c.input, size)
+	}
+	return []int{slave}, err
+}
+
+func resize(terminal *os.File, size *api.Window) (err error) {
+	window := unix.Winsize{Row: uint16(cmp.Or(size.GetRows(), 24)), Col: uint16(cmp.Or(size.GetCols(), 80))}
+	closed := control(terminal, func(fd uintptr) { err = unix.IoctlSetWinsize(int(fd), unix.TIOCSWINSZ, &window) })
+	return cmp.Or(closed, err)
+}
+
+// Input queues bytes for a command's standard input, and waits if much is queued already.
+// Closing a terminal's input types control-D.
+func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
+	return s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) (err error) {
+		t := s.commands
+		if err := s.Wake(ctx); err != nil {
+			return err
+		}
+		t.mu.Lock()
+		for err == nil && len(c.Stdin.Pending) >= maxPendingInput {
+			err = t.waitLocked(ctx)
+		}
+		t.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		return s.once(ctx, keyOf("input", req.Target), func(*run) error {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			if c.Stdin.Closing && len(req.Data) > 0 {
+				return api.Errorf(api.Invalid, "the input of command %s is closed", req.Command)
+			}
+			c.Stdin.Pending = append(c.Stdin.Pending, req.Data...)
+			if req.Close && c.Info.Pty && !c.Stdin.Closing {
+				c.Stdin.Pending = append(c.Stdin.Pending, endOfFile)
+			} else if req.Close {
+				c.Stdin.Closing = true
+			}
+			t.feedLocked(c)
+			return nil
+		})
+	})
+}
+
+// Signal signals a command's process group. It does nothing to a command that has ended.
+func (s *Sandbox) Signal(ctx context.Context, req *api.SignalRequest) error {
+	if req.Signal < 1 || req.Signal > 64 {
+		return api.Errorf(api.Invalid, "there is no signal %d", req.Signal)
+	}
+	return s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
+		return s.once(ctx, keyOf("signal", req.Target), func(r *run) error {
+			return s.commands.signal(s.life, r, c, unix.Signal(req.Signal))
+		})
+	})
+}
+
+// Resize sets the size of a command's terminal.
+func (s *Sandbox) Resize(ctx context.Context, req *api.ResizeRequest) error {
+	return s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
+		return s.once(ctx, keyOf("resize", req.Target), func(*run) error {
+			s.commands.mu.Lock()
+			defer s.commands.mu.Unlock()
+			if !c.Info.Pty {
+				return api.Errorf(api.Invalid, "command %s has no terminal", req.Command)
+			}
+			if c.Exit != nil || c.outputs[0].file == nil {
+				return nil
+			}
+			return resize(c.outputs[0].file, req.Window)
+		})
+	})
+}
+
+// ListCommands returns the commands that are still running, oldest first.
+func (s *Sandbox) ListCommands(ctx context.Context) (running []*api.CommandInfo, err error) {
+	if err := s.Wake(ctx); err != nil {
+		return nil, err
+	}
+	s.commands.mu.Lock()
+	defer s.commands.mu.Unlock()
+	for _, c := range s.commands.list {
+		if c.Exit == nil {
+			running = append(running, proto.CloneOf(c.Info))
+		}
+	}
+	return running, nil
+}
+
+// keyOf keeps the keys of different calls apart.
+func keyOf(call string, target *api.Target) string {
+	if target.GetKey() == "" {
+		return ""
+	}
+	return call + " " + target.Key
+}

@@ -1,0 +1,213 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+const (
+	maxWrite   = 8 << 20
+	readPiece  = 1 << 20
+	maxEntries = 100_000
+)
+
+// onDisk resolves a call's path, and refuses those that programs see on another file system.
+func (s *Sandbox) onDisk(name string) (string, error) {
+	if name == "" || len(name) >= unix.PathMax {
+		return "", api.Errorf(api.Invalid, "a path must have between 1 and %d bytes", unix.PathMax-1)
+	}
+	name = s.absolute(name)
+	beneath := func(dir string) bool { return strings.HasPrefix(path.Clean(name)+"/", dir+"/") }
+	if beneath("/proc") || beneath("/sys") || beneath("/dev") && !beneath("/dev/shm") {
+		return "", api.Errorf(api.Invalid, "%s is not on the sandbox's disk; use a command to reach it", name)
+	}
+	return name, nil
+}
+
+// fileCall runs f on an absolute path, once for each key that is not empty.
+func (s *Sandbox) fileCall(ctx context.Context, key, name string, f func(root rootFS, name string) error) error {
+	name, err := s.onDisk(name)
+	if err != nil {
+		return err
+	}
+	return s.call(ctx, func(ctx context.Context) error {
+		return s.once(ctx, key, func(*run) error { return fileError(name, f(s.files(), name)) })
+	})
+}
+
+// ReadFile sends a regular file's bytes in pieces, which send may keep.
+func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send func([]byte) error) error {
+	defer s.beginCall()()
+	var f *os.File
+	var left uint64
+	defer func() { closeFile(f) }()
+	err := s.fileCall(ctx, "", req.Path, func(root rootFS, name string) (err error) {
+		if f, err = root.openRegular(name, unix.O_RDONLY); err != nil {
+			return err
+		}
+		size, err := f.Seek(0, io.SeekEnd)
+		left = min(uint64(size)-min(uint64(size), req.Offset), cmp.Or(req.Length, math.MaxUint64))
+		return err
+	})
+	// The gate is not held while sending, so that a slow client delays no capture.
+	for at := req.Offset; err == nil && left > 0; {
+		piece := make([]byte, min(left, readPiece))
+		var n int
+		err = s.fileCall(ctx, "", req.Path, func(rootFS, string) (err error) {
+			if n, err = f.ReadAt(piece, int64(at)); errors.Is(err, io.EOF) {
+				left, err = uint64(n), nil
+			}
+			return err
+		})
+		if err == nil && n > 0 {
+			err = send(piece[:n])
+		}
+		at, left = at+uint64(n), left-uint64(n)
+	}
+	return err
+}
+
+// WriteFile writes a regular file, and makes it and its parents if need be.
+func (s *Sandbox) WriteFile(ctx context.Context, req *api.WriteFileRequest) error {
+	if len(req.Data) > maxWrite || req.Offset > math.MaxInt64-maxWrite {
+		return api.Errorf(api.Invalid, "cannot write %d bytes at offset %d: one call writes at most %d", len(req.Data), req.Offset, maxWrite)
+	}
+	// The pieces of one large file may share a key.
+	key := keyOf("write at "+strconv.FormatUint(req.Offset, 10), req.Target)
+	return s.fileCall(ctx, key, req.Path, func(root rootFS, name string) error {
+		owner, err := root.lookUpUser(cmp.Or(req.User, s.spec.User))
+		if err != nil {
+			return err
+		}
+		flags := unix.O_TRUNC
+		if req.Keep {
+			flags = 0
+		}
+		f, err := root.create(name, flags, owner)
+		if err != nil {
+			return err
+		}
+		if _, err = f.WriteAt(req.Data, int64(req.Offset)); err == nil && req.Mode != 0 {
+			err = unix.Fchmod(int(f.Fd()), req.Mode&0o7777)
+		}
+		return errors.Join(err, f.Close())
+	})
+}
+
+// Stat describes a file, or a link itself.
+func (s *Sandbox) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResponse, error) {
+	res := &api.StatResponse{}
+	return res, s.fileCall(ctx, "", req.Path, func(root rootFS, name string) error {
+		fd, err := root.open(name, unix.O_PATH|unix.O_NOFOLLOW, 0)
+		if err != nil {
+			return err
+		}
+		defer closeAll(fd)
+		if res.Info, err = describeFile(fd, ""); err == nil {
+			res.Info.Name = path.Base(name)
+		}
+		return err
+	})
+}
+
+// describeFile describes an entry of the directory fd, or fd itself if name is empty.
+func describeFile(fd int, name string) (*api.FileInfo, error) {
+	var st unix.Stat_t
+	if err := unix.Fstatat(fd, name, &st, unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH); err != nil {
+		return nil, err
+	}
+	// Protobuf strings must be UTF-8, and file names need not be.
+	info := &api.FileInfo{
+		Name: strings.ToValidUTF8(name, "\uFFFD"), Mode: st.Mode, Size: uint64(st.Size), Uid: st.Uid, Gid: st.Gid,
+		Modified: timestamppb.New(time.Unix(st.Mtim.Unix())),
+	}
+	if st.Mode&unix.S_IFMT == unix.S_IFLNK {
+		target := make([]byte, unix.PathMax)
+		if n, err := unix.Readlinkat(fd, name, target); err == nil {
+			info.Link = strings.ToValidUTF8(string(target[:n]), "\uFFFD")
+		}
+	}
+	return info, nil
+}
+
+// ListDir describes a directory's entries, sorted by name.
+func (s *Sandbox) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListDirResponse, error) {
+	res := &api.ListDirResponse{}
+	return res, s.fileCall(ctx, "", req.Path, func(root rootFS, name string) error {
+		fd, err := root.open(name, unix.O_RDONLY|unix.O_DIRECTORY, 0)
+		if err != nil {
+			return err
+		}
+		dir := os.NewFile(uintptr(fd), name)
+		defer closeFile(dir)
+		names, err := dir.Readdirnames(maxEntries + 1)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if len(names) > maxEntries {
+			return api.Errorf(api.LimitExceeded, "%s has more than %d entries; use a command to list it", name, maxEntries)
+		}
+		slices.Sort(names)
+		for _, name := range names {
+			if info, err := describeFile(fd, name); err == nil {
+				res.Entries = append(res.Entries, info)
+			} else if !errors.Is(err, unix.ENOENT) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// MakeDir makes a directory and its parents. One that exists is no error.
+func (s *Sandbox) MakeDir(ctx context.Context, req *api.PathRequest) error {
+	return s.fileCall(ctx, keyOf("mkdir", req.Target), req.Path, func(root rootFS, name string) error {
+		owner, err := root.lookUpUser(cmp.Or(req.User, s.spec.User))
+		if err != nil {
+			return err
+		}
+		return root.makeDirs(name, owner, 0o755)
+	})
+}
+
+// Remove removes a file, or a directory with all that is in it.
+func (s *Sandbox) Remove(ctx context.Context, req *api.PathRequest) error {
+	return s.fileCall(ctx, keyOf("remove", req.Target), req.Path, func(root rootFS, name string) error {
+		if path.Clean(name) == "/dev/shm" {
+			return unix.EBUSY
+		}
+		return root.inParent(name, func(dir int, base string) error { return removeAll(dir, base, 0) })
+	})
+}
+
+// Move renames a file or directory, over any file at the new name.
+func (s *Sandbox) Move(ctx context.Context, req *api.MoveRequest) error {
+	to, err := s.onDisk(req.To)
+	if err != nil {
+		return err
+	}
+	return s.fileCall(ctx, keyOf("move", req.Target), req.From, func(root rootFS, from string) error {
+		if path.Clean(from) == "/dev/shm" || path.Clean(to) == "/dev/shm" {
+			return unix.EBUSY
+		}
+		return root.inParent(from, func(fromDir int, fromBase string) error {
+			return fileError(from+" to "+to, root.inParent(to, func(toDir int, toBase string) error {
+				return unix.Renameat(fromDir, fromBase, toDir, toBase)
+			}))
+		})
+	})
+}

@@ -1,0 +1,81 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/jail"
+)
+
+// Dial connects to a TCP port on the sandbox's loopback. The sandbox is not
+// idle until the connection is closed. Parking or pausing it resets the connection.
+func (s *Sandbox) Dial(ctx context.Context, port uint32) (conn net.Conn, err error) {
+	if port == 0 || port > 65535 {
+		return nil, api.Errorf(api.Invalid, "there is no port %d", port)
+	}
+	err = s.call(ctx, func(ctx context.Context) error {
+		var j *jail.Jail
+		if err := s.inside(ctx, func(r *run) error { j = r.jail; return nil }); err != nil {
+			return err
+		}
+		// Not under the gate: a program that does not accept can make this wait.
+		if conn, err = j.Dial(ctx, uint16(port)); errors.Is(err, unix.ECONNREFUSED) {
+			return api.Errorf(api.NotFound, "nothing listens on port %d of the sandbox", port)
+		}
+		return err
+	})
+	return conn, err
+}
+
+// SetNetwork changes what the sandbox may reach, and cuts the connections that
+// it may no longer have. It does not wake a parked sandbox.
+func (s *Sandbox) SetNetwork(ctx context.Context, network *api.Network) error {
+	if _, err := allowed(network); err != nil {
+		return err
+	}
+	return s.call(ctx, func(ctx context.Context) error {
+		if err := s.acquire(ctx, wholeGate); err != nil {
+			return err
+		}
+		defer s.gate.Release(wholeGate)
+		if r := s.current(); r != nil {
+			if err := r.setNetwork(ctx, network); err != nil {
+				return err
+			}
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.network = network
+		return nil
+	})
+}
+
+func (r *run) setNetwork(ctx context.Context, network *api.Network) error {
+	allow, err := allowed(network)
+	if err != nil {
+		return err
+	}
+	return r.jail.SetEgress(ctx, jail.Egress{Allow: allow, Deny: r.rt.cfg.Deny})
+}
+
+func allowed(network *api.Network) (prefixes []netip.Prefix, err error) {
+	for _, text := range network.GetAllow() {
+		prefix, err := netip.ParsePrefix(text)
+		if addr, notAddr := netip.ParseAddr(text); notAddr == nil {
+			prefix, err = addr.Prefix(addr.BitLen())
+		}
+		if err != nil {
+			return nil, api.Errorf(api.Invalid, "%q is neither an address nor a CIDR range", text)
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	if network.GetOpen() {
+		return []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0)}, nil
+	}
+	return prefixes, nil
+}

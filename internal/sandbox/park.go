@@ -1,0 +1,176 @@
+package sandbox
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/process"
+)
+
+const (
+	// shortestNap is the least time to its next timer for which a sandbox is worth parking.
+	shortestNap = 250 * time.Millisecond
+	// wakeLead starts a wake early, so that the program's timer fires on time.
+	wakeLead  = 50 * time.Millisecond
+	wakeRetry = time.Second
+)
+
+// Park moves the sandbox's memory to local disk and ends its processes, busy or
+// not. Outside connections are reset. It wakes for a call or its next timer;
+// one that was busy asks to wake at once, and so queues at Config.AdmitWake.
+func (s *Sandbox) Park(ctx context.Context) error {
+	ctx, cancel := s.bind(ctx)
+	defer cancel()
+	if err := s.acquire(ctx, wholeGate); err != nil {
+		return s.explain(err)
+	}
+	defer s.gate.Release(wholeGate)
+	_, err := s.park(ctx, 0)
+	return s.explain(err)
+}
+
+// ParkIfIdle parks the sandbox if no program could notice, and reports whether
+// it did. It never waits for a call or a capture.
+func (s *Sandbox) ParkIfIdle(ctx context.Context) (bool, error) {
+	if s.inCall() || !s.gate.TryAcquire(wholeGate) {
+		return false, nil
+	}
+	defer s.gate.Release(wholeGate)
+	if r := s.current(); r == nil || s.life.Err() != nil || r.jail.Connections() > 0 && !s.spec.StillBetweenCalls {
+		return false, nil
+	}
+	ctx, cancel := s.bind(ctx)
+	defer cancel()
+	parked, err := s.park(ctx, shortestNap)
+	return parked, s.explain(err)
+}
+
+// park parks a sandbox that has nothing to do for at least that long. The caller holds the whole gate.
+func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error) {
+	r := s.current()
+	if r == nil {
+		return false, nil
+	}
+	// With its pipes held, only its own timers can rouse an idle sandbox.
+	s.commands.hold()
+	asked := time.Now()
+	nap := s.nap(r)
+	if nap < atLeast {
+		s.commands.release()
+		return false, nil
+	}
+	if _, err := s.capture(ctx, purpose{}); err != nil {
+		return false, err
+	}
+	if nap != process.Never {
+		nap -= time.Since(asked) + wakeLead
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.setAlarmLocked(nap)
+	return true, nil
+}
+
+// nap returns how long the sandbox will do nothing unless it is called.
+func (s *Sandbox) nap(r *run) time.Duration {
+	if s.spec.StillBetweenCalls && !s.inCall() {
+		return process.Never
+	}
+	// Threads are looked at one by one, so make sure that none ran in between.
+	used := r.jail.Cgroup().CPUMicros()
+	idle, next, err := r.processes.Idle()
+	if err != nil || !idle || r.jail.Cgroup().CPUMicros() != used || s.commands.flowing() {
+		return 0
+	}
+	return next
+}
+
+func (s *Sandbox) inCall() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.calls > 0
+}
+
+// setImage replaces what the sandbox wakes from. The caller holds the whole gate.
+func (s *Sandbox) setImage(image *process.Image, wakeBytes uint64) {
+	held := imagePacks(s.image)
+	s.replaceHeld(&held, imagePacks(image))
+	s.image = image
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wakeBytes = wakeBytes
+}
+
+// setAlarmLocked has the sandbox wake itself after d, which may be process.Never.
+func (s *Sandbox) setAlarmLocked(d time.Duration) {
+	if s.alarm != nil {
+		s.alarm.Stop()
+		s.alarm = nil
+	}
+	if d == process.Never || s.life.Err() != nil {
+		return
+	}
+	s.alarm = time.AfterFunc(d, func() {
+		err := s.Wake(context.Background())
+		if err == nil || s.life.Err() != nil {
+			return
+		}
+		if api.KindOf(err) != api.Refused {
+			slog.Warn("cannot wake a sandbox for its timer", "err", err)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.setAlarmLocked(wakeRetry)
+	})
+}
+
+// Wake makes a parked sandbox resident. If it fails, the sandbox stays parked, unless Done.
+func (s *Sandbox) Wake(ctx context.Context) error {
+	return s.call(ctx, func(ctx context.Context) error { return s.inside(ctx, func(*run) error { return nil }) })
+}
+
+func (s *Sandbox) wake(ctx context.Context) error {
+	if err := s.waking.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.waking.Release(1)
+	if !s.Parked() {
+		return nil
+	}
+	// Not under the gate: a sandbox that waits for memory can still be paused.
+	if admit := s.rt.cfg.AdmitWake; admit != nil {
+		done, err := admit(ctx, s.WakeBytes())
+		if err != nil {
+			return err
+		}
+		defer done()
+	}
+	if err := s.acquire(ctx, wholeGate); err != nil {
+		return err
+	}
+	defer s.gate.Release(wholeGate)
+	// An impatient caller must not undo the work for the next.
+	if err := classify(s.launch(s.life, s.image, true)); err != nil {
+		if api.KindOf(err) == api.Corrupt {
+			s.end(err)
+		}
+		return err
+	}
+	s.setImage(nil, 0)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.setAlarmLocked(process.Never)
+	return nil
+}
+
+// Parked reports whether the sandbox has no processes for now.
+func (s *Sandbox) Parked() bool { return s.current() == nil }
+
+// WakeBytes estimates the private memory that a parked sandbox needs when it wakes.
+func (s *Sandbox) WakeBytes() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.wakeBytes
+}

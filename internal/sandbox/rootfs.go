@@ -1,0 +1,268 @@
+package sandbox
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/jail"
+)
+
+// maxDepth bounds the descriptors that one recursive call holds.
+const maxDepth = 256
+
+// A rootFS is the descriptor of a sandbox's disk as the daemon sees it: ids are
+// the sandbox's own, and nothing is mounted on it, so /proc and /dev are out of
+// reach. Programs may change it under us at any moment. Every path is therefore
+// resolved by the kernel, confined to the root, and then used by descriptor.
+type rootFS int
+
+// files needs the gate.
+func (s *Sandbox) files() rootFS { return rootFS(s.disk.Mount().Fd()) }
+
+func (root rootFS) open(name string, flags int, mode uint32) (int, error) {
+	how := unix.OpenHow{
+		Flags: uint64(flags | unix.O_CLOEXEC), Mode: uint64(mode),
+		Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS | unix.RESOLVE_NO_XDEV,
+	}
+	// A rename or mount anywhere on the machine spoils a lookup that passes "..".
+	for tries := 0; ; tries++ {
+		fd, err := unix.Openat2(int(root), name, &how)
+		if tries == 1000 || !isAny(err, unix.EAGAIN, unix.EINTR) {
+			return fd, err
+		}
+	}
+}
+
+// openRegular looks before it opens, since merely opening a FIFO has effects.
+func (root rootFS) openRegular(name string, flags int) (*os.File, error) {
+	handle, err := root.open(name, unix.O_PATH, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer closeAll(handle)
+	var st unix.Stat_t
+	if err := unix.Fstat(handle, &st); err != nil {
+		return nil, err
+	}
+	switch st.Mode & unix.S_IFMT {
+	case unix.S_IFREG:
+	case unix.S_IFDIR:
+		return nil, unix.EISDIR
+	default:
+		return nil, api.Errorf(api.Invalid, "%s is not a regular file", name)
+	}
+	// O_NONBLOCK keeps a program's lease from making us wait.
+	fd, err := unix.Open("/proc/self/fd/"+strconv.Itoa(handle), flags|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	// Package os would offer a non-blocking file to the poller.
+	if err := unix.SetNonblock(fd, false); err != nil {
+		closeAll(fd)
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), name), nil
+}
+
+// inParent calls f with the directory that holds name, and name's last part.
+func (root rootFS) inParent(name string, f func(dir int, base string) error) error {
+	parent, base := path.Split(strings.TrimRight(name, "/"))
+	if base == "" || base == "." || base == ".." {
+		return unix.EINVAL
+	}
+	dir, err := root.open(parent+".", unix.O_PATH|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer closeAll(dir)
+	return f(dir, base)
+}
+
+// makeDirs makes a directory and its missing parents.
+func (root rootFS) makeDirs(name string, owner user, mode uint32) error {
+	dir, err := root.open(name, unix.O_PATH|unix.O_DIRECTORY, 0)
+	if err == nil {
+		closeAll(dir)
+	}
+	if !errors.Is(err, unix.ENOENT) {
+		return err
+	}
+	parent, _ := path.Split(strings.TrimRight(name, "/"))
+	if err := root.makeDirs(parent, owner, 0o755); err != nil {
+		return err
+	}
+	err = root.inParent(name, func(parent int, base string) error {
+		if err := unix.Mkdirat(parent, base, 0o700); err != nil {
+			return err
+		}
+		made, err := unix.Openat(parent, base, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		defer closeAll(made)
+		return own(made, owner, mode)
+	})
+	if isAny(err, unix.EEXIST, unix.EINVAL) { // made meanwhile, or named by "." or ".."
+		if dir, err = root.open(name, unix.O_PATH|unix.O_DIRECTORY, 0); err == nil {
+			closeAll(dir)
+		}
+	}
+	return err
+}
+
+func own(fd int, owner user, mode uint32) error {
+	if err := unix.Fchown(fd, int(owner.uid), int(owner.gid)); err != nil {
+		return err
+	}
+	return unix.Fchmod(fd, mode)
+}
+
+// create opens a regular file for writing, and makes it and its parents if need be.
+func (root rootFS) create(name string, flags int, owner user) (*os.File, error) {
+	f, err := root.openRegular(name, unix.O_WRONLY|flags)
+	if !errors.Is(err, unix.ENOENT) {
+		return f, err
+	}
+	parent, _ := path.Split(name)
+	if err := root.makeDirs(parent, owner, 0o755); err != nil {
+		return nil, err
+	}
+	fd, err := root.open(name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o600)
+	if errors.Is(err, unix.EEXIST) { // made meanwhile, or a link to nothing
+		return root.openRegular(name, unix.O_WRONLY|flags)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := own(fd, owner, 0o644); err != nil {
+		closeAll(fd)
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), name), nil
+}
+
+// removeAll never follows a link.
+func removeAll(parent int, name string, depth int) error {
+	if err := unix.Unlinkat(parent, name, 0); !errors.Is(err, unix.EISDIR) {
+		return err
+	}
+	if depth == maxDepth {
+		return unix.ENAMETOOLONG
+	}
+	fd, err := unix.Openat(parent, name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	dir := os.NewFile(uintptr(fd), name)
+	defer closeFile(dir)
+	children, err := dir.Readdirnames(0)
+	if err != nil {
+		return err
+	}
+	for _, child := range children {
+		if err := removeAll(fd, child, depth+1); err != nil && !errors.Is(err, unix.ENOENT) {
+			return err
+		}
+	}
+	return unix.Unlinkat(parent, name, unix.AT_REMOVEDIR)
+}
+
+// furnish gives a sandbox made from an image what a container engine would.
+func (root rootFS) furnish() error {
+	if err := root.makeDirs("/tmp", rootUser, 0o1777); err != nil {
+		return err
+	}
+	for _, file := range [][2]string{
+		{"/etc/hostname", jail.Hostname + "\n"},
+		{"/etc/hosts", "127.0.0.1\tlocalhost " + jail.Hostname + "\n::1\tlocalhost ip6-localhost ip6-loopback\n"},
+		{"/etc/resolv.conf", "nameserver " + jail.Resolver.String() + "\n"},
+	} {
+		// It may be a link into a /run that does not exist.
+		_ = root.inParent(file[0], func(dir int, base string) error { return unix.Unlinkat(dir, base, 0) })
+		f, err := root.create(file[0], unix.O_TRUNC, rootUser)
+		if err != nil {
+			return fileError(file[0], err)
+		}
+		_, err = f.WriteString(file[1])
+		if err := errors.Join(err, f.Close()); err != nil {
+			return fileError(file[0], err)
+		}
+	}
+	return nil
+}
+
+type user struct {
+	name, home string
+	uid, gid   uint32
+	groups     []uint32
+}
+
+var rootUser = user{name: "root", home: "/root"}
+
+// lookUpUser understands "user" and "user:group", by name or number.
+func (root rootFS) lookUpUser(spec string) (user, error) {
+	if spec == "" || spec == "root" || spec == "0" {
+		return rootUser, nil
+	}
+	accounts, err := root.readTable("/etc/passwd", 6)
+	if err != nil {
+		return user{}, err
+	}
+	groups, err := root.readTable("/etc/group", 4)
+	if err != nil {
+		return user{}, err
+	}
+	name, group, hasGroup := strings.Cut(spec, ":")
+	u, uid, gid := user{name: name, home: "/"}, name, "0"
+	if i := slices.IndexFunc(accounts, func(f []string) bool { return f[0] == name || f[2] == name }); i >= 0 {
+		u.name, uid, gid, u.home = accounts[i][0], accounts[i][2], accounts[i][3], accounts[i][5]
+	}
+	if hasGroup {
+		gid = group
+	}
+	for _, f := range groups {
+		if hasGroup && f[0] == group {
+			gid = f[2]
+		}
+		if id, ok := parseID(f[2]); ok && !hasGroup && slices.Contains(strings.Split(f[3], ","), u.name) {
+			u.groups = append(u.groups, id)
+		}
+	}
+	var knownUser, knownGroup bool
+	u.uid, knownUser = parseID(uid)
+	u.gid, knownGroup = parseID(gid)
+	if !knownUser || !knownGroup {
+		return user{}, api.Errorf(api.Invalid, "the sandbox has no user %q", spec)
+	}
+	return u, nil
+}
+
+func parseID(s string) (uint32, bool) {
+	id, err := strconv.ParseUint(s, 10, 32)
+	return uint32(id), err == nil && id < jail.IDs
+}
+
+// readTable returns the lines of a file like /etc/passwd that have enough fields.
+func (root rootFS) readTable(name string, fields int) (table [][]string, err error) {
+	f, err := root.openRegular(name, unix.O_RDONLY)
+	if errors.Is(err, unix.ENOENT) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fileError(name, err)
+	}
+	defer closeFile(f)
+	text, err := io.ReadAll(io.LimitReader(f, 1<<20))
+	for line := range strings.SplitSeq(strings.ToValidUTF8(string(text), "?"), "\n") {
+		if row := strings.Split(line, ":"); len(row) >= fields {
+			table = append(table, row)
+		}
+	}
+	return table, fileError(name, err)
+}

@@ -1,0 +1,144 @@
+package sandbox
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/lazyfs"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/process"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+// A run is a sandbox's time in one jail, from a start or wake until it is parked or ends.
+type run struct {
+	rt        *Runtime
+	jail      *jail.Jail
+	processes *process.Sandbox
+	// Scratch packs that it holds: those that its memory is mapped from, and
+	// those that its next capture builds on.
+	mapped, captured []pack.ID
+
+	mu          sync.Mutex
+	attachments []*lazyfs.Attachment
+}
+
+// launch makes the sandbox resident, with the processes of image if there is one.
+// On failure it is as it was. The caller holds the whole gate.
+func (s *Sandbox) launch(ctx context.Context, image *process.Image, waking bool) (err error) {
+	const clone = unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC | unix.AT_EMPTY_PATH
+	root, err := unix.OpenTree(int(s.files()), "", clone)
+	if err != nil {
+		return fmt.Errorf("clone the disk's mount: %w", err)
+	}
+	defer closeAll(root)
+	j, err := s.rt.jails.Start(ctx, jail.Options{
+		Root: root, Offsets: s.offsets, OnExit: s.commands.exited,
+		MemoryBytes: s.limits.MemoryMb << 20, Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
+	})
+	if err != nil {
+		return err
+	}
+	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image)}
+	s.rt.cfg.Scratch.Hold(r.mapped)
+	// From here on Destroy finds the jail, or we find that it has been called.
+	s.mu.Lock()
+	s.run = r
+	network := s.network
+	s.mu.Unlock()
+	defer func() {
+		if err != nil {
+			s.retire(r)
+		}
+	}()
+	if err := s.life.Err(); err != nil {
+		return err
+	}
+	if err := r.setNetwork(ctx, network); err != nil {
+		return err
+	}
+	if r.processes, err = process.Open(j.PID()); err != nil {
+		return err
+	}
+	var streams map[uint64]*os.File
+	if image != nil {
+		streams, err = r.processes.Restore(ctx, image, process.RestoreOptions{Reader: s.rt.cfg.Chunks, Attach: r.attach, Waking: waking})
+		if err != nil {
+			return err
+		}
+	}
+	if err := s.commands.connect(j, streams); err != nil {
+		// The processes have run, so the image is of no use for another try.
+		s.end(api.Errorf(api.SandboxLost, "cannot take over the sandbox's pipes: %v", err))
+		return err
+	}
+	go func() {
+		<-j.Gone()
+		if s.current() == r {
+			s.end(api.Errorf(api.SandboxLost, "the sandbox's init was killed"))
+		}
+	}()
+	return nil
+}
+
+func (r *run) attach(ctx context.Context, b snapshot.Blob) (string, error) {
+	a, err := r.rt.cfg.Files.AttachBlob(ctx, b)
+	if err != nil {
+		return "", err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.attachments = append(r.attachments, a)
+	return a.Path, nil
+}
+
+// retire ends the current run. The caller holds the whole gate.
+func (s *Sandbox) retire(r *run) {
+	used := r.jail.Cgroup().CPUMicros()
+	s.mu.Lock()
+	s.run = nil
+	s.cpuMicros += used
+	s.mu.Unlock()
+	r.jail.Kill()
+	s.commands.disconnect()
+	// Waiting lets the next run take the same file locks, and the host count the memory as free.
+	r.close()
+}
+
+func (r *run) close() {
+	r.jail.Close()
+	if r.processes != nil {
+		r.processes.Close()
+	}
+	for _, a := range r.attachments {
+		_ = a.Close() // fails only if lazyfs is gone, and the attachment with it
+	}
+	r.rt.cfg.Scratch.Release(r.mapped)
+	r.rt.cfg.Scratch.Release(r.captured)
+}
+
+func (r *run) privateBytes() uint64 {
+	memory, _ := r.jail.Cgroup().Memory() // a group that is gone holds nothing
+	return memory.Private
+}
+
+func imagePacks(image *process.Image) (packs []pack.ID) {
+	if image != nil {
+		for _, b := range image.Memory {
+			packs = append(packs, b.Packs()...)
+		}
+	}
+	return packs
+}
+
+func closeAll(fds ...int) {
+	for _, fd := range fds {
+		_ = unix.Close(fd) // nothing is buffered in these
+	}
+}

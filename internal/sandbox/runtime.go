@@ -1,0 +1,165 @@
+// Package sandbox is one sandbox's life on one host: starting it from a
+// snapshot, its commands and files, capturing it, and parking it. It knows
+// nothing of the cluster, and its errors are api errors.
+//
+// Invariants:
+//   - A sandbox has one disk all its life, and a fresh jail each time it wakes.
+//   - Whatever changes a sandbox from outside holds its gate, and a capture
+//     holds the gate alone. So a call's effect and its idempotency key are in a
+//     snapshot together or not at all.
+//   - Each byte of a command's output is in the kernel's pipe or in the command
+//     table, and a capture sees both at one instant.
+//   - A sandbox is killed before its pipes or its files are taken away.
+//
+// Lock order: Sandbox.waking, Sandbox.gate, commands.mu, Sandbox.mu, Runtime.mu.
+// Sandbox.mu is never held across a call that a sandbox could make wait.
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/cache"
+	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/disk"
+	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/lazyfs"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/process"
+)
+
+// Config configures a Runtime.
+type Config struct {
+	// Dir holds sandboxes' unsaved files. What an earlier Runtime left there is removed.
+	Dir string
+	// Ceiling is the group that all sandboxes run beneath. Set its limit first.
+	Ceiling *jail.Cgroup
+	// Files serves snapshots. The Runtime consumes its Failures.
+	Files   *lazyfs.Client
+	Chunks  *cache.Cache
+	Scratch *pack.Scratch
+
+	// AdmitWake, if set, is asked before a parked sandbox takes about that much
+	// memory again. It may wait or refuse. done is called when the wake is over.
+	AdmitWake func(ctx context.Context, bytes uint64) (done func(), err error)
+	// Deny is what egress never reaches, beside this machine and link-local addresses.
+	Deny []netip.Prefix
+}
+
+// A Runtime starts sandboxes. It is safe for concurrent use.
+type Runtime struct {
+	cfg   Config
+	jails *jail.Factory
+	disks *disk.Pool
+	stop  context.CancelFunc
+	// work counts background loops, and sandboxes until they are freed.
+	work sync.WaitGroup
+
+	mu        sync.Mutex
+	sandboxes map[*Sandbox]struct{} // nil once closed
+}
+
+// NewRuntime removes what an earlier Runtime left behind, and starts a new one.
+func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
+	jails, err := jail.NewFactory(ctx, jail.Config{
+		Parent: cfg.Ceiling,
+		Pool:   min(max(4*runtime.NumCPU(), 16), 48), // at least one group of siblings
+		Notify: func(listener int) { go process.ServeCure(listener) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	disks, err := disk.NewPool(disk.Config{Dir: filepath.Join(cfg.Dir, "disks"), Files: cfg.Files, Chunks: cfg.Chunks})
+	if err != nil {
+		return nil, errors.Join(err, jails.Close())
+	}
+	background, stop := context.WithCancel(context.Background())
+	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
+	rt.work.Go(func() { rt.watchFailures(background) })
+	return rt, nil
+}
+
+// Class describes this machine's CPU and kernel, for Compatible.
+func (rt *Runtime) Class() string { return process.Class() }
+
+// Compatible says why a host of that class cannot run a Capture with those Needs, or returns nil.
+func Compatible(needs, class string) error { return classify(process.Compatible(needs, class)) }
+
+// Close destroys every sandbox, and waits until nothing of them is left.
+func (rt *Runtime) Close() error {
+	rt.mu.Lock()
+	left := rt.sandboxes
+	rt.sandboxes = nil
+	rt.mu.Unlock()
+	if left == nil {
+		return nil
+	}
+	for s := range left {
+		s.Destroy()
+	}
+	rt.stop()
+	rt.work.Wait()
+	return errors.Join(rt.jails.Close(), rt.disks.Close())
+}
+
+func (rt *Runtime) add(s *Sandbox) error {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	if rt.sandboxes == nil {
+		return ErrClosed
+	}
+	rt.sandboxes[s] = struct{}{}
+	rt.work.Add(1)
+	return nil
+}
+
+func (rt *Runtime) remove(s *Sandbox) {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	delete(rt.sandboxes, s)
+	rt.work.Done()
+}
+
+func (rt *Runtime) list() []*Sandbox {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	return slices.Collect(maps.Keys(rt.sandboxes))
+}
+
+// watchFailures kills each sandbox that waits for a chunk that cannot be had.
+func (rt *Runtime) watchFailures(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case f, ok := <-rt.cfg.Files.Failures():
+			if !ok {
+				return
+			}
+			rt.failOwner(f)
+		}
+	}
+}
+
+func (rt *Runtime) failOwner(f lazyfs.Failure) {
+	kind := api.SandboxLost
+	if errors.Is(f.Err, chunk.ErrCorrupt) {
+		kind = api.Corrupt
+	}
+	owner := jail.FirstIDOf(f.PID)
+	for _, s := range rt.list() {
+		if r := s.current(); r != nil && r.jail.FirstID() == owner {
+			s.end(api.Errorf(kind, "the sandbox was stopped, as part of its snapshot cannot be read: %v", f.Err))
+			return
+		}
+	}
+	slog.Warn("a read of no known sandbox is stuck", "pid", f.PID, "err", f.Err)
+}

@@ -1,0 +1,318 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/disk"
+	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/process"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+const (
+	stateVersion = 1
+	// wholeGate is the weight that holds a gate alone.
+	wholeGate = 1 << 30
+	// firstUptime is where the clocks of a sandbox made from an image begin.
+	firstUptime = time.Hour
+)
+
+// Options say how to start a sandbox.
+type Options struct {
+	Spec *api.Spec
+	// Child is set for a fork or a rollback, which forget idempotency keys.
+	Child bool
+}
+
+// A Sandbox is resident or parked. It is safe for concurrent use.
+type Sandbox struct {
+	rt       *Runtime
+	spec     *api.Spec
+	limits   *api.Limits
+	origin   []pack.ID
+	offsets  jail.Clocks // from the host's clocks to the sandbox's
+	commands *commands
+
+	// life ends, with the reason, when the sandbox fails or is destroyed.
+	life   context.Context
+	finish context.CancelCauseFunc
+	waking *semaphore.Weighted
+	gate   *semaphore.Weighted
+
+	// These change only under the whole gate.
+	disk      *disk.Disk
+	treePacks []pack.ID      // held for the disk's next capture to build on
+	image     *process.Image // what to wake from; its packs are held
+
+	mu        sync.Mutex
+	run       *run // nil when parked; changes under the whole gate too
+	network   *api.Network
+	stopped   bool // Stop holds the whole gate
+	calls     int
+	idleSince time.Time
+	alarm     *time.Timer // wakes it when parked
+	wakeBytes uint64
+	cpuMicros uint64 // of earlier runs
+}
+
+// Start starts a sandbox from a snapshot or an image. The caller keeps root's
+// stored packs from being collected for as long as Packs names them.
+func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) (*Sandbox, error) {
+	manifest, err := snapshot.Open(ctx, rt.cfg.Chunks, root)
+	if err != nil {
+		return nil, classify(err)
+	}
+	state, err := decodeState(manifest.State)
+	if err != nil {
+		return nil, err
+	}
+	spec := cmp.Or(proto.CloneOf(opts.Spec), &api.Spec{})
+	s := &Sandbox{
+		rt: rt, spec: spec, limits: withDefaults(spec.Limits), network: spec.Network, origin: root.Packs,
+		waking: semaphore.NewWeighted(1), gate: semaphore.NewWeighted(wholeGate), idleSince: time.Now(),
+	}
+	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
+	s.life, s.finish = context.WithCancelCause(context.Background())
+	s.commands = newCommands(s, state.Commands, opts.Child)
+	s.gate.TryAcquire(wholeGate)
+	defer s.gate.Release(wholeGate)
+	rt.cfg.Scratch.Hold(s.origin)
+	if err := rt.add(s); err != nil {
+		rt.cfg.Scratch.Release(s.origin)
+		return nil, err
+	}
+	ctx, cancel := s.bind(ctx)
+	defer cancel()
+	if err := s.boot(ctx, manifest, state); err != nil {
+		err = s.explain(err)
+		s.end(err)
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Sandbox) boot(ctx context.Context, manifest *snapshot.Manifest, state *State) error {
+	d, err := s.rt.disks.Attach(ctx, manifest.Files, int64(s.limits.DiskMb<<20))
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.disk = d
+	s.mu.Unlock()
+	if len(manifest.State) > 0 {
+		return s.launch(ctx, &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}, false)
+	}
+	if err := s.files().furnish(); err != nil {
+		return err
+	}
+	return s.launch(ctx, nil, false)
+}
+
+func decodeState(data []byte) (*State, error) {
+	if len(data) == 0 {
+		return &State{MonotonicNs: int64(firstUptime), BoottimeNs: int64(firstUptime)}, nil
+	}
+	state := &State{}
+	if err := proto.Unmarshal(data, state); err != nil {
+		return nil, api.Errorf(api.Corrupt, "the snapshot's state: %v", err)
+	}
+	if state.Version != stateVersion {
+		return nil, api.Errorf(api.Incompatible, "the snapshot's state has version %d, and this host reads %d", state.Version, stateVersion)
+	}
+	for _, c := range state.Commands.GetCommands() {
+		if c.Info == nil || c.Stdout == nil || c.Stderr == nil || c.Stdin == nil || c.Exit == nil && c.Info.Pid < 2 {
+			return nil, api.Errorf(api.Corrupt, "the snapshot's state has an incomplete command")
+		}
+	}
+	return state, nil
+}
+
+func withDefaults(l *api.Limits) *api.Limits {
+	const mostMB = 1 << 30 // keeps sizes in bytes from overflowing
+	return &api.Limits{
+		MemoryMb:  min(cmp.Or(l.GetMemoryMb(), 2048), mostMB),
+		DiskMb:    min(cmp.Or(l.GetDiskMb(), 10240), mostMB),
+		Processes: min(cmp.Or(l.GetProcesses(), 1024), 1<<21),
+		CpuWeight: cmp.Or(l.GetCpuWeight(), 100),
+		OpenFiles: cmp.Or(l.GetOpenFiles(), 4096),
+	}
+}
+
+// clocks reads the sandbox's clocks, which run on while it is parked.
+func (s *Sandbox) clocks() jail.Clocks { return jail.HostClocks().Add(s.offsets) }
+
+func (s *Sandbox) current() *run {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.run
+}
+
+// bind returns a context that also ends with the sandbox.
+func (s *Sandbox) bind(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(s.life, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+// explain turns err into an api error. Once the sandbox has ended, that is the reason for any.
+func (s *Sandbox) explain(err error) error {
+	if err != nil && s.life.Err() != nil {
+		return context.Cause(s.life)
+	}
+	return classify(err)
+}
+
+// acquire takes that much of the gate of a sandbox that has not ended.
+func (s *Sandbox) acquire(ctx context.Context, weight int64) error {
+	if err := s.gate.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	if err := s.life.Err(); err != nil {
+		s.gate.Release(weight)
+		return err
+	}
+	return nil
+}
+
+// call runs a guest call. The sandbox does not count as idle meanwhile.
+func (s *Sandbox) call(ctx context.Context, f func(context.Context) error) error {
+	defer s.beginCall()()
+	ctx, cancel := s.bind(ctx)
+	defer cancel()
+	return s.explain(f(ctx))
+}
+
+func (s *Sandbox) beginCall() (end func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.calls++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.calls--
+		s.idleSince = time.Now()
+	}
+}
+
+// inside runs f while the sandbox is resident and no capture can begin.
+// f must not wait for a client, or for a program.
+func (s *Sandbox) inside(ctx context.Context, f func(*run) error) error {
+	for {
+		if err := s.acquire(ctx, 1); err != nil {
+			return err
+		}
+		if r := s.current(); r != nil {
+			defer s.gate.Release(1)
+			return f(r)
+		}
+		s.gate.Release(1)
+		if err := s.wake(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// once is inside for a change: f is skipped if it has succeeded under this key before.
+func (s *Sandbox) once(ctx context.Context, key string, f func(*run) error) error {
+	return s.inside(ctx, func(r *run) error { return s.commands.once(ctx, key, func() error { return f(r) }) })
+}
+
+// Packs returns the stored packs that the sandbox may still read.
+func (s *Sandbox) Packs() []pack.ID {
+	return slices.DeleteFunc(slices.Clone(s.origin), pack.ID.IsScratch)
+}
+
+// IdleSince returns when the last call ended, or now if one is in progress.
+func (s *Sandbox) IdleSince() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.calls > 0 {
+		return time.Now()
+	}
+	return s.idleSince
+}
+
+// PrivateBytes is Usage().PrivateBytes at a fraction of the cost.
+func (s *Sandbox) PrivateBytes() uint64 {
+	if r := s.current(); r != nil {
+		return r.privateBytes()
+	}
+	return 0
+}
+
+// Usage measures the sandbox without waking it.
+func (s *Sandbox) Usage() *api.Usage {
+	s.mu.Lock()
+	r, d := s.run, s.disk
+	usage := &api.Usage{Parked: r == nil, CpuUs: s.cpuMicros}
+	s.mu.Unlock()
+	if d != nil {
+		usage.DiskBytes = diskUsed(d)
+	}
+	if r != nil {
+		group := r.jail.Cgroup()
+		usage.PrivateBytes = r.privateBytes()
+		usage.Threads = uint32(max(group.Threads(), 1) - 1) // less init
+		usage.CpuUs += group.CPUMicros()
+	}
+	return usage
+}
+
+// Done is closed once the sandbox has failed as a whole or been destroyed.
+func (s *Sandbox) Done() <-chan struct{} { return s.life.Done() }
+
+// Err is nil until Done, and then ErrClosed or why the sandbox failed.
+func (s *Sandbox) Err() error { return context.Cause(s.life) }
+
+// Destroy kills the sandbox: when it returns, nothing in it runs again. What it
+// held is freed in the background. It may be called again, and at any time.
+func (s *Sandbox) Destroy() { s.end(ErrClosed) }
+
+func (s *Sandbox) end(reason error) {
+	s.mu.Lock()
+	first, r, stopped := s.life.Err() == nil, s.run, s.stopped
+	s.finish(reason)
+	s.stopped = false
+	s.setAlarmLocked(process.Never)
+	s.mu.Unlock()
+	if r != nil {
+		r.jail.Kill()
+	}
+	if stopped {
+		s.gate.Release(wholeGate)
+	}
+	if first {
+		go s.free()
+	}
+}
+
+func (s *Sandbox) free() {
+	defer s.rt.remove(s)
+	_ = s.gate.Acquire(context.Background(), wholeGate) // fails only with its context
+	defer s.gate.Release(wholeGate)
+	s.mu.Lock()
+	r, d := s.run, s.disk
+	s.run, s.disk = nil, nil
+	s.mu.Unlock()
+	if r != nil {
+		r.close()
+	}
+	s.commands.disconnect()
+	if d != nil {
+		if err := d.Close(); err != nil {
+			slog.Error("cannot free a sandbox's disk", "err", err)
+		}
+	}
+	s.rt.cfg.Scratch.Release(slices.Concat(s.origin, s.treePacks, imagePacks(s.image)))
+	s.image = nil
+}
