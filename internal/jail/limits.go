@@ -1,6 +1,7 @@
 package jail
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"strconv"
@@ -52,6 +53,9 @@ func (c *Cgroup) denySwap() error {
 
 // SetProcesses limits the number of threads beneath c.
 func (c *Cgroup) SetProcesses(n uint64) error { return c.setNumber("pids", "pids.max", n) }
+
+// MaxProcesses returns what SetProcesses set, or a huge number.
+func (c *Cgroup) MaxProcesses() uint64 { return cmp.Or(c.number("pids", "pids.max"), 1<<22) }
 
 // SetCPUWeight sets c's share of a busy machine. The usual weight is 100.
 func (c *Cgroup) SetCPUWeight(weight uint64) error {

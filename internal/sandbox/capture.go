@@ -11,7 +11,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/jail"
 	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/process"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -84,6 +84,8 @@ func (s *Sandbox) Continue() {
 type purpose struct {
 	files  bool // make a whole snapshot; otherwise only processes are captured
 	runsOn bool // otherwise the sandbox ends up parked
+	// confirm, if set, is told how long the frozen sandbox would have done nothing, and may call parking off.
+	confirm func(nextTimer time.Duration) bool
 }
 
 // An instant is a sandbox's parts, as they were at one moment.
@@ -102,7 +104,8 @@ func (s *Sandbox) capture(ctx context.Context, p purpose) (*Capture, error) {
 	r := s.current()
 	if r == nil {
 		at := &instant{clocks: s.clocks(), commands: s.commands.save(), image: s.image}
-		if err := s.captureFiles(ctx, sink, at); err != nil {
+		var err error
+		if at.tree, err = s.disk.Capture(ctx, sink); err != nil {
 			return nil, err
 		}
 		return s.write(ctx, sink, at)
@@ -150,14 +153,15 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	var files sync.WaitGroup
 	var filesErr error
 	if p.files {
-		files.Go(func() { filesErr = s.captureFiles(ctx, sink, at) })
+		files.Go(func() { at.tree, filesErr = s.disk.Capture(ctx, sink) })
 	}
 	pending, err := frozen.Capture(ctx, process.CaptureOptions{Reader: s.rt.cfg.Chunks, Sink: sink, External: s.commands.streams(), RunsOn: p.runsOn})
 	files.Wait()
 	if err != nil {
 		return nil, err
 	}
-	if p.runsOn {
+	calledOff := p.confirm != nil && !p.confirm(pending.NextTimer())
+	if p.runsOn || calledOff {
 		thaw()
 	}
 	if at.image, err = pending.Finish(); err != nil {
@@ -172,7 +176,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 			return nil, err
 		}
 	}
-	if !p.runsOn {
+	if !p.runsOn && !calledOff {
 		s.setImage(at.image, r.privateBytes())
 		ending.Do(func() {
 			frozen.Kill()
@@ -183,13 +187,6 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 		}
 	}
 	return c, nil
-}
-
-func (s *Sandbox) captureFiles(ctx context.Context, sink pack.Sink, at *instant) (err error) {
-	if at.tree, err = s.disk.Capture(ctx, sink); err == nil {
-		s.replaceHeld(&s.treePacks, at.tree.Packs())
-	}
-	return err
 }
 
 func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {

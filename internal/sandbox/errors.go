@@ -8,7 +8,8 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/chunk"
-	"github.com/forkyard/forkyard/internal/process"
+	"github.com/forkyard/forkyard/internal/disk"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
 )
 
 // ErrClosed ends the calls to a destroyed sandbox. It may live on elsewhere.
@@ -25,7 +26,7 @@ func classify(err error) error {
 	switch {
 	case err == nil || errors.As(err, &typed):
 		return err
-	case errors.As(err, &uncapturable):
+	case errors.As(err, &uncapturable), errors.Is(err, disk.ErrTooDeep):
 		kind = api.Uncapturable
 	case errors.As(err, &incompatible):
 		kind = api.Incompatible

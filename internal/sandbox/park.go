@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/process"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
 )
 
 const (
@@ -55,36 +55,31 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error)
 	}
 	// With its pipes held, only its own timers can rouse an idle sandbox.
 	s.commands.hold()
-	asked := time.Now()
-	nap := s.nap(r)
-	if nap < atLeast {
+	still := s.spec.StillBetweenCalls && !s.inCall()
+	idle, next, err := r.processes.Idle()
+	if err != nil || !idle || s.commands.flowing() {
+		next = 0
+	}
+	if !still && next < atLeast {
 		s.commands.release()
 		return false, nil
 	}
-	if _, err := s.capture(ctx, purpose{}); err != nil {
-		return false, err
+	var asked time.Time
+	confirm := func(nextTimer time.Duration) bool {
+		if asked = time.Now(); next > 0 {
+			next = nextTimer
+		}
+		return still || next >= atLeast
 	}
-	if nap != process.Never {
-		nap -= time.Since(asked) + wakeLead
+	if _, err := s.capture(ctx, purpose{confirm: confirm}); err != nil || !s.Parked() {
+		return false, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.setAlarmLocked(nap)
+	if !still && next != process.Never {
+		s.setAlarmLocked(next - time.Since(asked) - wakeLead)
+	}
 	return true, nil
-}
-
-// nap returns how long the sandbox will do nothing unless it is called.
-func (s *Sandbox) nap(r *run) time.Duration {
-	if s.spec.StillBetweenCalls && !s.inCall() {
-		return process.Never
-	}
-	// Threads are looked at one by one, so make sure that none ran in between.
-	used := r.jail.Cgroup().CPUMicros()
-	idle, next, err := r.processes.Idle()
-	if err != nil || !idle || r.jail.Cgroup().CPUMicros() != used || s.commands.flowing() {
-		return 0
-	}
-	return next
 }
 
 func (s *Sandbox) inCall() bool {

@@ -25,7 +25,7 @@ const maxDepth = 256
 type rootFS int
 
 // files needs the gate.
-func (s *Sandbox) files() rootFS { return rootFS(s.disk.Mount().Fd()) }
+func (s *Sandbox) files() rootFS { return rootFS(s.root.Fd()) }
 
 func (root rootFS) open(name string, flags int, mode uint32) (int, error) {
 	how := unix.OpenHow{

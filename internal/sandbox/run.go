@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"sync"
 
@@ -12,7 +11,7 @@ import (
 	"github.com/forkyard/forkyard/internal/jail"
 	"github.com/forkyard/forkyard/internal/lazyfs"
 	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/process"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -32,14 +31,13 @@ type run struct {
 // launch makes the sandbox resident, with the processes of image if there is one.
 // On failure it is as it was. The caller holds the whole gate.
 func (s *Sandbox) launch(ctx context.Context, image *process.Image, waking bool) (err error) {
-	const clone = unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC | unix.AT_EMPTY_PATH
-	root, err := unix.OpenTree(int(s.files()), "", clone)
+	root, err := s.disk.Mount()
 	if err != nil {
-		return fmt.Errorf("clone the disk's mount: %w", err)
+		return err
 	}
-	defer closeAll(root)
+	defer closeFile(root)
 	j, err := s.rt.jails.Start(ctx, jail.Options{
-		Root: root, Offsets: s.offsets, OnExit: s.commands.exited,
+		Root: int(root.Fd()), Offsets: s.offsets, OnExit: s.commands.exited,
 		MemoryBytes: s.limits.MemoryMb << 20, Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
 	if err != nil {

@@ -33,7 +33,7 @@ import (
 	"github.com/forkyard/forkyard/internal/jail"
 	"github.com/forkyard/forkyard/internal/lazyfs"
 	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/process"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
 )
 
 // Config configures a Runtime.
@@ -72,15 +72,16 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	jails, err := jail.NewFactory(ctx, jail.Config{
 		Parent: cfg.Ceiling,
 		Pool:   min(max(4*runtime.NumCPU(), 16), 48), // at least one group of siblings
-		Notify: func(listener int) { go process.ServeCure(listener) },
+		//Notify: func(listener int) { go process.ServeCure(listener) },
 	})
 	if err != nil {
 		return nil, err
 	}
-	disks, err := disk.NewPool(disk.Config{Dir: filepath.Join(cfg.Dir, "disks"), Files: cfg.Files, Chunks: cfg.Chunks})
+	disks, err := disk.NewPool(disk.Config{Dir: filepath.Join(cfg.Dir, "disks"), Files: cfg.Files, Chunks: cfg.Chunks, Scratch: cfg.Scratch})
 	if err != nil {
 		return nil, errors.Join(err, jails.Close())
 	}
+	disks.Prepare(diskBytes(withDefaults(nil)))
 	background, stop := context.WithCancel(context.Background())
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.work.Go(func() { rt.watchFailures(background) })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +16,7 @@ import (
 	"github.com/forkyard/forkyard/internal/disk"
 	"github.com/forkyard/forkyard/internal/jail"
 	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/process"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -50,9 +51,9 @@ type Sandbox struct {
 	gate   *semaphore.Weighted
 
 	// These change only under the whole gate.
-	disk      *disk.Disk
-	treePacks []pack.ID      // held for the disk's next capture to build on
-	image     *process.Image // what to wake from; its packs are held
+	disk  *disk.Disk
+	root  *os.File       // a mount of it for file calls
+	image *process.Image // what to wake from; its packs are held
 
 	mu        sync.Mutex
 	run       *run // nil when parked; changes under the whole gate too
@@ -102,13 +103,16 @@ func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) 
 }
 
 func (s *Sandbox) boot(ctx context.Context, manifest *snapshot.Manifest, state *State) error {
-	d, err := s.rt.disks.Attach(ctx, manifest.Files, int64(s.limits.DiskMb<<20))
+	d, err := s.rt.disks.Attach(ctx, manifest.Files, diskBytes(s.limits))
 	if err != nil {
 		return err
 	}
 	s.mu.Lock()
 	s.disk = d
 	s.mu.Unlock()
+	if s.root, err = d.Mount(); err != nil {
+		return err
+	}
 	if len(manifest.State) > 0 {
 		return s.launch(ctx, &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}, false)
 	}
@@ -147,6 +151,8 @@ func withDefaults(l *api.Limits) *api.Limits {
 		OpenFiles: cmp.Or(l.GetOpenFiles(), 4096),
 	}
 }
+
+func diskBytes(l *api.Limits) int64 { return min(int64(l.DiskMb<<20), disk.MaxSize) }
 
 // clocks reads the sandbox's clocks, which run on while it is parked.
 func (s *Sandbox) clocks() jail.Clocks { return jail.HostClocks().Add(s.offsets) }
@@ -257,7 +263,7 @@ func (s *Sandbox) Usage() *api.Usage {
 	usage := &api.Usage{Parked: r == nil, CpuUs: s.cpuMicros}
 	s.mu.Unlock()
 	if d != nil {
-		usage.DiskBytes = diskUsed(d)
+		usage.DiskBytes = uint64(d.Used())
 	}
 	if r != nil {
 		group := r.jail.Cgroup()
@@ -308,11 +314,12 @@ func (s *Sandbox) free() {
 		r.close()
 	}
 	s.commands.disconnect()
+	closeFile(s.root)
 	if d != nil {
 		if err := d.Close(); err != nil {
 			slog.Error("cannot free a sandbox's disk", "err", err)
 		}
 	}
-	s.rt.cfg.Scratch.Release(slices.Concat(s.origin, s.treePacks, imagePacks(s.image)))
+	s.rt.cfg.Scratch.Release(slices.Concat(s.origin, imagePacks(s.image)))
 	s.image = nil
 }

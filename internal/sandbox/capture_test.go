@@ -1,0 +1,5 @@
+package sandbox
+
+import "testing"
+
+var captureTests = map[string]func(*testing.T, *yard){}

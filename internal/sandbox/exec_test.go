@@ -1,0 +1,138 @@
+package sandbox
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// numbers is what seq prints.
+func numbers(n int) string {
+	var b strings.Builder
+	for i := range n {
+		fmt.Fprintln(&b, i+1)
+	}
+	return b.String()
+}
+
+var execTests = map[string]func(*testing.T, *yard){
+	"ExecReportsOutputAndStatus": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		r, err := b.exec(&api.ExecRequest{Script: "echo out; echo err >/dev/stderr; exit 3"})
+		check(t, err)
+		equal(t, fmt.Sprint(r.out(), r.stderr.String(), r.exit.Code), "out\nerr\n3")
+		r, err = b.exec(&api.ExecRequest{Script: "kill -TERM $$"})
+		check(t, err)
+		equal(t, fmt.Sprint(r.exit.Code, r.exit.Signal), "143 15")
+		equal(t, b.must(&api.ExecRequest{Argv: []string{"echo", "$a b"}}).out(), "$a b\n")
+		equal(t, b.sh("seq 3000000"), numbers(3000000))
+		for _, bad := range []*api.ExecRequest{
+			{}, {Argv: []string{"no-such-program"}}, {Script: "true", Workdir: "/nowhere"}, {Script: "true", User: "who"},
+			{Script: "echo \x00"}, {Script: strings.Repeat("#", 2<<20)},
+		} {
+			_, err := b.exec(bad)
+			wantKind(t, err, api.Invalid)
+		}
+	},
+	"ExecTakesDefaultsFromSpec": func(t *testing.T, y *yard) {
+		b := y.create(t, &api.Spec{User: "nobody", Workdir: "/tmp", Env: map[string]string{"A": "1", "B": "2"}})
+		r := b.must(&api.ExecRequest{Script: `echo $(id -un) $PWD $A $B >/dev/stdout; ulimit -n`, Env: map[string]string{"B": "3"}})
+		equal(t, r.out(), "nobody /tmp 1 3\n4096\n")
+		equal(t, b.must(&api.ExecRequest{Script: "id -u; id -g; pwd", User: "7:tty", Workdir: "../usr"}).out(), "7\n5\n/usr\n")
+	},
+	"ExecFeedsInput": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		equal(t, b.must(&api.ExecRequest{Script: "cat", Stdin: []byte(numbers(500000))}).out(), numbers(500000))
+		b.must(&api.ExecRequest{Script: "true", Stdin: bytes.Repeat([]byte("x"), 1<<20)})
+		b.must(&api.ExecRequest{Target: key("cat"), Script: "cat", Stdin: []byte("a"), KeepStdin: true, Background: true})
+		for range 2 {
+			check(t, b.Input(t.Context(), &api.InputRequest{Target: key("b"), Command: "cat", Data: []byte("b")}))
+		}
+		check(t, b.Input(t.Context(), &api.InputRequest{Command: "cat", Data: []byte("c"), Close: true}))
+		equal(t, b.attach("cat").out(), "abc")
+	},
+	"ExecOnTerminal": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.must(&api.ExecRequest{Target: key("tty"), Script: "read x; tty; stty size </dev/tty", Pty: &api.Window{Rows: 5, Cols: 6}, Background: true})
+		check(t, b.Resize(t.Context(), &api.ResizeRequest{Command: "tty", Window: &api.Window{Rows: 30, Cols: 100}}))
+		check(t, b.Input(t.Context(), &api.InputRequest{Command: "tty", Data: []byte("hi\n")}))
+		equal(t, b.attach("tty").out(), "hi\r\n/dev/pts/0\r\n30 100\r\n")
+	},
+	"TimeoutKillsTheGroup": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		req := &api.ExecRequest{Target: key("slow"), Script: "sleep 1000 & sleep 1000", Timeout: durationpb.New(200 * time.Millisecond)}
+		for range 2 {
+			_, err := b.exec(req)
+			wantKind(t, err, api.CommandTimeout)
+		}
+		eventually(t, "no process is left", func() bool { return b.Usage().Threads == 0 })
+	},
+	"SignalAndList": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.must(&api.ExecRequest{Target: key("nap"), Argv: []string{"sleep", "1000"}, Background: true, Tag: "tag"})
+		list, err := b.ListCommands(t.Context())
+		check(t, err)
+		equal(t, fmt.Sprint(len(list), list[0].Tag), "1tag")
+		check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "nap", Signal: 2}))
+		equal(t, b.attach("nap").exit.Signal, 2)
+		wantKind(t, b.Signal(t.Context(), &api.SignalRequest{Command: "other", Signal: 2}), api.NotFound)
+	},
+	"LeftoversNeitherDelayNorBlock": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		equal(t, b.sh("mkfifo /go /done; (read </go; seq 500000 && echo ok >/done) & echo started"), "started\n")
+		equal(t, b.sh("echo >/go; cat /done"), "ok\n")
+	},
+	"KeyRunsOnce": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		req := &api.ExecRequest{Target: key("k"), Script: "echo x >>/runs; echo hello"}
+		var all sync.WaitGroup
+		for range 8 {
+			all.Go(func() {
+				if r, err := b.exec(req); err != nil || r.out() != "hello\n" {
+					t.Errorf("got %q, %v", r.out(), err)
+				}
+			})
+		}
+		all.Wait()
+		equal(t, b.must(&api.ExecRequest{Target: key("k"), Script: req.Script, StdoutOffset: 3}).out(), "lo\n")
+		for range keptResults + 1 {
+			b.sh("true")
+		}
+		_, err := b.exec(req)
+		wantKind(t, err, api.LimitExceeded)
+		equal(t, b.sh("cat /runs"), "x\n")
+	},
+	"CutCallerMissesNothing": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		r, cut := &result{}, errors.New("cut")
+		for {
+			// The last event before each cut is sent but never arrives.
+			events, req := 0, &api.ExecRequest{Target: key("k"), Script: "seq 3000000", StdoutOffset: uint64(len(r.out()))}
+			err := b.Exec(context.Background(), req, func(e *api.ExecEvent) error {
+				if events++; events == 9 {
+					return cut
+				} else if events == 8 && e.GetExit() == nil {
+					return nil
+				}
+				if events < 8 {
+					return r.take(e)
+				}
+				return cut
+			})
+			if err == nil {
+				break
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		equal(t, r.out(), numbers(3000000))
+	},
+}

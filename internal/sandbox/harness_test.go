@@ -1,0 +1,195 @@
+package sandbox
+
+import (
+	"context"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/image"
+	"github.com/forkyard/forkyard/internal/jail/jailtest"
+	"github.com/forkyard/forkyard/internal/lazyfs/lazyfstest"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+func TestMain(m *testing.M) { lazyfstest.Main(m) }
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func equal[T comparable](t testing.TB, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Fatalf("got %.300v, want %.300v", got, want)
+	}
+}
+
+func wantKind(t testing.TB, err error, kind api.Failure_Kind) {
+	t.Helper()
+	if api.KindOf(err) != kind {
+		t.Fatalf("got error %v, want one of kind %v", err, kind)
+	}
+}
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("still waiting until %s", what)
+		}
+	}
+}
+
+// A yard is a Runtime with the base image. Importing that takes seconds, so tests share one.
+type yard struct {
+	*Runtime
+	env  *lazyfstest.Env
+	base snapshot.Root
+}
+
+func newYard(t testing.TB) *yard {
+	y := &yard{env: lazyfstest.Start(t)}
+	path, _, err := image.Base(t.Context())
+	check(t, err)
+	archive, err := os.Open(path)
+	check(t, err)
+	defer archive.Close()
+	y.base, err = image.Import(t.Context(), archive, y.env.Sink)
+	check(t, err)
+	return y.another(t, 6<<30, Config{})
+}
+
+// another returns a second host's Runtime, which reads the same storage.
+func (y *yard) another(t testing.TB, ceiling uint64, cfg Config) *yard {
+	cfg.Dir, cfg.Ceiling = t.TempDir(), jailtest.Ceiling(t, ceiling)
+	cfg.Files, cfg.Chunks, cfg.Scratch = y.env.Files, y.env.Chunks, y.env.Scratch
+	rt, err := NewRuntime(t.Context(), cfg)
+	check(t, err)
+	t.Cleanup(func() { check(t, rt.Close()) })
+	return &yard{rt, y.env, y.base}
+}
+
+type box struct {
+	*Sandbox
+	t testing.TB
+}
+
+func (y *yard) start(t testing.TB, root snapshot.Root, opts Options) box {
+	t.Helper()
+	s, err := y.Start(t.Context(), root, opts)
+	check(t, err)
+	t.Cleanup(s.Destroy)
+	return box{s, t}
+}
+
+func (y *yard) create(t testing.TB, spec *api.Spec) box {
+	t.Helper()
+	return y.start(t, y.base, Options{Spec: spec})
+}
+
+func (b box) snapshot() snapshot.Root {
+	b.t.Helper()
+	c, err := b.Snapshot(b.t.Context())
+	check(b.t, err)
+	b.t.Cleanup(c.Release)
+	return c.Root
+}
+
+// move pauses b and resumes it in y.
+func (b box) move(y *yard) box {
+	b.t.Helper()
+	c, err := b.Stop(b.t.Context())
+	check(b.t, err)
+	defer c.Release()
+	b.Destroy()
+	return y.start(b.t, c.Root, Options{Spec: b.spec})
+}
+
+// A result gathers a command's events.
+type result struct {
+	mu             sync.Mutex
+	stdout, stderr strings.Builder
+	exit           *api.Exit
+}
+
+func (r *result) take(e *api.ExecEvent) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stdout.Write(e.GetStdout())
+	r.stderr.Write(e.GetStderr())
+	if e.GetExit() != nil {
+		r.exit = e.GetExit()
+	}
+	return nil
+}
+
+func (r *result) out() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.stdout.String()
+}
+
+func key(k string) *api.Target { return &api.Target{Key: k} }
+
+func (b box) exec(req *api.ExecRequest) (*result, error) {
+	ctx, cancel := context.WithTimeout(b.t.Context(), 2*time.Minute)
+	defer cancel()
+	r := &result{}
+	return r, b.Exec(ctx, req, r.take)
+}
+
+func (b box) must(req *api.ExecRequest) *result {
+	b.t.Helper()
+	r, err := b.exec(req)
+	check(b.t, err)
+	if r.exit.GetCode() != 0 {
+		b.t.Fatalf("%s: exit %d\n%s%s", req.Script, r.exit.Code, r.out(), r.stderr.String())
+	}
+	return r
+}
+
+func (b box) sh(script string) string {
+	b.t.Helper()
+	return b.must(&api.ExecRequest{Script: script}).out()
+}
+
+func (b box) attach(id string) *result {
+	b.t.Helper()
+	r := &result{}
+	check(b.t, b.Attach(b.t.Context(), &api.AttachRequest{Command: id}, r.take))
+	return r
+}
+
+func (b box) read(path string) (string, error) {
+	var all strings.Builder
+	err := b.ReadFile(b.t.Context(), &api.ReadFileRequest{Path: path}, func(p []byte) error { all.Write(p); return nil })
+	return all.String(), err
+}
+
+func (b box) parkWhenIdle() {
+	b.t.Helper()
+	eventually(b.t, "the sandbox is parked", func() bool {
+		parked, err := b.ParkIfIdle(b.t.Context())
+		check(b.t, err)
+		return parked
+	})
+}
+
+func TestSandbox(t *testing.T) {
+	y := newYard(t)
+	for _, tests := range []map[string]func(*testing.T, *yard){execTests, fileTests, captureTests, limitTests} {
+		for name, test := range tests {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				test(t, y)
+			})
+		}
+	}
+}

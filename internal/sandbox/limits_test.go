@@ -1,0 +1,63 @@
+package sandbox
+
+import (
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+var limitTests = map[string]func(*testing.T, *yard){
+	"MemoryHogIsKilled": func(t *testing.T, y *yard) {
+		b := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 64}})
+		_, err := b.exec(&api.ExecRequest{Script: `python3 -c 'x = b"x" * (200 << 20)' && echo survived`})
+		wantKind(t, err, api.OutOfMemory)
+		r, err := b.exec(&api.ExecRequest{Script: "exit 1"})
+		check(t, err)
+		equal(t, r.exit.Code, 1)
+	},
+	"ForkBombMeetsItsLimit": func(t *testing.T, y *yard) {
+		b, neighbour := y.create(t, &api.Spec{Limits: &api.Limits{Processes: 50}}), y.create(t, nil)
+		const bomb = "import os\nwhile True:\n try: os.fork()\n except OSError: os.execvp('sleep', ['sleep', '1000'])"
+		b.must(&api.ExecRequest{Target: key("bomb"), Argv: []string{"python3", "-c", bomb}, Background: true})
+		eventually(t, "the bomb has gone off", func() bool { return b.Usage().Threads == 50 })
+		_, err := b.exec(&api.ExecRequest{Script: "true"})
+		wantKind(t, err, api.LimitExceeded)
+		equal(t, neighbour.sh("echo fine | cat"), "fine\n")
+		check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "bomb", Signal: 9}))
+		eventually(t, "the bomb is gone", func() bool { return b.Usage().Threads == 0 })
+		equal(t, b.sh("echo fine"), "fine\n")
+	},
+	"DiskFillerMeetsItsLimit": func(t *testing.T, y *yard) {
+		b := y.create(t, &api.Spec{Limits: &api.Limits{DiskMb: 32}})
+		if out := b.sh("! cat /dev/zero 2>&1 >/dev/shm/fill"); !strings.Contains(out, "No space left") {
+			t.Fatal(out)
+		}
+		wantKind(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/more", Data: make([]byte, maxWrite)}), api.LimitExceeded)
+		equal(t, b.sh("rm /dev/shm/fill; echo fine >/f; cat /f"), "fine\n")
+	},
+	"OutputFloodIsCut": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		r, err := b.exec(&api.ExecRequest{Script: "yes", MaxOutput: 3_000_000})
+		wantKind(t, err, api.LimitExceeded)
+		equal(t, len(r.out()), 3_000_000)
+
+		b.must(&api.ExecRequest{Target: key("log"), Script: "seq 3000000; touch /done", Background: true})
+		b.sh("until [ -e /done ]; do sleep 0.05; done")
+		wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "log"}, (&result{}).take), api.LimitExceeded)
+	},
+	"LosingInitFailsTheSandbox": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		err := b.Exec(t.Context(), &api.ExecRequest{Script: "sleep 1000"}, func(e *api.ExecEvent) error {
+			if e.GetStarted() == nil {
+				t.Errorf("got %v from a sandbox that was lost", e)
+				return nil
+			}
+			return unix.Kill(b.current().jail.PID(), unix.SIGKILL)
+		})
+		wantKind(t, err, api.SandboxLost)
+		wantKind(t, b.Err(), api.SandboxLost)
+	},
+}
