@@ -1,0 +1,182 @@
+package fds
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+type entry struct {
+	name string
+	next int64 // the offset of the entry after it
+}
+
+// readEntries reads a directory from its offset to its end.
+func readEntries(fd int) (entries []entry, err error) {
+	buf := make([]byte, 32<<10)
+	for {
+		n, err := unix.Getdents(fd, buf)
+		if err != nil || n == 0 {
+			return entries, err
+		}
+		for p := buf[:n]; len(p) > 0; p = p[le.Uint16(p[16:]):] {
+			name, _, _ := bytes.Cut(p[19:], []byte{0})
+			entries = append(entries, entry{string(name), int64(le.Uint64(p[8:]))})
+		}
+	}
+}
+
+func (e entry) isDot() bool { return e.name == "." || e.name == ".." }
+
+// capturePosition records how far a directory has been read. After a fork the same entries are listed by another
+// file system, in the order of their names, so a listing can be continued only if what is left of it is the tail
+// of that order. The C library reads 32 KiB at once, so this arises only in large directories.
+func (c *Capture) capturePosition(d *description) error {
+	path := d.file.GetPath()
+	if d.file.Position == 0 || path == nil || string(path.Name) == "/proc" || strings.HasPrefix(string(path.Name), "/proc/") {
+		return nil
+	}
+	var rest []entry
+	err := d.borrow(func(fd int) (err error) {
+		if rest, err = readEntries(fd); len(rest) > 0 {
+			_, err = unix.Seek(fd, d.file.Position, unix.SEEK_SET)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", path.Name, err)
+	}
+	if rest = slices.DeleteFunc(rest, entry.isDot); len(rest) == 0 {
+		path.Exhausted = true
+		return nil
+	}
+	fd, err := unix.Open(d.path(), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOATIME|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("opening %s: %w", path.Name, err)
+	}
+	defer unix.Close(fd)
+	all, err := readEntries(fd)
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", path.Name, err)
+	}
+	all = slices.DeleteFunc(all, entry.isDot)
+	sameName := func(a, b entry) bool { return a.name == b.name }
+	isTail := func() bool {
+		return len(rest) <= len(all) && slices.EqualFunc(rest, all[len(all)-len(rest):], sameName)
+	}
+	asParked := isTail()
+	slices.SortFunc(all, func(a, b entry) int { return strings.Compare(a.name, b.name) })
+	if !asParked || !isTail() {
+		return notNow("a half-read listing of %s, a directory that the sandbox has changed", path.Name)
+	}
+	path.NextEntry = []byte(rest[0].name)
+	return nil
+}
+
+func restorePosition(fd int, path *Path) error {
+	entries, err := readEntries(fd)
+	if err != nil || path.Exhausted {
+		return err
+	}
+	offset := int64(0)
+	for _, e := range entries {
+		if e.name == string(path.NextEntry) {
+			_, err := unix.Seek(fd, offset, unix.SEEK_SET)
+			return err
+		}
+		offset = e.next
+	}
+	return fmt.Errorf("%w: %s has no entry %s", ErrInvalid, path.Name, path.NextEntry)
+}
+
+// search shows every file on the sandbox's disk to done, from the likeliest places outwards, until it returns true.
+func (c *Capture) search(near string, done func(path string, st *unix.Stat_t) bool) error {
+	for _, file := range c.sandbox.Previous.GetFiles() {
+		for _, watch := range file.GetInotify().GetWatches() {
+			if st, err := c.statInside(string(watch.Path)); err == nil && done(string(watch.Path), &st) {
+				return nil
+			}
+		}
+	}
+	starts := []string{near}
+	for _, p := range c.sandbox.Processes {
+		if cwd, err := readlink(p.HostPID, "cwd"); err == nil && cwd != "/" {
+			starts = append(starts, cwd)
+		}
+	}
+	seen := map[string]bool{"/proc": true, "/sys": true, "/dev": true}
+	for _, start := range append(starts, "/tmp", "/dev/shm", "/") {
+		if st, err := c.statInside(start); err == nil && done(start, &st) {
+			return nil
+		}
+		for queue := []string{start}; len(queue) > 0; queue = queue[1:] {
+			if seen[queue[0]] {
+				continue
+			}
+			seen[queue[0]] = true
+			below, finished := c.searchDirectory(queue[0], done)
+			if finished || c.ctx.Err() != nil {
+				return c.ctx.Err()
+			}
+			queue = append(queue, below...)
+		}
+	}
+	return nil
+}
+
+// searchDirectory stats every entry, since the inode numbers in an overlay's listing are not those of its files.
+func (c *Capture) searchDirectory(dir string, done func(string, *unix.Stat_t) bool) (below []string, finished bool) {
+	fd, err := c.openInside(dir, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOATIME)
+	if err != nil {
+		return nil, false
+	}
+	defer unix.Close(fd)
+	entries, _ := readEntries(fd) // search what there is
+	for _, e := range entries {
+		var st unix.Stat_t
+		if e.isDot() || unix.Fstatat(fd, e.name, &st, unix.AT_SYMLINK_NOFOLLOW) != nil {
+			continue
+		}
+		path := strings.TrimSuffix(dir, "/") + "/" + e.name
+		if done(path, &st) {
+			return nil, true
+		}
+		if st.Mode&unix.S_IFMT == unix.S_IFDIR {
+			below = append(below, path)
+		}
+	}
+	return below, false
+}
+
+// A workshop is a directory that exists while files are given names that they are not to keep.
+type workshop struct {
+	parent int // slots
+	dir    int
+	name   string
+	times  []uint64
+}
+
+// openWorkshop makes one in a directory, whose times closeWorkshop puts back.
+func (r *Restorer) openWorkshop(in string) *workshop {
+	const statSize, atimeWord = 144, 9
+	w := &workshop{parent: r.hold(r.open(in, unix.O_RDONLY|unix.O_DIRECTORY)), name: fmt.Sprintf(".forkyard-%x", rand.Uint64())}
+	st := r.batch.Out(statSize)
+	r.call(unix.SYS_FSTAT, w.parent, st)
+	r.call(unix.SYS_MKDIRAT, w.parent, w.name, 0o777)
+	w.dir = r.hold(r.call(unix.SYS_OPENAT, w.parent, w.name, unix.O_PATH))
+	_ = r.flush() // kept in r.err
+	for i := range 4 {
+		w.times = append(w.times, st.Word(atimeWord+i))
+	}
+	return w
+}
+
+func (r *Restorer) closeWorkshop(w *workshop) {
+	r.call(unix.SYS_UNLINKAT, w.parent, w.name, unix.AT_REMOVEDIR)
+	r.call(unix.SYS_UTIMENSAT, w.parent, nil, r.batch.Words(w.times...), 0)
+	r.release(w.parent, w.dir)
+}

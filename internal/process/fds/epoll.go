@@ -1,0 +1,132 @@
+package fds
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+const epollEventSize = 12
+
+// linkEpolls finds the description behind every watch. Its number proves nothing: the descriptor may have been
+// closed or replaced since, or be another process's.
+func (c *Capture) linkEpolls() error {
+	for _, d := range c.all {
+		if epoll := d.file.GetEpoll(); epoll != nil {
+			if err := c.linkEpoll(d, epoll); err != nil {
+				return d.blame(err)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Capture) linkEpoll(d *description, epoll *Epoll) error {
+	seen := map[int32]int{}
+	for _, line := range d.info.All("tfd") {
+		var watch Epoll_Watch
+		var pos, ino uint64
+		if _, err := fmt.Sscanf(line, "%d events: %x data: %x pos:%d ino:%x", &watch.Number, &watch.Events, &watch.Data, &pos, &ino); err != nil {
+			return fmt.Errorf("epoll watch %q: %w", line, err)
+		}
+		at, found, err := c.find(ino, func(other *description) (int, error) {
+			return kcmpWatched(other, d, int(watch.Number), seen[watch.Number])
+		})
+		if err != nil {
+			return err
+		}
+		if !found {
+			return notNow("an epoll watch on a file that no descriptor holds")
+		}
+		seen[watch.Number]++
+		watch.File = c.byInode[ino][at].id
+		epoll.Watches = append(epoll.Watches, &watch)
+	}
+	return nil
+}
+
+// spent reports whether a watch is a one-shot that has fired. Any other has the two events that cannot be masked.
+func (w *Epoll_Watch) spent() bool { return w.Events&(unix.EPOLLERR|unix.EPOLLHUP) == 0 }
+
+// fillEpolls adds the watches. An edge-triggered one on a file that is ready fires once more, as the kernel does
+// not show whether it already has.
+func (r *Restorer) fillEpolls() {
+	for slot, file := range r.files {
+		watches := file.GetEpoll().GetWatches()
+		if len(watches) == 0 {
+			continue
+		}
+		// A signalfd wakes the epoll for the signals of the process that added it.
+		if slices.ContainsFunc(watches, func(w *Epoll_Watch) bool { return r.file(w.File).GetSignalfd() != 0 }) {
+			r.in(file.Holder)
+		}
+		// The only way to spend a one-shot is to let it fire, so those go first.
+		spent := 0
+		for _, w := range watches {
+			if w.spent() {
+				r.control(slot, unix.EPOLL_CTL_ADD, w, w.Events|unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLPRI)
+				spent++
+			}
+		}
+		if spent > 0 {
+			r.disarm(slot, watches, spent)
+		}
+		for _, w := range watches {
+			if !w.spent() {
+				r.control(slot, unix.EPOLL_CTL_ADD, w, w.Events)
+			}
+		}
+	}
+}
+
+// disarm fires the spent one-shots. Those that are not ready are left to wait for nothing but an error.
+func (r *Restorer) disarm(epoll int, watches []*Epoll_Watch, spent int) {
+	r.call(unix.SYS_EPOLL_WAIT, epoll, r.batch.Out(spent*epollEventSize), spent, 0)
+	for _, w := range watches {
+		if !w.spent() {
+			continue
+		}
+		var idle bool
+		r.borrow(r.FD(w.File), func(fd int) error {
+			idle = ready(fd) == 0
+			return nil
+		})
+		if idle {
+			r.control(epoll, unix.EPOLL_CTL_MOD, w, w.Events)
+		}
+	}
+}
+
+// control calls epoll_ctl while the watched file has its old number, which is part of the watch's identity.
+func (r *Restorer) control(epoll, op int, w *Epoll_Watch, events uint32) {
+	event, number := le.AppendUint64(ints(events), w.Data), int(w.Number)
+	if number == r.FD(w.File) {
+		r.call(unix.SYS_EPOLL_CTL, epoll, op, number, event).Label("epoll watch")
+		return
+	}
+	aside := r.spare()
+	if aside == number {
+		defer func(slot int) { r.free = append(r.free, slot) }(aside)
+		aside = r.spare()
+	}
+	if epoll == number {
+		epoll = aside
+	}
+	// The number may be free, in which case setting it aside and putting it back both fail.
+	r.call(unix.SYS_DUP3, number, aside, 0).MayFail()
+	r.call(unix.SYS_DUP3, r.FD(w.File), number, 0)
+	r.call(unix.SYS_EPOLL_CTL, epoll, op, number, event).Label("epoll watch")
+	r.call(unix.SYS_CLOSE, number)
+	r.call(unix.SYS_DUP3, aside, number, r.closeOnExec(number)).MayFail()
+	r.call(unix.SYS_CLOSE, aside).MayFail()
+	r.free = append(r.free, aside)
+}
+
+// closeOnExec gives the flag for a number in the shared table: init's own descriptors must not reach commands.
+func (r *Restorer) closeOnExec(number int) int {
+	if number <= r.base {
+		return unix.O_CLOEXEC
+	}
+	return 0
+}

@@ -1,0 +1,131 @@
+package fds
+
+import (
+	"fmt"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/tracee"
+)
+
+// Eventfds, signalfds and timerfds: a few numbers each.
+
+const timerfdSetTicks = 0x40085400 // TFD_IOC_SET_TICKS
+
+func captureEventfd(d *description) {
+	d.file.Kind = &File_Eventfd{&Eventfd{Count: d.info.Uint("eventfd-count", 16), Semaphore: d.info.Uint("eventfd-semaphore", 10) != 0}}
+}
+
+func captureSignalfd(d *description) { d.file.Kind = &File_Signalfd{d.info.Uint("sigmask", 16)} }
+
+// captureTimerfd records a deadline and not the time left, because time passes for a parked sandbox.
+func (c *Capture) captureTimerfd(d *description) error {
+	timer := &Timerfd{Clock: int32(d.info.Uint("clockid", 10)), Flags: uint32(d.info.Uint("settime flags", 8))}
+	d.file.Kind = &File_Timerfd{timer}
+	return d.borrow(func(fd int) error {
+		// Asking for the time left makes the kernel count the periods that have gone by. The timer runs on
+		// meanwhile, so its ticks are read afterwards, and a period that ends in between must not count twice.
+		var spec unix.ItimerSpec
+		if err := unix.TimerfdGettime(fd, &spec); err != nil {
+			return err
+		}
+		now, err := timer.now(c.sandbox.InitPID)
+		if err != nil {
+			return err
+		}
+		info, err := tracee.ReadFields(d.pid, fmt.Sprintf("fdinfo/%d", d.fd))
+		if err != nil {
+			return err
+		}
+		timer.Ticks, timer.IntervalNs = info.Uint("ticks", 10), spec.Interval.Nano()
+		if left := spec.Value.Nano(); left > 0 {
+			timer.DeadlineNs = now + left
+			if info.Get("it_value") == "(0, 0)" && timer.Ticks > 0 {
+				timer.Ticks--
+			}
+		}
+		return nil
+	})
+}
+
+// now reads the timer's clock as the children of init see it.
+func (t *Timerfd) now(initPID int) (int64, error) {
+	clock, name := int32(unix.CLOCK_MONOTONIC), "monotonic"
+	switch {
+	case t.Clock == unix.CLOCK_BOOTTIME:
+		clock, name = t.Clock, "boottime"
+	case t.onWallClock():
+		clock, name = unix.CLOCK_REALTIME, ""
+	}
+	var now unix.Timespec
+	if err := unix.ClockGettime(clock, &now); err != nil || name == "" {
+		return now.Nano(), err
+	}
+	offsets, err := tracee.ReadFile(initPID, "timens_offsets")
+	if err != nil {
+		return 0, err
+	}
+	var offset unix.Timespec
+	_, rest, _ := strings.Cut(offsets, name)
+	_, err = fmt.Sscan(rest, &offset.Sec, &offset.Nsec)
+	return now.Nano() + offset.Nano(), err
+}
+
+// onWallClock is false for a relative timer of the wall clock, which setting that clock does not move.
+func (t *Timerfd) onWallClock() bool {
+	return t.Clock == unix.CLOCK_REALTIME && t.Flags&unix.TFD_TIMER_ABSTIME != 0
+}
+
+func (r *Restorer) openEvents() {
+	for slot, file := range r.files {
+		switch kind := file.Kind.(type) {
+		case *File_Eventfd:
+			flags := unix.EFD_NONBLOCK
+			if kind.Eventfd.Semaphore {
+				flags |= unix.EFD_SEMAPHORE
+			}
+			r.keep(r.call(unix.SYS_EVENTFD2, 0, flags), slot)
+			r.call(unix.SYS_WRITE, slot, r.batch.Words(kind.Eventfd.Count), 8)
+		case *File_Signalfd:
+			r.keep(r.call(unix.SYS_SIGNALFD4, -1, r.batch.Words(kind.Signalfd), 8, 0), slot)
+		case *File_Epoll:
+			r.keep(r.call(unix.SYS_EPOLL_CREATE1, 0), slot)
+		case *File_Inotify:
+			r.keep(r.call(unix.SYS_INOTIFY_INIT1, 0), slot)
+		case *File_Timerfd:
+			r.keep(r.call(unix.SYS_TIMERFD_CREATE, kind.Timerfd.Clock, 0), slot)
+			r.borrow(slot, func(fd int) error { return kind.Timerfd.start(fd, r.initPID) })
+		}
+	}
+}
+
+func (t *Timerfd) start(fd, initPID int) error {
+	now, err := t.now(initPID)
+	if err != nil {
+		return err
+	}
+	// Expiries that are already due are counted here, since setting the ticks would overwrite the kernel's count.
+	ticks, left := t.Ticks, t.DeadlineNs-now
+	switch {
+	case t.DeadlineNs == 0:
+		left = 0
+	case left <= 0 && t.IntervalNs > 0:
+		missed := -left/t.IntervalNs + 1
+		ticks, left = ticks+uint64(missed), left+missed*t.IntervalNs
+	case left <= 0:
+		ticks, left = ticks+1, 0
+	}
+	if left > 0 && t.Flags&unix.TFD_TIMER_ABSTIME != 0 {
+		var ours unix.Timespec
+		if err := unix.ClockGettime(t.Clock, &ours); err != nil {
+			return err
+		}
+		left += ours.Nano()
+	}
+	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(left), Interval: unix.NsecToTimespec(t.IntervalNs)}
+	if err := unix.TimerfdSettime(fd, int(t.Flags), &spec, nil); err != nil || ticks == 0 {
+		return err
+	}
+	return ioctl(fd, timerfdSetTicks, le.AppendUint64(nil, ticks))
+}

@@ -1,0 +1,62 @@
+package fds
+
+import (
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/tracee"
+)
+
+var lockKinds = map[string]Lock_Kind{"POSIX": Lock_POSIX, "OFDLCK": Lock_OFD, "FLOCK": Lock_FLOCK, "LEASE": Lock_LEASE}
+
+// captureLocks records the locks that one descriptor shows. Those that belong to the description, and not to the
+// process, are kept only for its first descriptor. Waiters need nothing: their calls restart.
+func (c *Capture) captureLocks(table *Table, number int, info tracee.Fields, first bool) error {
+	for _, line := range info.All("lock") {
+		// 1: POSIX ADVISORY WRITE 1234 fe:00:5678 0 EOF
+		words := strings.Fields(line)
+		if len(words) != 8 {
+			return refuse("the lock %q", line)
+		}
+		kind, known := lockKinds[words[1]]
+		if !known {
+			return refuse("a lock of kind %s", words[1])
+		}
+		if words[2] == "BREAKING" {
+			return notNow("a lease that is being broken")
+		}
+		if kind != Lock_POSIX && !first {
+			continue
+		}
+		lock := &Lock{Kind: kind, Number: int32(number), Write: words[3] == "WRITE"}
+		lock.Start, _ = strconv.ParseInt(words[6], 10, 64)
+		if last, err := strconv.ParseInt(words[7], 10, 64); err == nil { // else EOF
+			lock.Length = last - lock.Start + 1
+		}
+		table.Locks = append(table.Locks, lock)
+	}
+	return nil
+}
+
+func takeLocks(b *tracee.Batch, locks []*Lock) {
+	for _, lock := range locks {
+		mode, operation := uint64(unix.F_RDLCK), unix.LOCK_SH
+		if lock.Write {
+			mode, operation = unix.F_WRLCK, unix.LOCK_EX
+		}
+		var call *tracee.Call
+		switch span := b.Words(mode, uint64(lock.Start), uint64(lock.Length), 0); lock.Kind {
+		case Lock_POSIX:
+			call = b.Call(unix.SYS_FCNTL, lock.Number, unix.F_SETLK, span)
+		case Lock_OFD:
+			call = b.Call(unix.SYS_FCNTL, lock.Number, unix.F_OFD_SETLK, span)
+		case Lock_FLOCK:
+			call = b.Call(unix.SYS_FLOCK, lock.Number, operation|unix.LOCK_NB)
+		default:
+			call = b.Call(unix.SYS_FCNTL, lock.Number, unix.F_SETLEASE, mode)
+		}
+		call.Label("taking a lock")
+	}
+}

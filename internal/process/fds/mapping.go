@@ -1,0 +1,181 @@
+package fds
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/tracee"
+)
+
+type mappedKey struct {
+	inode
+	path  string
+	flags uint32
+}
+
+type mappedFile struct {
+	id ID
+	// upper says that older mappings of this file may still show the lower layer's bytes.
+	upper bool
+}
+
+// A placement stands for all the mappings that one mmap of a file was cut into.
+type placement struct {
+	pid    int
+	id     ID
+	origin uint64
+}
+
+// Mapping returns the description behind a mapping that has an inode, in a process given by its pid on the host.
+// The contents of shared memory are saved here; the private pages of a mapping are the caller's.
+func (c *Capture) Mapping(hostPID int, m *tracee.Mapping) (ID, error) {
+	id, err := c.mapping(hostPID, m)
+	if err != nil {
+		return 0, fmt.Errorf("mapping of %s: %w", m.Path, blame(c.innerPID(hostPID), err))
+	}
+	return id, nil
+}
+
+func (c *Capture) mapping(pid int, m *tracee.Mapping) (ID, error) {
+	key := mappedKey{inode{m.Dev, m.Inode}, m.Path, unix.O_RDONLY}
+	if m.Shared {
+		// The link's mode says how the file was opened, which decides what mprotect will allow.
+		var st unix.Stat_t
+		if err := unix.Lstat(tracee.Path(pid, m.MapFile()), &st); err != nil {
+			return 0, err
+		}
+		if st.Mode&unix.S_IWUSR != 0 {
+			key.flags = unix.O_RDWR
+		}
+	}
+	known, ok := c.mapped[key]
+	if !ok {
+		var err error
+		if known, err = c.describeMapped(pid, m, key.flags); err != nil {
+			return 0, err
+		}
+		c.mapped[key] = known
+	}
+	at := placement{pid, known.id, m.Start - m.Offset}
+	if !known.upper || c.current[at] {
+		return known.id, nil
+	}
+	stale, sure, err := isStale(pid, m)
+	if stale {
+		return c.captureStale(pid, m)
+	}
+	c.current[at] = sure
+	return known.id, err
+}
+
+func (c *Capture) describeMapped(pid int, m *tracee.Mapping, flags uint32) (mappedFile, error) {
+	via := tracee.Path(pid, m.MapFile())
+	link, err := readlink(pid, m.MapFile())
+	if err != nil {
+		return mappedFile{}, err
+	}
+	d := c.add(&File{Flags: flags})
+	if strings.HasPrefix(link, "/SYSV") && strings.HasSuffix(link, deleted) {
+		var fs unix.Statfs_t
+		if err := unix.Statfs(via, &fs); err == nil && fs.Type == unix.TMPFS_MAGIC {
+			return mappedFile{id: d.id}, c.nameSegment(d.file, int32(m.Inode))
+		}
+	}
+	if err = c.name(d.file, via, link); err != nil {
+		return mappedFile{}, err
+	}
+	// Opening for writing copies a file up first.
+	return mappedFile{d.id, flags == unix.O_RDONLY && inUpperLayer(via)}, nil
+}
+
+// inUpperLayer reports whether a file's data is in the upper layer, whose file system alone keeps birth times.
+func inUpperLayer(via string) bool {
+	var st unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, via, 0, unix.STATX_BTIME, &st) == nil && st.Mask&unix.STATX_BTIME != 0
+}
+
+// isStale reports whether a mapping was made before its file was copied up. Nothing in /proc tells, so it maps
+// the file afresh and looks whether both have the same physical page.
+func isStale(pid int, m *tracee.Mapping) (stale, sure bool, err error) {
+	fd, err := tracee.Open(pid, m.MapFile(), unix.O_RDONLY)
+	if err != nil {
+		return false, false, err
+	}
+	defer unix.Close(fd)
+	ours, err := unix.Mmap(fd, int64(m.Offset), int(m.End-m.Start), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return false, false, fmt.Errorf("mapping it again: %w", err)
+	}
+	defer func() { _ = unix.Munmap(ours) }()
+	for at := uint64(0); at < m.End-m.Start; at += tracee.PageSize {
+		if _, fromFile := frameOf(pid, m.Start+at); !fromFile {
+			continue
+		}
+		// The kernel may move a page between two looks, but hardly three times running.
+		for range 3 {
+			theirs, _ := frameOf(pid, m.Start+at)
+			if frame, _ := frameOf(os.Getpid(), address(ours)+at); frame == theirs {
+				return false, true, nil
+			}
+		}
+		return true, true, nil
+	}
+	return false, false, nil // every page is a private copy
+}
+
+// frameOf faults a page in, and returns its physical number if it is a page of a file.
+func frameOf(pid int, addr uint64) (frame uint64, fromFile bool) {
+	const present, file, frameMask = 1 << 63, 1 << 61, 1<<55 - 1
+	var word [8]byte
+	if tracee.ReadMemory(pid, addr, word[:1]) != nil {
+		return 0, false // past the end of the file
+	}
+	pagemap, err := tracee.Open(pid, "pagemap", unix.O_RDONLY)
+	if err != nil {
+		return 0, false
+	}
+	defer unix.Close(pagemap)
+	if _, err := unix.Pread(pagemap, word[:], int64(addr/tracee.PageSize*8)); err != nil {
+		return 0, false
+	}
+	bits := le.Uint64(word[:])
+	return bits & frameMask, bits&(present|file) == present|file
+}
+
+// captureStale saves the old bytes, which only the mapping can still reach, as a file without a name.
+func (c *Capture) captureStale(pid int, m *tracee.Mapping) (ID, error) {
+	size := int64(m.Offset + m.End - m.Start)
+	blob, err := c.saveBlob(size, func(e *snapshot.BlobEditor) error {
+		page := make([]byte, tracee.PageSize)
+		for at := uint64(0); at < m.End-m.Start && tracee.ReadMemory(pid, m.Start+at, page) == nil; at += tracee.PageSize {
+			if err := e.Write(c.ctx, int64(m.Offset+at), page); err != nil {
+				return err
+			}
+		}
+		return c.ctx.Err()
+	})
+	if err != nil {
+		return 0, err
+	}
+	ghost := &Ghost{Attributes: &Attributes{Mode: unix.S_IFREG | 0o555}, Directory: []byte("/"), Size: size, Blob: blob}
+	return c.add(&File{Kind: &File_Ghost{c.addGhost(ghost)}}).id, nil
+}
+
+// Map appends the calls that map a description, with the arguments of mmap. The address is fixed, whether or not
+// the flags say so.
+func (r *Restorer) Map(b *tracee.Batch, id ID, addr, length uint64, prot, flags int, offset uint64) {
+	if r.FD(id) >= 0 {
+		if kind, ok := r.file(id).Kind.(*File_Segment); ok {
+			attach(b, r.state.Segments[kind.Segment], r.file(id).Flags, addr, length, prot, offset)
+			return
+		}
+	}
+	if flags&unix.MAP_FIXED_NOREPLACE == 0 {
+		flags |= unix.MAP_FIXED
+	}
+	b.Call(unix.SYS_MMAP, addr, length, prot, flags, r.FD(id), offset)
+}

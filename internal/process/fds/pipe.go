@@ -1,0 +1,158 @@
+package fds
+
+import (
+	"fmt"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// capturePipe captures one end of a pipe, and the pipe if it is the first. A FIFO has a link that is a path.
+func (c *Capture) capturePipe(d *description, link string) error {
+	return d.borrow(func(fd int) error {
+		var st unix.Stat_t
+		if err := unix.Fstat(fd, &st); err != nil {
+			return err
+		}
+		key := inode{st.Dev, st.Ino}
+		index, known := c.pipes[key]
+		if !known {
+			pipe, err := c.describePipe(d, fd, link, &st)
+			if err != nil {
+				return err
+			}
+			index = uint32(len(c.state.Pipes))
+			c.pipes[key], c.state.Pipes = index, append(c.state.Pipes, pipe)
+		}
+		d.file.Kind = &File_Pipe{index}
+		pipe := c.state.Pipes[index]
+		if d.file.Flags&unix.O_ACCMODE != unix.O_RDONLY {
+			pipe.Packets = pipe.Packets || d.file.Flags&unix.O_DIRECT != 0
+		} else if pipe.Fifo != nil {
+			pipe.HungUp = pipe.HungUp || ready(fd)&unix.POLLHUP != 0
+		}
+		return nil
+	})
+}
+
+func (c *Capture) describePipe(d *description, fd int, link string, st *unix.Stat_t) (*Pipe, error) {
+	capacity, err := unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0)
+	if err != nil {
+		return nil, err
+	}
+	pipe := &Pipe{Capacity: uint32(capacity), Attributes: c.attributes(st)}
+	if strings.HasSuffix(link, deleted) {
+		// With no name left, it is as good as a pipe.
+		if link, err = c.otherName(d.path(), link, st); err != nil {
+			return nil, err
+		}
+	}
+	if link != "" {
+		pipe.Fifo = []byte(link)
+	}
+	size, err := ioctlInt(fd, unix.TIOCINQ)
+	if err != nil || size == 0 {
+		return pipe, err
+	}
+	if d.file.Flags&unix.O_ACCMODE == unix.O_WRONLY {
+		if fd, err = unix.Open(d.path(), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
+			return nil, fmt.Errorf("opening the other end: %w", err)
+		}
+		defer unix.Close(fd)
+	}
+	if pipe.Data, err = peekPipe(fd, capacity, size); err != nil {
+		return nil, fmt.Errorf("copying a pipe's contents: %w", err)
+	}
+	pipe.Packets = len(pipe.Data) > 1
+	return pipe, nil
+}
+
+// peekPipe returns the contents of a pipe, cut where a read would stop.
+func peekPipe(fd, capacity, size int) (pieces [][]byte, err error) {
+	var ours [2]int
+	if err := unix.Pipe2(ours[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
+		return nil, err
+	}
+	defer closeAll(ours[:])
+	if _, err := unix.FcntlInt(uintptr(ours[1]), unix.F_SETPIPE_SZ, capacity); err != nil {
+		return nil, err
+	}
+	if _, err := unix.Tee(fd, ours[1], size, unix.SPLICE_F_NONBLOCK); err != nil {
+		return nil, err
+	}
+	for buf := make([]byte, size); len(buf) > 0; {
+		n, err := unix.Read(ours[0], buf)
+		if err != nil {
+			return nil, err
+		}
+		pieces, buf = append(pieces, buf[:n]), buf[n:]
+	}
+	return pieces, nil
+}
+
+func (r *Restorer) openPipes() {
+	ends := make([][]ID, len(r.state.Pipes))
+	for i, file := range r.state.Files {
+		if kind, ok := file.Kind.(*File_Pipe); ok {
+			ends[kind.Pipe] = append(ends[kind.Pipe], ID(i+1))
+		}
+	}
+	for i, pipe := range r.state.Pipes {
+		r.in(1)
+		if pipe.Fifo != nil {
+			r.openFIFO(pipe, ends[i])
+		} else {
+			r.openPipe(pipe, ends[i])
+		}
+	}
+}
+
+func (r *Restorer) openPipe(pipe *Pipe, ends []ID) {
+	made := r.batch.Out(8)
+	r.call(unix.SYS_PIPE2, made, unix.O_NONBLOCK)
+	slots := []int{unix.O_RDONLY: r.hold(made.Load32(0)), unix.O_WRONLY: r.hold(made.Load32(4))}
+	r.fillPipe(pipe, slots[unix.O_WRONLY])
+	taken := [unix.O_ACCMODE + 1]bool{unix.O_RDWR: true, unix.O_ACCMODE: true}
+	for _, id := range ends {
+		if mode := r.file(id).Flags & unix.O_ACCMODE; taken[mode] {
+			r.keep(r.reopen(slots[0], mode), r.FD(id))
+		} else {
+			taken[mode] = true
+			r.call(unix.SYS_DUP3, slots[mode], r.FD(id), 0)
+		}
+	}
+	// Opening /dev/stdout checks these.
+	r.call(unix.SYS_FCHOWN, slots[0], pipe.Attributes.GetUid(), pipe.Attributes.GetGid())
+	r.call(unix.SYS_FCHMOD, slots[0], pipe.Attributes.GetMode()&0o7777)
+	r.release(slots...)
+}
+
+func (r *Restorer) openFIFO(pipe *Pipe, ends []ID) {
+	path := string(pipe.Fifo)
+	reader, writer := r.hold(r.open(path, unix.O_RDONLY)), r.hold(r.open(path, unix.O_WRONLY))
+	r.fillPipe(pipe, writer)
+	if len(pipe.Data) > 0 {
+		r.setAttributes(reader, pipe.Attributes)
+	}
+	// A reader reports a hangup only for a writer that it has seen.
+	if !pipe.HungUp {
+		r.release(writer)
+	}
+	for _, id := range ends {
+		r.keep(r.open(path, r.file(id).Flags), r.FD(id))
+	}
+	if pipe.HungUp {
+		r.release(writer)
+	}
+	r.release(reader)
+}
+
+func (r *Restorer) fillPipe(pipe *Pipe, writer int) {
+	r.call(unix.SYS_FCNTL, writer, unix.F_SETPIPE_SZ, pipe.Capacity).Label("sizing a pipe")
+	if pipe.Packets {
+		r.call(unix.SYS_FCNTL, writer, unix.F_SETFL, unix.O_NONBLOCK|unix.O_DIRECT)
+	}
+	for _, piece := range pipe.Data {
+		r.call(unix.SYS_WRITE, writer, piece, len(piece)).Label("filling a pipe")
+	}
+}

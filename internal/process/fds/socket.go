@@ -1,0 +1,220 @@
+package fds
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxQueue bounds what one socket can hold. The kernel's own limits are far lower.
+	maxQueue = 256 << 20
+	// patience is how long the kernel may take over something that it normally does at once.
+	patience = 5 * time.Second
+)
+
+type socketKind struct{ family, kind, protocol int }
+
+func (c *Capture) captureSocket(d *description, fd int) error {
+	var k socketKind
+	for name, value := range map[int]*int{unix.SO_DOMAIN: &k.family, unix.SO_TYPE: &k.kind, unix.SO_PROTOCOL: &k.protocol} {
+		var err error
+		if *value, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, name); err != nil {
+			return err
+		}
+	}
+	if filter, _ := getsockopt(fd, unix.SOL_SOCKET, unix.SO_GET_FILTER, nil); filter > 0 {
+		return refuse("a socket with a packet filter")
+	}
+	inet := k.family == unix.AF_INET || k.family == unix.AF_INET6
+	switch {
+	case k.family == unix.AF_UNIX:
+		return c.captureUnix(d, fd, k)
+	case k.family == unix.AF_NETLINK:
+		return captureNetlink(d, fd, k)
+	case inet && k.kind == unix.SOCK_STREAM && k.protocol == unix.IPPROTO_TCP:
+		return c.captureTCP(d, fd, k)
+	case inet && k.kind == unix.SOCK_DGRAM && k.protocol == unix.IPPROTO_UDP:
+		return captureUDP(d, fd, k)
+	}
+	return refuse("a socket of family %d, type %d and protocol %d", k.family, k.kind, k.protocol)
+}
+
+// optionNames lists, by level, the options whose value can be read and set again.
+var optionNames = []struct {
+	level int
+	names []int
+}{
+	{unix.SOL_SOCKET, []int{unix.SO_REUSEADDR, unix.SO_REUSEPORT, unix.SO_KEEPALIVE, unix.SO_BROADCAST, unix.SO_LINGER,
+		unix.SO_OOBINLINE, unix.SO_DONTROUTE, unix.SO_NO_CHECK, unix.SO_RCVLOWAT, unix.SO_RCVTIMEO, unix.SO_SNDTIMEO,
+		unix.SO_PASSCRED, unix.SO_PASSSEC, unix.SO_PASSPIDFD, unix.SO_TIMESTAMP, unix.SO_TIMESTAMPNS, unix.SO_PRIORITY,
+		unix.SO_PEEK_OFF, unix.SO_RXQ_OVFL, unix.SO_ZEROCOPY, unix.SO_BINDTODEVICE}},
+	{unix.SOL_IP, []int{unix.IP_TOS, unix.IP_TTL, unix.IP_PKTINFO, unix.IP_RECVERR, unix.IP_RECVTOS, unix.IP_RECVTTL,
+		unix.IP_RECVORIGDSTADDR, unix.IP_MTU_DISCOVER, unix.IP_FREEBIND, unix.IP_MULTICAST_TTL, unix.IP_MULTICAST_LOOP,
+		unix.IP_BIND_ADDRESS_NO_PORT}},
+	{unix.SOL_IPV6, []int{unix.IPV6_V6ONLY, unix.IPV6_TCLASS, unix.IPV6_RECVPKTINFO, unix.IPV6_RECVERR, unix.IPV6_RECVTCLASS,
+		unix.IPV6_RECVHOPLIMIT, unix.IPV6_RECVORIGDSTADDR, unix.IPV6_MTU_DISCOVER, unix.IPV6_MULTICAST_LOOP}},
+	{unix.SOL_TCP, []int{unix.TCP_NODELAY, unix.TCP_CORK, unix.TCP_KEEPIDLE, unix.TCP_KEEPINTVL, unix.TCP_KEEPCNT,
+		unix.TCP_SYNCNT, unix.TCP_DEFER_ACCEPT, unix.TCP_USER_TIMEOUT, unix.TCP_NOTSENT_LOWAT, unix.TCP_FASTOPEN, unix.TCP_INQ}},
+	{unix.SOL_UDP, []int{unix.UDP_CORK, unix.UDP_SEGMENT, unix.UDP_GRO}},
+	{unix.SOL_NETLINK, []int{unix.NETLINK_PKTINFO, unix.NETLINK_NO_ENOBUFS, unix.NETLINK_BROADCAST_ERROR, unix.NETLINK_CAP_ACK,
+		unix.NETLINK_EXT_ACK, unix.NETLINK_GET_STRICT_CHK}},
+}
+
+// defaults holds, for each socketKind, the options that a new socket has.
+var defaults sync.Map
+
+func defaultOptions(k socketKind) ([]*Option, error) {
+	if known, ok := defaults.Load(k); ok {
+		return known.([]*Option), nil
+	}
+	fd, err := unix.Socket(k.family, k.kind|unix.SOCK_CLOEXEC, k.protocol)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(fd)
+	var options []*Option
+	for _, group := range optionNames {
+		for _, name := range group.names {
+			value := make([]byte, 16)
+			if n, err := getsockopt(fd, group.level, name, value); err == nil {
+				options = append(options, &Option{Level: int32(group.level), Name: int32(name), Value: value[:n]})
+			}
+		}
+	}
+	defaults.Store(k, options)
+	return options, nil
+}
+
+// captureOptions returns the options that differ from a new socket's.
+func captureOptions(fd int, k socketKind) (changed []*Option, err error) {
+	fresh, err := defaultOptions(k)
+	if err != nil {
+		return nil, err
+	}
+	value := make([]byte, 16)
+	for _, o := range fresh {
+		n, err := getsockopt(fd, int(o.Level), int(o.Name), value)
+		if err != nil {
+			return nil, fmt.Errorf("socket option %d of level %d: %w", o.Name, o.Level, err)
+		}
+		if !bytes.Equal(value[:n], o.Value) {
+			changed = append(changed, &Option{Level: o.Level, Name: o.Name, Value: slices.Clone(value[:n])})
+		}
+	}
+	// Setting a buffer's size stops the kernel from tuning it, so only those that the program has set are kept.
+	b := readBuffers(fd)
+	if b.locks&unix.SOCK_SNDBUF_LOCK != 0 {
+		changed = append(changed, &Option{Level: unix.SOL_SOCKET, Name: unix.SO_SNDBUF, Value: ints(b.send / 2)})
+	}
+	if b.locks&unix.SOCK_RCVBUF_LOCK != 0 {
+		changed = append(changed, &Option{Level: unix.SOL_SOCKET, Name: unix.SO_RCVBUF, Value: ints(b.receive / 2)})
+	}
+	return changed, nil
+}
+
+func (r *Restorer) setOptions(slot int, options []*Option) {
+	for _, o := range options {
+		call := r.call(unix.SYS_SETSOCKOPT, slot, o.Level, o.Name, o.Value, len(o.Value)).Label("socket option")
+		if o.Level == unix.SOL_SOCKET && o.Name == unix.SO_BINDTODEVICE {
+			call.MayFail() // the way out may be gone
+		}
+	}
+}
+
+func (r *Restorer) setOption(slot, level, name, value int) {
+	r.call(unix.SYS_SETSOCKOPT, slot, level, name, ints(value), 4)
+}
+
+func (r *Restorer) socket(family, kind, protocol int32) any {
+	return r.call(unix.SYS_SOCKET, family, kind|unix.SOCK_NONBLOCK, protocol)
+}
+
+// buffers are the sizes of a socket's two buffers, and whether the program has set them.
+type buffers struct{ send, receive, locks int }
+
+// readBuffers and the two below use options that every socket has, and that the daemon may always set.
+func readBuffers(fd int) (b buffers) {
+	b.send, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)
+	b.receive, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+	b.locks, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK)
+	return b
+}
+
+func (b buffers) set(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, min(b.send, maxQueue)/2)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, min(b.receive, maxQueue)/2)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, b.locks)
+}
+
+// widen lifts the limits on a socket's buffers, and returns the old ones.
+func widen(fd int) buffers {
+	old := readBuffers(fd)
+	buffers{maxQueue, maxQueue, old.locks}.set(fd)
+	return old
+}
+
+// await polls for something that the kernel is about to do.
+func await(done func() bool) bool {
+	for pause, deadline := time.Microsecond, time.Now().Add(patience); !done(); pause = min(2*pause, time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+		time.Sleep(pause)
+	}
+	return true
+}
+
+// withPeekOffset lets f move the offset at which MSG_PEEK reads, and then puts back the program's own.
+func withPeekOffset(fd int, f func(seek func(int) error) error) error {
+	seek := func(offset int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, offset) }
+	old, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = seek(old) }() // it has just worked
+	return f(seek)
+}
+
+// diagnose asks sock_diag about the sandbox's sockets, and returns the body of each answer.
+func (c *Capture) diagnose(request []byte, dump bool) (answers [][]byte, err error) {
+	if c.diagFD < 0 {
+		if c.diagFD, err = socketIn(c.sandbox.InitPID, unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_SOCK_DIAG); err != nil {
+			return nil, err
+		}
+		c.owned = append(c.owned, c.diagFD)
+	}
+	flags := unix.NLM_F_REQUEST
+	if dump {
+		flags |= unix.NLM_F_DUMP
+	}
+	header := ints(unix.NLMSG_HDRLEN+len(request), unix.SOCK_DIAG_BY_FAMILY|flags<<16, 0, 0)
+	if _, err := unix.Write(c.diagFD, append(header, request...)); err != nil {
+		return nil, fmt.Errorf("sock_diag: %w", err)
+	}
+	for buf := make([]byte, 32<<10); ; {
+		n, err := unix.Read(c.diagFD, buf)
+		if err != nil {
+			return nil, fmt.Errorf("sock_diag: %w", err)
+		}
+		for p := buf[:n]; len(p) > 0; p = p[min(align(int(le.Uint32(p))), len(p)):] {
+			body := p[unix.NLMSG_HDRLEN:le.Uint32(p)]
+			switch le.Uint16(p[4:]) {
+			case unix.NLMSG_DONE:
+				return answers, nil
+			case unix.NLMSG_ERROR:
+				return nil, fmt.Errorf("sock_diag: %w", unix.Errno(-int32(le.Uint32(body))))
+			}
+			answers = append(answers, slices.Clone(body))
+		}
+		if !dump {
+			return answers, nil
+		}
+	}
+}
+
+func align(n int) int { return (n + 3) &^ 3 }

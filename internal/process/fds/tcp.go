@@ -1,0 +1,318 @@
+package fds
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// Both ends of a loopback connection are ours, and programs cannot see sequence numbers, windows or timers. So a
+// connection is captured as its addresses, the bytes that each side has yet to read, and who has sent a FIN.
+
+// The values of TCP_REPAIR_QUEUE.
+const noQueue, receiveQueue, sendQueue = 0, 1, 2
+
+type route struct{ local, remote netip.AddrPort }
+
+func (r route) reverse() route { return route{r.remote, r.local} }
+
+type tcpSocket struct {
+	*TCPSocket
+	*description
+	route   route
+	waiting int // connections in a listener's queue
+}
+
+func tcpInfo(fd int) *unix.TCPInfo {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+	if err != nil {
+		return &unix.TCPInfo{} // no state at all, which is refused
+	}
+	return info
+}
+
+func hasSentFin(state uint8) bool {
+	return slices.Contains([]uint8{unix.BPF_TCP_FIN_WAIT1, unix.BPF_TCP_FIN_WAIT2, unix.BPF_TCP_CLOSING, unix.BPF_TCP_LAST_ACK, unix.BPF_TCP_CLOSE}, state)
+}
+
+func (c *Capture) captureTCP(d *description, fd int, k socketKind) (err error) {
+	s := &tcpSocket{description: d, TCPSocket: &TCPSocket{Family: int32(k.family), Local: sockname(unix.SYS_GETSOCKNAME, fd)}}
+	d.file.Kind, c.tcp = &File_Tcp{s.TCPSocket}, append(c.tcp, s)
+	if s.Options, err = captureOptions(fd, k); err != nil {
+		return err
+	}
+	// Unlike getpeername, this remembers the peer of a connection that has ended. It wants the exact size.
+	remote := make([]byte, len(s.Local))
+	if _, err := getsockopt(fd, unix.SOL_SOCKET, unix.SO_PEERNAME, remote); err == nil {
+		s.Remote = remote
+	}
+	s.route = route{parseAddress(s.Local), parseAddress(s.Remote)}
+	b := readBuffers(fd)
+	s.SendBuffer, s.ReceiveBuffer = uint32(b.send), uint32(b.receive)
+
+	const initialSegment = 1220
+	info, events := tcpInfo(fd), ready(fd)
+	closed := info.State == unix.BPF_TCP_CLOSE
+	switch {
+	case info.State == unix.BPF_TCP_LISTEN:
+		s.Phase, s.Backlog, s.waiting = TCPSocket_LISTENING, info.Sacked, int(info.Unacked)
+	case events&unix.POLLPRI != 0:
+		return notNow("urgent TCP data")
+	case info.State == unix.BPF_TCP_SYN_SENT && s.route.remote.Addr().IsLoopback():
+		s.Phase = TCPSocket_CONNECTING
+	case info.State == unix.BPF_TCP_SYN_SENT:
+		s.Phase = TCPSocket_REFUSED
+	case closed && events&unix.POLLERR != 0 && info.Segs_in <= 1 && info.Snd_mss <= initialSegment:
+		s.Phase = TCPSocket_REFUSED
+	case closed && events&unix.POLLERR != 0:
+		s.Phase = TCPSocket_RESET
+	case closed && events&unix.POLLRDHUP == 0:
+		s.Phase = TCPSocket_IDLE
+		if s.route.local.Port() != 0 && !c.holdsPort(s) {
+			s.Local = nil
+		}
+	case info.State == 0 || info.State == unix.BPF_TCP_SYN_RECV:
+		return notNow("a TCP connection in state %d", info.State)
+	default:
+		s.Phase, s.SentFin = TCPSocket_CONNECTED, hasSentFin(info.State)
+	}
+	return nil
+}
+
+// holdsPort tells a bound socket from one that still shows the port of a connect that failed.
+func (c *Capture) holdsPort(s *tcpSocket) bool {
+	fd, err := socketIn(c.sandbox.InitPID, int(s.Family), unix.SOCK_STREAM, 0)
+	if err != nil {
+		return true
+	}
+	defer unix.Close(fd)
+	return sockcall(unix.SYS_BIND, fd, s.Local) != nil
+}
+
+// linkTCP pairs the sockets and saves what they have yet to read.
+func (c *Capture) linkTCP() error {
+	byRoute := map[route]*tcpSocket{}
+	for _, s := range c.tcp {
+		if s.Phase != TCPSocket_CONNECTED {
+			continue
+		}
+		// One that has run its course no longer owns its addresses.
+		err := s.borrow(func(fd int) error {
+			if tcpInfo(fd).State != unix.BPF_TCP_CLOSE {
+				byRoute[s.route] = s
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, s := range c.tcp {
+		if s.waiting > 0 {
+			if err := s.borrow(func(fd int) error { return c.capturePending(s, fd, byRoute) }); err != nil {
+				return s.blame(err)
+			}
+		}
+	}
+	for _, s := range c.tcp {
+		if s.Phase != TCPSocket_CONNECTED && s.Phase != TCPSocket_RESET {
+			continue
+		}
+		var peer *tcpSocket
+		if byRoute[s.route] == s {
+			peer = byRoute[s.route.reverse()]
+		}
+		if err := s.borrow(func(fd int) error { return c.captureUnread(s, fd, peer) }); err != nil {
+			return s.blame(err)
+		}
+	}
+	return nil
+}
+
+func (c *Capture) captureUnread(s *tcpSocket, fd int, peer *tcpSocket) (err error) {
+	if peer != nil {
+		s.Peer = peer.id
+	} else if s.Phase == TCPSocket_CONNECTED {
+		if err := c.settleLoner(s, fd); err != nil {
+			return err
+		}
+	}
+	data, inTransit, err := unread(fd, peer)
+	if err != nil {
+		return err
+	}
+	s.InTransit = uint64(inTransit)
+	s.UnreadBlob, err = c.saveBytes(data)
+	return err
+}
+
+func hasReceivedFin(fd int) bool {
+	return slices.Contains([]uint8{unix.BPF_TCP_CLOSE_WAIT, unix.BPF_TCP_CLOSING, unix.BPF_TCP_LAST_ACK, unix.BPF_TCP_CLOSE}, tcpInfo(fd).State)
+}
+
+// settleLoner decides about a connection whose other end no process of the sandbox holds: either that has been
+// closed, or it is outside and the connection comes back reset.
+func (c *Capture) settleLoner(s *tcpSocket, fd int) error {
+	if hasReceivedFin(fd) {
+		return nil
+	}
+	other, err := c.findTCP(s.route.reverse())
+	switch {
+	case err != nil:
+		return err
+	case other == nil || other.held:
+		s.Phase = TCPSocket_RESET
+		return nil
+	case !hasSentFin(other.state):
+		return notNow("a TCP connection that has only just been made")
+	}
+	return pullRest(fd)
+}
+
+// pullRest makes room for all that a closed socket has yet to send, since nothing can read its queue.
+func pullRest(fd int) error {
+	defer widen(fd).set(fd)
+	err := withPeekOffset(fd, func(seek func(int) error) error {
+		done := await(func() bool {
+			_ = seek(0)
+			_, _, _, _, _ = recvmsg(fd, make([]byte, 1), nil, unix.MSG_PEEK) // announces the window
+			return hasReceivedFin(fd)
+		})
+		if !done {
+			return notNow("a closed TCP socket that is still sending")
+		}
+		return nil
+	})
+	return err
+}
+
+// A tcpEntry is what sock_diag knows of a socket.
+type tcpEntry struct {
+	route route
+	state uint8
+	held  bool // by a descriptor
+}
+
+func parseTCPEntry(p []byte) *tcpEntry {
+	end := func(port, ip []byte) netip.AddrPort {
+		addr := netip.AddrFrom16([16]byte(ip)).Unmap()
+		if p[0] == unix.AF_INET {
+			addr = netip.AddrFrom4([4]byte(ip))
+		}
+		return netip.AddrPortFrom(addr, uint16(port[0])<<8|uint16(port[1]))
+	}
+	return &tcpEntry{route{end(p[4:], p[8:]), end(p[6:], p[24:])}, p[1], le.Uint32(p[68:]) != 0}
+}
+
+// tcpRequest makes a struct inet_diag_req_v2.
+func tcpRequest(family int32, states uint32, r route) []byte {
+	p := append([]byte{byte(family), unix.IPPROTO_TCP, 0, 0}, ints(states)...)
+	for _, a := range []netip.AddrPort{r.local, r.remote} {
+		p = append(p, byte(a.Port()>>8), byte(a.Port()))
+	}
+	for _, a := range []netip.AddrPort{r.local, r.remote} {
+		p = append(p, append(a.Addr().AsSlice(), make([]byte, 16)...)[:16]...)
+	}
+	return append(p, ints(0, -1, -1)...)
+}
+
+func (c *Capture) findTCP(r route) (*tcpEntry, error) {
+	answers, err := c.diagnose(tcpRequest(familyOf(r.local), ^uint32(0), r), false)
+	if errors.Is(err, unix.ENOENT) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if entry := parseTCPEntry(answers[0]); entry.state != unix.BPF_TCP_LISTEN {
+		return entry, nil
+	}
+	return nil, nil
+}
+
+// unread returns all that has been sent to a socket and not read, and how much of it the sender still has. The
+// kernel goes on delivering meanwhile, so the sender is read first, and the overlap found by sequence numbers.
+func unread(fd int, sender *tcpSocket) (data []byte, inTransit int, err error) {
+	var unsent []byte
+	var sentTo uint32
+	if sender != nil {
+		err := sender.borrow(func(fd int) (err error) {
+			if size, _ := ioctlInt(fd, unix.SIOCOUTQ); size > 0 {
+				unsent, sentTo, err = peekQueue(fd, sendQueue, unix.SIOCOUTQ)
+			}
+			if hasSentFin(tcpInfo(fd).State) {
+				sentTo--
+			}
+			return err
+		})
+		if err != nil {
+			return nil, 0, err
+		}
+	}
+	if size, _ := ioctlInt(fd, unix.SIOCINQ); size == 0 && len(unsent) == 0 {
+		return nil, 0, nil
+	}
+	data, receivedTo, err := peekQueue(fd, receiveQueue, unix.SIOCINQ)
+	if err != nil || len(unsent) == 0 {
+		return data, 0, err
+	}
+	// A FIN that has arrived takes this below zero.
+	if inTransit = max(int(int32(sentTo-receivedTo)), 0); inTransit > len(unsent) {
+		return nil, 0, fmt.Errorf("%d bytes of a TCP stream are in neither queue", inTransit-len(unsent))
+	}
+	return append(data, unsent[len(unsent)-inTransit:]...), inTransit, nil
+}
+
+// peekQueue returns one of a socket's queues, and the sequence number at its end.
+func peekQueue(fd, queue int, sizeRequest uint) (data []byte, end uint32, err error) {
+	sequence := func() uint32 {
+		n, _ := unix.GetsockoptInt(fd, unix.SOL_TCP, unix.TCP_QUEUE_SEQ) // cannot fail once a queue is chosen
+		return uint32(n)
+	}
+	// The send queue is peeked at in whole segments, of which the first may be partly acknowledged.
+	const slack = 1 << 20
+	peek := func(seek func(int) error) error {
+		for {
+			end = sequence()
+			size, _ := ioctlInt(fd, sizeRequest)
+			if data = nil; size > 0 {
+				if queue == sendQueue {
+					size += slack
+				}
+				data = make([]byte, size)
+				_ = seek(0)
+				n, _, _, _, err := recvmsg(fd, data, nil, unix.MSG_PEEK)
+				if err != nil {
+					return fmt.Errorf("peeking at a TCP queue: %w", err)
+				}
+				data = data[:n]
+			}
+			if sequence() == end {
+				return nil
+			}
+		}
+	}
+	err = inRepair(fd, func() error {
+		if err := unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR_QUEUE, queue); err != nil {
+			return err
+		}
+		return errors.Join(withPeekOffset(fd, peek), unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR_QUEUE, noQueue))
+	})
+	return data, end, err
+}
+
+// inRepair runs f with the socket in repair mode, which also lets it bind to any port, and clears SO_REUSEADDR.
+func inRepair(fd int, f func() error) error {
+	reuse, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR)
+	if err == nil {
+		err = unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
+	}
+	if err != nil {
+		return fmt.Errorf("TCP repair mode: %w", err)
+	}
+	return errors.Join(f(),
+		unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, reuse))
+}

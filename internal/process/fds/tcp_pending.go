@@ -1,0 +1,160 @@
+package fds
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// What was sent on a connection that is not yet accepted can be read only by accepting it. So capture accepts, and
+// then has the client connect and send again, as restore does. Clients notice nothing: they keep their ports.
+
+// capturePending saves the queue of a listener. Connections from outside are left alone, and do not come back.
+func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSocket) error {
+	inside, err := c.pendingAreInside(s, byRoute)
+	if err != nil || !inside {
+		return err
+	}
+	type taken struct {
+		pending *TCPSocket_Pending
+		client  *tcpSocket
+		data    []byte
+	}
+	var queue []taken
+	err = nonblocking(fd, func() (failed error) {
+		for range s.waiting {
+			accepted, _, err := unix.Accept4(fd, unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK)
+			if err != nil {
+				return errors.Join(failed, fmt.Errorf("accepting: %w", err))
+			}
+			p := &TCPSocket_Pending{Local: sockname(unix.SYS_GETSOCKNAME, accepted), Remote: sockname(unix.SYS_GETPEERNAME, accepted)}
+			if p.Remote != nil { // else it was reset, and there is nothing to serve
+				t := taken{pending: p, client: byRoute[p.route()]}
+				t.data, err = takePending(p, accepted, t.client)
+				queue, failed = append(queue, t), errors.Join(failed, err)
+			}
+			abort(accepted)
+		}
+		return failed
+	})
+	// Whatever was taken out goes back, even after a failure. Outsiders may have taken the places meanwhile.
+	err = errors.Join(err, unix.Listen(fd, int(s.Backlog)+len(queue)))
+	for _, t := range queue {
+		if t.client == nil {
+			err = errors.Join(err, t.pending.redialClosed(c.sandbox.InitPID, t.data))
+			continue
+		}
+		t.client.Phase, t.pending.Client = TCPSocket_PENDING, t.client.id
+		err = errors.Join(err, t.client.borrow(func(fd int) error {
+			return nonblocking(fd, func() error { return t.pending.redial(fd, t.client.Family, t.data) })
+		}))
+	}
+	err = errors.Join(err, unix.Listen(fd, int(s.Backlog)))
+	for _, t := range queue {
+		if err == nil {
+			t.pending.UnreadBlob, err = c.saveBytes(t.data)
+			s.Pending = append(s.Pending, t.pending)
+		}
+	}
+	return err
+}
+
+// route is the client's.
+func (p *TCPSocket_Pending) route() route {
+	return route{parseAddress(p.Remote), parseAddress(p.Local)}
+}
+
+func (c *Capture) pendingAreInside(s *tcpSocket, byRoute map[route]*tcpSocket) (bool, error) {
+	const states = 1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_CLOSE_WAIT
+	answers, err := c.diagnose(tcpRequest(s.Family, states, route{local: s.route.local}), true)
+	if err != nil {
+		return false, err
+	}
+	var inside, outside int
+	for _, answer := range answers {
+		entry := parseTCPEntry(answer)
+		if entry.held || entry.route.local.Port() != s.route.local.Port() {
+			continue
+		}
+		if byRoute[entry.route.reverse()] != nil {
+			inside++
+			continue
+		}
+		client, err := c.findTCP(entry.route.reverse())
+		if err != nil {
+			return false, err
+		}
+		if entry.route.remote.Addr().IsLoopback() && (client == nil || !client.held) {
+			inside++ // and closed
+		} else {
+			outside++
+		}
+	}
+	if inside > 0 && outside > 0 {
+		return false, notNow("a TCP listener with connections waiting from both inside and outside")
+	}
+	if inside > 0 && slices.ContainsFunc(c.tcp, func(o *tcpSocket) bool { return o.Phase == TCPSocket_CONNECTING }) {
+		return false, notNow("a TCP listener whose queue has overflowed")
+	}
+	return outside == 0, nil
+}
+
+func takePending(p *TCPSocket_Pending, accepted int, client *tcpSocket) (data []byte, err error) {
+	if p.Finished = client == nil || client.SentFin; client == nil && !hasReceivedFin(accepted) {
+		err = pullRest(accepted)
+	}
+	data, _, failed := unread(accepted, client)
+	return data, errors.Join(err, failed)
+}
+
+// abort closes a socket with a reset.
+func abort(fd int) {
+	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	unix.Close(fd)
+}
+
+// redial connects a socket that does not block, from the client's port, and sends the data.
+func (p *TCPSocket_Pending) redial(fd int, family int32, data []byte) error {
+	r := p.route()
+	_ = sockcall(unix.SYS_CONNECT, fd, make([]byte, unix.SizeofSockaddrInet4)) // AF_UNSPEC ends any old connection
+	_, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)              // and this forgets its reset
+	err := inRepair(fd, func() error { return sockcall(unix.SYS_BIND, fd, rawAddress(family, r.local)) })
+	if err != nil && !errors.Is(err, unix.EINVAL) { // it may still be bound
+		return fmt.Errorf("binding to %v: %w", r.local, err)
+	}
+	await(func() bool {
+		err = sockcall(unix.SYS_CONNECT, fd, rawAddress(family, r.remote))
+		return err != unix.EINPROGRESS && err != unix.EALREADY && err != unix.EADDRNOTAVAIL
+	})
+	if err != nil {
+		return fmt.Errorf("connecting to %v: %w", r.remote, err)
+	}
+	defer widen(fd).set(fd)
+	if err := writeAll(fd, data); err != nil || !p.Finished {
+		return err
+	}
+	return unix.Shutdown(fd, unix.SHUT_WR)
+}
+
+// redialClosed is redial for a client that has been closed.
+func (p *TCPSocket_Pending) redialClosed(initPID int, data []byte) error {
+	family := familyOf(p.route().local)
+	fd, err := socketIn(initPID, int(family), unix.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	return p.redial(fd, family, data)
+}
+
+func (r *Restorer) restorePending(p *TCPSocket_Pending) {
+	data, err := r.loadBytes(p.UnreadBlob)
+	r.fail(err)
+	if p.Client == 0 {
+		r.do(func() error { return p.redialClosed(r.initPID, data) })
+		return
+	}
+	r.borrow(r.FD(p.Client), func(fd int) error { return p.redial(fd, r.file(p.Client).GetTcp().Family, data) })
+}

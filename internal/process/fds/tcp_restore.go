@@ -1,0 +1,205 @@
+package fds
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+)
+
+func (r *Restorer) openTCP() {
+	each := func(f func(slot int, s *TCPSocket), phases ...TCPSocket_Phase) {
+		for slot, file := range r.files {
+			for _, phase := range phases {
+				if s := file.GetTcp(); s != nil && s.Phase == phase {
+					f(slot, s)
+				}
+			}
+		}
+	}
+	for slot, file := range r.files {
+		if s := file.GetTcp(); s != nil {
+			r.keep(r.socket(s.Family, unix.SOCK_STREAM, 0), slot)
+			if s.Phase != TCPSocket_CONNECTED && s.Phase != TCPSocket_RESET && s.Phase != TCPSocket_REFUSED {
+				r.setOptions(slot, s.Options)
+			}
+		}
+	}
+	// Nothing listens yet.
+	each(func(slot int, s *TCPSocket) {
+		nowhere := rawAddress(s.Family, netip.AddrPortFrom(loopback4, 1))
+		r.call(unix.SYS_CONNECT, slot, nowhere, len(nowhere)).MayFail()
+	}, TCPSocket_REFUSED)
+	// Sockets can share a port only until one of them listens. Those in repair mode can at any time.
+	each(func(slot int, s *TCPSocket) { r.bindInet(slot, s.Local) }, TCPSocket_IDLE, TCPSocket_LISTENING)
+	each(func(slot int, s *TCPSocket) {
+		r.call(unix.SYS_LISTEN, slot, int(s.Backlog)+len(s.Pending)).Label("listening on " + parseAddress(s.Local).String())
+	}, TCPSocket_LISTENING)
+	each(func(slot int, s *TCPSocket) {
+		for _, pending := range s.Pending {
+			r.restorePending(pending)
+		}
+		if len(s.Pending) > 0 {
+			r.call(unix.SYS_LISTEN, slot, s.Backlog)
+		}
+	}, TCPSocket_LISTENING)
+	each(r.reconnect, TCPSocket_CONNECTED, TCPSocket_RESET)
+	each(func(slot int, s *TCPSocket) {
+		r.call(unix.SYS_CONNECT, slot, s.Remote, len(s.Remote)).MayFail() // it is in progress
+	}, TCPSocket_CONNECTING)
+	each(func(slot int, s *TCPSocket) {
+		for _, o := range s.Options {
+			// Too late for a socket that is bound, and by then it has no more effect.
+			if o.Level != unix.SOL_IPV6 || o.Name != unix.IPV6_V6ONLY {
+				r.setOptions(slot, []*Option{o})
+			}
+		}
+	}, TCPSocket_CONNECTED, TCPSocket_RESET, TCPSocket_REFUSED)
+}
+
+// A tcpEnd is one end of a connection that is being made again.
+type tcpEnd struct {
+	*TCPSocket
+	fd     int
+	unread []byte
+}
+
+// reconnect restores a connection, with a stand-in for the other end if no process held it.
+func (r *Restorer) reconnect(slot int, s *TCPSocket) {
+	if s.Peer != 0 && r.FD(s.Peer) < slot {
+		return // done from the other end
+	}
+	r.borrow(slot, func(fd int) error {
+		way := route{parseAddress(s.Local), parseAddress(s.Remote)}
+		if !way.local.Addr().IsLoopback() || !way.remote.Addr().IsLoopback() || way.local.Port() == 0 {
+			way = standInRoute(way, slot)
+		}
+		a := &tcpEnd{TCPSocket: s, fd: fd}
+		if s.Peer != 0 {
+			return borrow(r.initPID, r.FD(s.Peer), func(other int) error {
+				return r.join(a, &tcpEnd{TCPSocket: r.file(s.Peer).GetTcp(), fd: other}, way)
+			})
+		}
+		family := familyOf(way.remote)
+		other, err := socketIn(r.initPID, int(family), unix.SOCK_STREAM, 0)
+		if err != nil {
+			return err
+		}
+		if s.Phase == TCPSocket_RESET {
+			defer abort(other)
+		} else {
+			defer unix.Close(other)
+		}
+		return r.join(a, &tcpEnd{TCPSocket: &TCPSocket{Family: family, SentFin: s.Phase != TCPSocket_RESET}, fd: other}, way)
+	})
+}
+
+// standInRoute replaces addresses that this jail may not have with loopback ones that nothing else uses.
+func standInRoute(old route, n int) route {
+	unused := netip.AddrFrom4([4]byte{127, 128 | byte(n>>16), byte(n >> 8), byte(n)})
+	return route{netip.AddrPortFrom(unused, max(old.local.Port(), 1)), netip.AddrPortFrom(loopback4, max(old.remote.Port(), 1))}
+}
+
+// join connects two sockets without a handshake, which would need a listener, and sends their data in the
+// ordinary way.
+func (r *Restorer) join(a, b *tcpEnd, way route) (err error) {
+	ends := []*tcpEnd{a, b}
+	if way.local == way.remote {
+		ends, b = ends[:1], a // connected to itself
+	}
+	for _, end := range ends {
+		if end.unread, err = r.loadBytes(end.UnreadBlob); err != nil {
+			return err
+		}
+		if end.InTransit > uint64(len(end.unread)) {
+			return fmt.Errorf("%w: more in transit than unread", ErrInvalid)
+		}
+		b := widen(end.fd)
+		if end.SendBuffer != 0 {
+			b.send, b.receive = int(end.SendBuffer), int(end.ReceiveBuffer)
+		}
+		defer b.set(end.fd)
+	}
+	other := map[*tcpEnd]*tcpEnd{a: b, b: a}
+	for _, end := range ends {
+		if err := end.establish(way, other[end]); err != nil {
+			return fmt.Errorf("connecting %v to %v: %w", way.local, way.remote, err)
+		}
+		way = way.reverse()
+	}
+	for _, end := range ends {
+		if err := end.deliver(other[end]); err != nil {
+			return err
+		}
+	}
+	for _, end := range ends {
+		if err := end.send(other[end]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *tcpEnd) received() int { return len(e.unread) - int(e.InTransit) }
+
+// window is what the end offers at first: enough for what it had received.
+func (e *tcpEnd) window() int {
+	if e.InTransit > 0 {
+		return e.received()
+	}
+	return e.received() + 32<<10
+}
+
+func (e *tcpEnd) establish(way route, peer *tcpEnd) error {
+	const (
+		start   = 1 << 20 // the first sequence number, either way
+		segment = 65476   // what fits in a packet on loopback
+		scale   = 10
+	)
+	set := func(name int, value []byte) error {
+		return unix.SetsockoptString(e.fd, unix.SOL_TCP, name, string(value))
+	}
+	return inRepair(e.fd, func() error {
+		return errors.Join(
+			set(unix.TCP_REPAIR_QUEUE, ints(sendQueue)), set(unix.TCP_QUEUE_SEQ, ints(start)),
+			set(unix.TCP_REPAIR_QUEUE, ints(receiveQueue)), set(unix.TCP_QUEUE_SEQ, ints(start)),
+			set(unix.TCP_REPAIR_QUEUE, ints(noQueue)),
+			sockcall(unix.SYS_BIND, e.fd, rawAddress(e.Family, way.local)),
+			sockcall(unix.SYS_CONNECT, e.fd, rawAddress(e.Family, way.remote)),
+			set(unix.TCP_REPAIR_OPTIONS, ints(unix.TCPOPT_MAXSEG, segment, unix.TCPOPT_WINDOW, scale|scale<<16, unix.TCPOPT_SACK_PERMITTED, 0)),
+			set(unix.TCP_REPAIR_WINDOW, ints(start, peer.window(), max(peer.window(), 2*segment), e.window(), start)))
+	})
+}
+
+// deliver sends what the peer had received, and waits until it has again.
+func (e *tcpEnd) deliver(peer *tcpEnd) error {
+	if err := writeAll(e.fd, peer.unread[:peer.received()]); err != nil {
+		return err
+	}
+	arrived := await(func() bool {
+		size, _ := ioctlInt(peer.fd, unix.SIOCINQ)
+		if size < peer.received() {
+			_ = unix.SetsockoptInt(peer.fd, unix.SOL_TCP, unix.TCP_QUICKACK, 1) // or the sender waits for a delayed one
+		}
+		return size >= peer.received()
+	})
+	if !arrived {
+		return errors.New("data does not cross a restored TCP connection")
+	}
+	return nil
+}
+
+// send queues the rest. The peer's buffer is first given its old size, so that a backlog stays with the sender and
+// does not grow with every restore.
+func (e *tcpEnd) send(peer *tcpEnd) error {
+	if peer.InTransit > 0 {
+		b := readBuffers(peer.fd)
+		b.receive = int(peer.ReceiveBuffer)
+		b.set(peer.fd)
+	}
+	if err := writeAll(e.fd, peer.unread[peer.received():]); err != nil || !e.SentFin {
+		return err
+	}
+	return unix.Shutdown(e.fd, unix.SHUT_WR)
+}

@@ -1,0 +1,137 @@
+package fds
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A terminal's queues cannot be peeked at, so capture empties them and fills them again, as restore does.
+
+const (
+	// lineBuffer is what the line discipline holds. More input waits before it, not yet echoed or edited.
+	lineBuffer = 4095
+
+	// Offsets in struct termios2.
+	inputFlags, outputFlags, localFlags, controlChars = 0, 4, 12, 17
+
+	endOfFile, literalNext = 4, 22 // ^D and ^V
+)
+
+func (t *Terminal) canonical() bool { return le.Uint32(t.Termios[localFlags:])&unix.ICANON != 0 }
+
+// quiet makes the terminal pass bytes as they are. If it is canonical, only newline, ^D and ^V are special.
+func (t *Terminal) quiet(slave int, canonical bool) error {
+	mode := slices.Clone(t.Termios)
+	le.PutUint32(mode[inputFlags:], 0)
+	le.PutUint32(mode[outputFlags:], 0)
+	le.PutUint32(mode[localFlags:], 0)
+	chars := mode[controlChars:][:19]
+	clear(chars)
+	if chars[unix.VMIN] = 1; canonical {
+		le.PutUint32(mode[localFlags:], unix.ICANON|unix.IEXTEN)
+		chars[unix.VEOF], chars[unix.VLNEXT] = endOfFile, literalNext
+	}
+	return ioctl(slave, unix.TCSETS2, mode)
+}
+
+func (t *Terminal) saveQueues(master, slave int) error {
+	waiting, _ := ioctlInt(master, unix.TIOCINQ)
+	if ready(slave)&unix.POLLOUT == 0 && waiting < lineBuffer {
+		return notNow("a terminal whose output is suspended")
+	}
+	return nonblocking(master, func() error {
+		return nonblocking(slave, func() (err error) {
+			if t.PacketMode {
+				if err := ioctl(master, unix.TIOCPKT, ints(0)); err != nil {
+					return err
+				}
+				defer func() { err = errors.Join(err, ioctl(master, unix.TIOCPKT, ints(1))) }()
+			}
+			// Whatever was taken out goes back, even after a failure.
+			return errors.Join(t.drainQueues(master, slave), t.fillQueues(master, slave))
+		})
+	})
+}
+
+func (t *Terminal) drainQueues(master, slave int) error {
+	if t.canonical() {
+		if err := t.quiet(slave, true); err != nil {
+			return err
+		}
+		t.Lines = drain(slave)
+	}
+	if err := t.quiet(slave, false); err != nil {
+		return err
+	}
+	t.Input, t.Output = slices.Concat(drain(slave)...), slices.Concat(drain(master)...)
+	return nil
+}
+
+// drain reads until it would have to wait. An empty piece is an end of file that was typed.
+func drain(fd int) (pieces [][]byte) {
+	buf := make([]byte, lineBuffer+1)
+	for ready(fd)&unix.POLLIN != 0 {
+		n, err := unix.Read(fd, buf)
+		if err == unix.EINTR {
+			continue
+		} else if err != nil {
+			break
+		}
+		pieces = append(pieces, slices.Clone(buf[:n]))
+	}
+	return pieces
+}
+
+// fillQueues leaves the terminal in its proper mode. Neither descriptor may block.
+func (t *Terminal) fillQueues(master, slave int) error {
+	if len(t.Lines)+len(t.Input)+len(t.Output) == 0 {
+		return ioctl(slave, unix.TCSETS2, t.Termios)
+	}
+	err := errors.Join(t.quiet(slave, t.canonical()), writeAll(slave, t.Output))
+
+	// A write to the master is processed later, perhaps after the mode has changed. TIOCSTI is processed at once.
+	var overflow []byte
+	room := lineBuffer
+	press := func(keys ...byte) {
+		for _, key := range keys {
+			err = errors.Join(err, ioctl(slave, unix.TIOCSTI, []byte{key}))
+		}
+	}
+	for i, piece := range append(slices.Clone(t.Lines), t.Input) {
+		isLine := i < len(t.Lines)
+		newline := isLine && len(piece) > 0 && piece[len(piece)-1] == '\n'
+		if isLine && !newline {
+			piece = append(slices.Clone(piece), endOfFile)
+		}
+		for j, key := range piece {
+			switch room--; {
+			case room < 0 || err != nil:
+				overflow = append(overflow, key)
+			case !t.canonical() || isLine && j == len(piece)-1:
+				press(key)
+			default:
+				press(literalNext, key)
+			}
+		}
+	}
+	return errors.Join(err, ioctl(slave, unix.TCSETS2, t.Termios), writeAll(master, overflow))
+}
+
+// writeAll writes to a descriptor that does not block, and waits a little if the kernel has yet to make room.
+func writeAll(fd int, data []byte) error {
+	for deadline := time.Now().Add(patience); len(data) > 0; {
+		n, err := unix.Write(fd, data)
+		if err == nil {
+			data = data[n:]
+		} else if err != unix.EAGAIN && err != unix.EINTR || time.Now().After(deadline) {
+			return fmt.Errorf("queueing %d bytes: %w", len(data), err)
+		} else {
+			time.Sleep(100 * time.Microsecond)
+		}
+	}
+	return nil
+}

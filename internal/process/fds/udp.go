@@ -1,0 +1,134 @@
+package fds
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+func captureUDP(d *description, fd int, k socketKind) (err error) {
+	s := &UDPSocket{Family: int32(k.family), Local: sockname(unix.SYS_GETSOCKNAME, fd), Remote: sockname(unix.SYS_GETPEERNAME, fd)}
+	d.file.Kind = &File_Udp{s}
+	if s.Options, err = captureOptions(fd, k); err != nil {
+		return err
+	}
+	if corked, _ := ioctlInt(fd, unix.SIOCOUTQ); corked > 0 {
+		return notNow("a UDP datagram that is half written")
+	}
+	events := ready(fd)
+	if events&unix.POLLRDHUP != 0 {
+		s.Shutdown = shutReceive
+		if events&unix.POLLHUP != 0 {
+			s.Shutdown |= shutSend
+		}
+	}
+	if events&unix.POLLERR != 0 {
+		// Peeking would report the error, and so clear it.
+		if events&unix.POLLIN != 0 {
+			return notNow("a UDP socket with both data and an error to report")
+		}
+		s.Refused = parseAddress(s.Remote).Addr().IsLoopback()
+	}
+	if events&unix.POLLIN == 0 {
+		return nil
+	}
+	return withPeekOffset(fd, func(seek func(int) error) error {
+		buf := make([]byte, 64<<10)
+		for err := seek(0); err == nil; {
+			n, from, _, _, err := recvmsg(fd, buf, nil, unix.MSG_PEEK)
+			if err == unix.EAGAIN || err == nil && len(from) == 0 {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			s.Queue = append(s.Queue, &Packet{Data: slices.Clone(buf[:n]), From: from})
+		}
+		return refuse("a UDP queue, on a kernel that cannot peek at one")
+	})
+}
+
+func (r *Restorer) openUDP() {
+	// An error is provoked again, before anything can be listening.
+	for _, refused := range []bool{true, false} {
+		for slot, file := range r.files {
+			if s := file.GetUdp(); s != nil && s.Refused == refused {
+				r.openUDPSocket(slot, s)
+			}
+		}
+	}
+}
+
+func (r *Restorer) openUDPSocket(slot int, s *UDPSocket) {
+	r.keep(r.socket(s.Family, unix.SOCK_DGRAM, 0), slot)
+	r.setOptions(slot, s.Options)
+	r.bindInet(slot, s.Local)
+	if len(s.Queue) > 0 {
+		r.borrow(slot, func(fd int) error {
+			defer widen(fd).set(fd)
+			for _, packet := range s.Queue {
+				if err := r.inject(packet, parseAddress(s.Local)); err != nil {
+					return fmt.Errorf("filling a UDP socket: %w", err)
+				}
+			}
+			return nil
+		})
+	}
+	if s.Remote != nil {
+		if call := r.call(unix.SYS_CONNECT, slot, s.Remote, len(s.Remote)); !parseAddress(s.Remote).Addr().IsLoopback() {
+			call.MayFail() // there may be no way out any more
+		}
+	}
+	if s.Refused {
+		r.call(unix.SYS_SENDTO, slot, nil, 0, 0, nil, 0)
+	}
+	r.shutdown(slot, s.Shutdown)
+}
+
+// inject delivers a datagram from its old sender, which may be gone or outside, through a raw socket.
+func (r *Restorer) inject(packet *Packet, to netip.AddrPort) error {
+	const headerSize, checksumOffset = 8, 6
+	from := parseAddress(packet.From)
+	family := familyOf(from)
+	fd, err := socketIn(r.initPID, int(family), unix.SOCK_RAW, unix.IPPROTO_UDP)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	target := to.Addr()
+	if family == unix.AF_INET {
+		err = unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_TRANSPARENT, 1)
+		if target.IsUnspecified() {
+			target = loopback4
+		}
+	} else {
+		err = errors.Join(unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_CHECKSUM, checksumOffset),
+			unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_TRANSPARENT, 1))
+		if target.IsUnspecified() {
+			target = netip.IPv6Loopback()
+		}
+	}
+	if err != nil || !target.IsLoopback() {
+		return err // what came by the way out is lost, as any datagram may be
+	}
+	var header []byte
+	for _, field := range []uint16{from.Port(), to.Port(), uint16(headerSize + len(packet.Data)), 0} {
+		header = binary.BigEndian.AppendUint16(header, field)
+	}
+	return errors.Join(
+		sockcall(unix.SYS_BIND, fd, rawAddress(family, netip.AddrPortFrom(from.Addr(), 0))),
+		sockcall(unix.SYS_CONNECT, fd, rawAddress(family, netip.AddrPortFrom(target, 0))),
+		writeAll(fd, append(header, packet.Data...)))
+}
+
+// The bits of the kernel's sk_shutdown, which are one more than the argument of shutdown.
+const shutReceive, shutSend = 1, 2
+
+func (r *Restorer) shutdown(slot int, bits uint32) {
+	if bits != 0 {
+		r.call(unix.SYS_SHUTDOWN, slot, bits-1).MayFail() // it takes effect even on a socket that is not connected
+	}
+}

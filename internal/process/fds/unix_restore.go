@@ -1,0 +1,269 @@
+package fds
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/tracee"
+)
+
+// unixRestore is the state of restoring all Unix sockets.
+type unixRestore struct {
+	*Restorer
+	peers  map[int]int    // the slot of each socket's peer, or of the stand-in for one that has closed
+	nodes  map[int]int    // for each socket that is bound to a path, a slot with an O_PATH of its file
+	named  map[string]int // datagram sockets by name
+	closed []int          // the stand-ins
+}
+
+func (r *Restorer) openUnix() {
+	if !slices.ContainsFunc(r.state.Files, func(f *File) bool { return f.GetUnix() != nil }) {
+		return
+	}
+	u := &unixRestore{Restorer: r, peers: map[int]int{}, nodes: map[int]int{}, named: map[string]int{}}
+	// Connections come before binding, since the listeners that stand in for the real ones need the same names.
+	// Queues come after every socket exists, since any may be in flight.
+	for _, step := range []func(int, *UnixSocket){u.create, u.join, u.bind, u.connect, u.fill, u.settle} {
+		for slot, file := range r.files {
+			if s := file.GetUnix(); s != nil {
+				step(slot, s)
+			}
+		}
+	}
+	for _, slot := range u.closed {
+		u.discard(slot)
+	}
+}
+
+func (u *unixRestore) create(slot int, s *UnixSocket) {
+	u.keep(u.socket(unix.AF_UNIX, s.Type, 0), slot)
+	if s.Peer != 0 {
+		u.peers[slot] = u.FD(s.Peer)
+	}
+}
+
+// as makes calls from the process, and with the ids, that a peer is to see.
+func (u *unixRestore) as(cred *Credentials, calls func()) {
+	u.in(cred.GetPid())
+	if cred.GetUid() == 0 && cred.GetGid() == 0 {
+		calls()
+		return
+	}
+	if u.task == u.init && len(u.state.Tables) > 0 {
+		u.in(u.state.Tables[0].Pid) // changing ids would clear settings of init's
+	}
+	u.call(unix.SYS_SETRESGID, -1, cred.Gid, -1)
+	u.call(unix.SYS_SETRESUID, -1, cred.Uid, -1)
+	calls()
+	u.call(unix.SYS_SETRESUID, -1, 0, -1)
+	u.call(unix.SYS_SETRESGID, -1, 0, -1)
+}
+
+// join makes the connections in which each side has the other as its peer, or had until it closed.
+func (u *unixRestore) join(slot int, s *UnixSocket) {
+	if s.Phase != UnixSocket_CONNECTED {
+		return
+	}
+	other, peer := u.peers[slot], &UnixSocket{Type: s.Type, Name: s.PeerName}
+	if s.Peer != 0 {
+		if peer = u.file(s.Peer).GetUnix(); other <= slot || u.FD(peer.Peer) != slot {
+			return
+		}
+	} else {
+		other = u.hold(u.socket(unix.AF_UNIX, s.Type, 0))
+		u.peers[slot], u.closed = other, append(u.closed, other)
+	}
+	if s.Type == unix.SOCK_DGRAM || s.Name == nil && peer.Name == nil {
+		var pair tracee.Buffer
+		u.as(s.PeerCredentials, func() {
+			pair = u.batch.Out(8)
+			u.call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, s.Type|unix.SOCK_NONBLOCK, 0, pair)
+		})
+		u.keep(pair.Load32(0), slot)
+		u.keep(pair.Load32(4), other)
+		return
+	}
+	client, server, clientSlot, serverSlot := s, peer, slot, other
+	if s.Name != nil && !s.Bound {
+		client, server, clientSlot, serverSlot = peer, s, other, slot
+	}
+	listener := u.hold(u.socket(unix.AF_UNIX, s.Type, 0))
+	u.bindName(listener, server.Name, nil)
+	u.as(client.PeerCredentials, func() { u.call(unix.SYS_LISTEN, listener, 1) })
+	u.dial(clientSlot, listener, server.Name, server.PeerCredentials)
+	u.keep(u.call(unix.SYS_ACCEPT4, listener, nil, nil, unix.SOCK_NONBLOCK), serverSlot)
+	u.discard(listener)
+	if s.Peer == 0 && client == peer && peer.Name != nil {
+		u.bindName(other, peer.Name, nil)
+	}
+}
+
+func (u *unixRestore) discard(slot int) {
+	u.dropNode(slot)
+	u.release(slot)
+}
+
+func (u *unixRestore) dropNode(slot int) {
+	if node, ok := u.nodes[slot]; ok {
+		u.release(node)
+		delete(u.nodes, slot)
+	}
+}
+
+func unixAddress(name []byte) []byte { return append(le.AppendUint16(nil, unix.AF_UNIX), name...) }
+
+// address reaches a bound socket, even if its file has been unlinked.
+func (u *unixRestore) address(slot int, name []byte) []byte {
+	if node, ok := u.nodes[slot]; ok {
+		name = []byte(slotPath(node))
+	}
+	return unixAddress(name)
+}
+
+func (u *unixRestore) dial(slot, to int, name []byte, cred *Credentials) {
+	addr := u.address(to, name)
+	u.as(cred, func() { u.call(unix.SYS_CONNECT, slot, addr, len(addr)).Label("connecting to " + string(name)) })
+}
+
+func (u *unixRestore) bind(slot int, s *UnixSocket) {
+	if s.Bound {
+		u.bindName(slot, s.Name, s.Path)
+		if s.Type == unix.SOCK_DGRAM {
+			u.named[string(s.Name)] = slot
+		}
+	}
+	if s.Phase == UnixSocket_LISTENING {
+		u.as(s.PeerCredentials, func() { u.call(unix.SYS_LISTEN, slot, int(s.Backlog)+len(s.Pending)) })
+	}
+}
+
+// bindName gives a socket its name, and puts its file at path, or nowhere. The name need not lead there any more,
+// if it ever did from here, and something else may have it now. So it is bound inside a workshop that stands in
+// for the root, and the file is then moved over the old one.
+func (u *unixRestore) bindName(slot int, name, path []byte) {
+	addr := unixAddress(name)
+	if !isPathName(name) {
+		u.call(unix.SYS_BIND, slot, addr, len(addr)).Label("binding an abstract name")
+		return
+	}
+	u.in(1)
+	w := u.openWorkshop(parent(cmp.Or(string(path), "/")))
+	root, cwd := u.hold(u.call(unix.SYS_OPEN, "/", unix.O_PATH)), u.hold(u.call(unix.SYS_OPEN, ".", unix.O_PATH))
+	u.call(unix.SYS_FCHDIR, w.dir)
+	u.call(unix.SYS_CHROOT, ".")
+	var parents []string
+	for i, c := range name {
+		if c == '/' && i > 0 {
+			parents = append(parents, string(name[:i]))
+			u.call(unix.SYS_MKDIR, string(name[:i]), 0o777).MayFail() // "." and the like exist
+		}
+	}
+	u.call(unix.SYS_BIND, slot, addr, len(addr)).Label("binding to " + string(name))
+	u.nodes[slot] = u.hold(u.call(unix.SYS_OPEN, string(name), unix.O_PATH))
+	u.call(unix.SYS_CHMOD, string(name), 0o777)
+	if len(path) > 0 {
+		base := string(path[bytes.LastIndexByte(path, '/')+1:])
+		u.call(unix.SYS_RENAMEAT, unix.AT_FDCWD, string(name), w.parent, base).Label("replacing " + string(path))
+	} else {
+		u.call(unix.SYS_UNLINK, string(name))
+	}
+	for _, dir := range slices.Backward(parents) {
+		u.call(unix.SYS_RMDIR, strings.TrimRight(dir, "/")).MayFail()
+	}
+	u.call(unix.SYS_FCHDIR, root)
+	u.call(unix.SYS_CHROOT, ".")
+	u.call(unix.SYS_FCHDIR, cwd)
+	u.release(root, cwd)
+	u.closeWorkshop(w)
+}
+
+// connect makes the one-sided connections: those that wait to be accepted, and those of datagram sockets.
+func (u *unixRestore) connect(slot int, s *UnixSocket) {
+	for _, id := range s.Pending {
+		u.dial(u.FD(id), slot, s.Name, u.file(id).GetUnix().OwnCredentials)
+	}
+	if len(s.Pending) > 0 {
+		u.as(s.PeerCredentials, func() { u.call(unix.SYS_LISTEN, slot, s.Backlog) })
+	}
+	if s.Type == unix.SOCK_DGRAM && s.Peer != 0 {
+		if peer := u.file(s.Peer).GetUnix(); u.FD(peer.Peer) != slot || u.FD(s.Peer) == slot {
+			u.dial(slot, u.FD(s.Peer), peer.Name, nil)
+		}
+	}
+}
+
+// fill sends a socket what was in its queue.
+func (u *unixRestore) fill(slot int, s *UnixSocket) {
+	sender, connected := u.peers[slot]
+	switch {
+	case len(s.Queue) == 0:
+	case connected && (s.Peer == 0 || u.peers[sender] == slot):
+		u.send(sender, nil, s.Queue)
+	case connected:
+		u.send(sender, u.address(slot, s.Name), s.Queue)
+	default:
+		for _, packet := range s.Queue {
+			u.sendDatagram(slot, s, packet)
+		}
+	}
+}
+
+// sendDatagram sends from the socket that has the sender's name, or from one that borrows it.
+func (u *unixRestore) sendDatagram(slot int, s *UnixSocket, packet *Packet) {
+	sender, exists := u.named[string(packet.From)]
+	if !exists {
+		sender = u.hold(u.socket(unix.AF_UNIX, unix.SOCK_DGRAM, 0))
+		defer u.discard(sender)
+		if packet.From != nil {
+			u.bindName(sender, packet.From, nil)
+		}
+	}
+	u.send(sender, u.address(slot, s.Name), []*Packet{packet})
+}
+
+func (u *unixRestore) send(sender int, to []byte, packets []*Packet) {
+	// The daemon lifts the sender's limit, which the program may have raised, or met with data in larger pieces.
+	var old buffers
+	u.borrow(sender, func(fd int) error { old = widen(fd); return nil })
+	for _, packet := range packets {
+		var control []byte
+		if len(packet.Rights) > 0 {
+			var slots []int
+			for _, id := range packet.Rights {
+				slots = append(slots, u.FD(id))
+			}
+			control = unix.UnixRights(slots...)
+		}
+		if cred := packet.Credentials; cred != nil {
+			pid := cred.Pid
+			if u.tables[pid] == nil {
+				pid = 1
+			}
+			control = append(control, unix.UnixCredentials(&unix.Ucred{Pid: pid, Uid: cred.Uid, Gid: cred.Gid})...)
+		}
+		b := u.batch
+		header := b.Words(0, uint64(len(to)), 0, 1, 0, uint64(len(control)), 0).
+			Point(16, b.Words(0, uint64(len(packet.Data))).Point(0, b.Bytes(packet.Data))).Point(32, b.Bytes(control))
+		if to != nil {
+			header.Point(0, b.Bytes(to))
+		}
+		u.call(unix.SYS_SENDMSG, sender, header, unix.MSG_NOSIGNAL).Label("filling a Unix socket")
+	}
+	u.borrow(sender, func(fd int) error { old.set(fd); return nil })
+}
+
+func (u *unixRestore) settle(slot int, s *UnixSocket) {
+	if s.Aborted && s.Peer == 0 {
+		u.call(unix.SYS_SENDTO, slot, []byte{0}, 1, unix.MSG_NOSIGNAL, nil, 0).MayFail() // for the stand-in to leave unread
+	}
+	u.setOptions(slot, s.Options)
+	u.shutdown(slot, s.Shutdown)
+	if node, ok := u.nodes[slot]; ok {
+		u.setAttributes(node, s.Attributes)
+		u.dropNode(slot)
+	}
+}

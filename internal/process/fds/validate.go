@@ -1,0 +1,98 @@
+package fds
+
+import "fmt"
+
+const (
+	maxDescriptor = 1 << 20
+	maxTerminal   = 4096
+)
+
+// validate checks every reference in a State, so that the rest of restore can follow them. Values are left to the
+// kernel, which gets them from a task of the sandbox.
+func validate(s *State, blobs int) (err error) {
+	check := func(ok bool, what string) {
+		if !ok && err == nil {
+			err = fmt.Errorf("%w: %s", ErrInvalid, what)
+		}
+	}
+	file := func(id ID) *File {
+		if id == 0 || int(id) > len(s.Files) {
+			check(false, "no such description")
+			return nil
+		}
+		return s.Files[id-1]
+	}
+	blob := func(n uint32) { check(int(n) <= blobs, "no such blob") }
+	if s.GetVersion() != version {
+		return fmt.Errorf("%w: version %d", ErrInvalid, s.GetVersion())
+	}
+	check(len(s.Files) < maxDescriptor, "too many descriptions")
+	for _, table := range s.Tables {
+		last := int32(-1)
+		for _, d := range table.Descriptors {
+			file(d.File)
+			check(last < d.Number && d.Number < maxDescriptor, "descriptors out of order")
+			last = d.Number
+		}
+	}
+	for _, end := range s.HostEnds {
+		// The daemon reads and writes these, so they must not be just any file.
+		f := file(end.File)
+		pipe, ok := f.GetKind().(*File_Pipe)
+		check(ok && int(pipe.Pipe) < len(s.Pipes) && s.Pipes[pipe.Pipe].Fifo == nil || f.GetTerminal().GetMaster(), "host end")
+	}
+	for _, ghost := range s.Ghosts {
+		blob(ghost.Blob)
+	}
+	for _, segment := range s.Segments {
+		blob(segment.Blob)
+	}
+	for _, t := range s.Terminals {
+		check(t.Index < maxTerminal && len(t.Termios) == termiosSize && len(t.Window) == windowSize, "terminal")
+	}
+	for _, f := range s.Files {
+		switch kind := f.Kind.(type) {
+		case nil:
+			check(false, "a description of an unknown kind")
+		case *File_Ghost:
+			check(int(kind.Ghost) < len(s.Ghosts), "no such unlinked file")
+		case *File_Pipe:
+			check(int(kind.Pipe) < len(s.Pipes), "no such pipe")
+		case *File_Segment:
+			check(int(kind.Segment) < len(s.Segments), "no such segment")
+		case *File_Terminal:
+			check(int(kind.Terminal.Terminal) < len(s.Terminals), "no such terminal")
+		case *File_Namespace:
+			check(isNamespace(kind.Namespace), "no such namespace")
+		case *File_Epoll:
+			for _, watch := range kind.Epoll.Watches {
+				file(watch.File)
+				check(watch.Number >= 0 && watch.Number < maxDescriptor, "epoll watch")
+			}
+		case *File_Inotify:
+			for _, watch := range kind.Inotify.Watches {
+				check(watch.File == 0 || file(watch.File) != nil, "inotify watch")
+			}
+		case *File_Unix:
+			u := kind.Unix
+			check(u.Peer == 0 || file(u.Peer).GetUnix() != nil, "Unix peer")
+			for _, id := range u.Pending {
+				check(file(id).GetUnix() != nil, "Unix client")
+			}
+			for _, packet := range u.Queue {
+				for _, id := range packet.Rights {
+					file(id)
+				}
+			}
+		case *File_Tcp:
+			t := kind.Tcp
+			blob(t.UnreadBlob)
+			check(t.Peer == 0 || file(t.Peer).GetTcp() != nil, "TCP peer")
+			for _, pending := range t.Pending {
+				blob(pending.UnreadBlob)
+				check(pending.Client == 0 || file(pending.Client).GetTcp() != nil, "TCP client")
+			}
+		}
+	}
+	return err
+}
