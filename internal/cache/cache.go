@@ -34,13 +34,13 @@ type Config struct {
 	ScratchDir    string // where scratch packs are read from
 	Store         blob.Store
 	MaxBytes      int64 // of Dir
-	MemoryBytes   int64 // of chunks and decoded nodes; half as much again holds what cannot go to Dir
+	MemoryBytes   int64 // of chunks and decoded nodes; as much again may go to peers, and half to what Dir cannot take
 	MaxStoreReads int   // at once
 }
 
 const (
 	defaultMaxBytes      = 16 << 30
-	defaultMemoryBytes   = 64 << 20
+	defaultMemoryBytes   = 32 << 20
 	defaultMaxStoreReads = 32
 
 	// decodedGrowth is about how much larger a node is in memory than as bytes.
@@ -205,25 +205,43 @@ func (c *Cache) readScratch(ref pack.Ref) ([]byte, error) {
 // Keep caches a whole pack that has just been written. It suits pack.NewUploader.
 func (c *Cache) Keep(id pack.ID, data []byte) { c.mirror.write(id, 0, data) }
 
-// Evict empties the cache but for the packs in keep. Their files go, and so does the page cache that held them.
-// Other processes' caches over the same directory keep what they have in memory.
-func (c *Cache) Evict(keep []pack.ID) error {
-	kept := make(map[pack.ID]bool, len(keep))
-	for _, id := range keep {
-		kept[id] = true
+// Eviction chooses packs to drop from a cache.
+type Eviction struct {
+	Only []pack.ID // all, if empty
+	Keep []pack.ID // even if in Only
+}
+
+// Matcher returns a function that reports whether a pack is to go.
+func (e Eviction) Matcher() func(pack.ID) bool {
+	goes := map[pack.ID]bool{}
+	for _, id := range e.Only {
+		goes[id] = true
 	}
-	c.flights.drop(kept)
+	for _, id := range e.Keep {
+		goes[id] = false
+	}
+	return func(id pack.ID) bool {
+		g, named := goes[id]
+		return g || !named && len(e.Only) == 0
+	}
+}
+
+// Evict drops packs. Their files go, and so does the page cache that held them.
+// Other processes' caches over the same directory keep what they have in memory.
+func (c *Cache) Evict(e Eviction) error {
+	goes := e.Matcher()
+	c.flights.drop(goes)
 	for k := range c.memory.Keys() {
-		if !kept[k.Pack] {
+		if goes(k.Pack) {
 			c.memory.Invalidate(k)
 		}
 	}
 	for b := range c.peers.blocks.Keys() {
-		if !kept[b.pack] {
+		if goes(b.pack) {
 			c.peers.blocks.Invalidate(b)
 		}
 	}
-	return c.mirror.evict(kept)
+	return c.mirror.evict(goes)
 }
 
 // Stats returns the counts so far.

@@ -209,13 +209,20 @@ func TestTrimKeepsWhatWasUsedLately(t *testing.T) {
 	}
 }
 
-func TestEvictLeavesOnlyWhatIsKept(t *testing.T) {
+func TestEvictDropsWhatItIsTold(t *testing.T) {
 	store, refs := fill(t, 130, pack.NewUploader)
 	c := must(New(Config{Dir: t.TempDir(), Store: store}))
 	ends := []pack.Ref{refs[0], refs[129]}
 	readAll(t, c, ends)
-	must(0, c.Evict([]pack.ID{refs[0].Pack}))
-	if readAll(t, c, ends); store.reads.Load() != 3 {
-		t.Errorf("%d reads, want 3", store.reads.Load())
+	first, both := []pack.ID{ends[0].Pack}, []pack.ID{ends[0].Pack, ends[1].Pack}
+	for _, step := range []struct {
+		Eviction
+		reads int64
+	}{{Eviction{}, 2}, {Eviction{Keep: first}, 1}, {Eviction{Only: first}, 1}, {Eviction{Only: first, Keep: both}, 0}} {
+		store.reads.Store(0)
+		must(0, c.Evict(step.Eviction))
+		if readAll(t, c, ends); store.reads.Load() != step.reads {
+			t.Errorf("%+v: %d reads", step, store.reads.Load())
+		}
 	}
 }

@@ -110,12 +110,12 @@ func (fs *flights) hold(f *flight) {
 	}
 }
 
-// drop makes every flight unfindable, but those of kept packs. Whoever waits for one still gets it.
-func (fs *flights) drop(kept map[pack.ID]bool) {
+// drop makes some packs' flights unfindable. Whoever waits for one still gets it.
+func (fs *flights) drop(goes func(pack.ID) bool) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	for id := range fs.byPack {
-		if !kept[id] {
+		if goes(id) {
 			delete(fs.byPack, id)
 		}
 	}

@@ -199,10 +199,10 @@ func (m *mirror) list() ([]pack.ID, error) {
 	return ids, err
 }
 
-func (m *mirror) evict(kept map[pack.ID]bool) error {
+func (m *mirror) evict(goes func(pack.ID) bool) error {
 	ids, err := m.list()
 	for _, id := range ids {
-		if kept[id] {
+		if !goes(id) {
 			continue
 		}
 		if e := os.Remove(m.path(id)); e != nil && !errors.Is(e, fs.ErrNotExist) {

@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/forkyard/forkyard/internal/cache"
 	"github.com/forkyard/forkyard/internal/chunk"
-	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -153,12 +153,12 @@ func (c *Client) release(s *share) {
 	}()
 }
 
-// Evict drops the page cache of all files that are not attached, and all that
-// the server has cached, except for the packs in keep.
-func (c *Client) Evict(ctx context.Context, keep ...pack.ID) error {
+// Evict drops the page cache of all files that are not attached, and the packs
+// that e chooses from the server's cache.
+func (c *Client) Evict(ctx context.Context, e cache.Eviction) error {
 	c.detaching.Lock()
 	c.detaching.Unlock() //nolint:staticcheck // only waits for those under way
-	return c.call(ctx, "Control.Evict", keep, &struct{}{})
+	return c.call(ctx, "Control.Evict", e, &struct{}{})
 }
 
 // Stats returns the server's counters.

@@ -2,7 +2,6 @@ package lazyfs
 
 import (
 	"github.com/forkyard/forkyard/internal/cache"
-	"github.com/forkyard/forkyard/internal/pack"
 )
 
 // Stats are the server's counters since it started, and its present size.
@@ -41,12 +40,12 @@ func (c *controller) Detach(target Target, _ *struct{}) error {
 	return nil
 }
 
-func (c *controller) Evict(keep []pack.ID, _ *struct{}) error {
+func (c *controller) Evict(e cache.Eviction, _ *struct{}) error {
 	for _, fs := range c.volumes {
 		fs.trim(0)
 	}
 	c.decoded.InvalidateAll()
-	return c.chunks.Evict(keep)
+	return c.chunks.Evict(e)
 }
 
 func (c *controller) Stats(_ struct{}, stats *Stats) error {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/cache"
 	"github.com/forkyard/forkyard/internal/chunk"
 	"github.com/forkyard/forkyard/internal/lazyfs"
 	"github.com/forkyard/forkyard/internal/lazyfs/lazyfstest"
@@ -92,7 +93,7 @@ func TestPageCacheIsSharedAndKept(t *testing.T) {
 	}
 
 	must(0, elsewhere.Close())
-	must(0, env.Files.Evict(t.Context()))
+	must(0, env.Files.Evict(t.Context(), cache.Eviction{}))
 	expect(t, must(env.Files.AttachBlob(t.Context(), b)).Path, data)
 	if reads(t, env) == before {
 		t.Error("Evict kept the page cache")
@@ -134,7 +135,7 @@ func TestClosedTreesAreForgotten(t *testing.T) {
 		must(os.ReadDir(a.Path))
 		must(0, a.Close())
 	}
-	must(0, env.Files.Evict(t.Context()))
+	must(0, env.Files.Evict(t.Context(), cache.Eviction{}))
 	// The kernel tells the server in its own time.
 	for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 		stats := must(env.Files.Stats(t.Context()))

@@ -62,8 +62,8 @@ func TestScratchPackLastsAsLongAsItsUsers(t *testing.T) {
 func TestFailedScratchWriteIsNeverForgotten(t *testing.T) {
 	w := must(OpenScratch(t.TempDir())).NewWriter()
 	must(w.Add(t.Context(), chunk.Hash{}, []byte("data")))
-	w.files[0].Close()
-	w.files[0] = must(os.OpenFile("/dev/full", os.O_WRONLY, 0))
+	w.file.Close()
+	w.file = must(os.OpenFile("/dev/full", os.O_WRONLY, 0))
 	if _, err := w.Add(t.Context(), chunk.Hash{}, []byte("more")); err == nil || w.Flush() == nil || w.Close() == nil {
 		t.Error("a full disk went unreported")
 	}

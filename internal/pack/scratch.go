@@ -86,8 +86,8 @@ type ScratchWriter struct {
 
 	mu    sync.Mutex
 	packs []ID
-	files []*os.File // of packs, until Flush
-	size  uint32     // of the last file
+	file  *os.File // of the last pack, until Flush
+	size  uint32   // of file
 	bytes int64
 	err   error
 }
@@ -102,40 +102,46 @@ func (w *ScratchWriter) Add(_ context.Context, _ chunk.Hash, data []byte) (Locat
 	if err := checkSize(data); err != nil {
 		return Location{}, err
 	}
-	f, loc, err := w.reserve(uint32(len(data)))
-	if err == nil {
-		_, err = f.WriteAt(data, int64(loc.Offset))
-	}
-	if err != nil {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		if w.err == nil {
-			w.err = fmt.Errorf("write scratch pack: %w", err)
-		}
-		return Location{}, w.err
-	}
-	return loc, nil
-}
-
-func (w *ScratchWriter) reserve(n uint32) (*os.File, Location, error) {
+	// The kernel takes writes to one file in turn anyway, and those who wait there spin.
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.err != nil {
-		return nil, Location{}, w.err
+		return Location{}, w.err
 	}
-	if len(w.files) == 0 || w.size+n > scratchPackSize {
+	loc, err := w.appendLocked(data)
+	if err != nil {
+		w.err = fmt.Errorf("write scratch pack: %w", err)
+	}
+	return loc, w.err
+}
+
+func (w *ScratchWriter) appendLocked(data []byte) (Location, error) {
+	if w.file == nil || int(w.size)+len(data) > scratchPackSize {
+		if err := w.closeFileLocked(); err != nil {
+			return Location{}, err
+		}
 		id := ID{w.upload, scratchBit | uint32(len(w.packs))}
 		f, err := os.OpenFile(w.scratch.path(id), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
-			return nil, Location{}, err
+			return Location{}, err
 		}
 		w.scratch.Hold([]ID{id})
-		w.packs, w.files, w.size = append(w.packs, id), append(w.files, f), 0
+		w.packs, w.file, w.size = append(w.packs, id), f, 0
 	}
-	loc := Location{Pack: w.packs[len(w.packs)-1], Offset: w.size, Length: n}
-	w.size += n
-	w.bytes += int64(n)
-	return w.files[len(w.files)-1], loc, nil
+	if _, err := w.file.Write(data); err != nil {
+		return Location{}, err
+	}
+	loc := Location{Pack: w.packs[len(w.packs)-1], Offset: w.size, Length: uint32(len(data))}
+	w.size += loc.Length
+	w.bytes += int64(len(data))
+	return loc, nil
+}
+
+func (w *ScratchWriter) closeFileLocked() (err error) {
+	if w.file != nil {
+		err, w.file = w.file.Close(), nil
+	}
+	return err
 }
 
 // Bytes returns how much has been written.
@@ -145,16 +151,13 @@ func (w *ScratchWriter) Bytes() int64 {
 	return w.bytes
 }
 
-// Flush closes the open files, and fails if any write has. No Add may be running; a later one starts a new pack.
+// Flush closes the open file, and fails if any write has. A later Add starts a new pack.
 func (w *ScratchWriter) Flush() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, f := range w.files {
-		if err := f.Close(); err != nil && w.err == nil {
-			w.err = fmt.Errorf("write scratch pack: %w", err)
-		}
+	if err := w.closeFileLocked(); err != nil && w.err == nil {
+		w.err = fmt.Errorf("write scratch pack: %w", err)
 	}
-	w.files = nil
 	return w.err
 }
 
