@@ -26,8 +26,8 @@ var ErrTooDeep = fmt.Errorf("directories are nested more than %d deep", MaxDepth
 // parts that have not changed. Nothing in it changes once that capture is over.
 type layer struct {
 	root    *dirState
-	linked  map[uint64]*linkedFile // files with several names, by upper inode
-	indexed map[uint64]*fileState  // copies of lower files with several names, by their number in the tree
+	inodes  map[uint64]*inode     // by upper inode; see trackedByInode
+	indexed map[uint64]*fileState // copies of lower files with several names, by their number in the tree
 	tree    snapshot.Tree
 	packs   []pack.ID
 }
@@ -62,7 +62,7 @@ type capture struct {
 	// reindexed says that some indexed file differs from the last capture's.
 	reindexed bool
 
-	nextMu sync.Mutex // guards next.linked
+	nextMu sync.Mutex // guards next.inodes
 	next   *layer
 }
 
@@ -77,7 +77,7 @@ func (d *Disk) Capture(ctx context.Context, sink pack.Sink) (snapshot.Tree, erro
 	if d.upper == nil {
 		return snapshot.Tree{}, ErrClosed
 	}
-	c := &capture{Disk: d, sink: sink, next: &layer{linked: make(map[uint64]*linkedFile)}}
+	c := &capture{Disk: d, sink: sink, next: &layer{inodes: make(map[uint64]*inode)}}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.fail(nil)
 	c.check(c.run())

@@ -209,7 +209,7 @@ func (c *capture) scanChildren(f *frame, old []child) ([]child, error) {
 		kind := st.Mode & unix.S_IFMT
 		switch {
 		case kind == unix.S_IFCHR && st.Rdev == 0:
-		case kind != unix.S_IFDIR && st.Nlink == 1 && was.file != nil && was.file.stamp.matches(&st):
+		case kind != unix.S_IFDIR && !trackedByInode(&st) && was.file != nil && was.file.stamp.matches(&st):
 			now.file = was.file
 		default:
 			st := st

@@ -19,8 +19,8 @@ import (
 // puts the copy in its index, and the other names show that copy although they
 // are nowhere in the upper layer. So a capture must find them in the lower tree.
 
-// linkedFile makes all names of one upper inode share one record.
-type linkedFile struct {
+// inode makes all names of one upper inode share one record.
+type inode struct {
 	once  sync.Once
 	state *fileState
 	err   error
@@ -33,6 +33,10 @@ type linkedTo struct {
 	dirs  []string // where its names are
 }
 
+// trackedByInode picks the files that have several names, and those too large to
+// store again when they get a new one.
+func trackedByInode(st *unix.Stat_t) bool { return st.Nlink > 1 || st.Size > pieceSize }
+
 // once calls read for an inode unless it is unchanged, or has been read under another name.
 func (c *capture) once(st *unix.Stat_t, old *fileState, read func(old *fileState) (*fileState, error)) (*fileState, error) {
 	scan := func() (*fileState, error) {
@@ -41,18 +45,18 @@ func (c *capture) once(st *unix.Stat_t, old *fileState, read func(old *fileState
 		}
 		return read(old)
 	}
-	if st.Nlink == 1 {
+	if !trackedByInode(st) {
 		return scan()
 	}
 	c.nextMu.Lock()
-	l := c.next.linked[st.Ino]
+	l := c.next.inodes[st.Ino]
 	if l == nil {
-		l = new(linkedFile)
-		c.next.linked[st.Ino] = l
+		l = new(inode)
+		c.next.inodes[st.Ino] = l
 	}
 	c.nextMu.Unlock()
 	l.once.Do(func() {
-		if was := c.last.linked[st.Ino]; was != nil {
+		if was := c.last.inodes[st.Ino]; was != nil {
 			old = was.state
 		}
 		l.state, l.err = scan()
@@ -147,7 +151,7 @@ func (c *capture) scanIndexed(index int, name string, lower int) (uint64, *fileS
 		// It is in no tree, so nothing holds its chunks for the next capture.
 		c.nextMu.Lock()
 		defer c.nextMu.Unlock()
-		delete(c.next.linked, st.Ino)
+		delete(c.next.inodes, st.Ino)
 		return 0, nil, nil
 	}
 	return ino, state, err

@@ -7,12 +7,10 @@ import (
 	"io"
 	"log/slog"
 	"net/rpc"
-	"os"
 	"path/filepath"
 	"sync"
 
 	"github.com/forkyard/forkyard/internal/cache"
-	"github.com/forkyard/forkyard/internal/chunk"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -21,8 +19,7 @@ type Client struct {
 	rpc      *rpc.Client
 	dir      string
 	failures chan Failure
-	closed   chan struct{}
-	close    func() error
+	pinned   chan int // descriptors, oldest first
 
 	detaching sync.RWMutex // read-locked by each Detach under way; after mu
 
@@ -68,24 +65,27 @@ func Dial(control io.ReadWriteCloser, dir string) *Client {
 		rpc:      rpc.NewClient(control),
 		dir:      dir,
 		failures: make(chan Failure, 64),
-		closed:   make(chan struct{}),
+		pinned:   make(chan int, 256),
 		shares:   make(map[Target]*share),
 	}
-	c.close = sync.OnceValue(func() error {
-		close(c.closed)
-		return c.rpc.Close()
-	})
 	for _, v := range volumes {
 		if err := setReadahead(filepath.Join(dir, v.name), v.readahead); err != nil {
 			slog.Warn("lazyfs: cannot set readahead", "err", err)
 		}
 	}
-	go c.listen()
+	go c.runErrands()
 	return c
 }
 
 // Close hangs up, which ends the server.
-func (c *Client) Close() error { return c.close() }
+func (c *Client) Close() error {
+	for c.unpinOldest() {
+	}
+	if err := c.rpc.Close(); !errors.Is(err, rpc.ErrShutdown) {
+		return err
+	}
+	return nil
+}
 
 // AttachTree shows tree as a directory. It reads no chunk.
 func (c *Client) AttachTree(ctx context.Context, tree snapshot.Tree) (*Attachment, error) {
@@ -185,25 +185,3 @@ func (c *Client) call(ctx context.Context, method string, args, reply any) error
 
 // Failures reports reads that cannot be served. It is closed when the server is gone.
 func (c *Client) Failures() <-chan Failure { return c.failures }
-
-func (c *Client) listen() {
-	defer close(c.failures)
-	for {
-		var stuck Stuck
-		if c.rpc.Call("Control.NextStuck", os.Getpid(), &stuck) != nil {
-			return
-		}
-		f := Failure{PID: stuck.PID, Err: errors.New(stuck.Message)}
-		if stuck.Permanent {
-			f.Err = fmt.Errorf("%w: %s", chunk.ErrCorrupt, stuck.Message)
-		}
-		for _, name := range stuck.Names {
-			f.Paths = append(f.Paths, filepath.Join(c.dir, name))
-		}
-		select {
-		case c.failures <- f:
-		case <-c.closed:
-			return
-		}
-	}
-}

@@ -12,7 +12,7 @@ type Stats struct {
 	Cache                               cache.Stats
 }
 
-// Target names a tree or a blob with its locations. Like Stuck, it is
+// Target names a tree or a blob with its locations. Like Errand, it is
 // exported only for net/rpc: both ends are the same binary.
 type Target struct {
 	Volume volume
@@ -66,13 +66,24 @@ func (c *controller) Stats(_ struct{}, stats *Stats) error {
 	return nil
 }
 
-// NextStuck waits for a request that cannot be served.
-func (c *controller) NextStuck(clientPID int, stuck *Stuck) error {
+// NextErrands waits for work for the client.
+func (c *controller) NextErrands(clientPID int, errands *[]Errand) error {
 	c.clientID.Store(int64(clientPID))
 	select {
-	case *stuck = <-c.stuck:
-		return nil
+	case e := <-c.errands:
+		*errands = append(*errands, e)
 	case <-c.ctx.Done():
 		return c.ctx.Err()
 	}
+	for range len(c.errands) {
+		*errands = append(*errands, <-c.errands)
+	}
+	return nil
+}
+
+func (c *controller) Pinned(token uint64, _ *struct{}) error {
+	if done, ok := c.pins.LoadAndDelete(token); ok {
+		close(done.(chan struct{}))
+	}
+	return nil
 }

@@ -51,7 +51,7 @@ type listing struct {
 	tree   snapshot.Tree
 	fixed  []snapshot.Entry // in place of tree, for an attachment's top
 	owners []*attachment
-	files  map[int32]*node // those shown so far, by index
+	files  map[string]*node // those shown so far; kept while the kernel has the directory
 }
 
 // A source is an entry of a listing.
@@ -78,8 +78,10 @@ type node struct {
 
 type directory struct {
 	parent  uint64
+	name    string
 	owner   *attachment
 	listing *listing // nil until first used
+	misses  int      // lookups of single names
 }
 
 func newFilesystem(s *server, v volume) *filesystem {
@@ -107,8 +109,9 @@ func (fs *filesystem) attach(value string) (name string, err error) {
 	a := fs.byValue[value]
 	if a == nil {
 		fs.lastID++
+		entry.Name = strconv.FormatUint(fs.lastID, 10)
 		a = &attachment{
-			name:     strconv.FormatUint(fs.lastID, 10),
+			name:     entry.Name,
 			value:    value,
 			top:      &listing{fixed: []snapshot.Entry{entry}},
 			listings: make(map[*listing]struct{}),
@@ -160,11 +163,10 @@ func (fs *filesystem) dropLocked(a *attachment) {
 		if l.fixed == nil {
 			delete(fs.shared, l.tree.Ref())
 		}
-		for index, n := range l.files {
-			n.sources = slices.DeleteFunc(n.sources, func(s source) bool { return s == source{l, index} })
+		for _, n := range l.files {
+			n.sources = slices.DeleteFunc(n.sources, func(s source) bool { return s.listing == l })
 			fs.reapLocked(n)
 		}
-		l.files = nil
 	}
 	a.listings = nil
 }
@@ -198,10 +200,10 @@ func (fs *filesystem) showLocked(owner *attachment, parent uint64, src source, e
 	if entry.Mode&unix.S_IFMT == unix.S_IFDIR {
 		if n = fs.dirs[dirKey{parent, src}]; n == nil {
 			n = fs.newNodeLocked()
-			n.dir, n.sources = &directory{parent: parent, owner: owner}, []source{src}
+			n.dir, n.sources = &directory{parent: parent, name: entry.Name, owner: owner}, []source{src}
 			fs.dirs[dirKey{parent, src}] = n
 		}
-	} else if n = src.listing.files[src.index]; n == nil {
+	} else if n = src.listing.files[entry.Name]; n == nil {
 		key := recordKey(entry)
 		if n = fs.files[key]; n == nil {
 			n = fs.newNodeLocked()
@@ -210,9 +212,9 @@ func (fs *filesystem) showLocked(owner *attachment, parent uint64, src source, e
 		}
 		n.sources = append(n.sources, src)
 		if src.listing.files == nil {
-			src.listing.files = make(map[int32]*node)
+			src.listing.files = make(map[string]*node)
 		}
-		src.listing.files[src.index] = n
+		src.listing.files[entry.Name] = n
 	}
 	n.lookups++
 	return n
@@ -232,7 +234,7 @@ func (fs *filesystem) reapLocked(n *node) {
 	case n.dir != nil:
 		delete(fs.nodes, n.id)
 		delete(fs.dirs, dirKey{n.dir.parent, n.sources[0]})
-	case len(n.sources) == 0:
+	case len(n.sources) == 0 && fs.nodes[n.id] == n:
 		delete(fs.nodes, n.id)
 		delete(fs.files, n.key)
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -33,25 +34,53 @@ func (fs *filesystem) Lookup(_ <-chan struct{}, req *fuse.InHeader, name string,
 	fs.lookups.Add(1)
 	switch {
 	case req.NodeId == fuse.FUSE_ROOT_ID:
+		if id, err := strconv.ParseUint(strings.TrimPrefix(name, pinPrefix), 10, 64); err == nil && strings.HasPrefix(name, pinPrefix) {
+			return fs.lookupFile(*req, id, out)
+		}
 		return fs.lookupAttachment(name, out)
 	case name == ".": // a file handle is being opened
-		return fs.serve(req, func(_ context.Context, n *node, e *snapshot.Entry) error {
-			fs.mu.Lock()
-			defer fs.mu.Unlock()
-			n.lookups++
-			fillEntry(out, n, e)
-			return nil
-		})
+		fs.pin(req.NodeId)
+		return fs.lookupFile(*req, req.NodeId, out)
 	case len(name) > unix.NAME_MAX:
 		return fuse.Status(unix.ENAMETOOLONG)
 	}
-	return fs.serveDir(req, func(n *node, entries []snapshot.Entry) {
+	status := fs.serveDir(req, func(n *node, entries []snapshot.Entry) {
 		out.EntryValid = forever // with no node id, this is a cached "no"
 		i, ok := slices.BinarySearchFunc(entries, name, func(e snapshot.Entry, name string) int { return strings.Compare(e.Name, name) })
 		if ok {
 			fillEntry(out, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(i)}, &entries[i]), &entries[i])
+			fs.noteLookupLocked(n, len(entries))
 		}
 	})
+	if !status.Ok() {
+		// A handle may lead to any name of a shared file, even in a closed tree, and the kernel then checks that name.
+		return fs.lookupFile(*req, fs.shown(req.NodeId, name), out)
+	}
+	return status
+}
+
+// lookupFile answers a lookup with the file that has the node id.
+func (fs *filesystem) lookupFile(req fuse.InHeader, id uint64, out *fuse.EntryOut) fuse.Status {
+	req.NodeId = id
+	return fs.serve(&req, func(_ context.Context, n *node, e *snapshot.Entry) error {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		n.lookups++
+		fillEntry(out, n, e)
+		return nil
+	})
+}
+
+// shown returns the node id of a file that has been shown in a directory, or zero.
+func (fs *filesystem) shown(dir uint64, name string) uint64 {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if n := fs.nodes[dir]; n != nil && n.dir != nil && n.dir.listing != nil {
+		if file := n.dir.listing.files[name]; file != nil {
+			return file.id
+		}
+	}
+	return 0
 }
 
 func (fs *filesystem) lookupAttachment(name string, out *fuse.EntryOut) fuse.Status {
@@ -143,9 +172,12 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 		}
 		return err
 	})
+	if !status.Ok() {
+		return nil, status // go-fuse would take any result for a success
+	}
 	fs.reads.Add(1)
 	fs.readBytes.Add(int64(length))
-	return fuse.ReadResultData(buf[:length]), status
+	return fuse.ReadResultData(buf[:length]), fuse.OK
 }
 
 func (fs *filesystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {

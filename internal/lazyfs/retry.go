@@ -131,10 +131,7 @@ func (fs *filesystem) report(n *node, stuck Stuck) {
 		}
 	}
 	fs.mu.Unlock()
-	select {
-	case fs.stuck <- stuck:
-	default: // it is reported again in a second
-	}
+	fs.offer(Errand{Stuck: &stuck})
 }
 
 func (s *server) isClient(thread uint32) bool {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/rpc"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -27,8 +28,11 @@ type server struct {
 	chunks   *cache.Cache
 	decoded  *otter.Cache[pack.Ref, []snapshot.Entry]
 	volumes  [volumeCount]*filesystem
-	stuck    chan Stuck
+	errands  chan Errand
 	clientID atomic.Int64 // the client's pid
+
+	lastToken atomic.Uint64
+	pins      sync.Map // of chan struct{}, by token
 
 	lookups, listings, reads, readBytes, retries atomic.Int64
 }
@@ -42,9 +46,9 @@ func Serve(ctx context.Context, devices []*os.File, control io.ReadWriteCloser, 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s := &server{
-		ctx:    ctx,
-		chunks: chunks,
-		stuck:  make(chan Stuck, 64),
+		ctx:     ctx,
+		chunks:  chunks,
+		errands: make(chan Errand, 256),
 		decoded: otter.Must(&otter.Options[pack.Ref, []snapshot.Entry]{
 			MaximumWeight: cachedEntries,
 			// A directory heavier than the whole cache would be decoded again for every lookup.

@@ -1,0 +1,150 @@
+package lazyfs
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/chunk"
+)
+
+// An Errand is something that the server needs its client to do. Only a process
+// that uses a mount can put names into the kernel's cache, and the server may not.
+type Errand struct {
+	Stuck *Stuck // report this
+	List  string // or read this directory
+	Pin   string // or look this file up, and call Pinned with Token
+	Token uint64
+}
+
+// pinPrefix starts a name, in a mount's root, for the file with that node id.
+const pinPrefix = "n"
+
+// pin gives a file that the kernel has forgotten a name again, and waits for that.
+//
+// Overlayfs finds the original of a copied file by handle. If the original has no
+// name just then, the kernel makes a nameless dentry, which FUSE holds to be
+// stale without asking us: the copy would give ESTALE from its second use on.
+func (fs *filesystem) pin(id uint64) {
+	token, done := fs.lastToken.Add(1), make(chan struct{})
+	fs.pins.Store(token, done)
+	fs.errands <- Errand{Pin: path.Join(volumes[fs.volume].name, pinPrefix+strconv.FormatUint(id, 10)), Token: token}
+	<-done
+}
+
+// noteLookupLocked has a directory listed once enough of its names have been
+// asked for one by one. Each tree has its own dentries, so a sandbox that is alone
+// on its tree would otherwise pay a round trip for every file that git stats.
+func (fs *filesystem) noteLookupLocked(n *node, size int) {
+	// A round trip costs as much as listing about this many names.
+	const namesPerLookup = 16
+	if n.dir.misses++; n.dir.misses != 2+size/namesPerLookup || size < 2*n.dir.misses {
+		return
+	}
+	var names []string
+	for ; n != nil; n = fs.nodes[n.dir.parent] {
+		names = append(names, n.dir.name)
+	}
+	names = append(names, volumes[fs.volume].name)
+	slices.Reverse(names)
+	fs.offer(Errand{List: path.Join(names...)})
+}
+
+// offer sends an errand that may be dropped.
+func (s *server) offer(e Errand) {
+	select {
+	case s.errands <- e:
+	default:
+	}
+}
+
+// runErrands serves the server until it is gone.
+func (c *Client) runErrands() {
+	defer close(c.failures)
+	listing := make(chan struct{}, 16)
+	for {
+		var errands []Errand
+		if c.rpc.Call("Control.NextErrands", os.Getpid(), &errands) != nil {
+			return
+		}
+		for _, e := range errands {
+			switch {
+			case e.Stuck != nil:
+				c.fail(e.Stuck)
+			case e.Pin != "":
+				go c.pin(e)
+			default:
+				select {
+				case listing <- struct{}{}:
+					go func() {
+						list(filepath.Join(c.dir, e.List))
+						<-listing
+					}()
+				default:
+				}
+			}
+		}
+	}
+}
+
+func (c *Client) fail(stuck *Stuck) {
+	f := Failure{PID: stuck.PID, Err: errors.New(stuck.Message)}
+	if stuck.Permanent {
+		f.Err = fmt.Errorf("%w: %s", chunk.ErrCorrupt, stuck.Message)
+	}
+	for _, name := range stuck.Names {
+		f.Paths = append(f.Paths, filepath.Join(c.dir, name))
+	}
+	select {
+	case c.failures <- f:
+	default: // it is reported again in a second
+	}
+}
+
+func (c *Client) pin(e Errand) {
+	fd, err := unix.Open(filepath.Join(c.dir, e.Pin), unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		slog.Warn("lazyfs: cannot name a forgotten file", "err", err)
+	} else {
+		// The name has to last only until the waiting request has used it.
+		for held := false; !held; {
+			select {
+			case c.pinned <- fd:
+				held = true
+			default:
+				c.unpinOldest()
+			}
+		}
+	}
+	_ = c.rpc.Call("Control.Pinned", e.Token, &struct{}{}) // fails only if the server is gone
+}
+
+func (c *Client) unpinOldest() bool {
+	select {
+	case fd := <-c.pinned:
+		_ = unix.Close(fd)
+		return true
+	default:
+		return false
+	}
+}
+
+// list reads a directory for the sake of the dentries that this makes.
+func list(dir string) {
+	fd, err := unix.Open(dir, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer func() { _ = unix.Close(fd) }()
+	buf := make([]byte, 32<<10)
+	for n := 1; n > 0 && err == nil; {
+		n, err = unix.Getdents(fd, buf)
+	}
+}
