@@ -84,7 +84,7 @@ func (c *Client) runErrands() {
 				select {
 				case listing <- struct{}{}:
 					go func() {
-						list(filepath.Join(c.dir, e.List))
+						listDir(filepath.Join(c.dir, e.List))
 						<-listing
 					}()
 				default:
@@ -136,8 +136,8 @@ func (c *Client) unpinOldest() bool {
 	}
 }
 
-// list reads a directory for the sake of the dentries that this makes.
-func list(dir string) {
+// listDir reads a directory for the sake of the dentries that this makes.
+func listDir(dir string) {
 	fd, err := unix.Open(dir, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return

@@ -51,6 +51,9 @@ var volumes = [volumeCount]struct {
 	xattrVolume: {"xattr", 512 << 10},
 }
 
+// Devices is how many devices Mount returns.
+const Devices = int(volumeCount)
+
 const maxRead = 128 << 10
 
 // Mount mounts lazyfs beneath dir, and returns the devices to give to Serve.

@@ -52,7 +52,7 @@ func (fs *filesystem) Lookup(_ <-chan struct{}, req *fuse.InHeader, name string,
 			fs.noteLookupLocked(n, len(entries))
 		}
 	})
-	if !status.Ok() {
+	if status == fuse.Status(unix.ESTALE) {
 		// A handle may lead to any name of a shared file, even in a closed tree, and the kernel then checks that name.
 		return fs.lookupFile(*req, fs.shown(req.NodeId, name), out)
 	}
