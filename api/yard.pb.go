@@ -631,8 +631,10 @@ type Spec struct {
 	// The sandbox may stand still between calls, so that it can always be parked.
 	StillBetweenCalls bool   `protobuf:"varint,6,opt,name=still_between_calls,json=stillBetweenCalls,proto3" json:"still_between_calls,omitempty"`
 	Image             string `protobuf:"bytes,7,opt,name=image,proto3" json:"image,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// When its time to live is over the sandbox is paused, not destroyed.
+	PauseOnExpiry *bool `protobuf:"varint,8,opt,name=pause_on_expiry,json=pauseOnExpiry,proto3,oneof" json:"pause_on_expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -712,6 +714,13 @@ func (x *Spec) GetImage() string {
 		return x.Image
 	}
 	return ""
+}
+
+func (x *Spec) GetPauseOnExpiry() bool {
+	if x != nil && x.PauseOnExpiry != nil {
+		return *x.PauseOnExpiry
+	}
+	return false
 }
 
 type Sandbox struct {
@@ -4005,7 +4014,9 @@ type WriteFileRequest struct {
 	Keep bool   `protobuf:"varint,5,opt,name=keep,proto3" json:"keep,omitempty"`
 	Mode uint32 `protobuf:"varint,6,opt,name=mode,proto3" json:"mode,omitempty"` // 0644
 	// Owner of what is created.
-	User          string `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
+	User string `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
+	// Unless keep is set, these replace the file's metadata.
+	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4087,6 +4098,13 @@ func (x *WriteFileRequest) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *WriteFileRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 type PathRequest struct {
@@ -4213,12 +4231,14 @@ type FileInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// st_mode, type bits included. Links are not followed.
-	Mode          uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
-	Size          uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid           uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
-	Modified      *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=modified,proto3" json:"modified,omitempty"`
-	Link          string                 `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
+	Mode     uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	Size     uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Uid      uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid      uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
+	Modified *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=modified,proto3" json:"modified,omitempty"`
+	Link     string                 `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
+	// The extended attributes under "user.e2b.", without that prefix.
+	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4300,6 +4320,13 @@ func (x *FileInfo) GetLink() string {
 		return x.Link
 	}
 	return ""
+}
+
+func (x *FileInfo) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 type StatResponse struct {
@@ -4565,7 +4592,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"open_files\x18\x05 \x01(\rR\topenFiles\"3\n" +
 	"\aNetwork\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x14\n" +
-	"\x05allow\x18\x02 \x03(\tR\x05allow\"\xbd\x02\n" +
+	"\x05allow\x18\x02 \x03(\tR\x05allow\"\xfe\x02\n" +
 	"\x04Spec\x12+\n" +
 	"\x06limits\x18\x01 \x01(\v2\x13.forkyard.v1.LimitsR\x06limits\x12.\n" +
 	"\anetwork\x18\x02 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12,\n" +
@@ -4573,10 +4600,12 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x18\n" +
 	"\aworkdir\x18\x05 \x01(\tR\aworkdir\x12.\n" +
 	"\x13still_between_calls\x18\x06 \x01(\bR\x11stillBetweenCalls\x12\x14\n" +
-	"\x05image\x18\a \x01(\tR\x05image\x1a6\n" +
+	"\x05image\x18\a \x01(\tR\x05image\x12+\n" +
+	"\x0fpause_on_expiry\x18\b \x01(\bH\x00R\rpauseOnExpiry\x88\x01\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb3\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
+	"\x10_pause_on_expiry\"\xb3\x04\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.forkyard.v1.Sandbox.StateR\x05state\x12\x1e\n" +
@@ -4874,7 +4903,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xbb\x01\n" +
+	"generation\"\xc1\x02\n" +
 	"\x10WriteFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -4882,7 +4911,11 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04keep\x18\x05 \x01(\bR\x04keep\x12\x12\n" +
 	"\x04mode\x18\x06 \x01(\rR\x04mode\x12\x12\n" +
-	"\x04user\x18\a \x01(\tR\x04user\"b\n" +
+	"\x04user\x18\a \x01(\tR\x04user\x12G\n" +
+	"\bmetadata\x18\b \x03(\v2+.forkyard.v1.WriteFileRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
 	"\vPathRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -4890,7 +4923,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\vMoveRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\"\xb6\x01\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\"\xb4\x02\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -4898,7 +4931,11 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x05 \x01(\rR\x03gid\x126\n" +
 	"\bmodified\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bmodified\x12\x12\n" +
-	"\x04link\x18\a \x01(\tR\x04link\"Y\n" +
+	"\x04link\x18\a \x01(\tR\x04link\x12?\n" +
+	"\bmetadata\x18\b \x03(\v2#.forkyard.v1.FileInfo.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +
 	"\fStatResponse\x12)\n" +
 	"\x04info\x18\x01 \x01(\v2\x15.forkyard.v1.FileInfoR\x04info\x12\x1e\n" +
 	"\n" +
@@ -4971,7 +5008,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),             // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),            // 1: forkyard.v1.Sandbox.State
@@ -5047,14 +5084,16 @@ var file_api_yard_proto_goTypes = []any{
 	nil,                           // 71: forkyard.v1.TakeSnapshotRequest.LabelsEntry
 	nil,                           // 72: forkyard.v1.ExecRequest.EnvEntry
 	nil,                           // 73: forkyard.v1.CommandInfo.EnvEntry
-	(*durationpb.Duration)(nil),   // 74: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 75: google.protobuf.Timestamp
+	nil,                           // 74: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                           // 75: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),   // 76: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 77: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	74,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	76,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	5,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
-	75,  // 3: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	77,  // 3: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	7,   // 4: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	8,   // 5: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
 	65,  // 6: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
@@ -5062,35 +5101,35 @@ var file_api_yard_proto_depIdxs = []int32{
 	9,   // 8: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
 	66,  // 9: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
 	5,   // 10: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	75,  // 11: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	75,  // 12: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	77,  // 11: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	77,  // 12: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
 	11,  // 13: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
 	9,   // 14: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
 	67,  // 15: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	75,  // 16: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	75,  // 17: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	77,  // 16: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	77,  // 17: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
 	6,   // 18: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
 	9,   // 19: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	75,  // 20: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	77,  // 20: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
 	9,   // 21: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
 	68,  // 22: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	74,  // 23: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	74,  // 24: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	76,  // 23: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	76,  // 24: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
 	10,  // 25: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	6,   // 26: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
 	69,  // 27: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
 	10,  // 28: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	12,  // 29: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
 	14,  // 30: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	74,  // 31: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	76,  // 31: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
 	8,   // 32: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
 	70,  // 33: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	74,  // 34: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	76,  // 34: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
 	24,  // 35: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
 	4,   // 36: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
 	14,  // 37: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
 	71,  // 38: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	74,  // 39: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	76,  // 39: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
 	14,  // 40: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
 	29,  // 41: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
 	2,   // 42: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
@@ -5100,7 +5139,7 @@ var file_api_yard_proto_depIdxs = []int32{
 	36,  // 46: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
 	14,  // 47: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
 	72,  // 48: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	74,  // 49: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	76,  // 49: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
 	45,  // 50: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
 	47,  // 51: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
 	48,  // 52: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
@@ -5115,93 +5154,95 @@ var file_api_yard_proto_depIdxs = []int32{
 	53,  // 61: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
 	14,  // 62: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
 	14,  // 63: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	14,  // 64: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	14,  // 65: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	75,  // 66: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	60,  // 67: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	60,  // 68: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	14,  // 69: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	16,  // 70: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	15,  // 71: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	18,  // 72: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	21,  // 73: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	22,  // 74: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	22,  // 75: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	22,  // 76: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	22,  // 77: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	25,  // 78: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	26,  // 79: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	15,  // 80: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	18,  // 81: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	15,  // 82: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	27,  // 83: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	30,  // 84: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	31,  // 85: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	15,  // 86: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	3,   // 87: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.Empty
-	15,  // 88: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	33,  // 89: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	37,  // 90: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	38,  // 91: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	39,  // 92: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	41,  // 93: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	44,  // 94: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	49,  // 95: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	50,  // 96: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	51,  // 97: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	52,  // 98: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	14,  // 99: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	55,  // 100: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	57,  // 101: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	58,  // 102: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	58,  // 103: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	58,  // 104: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	58,  // 105: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	59,  // 106: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	63,  // 107: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	17,  // 108: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	10,  // 109: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	19,  // 110: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	10,  // 111: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	23,  // 112: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	23,  // 113: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	23,  // 114: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	23,  // 115: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	12,  // 116: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	10,  // 117: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	12,  // 118: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	20,  // 119: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	3,   // 120: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	28,  // 121: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	13,  // 122: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	13,  // 123: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	13,  // 124: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	32,  // 125: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	3,   // 126: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	34,  // 127: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	3,   // 128: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	23,  // 129: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	40,  // 130: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	42,  // 131: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	46,  // 132: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	46,  // 133: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	43,  // 134: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	43,  // 135: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	43,  // 136: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	54,  // 137: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	56,  // 138: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	43,  // 139: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	61,  // 140: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	62,  // 141: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	43,  // 142: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	43,  // 143: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	43,  // 144: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	64,  // 145: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	108, // [108:146] is the sub-list for method output_type
-	70,  // [70:108] is the sub-list for method input_type
-	70,  // [70:70] is the sub-list for extension type_name
-	70,  // [70:70] is the sub-list for extension extendee
-	0,   // [0:70] is the sub-list for field type_name
+	74,  // 64: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	14,  // 65: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	14,  // 66: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	77,  // 67: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	75,  // 68: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	60,  // 69: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	60,  // 70: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	14,  // 71: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	16,  // 72: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	15,  // 73: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	18,  // 74: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	21,  // 75: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	22,  // 76: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	22,  // 77: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	22,  // 78: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	22,  // 79: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	25,  // 80: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	26,  // 81: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	15,  // 82: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	18,  // 83: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	15,  // 84: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	27,  // 85: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	30,  // 86: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	31,  // 87: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	15,  // 88: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	3,   // 89: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.Empty
+	15,  // 90: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	33,  // 91: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	37,  // 92: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	38,  // 93: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	39,  // 94: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	41,  // 95: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	44,  // 96: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	49,  // 97: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	50,  // 98: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	51,  // 99: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	52,  // 100: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	14,  // 101: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	55,  // 102: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	57,  // 103: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	58,  // 104: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	58,  // 105: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	58,  // 106: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	58,  // 107: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	59,  // 108: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	63,  // 109: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	17,  // 110: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	10,  // 111: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	19,  // 112: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	10,  // 113: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	23,  // 114: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	23,  // 115: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	23,  // 116: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	23,  // 117: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	12,  // 118: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	10,  // 119: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	12,  // 120: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	20,  // 121: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	3,   // 122: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	28,  // 123: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	13,  // 124: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	13,  // 125: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	13,  // 126: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	32,  // 127: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	3,   // 128: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	34,  // 129: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	3,   // 130: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	23,  // 131: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	40,  // 132: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	42,  // 133: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	46,  // 134: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	46,  // 135: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	43,  // 136: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	43,  // 137: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	43,  // 138: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	54,  // 139: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	56,  // 140: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	43,  // 141: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	61,  // 142: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	62,  // 143: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	43,  // 144: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	43,  // 145: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	43,  // 146: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	64,  // 147: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	110, // [110:148] is the sub-list for method output_type
+	72,  // [72:110] is the sub-list for method input_type
+	72,  // [72:72] is the sub-list for extension type_name
+	72,  // [72:72] is the sub-list for extension extendee
+	0,   // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -5209,6 +5250,7 @@ func file_api_yard_proto_init() {
 	if File_api_yard_proto != nil {
 		return
 	}
+	file_api_yard_proto_msgTypes[6].OneofWrappers = []any{}
 	file_api_yard_proto_msgTypes[13].OneofWrappers = []any{
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
@@ -5225,7 +5267,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   71,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -43,6 +43,18 @@ func (s *Sandbox) Write(ctx context.Context, path string, data []byte) error {
 
 // Upload is Write from a reader. Mode zero means 0644.
 func (s *Sandbox) Upload(ctx context.Context, path string, r io.Reader, mode uint32) error {
+	return s.UploadFile(ctx, File{Path: path, Mode: mode}, r)
+}
+
+// File is where an upload goes. api.WriteFileRequest describes the fields.
+type File struct {
+	Path, User string
+	Mode       uint32
+	Metadata   map[string]string
+}
+
+// UploadFile is Upload with an owner and metadata.
+func (s *Sandbox) UploadFile(ctx context.Context, file File, r io.Reader) error {
 	for offset := uint64(0); ; {
 		var piece bytes.Buffer
 		n, err := io.CopyN(&piece, r, writeSize)
@@ -50,7 +62,10 @@ func (s *Sandbox) Upload(ctx context.Context, path string, r io.Reader, mode uin
 			return err
 		}
 		if n > 0 || offset == 0 {
-			req := &api.WriteFileRequest{Target: s.Target(), Path: path, Data: piece.Bytes(), Offset: offset, Keep: offset > 0, Mode: mode}
+			req := &api.WriteFileRequest{
+				Target: s.Target(), Path: file.Path, User: file.User, Mode: file.Mode, Metadata: file.Metadata,
+				Data: piece.Bytes(), Offset: offset, Keep: offset > 0,
+			}
 			if _, err := guestCall(ctx, s, s.client.Guest.WriteFile, req); err != nil {
 				return err
 			}

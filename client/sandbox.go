@@ -22,6 +22,11 @@ type Sandbox struct {
 // Sandbox returns a handle, with no call.
 func (c *Client) Sandbox(id string) *Sandbox { return &Sandbox{ID: id, client: c} }
 
+// SandboxAt returns a handle that has seen the given generation already.
+func (c *Client) SandboxAt(id string, generation uint64) *Sandbox {
+	return &Sandbox{ID: id, client: c, generation: generation}
+}
+
 // Generation returns the generation that calls carry, or zero before the first answer.
 func (s *Sandbox) Generation() uint64 {
 	s.mu.Lock()

@@ -144,7 +144,7 @@ type YardClient interface {
 	// DeleteSnapshot succeeds for a snapshot that is already gone.
 	DeleteSnapshot(context.Context, *api.GetRequest) (*api.Empty, error)
 	Diff(context.Context, *api.DiffRequest) (*connect.ServerStreamForClient[api.DiffResponse], error)
-	// ImportImage reads a flat tar of a root file system.
+	// ImportImage reads a tar of a root file system, or of its layers as image.Open stacks them.
 	ImportImage(context.Context) (*connect.ClientStreamForClientSimple[api.ImportImageRequest, api.Image], error)
 	// NameImage publishes a snapshot, processes and all, under an image name.
 	NameImage(context.Context, *api.NameImageRequest) (*api.Image, error)
@@ -561,7 +561,7 @@ type YardHandler interface {
 	// DeleteSnapshot succeeds for a snapshot that is already gone.
 	DeleteSnapshot(context.Context, *api.GetRequest) (*api.Empty, error)
 	Diff(context.Context, *api.DiffRequest, *connect.ServerStream[api.DiffResponse]) error
-	// ImportImage reads a flat tar of a root file system.
+	// ImportImage reads a tar of a root file system, or of its layers as image.Open stacks them.
 	ImportImage(context.Context, *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error)
 	// NameImage publishes a snapshot, processes and all, under an image name.
 	NameImage(context.Context, *api.NameImageRequest) (*api.Image, error)

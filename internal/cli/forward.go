@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
 )
 
 func forwardCommand() *cobra.Command {
@@ -45,7 +45,7 @@ func forwardCommand() *cobra.Command {
 				return err
 			}
 			go func() {
-				if err := s.relay(ctx, conn, &api.DialRequest{Target: box.Target(), Port: uint32(port)}); err != nil && ctx.Err() == nil {
+				if err := relay(ctx, conn, box, uint16(port)); err != nil && ctx.Err() == nil {
 					s.remark("%v", err)
 				}
 			}()
@@ -53,35 +53,17 @@ func forwardCommand() *cobra.Command {
 	})
 }
 
-func (s *session) relay(ctx context.Context, conn net.Conn, first *api.DialRequest) error {
-	defer conn.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := s.Guest.Dial(ctx)
+func relay(ctx context.Context, outer net.Conn, box *client.Sandbox, port uint16) error {
+	defer outer.Close()
+	inner, err := box.Dial(ctx, port)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = stream.CloseResponse() }()
+	defer inner.Close()
 	go func() {
-		defer func() { _ = stream.CloseRequest() }()
-		buf := make([]byte, 64<<10)
-		for req := first; stream.Send(req) == nil; {
-			n, err := conn.Read(buf)
-			if err != nil {
-				return
-			}
-			req = &api.DialRequest{Data: buf[:n]}
-		}
+		_, _ = io.Copy(inner, outer)
+		_ = inner.CloseWrite()
 	}()
-	for {
-		res, err := stream.Receive()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if _, err := conn.Write(res.Data); err != nil {
-			return err
-		}
-	}
+	_, err = io.Copy(outer, inner)
+	return err
 }

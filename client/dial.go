@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// Conn is a TCP connection to a port inside a sandbox. It has no deadlines: Close it instead.
+type Conn struct {
+	stream *connect.BidiStreamForClientSimple[api.DialRequest, api.DialResponse]
+	cancel context.CancelFunc
+	addr   net.Addr
+	unread []byte
+}
+
+// Dial connects to a port on the sandbox's loopback. The context bounds only the dialling.
+func (s *Sandbox) Dial(ctx context.Context, port uint16) (*Conn, error) {
+	life, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, cancel)()
+	stream, err := s.client.Guest.Dial(life)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	conn := &Conn{stream: stream, cancel: cancel, addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(port)}}
+	_ = stream.Send(&api.DialRequest{Target: s.Target(), Port: uint32(port)}) // if it fails, Receive says why
+	if _, err := stream.Receive(); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	for len(c.unread) == 0 {
+		res, err := c.stream.Receive()
+		if errors.Is(err, io.EOF) {
+			return 0, io.EOF
+		} else if err != nil {
+			return 0, err
+		}
+		c.unread = res.Data
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+func (c *Conn) Write(p []byte) (n int, err error) {
+	for n < len(p) {
+		piece := p[n:min(n+writeSize, len(p))]
+		if err := c.stream.Send(&api.DialRequest{Data: piece}); err != nil {
+			return n, err
+		}
+		n += len(piece)
+	}
+	return n, nil
+}
+
+// CloseWrite tells the other end that nothing more will be written.
+func (c *Conn) CloseWrite() error { return c.stream.CloseRequest() }
+
+// Close ends the connection, and any Read or Write under way.
+func (c *Conn) Close() error {
+	c.cancel()
+	return c.stream.CloseRequest()
+}
+
+func (c *Conn) LocalAddr() net.Addr              { return &net.TCPAddr{} }
+func (c *Conn) RemoteAddr() net.Addr             { return c.addr }
+func (c *Conn) SetDeadline(time.Time) error      { return os.ErrNoDeadline }
+func (c *Conn) SetReadDeadline(time.Time) error  { return os.ErrNoDeadline }
+func (c *Conn) SetWriteDeadline(time.Time) error { return os.ErrNoDeadline }

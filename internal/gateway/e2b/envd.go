@@ -1,0 +1,230 @@
+package e2b
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+// keepAliveEvery is well within the idle limit of common proxies.
+const keepAliveEvery = 30 * time.Second
+
+// guestFacts spares most calls a read of the ledger and of /etc/passwd.
+type guestFacts struct {
+	token    string
+	spec     *api.Spec
+	public   bool
+	accounts atomic.Pointer[accounts]
+}
+
+func (h *Handler) remember(g grant, box *api.Sandbox) *guestFacts {
+	facts, _ := h.guests.SetIfAbsent(g, &guestFacts{
+		token: h.token(forEnvd, g), public: box.Labels[labelPublic] == "true",
+		spec: &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
+	})
+	return facts
+}
+
+func (h *Handler) facts(ctx context.Context, g grant) (*guestFacts, error) {
+	if facts, ok := h.guests.GetIfPresent(g); ok {
+		return facts, nil
+	}
+	box, err := h.find(ctx, g.sandbox)
+	if err != nil {
+		return nil, err
+	}
+	return h.remember(g, box), nil
+}
+
+// guest is one request's view of its sandbox.
+type guest struct {
+	*Handler
+	*guestFacts
+	box *client.Sandbox
+	// username is whom the request asks to act as, if anybody.
+	username string
+}
+
+type guestKey struct{}
+
+func guestOf(ctx context.Context) *guest { return ctx.Value(guestKey{}).(*guest) }
+
+func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
+	id, _ := addressee(r)
+	granted, err := h.authorize(r, id)
+	if err != nil {
+		return err
+	}
+	g := &guest{Handler: h, box: h.yard.SandboxAt(granted.sandbox, granted.generation)}
+	if g.guestFacts, err = h.facts(r.Context(), granted); err != nil {
+		return g.explain(r.Context(), err)
+	}
+	if g.username, _, _ = r.BasicAuth(); r.URL.Path == "/files" {
+		g.username = r.URL.Query().Get("username")
+	}
+	h.envd.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), guestKey{}, g)))
+	return nil
+}
+
+// gone is how E2B says that a sandbox is not running. The SDKs match its words.
+func gone(why string) error {
+	return statusError{http.StatusBadGateway, "The sandbox was not found: " + why}
+}
+
+// explain tells a missing sandbox from a missing file or process.
+func (g *guest) explain(ctx context.Context, err error) error {
+	if api.KindOf(err) == api.NotFound {
+		if _, missing := g.find(ctx, g.box.ID); api.KindOf(missing) == api.NotFound {
+			return gone("it was killed, or reached its timeout")
+		}
+	}
+	if failure := api.FailureOf(err); failure.GetKind() == api.SandboxLost {
+		return gone(failure.Message)
+	}
+	return err
+}
+
+func (g *guest) health(w http.ResponseWriter, r *http.Request) error {
+	box, err := g.find(r.Context(), g.box.ID)
+	switch {
+	case err != nil:
+		return err
+	case box.State == api.Sandbox_PAUSED:
+		return gone("it is paused")
+	case g.box.Generation() != 0 && box.Generation != g.box.Generation():
+		return gone("it has gone back to an earlier state; connect to it again")
+	}
+	return reply(w, http.StatusNoContent, nil)
+}
+
+func (h *Handler) routeEnvd() {
+	for pattern, serve := range map[string]func(*guest, http.ResponseWriter, *http.Request) error{
+		"GET /health": (*guest).health,
+		"GET /files":  (*guest).download,
+		"POST /files": (*guest).receive,
+		"/": func(_ *guest, _ http.ResponseWriter, r *http.Request) error {
+			return unsupported(r.Method + " " + r.URL.Path)
+		},
+	} {
+		h.envd.Handle(pattern, endpoint(func(w http.ResponseWriter, r *http.Request) error {
+			g := guestOf(r.Context())
+			return g.explain(r.Context(), serve(g, w, r))
+		}))
+	}
+	const process, files = "/process.Process/", "/filesystem.Filesystem/"
+	streaming(h.envd, process+"Start", (*guest).startProcess)
+	streaming(h.envd, process+"Connect", (*guest).connectProcess)
+	unary(h.envd, process+"List", (*guest).listProcesses)
+	unary(h.envd, process+"Update", (*guest).resize)
+	unary(h.envd, process+"SendInput", (*guest).sendInput)
+	unary(h.envd, process+"SendSignal", (*guest).sendSignal)
+	unary(h.envd, process+"CloseStdin", (*guest).closeStdin)
+	h.envd.Handle(process+"StreamInput", connect.NewClientStreamHandlerSimple(process+"StreamInput",
+		func(ctx context.Context, in *connect.ClientStream[inputEvent]) (*object, error) {
+			return &object{}, guestOf(ctx).rpcError(ctx, guestOf(ctx).streamInput(ctx, in))
+		}, rpcOptions))
+
+	unary(h.envd, files+"Stat", (*guest).stat)
+	unary(h.envd, files+"MakeDir", (*guest).makeDir)
+	unary(h.envd, files+"Move", (*guest).move)
+	unary(h.envd, files+"ListDir", (*guest).listDir)
+	unary(h.envd, files+"Remove", (*guest).remove)
+	streaming(h.envd, files+"WatchDir", (*guest).watchDir)
+	unary(h.envd, files+"CreateWatcher", (*guest).createWatcher)
+	unary(h.envd, files+"GetWatcherEvents", (*guest).watcherEvents)
+	unary(h.envd, files+"RemoveWatcher", (*guest).removeWatcher)
+}
+
+// plainJSON lets Connect carry Go structs. The SDKs never use binary protobuf.
+type plainJSON string
+
+func (c plainJSON) Name() string                        { return string(c) }
+func (plainJSON) Marshal(value any) ([]byte, error)     { return json.Marshal(value) }
+func (plainJSON) Unmarshal(data []byte, into any) error { return json.Unmarshal(data, into) }
+
+var rpcOptions = connect.WithHandlerOptions(
+	connect.WithCodec(plainJSON("json")), connect.WithCodec(plainJSON("json; charset=utf-8")),
+	connect.WithReadMaxBytes(maxJSON), connect.WithCompression("gzip", nil, nil),
+)
+
+// rpcError drops our details, which mean nothing to the SDKs.
+func (g *guest) rpcError(ctx context.Context, err error) error {
+	if err == nil {
+		return nil
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	err = g.explain(ctx, err)
+	failure := api.FailureOf(err)
+	code := connect.CodeOf(failure.Err())
+	switch failure.Kind {
+	case api.OutOfMemory, api.LimitExceeded:
+		code = connect.CodeAborted // the SDKs would call ours a rate limit
+	}
+	return connect.NewError(code, errors.New(failure.Message))
+}
+
+func unary[Req any](mux *http.ServeMux, procedure string, call func(*guest, context.Context, *Req) (object, error)) {
+	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, req *Req) (*object, error) {
+		g := guestOf(ctx)
+		res, err := call(g, ctx, req)
+		if res == nil {
+			res = object{}
+		}
+		return &res, g.rpcError(ctx, err)
+	}, rpcOptions))
+}
+
+func streaming[Req any](mux *http.ServeMux, procedure string, call func(*guest, context.Context, *Req, *events) error) {
+	mux.Handle(procedure, connect.NewServerStreamHandlerSimple(procedure, func(ctx context.Context, req *Req, out *connect.ServerStream[object]) error {
+		g, e := guestOf(ctx), &events{out: out}
+		defer e.close()
+		return g.rpcError(ctx, call(g, ctx, req, e))
+	}, rpcOptions))
+}
+
+// events is a stream that keeps itself alive.
+type events struct {
+	mu    sync.Mutex
+	out   *connect.ServerStream[object]
+	timer *time.Timer
+}
+
+func (e *events) send(event object) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.out == nil {
+		return nil
+	}
+	if e.timer != nil {
+		e.timer.Reset(keepAliveEvery)
+	}
+	return e.out.Send(&event)
+}
+
+// begin sends the first event, and from then on sends keepAlive whenever the stream is silent.
+func (e *events) begin(first, keepAlive object) error {
+	err := e.send(first)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.timer = time.AfterFunc(keepAliveEvery, func() { _ = e.send(keepAlive) })
+	return err
+}
+
+func (e *events) close() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.out = nil; e.timer != nil {
+		e.timer.Stop()
+	}
+}

@@ -1,0 +1,188 @@
+package e2b
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+// maxListed bounds a gateway's memory for one listing or watch.
+const maxListed = 100_000
+
+type pathRequest struct {
+	Path, Source, Destination string
+	Depth                     int
+}
+
+func isDir(info *api.FileInfo) bool  { return info.GetMode()&syscall.S_IFMT == syscall.S_IFDIR }
+func isLink(info *api.FileInfo) bool { return info.GetMode()&syscall.S_IFMT == syscall.S_IFLNK }
+
+// follow returns where the link at name finally leads. A dangling link has no info.
+func (g *guest) follow(ctx context.Context, name string, info *api.FileInfo) (string, *api.FileInfo) {
+	for hops := 0; isLink(info) && hops < 40; hops++ {
+		if name = path.Join(path.Dir(name), info.Link); path.IsAbs(info.Link) {
+			name = info.Link
+		}
+		info, _ = g.box.Stat(ctx, name)
+	}
+	return name, info
+}
+
+// entry describes a file as envd does: a link has the type and mode of its target.
+func (g *guest) entry(ctx context.Context, name string, info *api.FileInfo) object {
+	uid, gid := strconv.Itoa(int(info.Uid)), strconv.Itoa(int(info.Gid))
+	known := g.accounts.Load() // actor has loaded them
+	target, final := g.follow(ctx, name, info)
+	entry := object{
+		"name": path.Base(name), "path": name, "size": strconv.FormatUint(info.Size, 10), "modifiedTime": info.Modified.AsTime(),
+		"owner": cmp.Or(known.users[uid].name, uid), "group": cmp.Or(known.groups[gid].name, gid),
+		"type": "FILE_TYPE_FILE", "mode": cmp.Or(final, info).Mode & 0o777,
+	}
+	if len(info.Metadata) > 0 {
+		entry["metadata"] = info.Metadata
+	}
+	if isDir(final) {
+		entry["type"] = "FILE_TYPE_DIRECTORY"
+	} else if final == nil || isLink(final) {
+		entry["type"] = "FILE_TYPE_SYMLINK"
+	}
+	mode := fs.FileMode(info.Mode).Perm()
+	if isDir(info) {
+		mode |= fs.ModeDir
+	} else if isLink(info) {
+		mode, entry["symlinkTarget"] = mode|fs.ModeSymlink, target
+	}
+	entry["permissions"] = mode.String()
+	return entry
+}
+
+func (g *guest) entryAt(ctx context.Context, name string) (object, error) {
+	info, err := g.box.Stat(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return object{"entry": g.entry(ctx, name, info)}, nil
+}
+
+func (g *guest) stat(ctx context.Context, req *pathRequest) (object, error) {
+	who, err := g.actor(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return g.entryAt(ctx, who.resolve(req.Path))
+}
+
+func (g *guest) mkdirAs(ctx context.Context, who actor, name string) error {
+	_, err := client.Call(ctx, g.yard, g.yard.Guest.MakeDir, &api.PathRequest{Target: g.box.Target(), Path: name, User: who.user})
+	if api.KindOf(err) == api.AlreadyExists {
+		return nil
+	}
+	return err
+}
+
+func (g *guest) makeDir(ctx context.Context, req *pathRequest) (object, error) {
+	who, err := g.actor(ctx)
+	if err != nil {
+		return nil, err
+	}
+	name := who.resolve(req.Path)
+	if _, err := g.directory(ctx, name); err == nil {
+		return nil, api.Errorf(api.AlreadyExists, "directory already exists: %s", name)
+	} else if api.KindOf(err) != api.NotFound {
+		return nil, err
+	}
+	if err := g.mkdirAs(ctx, who, name); err != nil {
+		return nil, err
+	}
+	return g.entryAt(ctx, name)
+}
+
+func (g *guest) move(ctx context.Context, req *pathRequest) (object, error) {
+	who, err := g.actor(ctx)
+	if err != nil {
+		return nil, err
+	}
+	from, to := who.resolve(req.Source), who.resolve(req.Destination)
+	if err := g.mkdirAs(ctx, who, path.Dir(to)); err != nil {
+		return nil, err
+	}
+	if err := g.rename(ctx, g.box, from, to); err != nil {
+		return nil, err
+	}
+	return g.entryAt(ctx, to)
+}
+
+func (h *Handler) rename(ctx context.Context, box *client.Sandbox, from, to string) error {
+	_, err := client.Call(ctx, h.yard, h.yard.Guest.Move, &api.MoveRequest{Target: box.Target(), From: from, To: to})
+	return err
+}
+
+func (g *guest) remove(ctx context.Context, req *pathRequest) (object, error) {
+	who, err := g.actor(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.explain(ctx, g.box.Remove(ctx, who.resolve(req.Path))); api.KindOf(err) != api.NotFound {
+		return nil, err
+	}
+	return nil, nil
+}
+
+// directory returns the directory that name leads to.
+func (g *guest) directory(ctx context.Context, name string) (string, error) {
+	info, err := g.box.Stat(ctx, name)
+	if err != nil {
+		return "", err
+	}
+	dir, info := g.follow(ctx, name, info)
+	if !isDir(info) {
+		return "", invalid("path is not a directory: %s", name)
+	}
+	return dir, nil
+}
+
+// walk appends what is in dir, to the given depth and parents first, naming each by its path below root.
+func (g *guest) walk(ctx context.Context, found []*api.FileInfo, root, dir string, depth int) ([]*api.FileInfo, error) {
+	infos, err := g.box.ListDir(ctx, path.Join(root, dir))
+	if dir != "" && api.KindOf(err) == api.NotFound {
+		return found, nil // it was removed meanwhile
+	}
+	if len(found)+len(infos) > maxListed {
+		err = invalid("%s holds more than %d files", root, maxListed)
+	}
+	slices.SortFunc(infos, func(a, b *api.FileInfo) int { return strings.Compare(a.Name, b.Name) })
+	for _, info := range infos {
+		if info.Name = path.Join(dir, info.Name); err == nil {
+			if found = append(found, info); isDir(info) && depth > 1 {
+				found, err = g.walk(ctx, found, root, info.Name, depth-1)
+			}
+		}
+	}
+	return found, err
+}
+
+func (g *guest) listDir(ctx context.Context, req *pathRequest) (object, error) {
+	who, err := g.actor(ctx)
+	if err != nil {
+		return nil, err
+	}
+	name := who.resolve(req.Path)
+	dir, err := g.directory(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	infos, err := g.walk(ctx, nil, dir, "", req.Depth)
+	entries := []object{}
+	for _, info := range infos {
+		entries = append(entries, g.entry(ctx, path.Join(name, info.Name), info))
+	}
+	return object{"entries": entries}, err
+}

@@ -1,0 +1,63 @@
+package e2b
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"strconv"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+const trafficHeader = "E2b-Traffic-Access-Token"
+
+// proxy passes a request, or a WebSocket, to a port inside a sandbox.
+func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
+	id, text := addressee(r)
+	port, err := strconv.ParseUint(text, 10, 16)
+	if err != nil {
+		return invalid("%.20q is not a port", text)
+	}
+	granted, ok := h.checkToken(forTraffic, id, r.Header.Get(trafficHeader))
+	if !ok {
+		granted, ok = h.checkToken(forEnvd, id, r.Header.Get("X-Access-Token"))
+	}
+	if !ok {
+		// Unlike E2B we make a port public only on request: knowing an id must grant nothing.
+		granted = grant{sandbox: id}
+		if facts, err := h.facts(r.Context(), granted); err != nil || !facts.public {
+			return statusError{http.StatusForbidden, "send the sandbox's traffic access token in the header " + trafficHeader}
+		}
+	}
+	g := &guest{Handler: h, box: h.yard.SandboxAt(id, granted.generation)}
+	(&httputil.ReverseProxy{
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.Out.URL.Scheme, p.Out.URL.Host = "http", "sandbox"
+			for _, secret := range []string{trafficHeader, "X-Access-Token", api.KeyHeader} {
+				p.Out.Header.Del(secret)
+			}
+		},
+		// A connection that stayed open would keep the sandbox from being parked.
+		Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			conn, err := g.box.Dial(ctx, uint16(port))
+			if err != nil {
+				return nil, err
+			}
+			return conn, nil
+		}},
+		FlushInterval: -1,
+		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
+			if explained, ok := g.explain(r.Context(), err).(statusError); ok { //nolint:errorlint // explain does not wrap
+				writeError(w, explained)
+				return
+			}
+			_ = reply(w, http.StatusBadGateway, object{
+				"code": http.StatusBadGateway, "message": "The sandbox is running but port is not open", "sandboxId": id, "port": port,
+				"cause": fmt.Sprint(err),
+			})
+		},
+	}).ServeHTTP(w, r)
+	return nil
+}

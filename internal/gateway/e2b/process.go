@@ -1,0 +1,219 @@
+package e2b
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+type pty struct{ Size struct{ Cols, Rows uint32 } }
+
+func (p *pty) window() *api.Window {
+	if p == nil {
+		return nil
+	}
+	return &api.Window{Rows: p.Size.Rows, Cols: p.Size.Cols}
+}
+
+type startRequest struct {
+	Process struct {
+		Cmd, Cwd string
+		Args     []string
+		Envs     map[string]string
+	}
+	Pty   *pty
+	Tag   string
+	Stdin *bool
+}
+
+// processRequest is any call on a process that is running.
+type processRequest struct {
+	Process struct {
+		Pid uint32
+		Tag string
+	}
+	Pty    *pty
+	Input  struct{ Stdin, Pty []byte }
+	Signal any // a name or a number
+}
+
+type inputEvent struct{ Start, Data *processRequest }
+
+func processEvent(kind string, body object) object { return object{"event": object{kind: body}} }
+
+// output sends what is written to it as data events of one kind.
+type output struct {
+	events *events
+	kind   string
+}
+
+func (o output) Write(data []byte) (int, error) {
+	return len(data), o.events.send(processEvent("data", object{o.kind: data}))
+}
+
+func outputTo(e *events, hasPty bool) client.Output {
+	out := client.Output{Stdout: output{e, "stdout"}, Stderr: output{e, "stderr"}, Started: func(started *api.Started) {
+		// If the caller has gone, so has its context.
+		_ = e.begin(processEvent("start", object{"pid": started.Pid}), processEvent("keepalive", object{}))
+	}}
+	if hasPty {
+		out.Stdout, out.Stderr = output{e, "pty"}, output{e, "pty"}
+	}
+	return out
+}
+
+// sendExit says how a process ended in envd's words, which are those of Go's os.ProcessState.
+func sendExit(e *events, exit *api.Exit) error {
+	end := object{"exitCode": exit.Code, "exited": true, "status": fmt.Sprint("exit status ", exit.Code)}
+	if exit.Signal != 0 {
+		end = object{"exitCode": -1, "status": "signal: " + syscall.Signal(exit.Signal).String()}
+	}
+	if exit.Code != 0 {
+		end["error"] = end["status"]
+	}
+	return e.send(processEvent("end", end))
+}
+
+func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) error {
+	who, err := g.actor(ctx)
+	if err != nil {
+		return err
+	}
+	exec := &api.ExecRequest{
+		Argv: append([]string{req.Process.Cmd}, req.Process.Args...), Env: req.Process.Envs, Workdir: who.resolve(req.Process.Cwd),
+		User: who.user, Tag: req.Tag, Pty: req.Pty.window(), KeepStdin: req.Pty != nil || req.Stdin == nil || *req.Stdin,
+	}
+	// As in envd, the call's deadline is also the process's, whether or not the caller stays.
+	if deadline, ok := ctx.Deadline(); ok {
+		exec.Timeout = durationpb.New(max(time.Until(deadline), time.Millisecond))
+	}
+	result, err := g.box.Exec(ctx, exec, outputTo(e, req.Pty != nil))
+	if err != nil {
+		return err
+	}
+	return sendExit(e, result.Exit)
+}
+
+// connectProcess sends the output from now on. Having no offsets, it cannot carry on if our own stream is cut.
+func (g *guest) connectProcess(ctx context.Context, req *processRequest, e *events) error {
+	command, err := g.command(ctx, req)
+	if err != nil {
+		return err
+	}
+	stream, err := g.yard.Guest.Attach(ctx, &api.AttachRequest{Target: g.box.Target(), Command: command.Command, FromNow: true})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for out := outputTo(e, command.Pty); err == nil && stream.Receive(); {
+		switch event := stream.Msg().Event.(type) {
+		case *api.ExecEvent_Started:
+			out.Started(event.Started)
+		case *api.ExecEvent_Stdout:
+			_, err = out.Stdout.Write(event.Stdout)
+		case *api.ExecEvent_Stderr:
+			_, err = out.Stderr.Write(event.Stderr)
+		case *api.ExecEvent_Exit:
+			return sendExit(e, event.Exit)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return stream.Err()
+}
+
+func (g *guest) commands(ctx context.Context) ([]*api.CommandInfo, error) {
+	res, err := client.Call(ctx, g.yard, g.yard.Guest.ListCommands, g.box.Target())
+	return res.GetCommands(), err
+}
+
+func (g *guest) command(ctx context.Context, req *processRequest) (*api.CommandInfo, error) {
+	commands, err := g.commands(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, command := range commands {
+		if command.Pid == req.Process.Pid || req.Process.Tag != "" && command.Tag == req.Process.Tag {
+			return command, nil
+		}
+	}
+	return nil, api.Errorf(api.NotFound, "process with pid %d not found", req.Process.Pid)
+}
+
+func (g *guest) listProcesses(ctx context.Context, _ *struct{}) (object, error) {
+	commands, err := g.commands(ctx)
+	processes := []object{}
+	for _, command := range commands {
+		config := object{"envs": command.Env, "cwd": command.Workdir}
+		if len(command.Argv) > 0 {
+			config["cmd"], config["args"] = command.Argv[0], command.Argv[1:]
+		}
+		process := object{"pid": command.Pid, "config": config}
+		if command.Tag != "" {
+			process["tag"] = command.Tag
+		}
+		processes = append(processes, process)
+	}
+	return object{"processes": processes}, err
+}
+
+// onCommand calls do with the id of the command that req selects.
+func (g *guest) onCommand(ctx context.Context, req *processRequest, do func(command string) error) (object, error) {
+	command, err := g.command(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	return nil, do(command.Command)
+}
+
+func (g *guest) resize(ctx context.Context, req *processRequest) (object, error) {
+	return g.onCommand(ctx, req, func(command string) error { return g.box.Resize(ctx, command, req.Pty.window()) })
+}
+
+func (g *guest) input(ctx context.Context, command string, req *processRequest) error {
+	return g.box.Input(ctx, command, append(req.Input.Stdin, req.Input.Pty...), false)
+}
+
+func (g *guest) sendInput(ctx context.Context, req *processRequest) (object, error) {
+	return g.onCommand(ctx, req, func(command string) error { return g.input(ctx, command, req) })
+}
+
+func (g *guest) closeStdin(ctx context.Context, req *processRequest) (object, error) {
+	return g.onCommand(ctx, req, func(command string) error { return g.box.Input(ctx, command, nil, true) })
+}
+
+var signals = map[string]int32{"SIGNAL_SIGKILL": 9, "9": 9, "SIGNAL_SIGTERM": 15, "15": 15}
+
+func (g *guest) sendSignal(ctx context.Context, req *processRequest) (object, error) {
+	signal, ok := signals[fmt.Sprint(req.Signal)]
+	if !ok {
+		return nil, invalid("%v is not a signal", req.Signal)
+	}
+	return g.onCommand(ctx, req, func(command string) error { return g.box.Signal(ctx, command, signal) })
+}
+
+func (g *guest) streamInput(ctx context.Context, in *connect.ClientStream[inputEvent]) (err error) {
+	var command *api.CommandInfo
+	for err == nil && in.Receive() {
+		switch event := in.Msg(); {
+		case event.Start != nil:
+			command, err = g.command(ctx, event.Start)
+		case event.Data != nil && command == nil:
+			err = invalid("the stream names no process")
+		case event.Data != nil:
+			err = g.input(ctx, command.Command, event.Data)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return in.Err()
+}

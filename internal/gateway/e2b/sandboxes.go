@@ -1,0 +1,365 @@
+package e2b
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"net/http"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/image"
+)
+
+// Metadata are labels, so that `forkyard pause --label` reaches E2B's sandboxes. These labels are ours, and hidden.
+const (
+	ownLabels     = "e2b."
+	labelTemplate = "e2b.template" // what the sandbox was created from
+	labelPublic   = "e2b.public"   // its ports need no token
+	labelSource   = "e2b.source"   // the sandbox that a snapshot is of
+	labelName     = "e2b.name"     // a snapshot's name
+	labelHelper   = "e2b.helper"   // the sandbox serves builds of this template
+)
+
+const (
+	defaultTimeout = 5 * time.Minute
+	// queueFor lets a burst wait for room, within the SDKs' 60 seconds for a request.
+	queueFor = 30 * time.Second
+)
+
+// seconds is a timeout, which a request may leave out.
+type seconds *int32
+
+func lifetime(timeout seconds) time.Duration {
+	if timeout == nil {
+		return defaultTimeout
+	}
+	return max(time.Duration(*timeout)*time.Second, time.Millisecond) // to us, zero would mean for ever
+}
+
+type networkRules struct {
+	AllowOut, DenyOut   []string
+	AllowPublicTraffic  bool
+	AllowInternetAccess *bool `json:"allow_internet_access"`
+	Rules, EgressProxy  map[string]any
+	MaskRequestHost     string
+	DNSServers          []string
+}
+
+func (n networkRules) network() (*api.Network, error) {
+	if len(n.Rules)+len(n.EgressProxy)+len(n.MaskRequestHost)+len(n.DNSServers) > 0 {
+		return nil, unsupported("network rules, egress proxies, DNS servers or masked hosts")
+	}
+	if slices.Contains(n.DenyOut, "0.0.0.0/0") || n.AllowInternetAccess != nil && !*n.AllowInternetAccess {
+		return &api.Network{Allow: n.AllowOut}, nil
+	}
+	if len(n.DenyOut) > 0 {
+		return nil, unsupported("denying single addresses (deny 0.0.0.0/0, and allow what is needed)")
+	}
+	return &api.Network{Open: true}, nil
+}
+
+// keyOf makes a request's Idempotency-Key ours.
+func keyOf(r *http.Request) string {
+	if key := r.Header.Get("Idempotency-Key"); key != "" {
+		return fmt.Sprintf("e2b-%x", sha256.Sum256([]byte(r.URL.Path+" "+key)))
+	}
+	return client.NewKey()
+}
+
+// imageName drops the tag that E2B gives to whatever has none.
+func imageName(template string) string { return strings.TrimSuffix(template, ":default") }
+
+// start forks a template, which is an image's name or a snapshot's id.
+func (h *Handler) start(ctx context.Context, template string, req *api.ForkRequest) ([]*api.Sandbox, error) {
+	req.Source, req.Queue = &api.ForkRequest_Image{Image: imageName(template)}, durationpb.New(queueFor)
+	res, err := client.Call(ctx, h.yard, h.yard.Yard.Fork, req)
+	if api.KindOf(err) == api.NotFound {
+		req.Source = &api.ForkRequest_Snapshot{Snapshot: imageName(template)}
+		res, err = client.Call(ctx, h.yard, h.yard.Yard.Fork, req)
+	}
+	if api.KindOf(err) == api.NotFound {
+		err = api.Errorf(api.NotFound, "template '%s' not found", template)
+	}
+	return res.GetSandboxes(), err
+}
+
+func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
+	var req struct {
+		TemplateID          string
+		Timeout             seconds
+		MemoryMB            uint64
+		AutoPause           bool
+		AutoPauseMemory     *bool
+		AllowInternetAccess *bool `json:"allow_internet_access"`
+		Network             networkRules
+		Metadata, EnvVars   map[string]string
+		VolumeMounts        []any
+		IAM                 map[string]any
+	}
+	if err := decode(r, &req); err != nil {
+		return err
+	}
+	if len(req.VolumeMounts)+len(req.IAM) > 0 {
+		return unsupported("volumes or IAM tokens")
+	}
+	req.Network.AllowInternetAccess = req.AllowInternetAccess
+	network, err := req.Network.network()
+	if err = cmp.Or(err, keepsMemory(req.AutoPauseMemory)); err != nil {
+		return err
+	}
+	template := cmp.Or(req.TemplateID, image.BaseName)
+	labels := metadata(req.Metadata)
+	labels[labelTemplate], labels[labelPublic] = imageName(template), strconv.FormatBool(req.Network.AllowPublicTraffic)
+	boxes, err := h.start(r.Context(), template, &api.ForkRequest{
+		Key: keyOf(r), Count: 1, Labels: labels, Ttl: durationpb.New(lifetime(req.Timeout)),
+		Spec: &api.Spec{Env: req.EnvVars, Network: network, Limits: &api.Limits{MemoryMb: req.MemoryMB}, PauseOnExpiry: &req.AutoPause},
+	})
+	if err != nil {
+		return err
+	}
+	return reply(w, http.StatusCreated, h.describe(boxes[0]))
+}
+
+func keepsMemory(memory *bool) error {
+	if memory != nil && !*memory {
+		return unsupported("saving or resuming files without memory")
+	}
+	return nil
+}
+
+// metadata returns labels without our own.
+func metadata(labels map[string]string) map[string]string {
+	visible := map[string]string{}
+	maps.Copy(visible, labels)
+	maps.DeleteFunc(visible, func(key, _ string) bool { return strings.HasPrefix(key, ownLabels) })
+	return visible
+}
+
+func templateOf(box *api.Sandbox) string {
+	return cmp.Or(box.Labels[labelTemplate], box.Spec.GetImage())
+}
+
+func stateOf(box *api.Sandbox) string {
+	if box.State == api.Sandbox_PAUSED {
+		return "paused"
+	}
+	return "running"
+}
+
+// summary is a sandbox as lists show it.
+func summary(box *api.Sandbox) object {
+	end := time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
+	if box.Expires != nil {
+		end = box.Expires.AsTime()
+	}
+	return object{
+		"sandboxID": box.Id, "templateID": templateOf(box), "alias": templateOf(box), "clientID": "forkyard", "envdVersion": envdVersion,
+		"state": stateOf(box), "metadata": metadata(box.Labels), "startedAt": box.Created.AsTime(), "endAt": end,
+		"pausedRetentionSeconds": nil, "expiresAt": nil,
+		// A sandbox has a share of all its host's cores, whose number we guess to be like ours.
+		"cpuCount": runtime.NumCPU(), "memoryMB": box.Spec.GetLimits().GetMemoryMb(), "diskSizeMB": box.Spec.GetLimits().GetDiskMb(),
+	}
+}
+
+// describe is a sandbox with its tokens.
+func (h *Handler) describe(box *api.Sandbox) object {
+	all, g := summary(box), grant{box.Id, box.Generation}
+	all["envdAccessToken"], all["trafficAccessToken"] = h.remember(g, box).token, h.token(forTraffic, g)
+	all["allowInternetAccess"] = box.Spec.GetNetwork().GetOpen()
+	all["lifecycle"] = object{"autoResume": true, "onTimeout": map[bool]string{false: "kill", true: "pause"}[box.Spec.GetPauseOnExpiry()]}
+	return all
+}
+
+// ended reports whether a sandbox no longer exists as far as E2B is concerned, which has no word for "lost".
+func ended(box *api.Sandbox) bool {
+	expired := box.State == api.Sandbox_LIVE && box.Expires != nil && box.Expires.AsTime().Before(time.Now())
+	return box.State == api.Sandbox_LOST || expired && !box.Spec.GetPauseOnExpiry()
+}
+
+// find reads a sandbox that has not ended.
+func (h *Handler) find(ctx context.Context, id string) (*api.Sandbox, error) {
+	box, err := h.yard.Sandbox(id).Get(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case box.State == api.Sandbox_LOST:
+		return nil, api.Errorf(api.SandboxLost, "sandbox %s is lost; `forkyard resume` returns it to its last saved state", id)
+	case ended(box):
+		return nil, api.Errorf(api.NotFound, "sandbox %s has reached its timeout", id)
+	}
+	return box, nil
+}
+
+// open reads a request's body, and finds the sandbox in its path.
+func (h *Handler) open(r *http.Request, body any) (*api.Sandbox, *client.Sandbox, error) {
+	if err := decode(r, body); err != nil {
+		return nil, nil, err
+	}
+	box, err := h.find(r.Context(), r.PathValue("id"))
+	return box, h.yard.SandboxAt(box.GetId(), box.GetGeneration()), err
+}
+
+func (h *Handler) info(w http.ResponseWriter, r *http.Request) error {
+	box, err := h.find(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	return reply(w, http.StatusOK, h.describe(box))
+}
+
+func (h *Handler) kill(w http.ResponseWriter, r *http.Request) error {
+	box := h.yard.Sandbox(r.PathValue("id"))
+	_, err := box.Get(r.Context())
+	if err == nil {
+		err = box.Destroy(r.Context())
+	}
+	if err != nil {
+		return err
+	}
+	return reply(w, http.StatusNoContent, nil)
+}
+
+func (h *Handler) expireIn(ctx context.Context, box *client.Sandbox, d time.Duration) (*api.Sandbox, error) {
+	return client.Call(ctx, h.yard, h.yard.Yard.Update, &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(d)})
+}
+
+// connect resumes a sandbox if need be, and never shortens its life.
+func (h *Handler) connect(w http.ResponseWriter, r *http.Request) error {
+	var req struct {
+		Timeout  seconds
+		Memory   *bool
+		MemoryMB uint64
+	}
+	box, handle, err := h.open(r, &req)
+	if err = cmp.Or(err, keepsMemory(req.Memory)); err != nil {
+		return err
+	}
+	if req.MemoryMB != 0 && req.MemoryMB != box.Spec.GetLimits().GetMemoryMb() {
+		return unsupported("changing a sandbox's memory on resume")
+	}
+	status, life := http.StatusOK, lifetime(req.Timeout)
+	if box.State == api.Sandbox_PAUSED || box.Expires != nil && time.Until(box.Expires.AsTime()) < life {
+		// This comes first, or a sandbox that its timeout paused might be paused again at once.
+		if box, err = h.expireIn(r.Context(), handle, life); err != nil {
+			return err
+		}
+	}
+	if box.State == api.Sandbox_PAUSED {
+		if err := handle.Resume(r.Context(), client.Options{Queue: queueFor}); err != nil {
+			return err
+		}
+		status, box.State, box.Generation = http.StatusCreated, api.Sandbox_LIVE, handle.Generation()
+	}
+	return reply(w, status, h.describe(box))
+}
+
+func (h *Handler) setTimeout(w http.ResponseWriter, r *http.Request) error {
+	var req struct{ Timeout seconds }
+	_, box, err := h.open(r, &req)
+	if err == nil {
+		_, err = h.expireIn(r.Context(), box, lifetime(req.Timeout))
+	}
+	if err != nil {
+		return err
+	}
+	return reply(w, http.StatusNoContent, nil)
+}
+
+func (h *Handler) setNetwork(w http.ResponseWriter, r *http.Request) error {
+	var req networkRules
+	_, box, err := h.open(r, &req)
+	if err != nil {
+		return err
+	}
+	network, err := req.network()
+	if err == nil {
+		_, err = client.Call(r.Context(), h.yard, h.yard.Yard.Update, &api.UpdateRequest{Target: box.Target(), Network: network})
+	}
+	if err != nil {
+		return err
+	}
+	return reply(w, http.StatusNoContent, nil)
+}
+
+func (h *Handler) pause(w http.ResponseWriter, r *http.Request) error {
+	var req struct{ Memory *bool }
+	box, handle, err := h.open(r, &req)
+	if err = cmp.Or(err, keepsMemory(req.Memory)); err != nil {
+		return err
+	}
+	if box.State == api.Sandbox_PAUSED {
+		return statusError{http.StatusConflict, "the sandbox is already paused"}
+	}
+	if err := handle.Pause(r.Context()); err != nil {
+		return err
+	}
+	return reply(w, http.StatusNoContent, nil)
+}
+
+func (h *Handler) fork(w http.ResponseWriter, r *http.Request) error {
+	req := struct {
+		Count   uint32
+		Timeout seconds
+	}{Count: 1}
+	_, box, err := h.open(r, &req)
+	if err != nil {
+		return err
+	}
+	// The time to live removes the snapshot if this gateway dies first.
+	snap, err := box.Snapshot(r.Context(), client.Options{TTL: 10 * time.Minute, Labels: map[string]string{labelSource: ""}})
+	if err != nil {
+		return err
+	}
+	defer func() { go func() { _ = snap.Delete(h.life) }() }()
+	res, err := client.Call(r.Context(), h.yard, h.yard.Yard.Fork, &api.ForkRequest{
+		Key: keyOf(r), Source: &api.ForkRequest_Snapshot{Snapshot: snap.ID}, Count: req.Count,
+		Ttl: durationpb.New(lifetime(req.Timeout)), Queue: durationpb.New(queueFor),
+	})
+	if err != nil {
+		return err
+	}
+	var children []object
+	for _, child := range res.Sandboxes {
+		children = append(children, object{"sandbox": h.describe(child)})
+	}
+	return reply(w, http.StatusCreated, children)
+}
+
+// metrics returns one sample, taken now. Forkyard keeps no history for each sandbox.
+func (h *Handler) metrics(w http.ResponseWriter, r *http.Request) error {
+	const window = 100 * time.Millisecond
+	before, err := h.find(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	start, _ := strconv.ParseInt(r.URL.Query().Get("start"), 10, 64)
+	end, noEnd := strconv.ParseInt(r.URL.Query().Get("end"), 10, 64)
+	// The caller's "now" is in whole seconds, and a little older than ours.
+	if before.Usage == nil || start > now.Unix()+1 || noEnd == nil && end < now.Unix()-2 {
+		return reply(w, http.StatusOK, []object{})
+	}
+	time.Sleep(window)
+	box, err := h.find(r.Context(), before.Id)
+	if err != nil {
+		return err
+	}
+	usage, limits := box.Usage, box.Spec.GetLimits()
+	busy := max(usage.GetCpuUs(), before.Usage.CpuUs) - before.Usage.CpuUs
+	return reply(w, http.StatusOK, []object{{
+		"timestamp": now.UTC(), "timestampUnix": now.Unix(),
+		"cpuCount": runtime.NumCPU(), "cpuUsedPct": 100 * float64(busy) / float64(time.Since(now).Microseconds()) / float64(runtime.NumCPU()),
+		"memUsed": usage.GetPrivateBytes(), "memTotal": limits.GetMemoryMb() << 20, "memCache": 0,
+		"diskUsed": usage.GetDiskBytes(), "diskTotal": limits.GetDiskMb() << 20,
+	}})
+}

@@ -1,0 +1,132 @@
+package e2b
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+type step struct {
+	Type      string
+	Args      []string
+	FilesHash string
+}
+
+// addUserScript gives any image the user $1, who may sudo if the image has that.
+const addUserScript = `name=${1%%:*}
+case $name in *[!0-9]*) ;; *) exit 0 ;; esac
+grep -qs "^$name:" /etc/passwd && exit 0
+id=1000; while grep -qs "^[^:]*:[^:]*:$id:" /etc/passwd /etc/group; do id=$((id + 1)); done
+shell=/bin/sh; [ ! -x /bin/bash ] || shell=/bin/bash
+mkdir -p "/home/$name" /etc/sudoers.d; chown $id:$id "/home/$name"
+echo "$name:x:$id:$id::/home/$name:$shell" >>/etc/passwd
+echo "$name:x:$id:" >>/etc/group
+[ ! -f /etc/shadow ] || echo "$name:*:1::::::" >>/etc/shadow
+echo "$name ALL=(ALL) NOPASSWD: ALL" >"/etc/sudoers.d/$name"`
+
+// copyScript copies what the pattern $2 matches in the archive $1 to $3, by Docker's rules, with owner $4 and mode $5.
+const copyScript = `stage=$1.d; mkdir "$stage"; trap 'rm -rf "$1" "$stage"' EXIT
+tar -xf "$1" -C "$stage"; cd "$stage"
+case $4 in *:*) owner=$4 ;; *) owner=$4:$(id -g "$4" 2>/dev/null || echo "$4") ;; esac
+chown -hR "$owner" .; [ -z "$5" ] || chmod -R "$5" .
+make_dir() { [ -d "$1" ] || { mkdir -p "$1"; chown "$owner" "$1"; }; }
+pattern=$2 to=$3; IFS=
+for from in $pattern; do
+	[ -e "$from" ] || [ -L "$from" ] || { echo "nothing matches $pattern" >&2; exit 1; }
+	if [ -d "$from" ]; then make_dir "$to"; find "./$from/." -mindepth 1 -maxdepth 1 -exec sh -c 'cp -a "$@" "$0"' "$to/" {} +
+	elif [ "$from" != "$pattern" ] || [ "${to%/}" != "$to" ]; then make_dir "$to"; cp -a "./$from" "$to/"
+	else make_dir "$(dirname "$to")"; cp -a "./$from" "$to"
+	fi
+done`
+
+// shell is a command of the user's. Without a working directory it starts at home, as E2B's do.
+func (b *build) shell(script, user string) *api.ExecRequest {
+	if b.spec.Workdir == "" {
+		script = "cd 2>/dev/null\n" + script
+	}
+	return &api.ExecRequest{Script: script, User: user, Workdir: b.spec.Workdir, Env: b.spec.Env}
+}
+
+func (b *build) exec(ctx context.Context, what string, req *api.ExecRequest) error {
+	result, err := b.box.Exec(ctx, req, client.Output{Stdout: b, Stderr: b})
+	if err == nil && result.Exit.Code != 0 {
+		err = fmt.Errorf("failed to run %s: exit status %d", what, result.Exit.Code)
+	}
+	return err
+}
+
+// asRoot runs one of our own scripts.
+func (b *build) asRoot(ctx context.Context, what, script string, args ...string) error {
+	return b.exec(ctx, what, &api.ExecRequest{Argv: append([]string{"sh", "-ec", script, what}, args...), User: "0", Workdir: "/"})
+}
+
+func (b *build) prepare(ctx context.Context) error {
+	if b.spec.Env == nil {
+		b.spec.Env = map[string]string{}
+	}
+	b.spec.User = cmp.Or(b.spec.User, defaultUser)
+	if b.spec.Workdir != "" {
+		if err := b.asRoot(ctx, "WORKDIR", `mkdir -p "$1"`, b.spec.Workdir); err != nil {
+			return err
+		}
+	}
+	return b.asRoot(ctx, "USER", addUserScript, defaultUser)
+}
+
+func (b *build) apply(ctx context.Context, s step) error {
+	args := slices.Concat(s.Args, make([]string, 4))
+	name, _, _ := strings.Cut(b.spec.User, ":")
+	who := actor{home: "/home/" + name}
+	if name == "root" || name == "0" {
+		who.home = "/root"
+	}
+	who.workdir = cmp.Or(b.spec.Workdir, who.home)
+	expand := func(text string) string { return expandVariables(text, b.spec.Env) }
+
+	switch strings.ToUpper(s.Type) {
+	case "RUN":
+		return b.exec(ctx, "command '"+args[0]+"'", b.shell(args[0], cmp.Or(args[1], b.spec.User)))
+	case "ENV", "ARG":
+		for i := 0; i+1 < len(s.Args); i += 2 {
+			b.spec.Env[s.Args[i]] = expand(s.Args[i+1])
+		}
+		return nil
+	case "USER":
+		b.spec.User = args[0]
+		return b.asRoot(ctx, "USER", addUserScript, args[0])
+	case "WORKDIR":
+		b.spec.Workdir = who.resolve(expand(args[0]))
+		return b.asRoot(ctx, "WORKDIR", `[ -d "$1" ] || { mkdir -p "$1"; chown "$2" "$1"; }`, b.spec.Workdir, b.spec.User)
+	case "COPY", "ADD":
+		if !plainName.MatchString(s.FilesHash) {
+			return invalid("the step names no uploaded files")
+		}
+		archive, to := "/.e2b-upload", who.resolve(expand(args[1]))
+		if strings.HasSuffix(args[1], "/") {
+			to += "/"
+		}
+		from, sink := io.Pipe()
+		defer from.Close()
+		go func() { sink.CloseWithError(b.desk.Download(ctx, "/files/"+s.FilesHash, sink)) }()
+		if err := b.box.Upload(ctx, archive, from, 0); err != nil {
+			return err
+		}
+		return b.asRoot(ctx, "COPY", copyScript, archive, args[0], to, cmp.Or(args[2], b.spec.User), args[3])
+	}
+	return unsupported("the build step " + s.Type)
+}
+
+// expandVariables replaces $NAME, ${NAME} and ${NAME:-default}, as a Dockerfile does.
+func expandVariables(text string, env map[string]string) string {
+	return os.Expand(text, func(name string) string {
+		name, fallback, _ := strings.Cut(name, ":-")
+		return cmp.Or(env[name], fallback)
+	})
+}
