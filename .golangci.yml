@@ -223,6 +223,7 @@ linters:
             - github.com/forkyard/forkyard/internal/snapshot
             - github.com/forkyard/forkyard/internal/ledger
             - github.com/forkyard/forkyard/internal/image
+            - github.com/forkyard/forkyard/internal/sandbox
             - github.com/forkyard/forkyard/internal/gateway
         cli:
           files: ["**/internal/cli/**", "!$test", "!**/*test/*.go"]
@@ -248,7 +249,7 @@ linters:
             - pkg: go.etcd.io
               desc: every etcd record and transaction belongs to ledger
         unsafe:
-          files: ["!**/internal/{process,tracee,jail,disk,lazyfs}/**", "!$test"]
+          files: ["!**/internal/{process,tracee,jail,disk,lazyfs,warden}/**", "!$test"]
           deny:
             - pkg: unsafe
               desc: unsafe code stays in the packages that talk to the kernel

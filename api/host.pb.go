@@ -303,7 +303,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x05queue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05queue\"m\n" +
 	"\fHostOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\x12+\n" +
-	"\x06timing\x18\x02 \x01(\v2\x13.forkyard.v1.TimingR\x06timing2\xe1\x06\n" +
+	"\x06timing\x18\x02 \x01(\v2\x13.forkyard.v1.TimingR\x06timing2\xe8\x06\n" +
 	"\x04Host\x12D\n" +
 	"\aReserve\x12\x1b.forkyard.v1.ReserveRequest\x1a\x1c.forkyard.v1.ReserveResponse\x12=\n" +
 	"\x05Start\x12\x19.forkyard.v1.StartRequest\x1a\x19.forkyard.v1.HostOutcomes\x12;\n" +
@@ -315,8 +315,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\bRollback\x12\x1c.forkyard.v1.RollbackRequest\x1a\x1a.forkyard.v1.GuestResponse\x12@\n" +
 	"\x06Update\x12\x1a.forkyard.v1.UpdateRequest\x1a\x1a.forkyard.v1.GuestResponse\x123\n" +
 	"\bGetUsage\x12\x13.forkyard.v1.Target\x1a\x12.forkyard.v1.Usage\x120\n" +
-	"\aGetLoad\x12\x12.forkyard.v1.Empty\x1a\x11.forkyard.v1.Load\x12/\n" +
-	"\x05Evict\x12\x12.forkyard.v1.Empty\x1a\x12.forkyard.v1.Empty\x123\n" +
+	"\aGetLoad\x12\x12.forkyard.v1.Empty\x1a\x11.forkyard.v1.Load\x126\n" +
+	"\x05Evict\x12\x19.forkyard.v1.EvictRequest\x1a\x12.forkyard.v1.Empty\x123\n" +
 	"\x05Drain\x12\x12.forkyard.v1.Empty\x1a\x16.forkyard.v1.HostBatch\x12D\n" +
 	"\vImportImage\x12\x1f.forkyard.v1.ImportImageRequest\x1a\x12.forkyard.v1.Image(\x01B\"Z github.com/forkyard/forkyard/apib\x06proto3"
 
@@ -347,12 +347,13 @@ var file_api_host_proto_goTypes = []any{
 	(*UpdateRequest)(nil),       // 10: forkyard.v1.UpdateRequest
 	(*Target)(nil),              // 11: forkyard.v1.Target
 	(*Empty)(nil),               // 12: forkyard.v1.Empty
-	(*ImportImageRequest)(nil),  // 13: forkyard.v1.ImportImageRequest
-	(*Snapshot)(nil),            // 14: forkyard.v1.Snapshot
-	(*GuestResponse)(nil),       // 15: forkyard.v1.GuestResponse
-	(*Usage)(nil),               // 16: forkyard.v1.Usage
-	(*Load)(nil),                // 17: forkyard.v1.Load
-	(*Image)(nil),               // 18: forkyard.v1.Image
+	(*EvictRequest)(nil),        // 13: forkyard.v1.EvictRequest
+	(*ImportImageRequest)(nil),  // 14: forkyard.v1.ImportImageRequest
+	(*Snapshot)(nil),            // 15: forkyard.v1.Snapshot
+	(*GuestResponse)(nil),       // 16: forkyard.v1.GuestResponse
+	(*Usage)(nil),               // 17: forkyard.v1.Usage
+	(*Load)(nil),                // 18: forkyard.v1.Load
+	(*Image)(nil),               // 19: forkyard.v1.Image
 }
 var file_api_host_proto_depIdxs = []int32{
 	5,  // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
@@ -370,23 +371,23 @@ var file_api_host_proto_depIdxs = []int32{
 	10, // 12: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
 	11, // 13: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
 	12, // 14: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	12, // 15: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Empty
+	13, // 15: forkyard.v1.Host.Evict:input_type -> forkyard.v1.EvictRequest
 	12, // 16: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
-	13, // 17: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	14, // 17: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
 	1,  // 18: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
 	4,  // 19: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
 	4,  // 20: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
 	4,  // 21: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
 	4,  // 22: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
 	4,  // 23: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	14, // 24: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	15, // 25: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	15, // 26: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	16, // 27: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	17, // 28: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	15, // 24: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	16, // 25: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	16, // 26: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	17, // 27: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	18, // 28: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
 	12, // 29: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
 	3,  // 30: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	18, // 31: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	19, // 31: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
 	18, // [18:32] is the sub-list for method output_type
 	4,  // [4:18] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name

@@ -2332,7 +2332,8 @@ type StatusResponse struct {
 	// Bytes in the store, before replication.
 	StoredBytes uint64 `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// False for a directory store, which is one copy.
-	Replicated    bool `protobuf:"varint,6,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	Replicated    bool   `protobuf:"varint,6,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	Janitors      uint32 `protobuf:"varint,7,opt,name=janitors,proto3" json:"janitors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2409,15 +2410,24 @@ func (x *StatusResponse) GetReplicated() bool {
 	return false
 }
 
+func (x *StatusResponse) GetJanitors() uint32 {
+	if x != nil {
+		return x.Janitors
+	}
+	return 0
+}
+
 type HostStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Incarnation string                 `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// "live", "silent", "draining" or "dead".
-	State         string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	Cores         uint32 `protobuf:"varint,4,opt,name=cores,proto3" json:"cores,omitempty"`
-	Cpu           string `protobuf:"bytes,5,opt,name=cpu,proto3" json:"cpu,omitempty"`
-	Load          *Load  `protobuf:"bytes,6,opt,name=load,proto3" json:"load,omitempty"`
+	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Cores uint32 `protobuf:"varint,4,opt,name=cores,proto3" json:"cores,omitempty"`
+	Cpu   string `protobuf:"bytes,5,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	Load  *Load  `protobuf:"bytes,6,opt,name=load,proto3" json:"load,omitempty"`
+	// It has just answered for itself. Never set by a quick status.
+	Answering     bool `protobuf:"varint,7,opt,name=answering,proto3" json:"answering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2492,6 +2502,13 @@ func (x *HostStatus) GetLoad() *Load {
 		return x.Load
 	}
 	return nil
+}
+
+func (x *HostStatus) GetAnswering() bool {
+	if x != nil {
+		return x.Answering
+	}
+	return false
 }
 
 // Load is a host's report of itself. Counters start with its incarnation.
@@ -2631,7 +2648,7 @@ func (x *Load) GetDraining() bool {
 
 type EvictRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only this sandbox's host; empty means every host.
+	// Only what this sandbox's saved state reaches; empty means everything.
 	Sandbox       string `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
 	Host          string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4755,7 +4772,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x12ListImagesResponse\x12*\n" +
 	"\x06images\x18\x01 \x03(\v2\x12.forkyard.v1.ImageR\x06images\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05quick\x18\x01 \x01(\bR\x05quick\"\xd8\x01\n" +
+	"\x05quick\x18\x01 \x01(\bR\x05quick\"\xf4\x01\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12-\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x17.forkyard.v1.HostStatusR\x05hosts\x12\x1c\n" +
@@ -4764,7 +4781,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x05 \x01(\x04R\vstoredBytes\x12\x1e\n" +
 	"\n" +
 	"replicated\x18\x06 \x01(\bR\n" +
-	"replicated\"\xa7\x01\n" +
+	"replicated\x12\x1a\n" +
+	"\bjanitors\x18\a \x01(\rR\bjanitors\"\xc5\x01\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
@@ -4772,7 +4790,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x14\n" +
 	"\x05cores\x18\x04 \x01(\rR\x05cores\x12\x10\n" +
 	"\x03cpu\x18\x05 \x01(\tR\x03cpu\x12%\n" +
-	"\x04load\x18\x06 \x01(\v2\x11.forkyard.v1.LoadR\x04load\"\x94\x03\n" +
+	"\x04load\x18\x06 \x01(\v2\x11.forkyard.v1.LoadR\x04load\x12\x1c\n" +
+	"\tanswering\x18\a \x01(\bR\tanswering\"\x94\x03\n" +
 	"\x04Load\x12\x1a\n" +
 	"\bresident\x18\x01 \x01(\rR\bresident\x12\x16\n" +
 	"\x06parked\x18\x02 \x01(\rR\x06parked\x12!\n" +
