@@ -3,8 +3,10 @@ package ledger
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
@@ -311,4 +313,17 @@ func (l *Ledger) Count(ctx context.Context) (Counts, error) {
 	}
 	r := res.Replies
 	return Counts{Sandboxes: r[0].Count - r[1].Count, Tombstones: r[1].Count, Snapshots: r[2].Count, Images: r[3].Count, Uploads: r[4].Count}, nil
+}
+
+// ImageToReplace returns the record that a new image of this name must be committed as.
+func (l *Ledger) ImageToReplace(ctx context.Context, name string) (*Image, error) {
+	image, err := l.GetImage(ctx, name)
+	if errors.Is(err, ErrNotFound) {
+		image, err = &Image{Name: name}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	image.Created = time.Now()
+	return image, nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
@@ -233,4 +234,24 @@ func timestamp(t time.Time) *timestamppb.Timestamp {
 		return nil
 	}
 	return timestamppb.New(t)
+}
+
+// Update applies the fields of req that are set.
+func (s *Sandbox) Update(req *api.UpdateRequest) {
+	if req.Ttl != nil {
+		s.TTL = req.Ttl.AsDuration()
+		s.RestartTTL()
+	}
+	if req.Network != nil {
+		s.Spec = proto.CloneOf(s.Spec)
+		s.Spec.Network = req.Network
+	}
+}
+
+// RestartTTL counts the sandbox's time to live from now.
+func (s *Sandbox) RestartTTL() {
+	s.Expires = time.Time{}
+	if s.TTL > 0 {
+		s.Expires = time.Now().Add(s.TTL)
+	}
 }

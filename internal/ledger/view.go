@@ -34,12 +34,12 @@ func (l *Ledger) WatchMembers(ctx context.Context) (*Members, error) {
 	return l.NewMembers().watch(ctx, RenewInterval/2)
 }
 
-// WatchPeers returns a view without Load, Beat or Heard, which costs etcd one
-// comparison a second. It is for hosts.
-func (l *Ledger) WatchPeers(ctx context.Context) (*Members, error) {
+// NewPeers is NewMembers without Load, Beat or Heard, so that a refresh usually
+// costs etcd one comparison. It is for hosts.
+func (l *Ledger) NewPeers() *Members {
 	m := l.NewMembers()
 	m.loads = false
-	return m.watch(ctx, RenewInterval)
+	return m
 }
 
 // NewMembers returns an empty view with loads, which only Refresh changes.

@@ -19,12 +19,17 @@ type Config struct {
 	Dir string
 	// Listen is its host:port; by default a free port on loopback.
 	Listen string
+	// Cert, Key and CA are PEM files. With them, clients need a certificate too.
+	Cert, Key, CA string
 	// NoSync skips fsync, and is only for tests.
 	NoSync bool
 }
 
 // Server is a running etcd.
-type Server struct{ etcd *embed.Etcd }
+type Server struct {
+	etcd *embed.Etcd
+	url  string
+}
 
 // Start returns once the server answers.
 func Start(ctx context.Context, config Config) (*Server, error) {
@@ -33,7 +38,13 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	}
 	c := embed.NewConfig()
 	c.Dir = config.Dir
-	c.ListenClientUrls = []url.URL{{Scheme: "http", Host: config.Listen}}
+	scheme := "http"
+	if config.Cert != "" {
+		scheme = "https"
+		c.ClientTLSInfo.CertFile, c.ClientTLSInfo.KeyFile = config.Cert, config.Key
+		c.ClientTLSInfo.TrustedCAFile, c.ClientTLSInfo.ClientCertAuth = config.CA, true
+	}
+	c.ListenClientUrls = []url.URL{{Scheme: scheme, Host: config.Listen}}
 	c.ListenPeerUrls = nil
 	c.EnableGRPCGateway = false
 	c.UnsafeNoFsync = config.NoSync
@@ -49,7 +60,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	}
 	select {
 	case <-etcd.Server.ReadyNotify():
-		return &Server{etcd}, nil
+		return &Server{etcd, scheme + "://" + etcd.Clients[0].Addr().String()}, nil
 	case err = <-etcd.Err():
 	case <-ctx.Done():
 	}
@@ -60,7 +71,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 
 // Endpoints is what to give ledger.Config.
 func (s *Server) Endpoints() []string {
-	return []string{"http://" + s.etcd.Clients[0].Addr().String()}
+	return []string{s.url}
 }
 
 // Close stops the server.

@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"errors"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// FailureOf is api.FailureOf for errors that may be the ledger's own.
+func FailureOf(err error) *api.Failure {
+	switch {
+	case errors.Is(err, ErrNotFound):
+		return &api.Failure{Kind: api.NotFound, Message: err.Error()}
+	case errors.Is(err, ErrInvalid):
+		return &api.Failure{Kind: api.Invalid, Message: err.Error()}
+	case errors.Is(err, ErrDamaged):
+		return &api.Failure{Kind: api.Corrupt, Message: err.Error()}
+	case errors.Is(err, ErrFull):
+		return &api.Failure{Kind: api.Refused, Message: err.Error()}
+	}
+	return api.FailureOf(err)
+}
+
+// Lost returns the error that calls to s get once its live state is gone.
+func (s *Sandbox) Lost(why string) error {
+	state := s.Saved.GetSnapshot()
+	if state == "" {
+		state = "its last pause"
+	}
+	return (&api.Failure{
+		Kind:    api.SandboxLost,
+		Message: "sandbox " + s.ID + " is lost: " + why + "; resume returns it to " + state,
+		Saved:   s.Saved,
+	}).Err()
+}
+
+// Check returns what a call that carries generation must be told instead of
+// being made, as far as the record itself can say.
+func (s *Sandbox) Check(generation uint64) error {
+	switch {
+	case s.Failed != nil && s.Failed.Kind == api.Corrupt:
+		return s.Failed.Err()
+	case s.Failed != nil:
+		return s.Lost(s.Failed.Message)
+	case generation != 0 && generation != s.Generation:
+		return (&api.Failure{
+			Kind:    api.SandboxLost,
+			Message: "sandbox " + s.ID + " has gone back to an earlier state since this caller last saw it; resume it to carry on from there",
+			Saved:   s.Saved,
+		}).Err()
+	}
+	return nil
+}
