@@ -1,0 +1,61 @@
+package warden
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/jail"
+)
+
+// groups are a host's cgroups. The host's own processes stand outside the
+// sandboxes' ceiling, so that they can still act when it is reached (rule 7).
+type groups struct {
+	whole, services, sandboxes *jail.Cgroup
+}
+
+const killTimeout = 30 * time.Second
+
+// ceilingFor leaves the host's own processes an eighth of memory, within bounds.
+func ceilingFor(memory uint64) uint64 {
+	return memory - min(max(memory/8, 512<<20), 4<<30, memory/2)
+}
+
+func makeGroups(own *jail.Cgroup, name string, config Config) (g *groups, err error) {
+	g = &groups{}
+	if g.whole, err = own.Child(name); err != nil {
+		return nil, err
+	}
+	if err := g.remove(); err != nil { // what a killed warden left
+		return nil, err
+	}
+	if g.whole, err = own.Child(name); err != nil {
+		return nil, err
+	}
+	if g.services, err = g.whole.Child("services"); err == nil {
+		g.sandboxes, err = g.whole.Child("sandboxes")
+	}
+	if err == nil {
+		err = errors.Join(
+			g.whole.SetCeiling(config.Memory),
+			g.sandboxes.SetCeiling(ceilingFor(config.Memory)),
+			g.sandboxes.SetProcesses(config.Processes),
+			// Every sandbox waits for the daemon and lazyfs, and so does the fence.
+			g.services.SetCPUWeight(400),
+		)
+	}
+	if err != nil {
+		return nil, errors.Join(err, g.remove())
+	}
+	return g, nil
+}
+
+func (g *groups) remove() error {
+	return errors.Join(kill(g.whole, killTimeout), g.whole.Remove())
+}
+
+func kill(group *jail.Cgroup, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return group.Kill(ctx)
+}
