@@ -1,0 +1,308 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/sandbox"
+)
+
+// A box is this host's slot for one sandbox id. It exists while the sandbox is
+// here, or while somebody holds or awaits its lock.
+type box struct {
+	id string
+	// lock is held for every change to the sandbox's life. Ordinary calls do not take it.
+	lock  chan struct{}
+	users int // guarded by Host.mu
+
+	// live is nil unless the sandbox is here. It is written under lock.
+	live atomic.Pointer[instance]
+	// record is the latest that this host has seen, or nil. Guarded by lock.
+	record *ledger.Sandbox
+}
+
+// An instance is one run of a sandbox, from its start to its end on this host.
+type instance struct {
+	*sandbox.Sandbox
+	// began is the record that it started from. It never changes.
+	began *ledger.Sandbox
+}
+
+var errMoved = api.Errorf(api.Moved, "the sandbox is not on this host")
+
+// lock returns the boxes of ids, locked, in order of id and without repeats.
+func (h *Host) lock(ctx context.Context, ids ...string) ([]*box, error) {
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	boxes := make([]*box, 0, len(ids))
+	for _, id := range ids {
+		h.mu.Lock()
+		b := h.boxes[id]
+		if b == nil {
+			b = &box{id: id, lock: make(chan struct{}, 1)}
+			h.boxes[id] = b
+		}
+		b.users++
+		h.mu.Unlock()
+		if err := take(ctx, b.lock); err != nil {
+			h.leaveBox(b)
+			h.unlock(boxes...)
+			return nil, err
+		}
+		boxes = append(boxes, b)
+	}
+	return boxes, nil
+}
+
+func (h *Host) unlock(boxes ...*box) {
+	for _, b := range boxes {
+		if b.live.Load() == nil {
+			b.record = nil // only a running sandbox's record can be trusted to stay ours
+		}
+		<-b.lock
+		h.leaveBox(b)
+	}
+}
+
+func (h *Host) leaveBox(b *box) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if b.users--; b.users == 0 && b.live.Load() == nil {
+		delete(h.boxes, b.id)
+	}
+}
+
+// running returns the instance of id, or nil.
+func (h *Host) running(id string) *instance {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if b := h.boxes[id]; b != nil {
+		return b.live.Load()
+	}
+	return nil
+}
+
+func (h *Host) instances() (all []*instance) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, b := range h.boxes {
+		if in := b.live.Load(); in != nil {
+			all = append(all, in)
+		}
+	}
+	return all
+}
+
+// readLocked reads the records of the boxes that have none.
+func (h *Host) readLocked(ctx context.Context, boxes []*box) error {
+	var ids []string
+	var unread []*box
+	for _, b := range boxes {
+		if b.record == nil {
+			ids, unread = append(ids, b.id), append(unread, b)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	records, err := h.ledger.GetSandboxes(ctx, ids)
+	if err != nil {
+		return err
+	}
+	for i, b := range unread {
+		b.record = records[i]
+	}
+	return nil
+}
+
+// ownLocked returns nil if b's record is of a sandbox that should be running here.
+func (h *Host) ownLocked(b *box) error {
+	switch r := b.record; {
+	case r == nil || r.Destroyed && r.Incarnation == h.self.ID && b.live.Load() == nil:
+		return api.Errorf(api.NotFound, "there is no sandbox %q", b.id)
+	case r.Incarnation != h.self.ID:
+		return errMoved
+	default:
+		return r.Check(0)
+	}
+}
+
+// ensureLocked makes b's sandbox run here, if its record, as read, says that it should.
+func (h *Host) ensureLocked(ctx context.Context, b *box) error {
+	if err := h.ownLocked(b); err != nil || b.live.Load() != nil {
+		return err
+	}
+	if err := take(ctx, h.working); err != nil {
+		return err
+	}
+	defer func() { <-h.working }()
+	if err := h.mayAnswer(ctx); err != nil {
+		return err
+	}
+	began := *b.record
+	// Only a pause saves a sandbox under no name. Any other state is also its
+	// relatives', and the calls made to it are not theirs.
+	options := sandbox.Options{Spec: began.Spec, Child: began.Saved.GetSnapshot() != ""}
+	// A start that a caller gave up half way might have run a little already.
+	started, err := h.runtime.Start(h.life, began.Root, options)
+	if err != nil {
+		return err
+	}
+	in := &instance{Sandbox: started, began: &began}
+	b.live.Store(in)
+	h.room.count(1)
+	go h.watch(b.id, in)
+	return nil
+}
+
+// endLocked kills b's sandbox. The caller must see to it that the record no
+// longer says that it runs here, before unlocking b.
+func (h *Host) endLocked(b *box) {
+	if in := b.live.Swap(nil); in != nil {
+		in.Destroy()
+		h.room.count(-1)
+	}
+}
+
+// watch records the loss of a sandbox that fails as a whole (rule 6).
+func (h *Host) watch(id string, in *instance) {
+	<-in.Done()
+	if h.running(id) != in {
+		return
+	}
+	boxes, err := h.lock(h.life, id)
+	if err != nil {
+		return
+	}
+	defer h.unlock(boxes...)
+	if b := boxes[0]; b.live.Load() == in {
+		h.failLocked(b, in.Err())
+	}
+}
+
+func (h *Host) failLocked(b *box, cause error) {
+	slog.Error("a sandbox has failed as a whole", "sandbox", b.id, "error", cause)
+	h.endLocked(b)
+	failure := failureOf(cause)
+	if failure == nil {
+		failure = &api.Failure{Kind: api.SandboxLost, Message: "it ended unexpectedly"}
+	}
+	err := h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
+		next.Failed, next.Running = failure, nil
+		return ledger.Commit{}, nil
+	})
+	if err != nil && b.record != nil && !b.record.Destroyed {
+		h.die(fmt.Errorf("recording the loss of sandbox %s: %w", b.id, err))
+	}
+}
+
+// commit is the only way in which this host changes records.
+func (h *Host) commit(c ledger.Commit) error { return h.commitEach([]ledger.Commit{c})[0] }
+
+func (h *Host) commitEach(commits []ledger.Commit) []error {
+	for i := range commits {
+		commits[i].By = h.self
+	}
+	errs := h.ledger.CommitEach(h.life, commits)
+	for _, err := range errs {
+		if errors.Is(err, ledger.ErrUnknown) || errors.Is(err, ledger.ErrDead) {
+			h.die(err)
+		}
+	}
+	return errs
+}
+
+// updateLocked commits a change to b's record, together with whatever else edit
+// returns. If somebody else has touched the record, it calls edit again.
+func (h *Host) updateLocked(b *box, edit func(next *ledger.Sandbox) (ledger.Commit, error)) error {
+	for {
+		if b.record == nil || b.record.Destroyed {
+			return api.Errorf(api.NotFound, "sandbox %q has been destroyed", b.id)
+		}
+		if b.record.Incarnation != h.self.ID {
+			return errMoved
+		}
+		next := *b.record
+		c, err := edit(&next)
+		if err != nil {
+			return err
+		}
+		c.Put = append(c.Put, &next)
+		var conflict *ledger.ConflictError
+		if err = h.commit(c); err == nil {
+			b.record = &next
+		}
+		if !errors.As(err, &conflict) || conflict.Record != ledger.Record(&next) {
+			return err
+		}
+		if err := h.rereadLocked(b); err != nil {
+			return err
+		}
+	}
+}
+
+func (h *Host) rereadLocked(b *box) error {
+	records, err := h.ledger.GetSandboxes(h.life, []string{b.id})
+	if err == nil {
+		b.record = records[0]
+	}
+	return err
+}
+
+// each calls fn for all boxes at once, and returns their outcomes.
+func (h *Host) each(boxes []*box, fn func(*box) error) []*api.Outcome {
+	outcomes := make([]*api.Outcome, len(boxes))
+	var all sync.WaitGroup
+	for i, b := range boxes {
+		all.Go(func() { outcomes[i] = h.outcomeLocked(b, fn(b)) })
+	}
+	all.Wait()
+	return outcomes
+}
+
+func (h *Host) outcomeLocked(b *box, err error) *api.Outcome {
+	outcome := &api.Outcome{Id: b.id, Failure: failureOf(err)}
+	if err == nil && b.record != nil {
+		outcome.Generation = b.record.Generation
+		if !b.record.Paused() {
+			outcome.Host = h.config.Name
+		}
+	}
+	return outcome
+}
+
+// withBoxes calls fn with the boxes of ids locked and their records read.
+func (h *Host) withBoxes(ctx context.Context, ids []string, fn func([]*box) error) error {
+	boxes, err := h.lock(ctx, ids...)
+	if err != nil {
+		return err
+	}
+	defer h.unlock(boxes...)
+	if err := h.readLocked(ctx, boxes); err != nil {
+		return err
+	}
+	return fn(boxes)
+}
+
+// withRunning calls fn with target's box locked and its sandbox running here.
+func (h *Host) withRunning(ctx context.Context, target *api.Target, fn func(*box, *instance) error) error {
+	return h.withBoxes(ctx, []string{target.GetSandbox()}, func(boxes []*box) error {
+		b := boxes[0]
+		if in := b.live.Load(); in != nil && in.Err() != nil {
+			h.failLocked(b, in.Err())
+		}
+		if err := h.ensureLocked(ctx, b); err != nil {
+			return err
+		}
+		if err := b.record.Check(target.Generation); err != nil {
+			return err
+		}
+		return fn(b, b.live.Load())
+	})
+}

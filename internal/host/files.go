@@ -1,0 +1,149 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/cache"
+	"github.com/forkyard/forkyard/internal/image"
+	"github.com/forkyard/forkyard/internal/lazyfs"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/wire"
+)
+
+func scratchDir(config Config) string { return filepath.Join(config.Dir, "scratch") }
+
+// ServeFiles is the life of the lazyfs process.
+func ServeFiles(ctx context.Context, config Config, control io.ReadWriteCloser, devices []*os.File) error {
+	chunks, err := openCache(ctx, config)
+	if err != nil {
+		return err
+	}
+	return lazyfs.Serve(ctx, devices, control, chunks)
+}
+
+// openCache returns this process's view of the host's cache, with the other hosts as its peers.
+func openCache(ctx context.Context, config Config) (*cache.Cache, error) {
+	chunks, err := cache.New(cache.Config{
+		Dir: filepath.Join(config.Dir, "cache"), ScratchDir: scratchDir(config), Store: config.Store, MaxBytes: config.CacheBytes,
+	})
+	if err != nil {
+		return nil, err
+	}
+	go followPeers(ctx, config, chunks)
+	return chunks, nil
+}
+
+func followPeers(ctx context.Context, config Config, chunks *cache.Cache) {
+	dialer, members := wire.NewDialer(config.Keys), config.Ledger.NewPeers()
+	for delay := time.Second; sleep(ctx, delay); delay = min(2*delay, 8*time.Second) {
+		if members.Refresh(ctx) != nil {
+			continue // the old list will do
+		}
+		var urls []string
+		for _, s := range members.List() {
+			if s.Role == ledger.Host && s.State == ledger.Live {
+				urls = append(urls, dialer.URL(s.Address))
+			}
+		}
+		chunks.SetPeers(urls, dialer.HTTP)
+	}
+}
+
+// Evict implements Host.
+func (h *Host) Evict(ctx context.Context, req *api.EvictRequest) (*api.Empty, error) {
+	images, err := h.ledger.ListImages(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keep := map[pack.ID]bool{}
+	for _, image := range images {
+		for _, id := range image.Root.Packs {
+			keep[id] = true
+		}
+	}
+	var which cache.Eviction
+	if req.Sandbox != "" {
+		record, err := h.ledger.GetSandbox(ctx, req.Sandbox)
+		if err != nil {
+			return nil, err
+		}
+		which.Only = record.Root.Packs
+	}
+	for id := range keep {
+		which.Keep = append(which.Keep, id)
+	}
+	return &api.Empty{}, errors.Join(h.chunks.Evict(which), h.files.Evict(ctx, which))
+}
+
+// ImportImage implements Host.
+func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error) {
+	if !in.Receive() {
+		return nil, errors.Join(in.Err(), api.Errorf(api.Invalid, "the image has no name"))
+	}
+	if err := h.room.storageRefusal(); err != nil {
+		return nil, err
+	}
+	name, spec := in.Msg().Name, in.Msg().Spec
+	writer := h.scratch.NewWriter()
+	defer writer.Close()
+	root, err := image.Import(ctx, &archive{in: in, left: in.Msg().Tar}, writer)
+	if err != nil {
+		return nil, errors.Join(in.Err(), err)
+	}
+	manifest, err := snapshot.Open(ctx, h.chunks, root)
+	if err != nil {
+		return nil, err
+	}
+	up, err := h.newUpload(ctx, pack.NewSharedUploader)
+	if err != nil {
+		return nil, err
+	}
+	defer up.close()
+	if root, err = up.add(ctx, root); err == nil {
+		err = up.Flush(ctx)
+	}
+	for err == nil {
+		var record *ledger.Image
+		if record, err = h.ledger.ImageToReplace(ctx, name); err != nil {
+			break
+		}
+		record.Spec, record.Root, record.Needs, record.LogicalBytes = spec, root, "", uint64(manifest.DataBytes())
+		if err = h.commit(ledger.Commit{Upload: up.id, Put: []ledger.Record{record}}); err == nil {
+			return record.API(), nil
+		} else if errors.Is(err, ledger.ErrConflict) {
+			err = nil
+		}
+	}
+	return nil, err
+}
+
+// archive reads the tar in a stream of requests.
+type archive struct {
+	in   *connect.ClientStream[api.ImportImageRequest]
+	left []byte
+}
+
+func (a *archive) Read(p []byte) (int, error) {
+	for len(a.left) == 0 {
+		if !a.in.Receive() {
+			if err := a.in.Err(); err != nil {
+				return 0, err
+			}
+			return 0, io.EOF
+		}
+		a.left = a.in.Msg().Tar
+	}
+	n := copy(p, a.left)
+	a.left = a.left[n:]
+	return n, nil
+}

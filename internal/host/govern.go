@@ -1,0 +1,170 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+const (
+	// Memory is sampled often when it is filling up, and seldom otherwise.
+	sampleBusy, sampleCalm = 20 * time.Millisecond, 200 * time.Millisecond
+	// worthParking is the least private memory for which parking is worth its cost.
+	worthParking = 1 << 20
+	parkTimeout  = time.Minute
+	// storageStep is the grain of reservations, which makes most reports free.
+	storageStep = 64 << 20
+)
+
+// govern keeps the sandboxes under their ceiling by parking some of them.
+func (h *Host) govern() {
+	crowded := make(chan struct{}, 1)
+	go func() {
+		for {
+			select {
+			case <-crowded:
+				h.makeRoom()
+			case <-h.life.Done():
+				return
+			}
+		}
+	}()
+	for delay := sampleCalm; sleep(h.life, delay); {
+		h.room.measure()
+		if delay = sampleCalm; h.room.over(parkAbove*3/4) > 0 {
+			delay = sampleBusy
+		}
+		if h.room.over(parkAbove) > 0 {
+			select {
+			case crowded <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+type candidate struct {
+	*instance
+	bytes uint64
+	// worth is bytes times seconds idle: those idle longest are likely to stay so.
+	worth float64
+}
+
+// makeRoom parks idle sandboxes, and busy ones too if memory is nearly spent.
+func (h *Host) makeRoom() {
+	var candidates []candidate
+	for _, in := range h.instances() {
+		if in.Parked() {
+			continue
+		}
+		if bytes := in.PrivateBytes(); bytes >= worthParking {
+			idle := time.Since(in.IdleSince()).Seconds()
+			candidates = append(candidates, candidate{in, bytes, float64(bytes) * idle})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.worth, a.worth) })
+	// Going a little lower than need be keeps this from running all the time.
+	if h.parkSome(candidates, h.room.over(parkAbove*0.92), (*instance).ParkIfIdle) > 0 {
+		return
+	}
+	// The largest goes on, so that somebody finishes.
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.bytes, a.bytes) })
+	if len(candidates) < 2 || h.parkSome(candidates[1:], h.room.over(turnsAbove), parkForTurn) == 0 {
+		sleep(h.life, sampleCalm)
+	}
+}
+
+// parkSome parks candidates in order until bytes are freed, and returns how many it parked.
+func (h *Host) parkSome(candidates []candidate, bytes uint64, park func(*instance, context.Context) (bool, error)) (parked int) {
+	ctx, cancel := context.WithTimeout(h.life, parkTimeout)
+	defer cancel()
+	for freed := uint64(0); freed < bytes && len(candidates) > 0; {
+		var mu sync.Mutex
+		var all sync.WaitGroup
+		for planned, n := freed, 0; planned < bytes && n < cap(h.saving)/2 && len(candidates) > 0; n++ {
+			c := candidates[0]
+			planned, candidates = planned+c.bytes, candidates[1:]
+			all.Go(func() {
+				done, err := park(c.instance, ctx)
+				if err != nil {
+					slog.Debug("cannot park", "sandbox", c.began.ID, "error", err)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if done {
+					freed, parked = freed+c.bytes, parked+1
+				}
+			})
+		}
+		all.Wait()
+	}
+	h.room.measure()
+	return parked
+}
+
+// parkForTurn parks a sandbox that has work to do. It then queues for room to wake.
+func parkForTurn(in *instance, ctx context.Context) (bool, error) {
+	err := in.Park(ctx)
+	return err == nil, err
+}
+
+// GetLoad implements Host.
+func (h *Host) GetLoad(ctx context.Context, _ *api.Empty) (*api.Load, error) {
+	h.room.measure()
+	return h.currentLoad(ctx), nil
+}
+
+func (h *Host) currentLoad(ctx context.Context) *api.Load {
+	load := h.room.load()
+	for _, in := range h.instances() {
+		if in.Parked() {
+			load.Parked++
+		} else {
+			load.Resident++
+		}
+	}
+	if whole, err := h.given.Whole.Usage(); err == nil {
+		load.MemoryTotal, load.CpuUs = whole.Private, whole.CPUMicros
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	own := h.chunks.Stats()
+	files, _ := h.files.Stats(ctx) // counters can wait for the next report
+	load.StoreReads = uint64(own.StoreReads + files.Cache.StoreReads)
+	load.StoreReadBytes = uint64(own.StoreReadBytes + files.Cache.StoreReadBytes)
+	load.PeerReadBytes = uint64(own.PeerReadBytes + files.Cache.PeerReadBytes)
+	load.StoreWrittenBytes = h.written.Load()
+	return load
+}
+
+// report keeps the load fresh, and the host's storage reserved.
+func (h *Host) report() {
+	for n := 0; h.life.Err() == nil; n++ {
+		load := h.currentLoad(h.life)
+		h.load.Store(load)
+		if n%6 == 0 {
+			h.reserveStorage(load)
+		}
+		sleep(h.life, ledger.RenewInterval/2)
+	}
+}
+
+// reserveStorage holds room in the store for all that a pause would write (rule 7).
+func (h *Host) reserveStorage(load *api.Load) {
+	unsaved := (load.MemoryUsed/storageStep + 1) * storageStep
+	ctx, cancel := context.WithTimeout(h.life, h.self.Term)
+	defer cancel()
+	switch err := h.ledger.Reserve(ctx, h.self, unsaved, load.StoreWrittenBytes); {
+	case errors.Is(err, ledger.ErrFull):
+		h.room.setStorage(refusal("storage is short: delete snapshots or sandboxes, and run `forkyard gc`"))
+	case err == nil:
+		h.room.setStorage(nil)
+	}
+}

@@ -1,0 +1,216 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox"
+)
+
+// guest implements the Guest service. It touches neither etcd nor the store for
+// a sandbox that is here already.
+type guest struct{ *Host }
+
+// call runs fn on target's sandbox, and returns its generation.
+func (h *Host) call(ctx context.Context, target *api.Target, fn func(*instance) error) (generation uint64, err error) {
+	if err := h.mayAnswer(ctx); err != nil {
+		return 0, err
+	}
+	in := h.running(target.GetSandbox())
+	if in == nil {
+		err = h.withRunning(ctx, target, func(_ *box, found *instance) error {
+			in = found
+			return nil
+		})
+	} else {
+		err = in.began.Check(target.Generation)
+	}
+	if err != nil {
+		return 0, err
+	}
+	err = fn(in)
+	if err != nil && in.Err() != nil && !errors.Is(in.Err(), sandbox.ErrClosed) {
+		// It has failed as a whole. Say so only once the ledger does.
+		if lost := h.withRunning(ctx, target, func(*box, *instance) error { return errMoved }); lost != nil {
+			return 0, lost
+		}
+	}
+	if fenced := h.mayAnswer(ctx); fenced != nil {
+		return 0, fenced
+	}
+	return in.began.Generation, err
+}
+
+func (h *Host) change(ctx context.Context, target *api.Target, fn func(*instance) error) (*api.GuestResponse, error) {
+	generation, err := h.call(ctx, target, fn)
+	return &api.GuestResponse{Generation: generation}, err
+}
+
+// events passes a command's events on while this host may answer.
+func (h *Host) events(ctx context.Context, in *instance, out *connect.ServerStream[api.ExecEvent]) func(*api.ExecEvent) error {
+	return func(event *api.ExecEvent) error {
+		if started := event.GetStarted(); started != nil {
+			started.Generation = in.began.Generation
+		}
+		if err := h.mayAnswer(ctx); err != nil {
+			return err
+		}
+		return out.Send(event)
+	}
+}
+
+func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.ServerStream[api.ExecEvent]) error {
+	_, err := g.call(ctx, req.Target, func(in *instance) error {
+		began := time.Now()
+		if err := g.room.awaitTurn(ctx); err != nil {
+			return err
+		}
+		queued := time.Since(began)
+		send := g.events(ctx, in, out)
+		var exit *api.ExecEvent
+		err := in.Exec(ctx, req, func(event *api.ExecEvent) error {
+			if event.GetExit() == nil {
+				return send(event)
+			}
+			exit = event
+			return nil
+		})
+		if exit == nil {
+			return err
+		}
+		end := exit.GetExit()
+		if end.Timing == nil {
+			end.Timing = &api.Timing{}
+		}
+		end.Timing.QueueUs += queued.Microseconds()
+		if req.Snapshot && err == nil {
+			target := &api.Target{Sandbox: req.Target.Sandbox, Generation: in.began.Generation, Key: req.Target.Key}
+			if end.Snapshot, err = g.TakeSnapshot(ctx, &api.TakeSnapshotRequest{Target: target}); err != nil {
+				return err
+			}
+		}
+		return errors.Join(send(exit), err)
+	})
+	return err
+}
+
+func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.ServerStream[api.ExecEvent]) error {
+	_, err := g.call(ctx, req.Target, func(in *instance) error { return in.Attach(ctx, req, g.events(ctx, in, out)) })
+	return err
+}
+
+func (g guest) ReadFile(ctx context.Context, req *api.ReadFileRequest, out *connect.ServerStream[api.ReadFileResponse]) error {
+	_, err := g.call(ctx, req.Target, func(in *instance) error {
+		return in.ReadFile(ctx, req, func(data []byte) error {
+			if err := g.mayAnswer(ctx); err != nil {
+				return err
+			}
+			return out.Send(&api.ReadFileResponse{Data: data, Generation: in.began.Generation})
+		})
+	})
+	return err
+}
+
+func (g guest) Dial(ctx context.Context, stream *connect.BidiStream[api.DialRequest, api.DialResponse]) error {
+	req, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	_, err = g.call(ctx, req.Target, func(in *instance) error {
+		conn, err := in.Dial(ctx, req.Port)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		go func() {
+			for req, err := req, error(nil); err == nil; req, err = stream.Receive() {
+				if _, err := conn.Write(req.Data); err != nil {
+					return
+				}
+			}
+			if half, ok := conn.(interface{ CloseWrite() error }); ok {
+				_ = half.CloseWrite() // the other direction reports any failure
+			}
+		}()
+		buffer := make([]byte, 32<<10)
+		for n := 0; ; {
+			if err := g.mayAnswer(ctx); err != nil {
+				return err
+			}
+			if err := stream.Send(&api.DialResponse{Data: buffer[:n]}); err != nil {
+				return err
+			}
+			if n, err = conn.Read(buffer); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
+	})
+	return err
+}
+
+func (g guest) Input(ctx context.Context, req *api.InputRequest) (*api.GuestResponse, error) {
+	return g.change(ctx, req.Target, func(in *instance) error { return in.Input(ctx, req) })
+}
+
+func (g guest) Signal(ctx context.Context, req *api.SignalRequest) (*api.GuestResponse, error) {
+	return g.change(ctx, req.Target, func(in *instance) error { return in.Signal(ctx, req) })
+}
+
+func (g guest) Resize(ctx context.Context, req *api.ResizeRequest) (*api.GuestResponse, error) {
+	return g.change(ctx, req.Target, func(in *instance) error { return in.Resize(ctx, req) })
+}
+
+func (g guest) WriteFile(ctx context.Context, req *api.WriteFileRequest) (*api.GuestResponse, error) {
+	return g.change(ctx, req.Target, func(in *instance) error { return in.WriteFile(ctx, req) })
+}
+
+func (g guest) MakeDir(ctx context.Context, req *api.PathRequest) (*api.GuestResponse, error) {
+	return g.change(ctx, req.Target, func(in *instance) error { return in.MakeDir(ctx, req) })
+}
+
+func (g guest) Remove(ctx context.Context, req *api.PathRequest) (*api.GuestResponse, error) {
+	return g.change(ctx, req.Target, func(in *instance) error { return in.Remove(ctx, req) })
+}
+
+func (g guest) Move(ctx context.Context, req *api.MoveRequest) (*api.GuestResponse, error) {
+	return g.change(ctx, req.Target, func(in *instance) error { return in.Move(ctx, req) })
+}
+
+func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.ListCommandsResponse, err error) {
+	res = &api.ListCommandsResponse{}
+	res.Generation, err = g.call(ctx, target, func(in *instance) (err error) {
+		res.Commands, err = in.ListCommands(ctx)
+		return err
+	})
+	return res, err
+}
+
+func (g guest) Stat(ctx context.Context, req *api.PathRequest) (res *api.StatResponse, err error) {
+	generation, err := g.call(ctx, req.Target, func(in *instance) (err error) {
+		res, err = in.Stat(ctx, req)
+		return err
+	})
+	if err == nil {
+		res.Generation = generation
+	}
+	return res, err
+}
+
+func (g guest) ListDir(ctx context.Context, req *api.PathRequest) (res *api.ListDirResponse, err error) {
+	generation, err := g.call(ctx, req.Target, func(in *instance) (err error) {
+		res, err = in.ListDir(ctx, req)
+		return err
+	})
+	if err == nil {
+		res.Generation = generation
+	}
+	return res, err
+}

@@ -1,0 +1,275 @@
+// Package host is a host's daemon: it runs the sandboxes that the ledger says
+// are its own, saves them, and decides what it has room for.
+//
+// Invariants:
+//   - A sandbox starts only after a linearizable read, or this host's own
+//     commit, has shown that its record names this incarnation; and it starts
+//     from that record's saved state at most once. When a running sandbox ends,
+//     its box stays locked until the record says so.
+//   - Nothing is answered for a sandbox unless the fence is still open after the
+//     answer was made.
+//   - A save is acknowledged after its packs are in the store and its commit has
+//     landed. Commits use the incarnation's context, never a caller's, so each
+//     has a definite outcome; one that has none ends the incarnation.
+//
+// Lock order: boxes, in order of id; then Host.mu or room.mu.
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/blob"
+	"github.com/forkyard/forkyard/internal/cache"
+	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/lazyfs"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/warden"
+	"github.com/forkyard/forkyard/internal/wire"
+)
+
+// Config is what both of the warden's children need.
+type Config struct {
+	Name string
+	// Address is where other roles reach this host.
+	Address string
+	Dir     string
+	// CacheBytes bounds the chunk cache on disk.
+	CacheBytes int64
+	Keys       *wire.Keys
+	Ledger     *ledger.Ledger
+	// Store is the cluster's own part of the store.
+	Store blob.Store
+	// Sandbox has the settings that the daemon does not fill in itself.
+	Sandbox sandbox.Config
+}
+
+// Host implements the Host service for one incarnation.
+type Host struct {
+	config  Config
+	given   *warden.Daemon
+	ledger  *ledger.Ledger
+	self    *ledger.Incarnation
+	chunks  *cache.Cache
+	scratch *pack.Scratch
+	files   *lazyfs.Client
+	runtime *sandbox.Runtime
+	room    *room
+	lenders *snapshot.Lenders
+
+	// life ends with the incarnation.
+	life context.Context
+	die  context.CancelCauseFunc
+
+	// uploads has uploads that are open and unused, so that a save waits for etcd once.
+	uploads chan pack.UploadID
+	// These bound the sandboxes being started, those being captured in batches,
+	// and the groups being paused, so that batches leave the processors some slack.
+	working, saving, pausing chan struct{}
+	// written is how much this incarnation has put in the store.
+	written atomic.Uint64
+	// load is the latest report; renewals must not wait to make one.
+	load atomic.Pointer[api.Load]
+
+	mu    sync.Mutex
+	boxes map[string]*box
+}
+
+// Run is the daemon's life. When ctx ends it pauses every sandbox to storage.
+// Any other return means that the sandboxes must be killed.
+func Run(ctx context.Context, config Config, given *warden.Daemon) error {
+	h := &Host{
+		config: config, given: given, ledger: config.Ledger, boxes: map[string]*box{}, lenders: snapshot.NewLenders(),
+		uploads: make(chan pack.UploadID, spareUploads),
+		working: make(chan struct{}, 8+2*runtime.NumCPU()),
+		saving:  make(chan struct{}, 2+runtime.NumCPU()),
+		pausing: make(chan struct{}, 3+runtime.NumCPU()/8),
+	}
+	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))
+	defer h.die(nil)
+	if err := h.open(); err != nil {
+		return err
+	}
+	if err := h.join(ctx); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	go func() { h.die(wire.Serve(h.life, given.Listener, config.Keys.Mutual(), h.handler())) }()
+	go h.renew()
+	go h.report()
+	go h.openUploads()
+	go h.govern()
+	slog.Info("host is ready", "name", config.Name, "incarnation", h.self.ID, "address", config.Address)
+
+	select {
+	case <-ctx.Done():
+		return h.leave()
+	case <-h.life.Done():
+		return context.Cause(h.life)
+	}
+}
+
+func (h *Host) open() (err error) {
+	h.scratch, err = pack.OpenScratch(scratchDir(h.config))
+	if err != nil {
+		return err
+	}
+	if h.chunks, err = openCache(h.life, h.config); err != nil {
+		return err
+	}
+	h.files = lazyfs.Dial(h.given.Control, warden.MountDir(h.config.Dir))
+	h.room = newRoom(h.given.Ceiling, h.config.Dir)
+	config := h.config.Sandbox
+	config.Dir, config.Ceiling = filepath.Join(h.config.Dir, "run"), h.given.Ceiling
+	config.Files, config.Chunks, config.Scratch = h.files, h.chunks, h.scratch
+	config.AdmitWake = h.room.admitWake
+	h.runtime, err = sandbox.NewRuntime(h.life, config)
+	return err
+}
+
+// join registers a new incarnation. Nothing on the local disk is trusted but
+// cached chunks, which are checked when read, so an old or empty disk is fine.
+func (h *Host) join(ctx context.Context) (err error) {
+	sent := warden.Now()
+	h.self, err = h.ledger.Register(ctx, ledger.Member{
+		Name: h.config.Name, Role: ledger.Host, Address: h.config.Address, Cores: uint32(runtime.NumCPU()), Class: h.runtime.Class(),
+	})
+	if err != nil {
+		return err
+	}
+	h.load.Store(h.room.load())
+	return h.given.Fence.Extend(sent, h.self.Term)
+}
+
+// renew keeps the fence open for as long as etcd lets it.
+func (h *Host) renew() {
+	for h.life.Err() == nil {
+		sent := warden.Now()
+		// A renewal that has taken long would buy little: start a fresh one.
+		ctx, cancel := context.WithTimeout(h.life, h.self.Term/2)
+		err := h.ledger.Renew(ctx, h.self, h.load.Load())
+		cancel()
+		switch {
+		case err == nil:
+			if err := h.given.Fence.Extend(sent, h.self.Term); err != nil {
+				h.die(fmt.Errorf("fence: %w", err))
+			}
+		case errors.Is(err, ledger.ErrDead):
+			h.die(err)
+		case h.life.Err() == nil:
+			slog.Warn("cannot renew the incarnation", "error", err)
+		}
+		sleep(h.life, ledger.RenewInterval-time.Duration(warden.Now()-sent))
+	}
+}
+
+// leave pauses everything and retires. What cannot be saved is lost, explicitly.
+func (h *Host) leave() error {
+	var errs []error
+	// Forks that had reserved room may still be recorded, so look until none is left.
+	for failed := map[string]bool{}; ; {
+		present, err := h.Drain(h.life, &api.Empty{})
+		if err != nil {
+			return err
+		}
+		var ids []string
+		for _, id := range present.Ids {
+			if !failed[id] {
+				ids = append(ids, id)
+			}
+		}
+		if len(ids) == 0 {
+			break
+		}
+		for _, outcome := range h.pauseAll(h.life, ids) {
+			failed[outcome.Id] = true
+			if kind := outcome.Failure.GetKind(); kind != 0 && kind != api.Moved && kind != api.NotFound && kind != api.SandboxLost {
+				errs = append(errs, fmt.Errorf("sandbox %s was not saved: %w", outcome.Id, outcome.Failure.Err()))
+			}
+		}
+	}
+	h.die(nil)
+	ctx, cancel := context.WithTimeout(context.Background(), h.self.Term/2)
+	defer cancel()
+	// Retiring says that nothing runs here, so first make that true.
+	err := h.given.Ceiling.Kill(ctx)
+	if err == nil {
+		err = h.ledger.Retire(ctx, h.self.ID)
+	}
+	if err != nil {
+		slog.Warn("cannot retire; a janitor will fence this incarnation", "error", err)
+	}
+	return errors.Join(errs...)
+}
+
+func (h *Host) handler() http.Handler {
+	options := wire.HandlerOptions(failureOf)
+	mux := http.NewServeMux()
+	mux.Handle(apiconnect.NewHostHandler(h, options))
+	mux.Handle(apiconnect.NewGuestHandler(guest{h}, options))
+	mux.Handle(cache.PeerPath, h.chunks.Handler())
+	return mux
+}
+
+func failureOf(err error) *api.Failure {
+	switch {
+	case errors.Is(err, sandbox.ErrClosed):
+		return &api.Failure{Kind: api.Moved, Message: "the sandbox has left this host"}
+	case errors.Is(err, chunk.ErrCorrupt), errors.Is(err, blob.ErrNotFound):
+		return &api.Failure{Kind: api.Corrupt, Message: err.Error()}
+	}
+	return ledger.FailureOf(err)
+}
+
+// fenceWait is how long a call waits for the fence to open again.
+const fenceWait = 2 * time.Second
+
+// mayAnswer returns nil if this host may act for its sandboxes now (rule 5).
+func (h *Host) mayAnswer(ctx context.Context) error {
+	if !h.given.Fence.Open() {
+		ctx, cancel := context.WithTimeout(ctx, fenceWait)
+		defer cancel()
+		if h.given.Fence.Wait(ctx) != nil {
+			return api.Errorf(api.Unavailable, "host %s cannot reach etcd, so its sandboxes are frozen", h.config.Name)
+		}
+	}
+	if h.life.Err() != nil {
+		return api.Errorf(api.Unavailable, "host %s is stopping", h.config.Name)
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// take waits for one of slots, which the caller gives back by receiving.
+func take(ctx context.Context, slots chan struct{}) error {
+	select {
+	case slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,279 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/sandbox"
+)
+
+// batch runs act on the boxes of ids, and answers with its outcomes.
+func (h *Host) batch(ctx context.Context, ids []string, act func([]*box) ([]*api.Outcome, error)) (*api.HostOutcomes, error) {
+	res := &api.HostOutcomes{}
+	err := h.withBoxes(ctx, ids, func(boxes []*box) (err error) {
+		res.Outcomes, err = act(boxes)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return res, h.mayAnswer(ctx)
+}
+
+// Reserve implements Host.
+func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.ReserveResponse, error) {
+	if err := h.mayAnswer(ctx); err != nil {
+		return nil, err
+	}
+	id, err := h.room.reserve(ctx, int(req.Count), req.Queue.AsDuration(), true)
+	return &api.ReserveResponse{Reservation: id}, err
+}
+
+// Start implements Host.
+func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutcomes, error) {
+	defer h.room.release(req.Reservation)
+	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
+		return h.each(boxes, func(b *box) error { return h.ensureLocked(ctx, b) }), nil
+	})
+}
+
+// Resume implements Host. If it is refused, it has claimed nothing.
+func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
+	if absent := len(slices.DeleteFunc(slices.Clone(req.Ids), func(id string) bool { return h.running(id) != nil })); absent > 0 {
+		// Saved sandboxes come back even when storage is short: they cannot finish otherwise.
+		reservation, err := h.room.reserve(ctx, absent, req.Queue.AsDuration(), false)
+		if err != nil {
+			return nil, err
+		}
+		defer h.room.release(reservation)
+	}
+	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
+		claimed := h.claimLocked(boxes, req.Recover)
+		return h.each(boxes, func(b *box) error {
+			err, tried := claimed[b]
+			if err != nil {
+				return err
+			}
+			if err = h.ensureLocked(ctx, b); err == nil {
+				return b.live.Load().Wake(ctx)
+			}
+			if tried && api.KindOf(err) != api.Moved {
+				_ = h.giveBackLocked(b) // it stays ours, and the next call tries to start it
+			}
+			return err
+		}), nil
+	})
+}
+
+// claimLocked makes the paused sandboxes among boxes this host's, and the lost
+// ones too if asked. It returns how each try ended.
+func (h *Host) claimLocked(boxes []*box, recoverLost bool) map[*box]error {
+	results := map[*box]error{}
+	var commits []ledger.Commit
+	var claimants []*box
+	for _, b := range boxes {
+		if in := b.live.Load(); in != nil && in.Err() != nil {
+			h.failLocked(b, in.Err())
+		}
+		r := b.record
+		if r == nil || r.Destroyed || r.Incarnation == h.self.ID && r.Failed == nil || !r.Paused() && !recoverLost {
+			continue
+		}
+		if err := sandbox.Compatible(r.Needs, h.self.Class); err != nil {
+			results[b] = err
+			continue
+		}
+		next := *r
+		next.Incarnation, next.Epoch, next.Running, next.Failed = h.self.ID, r.Epoch+1, r.Root.Packs, nil
+		if !r.Paused() {
+			next.Generation++ // the ledger refuses this unless its last host is fenced, or is us
+		}
+		next.RestartTTL()
+		commits, claimants = append(commits, ledger.Commit{Put: []ledger.Record{&next}}), append(claimants, b)
+	}
+	for i, err := range h.commitEach(commits) {
+		if err == nil {
+			claimants[i].record = commits[i].Put[0].(*ledger.Sandbox)
+		} else if errors.Is(err, ledger.ErrConflict) || errors.Is(err, ledger.ErrOwned) {
+			err = errMoved
+		}
+		results[claimants[i]] = err
+	}
+	return results
+}
+
+// giveBackLocked pauses a sandbox that is ours but has not run.
+func (h *Host) giveBackLocked(b *box) error {
+	return h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
+		next.Incarnation = ""
+		return ledger.Commit{}, nil
+	})
+}
+
+// Park implements Host.
+func (h *Host) Park(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
+	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
+		return h.each(boxes, func(b *box) error {
+			if err := h.ensureLocked(ctx, b); err != nil {
+				return err
+			}
+			if err := take(ctx, h.saving); err != nil {
+				return err
+			}
+			defer func() { <-h.saving }()
+			return b.live.Load().Park(ctx)
+		}), nil
+	})
+}
+
+// Destroy implements Host.
+func (h *Host) Destroy(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
+	boxes, err := h.lock(ctx, req.Ids...)
+	if err != nil {
+		return nil, err
+	}
+	defer h.unlock(boxes...)
+	ended := h.each(boxes, func(b *box) error {
+		h.endLocked(b)
+		return nil
+	})
+	for left := boxes; len(left) > 0; {
+		if left, err = h.deleteLocked(left); err != nil {
+			// Unlocking would let a killed sandbox start again from its saved state.
+			h.die(fmt.Errorf("deleting sandboxes: %w", err))
+			return nil, err
+		}
+	}
+	for i, b := range boxes {
+		if ended[i] = (&api.Outcome{Id: b.id}); b.record != nil {
+			ended[i].Failure = failureOf(errMoved)
+		}
+	}
+	return &api.HostOutcomes{Outcomes: ended}, nil
+}
+
+// deleteLocked deletes those records that are ours, and returns the boxes to try again.
+func (h *Host) deleteLocked(boxes []*box) (again []*box, err error) {
+	for _, b := range boxes {
+		b.record = nil // whoever asks has usually left a tombstone
+	}
+	if err := h.readLocked(h.life, boxes); err != nil {
+		return nil, err
+	}
+	var commits []ledger.Commit
+	var ours []*box
+	for _, b := range boxes {
+		if b.record != nil && b.record.Incarnation == h.self.ID {
+			commits, ours = append(commits, ledger.Commit{Delete: []ledger.Record{b.record}}), append(ours, b)
+		}
+	}
+	for i, err := range h.commitEach(commits) {
+		switch {
+		case err == nil:
+			ours[i].record = nil
+		case errors.Is(err, ledger.ErrConflict):
+			again = append(again, ours[i])
+		default:
+			slog.Warn("cannot delete a record", "sandbox", ours[i].id, "error", err)
+			if again = append(again, ours[i]); !sleep(h.life, time.Second/time.Duration(len(ours))) {
+				return nil, err
+			}
+		}
+	}
+	return again, nil
+}
+
+// Rollback implements Host.
+func (h *Host) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.GuestResponse, error) {
+	res := &api.GuestResponse{}
+	err := h.withBoxes(ctx, []string{req.Target.GetSandbox()}, func(boxes []*box) error {
+		b := boxes[0]
+		if err := h.ownLocked(b); err != nil {
+			return err
+		}
+		if b.record.LastKey != req.Target.Key {
+			if err := b.record.Check(req.Target.Generation); err != nil {
+				return err
+			}
+			if err := h.rollbackLocked(ctx, b, req); err != nil {
+				return err
+			}
+		}
+		res.Generation = b.record.Generation
+		return h.ensureLocked(ctx, b)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return res, h.mayAnswer(ctx)
+}
+
+func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequest) error {
+	// From the commit on, the old instance's packs may be collected and its
+	// generation is stale, so no new call may reach it.
+	old := b.live.Swap(nil)
+	err := ledger.ErrConflict
+	for errors.Is(err, ledger.ErrConflict) { // the snapshot was compacted or deleted
+		err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
+			snap, err := h.ledger.GetSnapshot(ctx, req.Snapshot)
+			if err != nil {
+				return ledger.Commit{}, err
+			}
+			if err := sandbox.Compatible(snap.Needs, h.self.Class); err != nil {
+				return ledger.Commit{}, err
+			}
+			next.Root, next.Running, next.Needs, next.Line = snap.Root, snap.Root.Packs, snap.Needs, snap.ID
+			next.Saved = &api.Saved{Snapshot: snap.ID, Digest: snap.Root.Digest().String(), At: timestamppb.New(snap.Created)}
+			next.Generation, next.LastKey = next.Generation+1, req.Target.Key
+			return ledger.Commit{Holders: []ledger.Record{snap}}, nil
+		})
+	}
+	if b.live.Store(old); err == nil {
+		h.endLocked(b)
+	}
+	return err
+}
+
+// Update implements Host.
+func (h *Host) Update(ctx context.Context, req *api.UpdateRequest) (*api.GuestResponse, error) {
+	res := &api.GuestResponse{}
+	err := h.withRunning(ctx, req.Target, func(b *box, in *instance) error {
+		res.Generation = b.record.Generation
+		// The network changes first, so that a record never says closed while it is open.
+		if req.Network != nil {
+			if err := in.SetNetwork(ctx, req.Network); err != nil {
+				return err
+			}
+		}
+		return h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
+			next.Update(req)
+			return ledger.Commit{}, nil
+		})
+	})
+	return res, err
+}
+
+// GetUsage implements Host.
+func (h *Host) GetUsage(_ context.Context, target *api.Target) (*api.Usage, error) {
+	if in := h.running(target.Sandbox); in != nil {
+		return in.Usage(), nil
+	}
+	return nil, errMoved
+}
+
+// Drain implements Host.
+func (h *Host) Drain(ctx context.Context, _ *api.Empty) (*api.HostBatch, error) {
+	if err := h.room.drain(ctx); err != nil {
+		return nil, err
+	}
+	ids, err := h.ledger.OwnedBy(ctx, h.self.ID)
+	return &api.HostBatch{Ids: ids}, err
+}
