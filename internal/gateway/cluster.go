@@ -1,0 +1,182 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+const loadTimeout = 5 * time.Second
+
+// health fails while the gateway cannot reach etcd.
+func (g *Gateway) health(w http.ResponseWriter, _ *http.Request) {
+	if time.Since(g.members.Refreshed()) > ledger.DefaultTerm {
+		http.Error(w, "etcd is not answering", http.StatusServiceUnavailable)
+		return
+	}
+	w.Write([]byte("ok\n"))
+}
+
+// hosts lists the hosts of that name, or all of them, as of now.
+func (g *Gateway) hosts(ctx context.Context, name string) ([]ledger.Status, error) {
+	err := g.members.Refresh(ctx)
+	hosts := slices.DeleteFunc(slices.Clone(g.members.List()), func(s ledger.Status) bool {
+		return s.Role != ledger.Host || name != "" && s.Name != name
+	})
+	if err == nil && name != "" && len(hosts) == 0 {
+		err = api.Errorf(api.NotFound, "there is no host %.80q; `forkyard status` lists them", name)
+	}
+	return hosts, err
+}
+
+// eachHost calls the hosts that are answering, all at once.
+func (g *Gateway) eachHost(ctx context.Context, hosts []ledger.Status, call func(context.Context, int, *peer) error) error {
+	errs := make([]error, len(hosts))
+	var all sync.WaitGroup
+	for i, s := range hosts {
+		if state := g.state(s); state == "live" || state == "draining" {
+			all.Go(func() {
+				errs[i] = g.peer(s).do(ctx, func(ctx context.Context, p *peer) error { return call(ctx, i, p) })
+			})
+		}
+	}
+	all.Wait()
+	return errors.Join(errs...)
+}
+
+// Status implements Yard.
+func (g *Gateway) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
+	hosts, err := g.hosts(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	counts, err := g.ledger.Count(ctx)
+	if err != nil {
+		return nil, err
+	}
+	storage, err := g.ledger.GetStorage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	res := &api.StatusResponse{
+		Cluster: g.ledger.ClusterID(), Sandboxes: uint64(counts.Sandboxes), Snapshots: uint64(counts.Snapshots), StoredBytes: storage.Stored,
+		Janitors: uint32(len(g.janitors())),
+	}
+	for _, s := range hosts {
+		res.Hosts = append(res.Hosts, &api.HostStatus{Name: s.Name, Incarnation: string(s.ID), State: g.state(s), Cores: s.Cores, Cpu: s.Class, Load: s.Load})
+	}
+	if req.Quick {
+		return res, nil
+	}
+	// A host that does not answer keeps the load that it last reported.
+	_ = g.eachHost(ctx, hosts, func(ctx context.Context, i int, p *peer) error {
+		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+		defer cancel()
+		load, err := p.host.GetLoad(ctx, &api.Empty{})
+		if err == nil {
+			res.Hosts[i].Load, res.Hosts[i].Answering = load, true
+		}
+		return err
+	})
+	// Status is most needed when something is down, so it does without a janitor too.
+	if measured, err := askJanitor(ctx, g, apiconnect.JanitorClient.Measure, &api.Empty{}); err == nil {
+		res.StoredBytes, res.Replicated = measured.StoredBytes, measured.Replicated
+	}
+	return res, nil
+}
+
+// Evict implements Yard.
+func (g *Gateway) Evict(ctx context.Context, req *api.EvictRequest) (*api.Empty, error) {
+	if req.Sandbox != "" {
+		if _, err := g.GetSandbox(ctx, &api.GetRequest{Id: req.Sandbox}); err != nil {
+			return nil, err
+		}
+	}
+	hosts, err := g.hosts(ctx, req.Host)
+	if err != nil {
+		return nil, err
+	}
+	return &api.Empty{}, g.eachHost(ctx, hosts, func(ctx context.Context, _ int, p *peer) error {
+		_, err := p.host.Evict(ctx, req)
+		return err
+	})
+}
+
+// Drain implements Yard.
+func (g *Gateway) Drain(ctx context.Context, req *api.DrainRequest, out *connect.ServerStream[api.Progress]) error {
+	if req.Host == "" {
+		return invalid("name the host to drain")
+	}
+	hosts, err := g.hosts(ctx, req.Host)
+	if err != nil {
+		return err
+	}
+	newest := hosts[len(hosts)-1]
+	return g.peer(newest).do(ctx, func(ctx context.Context, p *peer) error {
+		present, err := p.host.Drain(ctx, &api.Empty{})
+		if err != nil {
+			return err
+		}
+		if len(present.Ids) == 0 {
+			return out.Send(&api.Progress{})
+		}
+		return g.Pause(ctx, &api.BatchRequest{Ids: present.Ids}, out)
+	})
+}
+
+// janitors lists those that are renewing, the most recently heard first.
+func (g *Gateway) janitors() []ledger.Status {
+	janitors := slices.DeleteFunc(slices.Clone(g.members.List()), func(s ledger.Status) bool {
+		return s.Role != ledger.Janitor || g.state(s) != "live"
+	})
+	slices.SortFunc(janitors, func(a, b ledger.Status) int { return b.Heard.Compare(a.Heard) })
+	return janitors
+}
+
+// askJanitor tries the janitors in turn.
+func askJanitor[Req, Res any](ctx context.Context, g *Gateway, call func(apiconnect.JanitorClient, context.Context, Req) (Res, error), req Req) (res Res, err error) {
+	if err := g.members.Refresh(ctx); err != nil {
+		return res, err
+	}
+	err = api.Errorf(api.Unavailable, "no janitor is running")
+	for _, s := range g.janitors() {
+		if res, err = call(g.dialer.Janitor(s.Address), ctx, req); api.KindOf(err) != api.Unavailable {
+			break
+		}
+	}
+	return res, err
+}
+
+// Collect implements Yard.
+func (g *Gateway) Collect(ctx context.Context, req *api.CollectRequest) (*api.CollectResponse, error) {
+	return askJanitor(ctx, g, apiconnect.JanitorClient.Collect, req)
+}
+
+// Fsck implements Yard.
+func (g *Gateway) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResponse, error) {
+	return askJanitor(ctx, g, apiconnect.JanitorClient.Fsck, req)
+}
+
+// Diff implements Yard.
+func (g *Gateway) Diff(ctx context.Context, req *api.DiffRequest, out *connect.ServerStream[api.DiffResponse]) error {
+	stream, err := askJanitor(ctx, g, apiconnect.JanitorClient.Diff, req)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		if err := out.Send(stream.Msg()); err != nil {
+			return err
+		}
+	}
+	return stream.Err()
+}

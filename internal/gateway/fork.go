@@ -1,0 +1,249 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+// A fork takes three steps. Hosts reserve room, or refuse; one ledger call
+// records all the children; their hosts start them. A refusal therefore leaves
+// nothing behind, and no child runs before it is recorded. If the gateway dies
+// after the second step, a retry or the first call to a child starts it.
+
+const (
+	// fanOut bounds the hosts that one call talks to at once.
+	fanOut = 512
+	// reserveTimeout is short, as any other host will do instead of a silent one.
+	reserveTimeout = 3 * time.Second
+	cleanUpTimeout = 30 * time.Second
+)
+
+// A group is siblings that go to one host together.
+type group struct {
+	peer        *peer
+	reservation string
+	children    []*ledger.Sandbox
+}
+
+// source is a snapshot or an image, as a fork sees it.
+type source struct {
+	record ledger.Record
+	spec   *api.Spec
+	labels map[string]string
+	wish   wish
+}
+
+// Fork implements Yard.
+func (g *Gateway) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResponse, error) {
+	req.Count, req.Key = max(req.Count, 1), cmp.Or(req.Key, newKey())
+	if req.Count > maxFork {
+		return nil, invalid("one fork makes at most %d sandboxes, not %d", maxFork, req.Count)
+	}
+	if err := cmp.Or(checkKey(req.Key), checkSpec(req.Spec), checkLabels(req.Labels),
+		checkDuration("ttl", req.Ttl, maxTTL), checkDuration("queue", req.Queue, maxQueue)); err != nil {
+		return nil, err
+	}
+	timing := &api.Timing{}
+	deadline := time.Now().Add(req.Queue.AsDuration())
+	for {
+		groups, err := g.record(ctx, req, deadline, timing)
+		if errors.Is(err, ledger.ErrConflict) || errors.Is(err, ledger.ErrDead) {
+			// The source was compacted or deleted, or a host died.
+			if err = g.members.Refresh(ctx); err == nil {
+				continue
+			}
+		}
+		if err != nil {
+			// An earlier try may have succeeded, when the source and the room were still there.
+			children, readErr := g.ledger.Forked(ctx, req.Key)
+			if readErr != nil {
+				return nil, readErr
+			}
+			if len(children) == 0 || errors.Is(err, ledger.ErrInvalid) {
+				return nil, err
+			}
+			if groups, err = g.regroup(ctx, children); err != nil {
+				return nil, err
+			}
+		}
+		return g.start(ctx, groups, timing)
+	}
+}
+
+// record takes a fork's first two steps.
+func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline time.Time, timing *api.Timing) ([]*group, error) {
+	began := time.Now()
+	from, err := g.source(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	spec, labels := inherit(from.spec, req.Spec), merged(from.labels, req.Labels)
+	if err := cmp.Or(checkSpec(spec), checkLabels(labels)); err != nil {
+		return nil, err
+	}
+	timing.EtcdUs += lap(&began)
+
+	children := make([]*ledger.Sandbox, req.Count)
+	var groups []*group
+	for at := 0; at < len(children); at += groupSize {
+		groups = append(groups, &group{children: children[at:min(at+groupSize, len(children))]})
+	}
+	err = g.reserve(ctx, groups, from.wish, deadline)
+	timing.QueueUs += lap(&began)
+	repeated := false
+	if err == nil {
+		for i := range children {
+			children[i] = &ledger.Sandbox{Incarnation: groups[i/groupSize].peer.id, Spec: spec, Labels: labels, TTL: req.Ttl.AsDuration()}
+		}
+		children, repeated, err = g.ledger.Fork(ctx, req.Key, from.record, children)
+		timing.EtcdUs += lap(&began)
+	}
+	if err == nil && !repeated {
+		return groups, nil
+	}
+	g.release(ctx, groups)
+	if err != nil {
+		return nil, err
+	}
+	return g.regroup(ctx, children)
+}
+
+// lap returns the microseconds since *since, and moves that to now.
+func lap(since *time.Time) int64 {
+	then := *since
+	*since = time.Now()
+	return since.Sub(then).Microseconds()
+}
+
+func (g *Gateway) source(ctx context.Context, req *api.ForkRequest) (source, error) {
+	if name := req.GetImage(); name != "" {
+		image, err := g.image(ctx, name)
+		if err != nil {
+			return source{}, err
+		}
+		return source{image, inherit(image.Spec, &api.Spec{Image: name}), nil, wish{needs: image.Needs, host: req.Host}}, nil
+	}
+	if req.GetSnapshot() == "" {
+		return source{}, invalid("name a snapshot or an image to start from")
+	}
+	snap, err := g.snapshot(ctx, req.GetSnapshot())
+	if err != nil {
+		return source{}, err
+	}
+	return source{snap, snap.Spec, snap.Labels, wish{parent: snap.ID, needs: snap.Needs, host: req.Host}}, nil
+}
+
+func (g *Gateway) reserve(ctx context.Context, groups []*group, w wish, deadline time.Time) error {
+	var all errgroup.Group
+	all.SetLimit(fanOut)
+	for _, group := range groups {
+		w := w
+		w.count = len(group.children)
+		all.Go(func() error {
+			return g.findRoom(ctx, w, deadline, func(ctx context.Context, p *peer, queue time.Duration) error {
+				ctx, cancel := context.WithTimeout(ctx, queue+reserveTimeout)
+				defer cancel()
+				res, err := p.host.Reserve(ctx, &api.ReserveRequest{Count: uint32(w.count), Queue: durationpb.New(queue)})
+				if err == nil {
+					group.peer, group.reservation = p, res.Reservation
+				}
+				return err
+			})
+		})
+	}
+	return all.Wait()
+}
+
+// release gives room back. Reservations also lapse by themselves.
+func (g *Gateway) release(ctx context.Context, groups []*group) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reserveTimeout)
+	defer cancel()
+	_ = eachGroup(groups, func(group *group) error {
+		_, err := group.peer.host.Start(ctx, &api.StartRequest{Reservation: group.reservation})
+		return err
+	})
+}
+
+// eachGroup calls fn at once for all groups that have a host.
+func eachGroup(groups []*group, fn func(*group) error) error {
+	var all errgroup.Group
+	all.SetLimit(fanOut)
+	for _, group := range groups {
+		if group.peer != nil {
+			all.Go(func() error { return fn(group) })
+		}
+	}
+	return all.Wait()
+}
+
+// regroup finds where the children of an earlier try are now, keeping their order.
+func (g *Gateway) regroup(ctx context.Context, children []*ledger.Sandbox) (groups []*group, err error) {
+	for _, child := range children {
+		owner, err := g.members.Owner(ctx, child)
+		if err != nil {
+			return nil, err
+		}
+		p, _ := g.hostOf(child, owner) // without a host there is nothing to start
+		if n := len(groups); n == 0 || groups[n-1].peer != p {
+			groups = append(groups, &group{peer: p})
+		}
+		last := groups[len(groups)-1]
+		last.children = append(last.children, child)
+	}
+	return groups, nil
+}
+
+// start takes a fork's last step. If a child can never start, none is kept.
+func (g *Gateway) start(ctx context.Context, groups []*group, timing *api.Timing) (*api.ForkResponse, error) {
+	began := time.Now()
+	err := eachGroup(groups, func(group *group) error {
+		return group.peer.do(ctx, func(ctx context.Context, p *peer) error {
+			res, err := p.host.Start(ctx, &api.StartRequest{Reservation: group.reservation, Ids: idsOf(group.children)})
+			for _, outcome := range res.GetOutcomes() {
+				switch outcome.Failure.GetKind() {
+				case 0:
+					g.routes.Set(outcome.Id, p)
+				case api.Moved, api.NotFound, api.SandboxLost: // its own life has begun already
+				default:
+					err = outcome.Failure.Err()
+				}
+			}
+			return err
+		})
+	})
+	timing.RestoreUs = lap(&began)
+
+	res := &api.ForkResponse{Timing: timing}
+	var ids []string
+	for _, group := range groups {
+		for _, child := range group.children {
+			owner, _ := g.members.Get(child.Incarnation)
+			ids, res.Sandboxes = append(ids, child.ID), append(res.Sandboxes, child.API(owner))
+		}
+	}
+	if kind := api.KindOf(err); err != nil && kind != api.Unavailable {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
+		defer cancel()
+		if err := g.runBatch(ctx, &api.BatchRequest{Ids: ids}, g.destroyRound, func(*api.Progress) error { return nil }); err != nil {
+			slog.Warn("cannot remove the children of a failed fork", "error", err)
+		}
+	}
+	return res, err
+}
+
+func idsOf(records []*ledger.Sandbox) []string {
+	ids := make([]string, len(records))
+	for i, record := range records {
+		ids[i] = record.ID
+	}
+	return ids
+}

@@ -1,0 +1,111 @@
+// Package gateway serves the public API. It checks keys and requests, places
+// sandboxes, and forwards calls to their hosts.
+//
+// A gateway owns nothing. What it remembers (routes, loads, where a snapshot's
+// data is warm) may be stale or lost at any time: the ledger decides who owns a
+// sandbox, and the host has the last word on room. So any number may run.
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"net/http"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+	"github.com/maypok86/otter/v2"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/wire"
+)
+
+// Config is what a gateway needs.
+type Config struct {
+	Ledger *ledger.Ledger
+	Dialer *wire.Dialer
+	// APIKeys are the keys that callers may use. With none, everybody is let in.
+	APIKeys []string
+}
+
+// Gateway implements the Yard service.
+type Gateway struct {
+	ledger  *ledger.Ledger
+	members *ledger.Members
+	dialer  *wire.Dialer
+	keys    map[[sha256.Size]byte]bool
+	placer  *placer
+	// routes remembers each sandbox's host, so that a call needs no etcd read.
+	routes *otter.Cache[string, *peer]
+
+	mu    sync.Mutex
+	peers map[ledger.IncarnationID]*peer
+}
+
+const maxRoutes = 2_000_000
+
+// New returns a gateway that works until ctx ends.
+func New(ctx context.Context, config Config) (*Gateway, error) {
+	members, err := config.Ledger.WatchMembers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	g := &Gateway{
+		ledger:  config.Ledger,
+		members: members,
+		dialer:  config.Dialer,
+		keys:    map[[sha256.Size]byte]bool{},
+		placer:  newPlacer(),
+		routes:  otter.Must(&otter.Options[string, *peer]{MaximumSize: maxRoutes}),
+		peers:   map[ledger.IncarnationID]*peer{},
+	}
+	for _, key := range config.APIKeys {
+		g.keys[sha256.Sum256([]byte(key))] = true // looking a hash up leaks nothing by its timing
+	}
+	go g.buryDead(ctx)
+	return g, nil
+}
+
+// Handler serves everything on the gateway's port.
+func (g *Gateway) Handler() http.Handler {
+	options := wire.HandlerOptions(ledger.FailureOf)
+	mux := http.NewServeMux()
+	path, handler := apiconnect.NewYardHandler(g, options)
+	mux.Handle(path, g.guard(handler))
+	path, handler = apiconnect.NewGuestHandler(guest{g}, options)
+	mux.Handle(path, g.guard(handler))
+	mux.HandleFunc("/healthz", g.health)
+	return mux
+}
+
+// Allows reports whether key is one of the cluster's API keys.
+func (g *Gateway) Allows(key string) bool {
+	return len(g.keys) == 0 || g.keys[sha256.Sum256([]byte(key))]
+}
+
+// guard refuses a call without a key before any of its body is read.
+func (g *Gateway) guard(next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		key := r.Header.Get(api.KeyHeader)
+		if key == "" {
+			key = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+		}
+		if !g.Allows(key) {
+			_ = errorWriter.Write(w, r, api.Errorf(api.Unauthenticated, "the API key is missing or wrong; set FORKYARD_API_KEY"))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// orNotFound names the missing thing for the caller.
+func orNotFound(err error, kind, id string) error {
+	if errors.Is(err, ledger.ErrNotFound) {
+		return api.Errorf(api.NotFound, "there is no %s %q", kind, id)
+	}
+	return err
+}

@@ -1,0 +1,197 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// guest forwards the Guest service to each sandbox's host.
+type guest struct{ *Gateway }
+
+// ask makes a call with one answer on the host of target.
+func ask[Res any](ctx context.Context, g *Gateway, target *api.Target, call func(context.Context, *peer) (*Res, error)) (res *Res, err error) {
+	err = g.forward(ctx, target, nil, func(ctx context.Context, p *peer) (err error) {
+		res, err = call(ctx, p)
+		return err
+	})
+	return res, err
+}
+
+// relay passes on a host's stream, until the host is known to be dead.
+func relay[T any](p *peer, stream *connect.ServerStreamForClient[T], send func(*T) error) error {
+	defer stream.Close()
+	for stream.Receive() {
+		if err := p.alive(); err != nil {
+			return err
+		}
+		if err := send(stream.Msg()); err != nil {
+			return err
+		}
+	}
+	return stream.Err()
+}
+
+func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.ServerStream[api.ExecEvent]) error {
+	if req.Target != nil && req.Target.Key == "" {
+		req.Target.Key = newKey() // so that we can follow the command if its sandbox moves
+	}
+	f := follower{out: out, target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset}
+	return g.forward(ctx, req.Target, &f.started, func(ctx context.Context, p *peer) error {
+		stream, err := p.guest.Exec(ctx, req)
+		if err != nil {
+			return err
+		}
+		return relay(p, stream, f.send)
+	})
+}
+
+func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.ServerStream[api.ExecEvent]) error {
+	f := follower{out: out, target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset}
+	return g.forward(ctx, req.Target, &f.started, func(ctx context.Context, p *peer) error {
+		stream, err := p.guest.Attach(ctx, req)
+		if err != nil {
+			return err
+		}
+		return relay(p, stream, f.send)
+	})
+}
+
+// follower advances a request as output passes, so that repeating it on another
+// host carries on where the last one stopped.
+type follower struct {
+	out            *connect.ServerStream[api.ExecEvent]
+	target         *api.Target
+	stdout, stderr *uint64
+	started        bool
+}
+
+func (f *follower) send(event *api.ExecEvent) error {
+	if started := event.GetStarted(); started != nil {
+		if f.started {
+			return nil
+		}
+		// Output must never be pieced together from two generations.
+		f.started, f.target.Generation = true, started.Generation
+	}
+	*f.stdout += uint64(len(event.GetStdout()))
+	*f.stderr += uint64(len(event.GetStderr()))
+	return f.out.Send(event)
+}
+
+func (g guest) ReadFile(ctx context.Context, req *api.ReadFileRequest, out *connect.ServerStream[api.ReadFileResponse]) error {
+	done := false
+	return g.forward(ctx, req.Target, nil, func(ctx context.Context, p *peer) error {
+		if done {
+			return nil
+		}
+		stream, err := p.guest.ReadFile(ctx, req)
+		if err != nil {
+			return err
+		}
+		return relay(p, stream, func(res *api.ReadFileResponse) error {
+			n := uint64(len(res.Data))
+			req.Target.Generation, req.Offset = res.Generation, req.Offset+n
+			if req.Length > 0 {
+				req.Length -= min(n, req.Length)
+				done = req.Length == 0
+			}
+			return out.Send(res)
+		})
+	})
+}
+
+func (g guest) Dial(ctx context.Context, client *connect.BidiStream[api.DialRequest, api.DialResponse]) error {
+	first, err := client.Receive()
+	if err != nil {
+		return err
+	}
+	connected := false
+	return g.forward(ctx, first.Target, nil, func(ctx context.Context, p *peer) error {
+		if connected {
+			return api.Errorf(api.Unavailable, "the connection was reset: its sandbox has moved")
+		}
+		host, err := p.guest.Dial(ctx)
+		if err != nil {
+			return err
+		}
+		defer host.CloseResponse()
+		if err := host.Send(first); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		for {
+			res, err := host.Receive()
+			if errors.Is(err, io.EOF) {
+				return nil
+			}
+			if err == nil {
+				err = p.alive()
+			}
+			if err != nil {
+				_ = host.CloseRequest() // the stream has failed already
+				return err
+			}
+			if !connected {
+				connected = true
+				go func() {
+					defer host.CloseRequest()
+					for {
+						req, err := client.Receive()
+						if err != nil || host.Send(req) != nil {
+							return
+						}
+					}
+				}()
+			}
+			if err := client.Send(res); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (g guest) Input(ctx context.Context, req *api.InputRequest) (*api.GuestResponse, error) {
+	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Input(ctx, req) })
+}
+
+func (g guest) Signal(ctx context.Context, req *api.SignalRequest) (*api.GuestResponse, error) {
+	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Signal(ctx, req) })
+}
+
+func (g guest) Resize(ctx context.Context, req *api.ResizeRequest) (*api.GuestResponse, error) {
+	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Resize(ctx, req) })
+}
+
+func (g guest) ListCommands(ctx context.Context, req *api.Target) (*api.ListCommandsResponse, error) {
+	return ask(ctx, g.Gateway, req, func(ctx context.Context, p *peer) (*api.ListCommandsResponse, error) {
+		return p.guest.ListCommands(ctx, req)
+	})
+}
+
+func (g guest) WriteFile(ctx context.Context, req *api.WriteFileRequest) (*api.GuestResponse, error) {
+	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.WriteFile(ctx, req) })
+}
+
+func (g guest) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResponse, error) {
+	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.StatResponse, error) { return p.guest.Stat(ctx, req) })
+}
+
+func (g guest) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListDirResponse, error) {
+	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.ListDirResponse, error) { return p.guest.ListDir(ctx, req) })
+}
+
+func (g guest) MakeDir(ctx context.Context, req *api.PathRequest) (*api.GuestResponse, error) {
+	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.MakeDir(ctx, req) })
+}
+
+func (g guest) Remove(ctx context.Context, req *api.PathRequest) (*api.GuestResponse, error) {
+	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Remove(ctx, req) })
+}
+
+func (g guest) Move(ctx context.Context, req *api.MoveRequest) (*api.GuestResponse, error) {
+	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Move(ctx, req) })
+}

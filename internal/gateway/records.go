@@ -1,0 +1,271 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+// usageTimeout keeps a silent host from holding up a look at a record.
+const usageTimeout = time.Second
+
+// GetSandbox implements Yard.
+func (g *Gateway) GetSandbox(ctx context.Context, req *api.GetRequest) (*api.Sandbox, error) {
+	if err := checkID("sandbox", req.Id); err != nil {
+		return nil, err
+	}
+	record, owner, err := g.read(ctx, req.Id)
+	if err != nil {
+		return nil, err
+	}
+	if record.Destroyed {
+		return nil, orNotFound(ledger.ErrNotFound, "sandbox", req.Id)
+	}
+	res := record.API(owner)
+	if owner.State == ledger.Live {
+		ctx, cancel := context.WithTimeout(ctx, usageTimeout)
+		defer cancel()
+		res.Usage, _ = g.peer(owner).host.GetUsage(ctx, &api.Target{Sandbox: req.Id}) // it is optional
+	}
+	return res, nil
+}
+
+// ListSandboxes implements Yard.
+func (g *Gateway) ListSandboxes(ctx context.Context, req *api.ListRequest) (*api.ListSandboxesResponse, error) {
+	if err := checkLabels(req.Labels); err != nil {
+		return nil, err
+	}
+	records, next, err := g.ledger.ListSandboxes(ctx, req.Labels, req.Page, int(min(req.Limit, ledger.MaxPage)))
+	if err != nil {
+		return nil, err
+	}
+	res := &api.ListSandboxesResponse{NextPage: next}
+	for _, record := range records {
+		owner, err := g.members.Owner(ctx, record)
+		if err != nil {
+			return nil, err
+		}
+		res.Sandboxes = append(res.Sandboxes, record.API(owner))
+	}
+	return res, nil
+}
+
+// Update implements Yard. It leaves a paused sandbox paused.
+func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sandbox, error) {
+	if err := cmp.Or(checkTarget(req.Target), checkDuration("ttl", req.Ttl, maxTTL), checkNetwork(req.Network)); err != nil {
+		return nil, err
+	}
+	for {
+		record, p, err := g.locate(ctx, req.Target.Sandbox)
+		if err == nil {
+			err = record.Check(req.Target.Generation)
+		}
+		switch {
+		case err != nil:
+		case p == nil:
+			record.Update(req)
+			err = g.ledger.Commit(ctx, ledger.Commit{Put: []ledger.Record{record}})
+		default:
+			err = p.do(ctx, func(ctx context.Context, p *peer) error {
+				_, err := p.host.Update(ctx, req)
+				return err
+			})
+		}
+		if err == nil {
+			return g.GetSandbox(ctx, &api.GetRequest{Id: record.ID})
+		}
+		if !errors.Is(err, ledger.ErrConflict) && api.KindOf(err) != api.Moved {
+			return nil, err
+		}
+	}
+}
+
+// TakeSnapshot implements Yard.
+func (g *Gateway) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (*api.Snapshot, error) {
+	if err := cmp.Or(checkTarget(req.Target), checkLabels(req.Labels), checkDuration("ttl", req.Ttl, maxTTL)); err != nil {
+		return nil, err
+	}
+	req.Target.Key = cmp.Or(req.Target.Key, newKey())
+	res, err := ask(ctx, g, req.Target, func(ctx context.Context, p *peer) (*api.Snapshot, error) {
+		res, err := p.host.TakeSnapshot(ctx, req)
+		if err == nil {
+			g.placer.homes.Set(res.Id, p.id)
+		}
+		return res, err
+	})
+	if kind := api.KindOf(err); err != nil && kind != api.Unavailable {
+		// An earlier try may have been saved before the sandbox was lost or destroyed.
+		if snap, err := g.ledger.GetSnapshot(ctx, ledger.DeriveID(req.Target.Sandbox, req.Target.Key)); err == nil {
+			return snap.API(), nil
+		}
+	}
+	return res, err
+}
+
+// Rollback implements Yard.
+func (g *Gateway) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Sandbox, error) {
+	if err := cmp.Or(checkTarget(req.Target), checkID("snapshot", req.Snapshot)); err != nil {
+		return nil, err
+	}
+	req.Target.Key = cmp.Or(req.Target.Key, newKey())
+	// The host checks the generation, after it has looked for the key: a retry
+	// carries the generation that its own first try has raised.
+	done, err := ask(ctx, g, &api.Target{Sandbox: req.Target.Sandbox}, func(ctx context.Context, p *peer) (*api.GuestResponse, error) {
+		return p.host.Rollback(ctx, req)
+	})
+	if err != nil {
+		return nil, err
+	}
+	res, err := g.GetSandbox(ctx, &api.GetRequest{Id: req.Target.Sandbox})
+	if err == nil {
+		res.Generation = done.Generation // a later loss is still news to the caller
+	}
+	return res, err
+}
+
+func (g *Gateway) snapshot(ctx context.Context, id string) (*ledger.Snapshot, error) {
+	if err := checkID("snapshot", id); err != nil {
+		return nil, err
+	}
+	record, err := g.ledger.GetSnapshot(ctx, id)
+	return record, orNotFound(err, "snapshot", id)
+}
+
+// GetSnapshot implements Yard.
+func (g *Gateway) GetSnapshot(ctx context.Context, req *api.GetRequest) (*api.Snapshot, error) {
+	record, err := g.snapshot(ctx, req.Id)
+	if err != nil {
+		return nil, err
+	}
+	return record.API(), nil
+}
+
+// ListSnapshots implements Yard.
+func (g *Gateway) ListSnapshots(ctx context.Context, req *api.ListRequest) (*api.ListSnapshotsResponse, error) {
+	if err := checkLabels(req.Labels); err != nil {
+		return nil, err
+	}
+	records, next, err := g.ledger.ListSnapshots(ctx, req.Labels, req.Page, int(min(req.Limit, ledger.MaxPage)))
+	res := &api.ListSnapshotsResponse{NextPage: next}
+	for _, record := range records {
+		res.Snapshots = append(res.Snapshots, record.API())
+	}
+	return res, err
+}
+
+// DeleteSnapshot implements Yard.
+func (g *Gateway) DeleteSnapshot(ctx context.Context, req *api.GetRequest) (*api.Empty, error) {
+	return g.delete(ctx, func() (ledger.Record, error) { return g.snapshot(ctx, req.Id) })
+}
+
+// DeleteImage implements Yard.
+func (g *Gateway) DeleteImage(ctx context.Context, req *api.GetRequest) (*api.Empty, error) {
+	return g.delete(ctx, func() (ledger.Record, error) { return g.image(ctx, req.Id) })
+}
+
+func (g *Gateway) delete(ctx context.Context, read func() (ledger.Record, error)) (*api.Empty, error) {
+	for {
+		record, err := read()
+		if api.KindOf(err) == api.NotFound {
+			return &api.Empty{}, nil
+		}
+		if err == nil {
+			err = g.ledger.Commit(ctx, ledger.Commit{Delete: []ledger.Record{record}})
+		}
+		if !errors.Is(err, ledger.ErrConflict) {
+			return &api.Empty{}, err
+		}
+	}
+}
+
+func (g *Gateway) image(ctx context.Context, name string) (*ledger.Image, error) {
+	if checkImageName(name) != nil {
+		return nil, api.Errorf(api.NotFound, "there is no image %.80q", name)
+	}
+	record, err := g.ledger.GetImage(ctx, name)
+	return record, orNotFound(err, "image", name)
+}
+
+// GetImage implements Yard.
+func (g *Gateway) GetImage(ctx context.Context, req *api.GetRequest) (*api.Image, error) {
+	record, err := g.image(ctx, req.Id)
+	if err != nil {
+		return nil, err
+	}
+	return record.API(), nil
+}
+
+// ListImages implements Yard.
+func (g *Gateway) ListImages(ctx context.Context, _ *api.Empty) (*api.ListImagesResponse, error) {
+	records, err := g.ledger.ListImages(ctx)
+	res := &api.ListImagesResponse{}
+	for _, record := range records {
+		res.Images = append(res.Images, record.API())
+	}
+	return res, err
+}
+
+// NameImage implements Yard.
+func (g *Gateway) NameImage(ctx context.Context, req *api.NameImageRequest) (*api.Image, error) {
+	if err := checkImageName(req.Name); err != nil {
+		return nil, err
+	}
+	for {
+		snap, err := g.snapshot(ctx, req.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		image, err := g.ledger.ImageToReplace(ctx, req.Name)
+		if err != nil {
+			return nil, err
+		}
+		image.Spec, image.LogicalBytes, image.Root, image.Needs = snap.Spec, snap.LogicalBytes, snap.Root, snap.Needs
+		err = g.ledger.Commit(ctx, ledger.Commit{Holders: []ledger.Record{snap}, Put: []ledger.Record{image}})
+		if !errors.Is(err, ledger.ErrConflict) {
+			return image.API(), err
+		}
+	}
+}
+
+// ImportImage implements Yard, by handing the archive to a host.
+func (g *Gateway) ImportImage(ctx context.Context, in *connect.ClientStream[api.ImportImageRequest]) (image *api.Image, err error) {
+	if !in.Receive() {
+		return nil, cmp.Or(in.Err(), invalid("the image has no name"))
+	}
+	if err := cmp.Or(checkImageName(in.Msg().Name), checkSpec(in.Msg().Spec)); err != nil {
+		return nil, err
+	}
+	p, err := g.place(ctx, wish{})
+	if err != nil {
+		return nil, err
+	}
+	err = p.do(ctx, func(ctx context.Context, p *peer) error {
+		ctx, abort := context.WithCancel(ctx)
+		defer abort()
+		out, err := p.host.ImportImage(ctx)
+		if err != nil {
+			return err
+		}
+		for err = out.Send(in.Msg()); err == nil && in.Receive(); {
+			err = out.Send(in.Msg())
+		}
+		if errors.Is(err, io.EOF) { // the host has answered early
+			err = nil
+		}
+		if err = cmp.Or(in.Err(), err); err != nil {
+			abort() // half an archive must not look like a whole one
+			_, _ = out.CloseAndReceive()
+			return err
+		}
+		image, err = out.CloseAndReceive()
+		return err
+	})
+	return image, err
+}

@@ -1,0 +1,170 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+// A peer is one incarnation of a host.
+type peer struct {
+	id    ledger.IncarnationID
+	name  string
+	host  apiconnect.HostClient
+	guest apiconnect.GuestClient
+	// life ends when the incarnation is known to be dead.
+	life context.Context
+	bury context.CancelFunc
+}
+
+func (g *Gateway) peer(status ledger.Status) *peer {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p := g.peers[status.ID]
+	if p == nil {
+		p = &peer{id: status.ID, name: status.Name, host: g.dialer.Host(status.Address), guest: g.dialer.Guest(status.Address)}
+		p.life, p.bury = context.WithCancel(context.Background())
+		g.peers[status.ID] = p
+	}
+	return p
+}
+
+// buryDead ends the calls to incarnations that have died.
+func (g *Gateway) buryDead(ctx context.Context) {
+	for sleep(ctx, 100*time.Millisecond) == nil {
+		g.mu.Lock()
+		for id, p := range g.peers {
+			if status, _ := g.members.Get(id); status.State != ledger.Live {
+				p.bury()
+				g.placer.forget(id)
+				delete(g.peers, id)
+			}
+		}
+		g.mu.Unlock()
+	}
+}
+
+func (p *peer) alive() error {
+	if p.life.Err() != nil {
+		return api.Errorf(api.Unavailable, "host %s has stopped", p.name)
+	}
+	return nil
+}
+
+// do makes a call to p, and drops the answer if p has died meanwhile (rule 5).
+func (p *peer) do(ctx context.Context, call func(context.Context, *peer) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(p.life, cancel)()
+	err := call(ctx, p)
+	if dead := p.alive(); dead != nil {
+		return dead
+	}
+	return err
+}
+
+// callQueue is how long a call to a paused sandbox waits for room to resume it.
+const callQueue = 30 * time.Second
+
+// forward makes a call on the host of target, wherever that is by now, and
+// resumes the sandbox if it is paused. But once *begun is true the call waits
+// for somebody else to do that: a command in flight must not undo a preemption.
+func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, call func(context.Context, *peer) error) error {
+	if err := checkTarget(target); err != nil {
+		return err
+	}
+	id := target.Sandbox
+	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, time.Second) {
+		if err := sleep(ctx, delay); err != nil {
+			return err
+		}
+		p, ok := g.routes.GetIfPresent(id)
+		if !ok || p.alive() != nil {
+			record, owner, err := g.locate(ctx, id)
+			if err == nil {
+				err = record.Check(target.Generation)
+			}
+			if err != nil {
+				return err
+			}
+			if p = owner; p == nil {
+				if begun == nil || !*begun {
+					outcome := g.resumeOne(ctx, record)
+					if outcome.Failure != nil && outcome.Failure.Kind != api.Moved {
+						return outcome.Failure.Err()
+					}
+				}
+				if p, ok = g.routes.GetIfPresent(id); !ok {
+					continue
+				}
+			}
+			g.routes.Set(id, p)
+		}
+		err := p.do(ctx, call)
+		kind := api.KindOf(err)
+		if kind == api.Moved || kind == api.Unavailable {
+			g.routes.Invalidate(id)
+		}
+		if kind != api.Moved {
+			return err
+		}
+	}
+}
+
+// locate reads a sandbox's record and finds its host, which is nil if it is paused.
+func (g *Gateway) locate(ctx context.Context, id string) (*ledger.Sandbox, *peer, error) {
+	record, owner, err := g.read(ctx, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	p, err := g.hostOf(record, owner)
+	return record, p, err
+}
+
+// read returns a record with the status that its owner had at the same moment.
+func (g *Gateway) read(ctx context.Context, id string) (*ledger.Sandbox, ledger.Status, error) {
+	var fenced ledger.IncarnationID
+	for {
+		record, err := g.ledger.GetSandbox(ctx, id)
+		if err != nil {
+			return nil, ledger.Status{}, orNotFound(err, "sandbox", id)
+		}
+		owner, err := g.members.Owner(ctx, record)
+		// A host that shuts down pauses its sandboxes and is then fenced. Only a
+		// record that still names it after that is lost.
+		if err != nil || owner.State != ledger.Fenced || record.Incarnation == fenced {
+			return record, owner, err
+		}
+		fenced = record.Incarnation
+	}
+}
+
+// hostOf says where calls to a sandbox go, or why they cannot be made.
+func (g *Gateway) hostOf(record *ledger.Sandbox, owner ledger.Status) (*peer, error) {
+	switch {
+	case record.Paused():
+		return nil, nil
+	case owner.State == ledger.Live:
+		return g.peer(owner), nil
+	case owner.State == ledger.Dead:
+		return nil, api.Errorf(api.Unavailable, "host %s has stopped answering, and its last term is being waited out", owner.Name)
+	case record.Destroyed:
+		return nil, orNotFound(ledger.ErrNotFound, "sandbox", record.ID)
+	}
+	return nil, record.Lost("its host is gone")
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	if d > 0 {
+		timer := time.NewTimer(d)
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
