@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/blob"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/wire"
+)
+
+const (
+	storeUsage    = "a directory, or s3://[KEY:SECRET@]HOST:PORT[,HOST:PORT]/BUCKET[?tls=0]"
+	capacityUsage = "how much the cluster may store, before replication (default: no limit)"
+)
+
+// size is a flag such as 8GiB.
+type size uint64
+
+func (s *size) Type() string { return "size" }
+
+func (s *size) String() string {
+	if *s > 0 && *s%(1<<30) == 0 {
+		return fmt.Sprintf("%dGiB", *s>>30)
+	}
+	return strconv.FormatUint(uint64(*s), 10)
+}
+
+func (s *size) Set(text string) error {
+	bytes, err := humanize.ParseBytes(text)
+	*s = size(bytes)
+	return err
+}
+
+func machineMemory() size {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info) // cannot fail
+	return size(info.Totalram * uint64(info.Unit))
+}
+
+func machineThreads() uint64 {
+	most := uint64(1 << 22)
+	for _, name := range []string{"pid_max", "threads-max"} {
+		text, _ := os.ReadFile("/proc/sys/kernel/" + name) // what cannot be read sets no limit
+		if n, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
+			most = min(most, n)
+		}
+	}
+	return most
+}
+
+// roleFlags are those that the roles share.
+type roleFlags struct {
+	listen, keyDir string
+	etcd           []string
+	insecure       bool
+	logLevel       string
+	// Gateways have none of these.
+	name, advertise, store string
+}
+
+func (f *roleFlags) add(flags *pflag.FlagSet, listen string) {
+	flags.StringVar(&f.listen, "listen", listen, "the address to listen on")
+	flags.StringSliceVar(&f.etcd, "etcd", []string{"127.0.0.1:2379"}, "etcd's URLs; with --keys they use TLS unless they start with http://")
+	flags.StringVar(&f.keyDir, "keys", "", "the directory that 'forkyard keygen' made")
+	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without --keys, letting anybody do anything")
+	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
+}
+
+func (f *roleFlags) addMember(flags *pflag.FlagSet, listen string) {
+	f.add(flags, listen)
+	machine, _ := os.Hostname() // an empty name is refused later
+	flags.StringVar(&f.name, "name", machine, "its name in the cluster")
+	flags.StringVar(&f.advertise, "advertise", "", "the address at which other roles reach it (default: from --listen and the machine's name)")
+	flags.StringVar(&f.store, "store", "", storeUsage+" (default $FORKYARD_STORE)")
+}
+
+// start sets up logging, and returns the keys, which are nil if there are none.
+func (f *roleFlags) start(role string) (*wire.Keys, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
+		return nil, err
+	}
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("role", role))
+	if f.keyDir == "" {
+		return nil, nil
+	}
+	return wire.Load(f.keyDir)
+}
+
+func (f *roleFlags) listener() (*net.TCPListener, error) {
+	listener, err := net.Listen("tcp", f.listen)
+	if err != nil {
+		return nil, err
+	}
+	if f.keyDir == "" && !f.insecure && !wire.IsLoopback(listener) {
+		err := fmt.Errorf("%s can be reached from other machines: give --keys (see `forkyard keygen`), or --insecure", f.listen)
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener.(*net.TCPListener), nil
+}
+
+// address is what a member tells the others, given where it listens.
+func (f *roleFlags) address(listening net.Addr) (string, error) {
+	addr := listening.(*net.TCPAddr)
+	if f.advertise != "" {
+		return f.advertise, nil
+	}
+	if !addr.IP.IsUnspecified() {
+		return addr.String(), nil
+	}
+	machine, err := os.Hostname()
+	return net.JoinHostPort(machine, strconv.Itoa(addr.Port)), err
+}
+
+func (f *roleFlags) openLedger(ctx context.Context, keys *wire.Keys) (*ledger.Ledger, error) {
+	return ledger.Open(ctx, ledger.Config{Endpoints: f.etcd, TLS: keys.Mutual()})
+}
+
+func (f *roleFlags) checkMember() error {
+	if f.store == "" {
+		f.store = os.Getenv("FORKYARD_STORE")
+	}
+	if f.name == "" || f.store == "" {
+		return errors.New("give --name and --store")
+	}
+	return nil
+}
+
+// openBoth returns the ledger, and its cluster's part of the store.
+func (f *roleFlags) openBoth(ctx context.Context, keys *wire.Keys) (*ledger.Ledger, blob.Store, error) {
+	if err := f.checkMember(); err != nil {
+		return nil, nil, err
+	}
+	store, err := blob.Open(ctx, f.store)
+	if err != nil {
+		return nil, nil, err
+	}
+	records, err := f.openLedger(ctx, keys)
+	if err != nil {
+		return nil, nil, err
+	}
+	return records, blob.Prefixed(store, records.ClusterID()), nil
+}

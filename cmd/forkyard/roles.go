@@ -1,0 +1,200 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/gateway"
+	"github.com/forkyard/forkyard/internal/host"
+	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/janitor"
+	"github.com/forkyard/forkyard/internal/lazyfs"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/local"
+	"github.com/forkyard/forkyard/internal/warden"
+	"github.com/forkyard/forkyard/internal/wire"
+)
+
+// role returns a command for which being told to stop is no failure.
+func role(use, short string, run func(context.Context) error) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			err := run(cmd.Context())
+			if cmd.Context().Err() != nil && errors.Is(err, context.Canceled) {
+				return nil
+			}
+			return err
+		},
+	}
+}
+
+func gatewayCommand() *cobra.Command {
+	var f roleFlags
+	var plain bool
+	cmd := role("gateway", "Run a gateway: the public API", func(ctx context.Context) error {
+		keys, err := f.start("gateway")
+		if err != nil {
+			return err
+		}
+		listener, err := f.listener()
+		if err != nil {
+			return err
+		}
+		config := gateway.Config{Dialer: wire.NewDialer(keys)}
+		var public *tls.Config
+		if keys != nil {
+			if config.APIKeys = keys.APIKeys; len(keys.APIKeys) == 0 {
+				return fmt.Errorf("%s holds no key", filepath.Join(f.keyDir, wire.APIKeyFile))
+			}
+			if !plain && !wire.IsLoopback(listener) {
+				public = keys.Public()
+			}
+		}
+		if config.Ledger, err = f.openLedger(ctx, keys); err != nil {
+			return err
+		}
+		g, err := gateway.New(ctx, config)
+		if err != nil {
+			return err
+		}
+		slog.Info("gateway is ready", "address", listener.Addr(), "tls", public != nil)
+		return wire.Serve(ctx, listener, public, g.Handler())
+	})
+	f.add(cmd.Flags(), local.DefaultListen)
+	cmd.Flags().BoolVar(&plain, "plain-http", false, "serve clients without TLS beyond loopback too, as behind a proxy that has it")
+	return cmd
+}
+
+func janitorCommand() *cobra.Command {
+	var f roleFlags
+	var capacity size
+	cmd := role("janitor", "Run a janitor: failover, expiry, compaction and collection", func(ctx context.Context) error {
+		keys, err := f.start("janitor")
+		if err != nil {
+			return err
+		}
+		listener, err := f.listener()
+		if err != nil {
+			return err
+		}
+		config := janitor.Config{Self: ledger.Member{Name: f.name, Role: ledger.Janitor}, Hosts: wire.NewDialer(keys).Host, Capacity: uint64(capacity)}
+		if config.Self.Address, err = f.address(listener.Addr()); err != nil {
+			return err
+		}
+		if config.Ledger, config.Store, err = f.openBoth(ctx, keys); err != nil {
+			return err
+		}
+		j, err := janitor.New(config)
+		if err != nil {
+			return err
+		}
+		mux := http.NewServeMux()
+		mux.Handle(apiconnect.NewJanitorHandler(j, wire.HandlerOptions(ledger.FailureOf)))
+		all, ctx := errgroup.WithContext(ctx)
+		all.Go(func() error { return wire.Serve(ctx, listener, keys.Mutual(), mux) })
+		all.Go(func() error { return j.Run(ctx) })
+		return all.Wait()
+	})
+	f.addMember(cmd.Flags(), "127.0.0.1:7782")
+	cmd.Flags().Var(&capacity, "capacity", capacityUsage)
+	return cmd
+}
+
+type hostFlags struct {
+	roleFlags
+	dir           string
+	memory, cache size
+	processes     uint64
+	// part says which of a host's three processes this is. The warden starts the
+	// others with its own arguments.
+	part string
+}
+
+func hostCommand() *cobra.Command {
+	f := hostFlags{cache: 16 << 30}
+	cmd := role("host", "Run a host: sandboxes", func(ctx context.Context) error {
+		keys, err := f.start("host/" + f.part)
+		if err != nil {
+			return err
+		}
+		if f.dir, err = filepath.Abs(f.dir); err != nil {
+			return err
+		}
+		if f.part == "warden" {
+			return f.runWarden(ctx)
+		}
+		return f.runChild(ctx, keys)
+	})
+	flags := cmd.Flags()
+	f.addMember(flags, "127.0.0.1:7781")
+	flags.StringVar(&f.dir, "dir", "/var/lib/forkyard", "its caches and parked sandboxes; nothing there needs to outlive it")
+	flags.Var(&f.memory, "memory", "the most that it may use in all (default: 15/16 of the machine's)")
+	flags.Var(&f.cache, "cache", "the most that cached chunks may take of the disk")
+	flags.Uint64Var(&f.processes, "processes", 0, "the most threads in all its sandboxes (default: 7/8 of the machine's limit)")
+	flags.StringVar(&f.part, "part", "warden", "")
+	_ = flags.MarkHidden("part") // it was just added
+	return cmd
+}
+
+func (f *hostFlags) runWarden(ctx context.Context) error {
+	if err := errors.Join(f.checkMember(), jail.Check()); err != nil {
+		return err
+	}
+	listener, err := f.listener()
+	if err != nil {
+		return err
+	}
+	config := warden.Config{Dir: f.dir, Memory: uint64(f.memory), Processes: f.processes}
+	if config.Listener, err = listener.File(); err != nil {
+		return err
+	}
+	if config.Memory == 0 {
+		config.Memory = uint64(machineMemory()) / 16 * 15
+	}
+	if config.Processes == 0 {
+		config.Processes = machineThreads() / 8 * 7
+	}
+	config.Daemon = append(os.Args[1:len(os.Args):len(os.Args)], "--part", "daemon")
+	config.Files = append(os.Args[1:len(os.Args):len(os.Args)], "--part", "lazyfs")
+	quit, stop := signal.NotifyContext(context.Background(), syscall.SIGQUIT)
+	defer stop()
+	config.Quit = quit.Done()
+	return warden.Run(ctx, config)
+}
+
+func (f *hostFlags) runChild(ctx context.Context, keys *wire.Keys) (err error) {
+	config := host.Config{Name: f.name, Dir: f.dir, CacheBytes: int64(f.cache), Keys: keys}
+	if f.part == "lazyfs" {
+		// A signal to every process of the host must not stop it before the daemon has saved.
+		ctx = context.WithoutCancel(ctx)
+		control, devices := warden.InheritFiles(lazyfs.Devices)
+		if config.Ledger, config.Store, err = f.openBoth(ctx, keys); err != nil {
+			return err
+		}
+		return host.ServeFiles(ctx, config, control, devices)
+	}
+	given, err := warden.InheritDaemon()
+	if err != nil {
+		return err
+	}
+	if config.Address, err = f.address(given.Listener.Addr()); err != nil {
+		return err
+	}
+	if config.Ledger, config.Store, err = f.openBoth(ctx, keys); err != nil {
+		return err
+	}
+	return host.Run(ctx, config, given)
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/local"
+	"github.com/forkyard/forkyard/internal/wire"
+)
+
+func upCommand() *cobra.Command {
+	var config local.Config
+	var memory, capacity size
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole cluster on this machine",
+		Long: `Run a gateway, a janitor and hosts on this machine, in the foreground. Once all is ready,
+DIR/env has the variables that clients need. SIGTERM or Ctrl-C pauses every sandbox to
+storage; start again with the same DIR to have them back.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if config.Hosts < 1 || config.Hosts > 1000 {
+				return errors.New("--hosts must be between 1 and 1000")
+			}
+			if err := jail.Check(); err != nil {
+				return err
+			}
+			if memory == 0 {
+				memory = min(8<<30, machineMemory()*7/8/size(config.Hosts))
+			}
+			threads := machineThreads() * 7 / 8 / uint64(min(config.Hosts, 2)) // hosts are seldom all full
+			config.HostFlags = []string{"--memory", memory.String(), "--processes", strconv.FormatUint(threads, 10)}
+			config.JanitorFlags = []string{"--capacity", capacity.String()}
+			return local.Up(cmd.Context(), config, cmd.OutOrStdout())
+		},
+	}
+	home, _ := os.UserHomeDir() // without one the default is relative
+	flags := cmd.Flags()
+	flags.IntVar(&config.Hosts, "hosts", 3, "how many hosts to run")
+	flags.StringVar(&config.Dir, "dir", filepath.Join(home, ".local/state/forkyard"), "where everything is kept")
+	flags.StringVar(&config.Listen, "listen", "", "the gateway's address (default "+local.DefaultListen+", or a free port)")
+	flags.Var(&memory, "host-memory", "each host's memory (default 8GiB, or an equal share of the machine's)")
+	flags.Var(&capacity, "capacity", capacityUsage)
+	flags.StringVar(&config.Store, "store", "", storeUsage+" (default DIR/store)")
+	flags.StringSliceVar(&config.Etcd, "etcd", nil, "etcd's URLs (default: an embedded one)")
+	return cmd
+}
+
+func keygenCommand() *cobra.Command {
+	var names []string
+	cmd := &cobra.Command{
+		Use:   "keygen DIR",
+		Short: "Make a cluster's API key, and the certificates for its roles and etcd",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := wire.Generate(args[0], names); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Copy %s to every machine, and start each role with --keys.\nClients need a line of %s as FORKYARD_API_KEY, and %s as FORKYARD_CA.\n",
+				args[0], wire.APIKeyFile, wire.CAFile)
+			return nil
+		},
+	}
+	cmd.Flags().StringSliceVar(&names, "names", nil, "names and addresses of the gateways and etcd members")
+	return cmd
+}
+
+func doctorCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "doctor",
+		Short: "Say what this machine lacks to be a host",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := jail.Check(); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), "This machine has all that a host needs.")
+			return nil
+		},
+	}
+}

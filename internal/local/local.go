@@ -1,0 +1,233 @@
+// Package local is `forkyard up`: a whole cluster on one machine. Each role is
+// still a process of its own, started with the flags that it takes anywhere.
+package local
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/image"
+	"github.com/forkyard/forkyard/internal/ledger/embedded"
+	"github.com/forkyard/forkyard/internal/wire"
+)
+
+// Config describes a cluster on one machine.
+type Config struct {
+	Dir   string
+	Hosts int
+	// Listen is the gateway's address. By default it is DefaultListen, or a free port.
+	Listen string
+	// Store and Etcd replace the directory store and the embedded etcd.
+	Store string
+	Etcd  []string
+	// HostFlags and JanitorFlags are added to those roles' own.
+	HostFlags, JanitorFlags []string
+}
+
+// DefaultListen is where a gateway listens unless told otherwise.
+const DefaultListen = "127.0.0.1:7780"
+
+const startTimeout = 2 * time.Minute
+
+// Up runs the cluster until ctx ends, and then pauses every sandbox to storage.
+func Up(ctx context.Context, config Config, out io.Writer) (err error) {
+	dir, err := filepath.Abs(config.Dir)
+	if err != nil {
+		return err
+	}
+	lock, err := claim(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	defer os.Remove(filepath.Join(dir, "env"))
+
+	keyDir := filepath.Join(dir, "keys")
+	keys, err := wire.Load(keyDir)
+	if errors.Is(err, os.ErrNotExist) {
+		if err = wire.Generate(keyDir, nil); err == nil {
+			keys, err = wire.Load(keyDir)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if len(keys.APIKeys) == 0 {
+		return fmt.Errorf("%s holds no key", filepath.Join(keyDir, wire.APIKeyFile))
+	}
+	// With our own etcd gone, orphaned hosts could save nothing, so they just quit.
+	orphan := syscall.SIGTERM
+	if len(config.Etcd) == 0 {
+		etcd, err := embedded.Start(ctx, embedded.Config{
+			Dir:  filepath.Join(dir, "etcd"),
+			Cert: filepath.Join(keyDir, wire.CertFile), Key: filepath.Join(keyDir, wire.KeyFile), CA: filepath.Join(keyDir, wire.CAFile),
+		})
+		if err != nil {
+			return err
+		}
+		defer etcd.Close()
+		config.Etcd, orphan = etcd.Endpoints(), syscall.SIGQUIT
+		fmt.Fprintln(out, "etcd is embedded: the records are one copy, on this machine.")
+	}
+	if config.Store == "" {
+		config.Store = filepath.Join(dir, "store")
+		fmt.Fprintf(out, "The store is the directory %s: one copy. --store takes an S3 bucket.\n", config.Store)
+	}
+	if config.Listen, err = freeAddress(config.Listen); err != nil {
+		return err
+	}
+
+	services, hosts := roles(config, dir, keyDir, orphan)
+	// Until the cluster is up, a role that dies will not do better the next time.
+	starting, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for _, r := range append(services, hosts...) {
+		r.start(dir, fail)
+	}
+	defer halt(services)
+	defer func() {
+		fmt.Fprintln(out, "Pausing every sandbox to storage.")
+		if unsaved := errors.Join(halt(hosts)...); err == nil {
+			err = unsaved
+		}
+	}()
+
+	url := "http://" + config.Listen
+	if err := furnish(starting, url, keys.APIKeys[0], config.Hosts, out); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return errors.Join(err, context.Cause(starting))
+	}
+	if err := writeEnv(dir, url, keys.APIKeys[0]); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Forkyard is up at %s with %d hosts. In another shell:\n\n    . %s\n\n", url, config.Hosts, filepath.Join(dir, "env"))
+	<-ctx.Done()
+	return nil
+}
+
+// claim makes dir ours, and removes what would make it look ready.
+func claim(dir string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Join(dir, "logs"), 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("a cluster is running in %s already", dir), lock.Close())
+	}
+	return lock, os.RemoveAll(filepath.Join(dir, "env"))
+}
+
+// freeAddress settles the gateway's port, which must stay the same if it restarts.
+func freeAddress(wanted string) (string, error) {
+	listener, err := net.Listen("tcp", cmp.Or(wanted, DefaultListen))
+	if err != nil && wanted == "" {
+		listener, err = net.Listen("tcp", "127.0.0.1:0")
+	}
+	if err != nil {
+		return "", err
+	}
+	return listener.Addr().String(), listener.Close()
+}
+
+func roles(config Config, dir, keyDir string, orphan syscall.Signal) (services, hosts []*role) {
+	// The store's URL may hold a secret, which an argument would show to everybody.
+	env := []string{"FORKYARD_STORE=" + config.Store}
+	newRole := func(name string, args ...string) *role {
+		return &role{name: name, env: env, orphan: orphan, args: append(args, "--keys", keyDir, "--etcd", strings.Join(config.Etcd, ","))}
+	}
+	services = []*role{
+		newRole("gateway", "gateway", "--listen", config.Listen, "--plain-http"),
+		newRole("janitor", append([]string{"janitor", "--name", "janitor", "--listen", "127.0.0.1:0"}, config.JanitorFlags...)...),
+	}
+	for i := range config.Hosts {
+		name := "host" + strconv.Itoa(i)
+		args := []string{"host", "--name", name, "--dir", filepath.Join(dir, "hosts", name), "--listen", "127.0.0.1:0"}
+		hosts = append(hosts, newRole(name, append(args, config.HostFlags...)...))
+	}
+	return services, hosts
+}
+
+// furnish waits for the hosts, and gives a new cluster its base image.
+func furnish(ctx context.Context, url, key string, hosts int, out io.Writer) error {
+	yard, err := client.New(url, key)
+	if err != nil {
+		return err
+	}
+	if err := awaitRoles(ctx, yard, hosts); err != nil {
+		return err
+	}
+	_, err = client.Call(ctx, yard, yard.Yard.GetImage, &api.GetRequest{Id: image.BaseName})
+	if api.KindOf(err) != api.NotFound {
+		return err
+	}
+	fmt.Fprintln(out, "Importing the base image. The first time on a machine, that builds it from Debian's packages.")
+	path, spec, err := image.Base(ctx)
+	if err != nil {
+		return err
+	}
+	tar, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer tar.Close()
+	_, err = yard.ImportImage(ctx, image.BaseName, spec, tar)
+	return err
+}
+
+// awaitRoles returns when each host has one incarnation, and a janitor answers.
+// So after a crash it also waits until the old incarnations are fenced.
+func awaitRoles(ctx context.Context, yard *client.Client, hosts int) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for {
+		status, err := yard.Yard.Status(ctx, &api.StatusRequest{})
+		incarnations, ready := map[string]int{}, 0
+		for _, host := range status.GetHosts() {
+			incarnations[host.Name]++
+		}
+		for _, host := range status.GetHosts() {
+			if host.Answering && incarnations[host.Name] == 1 {
+				ready++
+			}
+		}
+		if ready >= hosts && status.GetJanitors() > 0 {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return errors.Join(fmt.Errorf("%d of %d hosts and %d janitors have started", ready, hosts, status.GetJanitors()), err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func writeEnv(dir, url, key string) error {
+	text := fmt.Sprintf(`export FORKYARD_URL=%[1]s
+export FORKYARD_API_KEY=%[2]s
+export E2B_API_URL=%[1]s
+export E2B_SANDBOX_URL=%[1]s
+export E2B_API_KEY=%[2]s
+`, url, key)
+	// Whoever waits for the file must never read half of it.
+	draft := filepath.Join(dir, "env.new")
+	if err := os.WriteFile(draft, []byte(text), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(draft, filepath.Join(dir, "env"))
+}
