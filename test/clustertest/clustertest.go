@@ -1,0 +1,217 @@
+// Package clustertest runs `forkyard up` for end-to-end tests.
+package clustertest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/client"
+)
+
+// Binary builds bin/forkyard of this checkout once, or takes $FORKYARD_BINARY, and returns its path.
+var Binary = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv("FORKYARD_BINARY"); path != "" {
+		return path, nil
+	}
+	_, file, _, _ := runtime.Caller(0)
+	build := exec.Command("make", "-s", "build")
+	build.Dir = filepath.Join(filepath.Dir(file), "../..")
+	if out, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w: %s", err, out)
+	}
+	return filepath.Join(build.Dir, "bin/forkyard"), nil
+})
+
+const (
+	// startTimeout leaves time to build the base image.
+	startTimeout = 8 * time.Minute
+	stopTimeout  = 3 * time.Minute
+)
+
+// Cluster is a running `forkyard up`. Its fields change with each Start.
+type Cluster struct {
+	*client.Client
+	Dir, URL, Key string
+	// Env is what DIR/env exports.
+	Env []string
+
+	t     testing.TB
+	flags []string
+	up    *exec.Cmd
+	ended chan error
+}
+
+// Start starts a cluster with the given flags of `up`, and stops it when the test ends.
+func Start(t testing.TB, flags ...string) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, Dir: t.TempDir(), flags: flags}
+	t.Cleanup(func() {
+		if t.Failed() {
+			c.showLogs()
+		}
+		c.Kill()
+	})
+	c.Start()
+	return c
+}
+
+// Start starts a cluster that was stopped or killed, on the same directory.
+func (c *Cluster) Start() {
+	c.t.Helper()
+	binary, err := Binary()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	_ = os.Remove(filepath.Join(c.Dir, "env")) // a killed cluster leaves it
+	var output bytes.Buffer
+	up := exec.Command(binary, append([]string{"up", "--dir", c.Dir, "--listen", "127.0.0.1:0"}, c.flags...)...)
+	up.Stdout, up.Stderr = &output, &output
+	up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	ended, started := make(chan error, 1), make(chan error)
+	go func() {
+		runtime.LockOSThread() // the death signal follows the thread
+		started <- up.Start()
+		if err := up.Wait(); err != nil {
+			ended <- fmt.Errorf("forkyard up: %w\n%s", err, &output)
+		}
+		close(ended)
+	}()
+	if err := <-started; err != nil {
+		c.t.Fatal(err)
+	}
+	c.up, c.ended = up, ended
+	for deadline := time.After(startTimeout); !c.readEnv(); {
+		select {
+		case err := <-ended:
+			c.t.Fatalf("the cluster did not start: %v", err)
+		case <-deadline:
+			c.t.Fatal("the cluster did not start in time")
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+	if c.Client, err = client.New(c.URL, c.Key, client.WithPatience(time.Minute)); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *Cluster) readEnv() bool {
+	text, err := os.ReadFile(filepath.Join(c.Dir, "env"))
+	c.Env = strings.Fields(strings.ReplaceAll(string(text), "export ", ""))
+	for _, line := range c.Env {
+		switch name, value, _ := strings.Cut(line, "="); name {
+		case "FORKYARD_URL":
+			c.URL = value
+		case "FORKYARD_API_KEY":
+			c.Key = value
+		}
+	}
+	return err == nil
+}
+
+// Stop sends SIGTERM, which must pause every sandbox.
+func (c *Cluster) Stop() {
+	c.t.Helper()
+	if err := c.end(syscall.SIGTERM); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Kill ends the cluster without saving anything, and waits until its hosts have cleaned up.
+func (c *Cluster) Kill() {
+	_ = c.end(syscall.SIGKILL) // it reports the signal
+	pidFiles, _ := filepath.Glob(filepath.Join(c.Dir, "*.pid"))
+	for _, file := range pidFiles {
+		pid := c.PID(strings.TrimSuffix(filepath.Base(file), ".pid"))
+		for deadline := time.Now().Add(stopTimeout); Alive(pid) && time.Now().Before(deadline); {
+			time.Sleep(20 * time.Millisecond)
+		}
+		_ = os.Remove(file)
+	}
+}
+
+func (c *Cluster) end(signal syscall.Signal) error {
+	if c.Client != nil {
+		c.Close()
+	}
+	if c.up == nil {
+		return nil
+	}
+	_ = c.up.Process.Signal(signal) // it may have ended
+	select {
+	case err := <-c.ended:
+		c.up = nil
+		return err
+	case <-time.After(stopTimeout):
+		return fmt.Errorf("forkyard up outlived %v", signal)
+	}
+}
+
+// PID returns the process of a role such as "gateway" or "host0".
+func (c *Cluster) PID(role string) int {
+	text, _ := os.ReadFile(filepath.Join(c.Dir, role+".pid")) // zero says that there is none
+	pid, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	return pid
+}
+
+// Part returns a host's "daemon" or "lazyfs" process.
+func (c *Cluster) Part(host, part string) int {
+	c.t.Helper()
+	for _, pid := range Descendants(c.PID(host)) {
+		if args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); bytes.HasSuffix(args, []byte("--part\x00"+part+"\x00")) {
+			return pid
+		}
+	}
+	c.t.Fatalf("%s has no %s", host, part)
+	return 0
+}
+
+// Processes lists every process of the cluster, parents first.
+func (c *Cluster) Processes() []int {
+	return append([]int{c.up.Process.Pid}, Descendants(c.up.Process.Pid)...)
+}
+
+// Descendants lists the processes below pid, parents first.
+func Descendants(pid int) (all []int) {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	for _, list := range lists {
+		text, _ := os.ReadFile(list) // the thread may have ended
+		for _, word := range strings.Fields(string(text)) {
+			child, _ := strconv.Atoi(word)
+			all = append(append(all, child), Descendants(child)...)
+		}
+	}
+	return all
+}
+
+// Alive reports whether pid is a process that has not ended.
+func Alive(pid int) bool {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	return err == nil && !bytes.Contains(stat, []byte(") Z "))
+}
+
+// Command returns the forkyard command with args, as a client of the cluster.
+func (c *Cluster) Command(ctx context.Context, args ...string) *exec.Cmd {
+	binary, _ := Binary() // Start has checked it
+	cmd := exec.CommandContext(ctx, binary, args...)
+	cmd.Env = append(os.Environ(), c.Env...)
+	return cmd
+}
+
+func (c *Cluster) showLogs() {
+	logs, _ := filepath.Glob(filepath.Join(c.Dir, "logs", "*.log"))
+	for _, log := range logs {
+		text, _ := os.ReadFile(log)
+		c.t.Logf("%s:\n%s", filepath.Base(log), text[max(len(text)-4000, 0):])
+	}
+}
