@@ -91,9 +91,9 @@ func (p prefixed) Delete(ctx context.Context, name string) error {
 	return p.store.Delete(ctx, p.prefix+name)
 }
 
-// checkCall refuses what no store should act on. Names that start with a dot are the stores' own.
+// checkCall refuses what no store should act on. Names with a part that starts with a dot are the stores' own.
 func checkCall(ctx context.Context, name string) error {
-	if !fs.ValidPath(name) || name[0] == '.' {
+	if !fs.ValidPath(name) || strings.Contains("/"+name, "/.") {
 		return fmt.Errorf("%q is not an object name", name)
 	}
 	return ctx.Err()

@@ -21,6 +21,7 @@ func BenchmarkFirstSave(b *testing.B) {
 		m := &Manifest{Memory: []Blob{must(e.Finish(ctx))}}
 		capturing += time.Since(began)
 		r.save(m)
+		check(r.sink.Close())
 	}
 	b.ReportMetric(capturing.Seconds()*1000/float64(b.N), "capture-ms")
 }

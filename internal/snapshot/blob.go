@@ -171,7 +171,7 @@ func bit(b bool) uint64 {
 
 func decodeExtents(d *decoder) []extent {
 	links := d.links
-	var extents []extent
+	extents := make([]extent, 0, len(links))
 	var end int64
 	for i := d.count(4); i > 0; i-- {
 		x := extent{from: end + int64(d.uint(uint64(span(0))))}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -45,18 +46,19 @@ func (l link) reaches(match func(pack.ID) bool) bool {
 
 // reach returns, sorted, the packs that links need and those in more.
 func reach(links []link, more ...pack.ID) []pack.ID {
-	ids := slices.Clone(more)
-	for i, l := range links {
-		switch {
-		case l.isZero():
-		case l.Hash.IsNode():
-			ids = append(ids, l.packs...)
-		case i == 0 || links[i-1].Pack != l.Pack || links[i-1].isZero():
-			ids = append(ids, l.Pack)
+	ids := map[pack.ID]struct{}{}
+	for _, id := range more {
+		ids[id] = struct{}{}
+	}
+	for _, l := range links {
+		if !l.isZero() {
+			ids[l.Pack] = struct{}{}
+		}
+		for _, id := range l.packs {
+			ids[id] = struct{}{}
 		}
 	}
-	slices.SortFunc(ids, pack.ID.Compare)
-	return slices.Clone(slices.Compact(ids))
+	return slices.SortedFunc(maps.Keys(ids), pack.ID.Compare)
 }
 
 func refsOf(links []link) []pack.Ref {
