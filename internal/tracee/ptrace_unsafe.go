@@ -1,7 +1,6 @@
 package tracee
 
 import (
-	"errors"
 	"fmt"
 	"unsafe"
 
@@ -96,26 +95,4 @@ func (t *Thread) Pending(shared bool) (infos [][]byte, err error) {
 		}
 		args.offset += uint64(n)
 	}
-}
-
-// SeccompFilter returns the program and flags of one of the thread's filters, counting from the oldest.
-func (t *Thread) SeccompFilter(index int) (program []byte, flags uint64, err error) {
-	var buf [unix.BPF_MAXINSNS * 8]byte
-	n, err := ptraceData(unix.PTRACE_SECCOMP_GET_FILTER, t.TID, uintptr(index), &buf)
-	if err != nil {
-		return nil, 0, err
-	}
-	meta := [2]uint64{uint64(index)}
-	_, err = ptraceData(unix.PTRACE_SECCOMP_GET_METADATA, t.TID, unsafe.Sizeof(meta), &meta)
-	return append([]byte(nil), buf[:n*8]...), meta[1], err
-}
-
-// DispatchesSyscalls reports whether the thread has turned on syscall user dispatch.
-func (t *Thread) DispatchesSyscalls() (bool, error) {
-	var config [4]uint64
-	_, err := ptraceData(unix.PTRACE_GET_SYSCALL_USER_DISPATCH_CONFIG, t.TID, unsafe.Sizeof(config), &config)
-	if errors.Is(err, unix.EIO) { // the kernel cannot say
-		return false, nil
-	}
-	return config[0] != 0, err
 }

@@ -92,8 +92,11 @@ func Backoff(ctx context.Context, round int) error {
 	return ctx.Err()
 }
 
-// Poll reports whether an interrupted thread has stopped.
+// Poll reports whether an interrupted thread has stopped, and has not been killed since.
 func (t *Thread) Poll() (bool, error) {
+	if t.state == stopped {
+		_, _, _ = t.wait(unix.WNOHANG)
+	}
 	for t.state == stopping {
 		status, ok, err := t.wait(unix.WNOHANG)
 		if !ok {
@@ -139,6 +142,8 @@ func (t *Thread) wait(flags int) (status unix.WaitStatus, ok bool, err error) {
 			return status, true, nil
 		case err == nil && status.Stopped():
 			_ = ptrace(unix.PTRACE_DETACH, t.TID, 0, 0)
+		case err != nil: // an exec gave it its leader's id
+			t.tracer.lost = true
 		}
 		t.state = released
 		return 0, false, fmt.Errorf("thread %d: %w", t.TID, ErrGone)
@@ -215,6 +220,9 @@ func (t *Thread) enter(ip uint64, set func(*unix.PtraceRegs)) error {
 }
 
 func (t *Thread) resume(request int) error {
+	if _, err := t.Poll(); err != nil { // resuming it from its exit stop would lose track of it
+		return err
+	}
 	if err := ptrace(request, t.TID, 0, 0); err != nil {
 		return err
 	}
@@ -239,6 +247,21 @@ func (t *Thread) absorb(status unix.WaitStatus) error {
 func (t *Thread) Syscall(ip uint64, nr int, args ...uint64) (uint64, error) {
 	var a [6]uint64
 	copy(a[:], args)
+	result, err := t.syscall(ip, nr, a, false)
+	if errno := errnoOf(result); errno != 0 {
+		return 0, &CallError{Nr: nr, Args: a, Errno: errno}
+	}
+	return result, err
+}
+
+// InterruptedSyscall is like Syscall, but interrupts the call as it begins, and returns rax as the kernel left it.
+func (t *Thread) InterruptedSyscall(ip uint64, nr int, args ...uint64) (uint64, error) {
+	var a [6]uint64
+	copy(a[:], args)
+	return t.syscall(ip, nr, a, true)
+}
+
+func (t *Thread) syscall(ip uint64, nr int, a [6]uint64, interrupt bool) (uint64, error) {
 	err := t.enter(ip, func(r *unix.PtraceRegs) {
 		r.Rax, r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9 = uint64(nr), a[0], a[1], a[2], a[3], a[4], a[5]
 	})
@@ -246,6 +269,9 @@ func (t *Thread) Syscall(ip uint64, nr int, args ...uint64) (uint64, error) {
 		return 0, err
 	}
 	for stops := 0; stops < 2; { // entry and exit
+		if interrupt && stops == 1 {
+			_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0) // if it was killed, resume says so
+		}
 		if err := t.resume(unix.PTRACE_SYSCALL); err != nil {
 			return 0, err
 		}
@@ -260,13 +286,36 @@ func (t *Thread) Syscall(ip uint64, nr int, args ...uint64) (uint64, error) {
 		}
 	}
 	var regs unix.PtraceRegs
-	if err := getRegs(t.TID, &regs); err != nil {
-		return 0, err
+	err = getRegs(t.TID, &regs)
+	return regs.Rax, err
+}
+
+// JobStop stops the thread's process as SIGSTOP does, so that it stays stopped after Detach.
+func (t *Thread) JobStop() error {
+	if err := t.enter(0, func(*unix.PtraceRegs) {}); err != nil { // it never gets as far as running
+		return err
 	}
-	if errno := errnoOf(regs.Rax); errno != 0 {
-		return 0, &CallError{Nr: nr, Args: a, Errno: errno}
+	_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(unix.SIGSTOP), 0)
+	for deliver := unix.Signal(0); ; {
+		if err := ptrace(unix.PTRACE_CONT, t.TID, 0, uintptr(deliver)); err != nil {
+			return err
+		}
+		t.state = running
+		status, _, err := t.wait(0)
+		switch {
+		case err != nil:
+			return err
+		case status.StopSignal() != unix.SIGSTOP:
+			deliver, err = 0, t.absorb(status)
+			if err != nil {
+				return err
+			}
+		case event(status) == unix.PTRACE_EVENT_STOP:
+			return nil
+		default:
+			deliver = unix.SIGSTOP
+		}
 	}
-	return regs.Rax, nil
 }
 
 func errnoOf(result uint64) unix.Errno {

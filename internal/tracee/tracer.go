@@ -11,6 +11,7 @@ package tracee
 import (
 	"errors"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +23,7 @@ var ErrGone = errors.New("thread is gone")
 type Tracer struct {
 	work    chan func()
 	threads []*Thread
+	lost    bool // a thread is traced under an id that we do not know
 }
 
 // NewTracer starts a Tracer. The caller must Close it.
@@ -48,12 +50,9 @@ func (tr *Tracer) serve(locked chan<- struct{}) {
 		f()
 	}
 	// A thread that never stopped cannot be detached. Returning while locked ends the OS thread, which frees it.
-	for _, t := range tr.threads {
-		if t.state != released {
-			return
-		}
+	if !tr.lost && !slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state != released }) {
+		runtime.UnlockOSThread()
 	}
-	runtime.UnlockOSThread()
 }
 
 // Do runs f on the tracer's OS thread. It must not be nested.

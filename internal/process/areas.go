@@ -1,0 +1,238 @@
+package process
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/forkyard/forkyard/internal/process/state"
+	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/tracee"
+	"golang.org/x/sys/unix"
+)
+
+// The bits of Area.flags. They are stored: only ever append.
+const (
+	growsDown = 1 << iota
+	noReserve
+	accounted
+	droppable
+	wipeOnFork
+	dontFork
+	dontDump
+	hugePages
+	noHugePages
+	sequential
+	random
+	locked
+	lockedOnFault
+
+	// A blob cannot stand in for such an area, so its contents are always copied.
+	mustBeAnonymous = growsDown | wipeOnFork | locked
+)
+
+// areaFlags gives, for each VmFlag that is kept, its bit and the advice that sets it, if any does.
+var areaFlags = []struct {
+	name   string
+	bit    uint32
+	advice int
+}{
+	{"gd", growsDown, 0}, {"nr", noReserve, 0}, {"ac", accounted, 0}, {"dp", droppable, 0}, {"lo", locked, 0}, {"lf", lockedOnFault, 0},
+	{"wf", wipeOnFork, unix.MADV_WIPEONFORK}, {"dc", dontFork, unix.MADV_DONTFORK}, {"dd", dontDump, unix.MADV_DONTDUMP},
+	{"hg", hugePages, unix.MADV_HUGEPAGE}, {"nh", noHugePages, unix.MADV_NOHUGEPAGE},
+	{"sr", sequential, unix.MADV_SEQUENTIAL}, {"rr", random, unix.MADV_RANDOM},
+}
+
+// impliedFlags follow from an area's protection and file, or are our own doing.
+const impliedFlags = "rd wr ex sh mr mw me ms sd uw"
+
+// parseFlags returns a mapping's flags, or the name of one that we do not know how to restore.
+func parseFlags(m *tracee.Mapping) (flags uint32, unknown string) {
+next:
+	for name := range strings.FieldsSeq(m.Flags) {
+		for _, flag := range areaFlags {
+			if flag.name == name {
+				flags |= flag.bit
+				continue next
+			}
+		}
+		if !strings.Contains(impliedFlags, name) {
+			unknown = name
+		}
+	}
+	return flags, unknown
+}
+
+// setFlags appends the calls for the flags that mmap cannot set.
+func setFlags(call func(nr int, args ...uint64), area span, flags uint32) {
+	for _, flag := range areaFlags {
+		if flags&flag.bit != 0 && flag.advice != 0 && flags&droppable == 0 {
+			call(unix.SYS_MADVISE, area.Start, area.Size(), uint64(flag.advice))
+		}
+	}
+	if flags&lockedOnFault != 0 {
+		call(unix.SYS_MLOCK2, area.Start, area.Size(), 1) // MLOCK_ONFAULT
+	} else if flags&locked != 0 {
+		call(unix.SYS_MLOCK, area.Start, area.Size())
+	}
+}
+
+func isKernelArea(m *tracee.Mapping) bool {
+	return m.Inode == 0 && slices.Contains([]string{"[vdso]", "[vvar]", "[vvar_vclock]"}, m.Path)
+}
+
+func isAnonymous(m *tracee.Mapping) bool { return m.Inode == 0 && m.Dev == 0 && !m.Shared }
+
+// An addressSpace is a process's memory in the course of a capture.
+type addressSpace struct {
+	pid     int
+	out     *state.Memory
+	private []tracee.Mapping // those that have pages of their own
+	// mapped says what each of the sandbox's blobs backs.
+	mapped map[fileID]pages
+	// misplaced is mapped from a blob at another offset than its address. Only a race with the cure can do that.
+	misplaced pages
+	tracker   *tracker
+	content   *content
+}
+
+// saveAreas records the layout of a process. Mappings of blobs count as the anonymous memory that they stand for,
+// and the pieces of what was once one area become one again.
+func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.Process) (*addressSpace, error) {
+	status := p.threads[0].status
+	out.Memory = &state.Memory{}
+	space := &addressSpace{pid: p.pid, out: out.Memory, mapped: map[fileID]pages{}, tracker: c.sandbox.trackerOf(p.pid)}
+	programs := map[fileID]bool{}
+	for _, m := range maps {
+		if m.Prot&unix.PROT_EXEC != 0 {
+			programs[fileID{m.Dev, m.Inode}] = true
+		}
+	}
+	var last *state.Area
+	for i := range maps {
+		m, id := &maps[i], fileID{maps[i].Dev, maps[i].Inode}
+		area := &state.Area{Start: m.Start, End: m.End, Protection: uint32(m.Prot)}
+		flags, unknown := parseFlags(m)
+		_, ours := c.sandbox.files[id]
+		switch {
+		case isKernelArea(m):
+			area.Kernel, flags = m.Path, 0
+		case unknown != "":
+			return nil, uncapturable(status, "its mapping %s at %#x has the flag %q", m.Path, m.Start, unknown)
+		case m.Key != 0 && m.Prot != unix.PROT_EXEC: // the kernel uses a key for execute-only memory
+			return nil, uncapturable(status, "it uses memory protection keys")
+		case m.End > tracee.UserTop:
+			return nil, uncapturable(status, "it has memory above 47 bits")
+		case m.Has("uw") && !space.tracker.active():
+			return nil, uncapturable(status, "it uses userfaultfd")
+		case ours && m.Offset == m.Start:
+			space.mapped[id] = space.mapped[id].add(m.Range)
+		case ours:
+			space.misplaced = space.misplaced.add(m.Range)
+		case !isAnonymous(m):
+			file, err := c.files.Mapping(p.pid, m)
+			if err != nil {
+				return nil, err
+			}
+			area.File, area.Offset, area.Shared = file, m.Offset, m.Shared
+			area.Segment = !m.Shared && programs[id]
+		}
+		// The kernel may drop droppable memory at any time, and its one user keeps random state there.
+		if area.Flags = flags; m.Private > 0 && !m.Shared && area.Kernel == "" && flags&droppable == 0 {
+			space.private = append(space.private, *m)
+		}
+		if !extend(last, area) {
+			last = area
+			out.Memory.Areas = append(out.Memory.Areas, area)
+		}
+	}
+	return space, nil
+}
+
+// extend joins two areas if they are anonymous and alike.
+func extend(last, next *state.Area) bool {
+	const accounting = noReserve | accounted
+	if last == nil || last.End != next.Start || last.Protection != next.Protection || (last.Flags^next.Flags)&^accounting != 0 ||
+		last.File != 0 || next.File != 0 || last.Kernel != "" || next.Kernel != "" {
+		return false
+	}
+	if last.End = next.End; last.Flags != next.Flags {
+		last.Flags = last.Flags&^accounting | noReserve
+	}
+	return true
+}
+
+func askLandmarks(q *question, pid int, out *state.Memory) {
+	brk := q.Call(unix.SYS_BRK, 0)
+	q.then(func() error {
+		stat, err := tracee.ReadStat(pid)
+		if err != nil {
+			return err
+		}
+		// Code, data, the heap's start and end, the stack, arguments and environment.
+		for _, field := range []int{26, 27, 45, 46, 47, 0, 28, 48, 49, 50, 51} {
+			value := brk.Result()
+			if field != 0 {
+				value = uint64(stat.Field(field))
+			}
+			out.Landmarks = append(out.Landmarks, value)
+		}
+		auxv, err := tracee.ReadFile(pid, "auxv")
+		out.Auxv = []byte(auxv)
+		return err
+	})
+}
+
+func setLandmarks(b *tracee.Batch, in *state.Memory, exe int) {
+	words := append(slices.Clone(in.Landmarks), 0, uint64(len(in.Auxv))|uint64(exe)<<32)
+	arg := b.Words(words...).Point(8*landmarks, b.Bytes(in.Auxv))
+	b.Call(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, arg, 8*len(words)).Label("executable and memory layout")
+}
+
+// maxChanges bounds the list of a process's changed runs. With more, it does not pay to keep its base.
+const maxChanges = 1 << 15
+
+// saveContents copies out the pages that have changed since the last capture, and describes the rest.
+func (c *capture) saveContents(space, parent *addressSpace) error {
+	if err := c.ctx.Err(); err != nil {
+		return err
+	}
+	previous, trusted := c.sandbox.takeBaseline(space.tracker)
+	private, dirty, err := space.scan(trusted, c.options.RunsOn)
+	if err != nil {
+		return err
+	}
+	private, dirty = private.union(space.misplaced), dirty.union(space.misplaced)
+
+	next := &content{held: private, equal: map[fileID]pages{}}
+	var baseID fileID
+	for id, mapped := range space.mapped {
+		next.held, next.equal[id] = next.held.union(mapped), mapped.minus(private)
+		if next.equal[id].bytes() > next.equal[baseID].bytes() {
+			baseID = id
+		}
+	}
+	// A base costs storage for all that it holds, so keep it only while most of that is in use.
+	var base *snapshot.Blob
+	changed, inherited := next.held, pages(nil)
+	if blob, ok := c.sandbox.files[baseID]; ok && 2*next.equal[baseID].bytes() >= uint64(blob.DataBytes()) {
+		if fewer := next.held.minus(next.equal[baseID]); len(fewer) <= maxChanges {
+			base, changed, inherited = &blob, fewer, space.mapped[baseID].bridged(fewer)
+		}
+	}
+	for _, area := range space.out.Areas {
+		limits := span{Start: area.Start, End: area.End}
+		runs := changed.within(limits)
+		if area.File == 0 && base == nil && len(runs) > maxChanges/8 {
+			runs = runs.coarse(pageSize, maxChanges/8) // the gaps are zeros in the blob too
+		}
+		area.Changed = runs.encode(area.Start)
+		if area.File == 0 {
+			area.Inherited = inherited.within(limits).encode(area.Start)
+		}
+	}
+	space.content = next
+	if previous == nil && parent != nil {
+		previous = parent.content // a child that has not called exec is much like its parent
+	}
+	return c.store.add(space, previous, base, dirty)
+}

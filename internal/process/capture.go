@@ -1,0 +1,297 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/process/fds"
+	"github.com/forkyard/forkyard/internal/process/state"
+	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/tracee"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+)
+
+// CaptureOptions says where a capture goes.
+type CaptureOptions struct {
+	// Reader must be able to read what Sink is given, the last capture, and the Image that was restored.
+	Reader snapshot.Reader
+	Sink   pack.Sink
+	// External holds the caller's ends of pipes and its pty masters, by ids that Restore gives back.
+	External map[uint64]*os.File
+	// RunsOn says that the sandbox will be thawed, so that it pays to track its writes for the next capture.
+	RunsOn bool
+}
+
+// Pending is a capture that no longer needs the sandbox to be frozen.
+type Pending struct {
+	// NextTimer is how long the sandbox would have done nothing, or Never. It is zero unless Idle said yes and no
+	// thread has run since.
+	NextTimer time.Duration
+
+	state *state.State
+	blobs []snapshot.Blob
+	store *store
+}
+
+type capture struct {
+	*Frozen
+	ctx     context.Context
+	options CaptureOptions
+	state   *state.State
+	files   *fds.Capture
+	store   *store
+	clocks  offsets
+	init    tracee.Fields // its status
+	initOOM int
+}
+
+// Capture copies the sandbox's state out. The caller should Thaw or Kill it, and must then Finish the result
+// before the next capture. ctx must last until then.
+func (f *Frozen) Capture(ctx context.Context, options CaptureOptions) (*Pending, error) {
+	c := &capture{Frozen: f, ctx: ctx, options: options, state: &state.State{Version: stateVersion}}
+	c.store = newStore(ctx, f.sandbox, options)
+	pending := &Pending{state: c.state, store: c.store}
+	err := f.tracer.Do(func() (err error) {
+		if pending.blobs, err = c.run(); err == nil {
+			pending.NextTimer = c.nextTimer()
+		}
+		return err
+	})
+	if err != nil {
+		c.store.abandon()
+		return nil, c.explain(err)
+	}
+	return pending, nil
+}
+
+// Finish hashes and stores the memory that was copied out.
+func (p *Pending) Finish() (*Image, error) {
+	blobs, err := p.store.finish(p.blobs)
+	if err != nil {
+		return nil, err
+	}
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(p.state)
+	if err != nil {
+		return nil, err
+	}
+	p.store.commit(p.state.Files)
+	return &Image{State: data, Memory: blobs, Needs: p.state.Needs}, nil
+}
+
+func (c *capture) explain(err error) error {
+	if refusal := (*fds.Error)(nil); errors.As(err, &refusal) {
+		named := &UncapturableError{PID: refusal.PID, What: refusal.What, Transient: refusal.Transient}
+		for _, p := range c.state.Processes {
+			if int(p.Pid) == refusal.PID {
+				named.Command = string(p.Threads[0].Name)
+			}
+		}
+		return named
+	}
+	if errors.Is(err, tracee.ErrGone) {
+		return &UncapturableError{What: fmt.Sprintf("a process died meanwhile: %v", err), Transient: true}
+	}
+	return err
+}
+
+func (c *capture) run() (blobs []snapshot.Blob, err error) {
+	s := c.sandbox
+	if c.clocks, err = s.readOffsets(); err != nil {
+		return nil, err
+	}
+	if c.init, err = tracee.ReadFields(s.init, "status"); err != nil {
+		return nil, err
+	}
+	if c.initOOM, err = readOOMScore(s.init); err != nil {
+		return nil, err
+	}
+	if err := c.refuseSharing(); err != nil {
+		return nil, err
+	}
+	if err := c.saveLastPID(); err != nil {
+		return nil, err
+	}
+	live := fds.Sandbox{InitPID: s.init, External: c.options.External}
+	s.mu.Lock()
+	live.Previous = s.lastFiles
+	s.mu.Unlock()
+	saved := map[*frozenProcess]*state.Process{}
+	for _, p := range c.processes {
+		if saved[p], err = c.saveKin(p, saved[p.parent]); err != nil {
+			return nil, err
+		}
+		c.state.Processes = append(c.state.Processes, saved[p])
+		if p.threads != nil {
+			live.Processes = append(live.Processes, fds.Process{HostPID: p.pid, PID: int(saved[p].Pid)})
+			c.state.Needs = Class()
+		}
+	}
+	if _, err := planTree(c.state.Processes); err != nil {
+		return nil, err
+	}
+	c.files = fds.NewCapture(c.ctx, live, c.options.Reader, c.options.Sink)
+	defer c.files.Close()
+	// Whatever may be refused comes before memory, which costs the most.
+	spaces := map[*frozenProcess]*addressSpace{}
+	for _, p := range c.processes {
+		if p.threads == nil {
+			continue
+		}
+		if spaces[p], err = c.saveProcess(p, saved[p]); err != nil {
+			return nil, fmt.Errorf("process %d: %w", saved[p].Pid, err)
+		}
+	}
+	if c.state.Files, blobs, err = c.files.Finish(); err != nil {
+		return nil, err
+	}
+	c.state.FileBlobs = uint32(len(blobs))
+	for _, p := range c.processes {
+		if p.threads == nil {
+			continue
+		}
+		if err := c.saveContents(spaces[p], spaces[p.parent]); err != nil {
+			return nil, fmt.Errorf("memory of process %d: %w", saved[p].Pid, err)
+		}
+	}
+	// A process that was killed meanwhile may have been read as empty.
+	for _, t := range c.threads {
+		if _, err := t.Poll(); err != nil {
+			return nil, err
+		}
+	}
+	return blobs, c.ctx.Err()
+}
+
+// refuseSharing checks that threads share all that a clone of ours will, and that processes share nothing.
+func (c *capture) refuseSharing() error {
+	for kind, name := range map[int]string{sameMemory: "address space", sameDescriptors: "descriptor table", sameDirectories: "working directory"} {
+		var leaders []*thread
+		for _, p := range c.processes {
+			for i, t := range p.threads {
+				if i == 0 {
+					leaders = append(leaders, t)
+				} else if kind != sameMemory && compareKernel(p.pid, t.TID, kind) != 0 {
+					return uncapturable(t.status, "a thread has its own %s", name)
+				}
+			}
+		}
+		order := func(a, b *thread) int { return compareKernel(a.TID, b.TID, kind) }
+		slices.SortFunc(leaders, order)
+		for i := 1; i < len(leaders); i++ {
+			if order(leaders[i-1], leaders[i]) == 0 {
+				return transient(leaders[i].status, "it shares its "+name+" with another process")
+			}
+		}
+	}
+	return nil
+}
+
+// lastPIDFile shows, to whoever reads it, the pid last given out in their own namespace.
+const lastPIDFile = "/proc/sys/kernel/ns_last_pid"
+
+// saveLastPID asks init, so that pids are not reused early even in a sandbox that has no processes now.
+func (c *capture) saveLastPID() error {
+	ctx, cancel := context.WithTimeout(c.ctx, freezeTimeout)
+	defer cancel()
+	init, err := c.tracer.Seize(ctx, c.sandbox.init)
+	if err != nil {
+		return fmt.Errorf("init: %w", err)
+	}
+	defer func() { _ = init.Detach() }()
+	maps, err := tracee.ReadMaps(init.TID)
+	if err != nil {
+		return err
+	}
+	scratch, err := tracee.Install(init, maps)
+	if err != nil {
+		return fmt.Errorf("init: %w", err)
+	}
+	var b tracee.Batch
+	text := b.Out(16)
+	fd := b.Call(unix.SYS_OPEN, lastPIDFile, unix.O_RDONLY|unix.O_NONBLOCK).Label(lastPIDFile)
+	b.Call(unix.SYS_READ, fd, text, 15).MayFail()
+	b.Call(unix.SYS_CLOSE, fd)
+	if err := errors.Join(scratch.Run(init, &b), scratch.Remove(init)); err != nil {
+		return fmt.Errorf("init: %w", err)
+	}
+	_, err = fmt.Sscan(unix.ByteSliceToString(text.Bytes()), &c.state.LastPid)
+	return err
+}
+
+// A question is a Batch that reads state, and what to do with the answers.
+type question struct {
+	tracee.Batch
+	answers []func() error
+}
+
+func (q *question) then(answer func() error) { q.answers = append(q.answers, answer) }
+
+func (q *question) ask(t *thread, scratch *tracee.Scratch) error {
+	if err := scratch.Run(t.Thread, &q.Batch); err != nil {
+		return err
+	}
+	for _, answer := range q.answers {
+		if err := answer(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// saveProcess saves all of a live process but its descriptors and the contents of its memory.
+func (c *capture) saveProcess(p *frozenProcess, out *state.Process) (space *addressSpace, err error) {
+	if err := c.ctx.Err(); err != nil {
+		return nil, err
+	}
+	leader := p.threads[0]
+	maps, err := tracee.ReadSmaps(p.pid)
+	if err != nil {
+		return nil, err
+	}
+	if space, err = c.saveAreas(p, maps, out); err != nil {
+		return nil, err
+	}
+	ids := []*fds.ID{&out.Exe, &out.Cwd, &out.Root}
+	for i, name := range []string{"exe", "cwd", "root"} {
+		if *ids[i], err = c.files.Link(p.pid, name); err != nil {
+			return nil, err
+		}
+	}
+	for i, t := range p.threads {
+		if err := c.saveThread(t, out.Threads[i]); err != nil {
+			return nil, err
+		}
+	}
+	scratch, err := tracee.Install(leader.Thread, maps)
+	if refusal := (*tracee.CallError)(nil); errors.As(err, &refusal) {
+		return nil, uncapturable(leader.status, "its limits leave no room for a page of ours (%v)", refusal.Errno)
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, scratch.Remove(leader.Thread)) }()
+	for i, t := range p.threads {
+		var q question
+		c.askThread(&q, t, out.Threads[i])
+		if i == 0 {
+			askActions(&q, out)
+			askLandmarks(&q, p.pid, out.Memory)
+			c.askAttributes(&q, t, scratch, out)
+			c.askStops(&q, out)
+		}
+		if err := q.ask(t, scratch); err != nil {
+			return nil, err
+		}
+	}
+	if c.options.RunsOn {
+		if err := space.startTracking(leader.Thread, scratch); err != nil {
+			return nil, err
+		}
+	}
+	return space, c.saveTimersAndSignals(p, scratch, out)
+}

@@ -1,0 +1,307 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/tracee"
+	"golang.org/x/sys/unix"
+)
+
+// ServeCure answers a seccomp listener until its filter has no users, and then closes it.
+//
+// Restored memory is mapped from blobs, where discarding a page would bring back old bytes instead of zeros, and
+// growing a mapping would expose its neighbours. So the filter must report mremap, and madvise with MADV_DONTNEED,
+// MADV_DONTNEED_LOCKED, MADV_FREE or MADV_WIPEONFORK. If such a call touches a blob, we first make that memory
+// anonymous. The filter must have SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, so that a caller stays put meanwhile.
+//
+// This is no security check. A program that outruns it can see only its own old memory.
+func ServeCure(listener int) {
+	const receivers = 4 // looking at a mapping may have to wait for its process
+	_ = unix.IoctlSetInt(listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
+	var serving sync.WaitGroup
+	for range receivers {
+		serving.Go(func() { receiveNotices(listener, &serving) })
+	}
+	serving.Wait()
+	_ = unix.Close(listener)
+}
+
+// A notice is a struct seccomp_notif, and where to answer it.
+type notice struct {
+	id         uint64
+	tid, flags uint32
+	nr, arch   uint32
+	ip         uint64
+	args       [6]uint64
+	listener   int
+}
+
+func receiveNotices(listener int, serving *sync.WaitGroup) {
+	for {
+		n := &notice{listener: listener}
+		if _, err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, n); err != nil {
+			state := []unix.PollFd{{Fd: int32(listener)}}
+			if _, _ = unix.Poll(state, 0); state[0].Revents&(unix.POLLHUP|unix.POLLNVAL) != 0 {
+				return
+			}
+			continue
+		}
+		namespace, _ := namespaceOf(int(n.tid))
+		found, ok := sandboxes.Load(namespace)
+		if !ok {
+			n.proceed()
+			continue
+		}
+		s := found.(*Sandbox)
+		if affected, err := s.affected(n); err != nil {
+			n.fail(unix.ENOMEM)
+		} else if affected == nil {
+			n.proceed()
+		} else {
+			serving.Go(func() { s.cure(n, affected) })
+		}
+	}
+}
+
+func (n *notice) reply(errno unix.Errno, flags uint32) {
+	response := struct {
+		id, value uint64
+		errno     int32
+		flags     uint32
+	}{id: n.id, errno: -int32(errno), flags: flags}
+	_, _ = ioctl(n.listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &response) // fails only if the thread was killed
+}
+
+func (n *notice) proceed()              { n.reply(0, unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE) }
+func (n *notice) fail(errno unix.Errno) { n.reply(errno, 0) }
+
+// restart has the thread make its call again. It must have been interrupted, or it would see this as an error.
+func (n *notice) restart() { n.fail(513) }
+
+func roundUp(size uint64) uint64 { return (size + pageSize - 1) &^ (pageSize - 1) }
+
+func (n *notice) span() span { return span{Start: n.args[0], End: n.args[0] + roundUp(n.args[1])} }
+
+func (n *notice) discards() bool {
+	return n.nr == unix.SYS_MADVISE && int32(n.args[2]) != unix.MADV_WIPEONFORK
+}
+
+// affected returns the parts of mappings that must be made anonymous before a call.
+func (s *Sandbox) affected(n *notice) (parts []tracee.Mapping, err error) {
+	s.mu.Lock()
+	files, tracked := s.files, len(s.trackers) > 0
+	s.mu.Unlock()
+	limits, remaps := n.span(), n.nr == unix.SYS_MREMAP
+	shrinks := remaps && roundUp(n.args[2]) <= limits.Size() && n.args[3]&^unix.MREMAP_MAYMOVE == 0
+	if limits.Start%pageSize != 0 || limits.End <= limits.Start || shrinks || len(files) == 0 && (!remaps || !tracked) {
+		return nil, nil
+	}
+	maps, err := tracee.Open(int(n.tid), "maps", unix.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(maps)
+	var all []tracee.Mapping
+	for at := limits.Start; at < limits.End; {
+		m, err := queryMapping(maps, at)
+		if errors.Is(err, unix.ENOENT) || err == nil && m.Start >= limits.End {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		m.Range, at = span{Start: max(m.Start, at), End: min(m.End, limits.End)}, m.End
+		if all = append(all, m); isBlob(files, m) {
+			parts = append(parts, m)
+		}
+	}
+	if !remaps || len(all) < 2 {
+		return parts, nil
+	}
+	// mremap needs one mapping, and restoring, curing and tracking all split what the program made as one.
+	whole := all[0]
+	for _, m := range all {
+		if m.Start > whole.End || m.Prot != whole.Prot || !isAnonymous(&m) && !isBlob(files, m) {
+			return parts, nil
+		}
+		whole.End = m.End
+	}
+	return []tracee.Mapping{whole}, nil
+}
+
+func isBlob(files map[fileID]snapshot.Blob, m tracee.Mapping) bool {
+	_, ok := files[fileID{m.Dev, m.Inode}]
+	return ok
+}
+
+// maxZeroed is the largest discard that is answered by writing zeros. That frees nothing, but adds no mappings.
+const maxZeroed = 64 << 10
+
+func (s *Sandbox) cure(n *notice, parts []tracee.Mapping) {
+	whole := len(parts) == 1 && parts[0].Range == n.span()
+	if n.discards() && whole && n.span().Size() <= maxZeroed && parts[0].Prot&unix.PROT_WRITE != 0 {
+		n.fail(writeZeros(n, n.span()))
+		return
+	}
+	if !s.gate.enterFor(int(n.tid), n.restart) {
+		return
+	}
+	st := newStopper(s)
+	defer st.resume()
+	_ = st.tracer.Do(func() error {
+		t, err := st.interrupt(int(n.tid))
+		if err != nil {
+			s.cureTraced(n)
+			return nil
+		}
+		n.restart()
+		ctx, cancel := context.WithTimeout(context.Background(), freezeTimeout)
+		defer cancel()
+		if err := st.convert(ctx, n, t); err != nil && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, errUnsettled) {
+			slog.Warn("cannot make restored memory anonymous", "thread", n.tid, "error", err)
+			if t.Stopped() && t.Regs.Rax == restartAlways {
+				t.Regs.Rax = ^uint64(unix.ENOMEM) + 1
+			}
+		}
+		return nil
+	})
+}
+
+func writeZeros(n *notice, where span) unix.Errno {
+	zeros := make([]byte, min(where.Size(), bufferSize))
+	for _, part := range (pages{where}).batches(bufferSize, 1) {
+		if tracee.WriteMemory(int(n.tid), part[0].Start, zeros[:part[0].Size()]) != nil {
+			return unix.ENOMEM
+		}
+	}
+	return 0
+}
+
+// cureTraced does what can be done for a thread that a debugger in the sandbox is tracing. Programs that move
+// memory have a slower way to fall back on.
+func (s *Sandbox) cureTraced(n *notice) {
+	if !n.discards() {
+		n.fail(unix.ENOMEM)
+		return
+	}
+	maps, err := tracee.ReadMaps(int(n.tid))
+	var errno unix.Errno
+	if err != nil {
+		errno = unix.ENOMEM
+	}
+	for _, m := range maps {
+		for _, part := range (pages{m.Range}).within(n.span()) {
+			if isAnonymous(&m) || isBlob(s.files, m) {
+				errno = max(errno, writeZeros(n, part))
+			}
+		}
+	}
+	n.fail(errno)
+}
+
+// convert makes memory anonymous through a thread that is on its way back from the notice, and then makes its call
+// for it. If it gives up early, the thread makes the call again and we hear of it again.
+func (st *stopper) convert(ctx context.Context, n *notice, t *thread) error {
+	if err := st.await(ctx, []*thread{t}); err != nil {
+		return err
+	}
+	if t.Regs.Rax != restartAlways || callIn(&t.Regs) != (call{int(n.nr), n.args, n.ip}) {
+		return nil // a signal handler runs first
+	}
+	if !n.discards() {
+		// What other threads wrote between the copy and the switch would be lost.
+		if _, err := st.stopProcess(ctx, int(t.status.Uint("Tgid", 10))); err != nil {
+			return err
+		}
+	}
+	parts, err := st.sandbox.affected(n) // again, now that nothing else of ours can change it
+	if err != nil {
+		return err
+	}
+	ip := n.ip - 2
+	for _, part := range parts {
+		if n.discards() {
+			_, err = t.Syscall(ip, unix.SYS_MMAP, part.Start, part.Size(), uint64(part.Prot), freshMemory|unix.MAP_FIXED, ^uint64(0), 0)
+		} else {
+			err = copyToAnonymous(t.Thread, ip, part)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	result, err := t.Syscall(ip, int(n.nr), n.args[:]...)
+	if failed := (*tracee.CallError)(nil); errors.As(err, &failed) {
+		result, err = ^uint64(failed.Errno)+1, nil
+	}
+	if err == nil {
+		t.Regs.Rax, t.sleep = result, sleep{}
+	}
+	return err
+}
+
+const freshMemory = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE
+
+// copyToAnonymous builds a copy elsewhere and moves it into place, so that a failure leaves the original.
+func copyToAnonymous(t *tracee.Thread, ip uint64, m tracee.Mapping) (err error) {
+	maps, err := tracee.ReadSmaps(t.TID)
+	if err != nil {
+		return err
+	}
+	var flags uint32
+	if i := slices.IndexFunc(maps, func(old tracee.Mapping) bool { return old.End > m.Start }); i >= 0 {
+		flags, _ = parseFlags(&maps[i])
+	}
+	var used []span
+	for _, old := range maps {
+		used = append(used, old.Range)
+	}
+	addr, err := tracee.FindRoom(used) // out of the way, so that it merges with nothing
+	if err != nil {
+		return err
+	}
+	const readWrite = unix.PROT_READ | unix.PROT_WRITE
+	if addr, err = t.Syscall(ip, unix.SYS_MMAP, addr, m.Size(), readWrite, freshMemory, ^uint64(0), 0); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			_, _ = t.Syscall(ip, unix.SYS_MUNMAP, addr, m.Size())
+		}
+	}()
+	data, free := borrowBuffer(bufferSize)
+	defer free()
+	var zeros [pageSize]byte
+	for _, part := range (pages{m.Range}).batches(bufferSize, 1) {
+		if err := tracee.ReadMemory(t.TID, part[0].Start, data[:part[0].Size()]); err != nil {
+			return err
+		}
+		var written pages
+		packed := data[:0]
+		for at := uint64(0); at < part[0].Size(); at += pageSize {
+			if page := data[at:][:pageSize]; [pageSize]byte(page) != zeros {
+				to := addr + part[0].Start - m.Start + at
+				written, packed = written.add(span{Start: to, End: to + pageSize}), append(packed, page...)
+			}
+		}
+		if written != nil {
+			if err := movePages(t.TID, written, packed, true); err != nil {
+				return err
+			}
+		}
+	}
+	call := func(nr int, args ...uint64) {
+		if err == nil {
+			_, err = t.Syscall(ip, nr, args...)
+		}
+	}
+	if m.Prot != readWrite {
+		call(unix.SYS_MPROTECT, addr, m.Size(), uint64(m.Prot))
+	}
+	setFlags(call, span{Start: addr, End: addr + m.Size()}, flags)
+	call(unix.SYS_MREMAP, addr, m.Size(), m.Size(), unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, m.Start)
+	return err
+}

@@ -1,0 +1,51 @@
+package process
+
+import "sync"
+
+// A gate admits one party at a time to stop a sandbox's threads.
+//
+// A thread whose call awaits the cure cannot stop until it is answered. So a cure that waits at the gate must
+// give way when the holder interrupts its thread, or the two would wait for each other.
+type gate struct {
+	mu          sync.Mutex
+	changed     sync.Cond
+	held        bool
+	interrupted map[int]bool
+}
+
+func (g *gate) enter() { g.enterFor(0, nil) }
+
+// enterFor takes the gate on behalf of a thread, unless the holder interrupts that thread first. Then it calls
+// giveWay, during which the interruption is certain to be still pending, and returns false.
+func (g *gate) enterFor(tid int, giveWay func()) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for g.held {
+		if g.interrupted[tid] {
+			giveWay()
+			return false
+		}
+		g.changed.Wait()
+	}
+	g.held, g.interrupted = true, map[int]bool{}
+	return true
+}
+
+func (g *gate) noteInterrupted(tid int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.interrupted[tid] = true
+	g.changed.Broadcast()
+}
+
+// leave calls resume, which lets the stopped threads go, and gives up the gate.
+func (g *gate) leave(resume func()) {
+	g.mu.Lock()
+	clear(g.interrupted)
+	g.mu.Unlock()
+	resume()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.held = false
+	g.changed.Broadcast()
+}

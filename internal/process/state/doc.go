@@ -1,0 +1,2 @@
+// Package state is the stored form of a sandbox's processes. Only package process understands it.
+package state

@@ -1,0 +1,180 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"strconv"
+
+	"github.com/forkyard/forkyard/internal/tracee"
+	"golang.org/x/sys/unix"
+)
+
+// A thread is one that a stopper has interrupted.
+type thread struct {
+	*tracee.Thread
+	before observation   // just before the interruption
+	at     int64         // when it was interrupted
+	status tracee.Fields // once it has stopped
+	sleep  sleep
+}
+
+// A stopper stops threads so that they cannot tell afterwards. Its user holds the gate.
+type stopper struct {
+	sandbox *Sandbox
+	tracer  *tracee.Tracer
+	threads map[int]*thread
+	clock   schedClock
+}
+
+func newStopper(s *Sandbox) *stopper {
+	return &stopper{sandbox: s, tracer: tracee.NewTracer(), threads: map[int]*thread{}}
+}
+
+// errUnsettled says that threads came or went, so that the caller must look again.
+var errUnsettled = errors.New("threads are changing")
+
+// stopProcess returns the stopped threads of a process, leader first, or none if it is a zombie.
+func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) {
+	for {
+		tids, err := tracee.ListNumbers(pid, "task")
+		if err != nil {
+			return nil, errors.Join(errUnsettled, err)
+		}
+		var threads []*thread
+		settled := true
+		for _, tid := range tids {
+			t := st.threads[tid]
+			if t == nil {
+				if t, err = st.interrupt(tid); err != nil {
+					return nil, st.explain(pid, tid, err)
+				}
+				settled = false
+			}
+			if threads = append(threads, t); tid == pid {
+				threads[0], threads[len(threads)-1] = t, threads[0]
+			}
+		}
+		if err := st.await(ctx, threads); err != nil {
+			return nil, err
+		}
+		if settled {
+			return threads, nil
+		}
+	}
+}
+
+func (st *stopper) interrupt(tid int) (*thread, error) {
+	before := observe(tid)
+	traced, err := st.tracer.Interrupt(tid)
+	if err != nil {
+		return nil, err
+	}
+	st.sandbox.gate.noteInterrupted(tid)
+	t := &thread{Thread: traced, before: before, at: monotonic()}
+	st.threads[tid] = t
+	return t, nil
+}
+
+// explain says why a thread could not be interrupted. It returns nil for a zombie process.
+func (st *stopper) explain(pid, tid int, err error) error {
+	status, statusErr := tracee.ReadFields(tid, "status")
+	tracer := int(status.Uint("TracerPid", 10))
+	switch dead := isDead(status); {
+	case statusErr != nil, errors.Is(err, tracee.ErrGone), dead && tid != pid:
+		return errUnsettled
+	case tracer == unix.Gettid(): // a thread of ours took over the leader's id
+		return transient(status, "it is in the middle of an exec")
+	case tracer != 0:
+		return uncapturable(status, "it is being traced with ptrace")
+	case dead && status.Uint("Threads", 10) > 1:
+		return transient(status, "its main thread has exited")
+	case dead:
+		return nil
+	}
+	return transient(status, err.Error())
+}
+
+func isDead(status tracee.Fields) bool {
+	state := status.Get("State")
+	return state == "" || state[0] == 'Z' || state[0] == 'X'
+}
+
+// await waits until the threads have stopped. It keeps polling those that have, as an exec kills its siblings
+// and waits for them.
+func (st *stopper) await(ctx context.Context, threads []*thread) error {
+	const patience = 200 // rounds; about 30 ms
+	for round := 0; ; round++ {
+		var slow *thread
+		var gone bool
+		for _, t := range threads {
+			switch stopped, err := t.Poll(); {
+			case errors.Is(err, tracee.ErrGone):
+				delete(st.threads, t.TID)
+				gone = true
+			case err != nil:
+				return err
+			case !stopped:
+				slow = t
+			case t.status == "":
+				st.settle(t)
+			}
+		}
+		if gone {
+			return errUnsettled
+		}
+		if slow == nil {
+			return nil
+		}
+		if err := tracee.Backoff(ctx, round); err != nil || round == patience {
+			status, _ := tracee.ReadFields(slow.TID, "status")
+			switch wchan, _ := tracee.ReadFile(slow.TID, "wchan"); {
+			case errors.Is(err, context.Canceled):
+				return err
+			case isDead(status):
+				return transient(status, "its main thread has exited")
+			case err != nil:
+				return uncapturable(status, "it did not stop in time, waiting in %s", wchan)
+			}
+		}
+	}
+}
+
+// settle works out how a thread that has just stopped is to carry on.
+func (st *stopper) settle(t *thread) {
+	t.status, _ = tracee.ReadFields(t.TID, "status") // empty if it was killed, which the next poll finds
+	t.AvoidSignals(t.status.Uint("SigPnd", 16) | t.status.Uint("ShdPnd", 16))
+	st.sandbox.mu.Lock()
+	known := st.sandbox.sleeps[t.TID]
+	st.sandbox.mu.Unlock()
+	t.sleep = prepareRestart(t, known, &st.clock)
+}
+
+// resume lets every thread carry on, and gives up the gate.
+func (st *stopper) resume() {
+	s := st.sandbox
+	s.gate.leave(func() {
+		_ = st.tracer.Do(func() error {
+			for _, t := range st.threads {
+				if stopped, _ := t.Poll(); stopped && t.status == "" {
+					st.settle(t)
+				}
+				if t.Stopped() {
+					t.sleep.shorten(t.Thread)
+					s.noteSleep(t.TID, t.sleep)
+				}
+			}
+			return nil
+		})
+		st.tracer.Close()
+	})
+}
+
+// childrenOf lists the children of one thread.
+func childrenOf(tid int) ([]int, error) {
+	text, err := tracee.ReadFile(tid, "task/"+strconv.Itoa(tid)+"/children")
+	var pids []int
+	for _, pid := range tracee.Fields("children:"+text).Uints("children", 10) {
+		pids = append(pids, int(pid))
+	}
+	return pids, err
+}

@@ -1,0 +1,141 @@
+package process
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/process/state"
+	"github.com/forkyard/forkyard/internal/tracee"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	notifySignal   = 0
+	notifyNone     = 1
+	notifyThreadID = 4
+	sigeventSize   = 64
+)
+
+var intervalClocks = [...]int32{
+	unix.ITIMER_REAL: unix.CLOCK_MONOTONIC, unix.ITIMER_VIRTUAL: unix.CLOCK_PROCESS_CPUTIME_ID, unix.ITIMER_PROF: unix.CLOCK_PROCESS_CPUTIME_ID,
+}
+
+// saveTimersAndSignals saves both as of one moment. Timers run on while a process is frozen, and one that expired
+// between the two readings would fire twice.
+func (c *capture) saveTimersAndSignals(p *frozenProcess, scratch *tracee.Scratch, out *state.Process) error {
+	timers, err := listTimers(p)
+	if err != nil {
+		return err
+	}
+	for again := 3; again > 0; again-- {
+		began := time.Now()
+		var q question
+		soonest := Never
+		for _, timer := range timers {
+			c.askTimer(&q, timer, &soonest)
+		}
+		if err := q.ask(p.threads[0], scratch); err != nil {
+			return err
+		}
+		if out.Pending, err = pendingSignals(p.threads[0], true); err != nil {
+			return err
+		}
+		for i, t := range p.threads {
+			if out.Threads[i].Pending, err = pendingSignals(t, false); err != nil {
+				return err
+			}
+		}
+		if soonest > time.Since(began) {
+			break
+		}
+	}
+	out.Timers = slices.DeleteFunc(timers, func(t *state.Timer) bool { return !t.Posix && t.DeadlineNs == 0 })
+	return nil
+}
+
+func listTimers(p *frozenProcess) (timers []*state.Timer, err error) {
+	for which, clock := range intervalClocks {
+		timers = append(timers, &state.Timer{Id: int32(which), Clock: clock})
+	}
+	text, err := tracee.ReadFile(p.pid, "timers")
+	if err != nil {
+		return nil, err
+	}
+	entries := strings.NewReader(strings.NewReplacer("/", " ", ".", " ").Replace(text))
+	for entries.Len() > 0 {
+		timer := &state.Timer{Posix: true}
+		var how, whom string
+		var target int
+		if _, err := fmt.Fscanf(entries, "ID: %d\nsignal: %d %x\nnotify: %s %s %d\nClockID: %d\n",
+			&timer.Id, &timer.Signal, &timer.Value, &how, &whom, &target, &timer.Clock); err != nil {
+			return nil, fmt.Errorf("reading timers: %w", err)
+		}
+		timer.Notify = map[string]int32{"signal": notifySignal, "none": notifyNone, "thread": 2}[how]
+		if whom == "tid" {
+			i := slices.IndexFunc(p.threads, func(t *thread) bool { return t.TID == target })
+			if timer.Notify = notifyNone; i >= 0 { // a thread that is gone hears nothing
+				timer.Notify, timer.Tid = notifyThreadID, int32(p.threads[i].status.Uint("NSpid", 10))
+			}
+		}
+		timers = append(timers, timer)
+	}
+	return timers, nil
+}
+
+func timerCalls(timer *state.Timer) (get int, unit time.Duration) {
+	if timer.Posix {
+		return unix.SYS_TIMER_GETTIME, time.Nanosecond
+	}
+	return unix.SYS_GETITIMER, time.Microsecond
+}
+
+func (c *capture) askTimer(q *question, timer *state.Timer, soonest *time.Duration) {
+	get, unit := timerCalls(timer)
+	times := q.Out(32)
+	q.Call(get, timer.Id, times).Label("timer")
+	q.then(func() error {
+		timer.IntervalNs = decodeTime(times.Word(0), times.Word(1), unit)
+		left := decodeTime(times.Word(2), times.Word(3), unit)
+		if left == 0 && !timer.Posix {
+			left = timer.IntervalNs // ITIMER_REAL is rearmed only when its signal is taken
+		}
+		if timer.DeadlineNs = left; left != 0 && !isCPUClock(timer.Clock) {
+			timer.DeadlineNs += monotonic() + c.clocks.monotonic
+			*soonest = min(*soonest, time.Duration(left))
+		}
+		return nil
+	})
+}
+
+// ownClock reports whether a clock is the CPU time of whichever thread uses it.
+func ownClock(clock int32) bool { return clock < 0 && ^clock>>3 == 0 && clock&4 != 0 }
+
+// setTimer appends the calls that make a timer. Its target thread must exist.
+func setTimer(b *tracee.Batch, timer *state.Timer, clocks offsets) {
+	left := timer.DeadlineNs
+	if left != 0 && !isCPUClock(timer.Clock) {
+		left = max(int64(clocks.until(unix.CLOCK_MONOTONIC, left)), 1)
+	}
+	_, unit := timerCalls(timer)
+	times := append(encodeTime(timer.IntervalNs, unit), encodeTime(left, unit)...)
+	if !timer.Posix {
+		b.Call(unix.SYS_SETITIMER, timer.Id, times, nil).Label("interval timer")
+		return
+	}
+	event := make([]byte, sigeventSize)
+	le.PutUint64(event, timer.Value)
+	for i, field := range []int32{timer.Signal, timer.Notify, timer.Tid} {
+		le.PutUint32(event[8+4*i:], uint32(field))
+	}
+	clock := timer.Clock
+	if ownClock(clock) && timer.Tid != 0 {
+		clock = ^timer.Tid<<3 | clock&7 // we are not that thread, and it is nearly always the one to be told
+	}
+	const restoreIDs = 77 // PR_TIMER_CREATE_RESTORE_IDS
+	b.Call(unix.SYS_PRCTL, restoreIDs, 1).Label("choosing a timer's id")
+	b.Call(unix.SYS_TIMER_CREATE, clock, event, b.Words(uint64(timer.Id))).Label("timer")
+	b.Call(unix.SYS_PRCTL, restoreIDs, 0)
+	b.Call(unix.SYS_TIMER_SETTIME, timer.Id, 0, times, nil).Label("timer")
+}
