@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
@@ -65,6 +66,8 @@ type roleFlags struct {
 	etcd           []string
 	insecure       bool
 	logLevel       string
+	logJSON        bool
+	monitor        string
 	// Gateways have none of these.
 	name, advertise, store string
 }
@@ -75,6 +78,8 @@ func (f *roleFlags) add(flags *pflag.FlagSet, listen string) {
 	flags.StringVar(&f.keyDir, "keys", "", "the directory that 'forkyard keygen' made")
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without --keys, letting anybody do anything")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.BoolVar(&f.logJSON, "log-json", false, "log one JSON object a line")
+	flags.StringVar(&f.monitor, "monitor", "", "an address for /metrics, /healthz and /debug/pprof, which ask for no key")
 }
 
 func (f *roleFlags) addMember(flags *pflag.FlagSet, listen string) {
@@ -85,17 +90,62 @@ func (f *roleFlags) addMember(flags *pflag.FlagSet, listen string) {
 	flags.StringVar(&f.store, "store", "", storeUsage+" (default $FORKYARD_STORE)")
 }
 
-// start sets up logging, and returns the keys, which are nil if there are none.
-func (f *roleFlags) start(role string) (*wire.Keys, error) {
+// command returns a role's command. It gives run the keys, or nil if there are none.
+func (f *roleFlags) command(role, short string, run func(context.Context, *wire.Keys) error) *cobra.Command {
+	return &cobra.Command{
+		Use: role, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := f.startLogging(); err != nil {
+				return err
+			}
+			var keys *wire.Keys
+			if f.keyDir != "" {
+				if keys, err = wire.Load(f.keyDir); err != nil {
+					return err
+				}
+			}
+			ctx := cmd.Context()
+			flush, err := wire.StartTracing(ctx, "forkyard-"+role)
+			if err != nil {
+				return err
+			}
+			defer flush()
+			if err = run(ctx, keys); ctx.Err() != nil && errors.Is(err, context.Canceled) {
+				return nil // being told to stop is no failure
+			}
+			return err
+		},
+	}
+}
+
+func (f *roleFlags) startLogging() error {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
-		return nil, err
+		return err
 	}
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("role", role))
-	if f.keyDir == "" {
-		return nil, nil
+	options := &slog.HandlerOptions{Level: level}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if f.logJSON {
+		handler = slog.NewJSONHandler(os.Stderr, options)
 	}
-	return wire.Load(f.keyDir)
+	slog.SetDefault(slog.New(handler))
+	return nil
+}
+
+// startMonitor serves --monitor, if it is set, for as long as the process lives.
+func (f *roleFlags) startMonitor(healthy func() error) error {
+	if f.monitor == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", f.monitor)
+	if err != nil {
+		return err
+	}
+	slog.Info("monitoring", "address", listener.Addr())
+	go func() {
+		slog.Error("monitoring has stopped", "error", wire.Serve(context.Background(), listener, nil, wire.Monitor(healthy)))
+	}()
+	return nil
 }
 
 func (f *roleFlags) listener() (*net.TCPListener, error) {

@@ -27,28 +27,10 @@ import (
 	"github.com/forkyard/forkyard/internal/wire"
 )
 
-// role returns a command for which being told to stop is no failure.
-func role(use, short string, run func(context.Context) error) *cobra.Command {
-	return &cobra.Command{
-		Use: use, Short: short, Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			err := run(cmd.Context())
-			if cmd.Context().Err() != nil && errors.Is(err, context.Canceled) {
-				return nil
-			}
-			return err
-		},
-	}
-}
-
 func gatewayCommand() *cobra.Command {
 	var f roleFlags
 	var plain bool
-	cmd := role("gateway", "Run a gateway: the public API", func(ctx context.Context) error {
-		keys, err := f.start("gateway")
-		if err != nil {
-			return err
-		}
+	cmd := f.command("gateway", "Run a gateway: the public API", func(ctx context.Context, keys *wire.Keys) (err error) {
 		listener, err := f.listener()
 		if err != nil {
 			return err
@@ -70,6 +52,9 @@ func gatewayCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := f.startMonitor(g.Healthy); err != nil {
+			return err
+		}
 		slog.Info("gateway is ready", "address", listener.Addr(), "tls", public != nil)
 		return wire.Serve(ctx, listener, public, g.Handler())
 	})
@@ -81,11 +66,7 @@ func gatewayCommand() *cobra.Command {
 func janitorCommand() *cobra.Command {
 	var f roleFlags
 	var capacity size
-	cmd := role("janitor", "Run a janitor: failover, expiry, compaction and collection", func(ctx context.Context) error {
-		keys, err := f.start("janitor")
-		if err != nil {
-			return err
-		}
+	cmd := f.command("janitor", "Run a janitor: failover, expiry, compaction and collection", func(ctx context.Context, keys *wire.Keys) (err error) {
 		listener, err := f.listener()
 		if err != nil {
 			return err
@@ -101,6 +82,9 @@ func janitorCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := f.startMonitor(func() error { return reachable(config.Ledger) }); err != nil {
+			return err
+		}
 		mux := http.NewServeMux()
 		mux.Handle(apiconnect.NewJanitorHandler(j, wire.HandlerOptions(ledger.FailureOf)))
 		all, ctx := errgroup.WithContext(ctx)
@@ -111,6 +95,13 @@ func janitorCommand() *cobra.Command {
 	f.addMember(cmd.Flags(), "127.0.0.1:7782")
 	cmd.Flags().Var(&capacity, "capacity", capacityUsage)
 	return cmd
+}
+
+func reachable(records *ledger.Ledger) error {
+	ctx, cancel := context.WithTimeout(context.Background(), ledger.DefaultTerm)
+	defer cancel()
+	_, err := records.Revision(ctx)
+	return err
 }
 
 type hostFlags struct {
@@ -125,14 +116,11 @@ type hostFlags struct {
 
 func hostCommand() *cobra.Command {
 	f := hostFlags{cache: 16 << 30}
-	cmd := role("host", "Run a host: sandboxes", func(ctx context.Context) error {
-		keys, err := f.start("host/" + f.part)
-		if err != nil {
-			return err
-		}
+	cmd := f.command("host", "Run a host: sandboxes", func(ctx context.Context, keys *wire.Keys) (err error) {
 		if f.dir, err = filepath.Abs(f.dir); err != nil {
 			return err
 		}
+		slog.SetDefault(slog.With("part", f.part))
 		if f.part == "warden" {
 			return f.runWarden(ctx)
 		}
@@ -194,6 +182,9 @@ func (f *hostFlags) runChild(ctx context.Context, keys *wire.Keys) (err error) {
 		return err
 	}
 	if config.Ledger, config.Store, err = f.openBoth(ctx, keys); err != nil {
+		return err
+	}
+	if err := f.startMonitor(given.Fence.Check); err != nil {
 		return err
 	}
 	return host.Run(ctx, config, given)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -17,13 +16,12 @@ import (
 
 const loadTimeout = 5 * time.Second
 
-// health fails while the gateway cannot reach etcd.
-func (g *Gateway) health(w http.ResponseWriter, _ *http.Request) {
+// Healthy fails while the gateway cannot reach etcd.
+func (g *Gateway) Healthy() error {
 	if time.Since(g.members.Refreshed()) > ledger.DefaultTerm {
-		http.Error(w, "etcd is not answering", http.StatusServiceUnavailable)
-		return
+		return errors.New("etcd is not answering")
 	}
-	w.Write([]byte("ok\n"))
+	return nil
 }
 
 // hosts lists the hosts of that name, or all of them, as of now.

@@ -16,6 +16,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/maypok86/otter/v2"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
@@ -66,7 +67,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		g.keys[sha256.Sum256([]byte(key))] = true // looking a hash up leaks nothing by its timing
 	}
 	go g.buryDead(ctx)
-	return g, nil
+	return g, prometheus.Register(fleet{g})
 }
 
 // Handler serves everything on the gateway's port.
@@ -77,7 +78,8 @@ func (g *Gateway) Handler() http.Handler {
 	mux.Handle(path, g.guard(handler))
 	path, handler = apiconnect.NewGuestHandler(guest{g}, options)
 	mux.Handle(path, g.guard(handler))
-	mux.HandleFunc("/healthz", g.health)
+	mux.Handle("/healthz", wire.Health(g.Healthy))
+	mux.Handle("/metrics", g.guard(wire.Metrics()))
 	return mux
 }
 

@@ -119,7 +119,7 @@ func (g guest) Dial(ctx context.Context, client *connect.BidiStream[api.DialRequ
 		if err != nil {
 			return err
 		}
-		defer host.CloseResponse()
+		defer func() { _ = host.CloseResponse() }()
 		if err := host.Send(first); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
@@ -138,7 +138,7 @@ func (g guest) Dial(ctx context.Context, client *connect.BidiStream[api.DialRequ
 			if !connected {
 				connected = true
 				go func() {
-					defer host.CloseRequest()
+					defer func() { _ = host.CloseRequest() }()
 					for {
 						req, err := client.Receive()
 						if err != nil || host.Send(req) != nil {

@@ -63,7 +63,8 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 func HandlerOptions(classify func(error) *api.Failure) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(MaxMessage),
-		connect.WithInterceptors(api.Classify(classify)),
+		connect.WithInterceptors(tracing...),
+		connect.WithInterceptors(meter{}, api.Classify(classify)),
 		// Compressing costs more than it saves inside a data centre.
 		connect.WithCompression("gzip", nil, nil),
 	)
@@ -102,17 +103,17 @@ func (d *Dialer) URL(addr string) string { return d.scheme + addr }
 
 // Host returns a client of the host at addr.
 func (d *Dialer) Host(addr string) apiconnect.HostClient {
-	return apiconnect.NewHostClient(d.HTTP, d.URL(addr))
+	return apiconnect.NewHostClient(d.HTTP, d.URL(addr), connect.WithInterceptors(tracing...))
 }
 
 // Guest returns a client of the sandboxes on the host at addr.
 func (d *Dialer) Guest(addr string) apiconnect.GuestClient {
-	return apiconnect.NewGuestClient(d.HTTP, d.URL(addr))
+	return apiconnect.NewGuestClient(d.HTTP, d.URL(addr), connect.WithInterceptors(tracing...))
 }
 
 // Janitor returns a client of the janitor at addr.
 func (d *Dialer) Janitor(addr string) apiconnect.JanitorClient {
-	return apiconnect.NewJanitorClient(d.HTTP, d.URL(addr))
+	return apiconnect.NewJanitorClient(d.HTTP, d.URL(addr), connect.WithInterceptors(tracing...))
 }
 
 // IsLoopback reports whether only this machine can reach listener.
