@@ -78,6 +78,9 @@ func (p *probe) repeat(ctx context.Context, task int, period time.Duration, samp
 		if p.calm = p.preemption.steady(); !p.calm {
 			continue
 		}
+		if err := p.follow(ctx); err != nil {
+			return err
+		}
 		// A sample is never abandoned, or the slowest would go unrecorded.
 		if err := sample(p, context.WithoutCancel(ctx)); err != nil {
 			p.problem(context.WithoutCancel(ctx), "probe", err)
@@ -88,6 +91,18 @@ func (p *probe) repeat(ctx context.Context, task int, period time.Duration, samp
 		}
 	}
 	return nil
+}
+
+// follow moves the probe to where the load has gone.
+func (p *probe) follow(ctx context.Context) error {
+	if pin := *p.pin.Load(); pin == "" || pin == p.box.Host() {
+		return nil
+	}
+	if err := p.do(ctx, p.box.Pause); err != nil {
+		return err
+	}
+	_, err := p.timeResume(ctx, p.box, p.state.Answer())
+	return err
 }
 
 func (p *probe) sample(name string, took time.Duration, err error) error {

@@ -86,6 +86,7 @@ func Run(ctx context.Context, yard *client.Client, config Config) (*report.Repor
 	if err := r.survey(ctx); err != nil {
 		return nil, err
 	}
+	r.report.Drivers = r.Shards
 	r.report.Seeds, r.report.Parts = []uint64{r.Seed}, []string{fmt.Sprintf("%d %d/%d", r.Seed, r.Shard, r.Shards)}
 
 	began := time.Now()

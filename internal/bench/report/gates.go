@@ -94,10 +94,15 @@ func (r *Report) judge(cut *Cut) []Gate {
 			g.Why = "a gate of " + strings.Join(profiles, " and ")
 		case r.Counts[Wrong] > 0:
 			g.Why = "the run is void"
+		case len(r.Parts) < r.Drivers*len(r.Seeds):
+			g.Why = "needs every driver's report"
 		case got.lacks != "" || got.value == nil:
 			g.Why = got.lacks
 		case *got.value <= bar:
 			g.Verdict = Met
+			if len(r.Notes) > 0 {
+				g.Why = "but see the notes"
+			}
 		default:
 			g.Verdict = Missed
 		}

@@ -73,8 +73,9 @@ type Report struct {
 	Tasks      int      `json:"tasks"`
 	Hosts      int      `json:"hosts"`
 	Replicated bool     `json:"replicated"`
-	// Parts names the drivers that this report covers, as "seed i/n".
-	Parts []string `json:"parts"`
+	// Drivers is how many ran each seed, and Parts names those that this report covers.
+	Drivers int      `json:"drivers"`
+	Parts   []string `json:"parts"`
 	// Notes say how the run differs from the profile.
 	Notes []string `json:"notes"`
 	// Problems holds the first few failures and wrong answers.
@@ -143,7 +144,7 @@ func (r *Report) Note(format string, args ...any) {
 
 // Problem keeps the text of a failure, and reports whether there was still room for it.
 func (r *Report) Problem(text string, urgent bool) (kept bool) {
-	const most = 10
+	const most = 4
 	r.locked(func() {
 		if kept = len(r.Problems) < most || urgent && len(r.Problems) < 2*most; kept {
 			r.Problems = append(r.Problems, text)

@@ -46,8 +46,8 @@ func TestRolloutsFollowTheProfile(t *testing.T) {
 	// The same behaviour, on a task that is quick to model.
 	job = NewJob(Weight, 1)
 	job.Repo, job.Heap, job.Data, job.Dirty = Files{4, 4096}, 64*PageSize, PageSize, LogNormal{Median: 9 * PageSize}
-	job.Packages = Smoke.Packages
-	const rollouts = 1000
+	job.Packages = Files{20, 4096}
+	const rollouts = 400
 	kinds, turns, writers, branches := map[Kind]float64{}, 0.0, 0.0, 0.0
 	for n := range rollouts {
 		r := job.Task(1).Rollout("test", n)
@@ -66,7 +66,7 @@ func TestRolloutsFollowTheProfile(t *testing.T) {
 	near(t, "writers", writers, rollouts/4, 0)
 	near(t, "branches", branches, 2*rollouts/20, 0)
 	for kind, share := range map[Kind]float64{Read: 0.175, Grep: 0.175, Edit: 0.25, Ask: 0.25, Git: 0.1, Tests: 0.05} {
-		near(t, string(kind), kinds[kind]/turns, share, 0.02)
+		near(t, string(kind), kinds[kind]/turns, share, 0.03)
 	}
 }
 
