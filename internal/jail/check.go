@@ -1,15 +1,155 @@
 package jail
 
 import (
+	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
+	"net/netip"
 	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
-// Check names what this process lacks to run sandboxes.
-func Check() error {
-	if os.Geteuid() != 0 {
-		return errors.New("a host must run as root")
+// A Finding is one thing that jails need.
+type Finding struct {
+	Name string
+	// Err says what is missing and what to do about it, or is nil.
+	Err error
+	// Optional things cost a feature, not the whole host.
+	Optional bool
+}
+
+var neededCapabilities = []struct {
+	name string
+	bit  int
+}{
+	{"SYS_ADMIN", unix.CAP_SYS_ADMIN}, {"SYS_PTRACE", unix.CAP_SYS_PTRACE}, {"NET_ADMIN", unix.CAP_NET_ADMIN},
+	{"SETUID", unix.CAP_SETUID}, {"SETGID", unix.CAP_SETGID}, {"SETPCAP", unix.CAP_SETPCAP}, {"MKNOD", unix.CAP_MKNOD},
+	{"CHOWN", unix.CAP_CHOWN}, {"FOWNER", unix.CAP_FOWNER}, {"DAC_OVERRIDE", unix.CAP_DAC_OVERRIDE}, {"KILL", unix.CAP_KILL},
+}
+
+// Check looks for each privilege and kernel feature that jails need. If all are
+// there, it goes on to start a real jail. It leaves nothing behind.
+func Check(ctx context.Context) (findings []Finding) {
+	ok := true
+	note := func(name string, err error, advice string) bool {
+		if err != nil {
+			ok, err = false, fmt.Errorf("%w; %s", err, advice)
+		}
+		findings = append(findings, Finding{Name: name, Err: err})
+		return err == nil
 	}
-	_, err := OwnCgroup()
+	note("root", checkPrivileges(), "run as root, or in a privileged container")
+	note("kernel version", checkKernel(), "install a newer kernel")
+	note("namespaces", checkNamespaces(), "enable them in the kernel, or raise the limit under /proc/sys/user")
+	note("seccomp", checkListed("/proc/sys/kernel/seccomp/actions_avail", "user_notif"), "the kernel needs CONFIG_SECCOMP_FILTER")
+	note("checkpoint and restore", exists("/proc/sys/kernel/ns_last_pid"), "the kernel needs CONFIG_CHECKPOINT_RESTORE")
+
+	group, err := OwnCgroup()
+	if err == nil {
+		group, err = group.Child("forkyard-check-" + rand.Text()[:10])
+	}
+	if err == nil {
+		defer group.Remove() //nolint:errcheck // closing the factory has reported what could go wrong
+		err = errors.Join(group.SetCeiling(1<<30), group.SetProcesses(64), group.SetCPUWeight(100), group.Thaw())
+	}
+	note("cgroups", err, "the memory, pids and cpu controllers must be writable beneath this process's group (systemd: Delegate=yes)")
+	if !ok {
+		return findings
+	}
+	egress, err := tryJail(ctx, group)
+	if note("a real jail", err, "a security module or an outer container may forbid it") {
+		if egress != nil {
+			egress = fmt.Errorf("%w; the kernel needs nf_tables with queue, reject and tproxy", egress)
+		}
+		findings = append(findings, Finding{Name: "egress", Err: egress, Optional: true})
+	}
+	return findings
+}
+
+func checkPrivileges() error {
+	if os.Geteuid() != 0 {
+		return fmt.Errorf("running as uid %d", os.Geteuid())
+	}
+	var sets [2]unix.CapUserData
+	if err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]); err != nil {
+		return err
+	}
+	var missing []string
+	for _, c := range neededCapabilities {
+		if sets[0].Effective&(1<<c.bit) == 0 {
+			missing = append(missing, "CAP_"+c.name)
+		}
+	}
+	if len(missing) > 0 {
+		return errors.New("lacking " + strings.Join(missing, ", "))
+	}
+	if err := checkListed("/proc/self/uid_map", "4294967295"); err != nil {
+		return errors.New("running in a user namespace, which has too few ids")
+	}
+	return nil
+}
+
+// checkKernel wants 6.15, the first in which a detached mount can be cloned.
+func checkKernel() error {
+	var name unix.Utsname
+	if err := unix.Uname(&name); err != nil {
+		return err
+	}
+	release := unix.ByteSliceToString(name.Release[:])
+	var major, minor int
+	if _, err := fmt.Sscanf(release, "%d.%d", &major, &minor); err != nil || major*1000+minor < 6015 {
+		return fmt.Errorf("this is Linux %s, and 6.15 is needed", release)
+	}
+	return nil
+}
+
+func checkNamespaces() error {
+	var missing []string
+	for _, kind := range []string{"user", "pid", "mnt", "net", "ipc", "uts", "time", "cgroup"} {
+		limit, _ := os.ReadFile("/proc/sys/user/max_" + kind + "_namespaces") // no file is a limit of zero
+		if n, _ := strconv.Atoi(strings.TrimSpace(string(limit))); n == 0 || exists("/proc/self/ns/"+kind) != nil {
+			missing = append(missing, kind)
+		}
+	}
+	if len(missing) > 0 {
+		return errors.New("no " + strings.Join(missing, ", ") + " namespaces")
+	}
+	return nil
+}
+
+func exists(path string) error {
+	_, err := os.Stat(path)
 	return err
+}
+
+func checkListed(path, word string) error {
+	text, err := os.ReadFile(path)
+	if err == nil && !strings.Contains(string(text), word) {
+		err = fmt.Errorf("%s lacks %s", path, word)
+	}
+	return err
+}
+
+// tryJail starts a jail on an empty disk, and opens its egress.
+func tryJail(ctx context.Context, group *Cgroup) (egress, err error) {
+	f, err := NewFactory(ctx, Config{Parent: group})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	root, err := newTmpfs()
+	if err != nil {
+		return nil, err
+	}
+	defer closeAll(root)
+	j, err := f.Start(ctx, Options{Root: root})
+	if err != nil {
+		return nil, err
+	}
+	defer j.Close()
+	return j.SetEgress(Egress{Allow: []netip.Prefix{netip.PrefixFrom(loopback, 32)}}), nil
 }

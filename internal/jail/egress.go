@@ -3,26 +3,297 @@ package jail
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 )
 
-// Resolver is where a jail with egress finds DNS.
-var Resolver = netip.MustParseAddr("127.0.0.11")
+// A jail has no network device but loopback, and no packet ever leaves it. With
+// egress, the daemon makes each TCP connection on its behalf:
+//
+//  1. The program's SYN is held in a queue (intercept.go).
+//  2. The relay checks the address and connects to it from the host.
+//  3. If that fails the SYN is refused. Otherwise it is steered to the relay's
+//     listener, which answers under the remote address.
+//  4. The relay copies bytes.
+//
+// So connect succeeds only if it would have without a relay. DNS is served at
+// Resolver. Other UDP, ICMP and IPv6 do not get out.
 
-// Egress says what a jail may reach outside.
-type Egress struct{ Allow, Deny []netip.Prefix }
+var (
+	// Resolver is where a jail with egress finds DNS.
+	Resolver = netip.MustParseAddr("127.0.0.11")
 
-// SetEgress replaces the jail's policy.
-func (j *Jail) SetEgress(_ context.Context, e Egress) error {
-	if len(e.Allow) > 0 {
-		return errors.ErrUnsupported
-	}
-	return nil
+	loopback = netip.MustParseAddr("127.0.0.1")
+	// relayAddr is on a port that no program is likely to want.
+	relayAddr = netip.AddrPortFrom(Resolver, 1)
+)
+
+const (
+	connectTimeout = 30 * time.Second
+	fencePoll      = 100 * time.Millisecond
+)
+
+// Egress says what a jail may reach outside. This machine's own addresses, and
+// link-local and multicast ones, are never reached.
+type Egress struct {
+	// Allow is empty for no egress at all.
+	Allow []netip.Prefix
+	// Deny, if set, overrules Allow. It is asked at each connection.
+	Deny func(netip.Addr) bool
+	// Resolvers answer the jail's DNS queries. If there are none, the host's do.
+	Resolvers []netip.AddrPort
 }
 
-// Connections counts the jail's connections with the outside.
-func (j *Jail) Connections() int { return 0 }
+func (e *Egress) permits(addr netip.Addr) bool {
+	if !addr.IsGlobalUnicast() || e.Deny != nil && e.Deny(addr) ||
+		!slices.ContainsFunc(e.Allow, func(p netip.Prefix) bool { return p.Contains(addr) }) {
+		return false
+	}
+	routes, err := netlink.RouteGet(addr.AsSlice())
+	return err == nil && len(routes) > 0 && routes[0].Type == unix.RTN_UNICAST
+}
 
-// Dial connects to a TCP port on the jail's loopback.
-func (j *Jail) Dial(context.Context, uint16) (net.Conn, error) { return nil, errors.ErrUnsupported }
+// SetEgress replaces what the jail may reach, and resets the connections that
+// it may no longer have. Calls must not overlap.
+func (j *Jail) SetEgress(e Egress) (err error) {
+	switch r := j.relay; {
+	case r == nil && len(e.Allow) == 0:
+	case r == nil:
+		j.relay, err = startRelay(j, &e)
+	case len(e.Allow) == 0:
+		j.relay = nil
+		r.close()
+		err = j.inNetwork(stopIntercepting)
+	default:
+		r.policy.Store(&e)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for ends, f := range r.flows {
+			if !e.permits(ends.to.Addr()) {
+				f.cut()
+			}
+		}
+	}
+	return err
+}
+
+type relay struct {
+	jail   *Jail
+	policy atomic.Pointer[Egress]
+	life   context.Context
+	close  func()
+	queue  *synQueue
+
+	mu    sync.Mutex
+	flows map[ends]*flow
+}
+
+type ends struct{ from, to netip.AddrPort }
+
+// A flow is one connection, from its first SYN.
+type flow struct {
+	cut       context.CancelFunc
+	connected atomic.Bool
+	inner     chan net.Conn // receives the jail's side
+}
+
+func startRelay(j *Jail, e *Egress) (*relay, error) {
+	life, cancel := context.WithCancel(j.life)
+	r := &relay{jail: j, life: life, flows: map[ends]*flow{}}
+	r.policy.Store(e)
+	var (
+		sockets             []io.Closer
+		connections, dnsTCP net.Listener
+		dnsUDP              net.PacketConn
+	)
+	keep := func(socket io.Closer, err error) error {
+		if err == nil {
+			sockets = append(sockets, socket)
+		}
+		return err
+	}
+	err := j.inNetwork(func() error {
+		var errs [4]error
+		config := net.ListenConfig{KeepAlive: -1, Control: transparent}
+		config.SetMultipathTCP(false)
+		dns := netip.AddrPortFrom(Resolver, dnsPort).String()
+		connections, errs[0] = config.Listen(life, "tcp4", relayAddr.String())
+		dnsTCP, errs[1] = config.Listen(life, "tcp4", dns)
+		dnsUDP, errs[2] = config.ListenPacket(life, "udp4", dns)
+		r.queue, errs[3] = openQueue()
+		if err := errors.Join(keep(connections, errs[0]), keep(dnsTCP, errs[1]), keep(dnsUDP, errs[2]), keep(r.queue, errs[3])); err != nil {
+			return err
+		}
+		return intercept()
+	})
+	r.close = sync.OnceFunc(func() {
+		cancel()
+		for _, socket := range sockets {
+			_ = socket.Close() // nothing is buffered in these
+		}
+	})
+	if err != nil {
+		r.close()
+		return nil, fmt.Errorf("open egress: %w", err)
+	}
+	context.AfterFunc(life, r.close)
+	go r.queue.serve(r.decide)
+	go r.accept(connections, r.pair)
+	go r.accept(dnsTCP, r.resolveTCP)
+	go r.resolveUDP(dnsUDP)
+	return r, nil
+}
+
+// transparent lets a socket answer under any address.
+func transparent(_, _ string, raw syscall.RawConn) (err error) {
+	closed := raw.Control(func(fd uintptr) {
+		err = errors.Join(unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_TRANSPARENT, 1), unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	})
+	return errors.Join(closed, err)
+}
+
+func (r *relay) accept(l net.Listener, handle func(net.Conn)) {
+	for r.life.Err() == nil {
+		if conn, err := l.Accept(); err == nil {
+			handle(conn)
+		} else if r.life.Err() == nil {
+			time.Sleep(fencePoll) // short of descriptors
+		}
+	}
+}
+
+// decide answers a held SYN, now or later.
+func (r *relay) decide(e ends, answer func(fate)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if f := r.flows[e]; f != nil { // a SYN sent again
+		if f.connected.Load() {
+			answer(steer)
+		} else {
+			answer(drop)
+		}
+		return
+	}
+	uncount, err := r.jail.countConnection()
+	if err != nil {
+		answer(refuse)
+		return
+	}
+	ctx, cut := context.WithCancel(r.life)
+	f := &flow{cut: cut, inner: make(chan net.Conn, 1)}
+	r.flows[e] = f
+	go func() {
+		defer uncount()
+		defer cut()
+		reached := r.carry(ctx, f, e.to, answer)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.flows, e)
+		if !reached {
+			answer(refuse)
+		}
+		if len(f.inner) > 0 {
+			reset(<-f.inner)
+		}
+	}()
+}
+
+// carry connects a flow and copies its bytes, or reports that it cannot connect.
+func (r *relay) carry(ctx context.Context, f *flow, to netip.AddrPort, answer func(fate)) bool {
+	if !r.policy.Load().permits(to.Addr()) {
+		return false
+	}
+	outer, err := r.dial(ctx, "tcp", to)
+	if err != nil {
+		return false
+	}
+	f.connected.Store(true)
+	answer(steer)
+	select {
+	case inner := <-f.inner:
+		r.join(ctx, inner, outer)
+	case <-time.After(dialTimeout):
+		reset(outer)
+	case <-ctx.Done():
+		reset(outer)
+	}
+	return true
+}
+
+// pair gives a connection from the jail to the flow that expects it.
+func (r *relay) pair(inner net.Conn) {
+	address := func(a net.Addr) netip.AddrPort {
+		p := a.(*net.TCPAddr).AddrPort()
+		return netip.AddrPortFrom(p.Addr().Unmap(), p.Port())
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if f := r.flows[ends{address(inner.RemoteAddr()), address(inner.LocalAddr())}]; f != nil && len(f.inner) == 0 {
+		f.inner <- inner
+	} else {
+		reset(inner)
+	}
+}
+
+func (r *relay) dial(ctx context.Context, network string, to netip.AddrPort) (net.Conn, error) {
+	if err := r.awaitThaw(ctx); err != nil {
+		return nil, err
+	}
+	return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, to.String())
+}
+
+// awaitThaw holds traffic back while the host is fenced: the sandbox may by now run elsewhere.
+func (r *relay) awaitThaw(ctx context.Context) error {
+	for r.jail.factory.group.Frozen() && ctx.Err() == nil {
+		time.Sleep(fencePoll)
+	}
+	return ctx.Err()
+}
+
+// join copies both ways until both have ended. If either breaks, both are reset.
+func (r *relay) join(ctx context.Context, inner, outer net.Conn) {
+	ctx, broken := context.WithCancel(ctx)
+	defer broken()
+	keep := context.AfterFunc(ctx, func() { reset(inner); reset(outer) })
+	var both sync.WaitGroup
+	for _, way := range [][2]net.Conn{{inner, outer}, {outer, inner}} {
+		both.Go(func() {
+			if r.copy(ctx, way[0], way[1]) != nil {
+				broken()
+			}
+		})
+	}
+	both.Wait()
+	if keep() {
+		_, _ = inner.Close(), outer.Close() // both have sent their last byte
+	}
+}
+
+func (r *relay) copy(ctx context.Context, from, to net.Conn) error {
+	buf := make([]byte, 32<<10)
+	for {
+		n, err := from.Read(buf)
+		if fenced := r.awaitThaw(ctx); fenced != nil {
+			return fenced
+		}
+		if errors.Is(err, io.EOF) {
+			return to.(*net.TCPConn).CloseWrite()
+		}
+		if err == nil {
+			_, err = to.Write(buf[:n])
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

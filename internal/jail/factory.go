@@ -36,6 +36,8 @@ type Factory struct {
 	zygote    *control
 	zygotePID int
 	serial    atomic.Uint64
+	// connections counts those of all jails with the outside.
+	connections atomic.Int32
 
 	ready   chan *Jail
 	wanted  chan struct{} // one token for each jail that the pool lacks
@@ -209,6 +211,7 @@ func (f *Factory) take(ctx context.Context) (*Jail, error) {
 // build makes a jail that lacks only its disk, limits and clocks.
 func (f *Factory) build(ctx context.Context) (_ *Jail, err error) {
 	j := &Jail{factory: f}
+	j.life, j.end = context.WithCancel(context.Background())
 	if j.firstID, err = f.ids.claim(); err != nil {
 		return nil, err
 	}

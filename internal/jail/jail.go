@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -68,8 +69,13 @@ type Jail struct {
 	control *control
 	pid     int
 	pidfd   *os.File
-	killed  sync.Once
-	closed  sync.Once
+	relay   *relay // nil without egress
+
+	connections atomic.Int32
+	life        context.Context // ends when the jail is killed
+	end         context.CancelFunc
+	killed      sync.Once
+	closed      sync.Once
 }
 
 // Start returns a jail in which only init runs.
@@ -169,6 +175,7 @@ func (j *Jail) kill() {
 		slog.Error("cannot kill a jail's group", "init", j.pid, "err", err)
 	}
 	j.control.close()
+	j.end()
 }
 
 // Close kills the jail, waits until its processes are gone, and frees it.

@@ -42,8 +42,7 @@ var (
 	maskedDirs  = []string{"acpi", "asound", "bus", "fs", "irq", "scsi"}
 )
 
-// newTemplate returns the zygote's root as a detached mount.
-func newTemplate() (int, error) {
+func newTmpfs() (int, error) {
 	fs, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return -1, fmt.Errorf("open tmpfs: %w", err)
@@ -55,6 +54,15 @@ func newTemplate() (int, error) {
 	mount, err := unix.Fsmount(fs, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NOEXEC)
 	if err != nil {
 		return -1, fmt.Errorf("mount tmpfs: %w", err)
+	}
+	return mount, nil
+}
+
+// newTemplate returns the zygote's root as a detached mount.
+func newTemplate() (int, error) {
+	mount, err := newTmpfs()
+	if err != nil {
+		return -1, err
 	}
 	if err = fillTemplate(fmt.Sprintf("/proc/self/fd/%d/", mount)); err == nil {
 		err = unix.MountSetattr(mount, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})

@@ -36,7 +36,7 @@ func policy(key uint64, supervised bool) filter {
 	sockets := choose(arg(0), fail(unix.EAFNOSUPPORT),
 		is(allow, unix.AF_UNIX),
 		is(choose(arg(2), fail(unix.EPROTONOSUPPORT), is(allow, 0, unix.IPPROTO_TCP, unix.IPPROTO_UDP)), unix.AF_INET, unix.AF_INET6),
-		is(choose(arg(2), initOnly(unix.EPROTONOSUPPORT), is(allow, unix.NETLINK_ROUTE, unix.NETLINK_SOCK_DIAG)), unix.AF_NETLINK))
+		is(choose(arg(2), fail(unix.EPROTONOSUPPORT), is(allow, unix.NETLINK_ROUTE, unix.NETLINK_SOCK_DIAG)), unix.AF_NETLINK))
 
 	// Those that look at arguments come first: the kernel caches the others' verdicts.
 	// x32 calls have other numbers, and match nothing.

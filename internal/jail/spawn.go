@@ -106,15 +106,3 @@ func (j *Jail) OpenPTY(ctx context.Context) (master, slave int, err error) {
 	}
 	return fds[0], fds[1], nil
 }
-
-// socket returns a non-blocking socket of the jail's network namespace.
-func (j *Jail) socket(ctx context.Context, family, kind, protocol int) (int, error) {
-	t := j.factory.newTable()
-	t.privileged("open socket", unix.SYS_SOCKET, family, kind|unix.SOCK_NONBLOCK, protocol)
-	t.giveBack(0)
-	fds, err := j.control.fetch(ctx, t, 1)
-	if err != nil {
-		return -1, err
-	}
-	return fds[0], nil
-}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -26,6 +27,8 @@ func (s *Sandbox) Dial(ctx context.Context, port uint32) (conn net.Conn, err err
 		// Not under the gate: a program that does not accept can make this wait.
 		if conn, err = j.Dial(ctx, uint16(port)); errors.Is(err, unix.ECONNREFUSED) {
 			return api.Errorf(api.NotFound, "nothing listens on port %d of the sandbox", port)
+		} else if errors.Is(err, jail.ErrTooManyConnections) {
+			return api.Errorf(api.LimitExceeded, "%v", err)
 		}
 		return err
 	})
@@ -44,7 +47,7 @@ func (s *Sandbox) SetNetwork(ctx context.Context, network *api.Network) error {
 		}
 		defer s.gate.Release(wholeGate)
 		if r := s.current(); r != nil {
-			if err := r.setNetwork(ctx, network); err != nil {
+			if err := r.setNetwork(network); err != nil {
 				return err
 			}
 		}
@@ -55,12 +58,27 @@ func (s *Sandbox) SetNetwork(ctx context.Context, network *api.Network) error {
 	})
 }
 
-func (r *run) setNetwork(ctx context.Context, network *api.Network) error {
+func (r *run) setNetwork(network *api.Network) error {
 	allow, err := allowed(network)
 	if err != nil {
 		return err
 	}
-	return r.jail.SetEgress(ctx, jail.Egress{Allow: allow, Deny: r.rt.cfg.Deny})
+	return r.jail.SetEgress(jail.Egress{Allow: allow, Deny: r.rt.denies})
+}
+
+// SetDeny names what egress must not reach beside Config.Deny, such as the
+// cluster's present members. It replaces the last call's, for new connections.
+func (rt *Runtime) SetDeny(prefixes []netip.Prefix) {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	rt.deny = slices.Clone(prefixes)
+}
+
+func (rt *Runtime) denies(addr netip.Addr) bool {
+	contains := func(p netip.Prefix) bool { return p.Contains(addr) }
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	return slices.ContainsFunc(rt.cfg.Deny, contains) || slices.ContainsFunc(rt.deny, contains)
 }
 
 func allowed(network *api.Network) (prefixes []netip.Prefix, err error) {
@@ -75,7 +93,7 @@ func allowed(network *api.Network) (prefixes []netip.Prefix, err error) {
 		prefixes = append(prefixes, prefix)
 	}
 	if network.GetOpen() {
-		return []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0)}, nil
+		return []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0)}, nil
 	}
 	return prefixes, nil
 }

@@ -58,7 +58,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, waking bool)
 	if err := s.life.Err(); err != nil {
 		return err
 	}
-	if err := r.setNetwork(ctx, network); err != nil {
+	if err := r.setNetwork(network); err != nil {
 		return err
 	}
 	if r.processes, err = process.Open(j.PID()); err != nil {

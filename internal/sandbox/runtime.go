@@ -65,6 +65,7 @@ type Runtime struct {
 
 	mu        sync.Mutex
 	sandboxes map[*Sandbox]struct{} // nil once closed
+	deny      []netip.Prefix
 }
 
 // NewRuntime removes what an earlier Runtime left behind, and starts a new one.
