@@ -77,8 +77,20 @@ func doctorCommand() *cobra.Command {
 		Short: "Say what this machine lacks to be a host",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := jail.Check(); err != nil {
-				return err
+			lacking := 0
+			for _, f := range jail.Diagnose(cmd.Context()) {
+				switch {
+				case f.Err == nil:
+					fmt.Fprintf(cmd.OutOrStdout(), "ok       %s\n", f.Name)
+				case f.Optional:
+					fmt.Fprintf(cmd.OutOrStdout(), "warning  %s: %v\n", f.Name, f.Err)
+				default:
+					fmt.Fprintf(cmd.OutOrStdout(), "MISSING  %s: %v\n", f.Name, f.Err)
+					lacking++
+				}
+			}
+			if lacking > 0 {
+				return errors.New("this machine cannot be a host until what is missing is there")
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), "This machine has all that a host needs.")
 			return nil

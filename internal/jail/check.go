@@ -31,23 +31,43 @@ var neededCapabilities = []struct {
 	{"CHOWN", unix.CAP_CHOWN}, {"FOWNER", unix.CAP_FOWNER}, {"DAC_OVERRIDE", unix.CAP_DAC_OVERRIDE}, {"KILL", unix.CAP_KILL},
 }
 
-// Check looks for each privilege and kernel feature that jails need. If all are
-// there, it goes on to start a real jail. It leaves nothing behind.
-func Check(ctx context.Context) (findings []Finding) {
-	ok := true
-	note := func(name string, err error, advice string) bool {
-		if err != nil {
-			ok, err = false, fmt.Errorf("%w; %s", err, advice)
-		}
-		findings = append(findings, Finding{Name: name, Err: err})
-		return err == nil
+func finding(name string, err error, advice string) Finding {
+	if err != nil {
+		err = fmt.Errorf("%w; %s", err, advice)
 	}
-	note("root", checkPrivileges(), "run as root, or in a privileged container")
-	note("kernel version", checkKernel(), "install a newer kernel")
-	note("namespaces", checkNamespaces(), "enable them in the kernel, or raise the limit under /proc/sys/user")
-	note("seccomp", checkListed("/proc/sys/kernel/seccomp/actions_avail", "user_notif"), "the kernel needs CONFIG_SECCOMP_FILTER")
-	note("checkpoint and restore", exists("/proc/sys/kernel/ns_last_pid"), "the kernel needs CONFIG_CHECKPOINT_RESTORE")
+	return Finding{Name: name, Err: err}
+}
 
+func inspect() []Finding {
+	_, cgroups := OwnCgroup()
+	return []Finding{
+		finding("root", checkPrivileges(), "run as root, or in a privileged container"),
+		finding("kernel version", checkKernel(), "install a newer kernel"),
+		finding("namespaces", checkNamespaces(), "enable them in the kernel, or raise the limit under /proc/sys/user"),
+		finding("seccomp", checkListed("/proc/sys/kernel/seccomp/actions_avail", "user_notif"), "the kernel needs CONFIG_SECCOMP_FILTER"),
+		finding("checkpoint and restore", exists("/proc/sys/kernel/ns_last_pid"), "the kernel needs CONFIG_CHECKPOINT_RESTORE"),
+		finding("cgroups", cgroups, "mount cgroup v2, or v1 with "+strings.Join(controllers, ", ")),
+	}
+}
+
+// Check names each privilege and kernel feature that jails need and that is missing. It is quick.
+func Check() error {
+	var errs []error
+	for _, f := range inspect() {
+		if f.Err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", f.Name, f.Err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// Diagnose reports on all that Check looks at. If nothing is missing, it goes on
+// to start a real jail. It leaves nothing behind.
+func Diagnose(ctx context.Context) []Finding {
+	findings := inspect()
+	if Check() != nil {
+		return findings
+	}
 	group, err := OwnCgroup()
 	if err == nil {
 		group, err = group.Child("forkyard-check-" + rand.Text()[:10])
@@ -56,18 +76,19 @@ func Check(ctx context.Context) (findings []Finding) {
 		defer group.Remove() //nolint:errcheck // closing the factory has reported what could go wrong
 		err = errors.Join(group.SetCeiling(1<<30), group.SetProcesses(64), group.SetCPUWeight(100), group.Thaw())
 	}
-	note("cgroups", err, "the memory, pids and cpu controllers must be writable beneath this process's group (systemd: Delegate=yes)")
-	if !ok {
+	findings = append(findings, finding("limits", err,
+		"the memory, pids and cpu controllers must be writable beneath this process's group (systemd: Delegate=yes)"))
+	if err != nil {
 		return findings
 	}
 	egress, err := tryJail(ctx, group)
-	if note("a real jail", err, "a security module or an outer container may forbid it") {
-		if egress != nil {
-			egress = fmt.Errorf("%w; the kernel needs nf_tables with queue, reject and tproxy", egress)
-		}
-		findings = append(findings, Finding{Name: "egress", Err: egress, Optional: true})
+	findings = append(findings, finding("a real jail", err, "a security module or an outer container may forbid it"))
+	if err != nil {
+		return findings
 	}
-	return findings
+	last := finding("egress", egress, "the kernel needs nf_tables with queue, reject and tproxy")
+	last.Optional = true
+	return append(findings, last)
 }
 
 func checkPrivileges() error {

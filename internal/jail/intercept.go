@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"github.com/google/nftables/xt"
 	mnetlink "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -41,6 +42,20 @@ func defaultRoute() *netlink.Route {
 //	steer:  marked as refused   -> reset
 //	        otherwise           -> the relay's listener
 func intercept() error {
+	err := addRules(&expr.Queue{})
+	if errors.Is(err, unix.ENOENT) { // some kernels have only iptables' way to queue
+		err = addRules(&expr.Target{Name: "NFQUEUE", Info: &xt.Unknown{0, 0}})
+	}
+	if err != nil {
+		return fmt.Errorf("add nftables rules: %w", err)
+	}
+	if err := netlink.RouteReplace(defaultRoute()); err != nil {
+		return fmt.Errorf("add default route: %w", err)
+	}
+	return nil
+}
+
+func addRules(queue expr.Any) error {
 	outbound := []expr.Any{
 		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
 		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{unix.IPPROTO_TCP}},
@@ -63,7 +78,7 @@ func intercept() error {
 		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 13, Len: 1, DestRegister: 1},
 		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 1, Mask: []byte{syn | ack}, Xor: []byte{0}},
 		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{syn}},
-		&expr.Queue{},
+		queue,
 	})
 	chain("steer", -1, []expr.Any{
 		&expr.Meta{Key: expr.MetaKeyMARK, Register: 1},
@@ -74,13 +89,7 @@ func intercept() error {
 		&expr.Immediate{Register: 2, Data: be.AppendUint16(nil, relayAddr.Port())},
 		&expr.TProxy{Family: unix.NFPROTO_IPV4, TableFamily: unix.NFPROTO_IPV4, RegAddr: 1, RegPort: 2},
 	})
-	if err := conn.Flush(); err != nil {
-		return fmt.Errorf("add nftables rules: %w", err)
-	}
-	if err := netlink.RouteReplace(defaultRoute()); err != nil {
-		return fmt.Errorf("add default route: %w", err)
-	}
-	return nil
+	return conn.Flush()
 }
 
 // stopIntercepting leaves the rules, which match nothing without the route.

@@ -181,7 +181,7 @@ func TestNothingIsLeftBehind(t *testing.T) {
 }
 
 func TestCheckFindsNothingMissing(t *testing.T) {
-	for _, f := range jail.Check(t.Context()) {
+	for _, f := range jail.Diagnose(t.Context()) {
 		if f.Err != nil {
 			t.Errorf("%s: %v", f.Name, f.Err)
 		}

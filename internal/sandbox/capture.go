@@ -11,7 +11,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/jail"
 	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/process"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -160,7 +160,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	if err != nil {
 		return nil, err
 	}
-	calledOff := p.confirm != nil && !p.confirm(pending.NextTimer())
+	calledOff := p.confirm != nil && !p.confirm(pending.NextTimer)
 	if p.runsOn || calledOff {
 		thaw()
 	}

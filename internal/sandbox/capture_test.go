@@ -1,5 +1,248 @@
 package sandbox
 
-import "testing"
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
 
-var captureTests = map[string]func(*testing.T, *yard){}
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// startCounter leaves a server that adds one to a number in its memory for each connection.
+const startCounter = `python3 -c '
+import os, socket
+s, n = socket.create_server(("127.0.0.1", 7000)), 0
+if os.fork() == 0:
+    while True:
+        n += 1
+        with s.accept()[0] as c: c.sendall(b"%d" % n)
+        print("served", flush=True)'`
+
+func (b box) count() string { return b.sh("cat </dev/tcp/127.0.0.1/7000") }
+
+// inFlight starts a command, and returns once it has written something.
+func (b box) inFlight(req *api.ExecRequest) (*result, <-chan error) {
+	r, done := &result{}, make(chan error, 1)
+	go func() { done <- b.Exec(b.t.Context(), req, r.take) }()
+	eventually(b.t, "the command has output", func() bool { return r.out() != "" })
+	return r, done
+}
+
+var captureTests = map[string]func(*testing.T, *yard){
+	"ForksShareNothingLater": func(t *testing.T, y *yard) {
+		parent := y.create(t, nil)
+		parent.sh(startCounter + "; echo parent >/f")
+		equal(t, parent.count(), "1")
+		root := parent.snapshot()
+		equal(t, parent.count(), "2")
+		parent.sh("echo later >>/f")
+		for i := range 3 {
+			child := y.start(t, root, Options{Child: true})
+			equal(t, child.count()+child.count(), "23")
+			equal(t, child.sh(fmt.Sprintf("echo %d >>/f; cat /f", i)), fmt.Sprintf("parent\n%d\n", i))
+			equal(t, y.start(t, child.snapshot(), Options{Child: true}).count(), "4")
+		}
+	},
+	"KeysTravelButChildrenForgetThem": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		run := &api.ExecRequest{Target: key("run"), Script: "echo -n x >>/runs; cat /runs"}
+		write := &api.WriteFileRequest{Target: key("write"), Path: "/f", Data: []byte("first")}
+		b.must(run)
+		check(t, b.WriteFile(t.Context(), write))
+		b.sh("echo -n second >/f")
+		check(t, b.Park(t.Context()))
+		b = b.move(y)
+		check(t, b.WriteFile(t.Context(), write))
+		equal(t, b.must(run).out()+b.sh("cat /runs /f"), "xxsecond")
+
+		child := y.start(t, b.snapshot(), Options{Child: true})
+		check(t, child.WriteFile(t.Context(), write))
+		equal(t, child.must(run).out()+child.sh("cat /f"), "xxfirst")
+	},
+	"CommandInFlightCarriesOn": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		req := &api.ExecRequest{Target: key("k"), Script: "echo before; read x; echo $x; exit 7", KeepStdin: true, Stdin: []byte("half ")}
+		r, done := b.inFlight(req)
+		child := y.start(t, b.snapshot(), Options{Child: true})
+		check(t, child.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("child\n")}))
+		equal(t, child.attach("k").out(), "before\nhalf child\n")
+
+		b = b.move(y)
+		if err := <-done; !errors.Is(err, ErrClosed) {
+			t.Fatal(err)
+		}
+		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("parent\n")}))
+		req.StdoutOffset = uint64(len(r.out()))
+		check(t, b.Exec(t.Context(), req, r.take))
+		equal(t, fmt.Sprint(r.out(), r.exit.Code), "before\nhalf parent\n7")
+	},
+	"StreamsSurviveTorture": func(t *testing.T, y *yard) {
+		b, want := y.create(t, nil), numbers(400000)
+		r, done := b.inFlight(&api.ExecRequest{Script: "while read -r x; do echo $x; done", Stdin: []byte(want)})
+		for i := 0; len(done) == 0; i++ {
+			if i%2 == 0 {
+				check(t, b.Park(t.Context()))
+			} else {
+				b.snapshot()
+			}
+			time.Sleep(40 * time.Millisecond)
+		}
+		check(t, <-done)
+		equal(t, r.out(), want)
+	},
+	"ShortCommandsSurviveTorture": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		stop, stopped := make(chan struct{}), make(chan error)
+		go func() {
+			for i := 0; ; i++ {
+				select {
+				case <-stop:
+					stopped <- nil
+					return
+				case <-time.After(time.Duration(i%7) * time.Millisecond):
+				}
+				if err := b.Park(t.Context()); err != nil {
+					t.Error(err)
+				}
+			}
+		}()
+		defer func() { close(stop); <-stopped }()
+		for i := range 60 {
+			r, err := b.exec(&api.ExecRequest{Script: fmt.Sprintf("echo %d | cat; echo e >&2; exit %[1]d", i)})
+			check(t, err)
+			equal(t, fmt.Sprint(r.out(), r.stderr.String(), r.exit.Code), fmt.Sprintf("%d\ne\n%[1]d", i))
+		}
+	},
+	"TerminalSurvives": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.inFlight(&api.ExecRequest{Target: key("k"), Script: "echo ready; read x; stty size; sleep 1000", Pty: &api.Window{Rows: 5, Cols: 6}})
+		b.parkWhenIdle()
+		b = y.start(t, b.snapshot(), Options{Child: true})
+		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("hi\n")}))
+		r := &result{}
+		check(t, b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, func(e *api.ExecEvent) error {
+			if check(t, r.take(e)); e.GetStdout() != nil && strings.HasSuffix(r.out(), "6\r\n") {
+				return b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte{3}})
+			}
+			return nil
+		}))
+		equal(t, fmt.Sprint(r.out(), r.exit.Code), "ready\r\nhi\r\n5 6\r\n^C130")
+	},
+	"ParksOnlyWhenIdle": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		mustStay := func() {
+			t.Helper()
+			parked, err := b.ParkIfIdle(t.Context())
+			check(t, err)
+			equal(t, parked, false)
+		}
+		b.sh(startCounter)
+		b.must(&api.ExecRequest{Target: key("spin"), Script: "while :; do :; done", Background: true})
+		mustStay()
+		check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "spin", Signal: 9}))
+		conn, err := b.Dial(t.Context(), 7000)
+		check(t, err)
+		answer, err := io.ReadAll(conn)
+		check(t, err)
+		equal(t, string(answer), "1")
+		mustStay()
+		check(t, conn.Close())
+		b.parkWhenIdle()
+		equal(t, b.Usage().PrivateBytes, 0)
+		root := b.snapshot()
+		equal(t, b.Parked(), true)
+		equal(t, b.count(), "2")
+		equal(t, y.start(t, root, Options{Child: true}).count(), "2")
+	},
+	"WakesForItsTimers": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.must(&api.ExecRequest{Target: key("k"), Background: true, Script: `exec python3 -c '
+import os, time
+print("ready", flush=True)
+began = time.monotonic()
+time.sleep(3)
+print(time.monotonic() - began >= 3, flush=True)'`})
+		b.parkWhenIdle()
+		eventually(t, "it has woken and finished", func() bool { return !b.Parked() && b.Usage().Threads == 0 })
+		equal(t, b.attach("k").out(), "ready\nTrue\n")
+
+		b.must(&api.ExecRequest{Target: key("slow"), Script: "sleep 1000", Background: true, Timeout: durationpb.New(time.Second)})
+		check(t, b.Park(t.Context()))
+		b = b.move(y)
+		wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "slow"}, (&result{}).take), api.CommandTimeout)
+	},
+	"StandsStillBetweenCalls": func(t *testing.T, y *yard) {
+		b := y.create(t, &api.Spec{StillBetweenCalls: true})
+		b.sh("(while :; do :; done) &")
+		b.parkWhenIdle()
+		time.Sleep(200 * time.Millisecond)
+		equal(t, b.Parked(), true)
+		equal(t, b.sh("echo awake"), "awake\n")
+		equal(t, b.Usage().Threads, 1)
+	},
+	"ClocksSkipAPause": func(t *testing.T, y *yard) {
+		uptime := func(b box) time.Duration {
+			seconds, err := strconv.ParseFloat(strings.Fields(b.sh("cat /proc/uptime"))[0], 64)
+			check(t, err)
+			return time.Duration(seconds * float64(time.Second))
+		}
+		const tick, gap = 20 * time.Millisecond, 500 * time.Millisecond
+		b, began := y.create(t, nil), time.Now()
+		first := uptime(b)
+		check(t, b.Park(t.Context()))
+		time.Sleep(gap)
+		second, root := uptime(b), b.snapshot()
+		time.Sleep(gap)
+		third := uptime(y.start(t, root, Options{Child: true}))
+		if second-first < gap-tick || third < second || third-first > time.Since(began)-gap+tick {
+			t.Fatalf("the clock read %v, then %v after parking, then %v in a child", first, second, third)
+		}
+	},
+	"StopHoldsCallsUntilContinue": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.sh(startCounter)
+		c, err := b.Stop(t.Context())
+		check(t, err)
+		c.Release()
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		wantKind(t, b.Exec(ctx, &api.ExecRequest{Script: "cat </dev/tcp/127.0.0.1/7000"}, (&result{}).take), api.Unavailable)
+		b.Continue()
+		equal(t, b.count(), "1")
+	},
+	"WakesAskTheHost": func(t *testing.T, y *yard) {
+		var room atomic.Bool
+		b := y.another(t, 1<<30, Config{AdmitWake: func(_ context.Context, bytes uint64) (func(), error) {
+			if !room.Load() || bytes < 1<<20 {
+				return nil, api.Errorf(api.Refused, "no room for %d bytes", bytes)
+			}
+			return func() {}, nil
+		}}).create(t, nil)
+		b.sh(startCounter)
+		b.parkWhenIdle()
+		wantKind(t, b.Wake(t.Context()), api.Refused)
+		room.Store(true)
+		equal(t, b.count(), "1")
+	},
+	"UncapturableRunsOn": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.sh(startCounter)
+		b.inFlight(&api.ExecRequest{Target: key("tracer"), Script: `python3 -c '
+import ctypes, os, time
+if os.fork() == 0:
+    ctypes.CDLL(None).ptrace(0, 0, 0, 0)
+    print("traced", flush=True)
+time.sleep(1000)'`})
+		_, err := b.Stop(t.Context())
+		wantKind(t, err, api.Uncapturable)
+		equal(t, b.count(), "1")
+	},
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/chunk"
 	"github.com/forkyard/forkyard/internal/disk"
-	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/process"
 )
 
 // ErrClosed ends the calls to a destroyed sandbox. It may live on elsewhere.

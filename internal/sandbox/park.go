@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/process"
 )
 
 const (

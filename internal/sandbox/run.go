@@ -11,7 +11,7 @@ import (
 	"github.com/forkyard/forkyard/internal/jail"
 	"github.com/forkyard/forkyard/internal/lazyfs"
 	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/process"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 

@@ -33,7 +33,7 @@ import (
 	"github.com/forkyard/forkyard/internal/jail"
 	"github.com/forkyard/forkyard/internal/lazyfs"
 	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/process"
 )
 
 // Config configures a Runtime.
@@ -73,7 +73,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	jails, err := jail.NewFactory(ctx, jail.Config{
 		Parent: cfg.Ceiling,
 		Pool:   min(max(4*runtime.NumCPU(), 16), 48), // at least one group of siblings
-		//Notify: func(listener int) { go process.ServeCure(listener) },
+		Notify: func(listener int) { go process.ServeCure(listener) },
 	})
 	if err != nil {
 		return nil, err
