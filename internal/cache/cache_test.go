@@ -45,7 +45,7 @@ func (s *testStore) Get(ctx context.Context, name string, off, n int64) ([]byte,
 }
 
 // fill returns a store of n random chunks.
-func fill(t *testing.T, n int, open func(blob.Store, pack.UploadID, func(pack.ID, []byte)) *pack.Uploader) (*testStore, []pack.Ref) {
+func fill(t testing.TB, n int, open func(blob.Store, pack.UploadID, func(pack.ID, []byte)) *pack.Uploader) (*testStore, []pack.Ref) {
 	store := &testStore{Store: must(blob.Open(t.Context(), t.TempDir()))}
 	u := open(store, pack.NewUploadID(), nil)
 	refs := make([]pack.Ref, n)
@@ -58,7 +58,7 @@ func fill(t *testing.T, n int, open func(blob.Store, pack.UploadID, func(pack.ID
 	return store, refs
 }
 
-func readAll(t *testing.T, c *Cache, refs []pack.Ref) {
+func readAll(t testing.TB, c *Cache, refs []pack.Ref) {
 	t.Helper()
 	for _, ref := range refs {
 		if data, err := c.Get(t.Context(), ref); err != nil || chunk.Sum(data) != ref.Hash {

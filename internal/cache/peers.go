@@ -23,7 +23,7 @@ const PeerPath = "/forkyard.cache.v1/read"
 
 const (
 	// blockSize is the unit in which shared packs are dealt out among peers.
-	blockSize = 256 << 10
+	blockSize = 128 << 10
 	// peerPatience is how long a peer may take before the store is asked. It allows for a peer that is itself
 	// waiting on the store in a storm; giving up sooner would turn the storm on the store.
 	peerPatience = 500 * time.Millisecond

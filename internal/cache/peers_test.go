@@ -10,7 +10,7 @@ import (
 )
 
 // cluster returns caches that are each other's peers, along with the impostors.
-func cluster(t *testing.T, store *testStore, hosts int, impostors ...http.HandlerFunc) []*Cache {
+func cluster(t testing.TB, store *testStore, hosts int, impostors ...http.HandlerFunc) []*Cache {
 	var caches []*Cache
 	var urls []string
 	for range hosts {

@@ -146,9 +146,9 @@ func TestBlobMatchesPlainBytes(t *testing.T) {
 		finish(t)
 
 		// Every version survives being moved out of any choice of packs, with any earlier one known.
-		root, known := must(Write(ctx, chunks, &Manifest{Memory: blobs})), Root{}
+		root := must(Write(ctx, chunks, &Manifest{Memory: blobs}))
 		chunks.NextPack()
-		known = must(Write(ctx, chunks, &Manifest{Memory: blobs[:earlier(t)]}))
+		known := must(Write(ctx, chunks, &Manifest{Memory: blobs[:earlier(t)]}))
 		moved := map[pack.ID]bool{}
 		for _, id := range root.Packs {
 			moved[id] = rapid.Bool().Draw(t, "move")
