@@ -5,15 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/forkyard/forkyard/internal/chunk"
 )
 
-// scratchPackSize bounds what one surviving chunk can keep on disk.
-const scratchPackSize = 64 << 20
+const (
+	// scratchPackSize bounds what one surviving chunk can keep on disk.
+	scratchPackSize = 64 << 20
+	// A writer may use one more file at a time for each laneBytes that it has written, up to scratchLanes.
+	scratchLanes = 8
+	laneBytes    = 2 << 20
+)
 
 // Scratch is a directory of scratch packs. It counts each pack's users, and removes the file when none is left.
 type Scratch struct {
@@ -80,16 +87,26 @@ func (s *Scratch) path(id ID) string { return filepath.Join(s.dir, id.FileName()
 
 // ScratchWriter is a Sink whose chunks can be read as soon as Add returns. It holds the packs that it makes until
 // Close, so Hold the packs of what it wrote before that.
+//
+// Lock order: a lane's mu, mu, Scratch.mu.
 type ScratchWriter struct {
 	scratch *Scratch
 	upload  UploadID
+	lanes   [scratchLanes]lane
+	bytes   atomic.Int64
 
 	mu    sync.Mutex
 	packs []ID
-	file  *os.File // of the last pack, until Flush
-	size  uint32   // of file
-	bytes int64
 	err   error
+}
+
+// lane is a pack being written. The kernel takes writes to one file in turn, and those who wait there spin, so a
+// large capture writes several files and waits in Go.
+type lane struct {
+	mu   sync.Mutex
+	file *os.File
+	id   ID
+	size uint32
 }
 
 // NewWriter returns a writer. It makes no file until it is given a chunk.
@@ -102,66 +119,84 @@ func (w *ScratchWriter) Add(_ context.Context, _ chunk.Hash, data []byte) (Locat
 	if err := checkSize(data); err != nil {
 		return Location{}, err
 	}
-	// The kernel takes writes to one file in turn anyway, and those who wait there spin.
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.err != nil {
-		return Location{}, w.err
-	}
-	loc, err := w.appendLocked(data)
-	if err != nil {
-		w.err = fmt.Errorf("write scratch pack: %w", err)
-	}
-	return loc, w.err
-}
-
-func (w *ScratchWriter) appendLocked(data []byte) (Location, error) {
-	if w.file == nil || int(w.size)+len(data) > scratchPackSize {
-		if err := w.closeFileLocked(); err != nil {
+	l := w.lockLane()
+	defer l.mu.Unlock()
+	if l.file == nil || int(l.size)+len(data) > scratchPackSize {
+		if err := w.nextPack(l); err != nil {
 			return Location{}, err
 		}
-		id := ID{w.upload, scratchBit | uint32(len(w.packs))}
-		f, err := os.OpenFile(w.scratch.path(id), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return Location{}, err
-		}
-		w.scratch.Hold([]ID{id})
-		w.packs, w.file, w.size = append(w.packs, id), f, 0
 	}
-	if _, err := w.file.Write(data); err != nil {
+	_, err := l.file.Write(data)
+	if err := w.note(err); err != nil {
 		return Location{}, err
 	}
-	loc := Location{Pack: w.packs[len(w.packs)-1], Offset: w.size, Length: uint32(len(data))}
-	w.size += loc.Length
-	w.bytes += int64(len(data))
+	loc := Location{Pack: l.id, Offset: l.size, Length: uint32(len(data))}
+	l.size += loc.Length
+	w.bytes.Add(int64(len(data)))
 	return loc, nil
 }
 
-func (w *ScratchWriter) closeFileLocked() (err error) {
-	if w.file != nil {
-		err, w.file = w.file.Close(), nil
+func (w *ScratchWriter) lockLane() *lane {
+	open := min(1+int(w.bytes.Load()/laneBytes), scratchLanes)
+	for i := range open {
+		if w.lanes[i].mu.TryLock() {
+			return &w.lanes[i]
+		}
+	}
+	l := &w.lanes[rand.N(open)]
+	l.mu.Lock()
+	return l
+}
+
+// nextPack gives a locked lane a new file.
+func (w *ScratchWriter) nextPack(l *lane) error {
+	if err := w.note(l.close()); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	id := ID{w.upload, scratchBit | uint32(len(w.packs))}
+	w.packs = append(w.packs, id)
+	w.scratch.Hold([]ID{id})
+	w.mu.Unlock()
+	var err error
+	l.file, err = os.OpenFile(w.scratch.path(id), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	l.id, l.size = id, 0
+	return w.note(err)
+}
+
+func (l *lane) close() (err error) {
+	if l.file != nil {
+		err, l.file = l.file.Close(), nil
 	}
 	return err
 }
 
-// Bytes returns how much has been written.
-func (w *ScratchWriter) Bytes() int64 {
+// note returns the writer's first failure, which may be err.
+func (w *ScratchWriter) note(err error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.bytes
-}
-
-// Flush closes the open file, and fails if any write has. A later Add starts a new pack.
-func (w *ScratchWriter) Flush() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if err := w.closeFileLocked(); err != nil && w.err == nil {
+	if w.err == nil && err != nil {
 		w.err = fmt.Errorf("write scratch pack: %w", err)
 	}
 	return w.err
 }
 
-// Close flushes, and gives up the writer's hold: packs that nobody else holds are removed. It may be called again.
+// Bytes returns how much has been written.
+func (w *ScratchWriter) Bytes() int64 { return w.bytes.Load() }
+
+// Flush closes the open files, and fails if any write has. A later Add starts a new pack.
+func (w *ScratchWriter) Flush() (err error) {
+	for i := range w.lanes {
+		l := &w.lanes[i]
+		l.mu.Lock()
+		err = w.note(l.close())
+		l.mu.Unlock()
+	}
+	return err
+}
+
+// Close flushes, and gives up the writer's hold: packs that nobody else holds are removed. No Add may be
+// running. It may be called again.
 func (w *ScratchWriter) Close() error {
 	err := w.Flush()
 	w.mu.Lock()
