@@ -17,7 +17,7 @@ var (
 const (
 	filesPerDir = 50
 	// testRounds brings the tests to about 200 ms of CPU, imports included.
-	testRounds = 1_000_000
+	testRounds = 2_000_000
 )
 
 // Job is one seeded run of a profile. It is safe for concurrent use.
