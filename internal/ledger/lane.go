@@ -251,7 +251,9 @@ func whileWanted(parent context.Context, batch []*request) (context.Context, con
 
 // send sets each request's outcome, or returns one error for them all.
 func (l *Ledger) send(ctx context.Context, ln *lane, batch []*request) error {
-	if ln.key == "" || time.Since(ln.used) > laneIdle {
+	// After a jump of the wall clock, a janitor may be tidying this very lane away.
+	doomed := slices.ContainsFunc(batch, func(r *request) bool { return len(r.writes) == 1 && r.writes[0].Key == ln.key })
+	if ln.key == "" || doomed || time.Since(ln.used) > laneIdle {
 		if err := l.openLane(ctx, ln); err != nil {
 			return err
 		}

@@ -1,0 +1,373 @@
+package janitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+const simTerm = 3 * time.Second
+
+var errIdle = errors.New("nothing to do")
+
+func pick[T any](p *process, from []T) (chosen T, err error) {
+	if len(from) == 0 {
+		return chosen, errIdle
+	}
+	return from[p.rand.IntN(len(from))], nil
+}
+
+// Actors choose what to work on from the truth, which saves steps, but read it for themselves.
+func (p *process) someSnapshot(ctx context.Context) (*ledger.Snapshot, error) {
+	all, _, _ := p.truth.ListSnapshots(ctx, nil, "", 0)
+	s, err := pick(p, all)
+	if err != nil {
+		return nil, err
+	}
+	return p.ledger.GetSnapshot(ctx, s.ID)
+}
+
+func (p *process) someSandbox(ctx context.Context, suits func(*ledger.Sandbox) bool) (*ledger.Sandbox, error) {
+	all, _, _ := p.truth.ListSandboxes(ctx, nil, "", 0)
+	return pick(p, slices.DeleteFunc(all, func(s *ledger.Sandbox) bool { return !suits(s) }))
+}
+
+// A simHost runs copies of sandboxes until its deadline, even once it has crashed.
+type simHost struct {
+	*process
+	inc *ledger.Incarnation
+	// These are guarded by world.mu. Only the main loop changes copies.
+	deadline time.Time
+	copies   map[string]*liveCopy
+}
+
+type liveCopy struct {
+	epoch uint64
+	// base is the root that it started from, and still reads.
+	base snapshot.Root
+}
+
+// register starts an incarnation and renews it, telling renewed when each was sent.
+func (p *process) register(role ledger.Role, renewed func(sent time.Time)) (*ledger.Incarnation, error) {
+	sent := time.Now()
+	inc, err := p.ledger.Register(p.ctx, ledger.Member{Name: p.name, Role: role, Term: simTerm})
+	if err != nil {
+		return nil, err
+	}
+	renewed(sent)
+	go func() {
+		defer p.kill()
+		for ctx := context.WithValue(p.ctx, choreKey{}, true); ; renewed(sent) {
+			time.Sleep(ledger.RenewInterval)
+			if sent = time.Now(); p.ledger.Renew(ctx, inc, nil) != nil {
+				return
+			}
+		}
+	}()
+	return inc, nil
+}
+
+func runHost(p *process) {
+	h := &simHost{process: p, copies: map[string]*liveCopy{}}
+	var err error
+	if h.inc, err = p.register(ledger.Host, func(sent time.Time) { p.locked(func() { h.deadline = sent.Add(simTerm) }) }); err != nil {
+		return
+	}
+	p.locked(func() { p.hosts = append(p.hosts, h) })
+	for p.ctx.Err() == nil {
+		switch n := p.rand.IntN(12); {
+		case n < 2:
+			p.do("start", h.reconcile)
+		case n < 5:
+			p.do("snapshot", func(ctx context.Context) error { return h.save(ctx, false) })
+		case n < 7:
+			p.do("pause", func(ctx context.Context) error { return h.save(ctx, true) })
+		case n < 8:
+			p.do("rollback", h.rollback)
+		case n < 9:
+			p.do("resume", func(ctx context.Context) error { return h.claim(ctx, true) })
+		default:
+			p.do("takeover", func(ctx context.Context) error { return h.claim(ctx, false) })
+		}
+	}
+}
+
+func (h *simHost) run(id string, c *liveCopy) {
+	h.locked(func() {
+		if h.copies[id] = c; c == nil {
+			delete(h.copies, id)
+		}
+	})
+}
+
+func (h *simHost) start(s *ledger.Sandbox) { h.run(s.ID, &liveCopy{s.Epoch, s.Root}) }
+
+// reconcile starts the children of forks, and confirms tombstones.
+func (h *simHost) reconcile(ctx context.Context) error {
+	ids, err := h.ledger.OwnedBy(ctx, h.inc.ID)
+	if err != nil {
+		return err
+	}
+	records, err := h.ledger.GetSandboxes(ctx, ids)
+	var commits []ledger.Commit
+	for _, s := range records {
+		switch {
+		case s == nil || s.Incarnation != h.inc.ID:
+		case s.Destroyed:
+			h.run(s.ID, nil)
+			commits = append(commits, ledger.Commit{By: h.inc, Delete: []ledger.Record{s}})
+		case h.copies[s.ID] == nil && s.Epoch == 1 && s.Generation == 1:
+			h.start(s)
+		}
+	}
+	return errors.Join(append(h.ledger.CommitEach(ctx, commits), err)...)
+}
+
+func (h *simHost) someCopy(ctx context.Context) (*ledger.Sandbox, *liveCopy, error) {
+	id, err := pick(h.process, slices.Sorted(maps.Keys(h.copies)))
+	if err != nil {
+		return nil, nil, err
+	}
+	s, err := h.ledger.GetSandbox(ctx, id)
+	if err == nil && s.Incarnation != h.inc.ID {
+		err = errIdle
+	}
+	return s, h.copies[id], err
+}
+
+// save takes a snapshot or pauses, under rule 1.
+func (h *simHost) save(ctx context.Context, pause bool) error {
+	s, live, err := h.someCopy(ctx)
+	if err != nil || s.Destroyed {
+		return errors.Join(err, errIdle)
+	}
+	upload, err := h.ledger.OpenUpload(ctx, h.inc)
+	if err != nil {
+		return err
+	}
+	uploader := pack.NewUploader(h.store, upload, nil)
+	defer uploader.Abort()
+	// Few names and contents, so that there are dead chunks and duplicates.
+	files := map[string][]byte{fmt.Sprint(h.rand.IntN(2)): noise(h.rand.Uint64N(3), 1500)}
+	root, err := edit(ctx, direct{h.store}, uploader, live.base, upload.String(), files)
+	if err == nil {
+		err = uploader.Flush(ctx)
+	}
+	if err != nil {
+		return errors.Join(err, h.ledger.CloseUpload(ctx, h.inc, upload))
+	}
+	s.Root = root
+	c := ledger.Commit{By: h.inc, Upload: upload, CloseUpload: true, Put: []ledger.Record{s}}
+	if pause {
+		s.Incarnation = ""
+		h.run(s.ID, nil)
+	} else {
+		c.Put = append(c.Put, &ledger.Snapshot{ID: ledger.DeriveID(upload.String()), Root: root, Created: time.Now()})
+	}
+	err = h.commit(ctx, c)
+	if err == nil {
+		return nil
+	}
+	if err := h.ledger.CloseUpload(h.ctx, h.inc, upload); err != nil {
+		return err
+	}
+	landed := false
+	if errors.Is(err, ledger.ErrUnknown) {
+		now, err := h.ledger.GetSandbox(h.ctx, s.ID)
+		landed = err != nil || now.Incarnation != h.inc.ID || now.Root.Digest() == root.Digest()
+	}
+	if !landed {
+		h.locked(func() { h.refuse(root) })
+		h.run(s.ID, live)
+	}
+	return err
+}
+
+// commit tells the checker what it tries, and what is acknowledged.
+func (h *simHost) commit(ctx context.Context, c ledger.Commit) error {
+	h.locked(func() { h.attempt(c) })
+	err := h.ledger.Commit(ctx, c)
+	if err == nil {
+		h.locked(func() { h.acknowledge(c) })
+	}
+	return err
+}
+
+func (h *simHost) rollback(ctx context.Context) error {
+	s, live, err := h.someCopy(ctx)
+	if err != nil {
+		return err
+	}
+	to, err := h.someSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	h.run(s.ID, nil)
+	s.Root, s.Running, s.Generation = to.Root, to.Root.Packs, s.Generation+1
+	switch err = h.commit(ctx, ledger.Commit{By: h.inc, Holders: []ledger.Record{to}, Put: []ledger.Record{s}}); {
+	case err == nil:
+		h.start(s)
+	case errors.Is(err, ledger.ErrUnknown):
+		h.kill()
+	default:
+		h.run(s.ID, live)
+	}
+	return err
+}
+
+// claim resumes a paused sandbox, or tries to take one from a host that is not
+// live. It leaves it to the ledger to refuse.
+func (h *simHost) claim(ctx context.Context, paused bool) error {
+	s, err := h.someSandbox(ctx, func(s *ledger.Sandbox) bool {
+		owner, _ := h.truth.GetMember(ctx, s.Incarnation)
+		return s.Paused() == paused && owner.State != ledger.Live
+	})
+	if err == nil {
+		s, err = h.ledger.GetSandbox(ctx, s.ID)
+	}
+	if err != nil || s.Destroyed || s.Incarnation == h.inc.ID {
+		return errors.Join(err, errIdle)
+	}
+	if !s.Paused() {
+		s.Generation++
+	}
+	s.Incarnation, s.Epoch, s.Running = h.inc.ID, s.Epoch+1, nil
+	if err = h.commit(ctx, ledger.Commit{By: h.inc, Put: []ledger.Record{s}}); err == nil {
+		h.start(s)
+	}
+	return err
+}
+
+// killAHost makes sure that even a world without faults has a failover.
+func (w *world) killAHost() {
+	w.locked(func() {
+		if len(w.hosts) > 0 {
+			slices.MaxFunc(w.hosts, func(a, b *simHost) int { return len(a.copies) - len(b.copies) }).kill()
+		}
+	})
+}
+
+// Four children with this spec do not fit in one transaction.
+var bulkySpec = &api.Spec{Workdir: strings.Repeat("x", 175<<10)}
+
+func runGateway(p *process) {
+	members := p.ledger.NewMembers()
+	for p.ctx.Err() == nil {
+		switch n := p.rand.IntN(16); {
+		case n < 4:
+			p.do("fork", func(ctx context.Context) error { return p.fork(ctx, members, fmt.Sprint(p.rand.IntN(20)), 2, nil) })
+		case n < 5:
+			p.do("large fork", func(ctx context.Context) error { return p.fork(ctx, members, "large", 4, bulkySpec) })
+		case n < 7:
+			p.do("destroy", func(ctx context.Context) error {
+				s, err := p.someSandbox(ctx, func(*ledger.Sandbox) bool { return true })
+				if err == nil {
+					p.locked(func() { p.doomed[s.String()] = true })
+					_, err = p.ledger.Destroy(ctx, []string{s.ID})
+				}
+				return err
+			})
+		case n < 11:
+			p.do("delete", func(ctx context.Context) error {
+				s, err := p.someSnapshot(ctx)
+				if err == nil {
+					p.locked(func() { p.doomed[s.String()] = true })
+					err = p.ledger.Commit(ctx, ledger.Commit{Delete: []ledger.Record{s}})
+				}
+				return err
+			})
+		default:
+			p.do("", func(context.Context) error { return errIdle })
+		}
+	}
+}
+
+func (p *process) fork(ctx context.Context, members *ledger.Members, key string, n int, spec *api.Spec) (err error) {
+	var source ledger.Record
+	if source, err = p.someSnapshot(ctx); errors.Is(err, errIdle) {
+		source, err = p.ledger.GetImage(ctx, "base")
+	}
+	if err = errors.Join(err, members.Refresh(ctx)); err != nil {
+		return err
+	}
+	children := make([]*ledger.Sandbox, n)
+	for i := range children {
+		host, err := pick(p, slices.DeleteFunc(slices.Clone(members.List()), func(s ledger.Status) bool { return s.Role != ledger.Host }))
+		if err != nil {
+			return err
+		}
+		children[i] = &ledger.Sandbox{Incarnation: host.ID, Spec: spec, Labels: map[string]string{"size": fmt.Sprint(n)}}
+	}
+	children, repeated, err := p.ledger.Fork(ctx, key, source, children)
+	if err == nil && !repeated {
+		p.locked(func() { p.forked(key, source, children) })
+	}
+	if errors.Is(err, ledger.ErrInvalid) {
+		return errIdle // the key was used with another source
+	}
+	return err
+}
+
+// mute is a host that does not answer. simHosts find their tombstones themselves.
+type mute struct{ apiconnect.HostClient }
+
+func (mute) Destroy(context.Context, *api.HostBatch) (*api.HostOutcomes, error) { return nil, errFault }
+
+func runJanitor(p *process) {
+	j := must(New(Config{Ledger: p.ledger, Store: p.store, Hosts: func(string) apiconnect.HostClient { return mute{} }}))
+	j.chunks = func() (snapshot.Reader, error) { return direct{p.store}, nil }
+	self, err := p.register(ledger.Janitor, func(time.Time) {})
+	j.self.Store(self)
+	for err == nil && p.ctx.Err() == nil {
+		switch n := p.rand.IntN(10); {
+		case n < 5:
+			p.do("collect", func(ctx context.Context) error { return j.collect(ctx, new(api.CollectResponse)) })
+		case n < 8:
+			p.do("compact", func(ctx context.Context) error {
+				written, err := j.compact(ctx, time.Time{})
+				if err == nil && written == 0 {
+					return errIdle
+				}
+				return err
+			})
+		case n < 9:
+			p.do("tidy", func(ctx context.Context) error { return errors.Join(j.expire(ctx), p.ledger.Tidy(ctx, time.Now())) })
+		default:
+			// With no patience at all, to race with forks that are alive.
+			p.do("abort", func(ctx context.Context) error {
+				forks, _ := p.truth.PendingForks(ctx)
+				fork, err := pick(p, forks)
+				if err != nil {
+					return err
+				}
+				return p.ledger.AbortFork(ctx, fork)
+			})
+		}
+	}
+}
+
+func runFailover(p *process) {
+	f := newFailover(p.ledger, p.ledger.NewMembers())
+	for p.ctx.Err() == nil {
+		time.Sleep(failoverInterval / 2)
+		p.do("failover", func(ctx context.Context) error {
+			// Suspicion may be wrong at any time, and must not matter.
+			if p.faults > 0 && p.rand.IntN(40) == 0 {
+				if s, err := pick(p, f.members.List()); err == nil && s.State == ledger.Live {
+					return p.ledger.MarkDead(ctx, s)
+				}
+			}
+			return f.step(ctx)
+		})
+	}
+}
