@@ -136,7 +136,7 @@ func (c *compaction) step(ctx context.Context, w window) error {
 	}
 	within := func(id pack.ID) bool { _, ok := w.movable[id]; return ok }
 	records := slices.DeleteFunc(touching(c.records, within), func(r ledger.Record) bool { return c.stale[r] })
-	s, err := takeSurvey(ctx, c.reader, records, within)
+	s, err := c.takeSurvey(ctx, c.reader, records, within)
 	if err != nil {
 		return err
 	}
@@ -152,8 +152,9 @@ func (c *compaction) step(ctx context.Context, w window) error {
 
 	// One Rewriter keeps relatives sharing. Images get packs of their own, so
 	// that nothing else stays behind with them.
-	sink := &dedupSink{kept: p.kept}
+	sink := new(uploads)
 	rewriter := snapshot.NewRewriter(c.reader, sink, moved)
+	rewriter.Reuse = func(hash chunk.Hash) (pack.Location, bool) { at, ok := p.kept[hash]; return at, ok }
 	images := 0
 	for images < len(moving) && kind(moving[images]) == 0 {
 		images++
@@ -166,12 +167,12 @@ func (c *compaction) step(ctx context.Context, w window) error {
 		if err != nil {
 			return err
 		}
-		if sink.uploader = pack.NewUploader(c.store, upload, nil); i == 0 {
-			sink.uploader = pack.NewSharedUploader(c.store, upload, nil)
+		if sink.Uploader = pack.NewUploader(c.store, upload, nil); i == 0 {
+			sink.Uploader = pack.NewSharedUploader(c.store, upload, nil)
 		}
-		err = c.rewrite(ctx, rewriter, sink.uploader, upload, group, records)
-		sink.uploader.Abort()
-		c.written += uint64(sink.uploader.Bytes())
+		err = c.rewrite(ctx, rewriter, sink.Uploader, upload, group, records)
+		sink.Abort()
+		c.written += uint64(sink.Bytes())
 		if err := errors.Join(err, c.ledger.CloseUpload(ctx, c.self, upload)); err != nil {
 			return err
 		}
@@ -185,24 +186,14 @@ func (c *compaction) giveUp(r ledger.Record, why error) {
 	slog.Debug("janitor: not compacting", "record", r.String(), "err", why)
 }
 
-// dedupSink stores a chunk only if no pack that stays has it.
-type dedupSink struct {
-	kept     map[chunk.Hash]pack.Location
-	uploader *pack.Uploader
-}
-
-func (s *dedupSink) Add(ctx context.Context, hash chunk.Hash, data []byte) (pack.Location, error) {
-	if at, ok := s.kept[hash]; ok {
-		return at, nil
-	}
-	return s.uploader.Add(ctx, hash, data)
-}
+// uploads lets one Rewriter write to one uploader after another.
+type uploads struct{ *pack.Uploader }
 
 // rewrite moves group's records and swaps their roots. lenders are the records
 // whose packs they may come to share.
 func (c *compaction) rewrite(ctx context.Context, rewriter *snapshot.Rewriter, uploader *pack.Uploader, upload pack.UploadID, group, lenders []ledger.Record) error {
 	roots, errs := make([]snapshot.Root, len(group)), make([]error, len(group))
-	err := byKind(ctx, group, func(i int) { roots[i], errs[i] = rewriter.Rewrite(ctx, *ledger.RootOf(group[i])) })
+	err := c.byKind(ctx, group, func(i int) { roots[i], errs[i] = rewriter.Rewrite(ctx, *ledger.RootOf(group[i])) })
 	if err != nil {
 		return err
 	}

@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/forkyard/forkyard/internal/ledger"
 )
 
@@ -65,19 +63,20 @@ func (f *failover) step(ctx context.Context) error {
 	for _, s := range list {
 		heard[s.Name] = heard[s.Name] || s.State == ledger.Live && f.watched[s.ID].silent < s.Term/2
 	}
-	var acts errgroup.Group
+	var silent, waitedOut []ledger.Status
 	for _, s := range list {
 		w := f.watched[s.ID]
 		// A member that is back under a new incarnation has no use for the old one.
 		spared := (now.Before(f.spared) || hushed && s.Role == ledger.Host) && !heard[s.Name]
 		switch {
 		case s.State == ledger.Dead && now.Sub(w.dead) >= fenceDelay(s.Term):
-			acts.Go(func() error { return report("fenced", s, f.ledger.Fence(ctx, s)) })
+			waitedOut = append(waitedOut, s)
+			slog.Info("janitor: fencing", "role", s.Role, "name", s.Name, "incarnation", s.ID)
 		case s.State == ledger.Live && w.silent >= s.Term && !spared:
-			acts.Go(func() error { return report("marked dead", s, f.ledger.MarkDead(ctx, s)) })
+			silent = append(silent, s)
 		}
 	}
-	return acts.Wait()
+	return errors.Join(f.ledger.MarkDead(ctx, silent...), f.ledger.Fence(ctx, waitedOut...))
 }
 
 // observe brings the watched members up to date, and reports whether all hosts
@@ -101,6 +100,7 @@ func (f *failover) observe(list []ledger.Status, now time.Time) (hushed bool) {
 		switch {
 		case s.State == ledger.Dead && w.dead.IsZero():
 			w.dead = now
+			slog.Warn("janitor: a member is dead", "role", s.Role, "name", s.Name, "incarnation", s.ID)
 		case s.Beat == w.beat:
 			w.silent += min(gap, blindGap)
 		case s.State == ledger.Live:
@@ -126,14 +126,4 @@ func (f *failover) spare(now time.Time, outage time.Duration) {
 	if until := now.Add(min(outage, maxGrace)); until.After(f.spared) {
 		f.spared = until
 	}
-}
-
-func report(what string, s ledger.Status, err error) error {
-	if err == nil {
-		slog.Warn("janitor: "+what, "role", s.Role, "name", s.Name, "incarnation", s.ID)
-	}
-	if errors.Is(err, ledger.ErrConflict) {
-		return nil
-	}
-	return err
 }

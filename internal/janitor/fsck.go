@@ -66,7 +66,7 @@ func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, err
 	if err != nil {
 		return nil, err
 	}
-	s, err := takeSurvey(ctx, reader, records, func(pack.ID) bool { return true })
+	s, err := j.takeSurvey(ctx, reader, records, func(pack.ID) bool { return true })
 	if err != nil {
 		return nil, err
 	}

@@ -60,6 +60,8 @@ type Janitor struct {
 	self    atomic.Pointer[ledger.Incarnation]
 	// chunks returns a new reader for each job, which cannot hide damage in the store.
 	chunks func() (snapshot.Reader, error)
+	// parallelRoots is how many roots are read or rewritten at once.
+	parallelRoots int
 	// compacting is a lock that a caller can give up waiting for.
 	compacting chan struct{}
 }
@@ -74,7 +76,7 @@ func New(config Config) (*Janitor, error) {
 	config.Self.Role = ledger.Janitor
 	return &Janitor{
 		config: config, ledger: config.Ledger, store: config.Store,
-		members: config.Ledger.NewMembers(), compacting: make(chan struct{}, 1),
+		members: config.Ledger.NewMembers(), parallelRoots: 16, compacting: make(chan struct{}, 1),
 		chunks: func() (snapshot.Reader, error) {
 			return cache.New(cache.Config{Store: config.Store, MemoryBytes: 512 << 20})
 		},

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -257,17 +256,15 @@ func (w *world) killAHost() {
 	})
 }
 
-// Four children with this spec do not fit in one transaction.
-var bulkySpec = &api.Spec{Workdir: strings.Repeat("x", 175<<10)}
-
 func runGateway(p *process) {
 	members := p.ledger.NewMembers()
+	p.ledger.BatchBytes = 1100 // two children
 	for p.ctx.Err() == nil {
 		switch n := p.rand.IntN(16); {
-		case n < 4:
-			p.do("fork", func(ctx context.Context) error { return p.fork(ctx, members, fmt.Sprint(p.rand.IntN(20)), 2, nil) })
+		case n < 3:
+			p.do("fork", func(ctx context.Context) error { return p.fork(ctx, members, fmt.Sprint(p.rand.IntN(10)), 2) })
 		case n < 5:
-			p.do("large fork", func(ctx context.Context) error { return p.fork(ctx, members, "large", 4, bulkySpec) })
+			p.do("large fork", func(ctx context.Context) error { return p.fork(ctx, members, fmt.Sprint("large", p.rand.IntN(3)), 4) })
 		case n < 7:
 			p.do("destroy", func(ctx context.Context) error {
 				s, err := p.someSandbox(ctx, func(*ledger.Sandbox) bool { return true })
@@ -292,7 +289,7 @@ func runGateway(p *process) {
 	}
 }
 
-func (p *process) fork(ctx context.Context, members *ledger.Members, key string, n int, spec *api.Spec) (err error) {
+func (p *process) fork(ctx context.Context, members *ledger.Members, key string, n int) (err error) {
 	var source ledger.Record
 	if source, err = p.someSnapshot(ctx); errors.Is(err, errIdle) {
 		source, err = p.ledger.GetImage(ctx, "base")
@@ -306,7 +303,7 @@ func (p *process) fork(ctx context.Context, members *ledger.Members, key string,
 		if err != nil {
 			return err
 		}
-		children[i] = &ledger.Sandbox{Incarnation: host.ID, Spec: spec, Labels: map[string]string{"size": fmt.Sprint(n)}}
+		children[i] = &ledger.Sandbox{Incarnation: host.ID, Labels: map[string]string{"size": fmt.Sprint(n)}}
 	}
 	children, repeated, err := p.ledger.Fork(ctx, key, source, children)
 	if err == nil && !repeated {
@@ -326,6 +323,7 @@ func (mute) Destroy(context.Context, *api.HostBatch) (*api.HostOutcomes, error) 
 func runJanitor(p *process) {
 	j := must(New(Config{Ledger: p.ledger, Store: p.store, Hosts: func(string) apiconnect.HostClient { return mute{} }}))
 	j.chunks = func() (snapshot.Reader, error) { return direct{p.store}, nil }
+	j.parallelRoots = 1 // so that a seed repeats
 	self, err := p.register(ledger.Janitor, func(time.Time) {})
 	j.self.Store(self)
 	for err == nil && p.ctx.Err() == nil {

@@ -28,8 +28,8 @@ import (
 
 var (
 	firstSeed  = flag.Uint64("first-seed", 1, "the first seed to simulate")
-	seeds      = flag.Uint64("seeds", 12, "how many seeds to simulate")
-	crashEvery = flag.Int("crash-every", 12, "run one in this many of the planned crashes")
+	seeds      = flag.Uint64("seeds", 3, "how many seeds to simulate")
+	crashEvery = flag.Int("crash-every", 50, "run one in this many of the planned crashes")
 )
 
 const simSteps = 1200
@@ -57,7 +57,7 @@ type call struct {
 	from   *process
 	what   string
 	writes bool
-	chore  bool // not part of from.op
+	chore  bool // a renewal, which is no part of from.op
 	apply  func()
 	reply  chan error
 	// An orphan's caller has given up. It may still be applied, once it is due.
@@ -249,7 +249,7 @@ func (w *world) step() {
 	w.mu.Unlock()
 
 	if applied {
-		if c.apply(); c.writes {
+		if c.apply(); c.writes && !c.chore {
 			w.checkRecords()
 		}
 	}

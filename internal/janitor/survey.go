@@ -12,9 +12,6 @@ import (
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
-// parallelRoots is how many roots are read or rewritten at once.
-const parallelRoots = 16
-
 // A survey finds the chunks that records reach, reading each node about once.
 type survey struct {
 	reader snapshot.Reader
@@ -31,12 +28,12 @@ type survey struct {
 }
 
 // takeSurvey walks records, which are in the order of ledger.ReadRoots.
-func takeSurvey(ctx context.Context, reader snapshot.Reader, records []ledger.Record, wanted func(pack.ID) bool) (*survey, error) {
+func (j *Janitor) takeSurvey(ctx context.Context, reader snapshot.Reader, records []ledger.Record, wanted func(pack.ID) bool) (*survey, error) {
 	s := &survey{
 		reader: reader, wanted: wanted,
 		walked: map[pack.Location]bool{}, chunks: map[pack.ID]map[uint32]pack.Ref{}, failed: map[ledger.Record]error{},
 	}
-	return s, byKind(ctx, records, func(i int) { s.walk(ctx, records[i]) })
+	return s, j.byKind(ctx, records, func(i int) { s.walk(ctx, records[i]) })
 }
 
 // kind orders records so that ancestors tend to come first.
@@ -53,9 +50,9 @@ func kind(r ledger.Record) int {
 
 // byKind calls do for several records at once, but finishes each kind before the
 // next, whose records can then skip what they share with it.
-func byKind(ctx context.Context, records []ledger.Record, do func(i int)) error {
+func (j *Janitor) byKind(ctx context.Context, records []ledger.Record, do func(i int)) error {
 	var group errgroup.Group
-	group.SetLimit(parallelRoots)
+	group.SetLimit(j.parallelRoots)
 	for i := 0; i < len(records) && ctx.Err() == nil; i++ {
 		if i > 0 && kind(records[i]) != kind(records[i-1]) {
 			_ = group.Wait()

@@ -39,7 +39,7 @@ var (
 //
 // If key has been used, Fork returns what Forked does and repeated is true.
 func (l *Ledger) Fork(ctx context.Context, key string, source Record, children []*Sandbox) (_ []*Sandbox, repeated bool, err error) {
-	f, err := newFork(key, source, children)
+	f, err := newFork(key, source, children, l.BatchBytes/2)
 	if err != nil {
 		return nil, false, err
 	}
@@ -112,7 +112,7 @@ type fork struct {
 	children [][]*Sandbox // by part
 }
 
-func newFork(key string, source Record, children []*Sandbox) (*fork, error) {
+func newFork(key string, source Record, children []*Sandbox, partBytes int) (*fork, error) {
 	if key == "" || len(children) == 0 || len(children) > MaxFork {
 		return nil, invalid("a fork needs a key, and 1 to %d children", MaxFork)
 	}
@@ -144,7 +144,7 @@ func newFork(key string, source Record, children []*Sandbox) (*fork, error) {
 				labels[hash] = true
 			}
 		}
-		if err := f.add(s); err != nil {
+		if err := f.add(s, partBytes); err != nil {
 			return nil, err
 		}
 	}
@@ -155,10 +155,10 @@ func newFork(key string, source Record, children []*Sandbox) (*fork, error) {
 	return f, nil
 }
 
-func (f *fork) add(s *Sandbox) error {
+func (f *fork) add(s *Sandbox, partBytes int) error {
 	n := len(f.parts) - 1
 	if n < 0 || len(f.parts[n].guards) >= kv.MaxNestedCmps-forkReserve ||
-		len(f.parts[n].writes) >= kv.MaxNestedWrites-MaxLabels-2*forkReserve || f.parts[n].bytes >= maxBytes/2 {
+		len(f.parts[n].writes) >= kv.MaxNestedWrites-MaxLabels-2*forkReserve || f.parts[n].bytes >= partBytes {
 		f.parts, f.children, n = append(f.parts, change{}), append(f.children, nil), n+1
 	}
 	if !s.Paused() {
@@ -221,10 +221,17 @@ func (l *Ledger) forkInParts(ctx context.Context, f *fork, revs []int64) (err er
 	if pending.rev, err = l.apply(ctx, begin); err != nil {
 		return err
 	}
-	err = inChunks(ctx, f.parts, 1, func(ctx context.Context, i int, part []change) (err error) {
-		revs[i], err = l.apply(ctx, pending.guarded().with(part[0]))
-		return err
-	})
+	parts := make([]*change, len(f.parts))
+	for i, part := range f.parts {
+		parts[i] = pending.guarded().with(part)
+	}
+	writing, stop := context.WithCancel(ctx)
+	for i, r := range l.submit(writing, parts...) {
+		if revs[i], err = l.wait(r); err != nil {
+			break
+		}
+	}
+	stop()
 	if err != nil {
 		// If this fails too, a janitor finishes it. The children stay hidden.
 		_ = l.AbortFork(ctx, pending)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -94,6 +95,7 @@ type request struct {
 }
 
 type lane struct {
+	name  string // changes each time that it is opened
 	key   string // empty until opened
 	rev   int64
 	batch uint64
@@ -101,6 +103,8 @@ type lane struct {
 }
 
 type lanes struct {
+	name string
+
 	mu    sync.Mutex
 	queue []*request
 	idle  []*lane
@@ -138,16 +142,16 @@ func (l *Ledger) submit(ctx context.Context, changes ...*change) []*request {
 		q.queue = append(q.queue, r)
 	}
 	for q.busy < maxLanes {
-		batch := q.takeLocked()
+		batch := q.takeLocked(l.BatchBytes)
 		if len(batch) == 0 {
 			break
 		}
-		ln := new(lane)
-		if n := len(q.idle); n > 0 {
-			ln, q.idle = q.idle[n-1], q.idle[:n-1]
+		if len(q.idle) == 0 {
+			q.idle = append(q.idle, &lane{name: DeriveID(q.name, strconv.Itoa(q.busy))})
 		}
-		q.busy++
-		go l.drive(ln, batch)
+		last := len(q.idle) - 1
+		go l.drive(q.idle[last], batch)
+		q.idle, q.busy = q.idle[:last], q.busy+1
 	}
 	return requests
 }
@@ -175,12 +179,12 @@ func (l *Ledger) wait(r *request) (int64, error) {
 // takeLocked removes a batch from the head of the queue. etcd judges all guards
 // before it writes anything, so no change in a batch may write a key that
 // another one touches.
-func (q *lanes) takeLocked() (batch []*request) {
+func (q *lanes) takeLocked(limit int) (batch []*request) {
 	written := map[string]bool{} // false for a key that is only guarded or hinted
 	var passed []*request
 	seen, bytes := 0, 0
 	for _, r := range q.queue {
-		if len(batch) == maxBatch || len(passed) == maxBatch || bytes+r.bytes > maxBytes {
+		if len(batch) == maxBatch || len(passed) == maxBatch || bytes > 0 && bytes+r.bytes > limit {
 			break
 		}
 		seen++
@@ -221,7 +225,7 @@ func (l *Ledger) drive(ln *lane, batch []*request) {
 		cancel()
 		sent := batch
 		q.mu.Lock()
-		if batch = q.takeLocked(); len(batch) == 0 {
+		if batch = q.takeLocked(l.BatchBytes); len(batch) == 0 {
 			q.idle, q.busy = append(q.idle, ln), q.busy-1
 		}
 		q.mu.Unlock()
@@ -331,8 +335,8 @@ func (ln *lane) txn(batch []*request) kv.Txn {
 // which could come true again. This is also where an emptied etcd is noticed,
 // as no write gets past it.
 func (l *Ledger) openLane(ctx context.Context, ln *lane) error {
-	*ln = lane{used: time.Now()}
-	key := lanePrefix + randomName()
+	*ln = lane{name: DeriveID(ln.name), used: time.Now()}
+	key := lanePrefix + ln.name
 	reads := []kv.Op{kv.Get(key), kv.Get(clusterKey)}
 	res, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Absent(key)}, Then: append(slices.Clone(reads), kv.Put(key, ln.value())), Else: reads})
 	if err != nil {

@@ -36,6 +36,10 @@ type Config struct {
 
 // Ledger is a connection to one cluster's records. It is safe for concurrent use.
 type Ledger struct {
+	// BatchBytes is about how much goes into one transaction. Tests lower it, so
+	// that small forks take several.
+	BatchBytes int
+
 	store   kv.Store
 	cluster string
 	lanes   lanes
@@ -55,7 +59,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 
 // OpenStore is Open on any store, which it takes over.
 func OpenStore(ctx context.Context, store kv.Store) (*Ledger, error) {
-	l := &Ledger{store: store}
+	l := &Ledger{BatchBytes: maxBytes, store: store, lanes: lanes{name: randomName()}}
 	l.closed, l.close = context.WithCancel(context.Background())
 	res, err := l.retry(ctx, kv.Txn{
 		If:   []kv.Cmp{kv.Absent(clusterKey)},

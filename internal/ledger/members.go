@@ -163,24 +163,30 @@ func (l *Ledger) Renew(ctx context.Context, inc *Incarnation, load *api.Load) er
 // Retire fences an incarnation at once. The caller must know that none of its
 // sandboxes runs: it is that incarnation, or the warden that killed them.
 func (l *Ledger) Retire(ctx context.Context, id IncarnationID) error {
-	ch := &change{hints: []string{rosterKey}}
-	ch.delete(memberPrefix + string(id))
-	ch.delete(beatPrefix + string(id))
-	if _, err := l.apply(ctx, ch); err != nil {
+	if _, err := l.apply(ctx, fence(id)); err != nil {
 		return err
 	}
 	return l.closeUploadsOf(ctx, id)
 }
 
-// MarkDead marks s dead, or fails with ErrConflict if it has renewed or changed
-// since it was read, with its load.
-func (l *Ledger) MarkDead(ctx context.Context, s Status) error {
-	ch, err := markDead(s)
-	if err == nil {
-		ch.require(kv.Unchanged(beatPrefix+string(s.ID), s.Beat), ErrConflict)
-		_, err = l.apply(ctx, ch)
+func fence(id IncarnationID) *change {
+	ch := &change{hints: []string{rosterKey}}
+	ch.delete(memberPrefix + string(id))
+	ch.delete(beatPrefix + string(id))
+	return ch
+}
+
+// MarkDead marks members dead, as they were read with their loads. It passes over
+// those that have renewed or changed since.
+func (l *Ledger) MarkDead(ctx context.Context, members ...Status) (err error) {
+	changes := make([]*change, len(members))
+	for i, s := range members {
+		if changes[i], err = markDead(s); err != nil {
+			return err
+		}
+		changes[i].require(kv.Unchanged(beatPrefix+string(s.ID), s.Beat), ErrConflict)
 	}
-	return err
+	return unlessConflict(l.applyEach(ctx, changes))
 }
 
 func markDead(s Status) (*change, error) {
@@ -192,13 +198,19 @@ func markDead(s Status) (*change, error) {
 	return ch, err
 }
 
-// Fence lets others take the sandboxes of s. The caller must have read s as
-// Dead, and then waited out its Term and a margin.
-func (l *Ledger) Fence(ctx context.Context, s Status) error {
-	if s.State != Dead {
-		return invalid("incarnation %s is %v", s.ID, s.State)
+// Fence lets others take the members' sandboxes. The caller must have read each
+// as Dead, and then waited out its Term and a margin.
+func (l *Ledger) Fence(ctx context.Context, members ...Status) error {
+	changes := make([]*change, len(members))
+	for i, s := range members {
+		if changes[i] = fence(s.ID); s.State != Dead {
+			return invalid("incarnation %s is %v", s.ID, s.State)
+		}
 	}
-	return l.Retire(ctx, s.ID)
+	if err := errors.Join(l.applyEach(ctx, changes)...); err != nil || len(members) == 0 {
+		return err
+	}
+	return l.closeOrphanedUploads(ctx)
 }
 
 // GetMember returns an incarnation's status, without its load.

@@ -65,7 +65,7 @@ func (l *Ledger) closeUploadsOf(ctx context.Context, owner IncarnationID) error 
 	return l.deleteUnchanged(ctx, reply.Pairs)
 }
 
-// closeOrphanedUploads finishes the work of a Retire that was cut short.
+// closeOrphanedUploads closes the uploads of all incarnations that are not live.
 func (l *Ledger) closeOrphanedUploads(ctx context.Context) error {
 	res, err := l.read(ctx, kv.Prefix(uploadPrefix).Keys(), kv.Prefix(beatPrefix).Keys())
 	if err != nil {

@@ -1,0 +1,121 @@
+package janitor
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
+)
+
+// link is a way to etcd that can be cut.
+type link struct {
+	kv.Store
+	cut atomic.Bool
+}
+
+func (l *link) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
+	if l.cut.Load() {
+		<-ctx.Done()
+		return kv.Result{}, ctx.Err()
+	}
+	return l.Store.Txn(ctx, txn)
+}
+
+// fleet is a running janitor and three renewing hosts, on a fake clock.
+type fleet struct {
+	truth *ledger.Ledger
+	links []*link // the hosts', then the janitor's
+	hosts []*ledger.Incarnation
+}
+
+func runFleet(t *testing.T, test func(*testing.T, *fleet)) {
+	synctest.Test(t, func(t *testing.T) {
+		etcd, ctx := kvtest.New(), t.Context()
+		f := &fleet{truth: must(ledger.OpenStore(ctx, etcd)), links: []*link{{Store: etcd}, {Store: etcd}, {Store: etcd}, {Store: etcd}}}
+		for i, name := range []string{"a", "b", "c"} {
+			l := must(ledger.OpenStore(ctx, f.links[i]))
+			inc := must(l.Register(ctx, ledger.Member{Name: name, Role: ledger.Host}))
+			f.hosts = append(f.hosts, inc)
+			go func() {
+				for ctx.Err() == nil && !errors.Is(l.Renew(ctx, inc, nil), ledger.ErrDead) {
+					time.Sleep(ledger.RenewInterval)
+				}
+			}()
+		}
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		j := newJanitor(t, f.links[3], newBucket())
+		j.config.Capacity = 1 << 40
+		go j.Run(ctx)
+		time.Sleep(5300 * time.Millisecond)
+		test(t, f)
+	})
+}
+
+func (f *fleet) cut(cut bool, which ...int) {
+	for _, i := range which {
+		f.links[i].cut.Store(cut)
+	}
+}
+
+func (f *fleet) state(i int) ledger.State {
+	return must(f.truth.GetMember(context.Background(), f.hosts[i].ID)).State
+}
+
+func (f *fleet) until(i int, state ledger.State) time.Duration {
+	began := time.Now()
+	for f.state(i) != state && time.Since(began) < 8*time.Minute {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return time.Since(began)
+}
+
+func TestDeadHostIsFencedInTime(t *testing.T) {
+	runFleet(t, func(t *testing.T, f *fleet) {
+		must(f.truth.OpenUpload(t.Context(), f.hosts[0]))
+		f.cut(true, 0)
+		marked := f.until(0, ledger.Dead)
+		waited := f.until(0, ledger.Fenced)
+		t.Logf("marked after %v, fenced %v later", marked, waited)
+		if waited <= ledger.DefaultTerm || marked+waited > 17*time.Second || f.state(1) != ledger.Live {
+			t.Fail()
+		}
+		if must(f.truth.Count(t.Context())).Uploads != 0 {
+			t.Error("its upload is still open")
+		}
+	})
+}
+
+func TestDeathDuringAnElectionIsFencedInTime(t *testing.T) {
+	runFleet(t, func(t *testing.T, f *fleet) {
+		f.cut(true, 0, 1, 2, 3)
+		time.Sleep(2500 * time.Millisecond)
+		f.cut(false, 1, 2, 3)
+		if took := 2500*time.Millisecond + f.until(0, ledger.Fenced); took > 20*time.Second {
+			t.Errorf("fenced after %v", took)
+		}
+	})
+}
+
+func TestLosingEtcdLosesNoHost(t *testing.T) {
+	for name, cut := range map[string][]int{"for everybody": {0, 1, 2, 3}, "for the hosts": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			runFleet(t, func(t *testing.T, f *fleet) {
+				f.cut(true, cut...)
+				time.Sleep(time.Minute)
+				f.cut(false, 3, 0)
+				time.Sleep(20 * time.Second)
+				f.cut(false, 1)
+				// The third is really gone.
+				if took := f.until(2, ledger.Fenced); took > time.Minute || f.state(0) != ledger.Live || f.state(1) != ledger.Live {
+					t.Errorf("%v, %v, and the third fenced after %v", f.state(0), f.state(1), took)
+				}
+			})
+		})
+	}
+}

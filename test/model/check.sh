@@ -1,0 +1,28 @@
+#!/bin/bash
+# Checks the model of rules 1-5 exhaustively, and that each broken variant of it
+# fails. Needs spin and gcc.
+set -euo pipefail
+model=$(realpath "$(dirname "$0")/rules.pml")
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cd "$work"
+
+# verify OPTIMIZATION [-DBUG]: leaves spin's report in ./report.
+verify() {
+	spin "${@:2}" -a "$model"
+	gcc "$1" -w -DSAFETY -DMEMLIM=8192 -o pan pan.c
+	./pan -E -w26 -m100000 >report || true
+}
+
+verify -O2
+if ! grep -q 'errors: 0' report || grep -qi 'too small\|not completed' report; then
+	cat report
+	exit 1
+fi
+echo "ok      the rules hold in $(awk '/states, stored/ {print $1}' report) states"
+
+for bug in $(grep -o 'BUG_[A-Z_]\+' "$model" | sort -u); do
+	verify -O0 "-D$bug"
+	grep -q 'assertion violated' report || { echo "MISSED  $bug"; exit 1; }
+	echo "caught  $bug"
+done

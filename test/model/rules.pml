@@ -1,0 +1,236 @@
+/*
+ * Rules 1-5 for one sandbox, two hosts, one snapshot, a compactor, a collector
+ * and a janitor. Each atomic block is one etcd transaction or one store call.
+ * Any process may stall for ever at any point, which is also a crash.
+ *
+ * A set of packs is a bit mask. Each upload writes one pack and has its bit:
+ *   1 the snapshot's   2 and 4 the hosts'   8 the compactor's
+ *
+ * Defining one of the BUG_ names breaks one rule; check.sh shows that each fails.
+ */
+
+#define TERM 2
+#define NONE 2
+#define PAUSED 3
+
+mtype = { live, dead, fenced };
+
+/* etcd */
+mtype member[2] = live;
+byte uploads;                            /* those that are open */
+byte snap = 1, snapRev;                  /* a snapshot's packs; 0 once deleted */
+byte owner = NONE, root, running, rev;   /* the sandbox; NONE before the fork */
+
+/* the store */
+byte store = 1;
+
+/* Hosts: the packs that a copy reads (0 for no copy), and the ticks left in the term. */
+byte copy[2], lease[2];
+/* Ticks since the unanswered renewal was sent, and since the host was marked dead. */
+byte sent[2], marked[2];
+
+/* A save's transaction on its way to etcd. It may arrive after its sender gave up. */
+bool flying[2], pausing[2], disowned[2];
+byte flyingRev[2], flyingRoot[2];
+
+#define PACK(h) (2 << h)
+#define RUNS(h) (copy[h] != 0 && lease[h] > 0)
+#define STORED(packs) ((packs & ~store) == 0)
+
+active proctype promises() {
+end:
+	atomic {
+		!(STORED(snap) && STORED(root)) ||
+		(RUNS(0) && !(owner == 0 && STORED(copy[0]))) ||
+		(RUNS(1) && !(owner == 1 && STORED(copy[1]))) -> assert(false)
+	}
+}
+
+inline tick(h) {
+	lease[h] = (lease[h] > 0 -> lease[h] - 1 : 0);
+	sent[h] = (sent[h] > 0 && sent[h] <= TERM -> sent[h] + 1 : sent[h]);
+	marked[h] = (member[h] == dead && marked[h] < TERM -> marked[h] + 1 : marked[h])
+}
+
+active proctype clock() {
+end:	do
+	:: d_step { tick(0); tick(1) }
+	od
+}
+
+/* Rule 5: the term counts from when the renewal was sent. */
+proctype warden(byte h) {
+end:	do
+	:: atomic { member[h] == live -> sent[h] = 1 }
+	   atomic {
+#ifdef BUG_TERM_FROM_REPLY
+		lease[h] = TERM;
+#else
+		lease[h] = TERM + 1 - sent[h];
+#endif
+		sent[h] = 0
+	   }
+	od
+}
+
+/* Suspicion needs no grounds. Only host 0 is suspected, as the two are alike. */
+active proctype janitor() {
+	member[0] = dead;
+#ifndef BUG_NO_FENCING_WAIT
+	marked[0] >= TERM;
+#endif
+	member[0] = fenced;
+	uploads = uploads & ~PACK(0)
+}
+
+active proctype gateway() {
+	byte packs, at;
+	atomic { packs = snap; at = snapRev }
+	atomic {
+		if
+#ifdef BUG_FORK_UNGUARDED
+		:: packs != 0 ->
+#else
+		:: packs != 0 && at == snapRev ->
+#endif
+			owner = 0; root = packs; running = packs; rev++
+		:: else
+		fi;
+		packs = 0; at = 0
+	}
+}
+
+active proctype deleter() {
+	atomic { snap = 0; snapRev++ }
+}
+
+/* Rules 1 and 3: the save's guards. */
+proctype network(byte h) {
+end:	atomic {
+		flying[h] ->
+		if
+#ifdef BUG_UPLOAD_UNGUARDED
+		:: member[h] == live && rev == flyingRev[h] ->
+#else
+		:: member[h] == live && rev == flyingRev[h] && (uploads & PACK(h)) ->
+#endif
+			assert(!disowned[h]);
+			root = flyingRoot[h]; rev++; uploads = uploads & ~PACK(h);
+			if
+			:: pausing[h] -> owner = PAUSED; running = 0
+			:: else
+			fi
+		:: else
+		fi;
+		flying[h] = false
+	}
+}
+
+proctype host(byte h) {
+	byte at, was, base;
+
+	/* Start the fork's child, or claim the sandbox. */
+	atomic { owner != NONE -> at = rev; was = owner; base = root }
+	if
+	:: was == h
+	:: else ->
+		atomic {
+#ifdef BUG_TAKE_UNFENCED
+			member[h] == live && rev == at && (was == PAUSED || member[was % 2] != live) ->
+#else
+			member[h] == live && rev == at && (was == PAUSED || member[was % 2] == fenced) ->
+#endif
+			owner = h; running = base; rev++; at = rev
+		}
+	fi;
+	atomic { copy[h] = base; was = 0 }
+
+	/* Save or pause. */
+#ifdef BUG_WRITE_BEFORE_OPEN
+	store = store | PACK(h);
+	atomic { member[h] == live -> uploads = uploads | PACK(h) }
+#else
+	atomic { member[h] == live -> uploads = uploads | PACK(h) }
+#ifndef BUG_COMMIT_BEFORE_UPLOAD
+	store = store | PACK(h);
+#endif
+#endif
+	atomic {
+		if
+		:: flyingRoot[h] = PACK(h)
+		:: flyingRoot[h] = PACK(h) | base
+		fi;
+		if
+		:: pausing[h] = true; copy[h] = 0
+		:: true
+		fi;
+		flyingRev[h] = at; flying[h] = true
+	}
+#ifdef BUG_COMMIT_BEFORE_UPLOAD
+	store = store | PACK(h);
+#endif
+
+	/* No reply comes: close the upload, read again, and only then thaw. */
+#ifndef BUG_THAW_WITHOUT_CLOSING
+	uploads = uploads & ~PACK(h);
+#endif
+	atomic {
+		if
+		:: owner == h && rev == at -> disowned[h] = true; copy[h] = base
+		:: else
+		fi
+	}
+}
+
+/* Moves the snapshot, or the paused sandbox, into a pack of its own. */
+active proctype compactor() {
+	byte at;
+	bool ofSnapshot;
+	if
+	:: atomic { snap != 0 -> at = snapRev; ofSnapshot = true }
+	:: atomic { owner == PAUSED -> at = rev }
+	fi;
+	uploads = uploads | 8;
+	store = store | 8;
+	atomic {
+		if
+		:: ofSnapshot && at == snapRev -> snap = 8; snapRev++
+#ifdef BUG_SWAP_UNGUARDED
+		:: !ofSnapshot -> root = 8; running = 0; rev++
+#else
+		:: !ofSnapshot && at == rev -> root = 8; rev++
+#endif
+		:: else
+		fi;
+		uploads = uploads & ~8
+	}
+}
+
+#if defined(BUG_IGNORE_UPLOADS)
+#define ROOTS (snap | root | running)
+#elif defined(BUG_IGNORE_RUNNING)
+#define ROOTS (snap | root | uploads)
+#else
+#define ROOTS (snap | root | running | uploads)
+#endif
+
+/* Rule 4: list, then read all roots at one revision, then delete. */
+active proctype collector() {
+	byte packs;
+#if defined(BUG_ROOTS_BEFORE_LISTING)
+	packs = ROOTS;
+	packs = store & ~packs;
+#elif defined(BUG_ROOTS_AT_TWO_REVISIONS)
+	packs = store;
+	packs = packs & ~(root | running | uploads);
+	packs = packs & ~snap;
+#else
+	packs = store;
+	packs = packs & ~ROOTS;
+#endif
+	atomic { store = store & ~packs; packs = 0 }
+}
+
+init {
+	atomic { run warden(0); run warden(1); run network(0); run network(1); run host(0); run host(1) }
+}
