@@ -5,7 +5,7 @@ Rollouts dirty scattered 4 KiB pages of a large heap. Large chunks store 16 time
 metadata, hashes and requests. The gate is a snapshot after 256 scattered pages, stopped for 10 ms and saved in 50.
 
 ## Options
-`BenchmarkShape` in `internal/snapshot`, at de3c61a: a 128 MiB heap that compresses to half, then 10 snapshots of 256
+`BenchmarkShape` in `internal/snapshot`, at f620c09 (the first run) and de3c61a: a 128 MiB heap that compresses to half, then 10 snapshots of 256
 random pages each. All three shapes go through the same trees, by writing in pieces of the given size; a format made for
 fixed 4 KiB chunks would save a few bytes an entry, but not its 32-byte hash. The store is a synced local directory.
 Four runs on a shared 32-core VM, whose load went from 4 to 31; the last is the busiest.
