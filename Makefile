@@ -7,6 +7,7 @@ SHELL := bash
 
 TOOLS := $(CURDIR)/.cache/bin
 VENV := $(CURDIR)/.cache/venv
+E2B_JS := sdk/python/tests/e2b_js
 export PATH := $(TOOLS):$(PATH)
 
 GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
@@ -30,7 +31,7 @@ test: lint test-go test-python
 test-go: test-deps build
 	go test -race -timeout 9m ./...
 
-test-python: test-deps build $(VENV)/ready
+test-python: test-deps build $(VENV)/ready $(E2B_JS)/node_modules
 	cd sdk/python && $(VENV)/bin/pytest -q
 
 faults: build
@@ -47,7 +48,7 @@ generate:
 	buf generate
 
 clean:
-	rm -rf bin .cache
+	rm -rf bin .cache $(E2B_JS)/node_modules
 
 run-deps:
 	@scripts/install.sh debian $(RUN_PACKAGES)
@@ -58,4 +59,9 @@ test-deps:
 $(VENV)/ready: sdk/python/pyproject.toml | test-deps
 	python3 -m venv $(VENV)
 	$(VENV)/bin/pip install -q --disable-pip-version-check -e './sdk/python[test]'
+	touch $@
+
+$(E2B_JS)/node_modules: $(E2B_JS)/package.json
+	@command -v npm >/dev/null || scripts/install.sh debian nodejs npm
+	cd $(E2B_JS) && npm install --silent --no-package-lock --no-audit --no-fund
 	touch $@

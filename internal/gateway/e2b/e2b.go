@@ -93,7 +93,7 @@ func New(ctx context.Context, config Config) *Handler {
 	return h
 }
 
-var sandboxHost = regexp.MustCompile(`^(\d{1,5})-([a-z0-9-]{16,64})\.`)
+var sandboxHost = regexp.MustCompile(`^(\d{1,5})-([a-z0-9]{20})\.`)
 
 // addressee returns the sandbox and port that a request is for, if any.
 func addressee(r *http.Request) (id, port string) {

@@ -1,0 +1,52 @@
+"""One real cluster for the whole run: bin/forkyard, from `make build`."""
+
+import os
+import shlex
+import subprocess
+import tempfile
+import time
+import uuid
+from pathlib import Path
+
+import pytest
+
+from forkyard import AsyncClient
+
+BINARY = Path(__file__).parents[3] / "bin" / "forkyard"
+
+
+@pytest.fixture(scope="session", autouse=True)
+def cluster():
+    """Starts the cluster, puts its variables in the environment, and yields its directory."""
+    with tempfile.TemporaryDirectory(prefix="forkyard-sdk-", dir="/var/tmp") as name:
+        directory = Path(name)
+        flags = ["--dir", directory, "--hosts", "2", "--host-memory", "4GiB", "--listen", "127.0.0.1:0"]
+        up = subprocess.Popen([BINARY, "up", *flags])
+        try:
+            deadline = time.monotonic() + 600  # the first run on a machine builds the base image
+            while not (directory / "env").exists():
+                assert up.poll() is None and time.monotonic() < deadline, "the cluster did not start"
+                time.sleep(0.1)
+            words = shlex.split((directory / "env").read_text(), comments=True)
+            os.environ.update(word.split("=", 1) for word in words if word != "export")
+            yield directory
+        finally:
+            up.terminate()
+            up.wait(120)
+
+
+@pytest.fixture
+def labels():
+    return {"test": uuid.uuid4().hex}
+
+
+@pytest.fixture
+async def yard(labels):
+    async with AsyncClient() as client:
+        yield client
+        await client.destroy(labels=labels)
+
+
+@pytest.fixture
+async def box(yard, labels):
+    return await yard.create("base", labels=labels)

@@ -1,0 +1,203 @@
+"""E2B's published SDKs, unmodified and configured by the environment alone."""
+
+import asyncio
+import os
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import e2b
+import pytest
+from e2b import AsyncSandbox, Sandbox, SandboxQuery, SandboxState, Template
+
+from forkyard import Client
+
+
+@pytest.fixture
+def sandbox(labels):
+    with Sandbox.create(metadata=labels, envs={"A": "a"}) as sandbox:
+        yield sandbox
+
+
+def fetch(url, **headers):
+    try:
+        with urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as response:
+            return response.status, response.read()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read()
+
+
+def test_javascript():
+    subprocess.run(["node", "--test", "e2b.test.js"], cwd=Path(__file__).parent / "e2b_js", check=True)
+
+
+def test_commands(sandbox):
+    assert sandbox.commands.run("echo $A $PWD; whoami; sudo whoami").stdout == "a /home/user\nuser\nroot\n"
+    assert sandbox.commands.run("pwd", user="root").stdout == "/root\n"
+    with pytest.raises(e2b.CommandExitException) as caught:
+        sandbox.commands.run("echo oops >&2; exit 3")
+    assert (caught.value.exit_code, caught.value.stderr) == (3, "oops\n")
+    with pytest.raises(e2b.TimeoutException):
+        sandbox.commands.run("sleep 60", timeout=1)
+
+    cat = sandbox.commands.run("cat", background=True, stdin=True)
+    cat.disconnect()
+    again = sandbox.commands.connect(cat.pid)
+    sandbox.commands.send_stdin(cat.pid, "typed")
+    sandbox.commands.close_stdin(cat.pid)
+    assert again.wait().stdout == "typed"
+
+    sleeper = sandbox.commands.run("sleep 60", background=True)
+    assert sleeper.pid in [process.pid for process in sandbox.commands.list()]
+    assert sleeper.kill() and not sandbox.commands.kill(99999)
+
+
+def test_pty(sandbox):
+    shell, screen = sandbox.pty.create(e2b.PtySize(rows=24, cols=80)), []
+    sandbox.pty.resize(shell.pid, e2b.PtySize(rows=33, cols=99))
+    sandbox.pty.send_stdin(shell.pid, b"stty size; exit\n")
+    shell.wait(on_pty=screen.append)
+    assert b"33 99" in b"".join(screen)
+
+
+def test_files(sandbox):
+    data = os.urandom(9 << 20)
+    assert sandbox.files.make_dir("dir") and not sandbox.files.make_dir("dir")
+    watch = sandbox.files.watch_dir("dir", recursive=True)
+    assert sandbox.files.write("dir/sub/a", data, gzip=True, metadata={"by": "me"}).path == "/home/user/dir/sub/a"
+    assert ("sub/a", e2b.FilesystemEventType.WRITE) in [(event.name, event.type) for event in watch.get_new_events()]
+    assert watch.get_new_events() == []
+    watch.stop()
+
+    info = sandbox.files.rename("dir/sub/a", "dir/b")
+    assert (info.owner, info.size, info.permissions, info.metadata) == ("user", len(data), "-rw-r--r--", {"by": "me"})
+    assert sandbox.files.read("dir/b", format="bytes") == data
+    assert [entry.name for entry in sandbox.files.list("dir", depth=2)] == ["b", "sub"]
+    assert fetch(sandbox.download_url("dir/b")) == (200, data)
+    sandbox.files.remove("dir")
+    with pytest.raises(e2b.FileNotFoundException):
+        sandbox.files.read("dir/b")
+
+
+def test_pause_snapshot_and_fork(sandbox, labels):
+    sandbox.commands.run("python3 -m http.server 8000", background=True).disconnect()
+    sandbox.commands.run("echo kept >state; until curl -s localhost:8000; do sleep 0.05; done")
+    assert sandbox.pause() and not sandbox.pause() and not sandbox.is_running()
+    paused = Sandbox.list(query=SandboxQuery(metadata=labels, state=[SandboxState.PAUSED])).next_items()
+    assert [(info.sandbox_id, info.metadata) for info in paused] == [(sandbox.sandbox_id, labels)]
+
+    snapshot = Sandbox.connect(sandbox.sandbox_id).create_snapshot()
+    copies = [Sandbox.create(snapshot.snapshot_id), *sandbox.fork(count=2)]
+    assert [found.snapshot_id for found in sandbox.list_snapshots().next_items()] == [snapshot.snapshot_id]
+    assert Sandbox.delete_snapshot(snapshot.snapshot_id) and not Sandbox.delete_snapshot(snapshot.snapshot_id)
+
+    pages, listed = Sandbox.list(query=SandboxQuery(metadata=labels), limit=3), []
+    while pages.has_next:
+        listed += [info.sandbox_id for info in pages.next_items()]
+    assert sorted(listed) == sorted(each.sandbox_id for each in [sandbox, *copies]) and listed[-1] == sandbox.sandbox_id
+
+    for copy in copies:
+        url, host = os.environ["E2B_SANDBOX_URL"] + "/state", copy.get_host(8000)
+        assert fetch(url, Host=host)[0] == 403
+        assert fetch(url, Host=host, **{"e2b-traffic-access-token": copy.traffic_access_token}) == (200, b"kept\n")
+        assert copy.kill() and not copy.kill() and not copy.is_running()
+
+
+def test_timeouts():
+    doomed, napping = Sandbox.create(timeout=1), Sandbox.create(timeout=1, lifecycle={"on_timeout": "pause"})
+    while doomed.is_running() or napping.is_running():
+        time.sleep(0.2)
+    with pytest.raises(e2b.SandboxNotFoundException):
+        doomed.connect()
+    with napping.connect(timeout=600):
+        end = napping.get_info().end_at
+        assert napping.connect(timeout=5).get_info().end_at == end
+        assert napping.commands.run("echo awake").stdout == "awake\n"
+
+
+def test_failed_save_is_not_already_paused(sandbox):
+    # A descriptor in flight between two sockets, and then a socket in flight with it, cannot be captured.
+    hold = (
+        "import socket, time; a, b = socket.socketpair(); socket.send_fds(a, [b'x'], [b.fileno()]); print(flush=True)"
+    )
+    next(iter(sandbox.commands.run(f'python3 -c "{hold}; time.sleep(600)"', background=True)))
+    with pytest.raises(e2b.SandboxException):
+        sandbox.pause()
+    assert sandbox.is_running()
+
+
+def test_state_never_goes_back_unnoticed(sandbox):
+    with Client() as yard, yard.sandbox(sandbox.sandbox_id).snapshot() as snap:
+        yard.sandbox(sandbox.sandbox_id).rollback(snap)
+    with pytest.raises(e2b.SandboxException, match="was not found"):
+        sandbox.commands.run("true")
+    assert Sandbox.connect(sandbox.sandbox_id).commands.run("echo ok").stdout == "ok\n"
+
+
+def test_an_id_grants_nothing(sandbox):
+    with pytest.raises(e2b.AuthenticationException):
+        Sandbox.connect(sandbox.sandbox_id, api_key="e2b_" + "0" * 40)
+    url, target = os.environ["E2B_SANDBOX_URL"] + "/files?path=/etc/passwd", {"E2b-Sandbox-Id": sandbox.sandbox_id}
+    with Sandbox.create() as other:
+        for token in "", other._envd_access_token, sandbox.traffic_access_token:
+            assert fetch(url, **target, **{"X-Access-Token": token})[0] == 401
+    assert fetch(sandbox.download_url("a").replace("path=a", "path=/etc/passwd"))[0] == 401
+    assert fetch(sandbox.download_url("/etc/passwd", use_signature_expiration=-5))[0] == 401
+
+
+def test_unsupported_is_said(sandbox):
+    with pytest.raises(e2b.SandboxException, match="does not support"):
+        Sandbox.create(network={"deny_out": ["192.0.2.1"]})
+
+
+def test_template_builds_are_merged(tmp_path):
+    (tmp_path / "src" / "deep").mkdir(parents=True)
+    (tmp_path / "src" / "deep" / "page").write_text("hello")
+    (tmp_path / "one.txt").write_text("1")
+    dockerfile = """FROM base
+        ENV TOOLS=/opt/tools
+        ENV PATH=$TOOLS:$PATH
+        WORKDIR /app
+        COPY src .
+        COPY *.txt /data/
+        RUN until [ -e /go ]; do sleep 0.1; done; head -c 8 /dev/urandom | od -An -x | tee stamp
+    """
+    template = Template(file_context_path=tmp_path).from_dockerfile(dockerfile)
+    template = template.set_start_cmd("python3 -m http.server 8000", "curl -sf localhost:8000 >/dev/null")
+    with ThreadPoolExecutor(3) as threads:
+        builds = list(threads.map(lambda _: Template.build_in_background(template, "web", memory_mb=512), range(3)))
+    with Client() as yard:
+        while not (builders := yard.sandboxes(labels={"e2b.helper": "build of web"})):
+            time.sleep(0.1)
+        yard.sandbox(builders[0].id).write("/go", "")
+    logs = []
+    for build in builds:
+        while (status := Template.get_build_status(build)).status.value == "building":
+            time.sleep(0.1)
+        assert status.status.value == "ready", status.reason
+        logs.append([entry.message for entry in status.log_entries])
+
+    assert Template.exists("web") and not Template.exists("other")
+    with Sandbox.create("web") as sandbox:
+        assert all(sandbox.files.read("stamp").rstrip("\n") in log for log in logs)
+        script = "curl -s localhost:8000/deep/page; cat /data/one.txt; echo $PWD $TOOLS"
+        assert sandbox.commands.run(script).stdout == "hello1/app /opt/tools\n"
+        assert sandbox.get_info().memory_mb == 512
+
+
+def test_failed_build_says_why():
+    with pytest.raises(e2b.BuildException, match="exit status 7"):
+        Template.build(Template().from_base_image().run_cmd("exit 7"), "broken")
+    assert not Template.exists("broken")
+
+
+async def test_async_sdk():
+    async with await AsyncSandbox.create() as sandbox:
+        events = asyncio.Queue()
+        watch = await sandbox.files.watch_dir("/home/user", events.put_nowait)
+        await sandbox.commands.run("touch new")
+        assert (await events.get()).name == "new"
+        await watch.stop()

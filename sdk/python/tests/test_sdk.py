@@ -1,0 +1,161 @@
+import asyncio
+import inspect
+import os
+import signal
+import stat
+import tarfile
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import forkyard
+from forkyard import AsyncClient, Client
+
+
+async def test_exec(box):
+    result = await box.exec("cat; echo $A $PWD $(id -u) >&2; exit 3", stdin=b"\xff in", env={"A": "a"}, cwd="/etc")
+    assert (result.exit_code, result.stdout_bytes, result.stderr) == (3, b"\xff in", "a /etc 0\n")
+    assert (await box.exec(["echo", "$HOME", "a b"])).stdout == "$HOME a b\n"
+    assert (await box.exec("whoami", user="user")).stdout == "user\n"
+
+    pieces = []
+    await box.exec(r"printf '\xc3'; sleep 0.1; printf '\xa9'", on_stdout=pieces.append)
+    assert pieces == ["é"]
+
+    with pytest.raises(forkyard.CommandTimeout) as caught:
+        await box.exec("echo so far; sleep 600", timeout=2)
+    assert caught.value.stdout == "so far\n"
+
+
+async def test_background_command_carries_on_in_forks(box):
+    adder = await box.start("read a; echo got $a; read b; echo $((a + b))", keep_stdin=True)
+    await adder.send("40\n")
+    assert (await anext(aiter(adder))).data == b"got 40\n"
+    assert [command.pid for command in await box.commands()] == [adder.pid]
+    async with await box.snapshot() as snap, await snap.fork(2) as children:
+        for i, child in enumerate(children):
+            await child.command(adder.id).send(f"{i}\n")
+            assert (await child.command(adder.id).wait()).stdout.endswith(f"{40 + i}\n")
+    await adder.kill(signal.SIGTERM)
+    assert (await adder.wait()).signal == signal.SIGTERM
+
+
+async def test_terminal(box):
+    shell = await box.start("read; stty size", pty=(24, 80))
+    await shell.resize(30, 100)
+    await shell.send("\n")
+    assert "30 100" in (await shell.wait()).stdout
+
+
+async def test_files(box):
+    data = os.urandom(9 << 20)
+    await box.write("/a/b/large", data, mode=0o600)
+    await box.write("/a/empty", "")
+    await box.move("/a/b", "/a/c")
+    assert await box.read("/a/c/large") == data
+    assert await box.read("/a/c/large", offset=5, length=7) == data[5:12]
+    assert await box.read("/a/empty") == b""
+    assert (await box.stat("/a/c/large")).mode == stat.S_IFREG | 0o600
+    await box.remove("/a/c")
+    await box.mkdir("/a/d")
+    assert [entry.name for entry in await box.listdir("/a")] == ["d", "empty"]
+    with pytest.raises(forkyard.NotFound):
+        await box.read("/a/c/large")
+
+
+async def test_snapshots_forks_and_pauses(yard, box, labels):
+    first = await box.snapshot()
+    second = yard.snapshot((await box.exec("echo 1 >/mark", snapshot=True)).snapshot)
+    assert forkyard.Change("added", "/mark", 2) in await first.diff(second)
+    assert (await second.info()).parent == first.id
+
+    children = await second.fork(3, labels={"role": "child"}, ttl=600)
+    await box.destroy()
+    await first.delete()
+    await second.delete()
+    assert len(await yard.pause(labels=labels)) == 3
+    assert {info.state for info in await yard.sandboxes(labels=labels | {"role": "child"})} == {"paused"}
+    assert (await yard.gc()).stored_bytes > 0
+
+    status = await yard.status()
+    assert status.stored_bytes > 0
+    await children[0].resume(host=status.hosts[1].name)
+    assert (await children[0].info()).host == status.hosts[1].name
+    assert [await child.read("/mark") for child in children] == [b"1\n"] * 3
+
+
+async def test_leaving_with_cleans_up(yard, labels):
+    async with await yard.create(labels=labels) as box, await box.snapshot() as snap, await snap.fork(2):
+        assert len(await yard.sandboxes(labels=labels)) == 3
+    assert await yard.sandboxes(labels=labels) == await yard.snapshots(labels=labels) == []
+
+
+async def test_images(yard, labels, tmp_path):
+    with tarfile.open(tmp_path / "root.tar", "w") as tar:
+        tar.add(__file__, "hello")
+    name = "sdk-" + labels["test"]
+    await yard.import_image(name, tmp_path / "root.tar")
+    assert name in [image.name for image in await yard.images()]
+    box = await yard.create(name, labels=labels)
+    await yard.delete_image(name)
+    assert (await box.read("/hello")).startswith(b"import asyncio")
+
+
+async def test_errors_are_typed(yard, box):
+    with pytest.raises(forkyard.NotFound):
+        await yard.create("no-such-image")
+    with pytest.raises(forkyard.Invalid):
+        await yard.create(memory_mb=1 << 40)
+    with pytest.raises(forkyard.Invalid):
+        await yard.pause(labels={})
+    with pytest.raises(forkyard.NotFound) as caught:
+        await yard.pause(ids=[box.id, "nothing"])
+    assert list(caught.value.failures) == ["nothing"] and (await box.info()).state == "paused"
+
+    async with AsyncClient(api_key="wrong") as stranger:
+        for call in stranger.status(), stranger.sandbox(box.id).exec("true"):
+            with pytest.raises(forkyard.Unauthenticated):
+                await call
+    async with AsyncClient("http://127.0.0.1:1", patience=0.1) as nowhere:
+        with pytest.raises(forkyard.Unavailable):
+            await nowhere.status()
+
+
+async def test_another_clients_rollback_is_not_silent(box):
+    snap = await box.snapshot()
+    async with AsyncClient() as other:
+        await other.sandbox(box.id).rollback(snap.id)
+    for _ in range(2):
+        with pytest.raises(forkyard.SandboxLost):
+            await box.exec("true")
+    await box.resume()
+    assert (await box.exec("true")).exit_code == 0 and box.generation == 2
+
+
+async def test_5000_calls_in_flight(box):
+    gate = await box.start("echo waiting; read", keep_stdin=True)
+    waiting = asyncio.Semaphore(0)
+    calls = asyncio.gather(*(box.command(gate.id).wait(on_stdout=lambda _: waiting.release()) for _ in range(5000)))
+    for _ in range(5000):
+        await waiting.acquire()
+    await gate.send("\n")
+    assert {(result.exit_code, result.stdout) for result in await calls} == {(0, "waiting\n")}
+
+
+def test_sync_client(labels):
+    with Client() as yard, yard.create(labels=labels) as box:
+        box.write("/n", "7")
+        with box.snapshot() as snap, snap.fork(4) as children, ThreadPoolExecutor(4) as threads:
+            assert list(threads.map(lambda child: child.exec("cat /n").stdout, children)) == ["7"] * 4
+        assert b"".join(piece.data for piece in box.start("echo a; echo b")) == b"a\nb\n"
+        with pytest.raises(RuntimeError):
+            box.exec("echo", on_stdout=lambda _: box.info())
+
+
+@pytest.mark.parametrize("name", ["Client", "Sandbox", "Snapshot", "Command"])
+def test_sync_has_every_method(name):
+    def methods(cls):
+        public = {key: value for key, value in vars(cls).items() if callable(value) and not key.startswith("_")}
+        return {key: list(inspect.signature(value).parameters) for key, value in public.items()}
+
+    assert methods(getattr(forkyard, name)) == methods(getattr(forkyard, "Async" + name))
