@@ -225,6 +225,14 @@ linters:
             - github.com/forkyard/forkyard/internal/image
             - github.com/forkyard/forkyard/internal/sandbox
             - github.com/forkyard/forkyard/internal/gateway
+        e2b:
+          files: ["**/internal/gateway/e2b/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/client
+            - github.com/forkyard/forkyard/internal/image
         cli:
           files: ["**/internal/cli/**", "!$test", "!**/*test/*.go"]
           list-mode: lax

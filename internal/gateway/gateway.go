@@ -39,6 +39,7 @@ type Gateway struct {
 	dialer  *wire.Dialer
 	keys    map[[sha256.Size]byte]bool
 	placer  *placer
+	e2b     http.Handler
 	// routes remembers each sandbox's host, so that a call needs no etcd read.
 	routes *otter.Cache[string, *peer]
 
@@ -66,6 +67,9 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	for _, key := range config.APIKeys {
 		g.keys[sha256.Sum256([]byte(key))] = true // looking a hash up leaks nothing by its timing
 	}
+	if err := g.startE2B(ctx, config.APIKeys); err != nil {
+		return nil, err
+	}
 	go g.buryDead(ctx)
 	return g, prometheus.Register(fleet{g})
 }
@@ -80,7 +84,7 @@ func (g *Gateway) Handler() http.Handler {
 	mux.Handle(path, g.guard(handler))
 	mux.Handle("/healthz", wire.Health(g.Healthy))
 	mux.Handle("/metrics", g.guard(wire.Metrics()))
-	return mux
+	return g.withE2B(mux)
 }
 
 // Allows reports whether key is one of the cluster's API keys.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
 )
 
@@ -23,7 +24,8 @@ const (
 
 // expire ends what is past its time to live, and reminds hosts of their tombstones.
 func (j *Janitor) expire(ctx context.Context) error {
-	if err := j.ledger.Expire(ctx, time.Now()); err != nil {
+	sleepy := map[ledger.IncarnationID][]string{}
+	if err := j.ledger.Expire(ctx, time.Now(), func(s *ledger.Sandbox) { sleepy[s.Incarnation] = append(sleepy[s.Incarnation], s.ID) }); err != nil {
 		return err
 	}
 	waiting, err := j.ledger.Tombstones(ctx)
@@ -32,20 +34,24 @@ func (j *Janitor) expire(ctx context.Context) error {
 	}
 	var calls errgroup.Group
 	calls.SetLimit(128)
-	for id, sandboxes := range waiting {
-		host, ok := j.members.Get(id)
-		if !ok || host.State != ledger.Live {
-			continue
-		}
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, destroyTimeout)
-			defer cancel()
-			if _, err := j.config.Hosts(host.Address).Destroy(ctx, &api.HostBatch{Ids: sandboxes}); err != nil {
-				slog.Info("janitor: a host has not confirmed its tombstones", "host", host.Name, "count", len(sandboxes), "err", err)
+	ask := func(all map[ledger.IncarnationID][]string, what string, call func(apiconnect.HostClient, context.Context, *api.HostBatch) (*api.HostOutcomes, error)) {
+		for id, sandboxes := range all {
+			host, ok := j.members.Get(id)
+			if !ok || host.State != ledger.Live {
+				continue
 			}
-			return nil
-		})
+			calls.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, destroyTimeout)
+				defer cancel()
+				if _, err := call(j.config.Hosts(host.Address), ctx, &api.HostBatch{Ids: sandboxes}); err != nil {
+					slog.Info("janitor: a host has not confirmed its "+what, "host", host.Name, "count", len(sandboxes), "err", err)
+				}
+				return nil
+			})
+		}
 	}
+	ask(waiting, "tombstones", apiconnect.HostClient.Destroy)
+	ask(sleepy, "pauses", apiconnect.HostClient.Pause)
 	return calls.Wait()
 }
 

@@ -42,11 +42,17 @@ func suffixes(pairs []kv.Pair, prefix string, skip int) []string {
 }
 
 // Expire deletes the snapshots and destroys the sandboxes whose time is up at now.
-func (l *Ledger) Expire(ctx context.Context, now time.Time) error {
+// Those that asked to be paused instead it leaves as they are, and hands to pause.
+func (l *Ledger) Expire(ctx context.Context, now time.Time, pause func(*Sandbox)) error {
 	over := func(expires time.Time) bool { return !expires.IsZero() && !expires.After(now) }
 	err := l.eachPage(ctx, due(sandboxExpiryPrefix, now).Keys(), func(pairs []kv.Pair) error {
 		_, err := l.destroyIf(ctx, suffixes(pairs, sandboxExpiryPrefix, timeLen), func(s *Sandbox) bool {
-			return !s.Paused() && over(s.Expires)
+			due := !s.Paused() && over(s.Expires)
+			if due && s.Spec.GetPauseOnExpiry() {
+				pause(s)
+				return false
+			}
+			return due
 		})
 		return err
 	})

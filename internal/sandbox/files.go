@@ -104,6 +104,9 @@ func (s *Sandbox) WriteFile(ctx context.Context, req *api.WriteFileRequest) erro
 		if _, err = f.WriteAt(req.Data, int64(req.Offset)); err == nil && req.Mode != 0 {
 			err = unix.Fchmod(int(f.Fd()), req.Mode&0o7777)
 		}
+		if err == nil && !req.Keep {
+			err = setMetadata(int(f.Fd()), req.Metadata)
+		}
 		return errors.Join(err, f.Close())
 	})
 }
@@ -134,6 +137,9 @@ func describeFile(fd int, name string) (*api.FileInfo, error) {
 	info := &api.FileInfo{
 		Name: strings.ToValidUTF8(name, "\uFFFD"), Mode: st.Mode, Size: uint64(st.Size), Uid: st.Uid, Gid: st.Gid,
 		Modified: timestamppb.New(time.Unix(st.Mtim.Unix())),
+	}
+	if st.Mode&unix.S_IFMT == unix.S_IFREG {
+		info.Metadata = metadataOf(fd, name)
 	}
 	if st.Mode&unix.S_IFMT == unix.S_IFLNK {
 		target := make([]byte, unix.PathMax)

@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/gateway/e2b"
+	"github.com/forkyard/forkyard/internal/wire"
+)
+
+// selfPatience outlasts a failover, and leaves E2B's SDKs an answer before their own timeout.
+const selfPatience = 25 * time.Second
+
+// startE2B makes the E2B layer. It calls the gateway as any client does, on a
+// loopback port of its own, so it gets the same checks and the same retries.
+func (g *Gateway) startE2B(ctx context.Context, keys []string) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	key := ""
+	if len(keys) > 0 {
+		key = keys[0]
+	}
+	self, err := client.New("http://"+listener.Addr().String(), key, client.WithPatience(selfPatience))
+	if err != nil {
+		listener.Close()
+		return err
+	}
+	g.e2b = e2b.New(ctx, e2b.Config{Client: self, APIKeys: keys})
+	go func() {
+		defer self.Close()
+		if err := wire.Serve(ctx, listener, nil, g.Handler()); err != nil {
+			slog.Error("the E2B layer cannot reach its gateway", "error", err)
+		}
+	}()
+	return nil
+}
+
+// withE2B gives the E2B layer the paths that mux leaves, and every path of a request for a sandbox's port.
+func (g *Gateway) withE2B(mux *http.ServeMux) http.Handler {
+	mux.Handle("/", g.e2b)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if e2b.ForSandbox(r) {
+			g.e2b.ServeHTTP(w, r)
+		} else {
+			mux.ServeHTTP(w, r)
+		}
+	})
+}
