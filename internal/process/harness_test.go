@@ -1,0 +1,229 @@
+package process
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/jail/jailtest"
+	"github.com/forkyard/forkyard/internal/lazyfs/lazyfstest"
+	"github.com/forkyard/forkyard/internal/snapshot"
+	"golang.org/x/sys/unix"
+)
+
+func TestMain(m *testing.M) { lazyfstest.Main(m) }
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+var noOffsets jail.Clocks
+
+func testdata(t testing.TB) string {
+	dir, err := filepath.Abs("testdata")
+	check(t, err)
+	return dir
+}
+
+// A world is what the sandboxes of one test share, their disk included.
+type world struct {
+	testing.TB
+	env     *lazyfstest.Env
+	factory *jail.Factory
+	disk    *jailtest.Disk
+}
+
+func newWorld(t testing.TB) *world {
+	return &world{t, lazyfstest.Start(t), jailtest.Factory(t, func(listener int) { go ServeCure(listener) }), jailtest.NewDisk(t)}
+}
+
+// A box is a sandbox with one command, whose input and output the test holds.
+type box struct {
+	*world
+	*Sandbox
+	jail     *jailtest.Jail
+	offsets  jail.Clocks
+	in, out  *os.File
+	unread   string // output that a capture took out of the pipe
+	attached []func()
+}
+
+func (w *world) empty(offsets jail.Clocks) *box {
+	w.Helper()
+	b := &box{world: w, offsets: offsets, jail: jailtest.StartOn(w, w.factory, w.disk, jail.Options{Offsets: offsets})}
+	var err error
+	b.Sandbox, err = Open(b.jail.PID())
+	check(w, err)
+	w.Cleanup(b.destroy)
+	return b
+}
+
+func (b *box) destroy() {
+	b.jail.Close()
+	b.Close()
+	_, _ = b.in.Close(), b.out.Close()
+	for _, detach := range b.attached {
+		detach()
+	}
+	b.attached = nil
+}
+
+// start runs a bash script, with the files of testdata in its directory.
+func (w *world) start(script string) *box {
+	w.Helper()
+	b := w.empty(noOffsets)
+	inR, inW, err := os.Pipe()
+	check(w, err)
+	outR, outW, err := os.Pipe()
+	check(w, err)
+	b.in, b.out = inW, outR
+	id := b.jail.FirstID()
+	check(w, errors.Join(inR.Chown(id, id), outW.Chown(id, id)))
+	_, err = b.jail.Spawn(w.Context(), jail.Command{
+		Argv: []string{"/bin/bash", "-c", script}, Env: jailtest.Env, Dir: testdata(w),
+		Files: [3]int{int(inR.Fd()), int(outW.Fd()), int(outW.Fd())},
+	})
+	check(w, errors.Join(err, inR.Close(), outW.Close()))
+	return b
+}
+
+// line returns the next line of output, or false if none comes in time.
+func (b *box) line(patience time.Duration) (string, bool) {
+	b.Helper()
+	check(b, b.out.SetReadDeadline(time.Now().Add(patience)))
+	for buf := make([]byte, bufio.MaxScanTokenSize); !strings.Contains(b.unread, "\n"); {
+		n, err := b.out.Read(buf)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return "", false
+		} else if err != nil {
+			b.Fatalf("output ended after %q: %v", b.unread, err)
+		}
+		b.unread += string(buf[:n])
+	}
+	line, rest, _ := strings.Cut(b.unread, "\n")
+	b.unread = rest
+	return line, true
+}
+
+func (b *box) expect(want string) {
+	b.Helper()
+	if got, _ := b.line(time.Minute); got != want {
+		more, _ := b.line(100 * time.Millisecond)
+		b.Fatalf("got %q, want %q; then came:\n%s\n%s", got, want, more, b.unread)
+	}
+}
+
+func (b *box) ask(question string) string {
+	b.Helper()
+	_, err := b.in.WriteString(question + "\n")
+	check(b, err)
+	answer, ok := b.line(time.Minute)
+	if !ok {
+		b.Fatalf("no answer to %q", question)
+	}
+	return answer
+}
+
+// A shot is a capture, with what the sandbox package would keep beside it.
+type shot struct {
+	*Image
+	clocks    jail.Clocks
+	unread    string
+	stopped   time.Duration
+	nextTimer time.Duration
+}
+
+func (b *box) tryCapture(runsOn bool) (*shot, error) {
+	began := time.Now()
+	frozen, err := b.Freeze(b.Context())
+	if err != nil {
+		return nil, err
+	}
+	defer frozen.Thaw()
+	raw, err := b.out.SyscallConn()
+	check(b, err)
+	check(b, raw.Control(func(fd uintptr) {
+		for buf := make([]byte, 4096); ; {
+			n, _ := unix.Read(int(fd), buf)
+			if n <= 0 {
+				return
+			}
+			b.unread += string(buf[:n])
+		}
+	}))
+	pending, err := frozen.Capture(b.Context(), CaptureOptions{
+		Reader: b.env.Chunks, Sink: b.env.Sink, External: map[uint64]*os.File{0: b.in, 1: b.out}, RunsOn: runsOn,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &shot{unread: b.unread, stopped: time.Since(began), nextTimer: pending.NextTimer, clocks: jail.HostClocks().Add(b.offsets)}
+	if !runsOn {
+		frozen.Kill()
+	}
+	frozen.Thaw()
+	s.Image, err = pending.Finish()
+	return s, err
+}
+
+func (b *box) capture(runsOn bool) *shot {
+	b.Helper()
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(time.Millisecond) {
+		s, err := b.tryCapture(runsOn)
+		if refusal := (*UncapturableError)(nil); !errors.As(err, &refusal) || !refusal.Transient || time.Now().After(deadline) {
+			check(b, err)
+			return s
+		}
+	}
+}
+
+func (b *box) tryRestore(s *shot, waking bool) error {
+	ends, err := b.Restore(b.Context(), s.Image, RestoreOptions{
+		Reader: b.env.Chunks, Waking: waking,
+		Attach: func(ctx context.Context, blob snapshot.Blob) (string, error) {
+			file, err := b.env.Files.AttachBlob(ctx, blob)
+			if err != nil {
+				return "", err
+			}
+			b.attached = append(b.attached, func() { file.Close() })
+			return file.Path, nil
+		},
+	})
+	b.in, b.out, b.unread = ends[0], ends[1], s.unread
+	return err
+}
+
+// emptyFor returns a sandbox whose clocks carry on from a capture.
+func (w *world) emptyFor(s *shot) *box {
+	return w.empty(s.clocks.Sub(jail.HostClocks()))
+}
+
+func (w *world) fork(s *shot) *box {
+	w.Helper()
+	b := w.emptyFor(s)
+	check(w, b.tryRestore(s, false))
+	return b
+}
+
+// move captures the sandbox, destroys it, and restores it. Its clocks run on if it is waking, as from a park.
+func (b *box) move(waking bool) *box {
+	b.Helper()
+	s := b.capture(false)
+	defer b.destroy()
+	b.jail.Close()
+	if !waking {
+		return b.fork(s)
+	}
+	next := b.empty(b.offsets)
+	check(b, next.tryRestore(s, true))
+	return next
+}

@@ -1,0 +1,123 @@
+package process
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/tracee"
+)
+
+// startServer runs bash, which passes each line of input to a Python process with a heap of that many MiB.
+func (w *world) startServer(mib int) *box {
+	b := w.start(fmt.Sprintf(`(python3 server.py %d &)
+		while read -r line; do exec 3<>/dev/tcp/127.0.0.1/7000; echo "$line" >&3; read -r answer <&3; exec 3<&-; echo "$answer"; done`, mib))
+	b.expect("ready")
+	return b
+}
+
+// sum adds up a field of smaps_rollup over the sandbox's processes.
+func (b *box) sum(field string) (bytes uint64) {
+	pids, err := childrenOf(b.init)
+	check(b, err)
+	for _, pid := range pids {
+		rollup, err := tracee.ReadFields(pid, "smaps_rollup")
+		check(b, err)
+		bytes += rollup.Uint(field, 10) << 10
+	}
+	return bytes
+}
+
+func TestForksShareMemoryAndSeeOnlyTheirOwnWrites(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	parent := w.startServer(128)
+	want := parent.ask("sum")
+	s := parent.capture(true)
+	parent.ask("dirty 100")
+	first, second := w.fork(s), w.fork(s)
+	first.ask("dirty 100")
+	if got := second.ask("sum"); got != want {
+		t.Errorf("a child has %s, not %s", got, want)
+	}
+	if first.ask("sum") == want || parent.ask("sum") == want {
+		t.Error("writes were lost")
+	}
+	private := second.sum("Anonymous")
+	if t.Log("private bytes:", private); private > 3<<19 {
+		t.Errorf("an idle fork holds %d bytes of its own", private)
+	}
+}
+
+// Each amount of writing takes another way through planMemory.
+func TestGenerations(t *testing.T) {
+	t.Parallel()
+	b := newWorld(t).startServer(32)
+	for _, waking := range []bool{false, true} {
+		for _, count := range []int{0, 1, 200, 200, 1500, 6000, 10} {
+			b.ask(fmt.Sprint("dirty ", count))
+			want := b.ask("sum")
+			if b = b.move(waking); b.ask("sum") != want {
+				t.Fatalf("the heap changed, after %d writes (waking: %v)", count, waking)
+			}
+		}
+	}
+}
+
+func TestRepeatedCapturesOfARunningSandbox(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	b := w.startServer(32)
+	for round := range 8 {
+		switch round {
+		case 3:
+			b.Forget()
+		case 5:
+			b = b.move(false)
+		}
+		b.ask("dirty 1000")
+		want := b.ask("sum")
+		child := w.fork(b.capture(true))
+		if child.ask("sum") != want {
+			t.Fatalf("the heap is wrong in round %d", round)
+		}
+		child.destroy()
+	}
+}
+
+func BenchmarkCapture(bench *testing.B) {
+	b := newWorld(bench).startServer(128)
+	bench.Log("first capture stopped for", b.capture(true).stopped)
+	var stopped time.Duration
+	for bench.Loop() {
+		b.ask("dirty 256")
+		stopped += b.capture(true).stopped
+	}
+	bench.ReportMetric(stopped.Seconds()*1000/float64(bench.N), "stopped-ms/op")
+}
+
+func BenchmarkRestore(bench *testing.B) {
+	for _, waking := range []bool{false, true} {
+		for _, changed := range []int{0, 256, 3500} {
+			bench.Run(fmt.Sprintf("waking=%v/changed=%d", waking, changed), func(bench *testing.B) {
+				w := newWorld(bench)
+				parent := w.startServer(128).move(false)
+				parent.ask(fmt.Sprint("dirty ", changed))
+				s := parent.capture(true)
+				w.fork(s).ask("hello") // a sibling keeps the files attached
+				var restore, answer time.Duration
+				for bench.Loop() {
+					b := w.emptyFor(s)
+					began := time.Now()
+					check(bench, b.tryRestore(s, waking))
+					restore += time.Since(began)
+					b.ask("hello")
+					answer += time.Since(began)
+					b.destroy()
+				}
+				bench.ReportMetric(restore.Seconds()*1000/float64(bench.N), "restore-ms/op")
+				bench.ReportMetric(answer.Seconds()*1000/float64(bench.N), "answer-ms/op")
+			})
+		}
+	}
+}

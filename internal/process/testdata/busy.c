@@ -1,0 +1,106 @@
+// These run while the test captures and moves them again and again.
+#include "check.h"
+#include <linux/futex.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/epoll.h>
+
+// A sleep must neither fail nor end early. One that started afresh at each stop would never end.
+static void *sleeper(void *which) {
+	const struct timespec length = {0, 700000000};
+	struct timespec copy = length;
+	struct epoll_event event;
+	int word = 0, epoll = epoll_create1(0);
+	sigset_t none;
+	sigemptyset(&none);
+	double began = now();
+	switch ((long)which) {
+	case 0: CHECK(!nanosleep(&length, 0)); break;
+	case 1: CHECK(!nanosleep(&copy, &copy)); break;
+	case 2: CHECK(!poll(0, 0, 700)); break;
+	case 3: CHECK(!ppoll(0, 0, &length, &none)); break;
+	case 4: CHECK(!select(0, 0, 0, 0, &(struct timeval){0, 700000})); break;
+	case 5: CHECK(!epoll_wait(epoll, &event, 1, 700)); break;
+	case 6: CHECK(!epoll_pwait2(epoll, &event, 1, &length, &none)); break;
+	case 7: CHECK(sigtimedwait(&none, 0, &length) < 0 && errno == EAGAIN); break;
+	case 8: CHECK(syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, 0, &length) && errno == ETIMEDOUT); break;
+	case 9:
+		clock_gettime(CLOCK_MONOTONIC, &copy), copy.tv_sec++;
+		CHECK(syscall(SYS_futex, &word, FUTEX_WAIT_BITSET_PRIVATE, 0, &copy, 0, -1) && errno == ETIMEDOUT);
+	}
+	CHECK(now() - began >= 0.7 && length.tv_nsec == 700000000);
+	return 0;
+}
+
+static void in_threads(long count, void *(*run)(void *)) {
+	pthread_t threads[count];
+	for (long i = 0; i < count; i++)
+		pthread_create(&threads[i], 0, run, (void *)i);
+	for (long i = 0; i < count; i++)
+		pthread_join(threads[i], 0);
+}
+
+static void sleeps_case(void) { in_threads(10, sleeper); }
+
+static void *nothing(void *unused) { return 0; }
+
+static void *spawner(void *which) {
+	for (double end = now() + 1.5; now() < end;) {
+		pid_t child;
+		int status;
+		char *argv[] = {"/proc/self/exe", (long)which % 2 ? "exec_from_thread" : "exit_with_threads", 0};
+		CHECK(!posix_spawn(&child, argv[0], 0, 0, argv, 0));
+		in_threads(3, nothing);
+		CHECK(waitpid(child, &status, 0) == child && status == 0);
+	}
+	return 0;
+}
+
+static void *stay(void *unused) {
+	for (;;)
+		pause();
+}
+
+static void *exec_true(void *which) {
+	if (which)
+		execl("/bin/true", "true", NULL);
+	return stay(0);
+}
+
+static void *exit_all(void *which) { return which ? _exit(0), NULL : stay(0); }
+
+static void churn_case(void) { in_threads(4, spawner); }
+
+// Memory is discarded, moved and checked while captures and cures get in each other's way.
+static void *shuffler(void *which) {
+	long pages = 400;
+	unsigned seed = (long)which;
+	char *a = mmap(0, pages * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), model[800] = {0};
+	for (double end = now() + 1.5; now() < end; usleep(1000)) {
+		long at = rand_r(&seed) % pages, n = 1 + rand_r(&seed) % (pages - at), action = rand_r(&seed) % 20;
+		if (action == 0) {
+			long size = 400 + rand_r(&seed) % 400;
+			CHECK((a = mremap(a, pages * PAGE, size * PAGE, MREMAP_MAYMOVE)) != MAP_FAILED);
+			memset(model + size, 0, 800 - size), pages = size;
+		} else if (action < 6) {
+			CHECK(!madvise(a + at * PAGE, n * PAGE, MADV_DONTNEED));
+			memset(model + at, 0, n);
+		} else
+			for (long i = at; i < at + n; i += 1 + action % 3)
+				a[i * PAGE] = model[i] = rand_r(&seed);
+		for (long i = 0; i < pages; i++)
+			CHECK(a[i * PAGE] == model[i]);
+	}
+	return 0;
+}
+
+static void shuffle_case(void) { in_threads(4, shuffler); }
+
+__attribute__((constructor)) static void be_child(int argc, char **argv) {
+	if (argc > 1 && !strcmp(argv[1], "exec_from_thread"))
+		in_threads(2, exec_true);
+	if (argc > 1 && !strcmp(argv[1], "exit_with_threads"))
+		in_threads(3, exit_all);
+}
+
+MAIN(TEST(sleeps), TEST(churn), TEST(shuffle))
