@@ -37,7 +37,7 @@ type scanned struct {
 
 // scanPages calls fn for the runs of pages in area that no file holds. With protect it also
 // write-protects them, which works only in an area that is registered with a userfaultfd.
-func scanPages(pagemap int, area span, protect bool, buf []scanned, fn func(scanned)) error {
+func scanPages(pagemap int, area *tracee.Mapping, protect bool, buf []scanned, fn func(scanned)) error {
 	const request, protectMatching = 0xc0606610, 1
 	arg := struct {
 		size, flags, start, end, walkEnd    uint64
@@ -48,6 +48,9 @@ func scanPages(pagemap int, area span, protect bool, buf []scanned, fn func(scan
 		size: 96, start: area.Start, end: area.End, vec: &buf[0], vecLen: uint64(len(buf)),
 		inverted: pageOfFile | pageZero, required: pageOfFile | pageZero, anyOf: pagePresent | pageSwapped,
 		reported: pagePresent | pageWritten,
+	}
+	if isAnonymous(area) { // telling a file's pages apart costs a cache miss for each
+		arg.inverted, arg.required = pageZero, pageZero
 	}
 	if protect {
 		arg.flags = protectMatching

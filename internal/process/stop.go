@@ -84,6 +84,8 @@ func (st *stopper) explain(pid, tid int, err error) error {
 		return errUnsettled
 	case tracer == unix.Gettid(): // a thread of ours took over the leader's id
 		return transient(status, "it is in the middle of an exec")
+	case tracer != 0 && unix.Tgkill(unix.Getpid(), tracer, 0) == nil: // an earlier tracer of ours is ending
+		return errUnsettled
 	case tracer != 0:
 		return uncapturable(status, "it is being traced with ptrace")
 	case dead && status.Uint("Threads", 10) > 1:

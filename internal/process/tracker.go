@@ -132,7 +132,7 @@ func (space *addressSpace) scan(trusted, runsOn bool) (private, dirty pages, err
 	for _, m := range space.private {
 		tracked := m.Has("uw")
 		protect := tracked || runsOn && m.Private >= minTrackedArea && space.tracker.register(m.Range)
-		err := scanPages(pagemap, m.Range, protect, buf, func(run scanned) {
+		err := scanPages(pagemap, &m, protect, buf, func(run scanned) {
 			private = private.add(run.span)
 			// A protected page that was discarded shows as swapped out, so those are never trusted.
 			if !trusted || !tracked || run.categories != pagePresent {

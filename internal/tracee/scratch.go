@@ -249,6 +249,7 @@ func (t *Thread) adopt(call *Call) error {
 		return fmt.Errorf("child of thread %d: %w", t.TID, err)
 	}
 	child := t.tracer.track(int(tid))
+	child.options = t.options
 	status, _, err := child.wait(0)
 	if err != nil {
 		return err

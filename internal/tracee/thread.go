@@ -18,9 +18,9 @@ const (
 	released
 )
 
-// Exits are traced because waiting for a dead leader would block for as long as its other threads are traced.
-// Seccomp is suspended because our calls are not the program's.
-const options = unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_TRACEEXIT | unix.PTRACE_O_SUSPEND_SECCOMP
+// callOptions are set before a thread runs calls of ours. Exits are traced because waiting for a dead leader would
+// block for as long as its other threads are traced. Seccomp is suspended because the calls are not the program's.
+const callOptions = unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_TRACEEXIT | unix.PTRACE_O_SUSPEND_SECCOMP
 
 // A Thread is a traced thread.
 type Thread struct {
@@ -35,6 +35,8 @@ type Thread struct {
 
 	tracer   *Tracer
 	state    state
+	found    unix.PtraceRegs
+	options  uintptr
 	blocked  uint64        // the mask in force
 	doorbell unix.Signal   // ends a batch
 	deferred []unix.Signal // arrived during our calls, to be sent again
@@ -48,7 +50,9 @@ func (tr *Tracer) track(tid int) *Thread {
 
 // Interrupt attaches to a thread and asks it to stop. Follow it with Wait or Poll.
 func (tr *Tracer) Interrupt(tid int) (*Thread, error) {
-	if err := ptrace(unix.PTRACE_SEIZE, tid, 0, options); err != nil {
+	stopReaping := tr.reapMeanwhile()
+	err := ptrace(unix.PTRACE_SEIZE, tid, 0, 0)
+	if stopReaping(); err != nil {
 		return nil, err
 	}
 	t := tr.track(tid)
@@ -95,7 +99,14 @@ func Backoff(ctx context.Context, round int) error {
 // Poll reports whether an interrupted thread has stopped, and has not been killed since.
 func (t *Thread) Poll() (bool, error) {
 	if t.state == stopped {
-		_, _, _ = t.wait(unix.WNOHANG)
+		if status, again, _ := t.wait(unix.WNOHANG); again {
+			// It was a leader, and this is the thread that killed it in an exec.
+			signal := status.StopSignal()
+			if event(status) != 0 {
+				signal = 0
+			}
+			t.release(signal)
+		}
 	}
 	for t.state == stopping {
 		status, ok, err := t.wait(unix.WNOHANG)
@@ -124,7 +135,7 @@ func (t *Thread) settle(status unix.WaitStatus) error {
 		t.StopSignal = sig
 	}
 	err := errors.Join(getRegs(t.TID, &t.Regs), sigmask(unix.PTRACE_GETSIGMASK, t.TID, &t.Mask))
-	t.blocked = 0
+	t.found = t.Regs
 	return err
 }
 
@@ -142,7 +153,7 @@ func (t *Thread) wait(flags int) (status unix.WaitStatus, ok bool, err error) {
 			return status, true, nil
 		case err == nil && status.Stopped():
 			_ = ptrace(unix.PTRACE_DETACH, t.TID, 0, 0)
-		case err != nil: // an exec gave it its leader's id
+		case err != nil: // it was reaped meanwhile, or an exec gave it its leader's id
 			t.tracer.lost = true
 		}
 		t.state = released
@@ -157,7 +168,15 @@ func (t *Thread) Stopped() bool { return t.state == stopped }
 // thread and its clones are killed if the tracer dies before it has detached.
 func (t *Thread) TraceChildren() error {
 	const clones = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_EXITKILL
-	return ptrace(unix.PTRACE_SETOPTIONS, t.TID, 0, options|clones)
+	return t.addOptions(callOptions | clones)
+}
+
+func (t *Thread) addOptions(options uintptr) error {
+	if t.options&options == options {
+		return nil
+	}
+	t.options |= options
+	return ptrace(unix.PTRACE_SETOPTIONS, t.TID, 0, t.options)
 }
 
 // Detach lets the thread carry on from Regs and Mask. It does nothing the second time.
@@ -174,6 +193,11 @@ func (t *Thread) Detach() error {
 	if t.state == released {
 		return nil
 	}
+	var now unix.PtraceRegs
+	if t.options == 0 && (getRegs(t.TID, &now) != nil || now != t.found) {
+		t.release(0) // it was killed, perhaps by the exec of the thread that now has its id
+		return ErrGone
+	}
 	err := errors.Join(setRegs(t.TID, &t.Regs), sigmask(unix.PTRACE_SETSIGMASK, t.TID, &t.Mask))
 	for _, sig := range t.deferred {
 		_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(sig), 0)
@@ -182,145 +206,13 @@ func (t *Thread) Detach() error {
 		// It would carry on inside our code.
 		_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(unix.SIGKILL), 0)
 	}
-	for t.state != released && ptrace(unix.PTRACE_DETACH, t.TID, 0, 0) != nil {
-		_, _, _ = t.wait(0) // it was killed, and is on the way to its exit stop
-	}
-	t.state = released
+	t.release(0)
 	return err
 }
 
-// AvoidSignals tells the thread which signals are pending for it, so that running a Batch leaves them alone.
-func (t *Thread) AvoidSignals(pending uint64) {
-	for _, sig := range []unix.Signal{unix.SIGSTKFLT, unix.SIGPWR, unix.SIGURG, unix.SIGWINCH, unix.SIGXFSZ, 63, 62, 61} {
-		if pending&bit(sig) == 0 {
-			t.doorbell = sig
-			return
-		}
+func (t *Thread) release(signal unix.Signal) {
+	if ptrace(unix.PTRACE_DETACH, t.TID, 0, uintptr(signal)) != nil {
+		t.tracer.lost = true // it was killed; waiting for it could take as long as its file system does
 	}
-}
-
-func bit(sig unix.Signal) uint64 { return 1 << (sig - 1) }
-
-// enter points the thread at code of ours, with every signal but the doorbell blocked.
-func (t *Thread) enter(ip uint64, set func(*unix.PtraceRegs)) error {
-	if t.state != stopped {
-		return fmt.Errorf("thread %d: %w", t.TID, ErrGone)
-	}
-	if mask := ^bit(t.doorbell); t.blocked != mask {
-		if err := sigmask(unix.PTRACE_SETSIGMASK, t.TID, &mask); err != nil {
-			return err
-		}
-		t.blocked = mask
-	}
-	const userCode, userData, interruptsOn = 0x33, 0x2b, 0x202
-	regs := unix.PtraceRegs{Rip: ip, Orig_rax: ^uint64(0), Cs: userCode, Ss: userData, Eflags: interruptsOn,
-		Rsp: t.Regs.Rsp, Fs_base: t.Regs.Fs_base, Gs_base: t.Regs.Gs_base}
-	set(&regs)
-	return setRegs(t.TID, &regs)
-}
-
-func (t *Thread) resume(request int) error {
-	if _, err := t.Poll(); err != nil { // resuming it from its exit stop would lose track of it
-		return err
-	}
-	if err := ptrace(request, t.TID, 0, 0); err != nil {
-		return err
-	}
-	t.state = running
-	return nil
-}
-
-// absorb deals with a stop that our own code did not ask for.
-func (t *Thread) absorb(status unix.WaitStatus) error {
-	switch sig := status.StopSignal(); {
-	case event(status) != 0:
-	case sig == unix.SIGSTOP || sig == t.doorbell:
-		t.deferred = append(t.deferred, sig)
-	default: // all others are blocked, so this is a fault
-		return fmt.Errorf("thread %d got %v while making calls for us", t.TID, unix.SignalName(sig))
-	}
-	return nil
-}
-
-// Syscall makes one system call in the thread, through the syscall instruction at ip. Prefer a Batch, which costs
-// half as much for any number of calls.
-func (t *Thread) Syscall(ip uint64, nr int, args ...uint64) (uint64, error) {
-	var a [6]uint64
-	copy(a[:], args)
-	result, err := t.syscall(ip, nr, a, false)
-	if errno := errnoOf(result); errno != 0 {
-		return 0, &CallError{Nr: nr, Args: a, Errno: errno}
-	}
-	return result, err
-}
-
-// InterruptedSyscall is like Syscall, but interrupts the call as it begins, and returns rax as the kernel left it.
-func (t *Thread) InterruptedSyscall(ip uint64, nr int, args ...uint64) (uint64, error) {
-	var a [6]uint64
-	copy(a[:], args)
-	return t.syscall(ip, nr, a, true)
-}
-
-func (t *Thread) syscall(ip uint64, nr int, a [6]uint64, interrupt bool) (uint64, error) {
-	err := t.enter(ip, func(r *unix.PtraceRegs) {
-		r.Rax, r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9 = uint64(nr), a[0], a[1], a[2], a[3], a[4], a[5]
-	})
-	if err != nil {
-		return 0, err
-	}
-	for stops := 0; stops < 2; { // entry and exit
-		if interrupt && stops == 1 {
-			_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0) // if it was killed, resume says so
-		}
-		if err := t.resume(unix.PTRACE_SYSCALL); err != nil {
-			return 0, err
-		}
-		status, _, err := t.wait(0)
-		if err != nil {
-			return 0, err
-		}
-		if status.StopSignal() == unix.SIGTRAP|0x80 {
-			stops++
-		} else if err := t.absorb(status); err != nil {
-			return 0, err
-		}
-	}
-	var regs unix.PtraceRegs
-	err = getRegs(t.TID, &regs)
-	return regs.Rax, err
-}
-
-// JobStop stops the thread's process as SIGSTOP does, so that it stays stopped after Detach.
-func (t *Thread) JobStop() error {
-	if err := t.enter(0, func(*unix.PtraceRegs) {}); err != nil { // it never gets as far as running
-		return err
-	}
-	_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(unix.SIGSTOP), 0)
-	for deliver := unix.Signal(0); ; {
-		if err := ptrace(unix.PTRACE_CONT, t.TID, 0, uintptr(deliver)); err != nil {
-			return err
-		}
-		t.state = running
-		status, _, err := t.wait(0)
-		switch {
-		case err != nil:
-			return err
-		case status.StopSignal() != unix.SIGSTOP:
-			deliver, err = 0, t.absorb(status)
-			if err != nil {
-				return err
-			}
-		case event(status) == unix.PTRACE_EVENT_STOP:
-			return nil
-		default:
-			deliver = unix.SIGSTOP
-		}
-	}
-}
-
-func errnoOf(result uint64) unix.Errno {
-	if r := int64(result); r < 0 && r > -4096 {
-		return unix.Errno(-r)
-	}
-	return 0
+	t.state = released
 }

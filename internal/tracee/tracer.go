@@ -1,8 +1,7 @@
 // Package tracee stops threads with ptrace and runs system calls inside them.
 //
 // The kernel ties a traced thread to the OS thread that attached to it, so every method of Thread and Scratch
-// must be called from inside Tracer.Do. A Tracer waits only for the threads that it traces, by id, and lets go of
-// them before they exit, so it never takes an exit status from their parent.
+// must be called from inside Tracer.Do. A Tracer waits only for the threads that it traces, by id.
 //
 // Running calls in a thread leaves no mark on it: registers and the signal mask are put back by Detach, and no
 // signal handler is touched.
@@ -12,6 +11,8 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,7 +24,7 @@ var ErrGone = errors.New("thread is gone")
 type Tracer struct {
 	work    chan func()
 	threads []*Thread
-	lost    bool // a thread is traced under an id that we do not know
+	lost    bool // some thread may be traced that we cannot detach
 }
 
 // NewTracer starts a Tracer. The caller must Close it.
@@ -71,4 +72,35 @@ func (tr *Tracer) Close() {
 		return nil
 	})
 	close(tr.work)
+}
+
+// reapMeanwhile reaps traced threads as they die, until stop is called. Attaching waits for an exec in progress,
+// and an exec waits until its sibling threads have been reaped, which for traced ones is our job.
+func (tr *Tracer) reapMeanwhile() (stop func()) {
+	const every = time.Millisecond
+	var mu sync.Mutex
+	var timer *time.Timer
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(every, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if timer == nil {
+			return
+		}
+		for _, t := range tr.threads {
+			const exited, dumped, flags = 1, 3, unix.WEXITED | unix.WNOHANG | unix.WALL // CLD_EXITED to CLD_DUMPED
+			var info unix.Siginfo
+			if t.state != released && unix.Waitid(unix.P_PID, t.TID, &info, flags|unix.WNOWAIT, nil) == nil && exited <= info.Code && info.Code <= dumped {
+				_ = unix.Waitid(unix.P_PID, t.TID, &info, flags, nil)
+			}
+		}
+		timer.Reset(every)
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		timer = nil
+	}
 }

@@ -1,0 +1,146 @@
+package tracee
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// AvoidSignals tells the thread which signals are pending for it, so that running a Batch leaves them alone.
+func (t *Thread) AvoidSignals(pending uint64) {
+	for _, sig := range []unix.Signal{unix.SIGSTKFLT, unix.SIGPWR, unix.SIGURG, unix.SIGWINCH, unix.SIGXFSZ, 63, 62, 61} {
+		if pending&bit(sig) == 0 {
+			t.doorbell = sig
+			return
+		}
+	}
+}
+
+func bit(sig unix.Signal) uint64 { return 1 << (sig - 1) }
+
+// enter points the thread at code of ours, with every signal but the doorbell blocked.
+func (t *Thread) enter(ip uint64, set func(*unix.PtraceRegs)) error {
+	if t.state != stopped {
+		return fmt.Errorf("thread %d: %w", t.TID, ErrGone)
+	}
+	if err := t.addOptions(callOptions); err != nil {
+		return err
+	}
+	if mask := ^bit(t.doorbell); t.blocked != mask {
+		if err := sigmask(unix.PTRACE_SETSIGMASK, t.TID, &mask); err != nil {
+			return err
+		}
+		t.blocked = mask
+	}
+	const userCode, userData, interruptsOn = 0x33, 0x2b, 0x202
+	regs := unix.PtraceRegs{Rip: ip, Orig_rax: ^uint64(0), Cs: userCode, Ss: userData, Eflags: interruptsOn,
+		Rsp: t.Regs.Rsp, Fs_base: t.Regs.Fs_base, Gs_base: t.Regs.Gs_base}
+	set(&regs)
+	return setRegs(t.TID, &regs)
+}
+
+func (t *Thread) resume(request int) error {
+	if _, err := t.Poll(); err != nil { // resuming it from its exit stop would lose track of it
+		return err
+	}
+	if err := ptrace(request, t.TID, 0, 0); err != nil {
+		return err
+	}
+	t.state = running
+	return nil
+}
+
+// absorb deals with a stop that our own code did not ask for.
+func (t *Thread) absorb(status unix.WaitStatus) error {
+	switch sig := status.StopSignal(); {
+	case event(status) != 0:
+	case sig == unix.SIGSTOP || sig == t.doorbell:
+		t.deferred = append(t.deferred, sig)
+	default: // all others are blocked, so this is a fault
+		return fmt.Errorf("thread %d got %v while making calls for us", t.TID, unix.SignalName(sig))
+	}
+	return nil
+}
+
+// Syscall makes one system call in the thread, through the syscall instruction at ip. Prefer a Batch, which costs
+// half as much for any number of calls.
+func (t *Thread) Syscall(ip uint64, nr int, args ...uint64) (uint64, error) {
+	var a [6]uint64
+	copy(a[:], args)
+	result, err := t.syscall(ip, nr, a, false)
+	if errno := errnoOf(result); errno != 0 {
+		return 0, &CallError{Nr: nr, Args: a, Errno: errno}
+	}
+	return result, err
+}
+
+// InterruptedSyscall is like Syscall, but interrupts the call as it begins, and returns rax as the kernel left it.
+func (t *Thread) InterruptedSyscall(ip uint64, nr int, args ...uint64) (uint64, error) {
+	var a [6]uint64
+	copy(a[:], args)
+	return t.syscall(ip, nr, a, true)
+}
+
+func (t *Thread) syscall(ip uint64, nr int, a [6]uint64, interrupt bool) (uint64, error) {
+	err := t.enter(ip, func(r *unix.PtraceRegs) {
+		r.Rax, r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9 = uint64(nr), a[0], a[1], a[2], a[3], a[4], a[5]
+	})
+	if err != nil {
+		return 0, err
+	}
+	for stops := 0; stops < 2; { // entry and exit
+		if interrupt && stops == 1 {
+			_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0) // if it was killed, resume says so
+		}
+		if err := t.resume(unix.PTRACE_SYSCALL); err != nil {
+			return 0, err
+		}
+		status, _, err := t.wait(0)
+		if err != nil {
+			return 0, err
+		}
+		if status.StopSignal() == unix.SIGTRAP|0x80 {
+			stops++
+		} else if err := t.absorb(status); err != nil {
+			return 0, err
+		}
+	}
+	var regs unix.PtraceRegs
+	err = getRegs(t.TID, &regs)
+	return regs.Rax, err
+}
+
+// JobStop stops the thread's process as SIGSTOP does, so that it stays stopped after Detach.
+func (t *Thread) JobStop() error {
+	if err := t.enter(0, func(*unix.PtraceRegs) {}); err != nil { // it never gets as far as running
+		return err
+	}
+	_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(unix.SIGSTOP), 0)
+	for deliver := unix.Signal(0); ; {
+		if err := ptrace(unix.PTRACE_CONT, t.TID, 0, uintptr(deliver)); err != nil {
+			return err
+		}
+		t.state = running
+		status, _, err := t.wait(0)
+		switch {
+		case err != nil:
+			return err
+		case status.StopSignal() != unix.SIGSTOP:
+			deliver, err = 0, t.absorb(status)
+			if err != nil {
+				return err
+			}
+		case event(status) == unix.PTRACE_EVENT_STOP:
+			return nil
+		default:
+			deliver = unix.SIGSTOP
+		}
+	}
+}
+
+func errnoOf(result uint64) unix.Errno {
+	if r := int64(result); r < 0 && r > -4096 {
+		return unix.Errno(-r)
+	}
+	return 0
+}
