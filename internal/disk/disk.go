@@ -16,7 +16,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -52,7 +54,7 @@ func (p *Pool) Attach(ctx context.Context, tree snapshot.Tree, size int64) (*Dis
 	if size < MinSize || size > MaxSize {
 		return nil, fmt.Errorf("disk: size %d is not between %d and %d", size, MinSize, MaxSize)
 	}
-	lower, err := p.config.Files.AttachTree(ctx, tree)
+	lower, err := p.config.Files.AttachLayers(ctx, tree)
 	if err != nil {
 		return nil, err
 	}
@@ -72,14 +74,18 @@ func (d *Disk) mount() error {
 		return err
 	}
 	// Going through a descriptor keeps the host's paths out of the sandbox's /proc/mounts.
-	lower, err := unix.Open(d.lower.Path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	volume, err := unix.Open(filepath.Dir(d.lower.Path), unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	defer closeFD(lower)
+	defer closeFD(volume)
+	var layers []string
+	for _, layer := range append([]string{d.lower.Path}, d.lower.Below...) {
+		layers = append(layers, filepath.Join(fdPath(volume), filepath.Base(layer)))
+	}
 	d.overlay, err = mountDetached("overlay",
 		"source=overlay",
-		"lowerdir="+fdPath(lower),
+		"lowerdir="+strings.Join(layers, ":"),
 		"upperdir="+d.upper.path(upperDir),
 		"workdir="+d.upper.path(workDir),
 		"volatile",        // durability comes from snapshots, so fsync has nothing to do

@@ -22,6 +22,9 @@ func TestRandomGenerations(t *testing.T) {
 			seed := rand.Uint64()
 			t.Log("seed", seed)
 			m := &monkey{rand.New(rand.NewPCG(seed, 0)), newHost(t).attach(snapshot.Tree{}), withXattrs}
+			m.box.write("usr/local/a", "local")
+			m.box.write("usr/a/a", "system")
+			m.box.write("etc/a", "local")
 			for range 60 {
 				for range 1 + m.IntN(40) {
 					m.step()
@@ -79,8 +82,8 @@ func (m *monkey) step() {
 		}
 		return m.box.path(list[m.IntN(len(list))])
 	}
-	// Few names, so that new things often land where old ones are or were.
-	fresh := path.Join(pick(dirs), string(rune('a'+m.IntN(5))))
+	// Few names, so that new things often land where old ones are or were. Some start layers in lazyfs.
+	fresh := path.Join(pick(dirs), []string{"a", "b", "etc", "local", "usr"}[m.IntN(5)])
 	anything := pick(dirs, files, files, others)
 	open := func(name string, flags int, use func(fd int)) {
 		if fd, err := unix.Open(name, flags|unix.O_RDWR|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0o644); err == nil {

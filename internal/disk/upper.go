@@ -41,7 +41,7 @@ func newUpper(dir string, t *template) (*upper, error) {
 	mount, err := mountDetached("ext4", "source="+fdPath(loop),
 		// Nothing here outlives a crash, and most of it is never read or written.
 		"nobarrier", "noauto_da_alloc", "noinit_itable", "no_prefetch_block_bitmaps", "noblock_validity", "nombcache",
-		"errors=remount-ro")
+		"inode_readahead_blks=0", "errors=remount-ro")
 	if err != nil {
 		return nil, err
 	}

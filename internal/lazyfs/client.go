@@ -32,7 +32,7 @@ type share struct {
 	target Target
 	users  int // guarded by Client.mu
 	ready  chan struct{}
-	name   string // name and err are set before ready is closed
+	names  []string // names and err are set before ready is closed
 	err    error
 }
 
@@ -40,6 +40,8 @@ type share struct {
 type Attachment struct {
 	// Path is the directory or file. Only root can open it, but anybody can use it once open.
 	Path string
+	// Below are the other layers, after AttachLayers.
+	Below []string
 
 	client *Client
 	share  *share
@@ -89,16 +91,25 @@ func (c *Client) Close() error {
 
 // AttachTree shows tree as a directory. It reads no chunk.
 func (c *Client) AttachTree(ctx context.Context, tree snapshot.Tree) (*Attachment, error) {
-	v := filesVolume
+	return c.attach(ctx, Target{Volume: volumeFor(tree), Value: string(tree.Marshal())})
+}
+
+// AttachLayers shows a root file system as directories for overlayfs to merge:
+// Path on top, then Below. The lower ones are shared with similar trees.
+func (c *Client) AttachLayers(ctx context.Context, tree snapshot.Tree) (*Attachment, error) {
+	return c.attach(ctx, Target{Volume: volumeFor(tree), Value: string(tree.Marshal()), Layered: true})
+}
+
+func volumeFor(tree snapshot.Tree) volume {
 	if tree.HasXattrs() {
-		v = xattrVolume
+		return xattrVolume
 	}
-	return c.attach(ctx, Target{v, string(tree.Marshal())})
+	return filesVolume
 }
 
 // AttachBlob shows b as a file. Blobs of equal content are one inode. It reads no chunk.
 func (c *Client) AttachBlob(ctx context.Context, b snapshot.Blob) (*Attachment, error) {
-	return c.attach(ctx, Target{memoryVolume, string(b.Marshal())})
+	return c.attach(ctx, Target{Volume: memoryVolume, Value: string(b.Marshal())})
 }
 
 func (c *Client) attach(ctx context.Context, target Target) (*Attachment, error) {
@@ -108,7 +119,7 @@ func (c *Client) attach(ctx context.Context, target Target) (*Attachment, error)
 		s = &share{target: target, ready: make(chan struct{})}
 		c.shares[target] = s
 		go func() {
-			s.err = c.rpc.Call("Control.Attach", target, &s.name)
+			s.err = c.rpc.Call("Control.Attach", target, &s.names)
 			close(s.ready)
 		}()
 	}
@@ -126,7 +137,22 @@ func (c *Client) attach(ctx context.Context, target Target) (*Attachment, error)
 		c.release(s)
 		return nil, fmt.Errorf("lazyfs: attach: %w", err)
 	}
-	return &Attachment{Path: filepath.Join(c.dir, volumes[target.Volume].name, s.name), client: c, share: s}, nil
+	paths := make([]string, len(s.names))
+	for i, name := range s.names {
+		paths[i] = filepath.Join(c.dir, volumes[target.Volume].name, name)
+	}
+	return &Attachment{Path: paths[0], Below: paths[1:], client: c, share: s}, nil
+}
+
+// Touched returns the first few megabytes that were read of the attachment, by
+// anybody, leaving out long runs and what the page cache had. A blob has at most
+// one hint, whose Memory is for the caller to set.
+func (a *Attachment) Touched(ctx context.Context) ([]snapshot.Hint, error) {
+	hints := new([]snapshot.Hint)
+	if err := a.client.call(ctx, "Control.Touched", a.share.target, hints); err != nil {
+		return nil, err
+	}
+	return *hints, nil
 }
 
 // Close may be called again, and does not wait. Kill whatever uses the files first.

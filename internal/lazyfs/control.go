@@ -2,6 +2,7 @@ package lazyfs
 
 import (
 	"github.com/forkyard/forkyard/internal/cache"
+	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
 // Stats are the server's counters since it started, and its present size.
@@ -15,8 +16,9 @@ type Stats struct {
 // Target names a tree or a blob with its locations. Like Errand, it is
 // exported only for net/rpc: both ends are the same binary.
 type Target struct {
-	Volume volume
-	Value  string
+	Volume  volume
+	Value   string
+	Layered bool
 }
 
 // Stuck is a Failure on the wire.
@@ -30,13 +32,18 @@ type Stuck struct {
 // controller has the methods that a Client calls.
 type controller struct{ *server }
 
-func (c *controller) Attach(target Target, name *string) (err error) {
-	*name, err = c.volumes[target.Volume].attach(target.Value)
+func (c *controller) Attach(target Target, names *[]string) (err error) {
+	*names, err = c.volumes[target.Volume].attach(target)
 	return err
 }
 
 func (c *controller) Detach(target Target, _ *struct{}) error {
-	c.volumes[target.Volume].detach(target.Value)
+	c.volumes[target.Volume].detach(target)
+	return nil
+}
+
+func (c *controller) Touched(target Target, hints *[]snapshot.Hint) error {
+	*hints = c.volumes[target.Volume].hints(target)
 	return nil
 }
 
@@ -59,7 +66,7 @@ func (c *controller) Stats(_ struct{}, stats *Stats) error {
 	}
 	for _, fs := range c.volumes {
 		fs.mu.Lock()
-		stats.Attachments += len(fs.byValue)
+		stats.Attachments += len(fs.byTarget)
 		stats.Nodes += len(fs.nodes)
 		fs.mu.Unlock()
 	}

@@ -17,18 +17,6 @@ import (
 // forever is how many seconds the kernel may cache an answer.
 const forever = 1 << 30
 
-// topEntry returns what an attachment's name stands for.
-func topEntry(v volume, value []byte) (snapshot.Entry, error) {
-	epoch := time.Unix(0, 0)
-	e := snapshot.Entry{Nlink: 1, Atime: epoch, Mtime: epoch, Ctime: epoch}
-	if v == memoryVolume {
-		e.Mode = unix.S_IFREG | 0o444
-		return e, e.Data.Unmarshal(value)
-	}
-	e.Mode = unix.S_IFDIR | 0o755
-	return e, e.Dir.Unmarshal(value)
-}
-
 // recordKey identifies all that can be seen of a file, apart from its name.
 func recordKey(e *snapshot.Entry) chunk.Hash {
 	b := make([]byte, 0, 256)

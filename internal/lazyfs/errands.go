@@ -7,7 +7,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -48,13 +47,7 @@ func (fs *filesystem) noteLookupLocked(n *node, size int) {
 	if n.dir.misses++; n.dir.misses != 2+size/namesPerLookup || size < 2*n.dir.misses {
 		return
 	}
-	var names []string
-	for ; n != nil; n = fs.nodes[n.dir.parent] {
-		names = append(names, n.dir.name)
-	}
-	names = append(names, volumes[fs.volume].name)
-	slices.Reverse(names)
-	fs.offer(Errand{List: path.Join(names...)})
+	fs.offer(Errand{List: path.Join(volumes[fs.volume].name, n.dir.owner.name, n.dir.path())})
 }
 
 // offer sends an errand that may be dropped.

@@ -203,3 +203,37 @@ func TestStrangersCanOnlyUseWhatTheyAreHanded(t *testing.T) {
 		t.Error("a stranger opened a file by name")
 	}
 }
+
+func TestSimilarTreesShareLayers(t *testing.T) {
+	env := lazyfstest.Start(t)
+	dir := func(name string, entries ...snapshot.Entry) snapshot.Entry {
+		return snapshot.Entry{Name: name, Mode: unix.S_IFDIR | 0o755, Dir: must(snapshot.WriteDir(t.Context(), env.Sink, entries))}
+	}
+	data := random(100)
+	bin := dir("bin", file(t, env.Sink, "sh", 20, data))
+	task := func(ino uint64) *lazyfs.Attachment {
+		root := dir("", dir("usr", bin, dir("local", file(t, env.Sink, "package", ino, nil))))
+		return must(env.Files.AttachLayers(t.Context(), root.Dir))
+	}
+	one, two := task(21), task(22)
+	if one.Below[0] == two.Below[0] || one.Below[1] != two.Below[1] {
+		t.Fatalf("got %v and %v", one.Below, two.Below)
+	}
+	must(0, errors.Join(one.Close(), env.Files.Evict(t.Context(), cache.Eviction{})))
+	expect(t, two.Below[1]+"/usr/bin/sh", data)
+}
+
+func TestTouched(t *testing.T) {
+	env := lazyfstest.Start(t)
+	sub := must(snapshot.WriteDir(t.Context(), env.Sink, []snapshot.Entry{
+		file(t, env.Sink, "read", 20, random(8<<20)), file(t, env.Sink, "unread", 21, random(100)),
+	}))
+	a := attach(t, env, env.Sink, snapshot.Entry{Name: "dir", Mode: unix.S_IFDIR, Dir: sub})
+	f := must(os.Open(a.Path + "/dir/read"))
+	defer f.Close()
+	must(f.ReadAt(make([]byte, 10), 5<<20))
+	hints := must(a.Touched(t.Context()))
+	if len(hints) != 1 || hints[0].Path != "dir/read" || hints[0].Ranges[0].Offset != 5<<20 {
+		t.Errorf("got %+v", hints)
+	}
+}

@@ -2,21 +2,16 @@ package lazyfs
 
 import (
 	"container/list"
+	"path"
 	"slices"
-	"strconv"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/chunk"
 	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
-
-// keptClosed is how many closed attachments of each volume keep their dentries,
-// and so their page cache, in case they are attached again.
-var keptClosed = [volumeCount]int{memoryVolume: 4096, filesVolume: 128, xattrVolume: 32}
 
 // filesystem is the server's side of one volume. It holds no file's attributes,
 // only where to find them, so that its size is a few words for each file seen.
@@ -26,30 +21,23 @@ type filesystem struct {
 	volume volume
 	kernel *fuse.Server
 
-	mu      sync.Mutex // guards all below and all that they point to; never held over I/O
-	lastID  uint64
-	nodes   map[uint64]*node
-	files   map[chunk.Hash]*node // by recordKey
-	dirs    map[dirKey]*node
-	shared  map[pack.Ref]*listing
-	byValue map[string]*attachment
-	byName  map[string]*attachment
-	closed  list.List // of *attachment, oldest first
-}
-
-type attachment struct {
-	name, value string
-	users       int
-	closed      *list.Element // set while users is zero
-	top         *listing      // has the one entry that name shows
-	listings    map[*listing]struct{}
+	mu       sync.Mutex // guards all below and all that they point to; never held over I/O
+	lastID   uint64
+	nodes    map[uint64]*node
+	files    map[chunk.Hash]*node // by recordKey
+	dirs     map[dirKey]*node
+	shared   map[pack.Ref]*listing
+	byTarget map[Target]*attachment
+	byName   map[string]*attachment
+	closed   list.List // of *attachment, oldest first
 }
 
 // A listing is a directory as stored at one location. Any attachment that has
 // it holds all packs beneath it, so all of them share this record.
 type listing struct {
 	tree   snapshot.Tree
-	fixed  []snapshot.Entry // in place of tree, for an attachment's top
+	fixed  []snapshot.Entry    // in place of tree, if the server has made it up
+	madeUp map[string]*listing // the subdirectories that are made up too
 	owners []*attachment
 	files  map[string]*node // those shown so far; kept while the kernel has the directory
 }
@@ -78,7 +66,9 @@ type node struct {
 
 type directory struct {
 	parent  uint64
+	up      *directory // nil at the top
 	name    string
+	madeUp  *listing // shown in place of its entry's tree
 	owner   *attachment
 	listing *listing // nil until first used
 	misses  int      // lookups of single names
@@ -94,88 +84,19 @@ func newFilesystem(s *server, v volume) *filesystem {
 		files:         make(map[chunk.Hash]*node),
 		dirs:          make(map[dirKey]*node),
 		shared:        make(map[pack.Ref]*listing),
-		byValue:       make(map[string]*attachment),
+		byTarget:      make(map[Target]*attachment),
 		byName:        make(map[string]*attachment),
 	}
 }
 
-func (fs *filesystem) attach(value string) (name string, err error) {
-	entry, err := topEntry(fs.volume, []byte(value))
-	if err != nil {
-		return "", err
-	}
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	a := fs.byValue[value]
-	if a == nil {
-		fs.lastID++
-		entry.Name = strconv.FormatUint(fs.lastID, 10)
-		a = &attachment{
-			name:     entry.Name,
-			value:    value,
-			top:      &listing{fixed: []snapshot.Entry{entry}},
-			listings: make(map[*listing]struct{}),
-		}
-		a.own(a.top)
-		fs.byValue[value], fs.byName[a.name] = a, a
-	} else if a.closed != nil {
-		fs.closed.Remove(a.closed)
-		a.closed = nil
-	}
-	a.users++
-	return a.name, nil
-}
-
-func (fs *filesystem) detach(value string) {
-	fs.mu.Lock()
-	a := fs.byValue[value]
-	if a.users--; a.users == 0 {
-		a.closed = fs.closed.PushBack(a)
-	}
-	fs.mu.Unlock()
-	fs.trim(keptClosed[fs.volume])
-}
-
-// trim drops all but the newest keep of the closed attachments.
-func (fs *filesystem) trim(keep int) {
+// path returns d's path within its attachment.
+func (d *directory) path() string {
 	var names []string
-	fs.mu.Lock()
-	for fs.closed.Len() > keep {
-		a := fs.closed.Remove(fs.closed.Front()).(*attachment)
-		fs.dropLocked(a)
-		names = append(names, a.name)
+	for ; d.up != nil; d = d.up {
+		names = append(names, d.name)
 	}
-	fs.mu.Unlock()
-	for _, name := range names {
-		// This fails only if the kernel has dropped the name by itself.
-		fs.kernel.EntryNotify(fuse.FUSE_ROOT_ID, name)
-	}
-}
-
-func (fs *filesystem) dropLocked(a *attachment) {
-	delete(fs.byValue, a.value)
-	delete(fs.byName, a.name)
-	for l := range a.listings {
-		l.owners = slices.DeleteFunc(l.owners, func(o *attachment) bool { return o == a })
-		if len(l.owners) > 0 {
-			continue
-		}
-		if l.fixed == nil {
-			delete(fs.shared, l.tree.Ref())
-		}
-		for _, n := range l.files {
-			n.sources = slices.DeleteFunc(n.sources, func(s source) bool { return s.listing == l })
-			fs.reapLocked(n)
-		}
-	}
-	a.listings = nil
-}
-
-func (a *attachment) own(l *listing) {
-	if _, ok := a.listings[l]; !ok {
-		a.listings[l] = struct{}{}
-		l.owners = append(l.owners, a)
-	}
+	slices.Reverse(names)
+	return path.Join(names...)
 }
 
 func (l *listing) open() bool {
@@ -184,23 +105,30 @@ func (l *listing) open() bool {
 
 // bindLocked gives d, whose contents are tree, its listing. d's owner must be open.
 func (fs *filesystem) bindLocked(d *directory, tree snapshot.Tree) {
-	if d.listing == nil {
-		if d.listing = fs.shared[tree.Ref()]; d.listing == nil {
-			d.listing = &listing{tree: tree}
-			fs.shared[tree.Ref()] = d.listing
-		}
-		d.owner.own(d.listing)
+	if d.listing != nil {
+		return
 	}
+	if d.listing = d.madeUp; d.listing == nil {
+		d.listing = fs.shared[tree.Ref()]
+	}
+	if d.listing == nil {
+		d.listing = &listing{tree: tree}
+		fs.shared[tree.Ref()] = d.listing
+	}
+	d.owner.own(d.listing, d)
 }
 
 // showLocked returns the node for entry, which src names, and counts one lookup.
 // owner must be open.
 func (fs *filesystem) showLocked(owner *attachment, parent uint64, src source, entry *snapshot.Entry) *node {
 	var n *node
-	if entry.Mode&unix.S_IFMT == unix.S_IFDIR {
+	if isDir(entry) {
 		if n = fs.dirs[dirKey{parent, src}]; n == nil {
 			n = fs.newNodeLocked()
-			n.dir, n.sources = &directory{parent: parent, name: entry.Name, owner: owner}, []source{src}
+			n.dir, n.sources = &directory{parent: parent, name: entry.Name, owner: owner, madeUp: src.listing.madeUp[entry.Name]}, []source{src}
+			if above := fs.nodes[parent]; above != nil {
+				n.dir.up = above.dir
+			}
 			fs.dirs[dirKey{parent, src}] = n
 		}
 	} else if n = src.listing.files[entry.Name]; n == nil {

@@ -99,9 +99,11 @@ var errClosed = errors.New("attachment is closed")
 
 // serveDir calls use, with fs.mu held, on the entries of the directory that req is about.
 func (fs *filesystem) serveDir(req *fuse.InHeader, use func(*node, []snapshot.Entry)) fuse.Status {
-	return fs.serve(req, func(ctx context.Context, n *node, e *snapshot.Entry) error {
-		entries, err := fs.readDir(ctx, e.Dir)
-		if err != nil {
+	return fs.serve(req, func(ctx context.Context, n *node, e *snapshot.Entry) (err error) {
+		var entries []snapshot.Entry
+		if n.dir.madeUp != nil {
+			entries = n.dir.madeUp.fixed
+		} else if entries, err = fs.readDir(ctx, e.Dir); err != nil {
 			return err
 		}
 		fs.mu.Lock()
@@ -164,7 +166,7 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 	buf = buf[:in.Size]
 	var length int
 	status := fs.serve(&in.InHeader, func(ctx context.Context, n *node, e *snapshot.Entry) (err error) {
-		fs.readAhead(n, e.Data, int64(in.Offset), int64(in.Size))
+		fs.noteRead(n, e, snapshot.Range{Offset: int64(in.Offset), Length: int64(in.Size)})
 		length, err = e.Data.ReadAt(ctx, fs.chunks, buf, int64(in.Offset))
 		// A short answer would make the kernel fill in zeros, so only the file's true end may give one.
 		if errors.Is(err, io.EOF) && int64(in.Offset)+int64(length) >= e.Data.Size() {

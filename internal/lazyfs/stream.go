@@ -44,15 +44,20 @@ func (s *stream) advance(off, n int64) snapshot.Range {
 	return snapshot.Range{Offset: from, Length: s.fetched - from}
 }
 
-func (fs *filesystem) readAhead(n *node, data snapshot.Blob, off, length int64) {
-	if data.Size() <= streamAfter {
-		return
-	}
+// noteRead learns from a read of n, whose entry is e.
+func (fs *filesystem) noteRead(n *node, e *snapshot.Entry, r snapshot.Range) {
+	var ahead snapshot.Range
+	data := e.Data
 	fs.mu.Lock()
-	if n.stream == nil {
-		n.stream = new(stream)
+	if data.Size() > streamAfter {
+		if n.stream == nil {
+			n.stream = new(stream)
+		}
+		ahead = n.stream.advance(r.Offset, r.Length)
 	}
-	ahead := n.stream.advance(off, length)
+	if n.stream == nil || n.stream.length < streamAfter {
+		fs.noteReadLocked(n, e.Name, r)
+	}
 	fs.mu.Unlock()
 	if ahead.Length == 0 || ahead.Offset >= data.Size() {
 		return

@@ -1,0 +1,163 @@
+package lazyfs
+
+import (
+	"container/list"
+	"slices"
+	"strconv"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+// keptClosed is how many closed attachments of each volume keep their dentries,
+// and so their page cache, in case they are attached again.
+var keptClosed = [volumeCount]int{memoryVolume: 4096, filesVolume: 256, xattrVolume: 64}
+
+// An attachment is a name in a volume's root. It is open while it has users.
+type attachment struct {
+	target Target
+	name   string
+	users  int
+	closed *list.Element // set while users is zero
+	top    *listing      // has the one entry that name shows
+	// below are its shared layers, which count it as a user while it is open.
+	// They close after it, so they are also dropped after it.
+	below    []*attachment
+	listings map[*listing]*directory // with one directory that has shown each
+	touched  workingSet
+}
+
+// attach counts a user of target, and returns the names of its layers from the top down.
+func (fs *filesystem) attach(target Target) ([]string, error) {
+	fs.mu.Lock()
+	if a := fs.byTarget[target]; a != nil {
+		defer fs.mu.Unlock()
+		return fs.openLocked(a), nil
+	}
+	fs.mu.Unlock()
+
+	top, err := madeUp(""), error(nil)
+	if fs.volume == memoryVolume {
+		top.Mode = unix.S_IFREG | 0o444
+		err = top.Data.Unmarshal([]byte(target.Value))
+	} else {
+		err = top.Dir.Unmarshal([]byte(target.Value))
+	}
+	if err != nil {
+		return nil, err
+	}
+	var views []view
+	if target.Layered {
+		views = fs.cut(top.Dir)
+	}
+
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	a := fs.byTarget[target]
+	if a == nil && views == nil {
+		a = fs.addLocked(target, top, nil)
+	} else if a == nil {
+		a = fs.addLocked(target, top, views[ownLayer].listing)
+		for _, v := range views[ownLayer+1:] {
+			shared := Target{Volume: fs.volume, Value: v.key}
+			if fs.byTarget[shared] == nil {
+				fs.addLocked(shared, madeUp(""), v.listing)
+			}
+			a.below = append(a.below, fs.byTarget[shared])
+		}
+	}
+	return fs.openLocked(a), nil
+}
+
+// addLocked makes an attachment that shows top, with the contents of a view if there is one.
+func (fs *filesystem) addLocked(target Target, top snapshot.Entry, contents *listing) *attachment {
+	fs.lastID++
+	top.Name = strconv.FormatUint(fs.lastID, 10)
+	a := &attachment{
+		target:   target,
+		name:     top.Name,
+		top:      &listing{fixed: []snapshot.Entry{top}, madeUp: map[string]*listing{top.Name: contents}},
+		listings: make(map[*listing]*directory),
+	}
+	a.own(a.top, nil)
+	fs.byTarget[target], fs.byName[a.name] = a, a
+	return a
+}
+
+func (fs *filesystem) openLocked(a *attachment) (names []string) {
+	if a.users++; a.users == 1 {
+		if a.closed != nil {
+			fs.closed.Remove(a.closed)
+			a.closed = nil
+		}
+		for _, layer := range a.below {
+			fs.openLocked(layer)
+		}
+	}
+	names = append(names, a.name)
+	for _, layer := range a.below {
+		names = append(names, layer.name)
+	}
+	return names
+}
+
+func (fs *filesystem) detach(target Target) {
+	fs.mu.Lock()
+	fs.closeLocked(fs.byTarget[target])
+	fs.mu.Unlock()
+	fs.trim(keptClosed[fs.volume])
+}
+
+func (fs *filesystem) closeLocked(a *attachment) {
+	if a.users--; a.users == 0 {
+		a.closed = fs.closed.PushBack(a)
+		for _, layer := range a.below {
+			fs.closeLocked(layer)
+		}
+	}
+}
+
+// trim drops all but the newest keep of the closed attachments.
+func (fs *filesystem) trim(keep int) {
+	var names []string
+	fs.mu.Lock()
+	for fs.closed.Len() > keep {
+		a := fs.closed.Remove(fs.closed.Front()).(*attachment)
+		fs.dropLocked(a)
+		names = append(names, a.name)
+	}
+	fs.mu.Unlock()
+	for _, name := range names {
+		// This fails only if the kernel has dropped the name by itself.
+		fs.kernel.EntryNotify(fuse.FUSE_ROOT_ID, name)
+	}
+}
+
+func (fs *filesystem) dropLocked(a *attachment) {
+	delete(fs.byTarget, a.target)
+	delete(fs.byName, a.name)
+	for l := range a.listings {
+		l.owners = slices.DeleteFunc(l.owners, func(o *attachment) bool { return o == a })
+		if len(l.owners) > 0 {
+			continue
+		}
+		if fs.shared[l.tree.Ref()] == l {
+			delete(fs.shared, l.tree.Ref())
+		}
+		for _, n := range l.files {
+			n.sources = slices.DeleteFunc(n.sources, func(s source) bool { return s.listing == l })
+			fs.reapLocked(n)
+		}
+	}
+	a.listings = nil
+}
+
+// own notes that a has l, which it shows as d.
+func (a *attachment) own(l *listing, d *directory) {
+	if _, ok := a.listings[l]; !ok {
+		a.listings[l] = d
+		l.owners = append(l.owners, a)
+	}
+}

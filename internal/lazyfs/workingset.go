@@ -1,0 +1,68 @@
+package lazyfs
+
+import (
+	"path"
+
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+// A working set is fetched beside what a resume is waiting for, so it must stay small.
+var workingSetBytes = [volumeCount]int64{memoryVolume: 4 << 20, filesVolume: 1 << 20, xattrVolume: 1 << 20}
+
+// workingSet is the first reads of an attachment's files that missed the page cache.
+type workingSet struct {
+	reads []read
+	bytes int64
+}
+
+type read struct {
+	dir  *directory // nil for a blob
+	name string
+	snapshot.Range
+}
+
+// noteReadLocked adds a read of n to the working sets that have room. It cannot
+// tell whose read it is, so relatives learn from each other.
+func (fs *filesystem) noteReadLocked(n *node, name string, r snapshot.Range) {
+	for _, src := range n.sources {
+		if src.listing.fixed == nil && src.listing.files[name] != n {
+			continue // it has another name there
+		}
+		for _, a := range src.listing.owners {
+			if set := &a.touched; a.users > 0 && set.bytes < workingSetBytes[fs.volume] {
+				set.reads = append(set.reads, read{a.listings[src.listing], name, r})
+				set.bytes += max(r.Length, snapshot.PageSize)
+			}
+		}
+	}
+}
+
+// hints returns target's working set. It leaves out the system layer, which every host has.
+func (fs *filesystem) hints(target Target) []snapshot.Hint {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	a := fs.byTarget[target]
+	if a == nil {
+		return nil
+	}
+	sets := []workingSet{a.touched}
+	if a.below != nil {
+		sets = append(sets, a.below[localLayer-1].touched)
+	}
+	var hints []snapshot.Hint
+	index := make(map[string]int)
+	for _, set := range sets {
+		for _, r := range set.reads {
+			var name string
+			if r.dir != nil {
+				name = path.Join(r.dir.path(), r.name)
+			}
+			if _, ok := index[name]; !ok {
+				index[name] = len(hints)
+				hints = append(hints, snapshot.Hint{Path: name})
+			}
+			hints[index[name]].Ranges = append(hints[index[name]].Ranges, r.Range)
+		}
+	}
+	return hints
+}
