@@ -80,6 +80,9 @@ func defaultOptions(k socketKind) ([]*Option, error) {
 	var options []*Option
 	for _, group := range optionNames {
 		for _, name := range group.names {
+			if k.kind == unix.SOCK_STREAM && group.level == unix.SOL_IP && name == unix.IP_MULTICAST_TTL {
+				continue // accept fills it in, and a stream can neither set nor use it
+			}
 			value := make([]byte, 16)
 			if n, err := getsockopt(fd, group.level, name, value); err == nil {
 				options = append(options, &Option{Level: int32(group.level), Name: int32(name), Value: value[:n]})
