@@ -46,17 +46,18 @@ type Restorer struct {
 
 // NewRestorer prepares to restore a State under an init that has no children.
 func NewRestorer(ctx context.Context, state *State, blobs []snapshot.Blob, reader snapshot.Reader, initPID int) *Restorer {
-	return &Restorer{ctx: ctx, state: state, blobs: blobs, reader: reader, initPID: initPID, ids: idMap{pid: initPID},
+	r := &Restorer{ctx: ctx, state: state, blobs: blobs, reader: reader, initPID: initPID, ids: idMap{pid: initPID},
 		batch: new(tracee.Batch), tables: map[int32]*Table{}}
+	for _, table := range state.GetTables() {
+		r.tables[table.Pid] = table
+	}
+	return r
 }
 
 // Begin checks the State and makes what must exist before any process does.
 func (r *Restorer) Begin(init Task) error {
 	if err := validate(r.state, len(r.blobs)); err != nil {
 		return err
-	}
-	for _, table := range r.state.Tables {
-		r.tables[table.Pid] = table
 	}
 	open, err := tracee.ListNumbers(r.initPID, "fd")
 	if err != nil {

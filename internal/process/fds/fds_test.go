@@ -1,0 +1,80 @@
+package fds_test
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+func TestSandboxes(t *testing.T) {
+	y := newYard(t)
+	run := func(name string, test func(*testing.T, box)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, y.start(t, y.root))
+		})
+	}
+	for name := range strings.FieldsSeq(y.start(t, y.root).sh("python3 /guest/guest.py")) {
+		run(name, func(t *testing.T, b box) { testCase(t, b, name) })
+	}
+	run("outside connection", testOutsideConnection)
+	run("postgres", testPostgres)
+	run("redis", testRedis)
+	run("tmux and vim", testTmux)
+}
+
+// testCase runs a case of testdata/guest.py. It must pass in the sandbox that was captured, and in its descendant.
+func testCase(t *testing.T, b box, name string) {
+	command := b.background("python3 /guest/guest.py " + name + " || mkdir -p /tmp/ready")
+	b.await("test -e /tmp/ready")
+	survivors := map[string]box{"original": b}
+	if strings.Contains(name, "refuses_") {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := b.Snapshot(ctx); api.KindOf(err) != api.Uncapturable {
+			t.Errorf("snapshot gave %v", err)
+		}
+	} else {
+		survivors["descendant"] = b.descendant()
+	}
+	for which, b := range survivors {
+		b.sh("mkdir /tmp/go")
+		if got := b.wait(command); got != "passed" {
+			t.Errorf("in the %s:\n%s", which, got)
+		}
+	}
+}
+
+func testOutsideConnection(t *testing.T, b box) {
+	command := b.background(`python3 -c '
+import os, socket, time
+server = socket.create_server(("", 8000))
+os.mkdir("/tmp/listening")
+s = server.accept()[0]
+s.recv(1, socket.MSG_PEEK)
+os.mkdir("/tmp/ready")
+while not os.path.exists("/tmp/go"): time.sleep(0.01)
+print(s.recv(9))
+try: s.send(b"reply")
+except ConnectionResetError: print("reset")'`)
+	b.await("test -e /tmp/listening")
+	conn, err := b.Dial(t.Context(), 8000)
+	check(t, err)
+	defer conn.Close()
+	_, err = conn.Write([]byte("hello"))
+	check(t, err)
+	b.await("test -e /tmp/ready")
+	for b, want := range map[box]string{b.descendant(): "b'hello'\nreset", b: "b'hello'"} {
+		b.sh("mkdir /tmp/go")
+		if got := b.wait(command); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	if reply, err := io.ReadAll(conn); string(reply) != "reply" {
+		t.Errorf("the original's client got %q, %v", reply, err)
+	}
+}

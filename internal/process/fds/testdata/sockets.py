@@ -1,0 +1,266 @@
+"""Unix, TCP, UDP and netlink sockets."""
+
+import errno
+import os
+import select
+import socket
+import struct
+import time
+from socket import AF_INET, AF_INET6, AF_UNIX, SHUT_WR, SOCK_DGRAM, SOCK_SEQPACKET, SOL_SOCKET
+
+from common import child, events, fails, same, write
+
+
+def bound(family, address, kind=socket.SOCK_STREAM):
+    s = socket.socket(family, kind)
+    s.bind(address)
+    return s
+
+
+def listener(family=AF_INET, address=("127.0.0.1", 0), backlog=9):
+    s = bound(family, address)
+    s.listen(backlog)
+    return s
+
+
+def dial(server, address=None):
+    s = socket.socket(server.family)
+    s.connect(address or server.getsockname())
+    return s
+
+
+def connection(server):
+    return dial(server), server.accept()[0]
+
+
+def stuff(s):
+    """Sends until both buffers are full."""
+    s.setblocking(False)
+    sent = []
+    while select.select([], [s], [], 0.05)[1]:
+        data = os.urandom(50_000)
+        sent.append(data[: s.send(data)])
+    s.setblocking(True)
+    return b"".join(sent)
+
+
+def rest(s):
+    return s.makefile("rb").read()
+
+
+def peer(s):
+    return struct.unpack("3i", s.getsockopt(SOL_SOCKET, socket.SO_PEERCRED, 12))
+
+
+def keeps_unix_pairs():
+    (a, b), (left, gone), (reset, rude) = (socket.socketpair() for _ in range(3))
+    data = stuff(a)
+    a.shutdown(SHUT_WR)
+    gone.send(b"bye")
+    gone.close()
+    reset.send(b"unread")
+    rude.close()
+    pairs = [socket.socketpair(type=kind) for kind in (SOCK_DGRAM, SOCK_SEQPACKET)]
+    for sender, _ in pairs:
+        for n in range(30):
+            sender.send(bytes(n + 1))
+    yield
+    same((rest(b), rest(left), peer(a)[0]), (data, b"bye", os.getpid()))
+    b.send(b"back")
+    same(a.recv(9), b"back")
+    fails(errno.EPIPE, left.send, b"x")
+    fails(errno.ECONNRESET, reset.recv, 1)
+    for _, receiver in pairs:
+        same([len(receiver.recv(99)) for _ in range(30)], list(range(1, 31)))
+        same(events(receiver) & select.POLLIN, 0)
+
+
+def keeps_descriptors_in_flight():
+    (a, b), (c, d), (pipe, filler) = socket.socketpair(), socket.socketpair(), os.pipe()
+    os.write(filler, b"deep")
+    socket.send_fds(c, [b"inner"], [pipe])
+    write("file", b"shared")
+    file = os.open("file", os.O_RDONLY)
+    a.send(b"plain")
+    socket.send_fds(a, [b"outer"], [d.fileno(), file])
+    a.send(b"after")
+    d.close()
+    os.close(pipe)
+    yield
+    same(socket.recv_fds(b, 5, 9)[:2], (b"plain", []))
+    data, (inner, copy), _, _ = socket.recv_fds(b, 99, 9)
+    same((data, b.recv(99), os.read(copy, 3), os.read(file, 3)), (b"outer", b"after", b"sha", b"red"))
+    same(os.read(socket.recv_fds(socket.socket(fileno=inner), 99, 9)[1][0], 9), b"deep")
+
+
+def keeps_unix_names():
+    os.mkdir("dir")
+    names = ["/tmp/case/absolute", "dir/../relative", b"\0abstract", "moved", "unlinked"]
+    servers = [listener(AF_UNIX, name) for name in names]
+    os.chmod("absolute", 0o707)
+    pairs = [connection(server) for server in servers]
+    waiting = [dial(server) for server in servers]
+    os.rename("moved", "dir/here")
+    os.unlink("unlinked")
+    write("unlinked", b"not a socket")
+    times = [os.stat(path).st_mtime_ns for path in (".", "/", "dir", "absolute")]
+
+    def other_user():
+        os.setresgid(34, 34, 34)
+        os.setresuid(12, 12, 12)
+        _kept = dial(servers[0])
+        yield
+
+    finish = child(other_user())
+    servers[0].accept()
+    waiting[0], stranger = dial(servers[0]), servers[0].accept()[0]
+    yield
+    same([os.stat(path).st_mtime_ns for path in (".", "/", "dir", "absolute")], times)
+    same((os.stat("absolute").st_mode & 0o777, open("unlinked").read()), (0o707, "not a socket"))
+    same(sorted(os.listdir()), ["absolute", "dir", "relative", "unlinked"])
+    same(peer(stranger), (finish.pid, 12, 34))
+    finish()
+    for name, server, (client, accepted), early in zip(names, servers, pairs, waiting, strict=True):
+        same((server.getsockname(), accepted.getsockname(), client.getpeername()), (name,) * 3)
+        client.send(b"a")
+        early.send(b"b")
+        same((accepted.recv(9), server.accept()[0].recv(9), peer(client)[0]), (b"a", b"b", os.getpid()))
+    for server, path in zip(servers, [*names[:3], "dir/here"], strict=False):
+        dial(server, path).send(b"c")
+        same(server.accept()[0].recv(9), b"c")
+
+
+def keeps_unix_datagrams():
+    server, named, gone = (bound(AF_UNIX, name, SOCK_DGRAM) for name in ("server", "named", "gone"))
+    server.setsockopt(SOL_SOCKET, socket.SO_PASSCRED, 1)
+    client = socket.socket(AF_UNIX, SOCK_DGRAM)
+    client.connect("server")
+    for sender in named, client, gone:
+        sender.sendto(bytes(5000), "server")
+    gone.close()
+    yield
+    client.send(bytes(5000))
+    for name in "named", None, "gone", None:
+        data, control, _, sender = server.recvmsg(9999, 99)
+        same((len(data), sender, control[0][2]), (5000, name, struct.pack("3i", os.getpid(), 0, 0)))
+
+
+def refuses_data_for_unaccepted_unix_connection():
+    server = listener(AF_UNIX, "server")
+    client = dial(server)
+    client.send(b"early")
+    yield
+    same(server.accept()[0].recv(9), b"early")
+
+
+def keeps_tcp_connections():
+    servers = [listener(), listener(AF_INET6, ("::1", 0)), listener(AF_INET6, ("::", 0))]
+    pairs = [connection(server) for server in servers[:2]]
+    pairs.append((dial(servers[0], ("127.0.0.1", servers[2].getsockname()[1])), servers[2].accept()[0]))
+    options = [(socket.SOL_TCP, socket.TCP_NODELAY), (SOL_SOCKET, socket.SO_REUSEADDR), (SOL_SOCKET, socket.SO_KEEPALIVE)]
+    for a, b in pairs:
+        a.send(b"ping")
+        b.send(b"pong")
+        for option in options:
+            a.setsockopt(*option, 1)
+    names = [(s.getsockname(), s.getpeername()) for pair in pairs for s in pair]
+    idle, fresh = bound(AF_INET, ("127.0.0.1", 4321)), socket.socket()
+    yield
+    same([(s.getsockname(), s.getpeername()) for pair in pairs for s in pair], names)
+    for a, b in pairs:
+        same([s.getsockopt(*option) for s in (a, b) for option in options], [1, 1, 1, 0, 0, 0])
+        same((b.recv(9), a.recv(9)), (b"ping", b"pong"))
+        data = stuff(a)
+        a.close()
+        same(rest(b), data)
+    connection(servers[1])
+    idle.listen()
+    fresh.connect(("127.0.0.1", 4321))
+
+
+def keeps_tcp_backlog():
+    server = listener()
+    (a, b), (closed, reader) = connection(server), connection(server)
+    there, back, orphaned = stuff(a), stuff(b), stuff(closed)
+    a.shutdown(SHUT_WR)
+    closed.close()
+    server.close()
+    yield
+    same((rest(b), rest(reader)), (there, orphaned))
+    b.close()
+    same(rest(a), back)
+
+
+def keeps_tcp_endings():
+    server = listener()
+    (half, open_end), (done, also_done), (reset, rude), (left, gone) = (connection(server) for _ in range(4))
+    for s in half, done, also_done, gone:
+        s.send(b"last")
+        s.shutdown(SHUT_WR)
+    gone.close()
+    rude.send(b"last")
+    reset.send(b"unread")
+    rude.close()
+    refused = socket.socket()
+    refused.setblocking(False)
+    refused.connect_ex(("127.0.0.1", 9))
+    time.sleep(0.05)
+    everything = half, open_end, done, also_done, reset, left, refused
+    before = [events(s) for s in everything]
+    yield
+    same([events(s) for s in everything], before)
+    same([rest(s) for s in (open_end, done, also_done, left)], [b"last"] * 4)
+    open_end.send(b"reply")
+    same((half.recv(9), reset.recv(9)), (b"reply", b"last"))
+    fails(errno.ECONNRESET, reset.recv, 9)
+    fails(errno.EPIPE, half.send, b"x")
+    same(refused.getsockopt(SOL_SOCKET, socket.SO_ERROR), errno.ECONNREFUSED)
+
+
+def keeps_unaccepted_tcp_connections():
+    server = listener(backlog=4)
+    quiet, talker, finished, gone = clients = [dial(server) for _ in range(4)]
+    names = [client.getsockname() for client in clients]
+    data = stuff(talker)
+    finished.send(b"finished")
+    finished.shutdown(SHUT_WR)
+    gone.send(b"gone")
+    gone.close()
+    yield
+    accepted = [server.accept() for _ in clients]
+    same(([name for _, name in accepted], events(server), events(quiet)), (names, 0, select.POLLOUT))
+    for s in quiet, talker:
+        s.shutdown(SHUT_WR)
+    same([rest(s) for s, _ in accepted], [b"", data, b"finished", b"gone"])
+    accepted[2][0].send(b"reply")
+    same(finished.recv(9), b"reply")
+
+
+def keeps_udp():
+    cases = []
+    for family, any_address, loopback in (AF_INET, "0.0.0.0", "127.0.0.1"), (AF_INET6, "::", "::1"):
+        server, client, gone = (bound(family, (ip, 0), SOCK_DGRAM) for ip in (any_address, loopback, loopback))
+        address = loopback, server.getsockname()[1]
+        client.connect(address)
+        client.send(bytes(60_000))
+        gone.sendto(b"gone", address)
+        cases.append((server, client, gone.getsockname()))
+        gone.close()
+    refused = socket.socket(type=SOCK_DGRAM)
+    refused.connect(("127.0.0.1", 9))
+    refused.send(b"x")
+    yield
+    for server, client, gone in cases:
+        client.send(b"new")
+        name = client.getsockname()
+        same([server.recvfrom(65_536) for _ in range(3)], [(bytes(60_000), name), (b"gone", gone), (b"new", name)])
+    fails(errno.ECONNREFUSED, refused.send, b"x")
+
+
+def keeps_netlink():
+    s = bound(socket.AF_NETLINK, (0, 0x11), socket.SOCK_RAW)
+    name = s.getsockname()
+    yield
+    same(s.getsockname(), name)
+    s.send(struct.pack("IHHII16x", 32, 18, 0x301, 1, 0))  # dump the links
+    assert b"lo\0" in s.recv(65_536)

@@ -1,0 +1,100 @@
+"""Pseudo-terminals."""
+
+import errno
+import fcntl
+import os
+import select
+import signal
+import struct
+import termios
+import time
+import tty
+
+from common import child, events, fails, same
+
+
+def read(fd, size):
+    data = b""
+    while len(data) < size and select.select([fd], [], [], 5)[0]:
+        data += os.read(fd, size - len(data))
+    return data
+
+
+def keeps_lines_and_modes():
+    gap = os.openpty()
+    master, slave = os.openpty()
+    for fd in gap:
+        os.close(fd)
+    fcntl.ioctl(master, termios.TIOCSWINSZ, struct.pack("4H", 11, 22, 0, 0))
+    os.write(master, b"one\ntwo\x04\x04\x16\x03lit\nhalf")
+    echo = b"one\r\ntwo^\x08^Clit\r\nhalf"
+    same(read(master, len(echo)), echo)
+    os.write(slave, b"out\n")
+    modes, name = termios.tcgetattr(slave), os.ttyname(slave)
+    yield
+    same((termios.tcgetattr(slave), os.ttyname(slave), tuple(os.get_terminal_size(slave))), (modes, name, (22, 11)))
+    same((read(master, 5), events(master)), (b"out\r\n", select.POLLOUT))
+    os.write(master, b"\x7f!\n")
+    same([os.read(slave, 99) for _ in range(5)], [b"one\n", b"two", b"", b"\x03lit\n", b"hal!\n"])
+
+
+def keeps_full_queues():
+    master, slave = os.openpty()
+    tty.setraw(slave)
+    sent = {}
+    for fd in master, slave:
+        os.set_blocking(fd, False)
+        sent[fd] = b""
+        while select.select([], [fd], [], 0.05)[1]:
+            data = os.urandom(100)
+            sent[fd] += data[: os.write(fd, data)]
+    yield
+    same(read(slave, len(sent[master])), sent[master])
+    same(read(master, len(sent[slave])), sent[slave])
+    same((events(master), events(slave)), (select.POLLOUT, select.POLLOUT))
+
+
+def keeps_hangups_and_packets():
+    (gone, orphan), (master, closed), (packets, slave) = os.openpty(), os.openpty(), os.openpty()
+    os.close(gone)
+    os.write(closed, b"last")
+    os.close(closed)
+    fcntl.ioctl(packets, termios.TIOCPKT, struct.pack("i", 1))
+    os.write(slave, b"data")
+    yield
+    fails(errno.EIO, os.write, orphan, b"x")
+    same((read(master, 4), os.read(packets, 9)), (b"last", b"\0data"))
+    fails(errno.EIO, os.read, master, 1)
+
+
+def keeps_job_control():
+    master, slave = os.openpty()
+
+    def job():
+        os.setpgid(0, 0)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+        own = os.open("/dev/tty", os.O_RDWR)
+        yield
+        same(os.tcgetpgrp(own), os.getpid())
+        os.close(os.open("/dev/tty", os.O_RDWR))
+        assert signal.sigtimedwait([signal.SIGINT], 5)
+
+    def detached():
+        fcntl.ioctl(slave, termios.TIOCNOTTY)
+        yield
+        fails(errno.ENXIO, os.open, "/dev/tty", os.O_RDWR)
+
+    def shell():
+        os.setsid()
+        fcntl.ioctl(slave, termios.TIOCSCTTY, 0)
+        foreground, other = child(job()), child(detached())
+        os.tcsetpgrp(slave, foreground.pid)
+        yield
+        foreground()
+        other()
+
+    finish = child(shell())
+    yield
+    os.write(master, b"\x03")
+    time.sleep(0.01)
+    finish()
