@@ -98,7 +98,7 @@ func (c *Capture) Finish() (*State, []snapshot.Blob, error) {
 		}
 	}
 	// These need to know every description.
-	for _, step := range []func() error{c.linkEpolls, c.linkUnix, c.linkTCP, c.linkWatches, c.finishTerminals} {
+	for _, step := range []func() error{c.copyUpWritten, c.linkEpolls, c.linkUnix, c.linkTCP, c.linkWatches, c.finishTerminals} {
 		if err := step(); err != nil {
 			return nil, nil, err
 		}

@@ -73,7 +73,11 @@ func (b box) install(script string) {
 	b.t.Helper()
 	archive, err := exec.Command("bash", "-c", script).Output()
 	check(b.t, err)
-	check(b.t, b.WriteFile(b.t.Context(), &api.WriteFileRequest{Path: "/tmp/archive", Data: archive}))
+	const most = 8 << 20
+	for at := 0; at < len(archive); at += most {
+		piece := archive[at:min(at+most, len(archive))]
+		check(b.t, b.WriteFile(b.t.Context(), &api.WriteFileRequest{Path: "/tmp/archive", Data: piece, Offset: uint64(at), Keep: true}))
+	}
 	b.sh("tar -C / --skip-old-files --keep-directory-symlink -xf /tmp/archive; rm /tmp/archive")
 }
 

@@ -15,6 +15,7 @@ type mappedKey struct {
 	inode
 	path  string
 	flags uint32
+	shared bool
 }
 
 type mappedFile struct {
@@ -41,7 +42,7 @@ func (c *Capture) Mapping(hostPID int, m *tracee.Mapping) (ID, error) {
 }
 
 func (c *Capture) mapping(pid int, m *tracee.Mapping) (ID, error) {
-	key := mappedKey{inode{m.Dev, m.Inode}, m.Path, unix.O_RDONLY}
+	key := mappedKey{inode{m.Dev, m.Inode}, m.Path, unix.O_RDONLY, m.Shared}
 	if m.Shared {
 		// The link's mode says how the file was opened, which decides what mprotect will allow.
 		var st unix.Stat_t
@@ -89,7 +90,36 @@ func (c *Capture) describeMapped(pid int, m *tracee.Mapping, flags uint32) (mapp
 		return mappedFile{}, err
 	}
 	// Opening for writing copies a file up first.
-	return mappedFile{d.id, flags == unix.O_RDONLY && inUpperLayer(via)}, nil
+	upper := flags == unix.O_RDONLY && inUpperLayer(via)
+	if path := d.file.GetPath(); upper && m.Shared && path != nil {
+		var st unix.Stat_t
+		path.CopyUp = unix.Stat(via, &st) == nil && st.Size <= cheapCopy
+	}
+	return mappedFile{d.id, upper}, nil
+}
+
+// cheapCopy is the largest file that every fork copies up only because it is mapped shared, and might be written
+// later. Larger ones are mostly libraries and archives, which forks must share.
+const cheapCopy = 1 << 20
+
+// copyUpWritten marks the files that are open both for reading and for writing.
+func (c *Capture) copyUpWritten() error {
+	written := map[string]bool{}
+	for _, file := range c.state.Files {
+		if name := string(file.GetPath().GetName()); file.Flags&unix.O_ACCMODE != unix.O_RDONLY && isOnDisk(name) {
+			written[name] = true
+		}
+	}
+	for _, file := range c.state.Files {
+		if path := file.GetPath(); file.Flags&unix.O_ACCMODE == unix.O_RDONLY && written[string(path.GetName())] {
+			path.CopyUp = true
+		}
+	}
+	return nil
+}
+
+func isOnDisk(path string) bool {
+	return path != "" && !strings.HasPrefix(path, "/proc/") && (!strings.HasPrefix(path, "/dev/") || strings.HasPrefix(path, "/dev/shm/"))
 }
 
 // inUpperLayer reports whether a file's data is in the upper layer, whose file system alone keeps birth times.

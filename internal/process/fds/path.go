@@ -190,12 +190,24 @@ func (r *Restorer) reopen(slot int, flags uint32) *tracee.Call {
 }
 
 func (r *Restorer) seek(fd any, file *File) {
-	if file.Position != 0 {
-		r.call(unix.SYS_LSEEK, fd, file.Position, unix.SEEK_SET)
+	if file.Position == 0 {
+		return
+	}
+	r.call(unix.SYS_LSEEK, fd, file.Position, unix.SEEK_SET)
+	if strings.HasPrefix(string(file.GetPath().GetName()), "/proc/") {
+		// Seeking wrote the text, about a process that is half restored. A read elsewhere makes the kernel drop it.
+		r.call(unix.SYS_PREAD64, fd, r.batch.Out(1), 1, 0).MayFail()
 	}
 }
 
 func (r *Restorer) openPaths() {
+	// A description that was opened before its file is copied up would map the lower layer's bytes for good.
+	for _, file := range r.files {
+		if path := file.GetPath(); path.GetCopyUp() {
+			r.in(1)
+			r.call(unix.SYS_CLOSE, r.open(string(path.Name), unix.O_WRONLY))
+		}
+	}
 	for slot, file := range r.files {
 		if name := file.GetNamespace(); name != "" {
 			r.in(file.Holder)

@@ -26,7 +26,9 @@ func (r *Restorer) openPidfds() {
 	for slot, file := range r.files {
 		switch pid := file.GetPidfd(); {
 		case pid < 0:
-			r.give(slot, r.deadPidfd)
+			dead := r.give(r.deadPidfd)
+			r.keep(r.call(unix.SYS_OPEN, slotPath(dead), unix.O_RDWR), slot) // without the flag of a thread
+			r.release(dead)
 		case pid > 0 && !r.needsThreads(file):
 			r.keep(r.call(unix.SYS_PIDFD_OPEN, pid, file.Flags&pidfdThread).Label("pidfd"), slot)
 		}
@@ -59,8 +61,8 @@ func (r *Restorer) deadPidfd() (fd int, err error) {
 	return fd, err
 }
 
-// give moves a descriptor that the daemon opens into a slot.
-func (r *Restorer) give(slot int, open func() (int, error)) {
+// give moves a descriptor that the daemon opens into a spare slot.
+func (r *Restorer) give(open func() (int, error)) (slot int) {
 	pair := r.batch.Out(8)
 	r.call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_DGRAM, 0, pair)
 	theirs, ours := r.hold(pair.Load32(0)), r.hold(pair.Load32(4))
@@ -75,6 +77,7 @@ func (r *Restorer) give(slot int, open func() (int, error)) {
 	size := unix.CmsgSpace(4)
 	control := r.batch.Out(size)
 	r.call(unix.SYS_RECVMSG, theirs, r.batch.Words(0, 0, 0, 0, 0, uint64(size), 0).Point(32, control), unix.MSG_DONTWAIT)
-	r.keep(control.Load32(unix.SizeofCmsghdr), slot)
+	slot = r.hold(control.Load32(unix.SizeofCmsghdr))
 	r.release(theirs, ours)
+	return slot
 }

@@ -84,7 +84,9 @@ func defaultOptions(k socketKind) ([]*Option, error) {
 				continue // accept fills it in, and a stream can neither set nor use it
 			}
 			value := make([]byte, 16)
-			if n, err := getsockopt(fd, group.level, name, value); err == nil {
+			// Some can be read from any socket, but set only on the kinds that use them.
+			n, err := getsockopt(fd, group.level, name, value)
+			if err == nil && unix.SetsockoptString(fd, group.level, name, string(value[:n])) == nil {
 				options = append(options, &Option{Level: int32(group.level), Name: int32(name), Value: value[:n]})
 			}
 		}

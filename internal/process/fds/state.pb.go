@@ -978,8 +978,10 @@ type Path struct {
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// For a directory that is partly read: the entry that comes next, or that
 	// none does. Offsets themselves differ from one file system to the next.
-	NextEntry     []byte `protobuf:"bytes,2,opt,name=next_entry,json=nextEntry,proto3" json:"next_entry,omitempty"`
-	Exhausted     bool   `protobuf:"varint,3,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	NextEntry []byte `protobuf:"bytes,2,opt,name=next_entry,json=nextEntry,proto3" json:"next_entry,omitempty"`
+	Exhausted bool   `protobuf:"varint,3,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
+	// It must be in the upper layer before it is opened, for its mappings to follow later writes.
+	CopyUp        bool `protobuf:"varint,4,opt,name=copy_up,json=copyUp,proto3" json:"copy_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1033,13 @@ func (x *Path) GetNextEntry() []byte {
 func (x *Path) GetExhausted() bool {
 	if x != nil {
 		return x.Exhausted
+	}
+	return false
+}
+
+func (x *Path) GetCopyUp() bool {
+	if x != nil {
+		return x.CopyUp
 	}
 	return false
 }
@@ -2913,12 +2922,13 @@ const file_internal_process_fds_state_proto_rawDesc = "" +
 	"\vSignalOwner\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x16\n" +
-	"\x06signal\x18\x03 \x01(\x05R\x06signal\"W\n" +
+	"\x06signal\x18\x03 \x01(\x05R\x06signal\"p\n" +
 	"\x04Path\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
 	"next_entry\x18\x02 \x01(\fR\tnextEntry\x12\x1c\n" +
-	"\texhausted\x18\x03 \x01(\bR\texhausted\"z\n" +
+	"\texhausted\x18\x03 \x01(\bR\texhausted\x12\x17\n" +
+	"\acopy_up\x18\x04 \x01(\bR\x06copyUp\"z\n" +
 	"\n" +
 	"Attributes\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +

@@ -100,6 +100,15 @@ func recvmsg(fd int, data, control []byte, flags int) (n int, from, got []byte, 
 	return n, from[:min(int(msg.Namelen), len(from))], control[:msg.Controllen], int(msg.Flags), nil
 }
 
+// lastPiece peeks at len(data) bytes of a Unix stream, and returns where in them the last write begins. It gives
+// the kernel a bad address for the final byte, at which a read reports the writes that it has copied whole.
+func lastPiece(fd int, data []byte) int {
+	iov := [2]unix.Iovec{{Base: &data[0], Len: uint64(len(data) - 1)}, {Len: 1}}
+	msg := unix.Msghdr{Iov: &iov[0], Iovlen: 2}
+	n, _ := result(unix.Syscall(unix.SYS_RECVMSG, uintptr(fd), uintptr(unsafe.Pointer(&msg)), unix.MSG_PEEK|unix.MSG_DONTWAIT))
+	return max(n, 0)
+}
+
 // ipcControl is shmctl, msgctl or semctl.
 func ipcControl(nr uintptr, id, command int, arg []byte) (int, error) {
 	if nr == unix.SYS_SEMCTL {

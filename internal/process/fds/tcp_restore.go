@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -74,6 +75,10 @@ func (r *Restorer) reconnect(slot int, s *TCPSocket) {
 		way := route{parseAddress(s.Local), parseAddress(s.Remote)}
 		if !way.local.Addr().IsLoopback() || !way.remote.Addr().IsLoopback() || way.local.Port() == 0 {
 			way = standInRoute(way, slot)
+		} else if s.Peer == 0 && s.SentFin {
+			// It has ended, so the peer's port no longer shows, and may belong to another connection by now.
+			const aboveEphemeral, ports = 61000, 4500
+			way.remote = netip.AddrPortFrom(way.remote.Addr(), uint16(aboveEphemeral+slot%ports))
 		}
 		a := &tcpEnd{TCPSocket: s, fd: fd}
 		if s.Peer != 0 {
@@ -133,7 +138,8 @@ func (r *Restorer) join(a, b *tcpEnd, way route) (err error) {
 			return err
 		}
 	}
-	for _, end := range ends {
+	// A stand-in sends its FIN first, so that it and not the program's port is left in TIME_WAIT.
+	for _, end := range slices.Backward(ends) {
 		if err := end.send(other[end]); err != nil {
 			return err
 		}

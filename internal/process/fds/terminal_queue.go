@@ -91,7 +91,7 @@ func (t *Terminal) fillQueues(master, slave int) error {
 	if len(t.Lines)+len(t.Input)+len(t.Output) == 0 {
 		return ioctl(slave, unix.TCSETS2, t.Termios)
 	}
-	err := errors.Join(t.quiet(slave, t.canonical()), writeAll(slave, t.Output))
+	err := errors.Join(t.quiet(slave, t.canonical()), writePacked(slave, t.Output))
 
 	// A write to the master is processed later, perhaps after the mode has changed. TIOCSTI is processed at once.
 	var overflow []byte
@@ -118,7 +118,24 @@ func (t *Terminal) fillQueues(master, slave int) error {
 			}
 		}
 	}
-	return errors.Join(err, ioctl(slave, unix.TCSETS2, t.Termios), writeAll(master, overflow))
+	return errors.Join(err, ioctl(slave, unix.TCSETS2, t.Termios), writePacked(master, overflow))
+}
+
+// writePacked fits as much into a terminal as any program can. The kernel limits the size of its buffers and not
+// their contents, so writes must fill each exactly: the smallest, and at the end the largest, which may overshoot.
+func writePacked(fd int, data []byte) error {
+	const smallest, largest = 256, 1792 // each holds two such writes
+	for len(data) > 0 {
+		n := smallest
+		if len(data) <= 2*largest {
+			n = min(largest, len(data))
+		}
+		if err := writeAll(fd, data[:n]); err != nil {
+			return err
+		}
+		data = data[n:]
+	}
+	return nil
 }
 
 // writeAll writes to a descriptor that does not block, and waits a little if the kernel has yet to make room.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sort"
 
 	"golang.org/x/sys/unix"
 
@@ -146,12 +145,11 @@ func (c *Capture) peekUnix(s *unixSocket, fd, size int, seek func(int) error) er
 		}
 		// A read of a stream runs on into the first piece that has descriptors. They must not arrive any earlier.
 		if s.Type == unix.SOCK_STREAM && len(m.rights) > 0 {
-			plain := sort.Search(m.size-1, func(n int) bool {
-				shorter, _ := peek(offset, buf[:n+1])
-				closeAll(shorter.rights)
-				return len(shorter.rights) > 0
-			})
-			if plain > 0 {
+			if err := seek(offset); err != nil {
+				closeAll(m.rights)
+				return err
+			}
+			if plain := lastPiece(fd, buf[:m.size]); plain > 0 {
 				closeAll(m.rights)
 				m.size, m.rights = plain, nil
 			}

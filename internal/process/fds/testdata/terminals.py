@@ -39,19 +39,21 @@ def keeps_lines_and_modes():
 
 
 def keeps_full_queues():
-    master, slave = os.openpty()
-    tty.setraw(slave)
-    sent = {}
-    for fd in master, slave:
-        os.set_blocking(fd, False)
-        sent[fd] = b""
-        while select.select([], [fd], [], 0.05)[1]:
-            data = os.urandom(100)
-            sent[fd] += data[: os.write(fd, data)]
+    sent, pairs = {}, []
+    for size in 1, 100, 256, 1024, 1792, 4096, 65536:
+        pairs.append(os.openpty())
+        tty.setraw(pairs[-1][1])
+        for fd in pairs[-1]:
+            os.set_blocking(fd, False)
+            sent[fd] = b""
+            while select.select([], [fd], [], 0.02)[1]:
+                data = os.urandom(size)
+                sent[fd] += data[: os.write(fd, data)]
     yield
-    same(read(slave, len(sent[master])), sent[master])
-    same(read(master, len(sent[slave])), sent[slave])
-    same((events(master), events(slave)), (select.POLLOUT, select.POLLOUT))
+    for master, slave in pairs:
+        same(read(slave, len(sent[master])), sent[master])
+        same(read(master, len(sent[slave])), sent[slave])
+        same((events(master), events(slave)), (select.POLLOUT, select.POLLOUT))
 
 
 def keeps_hangups_and_packets():
