@@ -2,13 +2,17 @@ package fds_test
 
 import (
 	"context"
+	"flag"
 	"io"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
 )
+
+var cycles = flag.Int("cycles", 30, "how often the busy streams are stopped")
 
 func TestSandboxes(t *testing.T) {
 	y := newYard(t)
@@ -22,6 +26,7 @@ func TestSandboxes(t *testing.T) {
 		run(name, func(t *testing.T, b box) { testCase(t, b, name) })
 	}
 	run("outside connection", testOutsideConnection)
+	run("busy streams", testBusyStreams)
 	run("postgres", testPostgres)
 	run("redis", testRedis)
 	run("tmux and vim", testTmux)
@@ -46,6 +51,34 @@ func testCase(t *testing.T, b box, name string) {
 		if got := b.wait(command); got != "passed" {
 			t.Errorf("in the %s:\n%s", which, got)
 		}
+	}
+}
+
+// testBusyStreams stops programs at arbitrary points of their traffic, in every way that a sandbox is stopped.
+func testBusyStreams(t *testing.T, b box) {
+	command := b.background("python3 /guest/streams.py")
+	b.await("test -e /tmp/ready")
+	for cycle := range *cycles {
+		time.Sleep(rand.N(20 * time.Millisecond))
+		switch cycle % 3 {
+		case 0:
+			c, err := b.Snapshot(t.Context())
+			check(t, err)
+			c.Release()
+		case 1:
+			check(t, b.Park(t.Context()))
+			check(t, b.Wake(t.Context()))
+		case 2:
+			c, err := b.Stop(t.Context())
+			check(t, err)
+			b.Destroy()
+			b = b.yard.start(t, c.Root)
+			c.Release()
+		}
+	}
+	b.sh("mkdir /tmp/go")
+	if got := b.wait(command); got != "passed" {
+		t.Error(got)
 	}
 }
 

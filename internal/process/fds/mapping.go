@@ -13,8 +13,8 @@ import (
 
 type mappedKey struct {
 	inode
-	path  string
-	flags uint32
+	path   string
+	flags  uint32
 	shared bool
 }
 

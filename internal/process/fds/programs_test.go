@@ -63,7 +63,7 @@ func testTmux(_ *testing.T, b box) {
 	b.sh("tmux -L outer send 'ibefore '")
 	b.await(screen("before"))
 	for _, b := range []box{b.descendant(), b} {
-		b.sh("tmux -L outer send after C-c")
+		b.sh("tmux -L outer send after Escape")
 		b.await(screen("before after"))
 		b.sh("tmux -L outer send C-z")
 		b.await(screen("Stopped"))
