@@ -46,6 +46,8 @@ func newUpper(dir string, t *template) (*upper, error) {
 		return nil, err
 	}
 	u := &upper{mount: mount, device: device}
+	// Keeping to one group's bitmaps saves memory, and no more than that if it fails.
+	_ = errors.Join(u.tune("mb_prefetch", 1), u.tune("inode_goal", 1))
 	var st unix.Statfs_t
 	err = errors.Join(unix.Mkdirat(mount, upperDir, 0o755), unix.Mkdirat(mount, workDir, 0o700), unix.Fstatfs(mount, &st))
 	if err != nil {
@@ -56,6 +58,10 @@ func newUpper(dir string, t *template) (*upper, error) {
 }
 
 func (u *upper) path(name string) string { return fdPath(u.mount) + "/" + name }
+
+func (u *upper) tune(knob string, value uint64) error {
+	return os.WriteFile("/sys/fs/ext4/"+u.device+"/"+knob, strconv.AppendUint(nil, value, 10), 0)
+}
 
 func (u *upper) used() int64 {
 	var st unix.Statfs_t
@@ -99,7 +105,7 @@ var warnUnsteered sync.Once
 // steer makes ext4 number new files from just above taken, for as long as it has such numbers.
 func (u *upper) steer(taken uint64) numbering {
 	if taken < u.inodes {
-		if err := os.WriteFile("/sys/fs/ext4/"+u.device+"/inode_goal", strconv.AppendUint(nil, taken+1, 10), 0); err != nil {
+		if err := u.tune("inode_goal", taken+1); err != nil {
 			warnUnsteered.Do(func() { slog.Warn("disk: new files' inode numbers will change across a fork", "err", err) })
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/chunk"
@@ -17,10 +18,11 @@ import (
 // An Errand is something that the server needs its client to do. Only a process
 // that uses a mount can put names into the kernel's cache, and the server may not.
 type Errand struct {
-	Stuck *Stuck // report this
-	List  string // or read this directory
-	Pin   string // or look this file up, and call Pinned with Token
-	Token uint64
+	Stuck          *Stuck // report this
+	List           string // or read this directory
+	Subdirectories bool   // and those in it
+	Pin            string // or look this file up, and call Pinned with Token
+	Token          uint64
 }
 
 // pinPrefix starts a name, in a mount's root, for the file with that node id.
@@ -38,16 +40,24 @@ func (fs *filesystem) pin(id uint64) {
 	<-done
 }
 
-// noteLookupLocked has a directory listed once enough of its names have been
-// asked for one by one. Each tree has its own dentries, so a sandbox that is alone
-// on its tree would otherwise pay a round trip for every file that git stats.
-func (fs *filesystem) noteLookupLocked(n *node, size int) {
-	// A round trip costs as much as listing about this many names.
-	const namesPerLookup = 16
-	if n.dir.misses++; n.dir.misses != 2+size/namesPerLookup || size < 2*n.dir.misses {
+// noteLookupLocked has d listed once enough of its names have been asked for one
+// by one, and its siblings once that has happened to enough of them. A sandbox that
+// is alone on its tree would otherwise pay a round trip for every file that git stats.
+func (fs *filesystem) noteLookupLocked(d *directory) {
+	enough := func(count int, of *directory) bool {
+		const namesPerLookup = 16 // a round trip costs about as much as listing these
+		return count == 2+of.size/namesPerLookup && of.size >= 2*count
+	}
+	if d.misses++; !enough(d.misses, d) {
 		return
 	}
-	fs.offer(Errand{List: path.Join(volumes[fs.volume].name, n.dir.owner.name, n.dir.path())})
+	top := path.Join(volumes[fs.volume].name, d.owner.name)
+	fs.offer(Errand{List: path.Join(top, d.path())})
+	if d.up != nil {
+		if d.up.listed++; enough(d.up.listed, d.up) {
+			fs.offer(Errand{List: path.Join(top, d.up.path()), Subdirectories: true})
+		}
+	}
 }
 
 // offer sends an errand that may be dropped.
@@ -77,7 +87,7 @@ func (c *Client) runErrands() {
 				select {
 				case listing <- struct{}{}:
 					go func() {
-						listDir(filepath.Join(c.dir, e.List))
+						listDir(filepath.Join(c.dir, e.List), e.Subdirectories)
 						<-listing
 					}()
 				default:
@@ -130,14 +140,17 @@ func (c *Client) unpinOldest() bool {
 }
 
 // listDir reads a directory for the sake of the dentries that this makes.
-func listDir(dir string) {
-	fd, err := unix.Open(dir, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return
+func listDir(dir string, subdirectories bool) {
+	entries, _ := os.ReadDir(dir) // if this fails, lookups are only slower
+	var group errgroup.Group
+	group.SetLimit(4)
+	for _, e := range entries {
+		if subdirectories && e.IsDir() {
+			group.Go(func() error {
+				listDir(filepath.Join(dir, e.Name()), false)
+				return nil
+			})
+		}
 	}
-	defer func() { _ = unix.Close(fd) }()
-	buf := make([]byte, 32<<10)
-	for n := 1; n > 0 && err == nil; {
-		n, err = unix.Getdents(fd, buf)
-	}
+	_ = group.Wait()
 }

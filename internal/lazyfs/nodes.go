@@ -72,6 +72,8 @@ type directory struct {
 	owner   *attachment
 	listing *listing // nil until first used
 	misses  int      // lookups of single names
+	listed  int      // subdirectories that have been listed because of those
+	size    int      // entries
 }
 
 func newFilesystem(s *server, v volume) *filesystem {

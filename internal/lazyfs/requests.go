@@ -49,7 +49,7 @@ func (fs *filesystem) Lookup(_ <-chan struct{}, req *fuse.InHeader, name string,
 		i, ok := slices.BinarySearchFunc(entries, name, func(e snapshot.Entry, name string) int { return strings.Compare(e.Name, name) })
 		if ok {
 			fillEntry(out, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(i)}, &entries[i]), &entries[i])
-			fs.noteLookupLocked(n, len(entries))
+			fs.noteLookupLocked(n.dir)
 		}
 	})
 	if status == fuse.Status(unix.ESTALE) {
@@ -112,6 +112,7 @@ func (fs *filesystem) serveDir(req *fuse.InHeader, use func(*node, []snapshot.En
 			return errClosed
 		}
 		fs.bindLocked(n.dir, e.Dir)
+		n.dir.size = len(entries)
 		use(n, entries)
 		return nil
 	})
