@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/signal"
@@ -81,7 +82,11 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 			}
 		}
 		var retries atomic.Int64
-		yard, err := client.FromEnv(client.WithRetryHook(func(error) { retries.Add(1) }))
+		yard, err := client.FromEnv(client.WithRetryHook(func(err error) {
+			if n := retries.Add(1); n&(n-1) == 0 {
+				slog.Warn("retrying", "retries", n, "err", err)
+			}
+		}))
 		if err != nil {
 			return err
 		}
