@@ -27,6 +27,8 @@ type testimony struct {
 	refused map[chunk.Hash]bool
 	// doomed has the records that somebody has tried to delete.
 	doomed map[string]bool
+	// collectable has the packs that no root has reached at some time.
+	collectable map[pack.ID]bool
 	// forks has the keys for which a call was told that it made the children.
 	forks map[string]bool
 }
@@ -39,7 +41,7 @@ func (w *world) locked(do func()) {
 
 func newTestimony() testimony {
 	return testimony{
-		shown: map[string][]chunk.Hash{}, tried: map[string][]chunk.Hash{},
+		collectable: map[pack.ID]bool{}, shown: map[string][]chunk.Hash{}, tried: map[string][]chunk.Hash{},
 		refused: map[chunk.Hash]bool{}, doomed: map[string]bool{}, forks: map[string]bool{},
 	}
 }
@@ -87,9 +89,17 @@ func (w *world) importImage() {
 // checkRecords runs after every write to etcd or the store.
 func (w *world) checkRecords() {
 	now := map[string]ledger.Record{}
-	must(w.truth.ReadRoots(w.t.Context(), 0, func(r ledger.Record) { now[r.String()] = r }))
+	roots := must(w.truth.ReadRoots(w.t.Context(), 0, func(r ledger.Record) { now[r.String()] = r }))
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	// This finds a loss even if no collector happens to come by in time.
+	for _, name := range w.bucket.names(pack.Prefix) {
+		id := must(pack.Parse(name))
+		if w.collectable[id] && roots.Reach(id) {
+			w.t.Errorf("%v could have been collected, and is held again", id)
+		}
+		w.collectable[id] = !roots.Reach(id)
+	}
 	born := map[string]int{}
 	for name, r := range now {
 		root, was := ledger.RootOf(r), w.present[name]

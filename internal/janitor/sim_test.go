@@ -298,6 +298,10 @@ func (w *world) decide(c *call, now time.Time) (applied bool, reply error, dies 
 		}
 		when = w.rand.IntN(3)
 	}
+	// Most races need one actor to dawdle between two calls while others do much.
+	if when < 0 && !c.chore && w.rand.Float64() < 3*w.faults {
+		return true, frozenFor(long() / 3), false
+	}
 	if when < 0 {
 		return true, nil, false
 	}

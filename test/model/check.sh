@@ -11,7 +11,7 @@ cd "$work"
 verify() {
 	spin "${@:2}" -a "$model"
 	gcc "$1" -w -DSAFETY -DMEMLIM=8192 -o pan pan.c
-	./pan -E -w26 -m100000 >report || true
+	./pan -E -w24 -m100000 >report || true
 }
 
 verify -O2
@@ -22,7 +22,7 @@ fi
 echo "ok      the rules hold in $(awk '/states, stored/ {print $1}' report) states"
 
 for bug in $(grep -o 'BUG_[A-Z_]\+' "$model" | sort -u); do
-	verify -O0 "-D$bug"
+	verify -O1 "-D$bug"
 	grep -q 'assertion violated' report || { echo "MISSED  $bug"; exit 1; }
 	echo "caught  $bug"
 done

@@ -24,17 +24,20 @@ byte owner = NONE, root, running, rev;   /* the sandbox; NONE before the fork */
 /* the store */
 byte store = 1;
 
-/* Hosts: the packs that a copy reads (0 for no copy), and the ticks left in the term. */
-byte copy[2], lease[2];
-/* Ticks since the unanswered renewal was sent, and since the host was marked dead. */
-byte sent[2], marked[2];
+/* The packs that each host's copy reads, or 0 for no copy. */
+byte copy[2];
+/*
+ * Only host 0 is ever suspected, so only it needs a clock: the ticks left in its
+ * term, since its unanswered renewal was sent (plus one), and since it was marked dead.
+ */
+byte lease, sent, marked;
 
 /* A save's transaction on its way to etcd. It may arrive after its sender gave up. */
 bool flying[2], pausing[2], disowned[2];
 byte flyingRev[2], flyingRoot[2];
 
 #define PACK(h) (2 << h)
-#define RUNS(h) (copy[h] != 0 && lease[h] > 0)
+#define RUNS(h) (copy[h] != 0 && (h == 1 || lease > 0))
 #define STORED(packs) ((packs & ~store) == 0)
 
 active proctype promises() {
@@ -46,38 +49,33 @@ end:
 	}
 }
 
-inline tick(h) {
-	lease[h] = (lease[h] > 0 -> lease[h] - 1 : 0);
-	sent[h] = (sent[h] > 0 && sent[h] <= TERM -> sent[h] + 1 : sent[h]);
-	marked[h] = (member[h] == dead && marked[h] < TERM -> marked[h] + 1 : marked[h])
-}
-
 active proctype clock() {
 end:	do
-	:: d_step { tick(0); tick(1) }
-	od
-}
-
-/* Rule 5: the term counts from when the renewal was sent. */
-proctype warden(byte h) {
-end:	do
-	:: atomic { member[h] == live -> sent[h] = 1 }
-	   atomic {
-#ifdef BUG_TERM_FROM_REPLY
-		lease[h] = TERM;
-#else
-		lease[h] = TERM + 1 - sent[h];
-#endif
-		sent[h] = 0
+	:: d_step {
+		lease = (lease > 0 -> lease - 1 : 0);
+		sent = (sent > 0 && sent <= TERM -> sent + 1 : sent);
+		marked = (member[0] == dead && marked < TERM -> marked + 1 : marked)
 	   }
 	od
 }
 
-/* Suspicion needs no grounds. Only host 0 is suspected, as the two are alike. */
+/* Rule 5: the term counts from when the renewal was sent. */
+active proctype warden() {
+end:	do
+	:: atomic { member[0] == live -> sent = 1 }
+#ifdef BUG_TERM_FROM_REPLY
+	   atomic { lease = TERM; sent = 0 }
+#else
+	   atomic { lease = TERM + 1 - sent; sent = 0 }
+#endif
+	od
+}
+
+/* Suspicion needs no grounds. */
 active proctype janitor() {
 	member[0] = dead;
 #ifndef BUG_NO_FENCING_WAIT
-	marked[0] >= TERM;
+	marked >= TERM;
 #endif
 	member[0] = fenced;
 	uploads = uploads & ~PACK(0)
@@ -232,5 +230,5 @@ active proctype collector() {
 }
 
 init {
-	atomic { run warden(0); run warden(1); run network(0); run network(1); run host(0); run host(1) }
+	atomic { run network(0); run network(1); run host(0); run host(1) }
 }

@@ -35,7 +35,7 @@ plant() {
 	cmp -s "internal/$2" "$work/planted.go" && { echo "STALE   $1: the change no longer applies"; exit 1; }
 	echo "{\"Replace\": {\"$PWD/internal/$2\": \"$work/planted.go\"}}" >"$work/overlay.json"
 	go test -c -vet=off -overlay "$work/overlay.json" -o "$work/planted" ./internal/janitor
-	"$work/planted" -test.run TestInterleavings -seeds 1000 >"$work/log" 2>&1 && { echo "MISSED  $1"; exit 1; }
+	"$work/planted" -test.run TestInterleavings -seeds 3000 >"$work/log" 2>&1 && { echo "MISSED  $1"; exit 1; }
 	echo "caught  $1, at $(grep -om1 'seed=[0-9]*' "$work/log"):$(grep -m1 '_test.go:' "$work/log" | cut -d: -f3- | cut -c-90)"
 }
 
