@@ -168,6 +168,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 		return nil, err
 	}
 	s.replaceHeld(&r.captured, imagePacks(at.image))
+	s.learn(ctx, r)
 	if filesErr != nil {
 		return nil, filesErr
 	}
@@ -197,7 +198,7 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 	if err != nil {
 		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)
 	}
-	manifest := &snapshot.Manifest{Files: at.tree, Memory: at.image.Memory, State: state}
+	manifest := &snapshot.Manifest{Files: at.tree, Memory: at.image.Memory, State: state, WorkingSet: s.workingSet(ctx, at.image.Memory)}
 	root, err := snapshot.Write(ctx, sink, manifest)
 	if err != nil {
 		return nil, err

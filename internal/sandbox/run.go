@@ -23,6 +23,7 @@ type run struct {
 	// Scratch packs that it holds: those that its memory is mapped from, and
 	// those that its next capture builds on.
 	mapped, captured []pack.ID
+	learnt           bool // its first reads have been noted
 
 	mu          sync.Mutex
 	attachments []*lazyfs.Attachment

@@ -54,6 +54,8 @@ type Sandbox struct {
 	disk  *disk.Disk
 	root  *os.File       // a mount of it for file calls
 	image *process.Image // what to wake from; its packs are held
+	// hotMemory is the addresses that its processes read first after a start.
+	hotMemory []snapshot.Range
 
 	mu        sync.Mutex
 	run       *run // nil when parked; changes under the whole gate too
@@ -94,6 +96,7 @@ func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) 
 	}
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
+	s.prefetch(manifest)
 	if err := s.boot(ctx, manifest, state); err != nil {
 		err = s.explain(err)
 		s.end(err)

@@ -1,0 +1,65 @@
+package sandbox
+
+import (
+	"testing"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/cache"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+func TestWorkingSetSparesAColdStartItsMisses(t *testing.T) {
+	y, ctx := newYard(t), t.Context()
+	const ask = `exec 3<>/dev/tcp/127.0.0.1/7000 && cat <&3`
+	parent := y.create(t, nil)
+	parent.sh(`python3 -c '
+import hashlib, os, socket
+heap = os.urandom(32 << 20)
+server = socket.create_server(("127.0.0.1", 7000))
+while True:
+    with server.accept()[0] as c:
+        c.sendall(hashlib.sha256(heap[:9999]).hexdigest().encode())
+' >/dev/null 2>&1 &
+until (` + ask + `) 2>/dev/null; do sleep 0.05; done`)
+	child := y.start(t, parent.snapshot(), Options{Child: true, Spec: &api.Spec{}})
+	want := child.sh(ask)
+	root := child.snapshot()
+	parent.Destroy()
+	child.Destroy()
+
+	// The base image stays in scratch packs, as if every host had it.
+	inBase := map[pack.ID]bool{}
+	for _, id := range y.base.Packs {
+		inBase[id] = true
+	}
+	upload := pack.NewUploader(y.env.Store, pack.NewUploadID(), nil)
+	root, err := snapshot.NewRewriter(y.env.Chunks, upload, func(id pack.ID) bool { return !inBase[id] }).Rewrite(ctx, root)
+	check(t, err)
+	check(t, upload.Flush(ctx))
+	manifest, err := snapshot.Open(ctx, y.env.Chunks, root)
+	check(t, err)
+	hints := manifest.WorkingSet
+	manifest.WorkingSet = nil
+	root, err = snapshot.Write(ctx, y.env.Sink, manifest)
+	check(t, err)
+
+	misses := func(hints []snapshot.Hint) int64 {
+		check(t, y.env.Chunks.Evict(cache.Eviction{}))
+		check(t, y.env.Files.Evict(ctx, cache.Eviction{}))
+		check(t, snapshot.Prefetch(ctx, y.env.Chunks, manifest, hints))
+		before, err := y.env.Files.Stats(ctx)
+		check(t, err)
+		cold := y.start(t, root, Options{})
+		defer cold.Destroy()
+		equal(t, cold.sh(ask), want)
+		after, err := y.env.Files.Stats(ctx)
+		check(t, err)
+		return after.Cache.StoreReads - before.Cache.StoreReads
+	}
+	without, with := misses(nil), misses(hints)
+	t.Logf("%d reads of the store without hints, %d with", without, with)
+	if with*2 >= without {
+		t.Error("the hints did not halve them")
+	}
+}
