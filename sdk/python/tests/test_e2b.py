@@ -119,11 +119,9 @@ def test_timeouts():
 
 
 def test_failed_save_is_not_already_paused(sandbox):
-    # A descriptor in flight between two sockets, and then a socket in flight with it, cannot be captured.
-    hold = (
-        "import socket, time; a, b = socket.socketpair(); socket.send_fds(a, [b'x'], [b.fileno()]); print(flush=True)"
-    )
-    next(iter(sandbox.commands.run(f'python3 -c "{hold}; time.sleep(600)"', background=True)))
+    # A process that is being traced cannot be captured.
+    traced = "import ctypes, time; ctypes.CDLL(None).ptrace(0, 0, 0, 0); print(flush=True); time.sleep(600)"
+    next(iter(sandbox.commands.run(f"python3 -c '{traced}'; true", background=True)))
     with pytest.raises(e2b.SandboxException):
         sandbox.pause()
     assert sandbox.is_running()

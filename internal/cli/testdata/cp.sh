@@ -1,0 +1,31 @@
+box=$(forkyard create)
+mkdir -p tree/deep/empty
+head -c 9000000 /dev/urandom >tree/deep/large
+echo 'echo hi' >tree/tool && chmod 755 tree/tool
+ln -s deep/large tree/link
+ln -s /etc/passwd tree/absolute
+
+forkyard cp tree "$box:/task"
+is "$(forkyard exec "$box" -- /task/tool)" hi
+forkyard cp tree/tool "$box:/opt"
+forkyard cp tree/tool "$box:/opt/tool"
+is "$(forkyard cp "$box:/opt/tool" -)" "echo hi"
+echo piped | forkyard cp - "$box:/piped"
+
+mkdir back
+forkyard cp "$box:/task" back
+forkyard cp "$box:/piped" back/renamed
+diff -r --no-dereference tree back/task
+test -x back/task/tool
+is "$(cat back/renamed)" piped
+
+# A link that one copy left cannot lead the next one outside.
+mkdir outside
+forkyard exec "$box" -- "mkdir /trap; ln -s $PWD/outside /trap/door"
+forkyard cp "$box:/trap" back
+forkyard exec "$box" -- 'rm /trap/door; mkdir /trap/door; touch /trap/door/planted'
+fails 1 escapes forkyard cp "$box:/trap" back
+is "$(ls outside)" ""
+
+fails 1 "ID:PATH" forkyard cp tree back
+forkyard rm "$box"

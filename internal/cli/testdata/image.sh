@@ -1,0 +1,15 @@
+# An image of one static program: no shell, no libc, no /etc.
+mkdir root
+echo 'int puts(const char *); int main() { puts("alone"); }' | gcc -static -x c -o root/hello -
+tar -C root -czf tiny.tar.gz .
+is "$(forkyard image import tiny.tar.gz)" tiny
+box=$(forkyard create tiny)
+is "$(forkyard exec "$box" -- /hello now)" alone
+
+forkyard image publish "$box" team/tiny:v2
+is "$(forkyard image ls --json | json '" ".join(x["name"] for x in j)')" "base team/tiny:v2 tiny"
+forkyard image rm tiny team/tiny:v2
+fails 1 "image import" forkyard create tiny
+tar -C root -cf whole.tar . && head -c 100000 whole.tar >half.tar
+fails 1 "cut short" forkyard image import - half <half.tar
+forkyard rm "$box"
