@@ -69,6 +69,7 @@ type Jail struct {
 	control *control
 	pid     int
 	pidfd   *os.File
+	stall   stall
 	relay   *relay // nil without egress
 
 	connections atomic.Int32
@@ -120,7 +121,7 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	}
 	t := j.factory.newTable()
 	t.enterDisk(t.pass(opts.Root))
-	_, err = j.control.run(ctx, t, nil)
+	_, err = j.run(ctx, t, nil)
 	return err
 }
 
@@ -155,7 +156,7 @@ func (j *Jail) Gone() <-chan struct{} { return j.control.gone }
 
 // Sync returns once OnExit has heard of every child that was dead before the call.
 func (j *Jail) Sync(ctx context.Context) error {
-	_, err := j.control.run(ctx, j.factory.newTable(), nil)
+	_, err := j.run(ctx, j.factory.newTable(), nil)
 	return err
 }
 
@@ -170,6 +171,7 @@ func (j *Jail) kill() {
 	j.control.mu.Lock()
 	j.control.onExit = nil
 	j.control.mu.Unlock()
+	j.Excuse() // for good
 	// Init's exit would kill the rest too, but only once init is scheduled.
 	if _, err := j.group.signalKill(); err != nil {
 		slog.Error("cannot kill a jail's group", "init", j.pid, "err", err)

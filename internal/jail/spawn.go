@@ -78,7 +78,7 @@ func (j *Jail) Spawn(ctx context.Context, c Command) (int, error) {
 			r.tolerated = unix.ENOENT
 		}
 	}
-	r, err := j.control.run(ctx, t, c.OnStart)
+	r, err := j.run(ctx, t, c.OnStart)
 	if err != nil {
 		return 0, err
 	}
@@ -89,7 +89,7 @@ func (j *Jail) Spawn(ctx context.Context, c Command) (int, error) {
 func (j *Jail) Signal(ctx context.Context, pid int, signal unix.Signal) error {
 	t := j.factory.newTable()
 	t.call("kill", unix.SYS_KILL, pid, int(signal))
-	_, err := j.control.run(ctx, t, nil)
+	_, err := j.run(ctx, t, nil)
 	return err
 }
 
@@ -100,6 +100,7 @@ func (j *Jail) OpenPTY(ctx context.Context) (master, slave int, err error) {
 	t.call("unlock terminal", unix.SYS_IOCTL, 0, unix.TIOCSPTLCK, t.words(0))
 	t.call("open terminal's slave", unix.SYS_IOCTL, 0, unix.TIOCGPTPEER, unix.O_RDWR|unix.O_NOCTTY)
 	t.giveBack(0, 1)
+	defer j.Excuse()()
 	fds, err := j.control.fetch(ctx, t, 2)
 	if err != nil {
 		return -1, -1, err

@@ -127,6 +127,8 @@ func (s *Sandbox) capture(ctx context.Context, p purpose) (*Capture, error) {
 
 func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purpose) (c *Capture, err error) {
 	began := time.Now()
+	excused := sync.OnceFunc(r.jail.Excuse())
+	defer excused()
 	s.commands.hold()
 	frozen, err := r.processes.Freeze(ctx)
 	if err != nil {
@@ -139,6 +141,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	thaw := func() {
 		ending.Do(func() {
 			frozen.Thaw()
+			excused()
 			at.stopped = time.Since(began)
 			s.commands.release()
 		})

@@ -85,7 +85,7 @@ var captureTests = map[string]func(*testing.T, *yard){
 		equal(t, fmt.Sprint(r.out(), r.exit.Code), "before\nhalf parent\n7")
 	},
 	"StreamsSurviveTorture": func(t *testing.T, y *yard) {
-		b, want := y.create(t, nil), numbers(400000)
+		b, want := y.create(t, nil), numbers(20000)
 		r, done := b.inFlight(&api.ExecRequest{Script: "while read -r x; do echo $x; done", Stdin: []byte(want)})
 		for i := 0; len(done) == 0; i++ {
 			if i%2 == 0 {
@@ -124,7 +124,7 @@ var captureTests = map[string]func(*testing.T, *yard){
 	"TerminalSurvives": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		b.inFlight(&api.ExecRequest{Target: key("k"), Script: "echo ready; read x; stty size; sleep 1000", Pty: &api.Window{Rows: 5, Cols: 6}})
-		b.parkWhenIdle()
+		check(t, b.Park(t.Context()))
 		b = y.start(t, b.snapshot(), Options{Child: true})
 		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("hi\n")}))
 		r := &result{}

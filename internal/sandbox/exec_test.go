@@ -15,11 +15,11 @@ import (
 	"github.com/forkyard/forkyard/api"
 )
 
-// numbers is what seq prints.
+// numbers is what `seq -f %099.0f` prints: a hundred bytes for each.
 func numbers(n int) string {
 	var b strings.Builder
 	for i := range n {
-		fmt.Fprintln(&b, i+1)
+		fmt.Fprintf(&b, "%099d\n", i+1)
 	}
 	return b.String()
 }
@@ -34,7 +34,7 @@ var execTests = map[string]func(*testing.T, *yard){
 		check(t, err)
 		equal(t, fmt.Sprint(r.exit.Code, r.exit.Signal), "143 15")
 		equal(t, b.must(&api.ExecRequest{Argv: []string{"echo", "$a b"}}).out(), "$a b\n")
-		equal(t, b.sh("seq 3000000"), numbers(3000000))
+		equal(t, b.sh("seq -f %099.0f 120000"), numbers(120000))
 		for _, bad := range []*api.ExecRequest{
 			{}, {Argv: []string{"no-such-program"}}, {Script: "true", Workdir: "/nowhere"}, {Script: "true", User: "who"},
 			{Script: "echo \x00"}, {Script: strings.Repeat("#", 2<<20)},
@@ -51,7 +51,7 @@ var execTests = map[string]func(*testing.T, *yard){
 	},
 	"ExecFeedsInput": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
-		equal(t, b.must(&api.ExecRequest{Script: "cat", Stdin: []byte(numbers(500000))}).out(), numbers(500000))
+		equal(t, b.must(&api.ExecRequest{Script: "cat", Stdin: []byte(numbers(30000))}).out(), numbers(30000))
 		b.must(&api.ExecRequest{Script: "true", Stdin: bytes.Repeat([]byte("x"), 1<<20)})
 		b.must(&api.ExecRequest{Target: key("cat"), Script: "cat", Stdin: []byte("a"), KeepStdin: true, Background: true})
 		for range 2 {
@@ -88,7 +88,7 @@ var execTests = map[string]func(*testing.T, *yard){
 	},
 	"LeftoversNeitherDelayNorBlock": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
-		equal(t, b.sh("mkfifo /go /done; (read </go; seq 500000 && echo ok >/done) & echo started"), "started\n")
+		equal(t, b.sh("mkfifo /go /done; (read </go; seq -f %099.0f 30000 && echo ok >/done) & echo started"), "started\n")
 		equal(t, b.sh("echo >/go; cat /done"), "ok\n")
 	},
 	"KeyRunsOnce": func(t *testing.T, y *yard) {
@@ -116,7 +116,7 @@ var execTests = map[string]func(*testing.T, *yard){
 		r, cut := &result{}, errors.New("cut")
 		for {
 			// The last event before each cut is sent but never arrives.
-			events, req := 0, &api.ExecRequest{Target: key("k"), Script: "seq 3000000", StdoutOffset: uint64(len(r.out()))}
+			events, req := 0, &api.ExecRequest{Target: key("k"), Script: "seq -f %099.0f 120000", StdoutOffset: uint64(len(r.out()))}
 			err := b.Exec(context.Background(), req, func(e *api.ExecEvent) error {
 				if events++; events == 9 {
 					return cut
@@ -133,6 +133,6 @@ var execTests = map[string]func(*testing.T, *yard){
 			}
 			time.Sleep(10 * time.Millisecond)
 		}
-		equal(t, r.out(), numbers(3000000))
+		equal(t, r.out(), numbers(120000))
 	},
 }

@@ -11,11 +11,11 @@ import (
 var fileTests = map[string]func(*testing.T, *yard){
 	"FileCalls": func(t *testing.T, y *yard) {
 		b, ctx := y.create(t, &api.Spec{Workdir: "/tmp"}), t.Context()
-		check(t, b.WriteFile(ctx, &api.WriteFileRequest{Path: "a/b/f", Data: []byte(numbers(500000)), User: "nobody", Mode: 0o750}))
-		equal(t, b.sh("stat -c '%U %a' a a/b a/b/f; seq 500000 | cmp - a/b/f"), "nobody 755\nnobody 755\nnobody 750\n")
+		check(t, b.WriteFile(ctx, &api.WriteFileRequest{Path: "a/b/f", Data: []byte(numbers(30000)), User: "nobody", Mode: 0o750}))
+		equal(t, b.sh("stat -c '%U %a' a a/b a/b/f; seq -f %099.0f 30000 | cmp - a/b/f"), "nobody 755\nnobody 755\nnobody 750\n")
 		text, err := b.read("/tmp/a/b/f")
 		check(t, err)
-		equal(t, text, numbers(500000))
+		equal(t, text, numbers(30000))
 
 		write := &api.WriteFileRequest{Target: key("w"), Path: "/dev/shm/g", Data: []byte("hello")}
 		check(t, b.WriteFile(ctx, write))

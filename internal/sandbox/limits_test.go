@@ -10,6 +10,7 @@ import (
 )
 
 var limitTests = map[string]func(*testing.T, *yard){
+	"CeilingStallsAndNeverHarms": testCeilingStalls,
 	"MemoryHogIsKilled": func(t *testing.T, y *yard) {
 		b := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 64}})
 		_, err := b.exec(&api.ExecRequest{Script: `python3 -c 'x = b"x" * (200 << 20)' && echo survived`})
@@ -44,7 +45,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 		wantKind(t, err, api.LimitExceeded)
 		equal(t, len(r.out()), 3_000_000)
 
-		b.must(&api.ExecRequest{Target: key("log"), Script: "seq 3000000; touch /done", Background: true})
+		b.must(&api.ExecRequest{Target: key("log"), Script: "seq -f %099.0f 120000; touch /done", Background: true})
 		b.sh("until [ -e /done ]; do sleep 0.05; done")
 		wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "log"}, (&result{}).take), api.LimitExceeded)
 	},

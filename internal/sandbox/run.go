@@ -44,6 +44,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, waking bool)
 	if err != nil {
 		return err
 	}
+	defer j.Excuse()()
 	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image)}
 	s.rt.cfg.Scratch.Hold(r.mapped)
 	// From here on Destroy finds the jail, or we find that it has been called.

@@ -86,6 +86,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	background, stop := context.WithCancel(context.Background())
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.work.Go(func() { rt.watchFailures(background) })
+	rt.work.Go(func() { rt.guardCeiling(background) })
 	return rt, nil
 }
 

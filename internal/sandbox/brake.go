@@ -1,0 +1,113 @@
+package sandbox
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"slices"
+	"time"
+)
+
+// The ceiling must stall sandboxes and never harm them. On cgroup v1 its limit
+// alone does not do that: it stalls a program's own page faults, but makes
+// system calls fail with ENOMEM or EFAULT, and ptrace cannot stop a thread that
+// it has stalled. So a brake freezes sandboxes shortly before the limit, until
+// the host has parked some. See journal/ceiling.md.
+//
+// These are shares of the ceiling, in memory that the kernel cannot reclaim.
+const (
+	releaseBelow = 0.90
+	brakeAbove   = 0.92
+	// Below crawlBelow, a brake that brings no relief lets one sandbox run at a time.
+	crawlBelow = 0.96
+	// Above that, the limit gives way by stretch, so that captures find room.
+	stretch = 1.0 / 16
+)
+
+const (
+	// coreFillRate is about the most bytes a second that one core can fault in.
+	coreFillRate = 2 << 30
+	crawlAfter   = time.Second
+	crawlTurn    = 50 * time.Millisecond
+)
+
+type brake struct {
+	rt        *Runtime
+	limit     uint64
+	since     time.Time // zero unless braking
+	order     []*Sandbox
+	stretched bool
+}
+
+// guardCeiling reads one total for the whole host, the more often the less room is left.
+func (rt *Runtime) guardCeiling(ctx context.Context) {
+	b := &brake{rt: rt, limit: rt.cfg.Ceiling.Ceiling()}
+	defer b.setStretched(false)
+	for timer := time.NewTimer(0); ; {
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		memory, _ := rt.cfg.Ceiling.Memory() // a group that is gone holds nothing
+		share := float64(memory.Private) / float64(b.limit)
+		b.step(share)
+		seconds := (brakeAbove - share) * float64(b.limit) / coreFillRate / float64(runtime.NumCPU())
+		timer.Reset(max(time.Duration(min(seconds, 1)*float64(time.Second)), time.Millisecond))
+	}
+}
+
+func (b *brake) step(share float64) {
+	braking := !b.since.IsZero()
+	if !braking && share <= brakeAbove {
+		return
+	}
+	if !braking {
+		b.since = time.Now()
+		// Those called last are the likeliest to be growing.
+		called := map[*Sandbox]time.Time{}
+		b.order = b.rt.list()
+		for _, s := range b.order {
+			called[s] = s.IdleSince()
+		}
+		slices.SortFunc(b.order, func(x, y *Sandbox) int { return called[y].Compare(called[x]) })
+	}
+	var resident []*run
+	for _, s := range b.order {
+		if r := s.current(); r != nil {
+			resident = append(resident, r)
+		}
+	}
+	release, waited := share < releaseBelow, time.Since(b.since)
+	for i, r := range resident {
+		crawls := waited > crawlAfter && share < crawlBelow && int(waited/crawlTurn)%len(resident) == i
+		r.jail.Stall(!release && !crawls)
+	}
+	b.setStretched(!release && (b.stretched || share > crawlBelow))
+	if release {
+		b.since, b.order = time.Time{}, nil
+	} else {
+		b.addNewcomers()
+	}
+}
+
+func (b *brake) addNewcomers() {
+	known := make(map[*Sandbox]bool, len(b.order))
+	for _, s := range b.order {
+		known[s] = true
+	}
+	b.order = append(b.order, slices.DeleteFunc(b.rt.list(), func(s *Sandbox) bool { return known[s] })...)
+}
+
+func (b *brake) setStretched(on bool) {
+	if on == b.stretched {
+		return
+	}
+	limit := b.limit
+	if b.stretched = on; on {
+		limit += uint64(stretch * float64(limit))
+	}
+	if err := b.rt.cfg.Ceiling.SetCeiling(limit); err != nil {
+		slog.Warn("cannot move the ceiling", "err", err)
+	}
+}
