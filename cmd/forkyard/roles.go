@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/blob"
 	"github.com/forkyard/forkyard/internal/gateway"
 	"github.com/forkyard/forkyard/internal/host"
 	"github.com/forkyard/forkyard/internal/jail"
@@ -109,6 +111,7 @@ type hostFlags struct {
 	dir           string
 	memory, cache size
 	processes     uint64
+	deny          []string
 	// part says which of a host's three processes this is. The warden starts the
 	// others with its own arguments.
 	part string
@@ -132,6 +135,7 @@ func hostCommand() *cobra.Command {
 	flags.Var(&f.memory, "memory", "the most that it may use in all (default: 15/16 of the machine's)")
 	flags.Var(&f.cache, "cache", "the most that cached chunks may take of the disk")
 	flags.Uint64Var(&f.processes, "processes", 0, "the most threads in all its sandboxes (default: 7/8 of the machine's limit)")
+	flags.StringSliceVar(&f.deny, "deny", nil, "CIDR ranges that sandboxes never reach, beside hosts, janitors, --etcd and --store")
 	flags.StringVar(&f.part, "part", "warden", "")
 	_ = flags.MarkHidden("part") // it was just added
 	return cmd
@@ -186,6 +190,14 @@ func (f *hostFlags) runChild(ctx context.Context, keys *wire.Keys) (err error) {
 	}
 	if err := f.startMonitor(given.Fence.Check); err != nil {
 		return err
+	}
+	config.Services = append(blob.Hosts(f.store), f.etcd...)
+	for _, denied := range f.deny {
+		prefix, err := netip.ParsePrefix(denied)
+		if err != nil {
+			return fmt.Errorf("--deny: %w", err)
+		}
+		config.Sandbox.Deny = append(config.Sandbox.Deny, prefix)
 	}
 	return host.Run(ctx, config, given)
 }

@@ -41,6 +41,15 @@ type s3Config struct {
 	credentials    *credentials.Credentials
 }
 
+// Hosts returns the servers that a store's URL names, if any.
+func Hosts(url string) []string {
+	if rest, ok := strings.CutPrefix(url, "s3://"); ok {
+		cfg, _ := parseS3(rest) // Open reports a bad URL
+		return cfg.hosts
+	}
+	return nil
+}
+
 // parseS3 reads what follows "s3://". Its errors never quote the URL, which holds a secret.
 func parseS3(rest string) (s3Config, error) {
 	cfg := s3Config{credentials: credentials.NewEnvAWS()}

@@ -53,6 +53,8 @@ type Config struct {
 	Ledger     *ledger.Ledger
 	// Store is the cluster's own part of the store.
 	Store blob.Store
+	// Services are the hosts of etcd and the store, with or without ports. Egress never reaches them.
+	Services []string
 	// Sandbox has the settings that the daemon does not fill in itself.
 	Sandbox sandbox.Config
 }
@@ -138,8 +140,11 @@ func (h *Host) open() (err error) {
 	config.Dir, config.Ceiling = filepath.Join(h.config.Dir, "run"), h.given.Ceiling
 	config.Files, config.Chunks, config.Scratch = h.files, h.chunks, h.scratch
 	config.AdmitWake = h.room.admitWake
-	h.runtime, err = sandbox.NewRuntime(h.life, config)
-	return err
+	if h.runtime, err = sandbox.NewRuntime(h.life, config); err != nil {
+		return err
+	}
+	h.shieldCluster()
+	return nil
 }
 
 // join registers a new incarnation. Nothing on the local disk is trusted but

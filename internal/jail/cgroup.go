@@ -228,6 +228,26 @@ func (c *Cgroup) signalKill() (killed int, err error) {
 	return killed, nil
 }
 
+// clear kills and removes the groups beneath c. It does not thaw c.
+func (c *Cgroup) clear(ctx context.Context) error {
+	names := map[string]bool{} // a crash can leave a group in some hierarchies only
+	for _, dir := range c.distinct() {
+		for _, name := range subdirs(dir) {
+			names[name] = true
+			_, _ = c.at(name).signalKill() // Kill tries again, and reports
+		}
+	}
+	for name := range names {
+		if err := c.at(name).Kill(ctx); err != nil {
+			return err
+		}
+		if err := c.at(name).Remove(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // descendants lists the groups beneath c, children first, and c itself last.
 func (c *Cgroup) descendants() []*Cgroup {
 	var all []*Cgroup

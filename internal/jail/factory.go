@@ -18,8 +18,8 @@ import (
 
 // Config configures a Factory.
 type Config struct {
-	// Parent is the group beneath which jails run. It takes one Factory at a
-	// time: a new one kills whatever the last left behind.
+	// Parent is the group whose children jails are; see Cgroup.Memory for why
+	// nothing lies between. A new Factory kills and removes all that it has.
 	Parent *Cgroup
 	// Pool is how many jails are kept ready.
 	Pool int
@@ -50,18 +50,12 @@ const poolFillers = 2
 
 // NewFactory starts the zygote and begins to fill the pool.
 func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
-	const name = "jails"
-	if stale := cfg.Parent.at(name); stale.Kill(ctx) == nil {
-		if err := stale.Remove(); err != nil {
-			return nil, err
-		}
+	if err := cfg.Parent.clear(ctx); err != nil {
+		return nil, err
 	}
 	var key [8]byte
 	_, _ = rand.Read(key[:]) // never fails
-	f := &Factory{key: le.Uint64(key[:]), ready: make(chan *Jail, cfg.Pool), wanted: make(chan struct{}, cfg.Pool)}
-	if f.group, err = cfg.Parent.Child(name); err != nil {
-		return nil, err
-	}
+	f := &Factory{group: cfg.Parent, key: le.Uint64(key[:]), ready: make(chan *Jail, cfg.Pool), wanted: make(chan struct{}, cfg.Pool)}
 	background, stop := context.WithCancel(context.Background())
 	f.stop = stop
 	defer func() {
@@ -323,7 +317,7 @@ func (f *Factory) Close() error {
 		pooled.Go((<-f.ready).Close)
 	}
 	pooled.Wait()
-	if err := f.group.Kill(ctx); err != nil {
+	if err := f.group.clear(ctx); err != nil {
 		return err
 	}
 	if f.zygotePID != 0 {
@@ -332,5 +326,5 @@ func (f *Factory) Close() error {
 	if f.ids != nil {
 		_ = f.ids.locks.Close() // never written
 	}
-	return f.group.Remove()
+	return nil
 }

@@ -66,6 +66,22 @@ func (c *Cgroup) SetCPUWeight(weight uint64) error {
 	return c.setNumber("cpu", "cpu.shares", weight*1024/100)
 }
 
+// SetCPULimit lets c use at most that many cores' time. Zero lifts the limit.
+func (c *Cgroup) SetCPULimit(cores int) error {
+	const period = 10_000 // microseconds
+	quota := strconv.Itoa(cores * period)
+	if c.v2 {
+		if cores == 0 {
+			quota = "max"
+		}
+		return c.write("cpu", "cpu.max", quota+" "+strconv.Itoa(period))
+	}
+	if cores == 0 {
+		return c.write("cpu", "cpu.cfs_quota_us", "-1")
+	}
+	return errors.Join(c.setNumber("cpu", "cpu.cfs_period_us", period), c.write("cpu", "cpu.cfs_quota_us", quota))
+}
+
 // Memory is what a group and those beneath it hold, in bytes.
 type Memory struct {
 	// Total includes page cache, which the kernel drops when it needs room.
@@ -85,15 +101,30 @@ type Usage struct {
 }
 
 // Memory reads the kernel's running totals; it visits no group beneath c.
+//
+// The kernel sums memory.stat when enough has changed, or else every two seconds.
+// A child that has had enough changes stops reporting more, which can leave its
+// parent just short of enough. Any other child's changes then tip it over, so
+// the figure is fresh for a group with many children, and not for its parent.
+// What the exact total has beyond the sum is recent, and counted as private.
 func (c *Cgroup) Memory() (Memory, error) {
 	stat, err := c.read("memory", "memory.stat")
+	var m Memory
+	var droppable uint64
 	if c.v2 {
-		kernel := field(stat, "kernel") + field(stat, "sock") - field(stat, "slab_reclaimable")
-		return Memory{c.number("memory", "memory.current"), field(stat, "anon") + field(stat, "shmem") + kernel, kernel}, err
+		m.Total = c.number("memory", "memory.current")
+		m.Kernel = less(field(stat, "kernel")+field(stat, "sock"), field(stat, "slab_reclaimable"))
+		droppable = less(field(stat, "file"), field(stat, "shmem")) + field(stat, "slab_reclaimable")
+	} else {
+		m.Total = c.number("memory", "memory.usage_in_bytes")
+		m.Kernel = c.number("memory", "memory.kmem.usage_in_bytes")
+		droppable = less(field(stat, "total_cache"), field(stat, "total_shmem"))
 	}
-	kernel := c.number("memory", "memory.kmem.usage_in_bytes")
-	return Memory{c.number("memory", "memory.usage_in_bytes"), field(stat, "total_rss") + field(stat, "total_shmem") + kernel, kernel}, err
+	m.Private = less(m.Total, droppable)
+	return m, err
 }
+
+func less(a, b uint64) uint64 { return a - min(a, b) }
 
 // Usage adds threads and CPU time to Memory.
 func (c *Cgroup) Usage() (Usage, error) {

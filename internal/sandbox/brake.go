@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"runtime"
@@ -20,15 +21,19 @@ const (
 	brakeAbove   = 0.92
 	// Below crawlBelow, a brake that brings no relief lets one sandbox run at a time.
 	crawlBelow = 0.96
-	// Above that, the limit gives way by stretch, so that captures find room.
-	stretch = 1.0 / 16
+	// Above stretchAbove the limit itself gives way, to leave room for braking late and for captures.
+	stretchAbove = 0.85
+	stretch      = 1.0 / 16
 )
 
 const (
 	// coreFillRate is about the most bytes a second that one core can fault in.
 	coreFillRate = 2 << 30
-	crawlAfter   = time.Second
-	crawlTurn    = 50 * time.Millisecond
+	// lateness is how long the brake may go without being run. Sandboxes get no
+	// more cores than would fill the room that is left in that time.
+	lateness   = 50 * time.Millisecond
+	crawlAfter = time.Second
+	crawlTurn  = 50 * time.Millisecond
 )
 
 type brake struct {
@@ -37,12 +42,13 @@ type brake struct {
 	since     time.Time // zero unless braking
 	order     []*Sandbox
 	stretched bool
+	cores     int // zero for all
 }
 
 // guardCeiling reads one total for the whole host, the more often the less room is left.
 func (rt *Runtime) guardCeiling(ctx context.Context) {
 	b := &brake{rt: rt, limit: rt.cfg.Ceiling.Ceiling()}
-	defer b.setStretched(false)
+	defer b.step(0)
 	for timer := time.NewTimer(0); ; {
 		select {
 		case <-timer.C:
@@ -52,12 +58,15 @@ func (rt *Runtime) guardCeiling(ctx context.Context) {
 		memory, _ := rt.cfg.Ceiling.Memory() // a group that is gone holds nothing
 		share := float64(memory.Private) / float64(b.limit)
 		b.step(share)
-		seconds := (brakeAbove - share) * float64(b.limit) / coreFillRate / float64(runtime.NumCPU())
-		timer.Reset(max(time.Duration(min(seconds, 1)*float64(time.Second)), time.Millisecond))
+		// Look again before half the room can be gone.
+		seconds := (1 - share) / 2 * float64(b.limit) / coreFillRate / float64(cmp.Or(b.cores, runtime.NumCPU()))
+		timer.Reset(max(time.Duration(min(seconds, 1)*float64(time.Second)), 2*time.Millisecond))
 	}
 }
 
 func (b *brake) step(share float64) {
+	b.setStretched(share > stretchAbove || b.stretched && share > stretchAbove-stretch)
+	b.setCores(int(min((1+stretch-share)*float64(b.limit)/coreFillRate/lateness.Seconds(), float64(runtime.NumCPU()))))
 	braking := !b.since.IsZero()
 	if !braking && share <= brakeAbove {
 		return
@@ -83,7 +92,6 @@ func (b *brake) step(share float64) {
 		crawls := waited > crawlAfter && share < crawlBelow && int(waited/crawlTurn)%len(resident) == i
 		r.jail.Stall(!release && !crawls)
 	}
-	b.setStretched(!release && (b.stretched || share > crawlBelow))
 	if release {
 		b.since, b.order = time.Time{}, nil
 	} else {
@@ -97,6 +105,18 @@ func (b *brake) addNewcomers() {
 		known[s] = true
 	}
 	b.order = append(b.order, slices.DeleteFunc(b.rt.list(), func(s *Sandbox) bool { return known[s] })...)
+}
+
+func (b *brake) setCores(cores int) {
+	if cores = max(cores, 1); cores >= runtime.NumCPU() {
+		cores = 0
+	}
+	if cores != b.cores {
+		b.cores = cores
+		if err := b.rt.cfg.Ceiling.SetCPULimit(cores); err != nil {
+			slog.Warn("cannot slow the sandboxes", "err", err)
+		}
+	}
 }
 
 func (b *brake) setStretched(on bool) {

@@ -9,12 +9,14 @@ import (
 )
 
 // growInKernel takes 200 MiB through system calls, which fail at a bare v1 limit where a page fault would wait.
+// It reads a regular file, as any stop may cut a read of /dev/zero short.
 const growInKernel = `python3 -c '
 import mmap
-zero, heap = open("/dev/zero", "rb", 0), []
+source, heap = open("/usr/bin/python3", "rb", 0), []
 for i in range(200):
     heap.append(mmap.mmap(-1, 1 << 20, mmap.MAP_PRIVATE))
-    assert zero.readinto(heap[i]) == 1 << 20
+    source.seek(0)
+    assert source.readinto(heap[i]) == 1 << 20
     heap[i][:] = bytes([i + 1]) * (1 << 20)
 print(all(m[-1] == i + 1 for i, m in enumerate(heap)))
 input()'`
