@@ -19,7 +19,7 @@ const (
 	// forkLifetime is how long a fork may stay pending before it is undone.
 	forkLifetime = 30 * time.Second
 	// historyKept is how many historyIntervals of etcd's history are kept.
-	historyKept = 2
+	historyKept = 3
 )
 
 // expire ends what is past its time to live, and reminds hosts of their tombstones.

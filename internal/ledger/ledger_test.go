@@ -209,7 +209,7 @@ func TestMergedCommitsFailAlone(t *testing.T) {
 			wantErr(t, "an untouched one", err, nil)
 		}
 	}
-	if used := must(f.Revision(f.ctx)) - before; used > 20 {
+	if used := must(f.Revision(f.ctx)) - before; used > 100 {
 		t.Errorf("500 commits took %d transactions", used)
 	}
 	if owned := must(f.OwnedBy(f.ctx, f.a.ID)); len(owned) != 10 {

@@ -113,6 +113,7 @@ func (l *Ledger) Register(ctx context.Context, m Member) (*Incarnation, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.lanes.pace()
 	inc := &Incarnation{ID: IncarnationID(randomName()), Member: m, beats: 1}
 	ch := &change{hints: []string{rosterKey}}
 	ch.put(memberPrefix+string(inc.ID), value)

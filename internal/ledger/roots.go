@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
@@ -64,6 +65,9 @@ func (l *Ledger) ReadRoots(ctx context.Context, rev int64, visit func(Record)) (
 		roots.hold(root.Packs, true)
 		hidden[suffix(p.Key, pendingPrefix, 0)] = true
 	}
+	// Siblings are neighbours, and often hold the same packs.
+	var last []pack.ID
+	lastPinned := false
 	for _, prefix := range []string{imagePrefix, snapshotPrefix, sandboxPrefix} {
 		err := l.scan(ctx, prefix, rev, func(p kv.Pair) error {
 			r, err := decodeRecord(p)
@@ -71,7 +75,10 @@ func (l *Ledger) ReadRoots(ctx context.Context, rev int64, visit func(Record)) (
 				return err
 			}
 			s, isSandbox := r.(*Sandbox)
-			roots.hold(r.packs(), isSandbox && !s.Paused())
+			if packs, pinned := r.packs(), isSandbox && !s.Paused(); pinned != lastPinned || !slices.Equal(packs, last) {
+				roots.hold(packs, pinned)
+				last, lastPinned = packs, pinned
+			}
 			if visit != nil && (!isSandbox || !hidden[Family(s.ID)]) {
 				visit(r)
 			}

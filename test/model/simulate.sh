@@ -43,7 +43,7 @@ run_bugs() {
 	plant "the collector ignores open uploads" ledger/roots.go 's/held || r.Uploads\[id.Upload\]/held/'
 	plant "the collector lists after reading roots" janitor/collect.go 's/^\tdeletions, ctx := /\tpacks, _ = j.list(ctx)\n&/'
 	plant "roots are read at several revisions" ledger/roots.go 's/l.scan(ctx, prefix, rev,/l.scan(ctx, prefix, 0,/'
-	plant "running packs are no root" ledger/roots.go 's/roots.hold(r.packs(),/roots.hold(RootOf(r).Packs,/'
+	plant "running packs are no root" ledger/roots.go 's/:= r.packs(),/:= RootOf(r).Packs,/'
 	plant "no fencing wait" janitor/failover.go 's/return term + term\/3/return 0/'
 	plant "dead counts as fenced" ledger/commit.go 's/kv.Absent(memberPrefix/kv.Absent(beatPrefix/'
 	plant "a commit ignores that its upload is closed" ledger/commit.go '/kv.Exists(uploadKey/d'

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+)
+
+// A change is writes that happen together, if every guard holds.
+type change struct {
+	guards []kv.Cmp
+	// refusals has the error to return for each guard that does not hold.
+	refusals []error
+	writes   []kv.Op
+	// hints are keys that are put with the writes, and perhaps without them.
+	// Unlike writes, several changes of a batch may have the same one.
+	hints []string
+	bytes int
+}
+
+// opBytes is more than an operation's framing takes.
+const opBytes = 24
+
+func (c *change) require(cmp kv.Cmp, refusal error) {
+	if !slices.Contains(c.guards, cmp) {
+		c.guards, c.refusals = append(c.guards, cmp), append(c.refusals, refusal)
+		c.bytes += 2 * (len(cmp.Key) + opBytes)
+	}
+}
+
+func (c *change) put(key string, value []byte) {
+	c.writes = append(c.writes, kv.Put(key, value))
+	c.bytes += len(key) + len(value) + opBytes
+}
+
+func (c *change) delete(key string) {
+	c.writes = append(c.writes, kv.Delete(key))
+	c.bytes += len(key) + opBytes
+}
+
+// probes reads the guards' keys at rev.
+func (c *change) probes(rev int64) []kv.Op {
+	ops := make([]kv.Op, len(c.guards))
+	for i, guard := range c.guards {
+		ops[i] = kv.Get(guard.Key).Keys().At(rev)
+	}
+	return ops
+}
+
+// verdict returns the refusal of the first guard that fails on what probes read.
+func (c *change) verdict(replies []kv.Reply) error {
+	for i, guard := range c.guards {
+		if !guard.Holds(replies[i].One()) {
+			return c.refusals[i]
+		}
+	}
+	return nil
+}

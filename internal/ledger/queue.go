@@ -1,0 +1,229 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+)
+
+// While all lanes are busy, changes queue and then share a transaction, each
+// nested with its own guards.
+const (
+	maxLanes = 4
+	// maxBatch leaves room for the lane's put, which goes with the hints.
+	maxBatch = kv.MaxNested - 1
+	// maxBytes stays well under etcd's default request size of 1.5 MiB.
+	maxBytes = 1 << 20
+)
+
+// Renewals wait in etcd's log behind everybody's commits. So that a thousand
+// hosts pausing at once do not freeze each other, a member keeps only a window of
+// bytes in flight, which grows while etcd is quick and shrinks when it is not.
+// Gateways are few, and have no window.
+const (
+	minWindow = 8 << 10
+	// congested is how much longer than its fastest a batch may take.
+	congested = 100 * time.Millisecond
+)
+
+// A request is a change on its way.
+type request struct {
+	*change
+	ctx  context.Context
+	done chan struct{}
+	// Set before done is closed.
+	rev int64
+	err error
+}
+
+type lanes struct {
+	name string
+
+	mu    sync.Mutex
+	queue []*request
+	idle  []*lane
+	busy  int
+
+	// window is zero for no limit, and flying counts against it.
+	window, flying int
+	fastest        time.Duration
+}
+
+// apply makes c exactly once or not at all, and returns the revision.
+func (l *Ledger) apply(ctx context.Context, c *change) (int64, error) {
+	requests := l.submit(ctx, c)
+	return l.wait(requests[0])
+}
+
+// applyEach is apply for many changes that have nothing to do with each other.
+func (l *Ledger) applyEach(ctx context.Context, changes []*change) []error {
+	errs := make([]error, len(changes))
+	for i, r := range l.submit(ctx, changes...) {
+		_, errs[i] = l.wait(r)
+	}
+	return errs
+}
+
+func (l *Ledger) submit(ctx context.Context, changes ...*change) []*request {
+	requests := make([]*request, len(changes))
+	q := &l.lanes
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for i, c := range changes {
+		r := &request{change: c, ctx: ctx, done: make(chan struct{})}
+		requests[i] = r
+		if len(c.guards) > kv.MaxNestedCmps || len(c.writes) > kv.MaxNestedWrites || c.bytes > maxBytes {
+			r.err = invalid("too large for one transaction: %d guards, %d writes, %d bytes", len(c.guards), len(c.writes), c.bytes)
+			close(r.done)
+			continue
+		}
+		q.queue = append(q.queue, r)
+	}
+	l.dispatchLocked()
+	return requests
+}
+
+// dispatchLocked sends as much of the queue as lanes and the window allow.
+func (l *Ledger) dispatchLocked() {
+	q := &l.lanes
+	for q.busy < maxLanes && (q.window == 0 || q.flying <= q.window/2) {
+		limit := l.BatchBytes
+		if q.window > 0 {
+			limit = min(limit, q.window-q.flying)
+		}
+		batch, bytes := q.takeLocked(limit)
+		if len(batch) == 0 {
+			return
+		}
+		if len(q.idle) == 0 {
+			q.idle = append(q.idle, &lane{name: DeriveID(q.name, strconv.Itoa(q.busy))})
+		}
+		last := len(q.idle) - 1
+		go l.drive(q.idle[last], batch, bytes)
+		q.idle, q.busy, q.flying = q.idle[:last], q.busy+1, q.flying+bytes
+	}
+}
+
+// pace gives the queue a window.
+func (q *lanes) pace() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.window = minWindow
+}
+
+// adjustLocked sets the window after a batch of this size took this long.
+func (q *lanes) adjustLocked(bytes int, took time.Duration) {
+	if q.fastest == 0 || took < q.fastest {
+		q.fastest = took
+	}
+	switch {
+	case q.window == 0:
+	case len(q.queue) == 0:
+		q.window = minWindow
+	case took > q.fastest+congested:
+		q.window = max(minWindow, q.window/2)
+	default:
+		q.window = min(q.window+bytes, maxBytes)
+	}
+}
+
+func (l *Ledger) wait(r *request) (int64, error) {
+	select {
+	case <-r.done:
+	case <-r.ctx.Done():
+	}
+	select {
+	case <-r.done:
+		return r.rev, r.err
+	default:
+	}
+	q := &l.lanes
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if i := slices.Index(q.queue, r); i >= 0 {
+		q.queue = slices.Delete(q.queue, i, i+1)
+		return 0, fmt.Errorf("%w: %w", ErrUnavailable, r.ctx.Err())
+	}
+	return 0, fmt.Errorf("%w: %w", ErrUnknown, r.ctx.Err())
+}
+
+// takeLocked removes a batch from the head of the queue, of one change or up to
+// limit bytes. etcd judges all guards before it writes anything, so no change in
+// a batch may write a key that another one touches.
+func (q *lanes) takeLocked(limit int) (batch []*request, bytes int) {
+	written := map[string]bool{} // false for a key that is only guarded or hinted
+	var passed []*request
+	seen := 0
+	for _, r := range q.queue {
+		if len(batch) == maxBatch || len(passed) == maxBatch || bytes > 0 && bytes+r.bytes > limit {
+			break
+		}
+		seen++
+		if err := r.ctx.Err(); err != nil {
+			r.err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+			close(r.done)
+			continue
+		}
+		shared := slices.Clone(r.hints)
+		for _, guard := range r.guards {
+			shared = append(shared, guard.Key)
+		}
+		if slices.ContainsFunc(shared, func(key string) bool { return written[key] }) ||
+			slices.ContainsFunc(r.writes, func(op kv.Op) bool { _, ok := written[op.Key]; return ok }) {
+			passed = append(passed, r)
+			continue
+		}
+		for _, key := range shared {
+			written[key] = false
+		}
+		for _, op := range r.writes {
+			written[op.Key] = true
+		}
+		batch, bytes = append(batch, r), bytes+r.bytes
+	}
+	clear(q.queue[:seen])
+	q.queue = q.queue[seen-len(passed):]
+	copy(q.queue, passed)
+	return batch, bytes
+}
+
+// drive sends a batch down ln, and then makes way for the next.
+func (l *Ledger) drive(ln *lane, batch []*request, bytes int) {
+	ctx, cancel := whileWanted(l.closed, batch)
+	defer cancel()
+	began := time.Now()
+	err := l.send(ctx, ln, batch)
+
+	q := &l.lanes
+	q.mu.Lock()
+	q.idle, q.busy, q.flying = append(q.idle, ln), q.busy-1, q.flying-bytes
+	q.adjustLocked(bytes, time.Since(began))
+	l.dispatchLocked()
+	q.mu.Unlock()
+	for _, r := range batch {
+		if err != nil {
+			r.err = err
+		}
+		close(r.done)
+	}
+}
+
+// whileWanted returns a context that ends once those of all requests have.
+func whileWanted(parent context.Context, batch []*request) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		defer cancel()
+		for _, r := range batch {
+			select {
+			case <-r.ctx.Done():
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return ctx, cancel
+}
