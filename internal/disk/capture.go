@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,7 +82,7 @@ func (d *Disk) Capture(ctx context.Context, sink pack.Sink) (snapshot.Tree, erro
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.fail(nil)
 	c.check(c.run())
-	if err := context.Cause(c.ctx); err != nil {
+	if err := cmp.Or(d.Err(), context.Cause(c.ctx)); err != nil {
 		return snapshot.Tree{}, fmt.Errorf("disk: capture: %w", err)
 	}
 	c.next.packs = c.next.tree.Packs()

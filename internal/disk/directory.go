@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"path"
@@ -97,9 +98,13 @@ func (c *capture) scanDir(parent *frame, name string, st *unix.Stat_t, old *dirS
 	return next, err
 }
 
+// sameEntry compares locations too: a layer may keep only chunks that its tree reaches, since only those are held.
 func sameEntry(a, b child) bool {
 	x, y := a.entry(), b.entry()
-	return a.name == b.name && (x == y || x != nil && y != nil && x.Equal(*y))
+	if a.name != b.name || x == y || x == nil || y == nil {
+		return a.name == b.name && x == y
+	}
+	return x.Equal(*y) && x.Dir.Ref() == y.Dir.Ref() && bytes.Equal(x.Data.Marshal(), y.Data.Marshal())
 }
 
 // openMergedLazily sets f.merged, and returns what undoes it.

@@ -27,8 +27,12 @@ import (
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
-// ErrClosed is returned by a Disk or a Pool that has been closed.
-var ErrClosed = errors.New("disk is closed")
+var (
+	// ErrClosed is returned by a Disk or a Pool that has been closed.
+	ErrClosed = errors.New("disk is closed")
+	// ErrDamaged says that the host failed to store something written to a disk, most likely for lack of space.
+	ErrDamaged = errors.New("the host has lost a write to the disk")
+)
 
 // Disk is one sandbox's root file system. It is safe for concurrent use.
 type Disk struct {
@@ -133,6 +137,26 @@ func (d *Disk) Used() int64 {
 		return 0
 	}
 	return d.upper.used()
+}
+
+// Err returns ErrDamaged from the first lost write on. The sandbox may then read
+// wrong bytes, so it must be ended. Err takes microseconds, and writes nothing.
+func (d *Disk) Err() error {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.upper == nil {
+		return ErrClosed
+	}
+	root, err := unix.Openat(d.overlay, ".", unix.O_RDONLY|dirFlags, 0)
+	if err != nil {
+		return err
+	}
+	defer closeFD(root)
+	// On a volatile overlay, all that fsync does is report any error in writeback since the mount.
+	if err := unix.Fsync(root); err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return nil
 }
 
 // Close throws the disk's contents away. Whatever used it must have been killed.

@@ -33,6 +33,27 @@ func TestFullDisk(t *testing.T) {
 	b.fork()
 }
 
+func TestFullHost(t *testing.T) {
+	h, dir := newHost(t), t.TempDir()
+	check(unix.Mount("tmpfs", dir, "tmpfs", 0, "size=8m"))
+	defer unix.Unmount(dir, unix.MNT_DETACH)
+	h.pool = must(disk.NewPool(disk.Config{Dir: dir, Files: h.Files, Chunks: h.Chunks, Warm: 1}))
+	t.Cleanup(func() { check(h.pool.Close()) })
+	b := h.attach(snapshot.Tree{})
+	b.write("f", random(16<<20))
+	check(b.Err())
+	// Nothing else makes a volatile overlay write back at once.
+	f := must(os.Open(b.path("f")))
+	defer f.Close()
+	check(unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
+	for deadline := time.Now().Add(time.Minute); b.Err() == nil && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if _, err := b.Capture(t.Context(), h.Sink); !errors.Is(err, disk.ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
+}
+
 func TestOnlyChangesAreStored(t *testing.T) {
 	h := newHost(t)
 	parent := h.attach(snapshot.Tree{})
@@ -158,5 +179,27 @@ func TestImagesCannotCommandTheOverlay(t *testing.T) {
 	b := h.attach(must(snapshot.WriteDir(t.Context(), h.Sink, []snapshot.Entry{file})))
 	if got := must(os.ReadFile(b.path("f"))); string(got) != "own" {
 		t.Errorf("got %q", got)
+	}
+}
+
+// Overlayfs finds a copied file's original by handle, which may lead to no name
+// at all, or to one in another tree.
+func TestCopiesSurviveReclaim(t *testing.T) {
+	first := newHost(t).attach(snapshot.Tree{})
+	first.write("dir/f", "old")
+	b := first.fork()
+	first.write("other", "")
+	relative := first.fork()
+	b.write("dir/f", "new")
+	want := b.list()
+	for _, nameIt := range []func(){
+		func() {},
+		func() { relative.list() },
+		func() { relative.list(); relative.close(); time.Sleep(50 * time.Millisecond) },
+	} {
+		b.dropInodes()
+		nameIt()
+		compare(t, want, b.list())
+		compare(t, want, b.list())
 	}
 }
