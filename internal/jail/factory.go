@@ -36,6 +36,7 @@ type Factory struct {
 	zygote    *control
 	zygotePID int
 	serial    atomic.Uint64
+	starting  sync.Map // by first id
 	// connections counts those of all jails with the outside.
 	connections atomic.Int32
 

@@ -160,9 +160,10 @@ func (q *synQueue) serve(decide func(ends, func(fate))) {
 			attributes, _ := mnetlink.UnmarshalAttributes(m.Data[min(4, len(m.Data)):]) // the kernel's are well formed
 			var id, packet []byte
 			for _, a := range attributes {
-				if a.Type == attrPacketHeader {
+				switch a.Type {
+				case attrPacketHeader:
 					id = a.Data[:4]
-				} else if a.Type == attrPayload {
+				case attrPayload:
 					packet = a.Data
 				}
 			}

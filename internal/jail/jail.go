@@ -85,11 +85,19 @@ func (f *Factory) Start(ctx context.Context, opts Options) (*Jail, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.starting.Store(j.firstID, nil)
+	defer f.starting.Delete(j.firstID)
 	if err := j.furnish(ctx, opts); err != nil {
 		go j.Close()
 		return nil, fmt.Errorf("start a jail: %w", err)
 	}
 	return j, nil
+}
+
+// IsStarting reports whether Start is at work on the jail with that FirstID.
+func (f *Factory) IsStarting(firstID int) bool {
+	_, ok := f.starting.Load(firstID)
+	return ok
 }
 
 func (j *Jail) furnish(ctx context.Context, opts Options) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"path"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,7 +12,8 @@ import (
 // A Command is a program to start in a jail.
 type Command struct {
 	// Paths are tried in turn, until one exists.
-	Paths     []string
+	Paths []string
+	// An empty Argv[0] stands for the last part of the path that is run.
 	Argv, Env []string
 	Dir       string
 	// Files become its standard input, output and error. The caller closes them.
@@ -68,13 +70,16 @@ func (j *Jail) Spawn(ctx context.Context, c Command) (int, error) {
 	}
 	t.call(StepChdir, unix.SYS_CHDIR, cmp.Or(c.Dir, "/"))
 	t.call("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, t.words(0), 0, 8)
-	argv, env := t.strings(c.Argv), t.strings(c.Env)
+	argv, env := t.strings(c.Argv), t.vector(t.strings(c.Env))
 	paths := c.Paths
 	if len(paths) == 0 {
 		paths = c.Argv[:1]
 	}
-	for i, path := range paths {
-		if r := t.call(StepExec, unix.SYS_EXECVE, path, argv, env); i < len(paths)-1 {
+	for i, file := range paths {
+		if c.Argv[0] == "" {
+			argv[0] = t.word(path.Base(file))
+		}
+		if r := t.call(StepExec, unix.SYS_EXECVE, file, t.vector(argv), env); i < len(paths)-1 {
 			r.tolerated = unix.ENOENT
 		}
 	}

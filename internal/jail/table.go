@@ -84,13 +84,17 @@ func (t *table) words(fields ...any) (b []byte) {
 	return b
 }
 
-// strings lays out a null-terminated vector such as argv.
-func (t *table) strings(list []string) uint64 {
-	var b []byte
+// strings returns the addresses of copies of list.
+func (t *table) strings(list []string) (addresses []any) {
 	for _, s := range list {
-		b = le.AppendUint64(b, t.word(s))
+		addresses = append(addresses, t.word(s))
 	}
-	return t.word(le.AppendUint64(b, 0))
+	return addresses
+}
+
+// vector lays out a null-terminated list such as argv.
+func (t *table) vector(addresses []any) uint64 {
+	return t.word(le.AppendUint64(t.words(addresses...), 0))
 }
 
 // pass sends fd along with the table, and returns its number in init.

@@ -55,15 +55,16 @@ func (s *Sandbox) Stop(ctx context.Context) (*Capture, error) {
 		return nil, s.explain(err)
 	}
 	c, err := s.capture(ctx, purpose{files: true})
+	err = s.explain(err)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil && s.life.Err() != nil {
 		c.Release()
-		err = ErrClosed
+		err = s.Err()
 	}
 	if err != nil {
 		s.gate.Release(wholeGate)
-		return nil, s.explain(err)
+		return nil, err
 	}
 	s.stopped = true
 	s.setAlarmLocked(process.Never)

@@ -70,7 +70,12 @@ func (s *Sandbox) stream(ctx context.Context, c *command, r *reader, fromNow, fo
 	t := s.commands
 	err := send(&api.ExecEvent{Event: &api.ExecEvent_Started{Started: t.attach(c, r, fromNow)}})
 	if err == nil && follow {
-		return t.follow(ctx, c, r, send)
+		return t.follow(ctx, c, r, func(event *api.ExecEvent) error {
+			if err := s.checkDisk(); err != nil {
+				return err
+			}
+			return send(event)
+		})
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -97,8 +102,12 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) error {
 	if err != nil {
 		return err
 	}
+	shown := req.Argv
+	if req.Script != "" {
+		shown = []string{"bash", "-c", req.Script}
+	}
 	c := newCommand(&CommandState{
-		Info:  &api.CommandInfo{Command: id, Argv: program.Argv, Env: req.Env, Workdir: program.Dir, Tag: req.Tag, Pty: req.Pty != nil},
+		Info:  &api.CommandInfo{Command: id, Argv: shown, Env: req.Env, Workdir: program.Dir, Tag: req.Tag, Pty: req.Pty != nil},
 		Keyed: true, Background: req.Background, MaxOutput: cmp.Or(req.MaxOutput, defaultMaxOutput), StartedNs: s.commands.now(),
 		Stdout: &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: slices.Clip(req.Stdin), Closing: !req.KeepStdin && req.Pty == nil},
 	})
@@ -127,7 +136,7 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) error {
 		closeFile(c.outputs[0].file)
 		closeFile(c.outputs[1].file)
 	}
-	return spawnError(program, err)
+	return s.spawnError(r, shown[0], program.Dir, err)
 }
 
 func (t *commands) checkRoom() error {
@@ -145,17 +154,18 @@ func (t *commands) checkRoom() error {
 	return nil
 }
 
-func spawnError(program jail.Command, err error) error {
+func (s *Sandbox) spawnError(r *run, name, dir string, err error) error {
 	var failed *jail.CallError
 	switch {
 	case !errors.As(err, &failed):
 		return err
-	case failed.What == jail.StepFork && failed.Errno == unix.EAGAIN:
+	case failed.What == jail.StepFork && failed.Errno == unix.EAGAIN && r.jail.Cgroup().Threads() >= uint64(s.limits.Processes)/2:
+		// Far below its own limit it has met the host's, and is refused.
 		return api.Errorf(api.LimitExceeded, "the sandbox has as many processes as it may")
 	case failed.What == jail.StepChdir:
-		return api.Errorf(api.Invalid, "cannot work in %s: %v", program.Dir, failed.Errno)
+		return api.Errorf(api.Invalid, "cannot work in %s: %v", dir, failed.Errno)
 	case failed.What == jail.StepExec && failed.Errno != unix.ENOMEM, failed.Errno == unix.E2BIG:
-		return api.Errorf(api.Invalid, "cannot run %s: %v", program.Argv[0], failed.Errno)
+		return api.Errorf(api.Invalid, "cannot run %s: %v", name, failed.Errno)
 	}
 	return err
 }
@@ -184,7 +194,7 @@ func (s *Sandbox) describe(req *api.ExecRequest) (jail.Command, error) {
 	}
 	switch {
 	case req.Script != "":
-		program.Paths, program.Argv = shells, []string{"bash", "-c", req.Script}
+		program.Paths, program.Argv = shells, []string{"", "-c", req.Script} // BusyBox goes by its name
 	case !strings.Contains(req.Argv[0], "/"):
 		dirs := strings.Split(env["PATH"], ":")
 		for _, dir := range dirs[:min(len(dirs), maxPathEntries)] {

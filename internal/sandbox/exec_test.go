@@ -49,6 +49,17 @@ var execTests = map[string]func(*testing.T, *yard){
 		equal(t, r.out(), "nobody /tmp 1 3\n4096\n")
 		equal(t, b.must(&api.ExecRequest{Script: "id -u; id -g; pwd", User: "7:tty", Workdir: "../usr"}).out(), "7\n5\n/usr\n")
 	},
+	"ScriptsRunWithoutBash": func(t *testing.T, y *yard) {
+		b := y.create(t, &api.Spec{Workdir: "/not/in/the/image"})
+		equal(t, b.sh("echo $0; rm /bin/bash"), "bash\n")
+		equal(t, b.sh("echo $0 $PWD"), "sh /not/in/the/image\n")
+	},
+	"PackagesInstall": func(t *testing.T, y *yard) {
+		equal(t, y.create(t, nil).sh(`set -e; cd /tmp; mkdir -p p/DEBIAN p/usr/bin; cp /usr/bin/id p/usr/bin/as-mail
+printf 'Package: p\nVersion: 1\nArchitecture: all\nMaintainer: m\nDescription: d\n' >p/DEBIAN/control
+printf '#!/bin/sh\nuseradd agent; chown mail /usr/bin/as-mail; chmod u+s /usr/bin/as-mail\n' >p/DEBIAN/postinst; chmod +x p/DEBIAN/postinst
+dpkg-deb -Znone -b p >&2; apt-get install -y ./p.deb >&2; su agent -c 'as-mail -un; as-mail -run'`), "mail\nagent\n")
+	},
 	"ExecFeedsInput": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		equal(t, b.must(&api.ExecRequest{Script: "cat", Stdin: []byte(numbers(30000))}).out(), numbers(30000))

@@ -17,6 +17,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/disk"
+	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
 const (
@@ -45,8 +49,43 @@ func (s *Sandbox) fileCall(ctx context.Context, key, name string, f func(root ro
 		return err
 	}
 	return s.call(ctx, func(ctx context.Context) error {
-		return s.once(ctx, key, func(*run) error { return fileError(name, f(s.files(), name)) })
+		return s.once(ctx, key, func(*run) error {
+			err := f(s.files(), name)
+			if errors.Is(err, unix.EIO) {
+				err = cmp.Or(s.findDamage(ctx, name), err)
+			}
+			return cmp.Or(s.checkDisk(), fileError(name, err))
+		})
 	})
+}
+
+// checkDisk ends a sandbox whose disk has lost a write: it may have read wrong bytes since.
+func (s *Sandbox) checkDisk() error {
+	s.mu.Lock()
+	d := s.disk
+	s.mu.Unlock()
+	if d == nil || !errors.Is(d.Err(), disk.ErrDamaged) {
+		return nil
+	}
+	s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped: %v", disk.ErrDamaged))
+	return s.Err()
+}
+
+// findDamage says whether an EIO, which is all that FUSE can tell us, means that a file is corrupt.
+func (s *Sandbox) findDamage(ctx context.Context, name string) error {
+	chunks := s.rt.cfg.Chunks
+	entry, err := snapshot.Lookup(ctx, chunks, s.tree, strings.TrimPrefix(path.Clean(name), "/"))
+	var refs []pack.Ref
+	if err == nil {
+		refs, err = entry.Data.Refs(ctx, chunks, 0, entry.Data.Size())
+	}
+	for ; err == nil && len(refs) > 0; refs = refs[1:] {
+		_, err = chunks.Get(ctx, refs[0])
+	}
+	if errors.Is(err, chunk.ErrCorrupt) {
+		return api.Errorf(api.Corrupt, "%s: %v", name, err)
+	}
+	return nil
 }
 
 // ReadFile sends a regular file's bytes in pieces, which send may keep.

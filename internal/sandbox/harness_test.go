@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"log"
 	"os"
 	"strings"
 	"sync"
@@ -15,7 +16,14 @@ import (
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
-func TestMain(m *testing.M) { lazyfstest.Main(m) }
+func TestMain(m *testing.M) {
+	// Building the image, if it is not cached, needs the real network.
+	if _, _, err := image.Base(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+	jailtest.Isolate()
+	lazyfstest.Main(m)
+}
 
 func check(t testing.TB, err error) {
 	t.Helper()
@@ -184,7 +192,7 @@ func (b box) parkWhenIdle() {
 
 func TestSandbox(t *testing.T) {
 	y := newYard(t)
-	for _, tests := range []map[string]func(*testing.T, *yard){execTests, fileTests, captureTests, limitTests} {
+	for _, tests := range []map[string]func(*testing.T, *yard){execTests, fileTests, captureTests, limitTests, networkTests} {
 		for name, test := range tests {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -175,9 +175,12 @@ func removeAll(parent int, name string, depth int) error {
 }
 
 // furnish gives a sandbox made from an image what a container engine would.
-func (root rootFS) furnish() error {
+func (root rootFS) furnish(workdir string) error {
 	if err := root.makeDirs("/tmp", rootUser, 0o1777); err != nil {
 		return err
+	}
+	if err := root.makeDirs(workdir, rootUser, 0o755); err != nil {
+		return fileError(workdir, err)
 	}
 	for _, file := range [][2]string{
 		{"/etc/hostname", jail.Hostname + "\n"},

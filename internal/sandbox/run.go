@@ -49,7 +49,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, waking bool)
 	s.rt.cfg.Scratch.Hold(r.mapped)
 	// From here on Destroy finds the jail, or we find that it has been called.
 	s.mu.Lock()
-	s.run = r
+	s.run, s.started = r, true
 	network := s.network
 	s.mu.Unlock()
 	defer func() {

@@ -18,7 +18,6 @@ package sandbox
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"maps"
 	"net/netip"
 	"path/filepath"
@@ -159,10 +158,19 @@ func (rt *Runtime) failOwner(f lazyfs.Failure) {
 	}
 	owner := jail.FirstIDOf(f.PID)
 	for _, s := range rt.list() {
-		if r := s.current(); r != nil && r.jail.FirstID() == owner {
+		if s.awaits(owner, f.Paths) {
 			s.end(api.Errorf(kind, "the sandbox was stopped, as part of its snapshot cannot be read: %v", f.Err))
-			return
 		}
 	}
-	slog.Warn("a read of no known sandbox is stuck", "pid", f.PID, "err", f.Err)
+}
+
+// awaits reports whether a read of those attachments, by a jail with that first id, holds the sandbox up.
+func (s *Sandbox) awaits(firstID int, paths []string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.started {
+		return s.run != nil && s.run.jail.FirstID() == firstID
+	}
+	// Its jail is not known yet. But before a jail starts, all inits look up the same few names.
+	return s.disk != nil && slices.Contains(paths, s.disk.Lower().Path) && s.rt.jails.IsStarting(firstID)
 }

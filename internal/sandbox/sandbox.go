@@ -3,6 +3,7 @@ package sandbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -40,6 +41,7 @@ type Sandbox struct {
 	rt       *Runtime
 	spec     *api.Spec
 	limits   *api.Limits
+	tree     snapshot.Tree // the files that it started with
 	origin   []pack.ID
 	offsets  jail.Clocks // from the host's clocks to the sandbox's
 	commands *commands
@@ -61,6 +63,7 @@ type Sandbox struct {
 	run       *run // nil when parked; changes under the whole gate too
 	network   *api.Network
 	stopped   bool // Stop holds the whole gate
+	started   bool // it has been resident
 	calls     int
 	idleSince time.Time
 	alarm     *time.Timer // wakes it when parked
@@ -81,7 +84,7 @@ func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) 
 	}
 	spec := cmp.Or(proto.CloneOf(opts.Spec), &api.Spec{})
 	s := &Sandbox{
-		rt: rt, spec: spec, limits: withDefaults(spec.Limits), network: spec.Network, origin: root.Packs,
+		rt: rt, spec: spec, limits: withDefaults(spec.Limits), network: spec.Network, origin: root.Packs, tree: manifest.Files,
 		waking: semaphore.NewWeighted(1), gate: semaphore.NewWeighted(wholeGate), idleSince: time.Now(),
 	}
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
@@ -119,7 +122,7 @@ func (s *Sandbox) boot(ctx context.Context, manifest *snapshot.Manifest, state *
 	if len(manifest.State) > 0 {
 		return s.launch(ctx, &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}, false)
 	}
-	if err := s.files().furnish(); err != nil {
+	if err := s.files().furnish(s.absolute("")); err != nil {
 		return err
 	}
 	return s.launch(ctx, nil, false)
@@ -175,6 +178,9 @@ func (s *Sandbox) bind(ctx context.Context) (context.Context, func()) {
 
 // explain turns err into an api error. Once the sandbox has ended, that is the reason for any.
 func (s *Sandbox) explain(err error) error {
+	if errors.Is(err, disk.ErrDamaged) {
+		_ = s.checkDisk() // the reason is returned below
+	}
 	if err != nil && s.life.Err() != nil {
 		return context.Cause(s.life)
 	}

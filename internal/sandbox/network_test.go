@@ -1,0 +1,55 @@
+package sandbox
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/jail/jailtest"
+)
+
+var networkTests = map[string]func(*testing.T, *yard){
+	"PreparedOnlineRolledOutOffline": func(t *testing.T, y *yard) {
+		jailtest.StartOutside(t)
+		y = y.another(t, 1<<30, Config{})
+		y.SetDeny([]netip.Prefix{netip.MustParsePrefix(jailtest.PrivateAddr + "/32")})
+		reaches := func(b box, addr string) bool {
+			return b.sh("if exec 3<>/dev/tcp/"+addr+"/7; then echo hi >&3; head -1 <&3; fi") == "hi\n"
+		}
+		online := &api.Spec{Network: &api.Network{Open: true}}
+		parent := y.create(t, online)
+		equal(t, reaches(parent, jailtest.ServerAddr), true)
+		equal(t, reaches(parent, jailtest.PrivateAddr), false)
+
+		_, done := parent.inFlight(&api.ExecRequest{Target: key("k"), KeepStdin: true, Script: `python3 -u -c '
+import socket
+s = socket.create_connection(("` + jailtest.ServerAddr + `", 7))
+print("connected")
+line = input()
+try:
+    s.send(line.encode())
+    print(s.recv(9))
+except ConnectionError:
+    print("reset")'`})
+		root := parent.snapshot()
+		finish := func(b box) string {
+			check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("x\n")}))
+			return b.attach("k").out()
+		}
+		equal(t, finish(parent), "connected\nb'x'\n")
+		check(t, <-done)
+		for _, spec := range []*api.Spec{nil, online} {
+			child := y.start(t, root, Options{Spec: spec, Child: true})
+			equal(t, finish(child), "connected\nreset\n")
+			equal(t, reaches(child, jailtest.ServerAddr), spec != nil)
+		}
+
+		check(t, parent.Park(t.Context()))
+		equal(t, reaches(parent, jailtest.ServerAddr), true)
+		check(t, parent.SetNetwork(t.Context(), &api.Network{Allow: []string{"203.0.113.1"}}))
+		equal(t, reaches(parent, jailtest.ServerAddr), false)
+		wantKind(t, parent.SetNetwork(t.Context(), &api.Network{Allow: []string{"example.test"}}), api.Invalid)
+		_, err := parent.Dial(t.Context(), 80)
+		wantKind(t, err, api.NotFound)
+	},
+}
