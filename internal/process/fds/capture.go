@@ -39,6 +39,7 @@ type Capture struct {
 	segments  map[int32]uint32
 	unix      []*unixSocket
 	tcp       []*tcpSocket
+	inotifies []*description // found empty
 	diagFD    int
 }
 
@@ -69,6 +70,7 @@ func NewCapture(ctx context.Context, sandbox Sandbox, reader snapshot.Reader, si
 
 // Close frees what the Capture holds.
 func (c *Capture) Close() {
+	c.dropOwnEvents()
 	closeAll(c.owned)
 	c.owned = nil
 }
@@ -98,12 +100,27 @@ func (c *Capture) Finish() (*State, []snapshot.Blob, error) {
 		}
 	}
 	// These need to know every description.
-	for _, step := range []func() error{c.copyUpWritten, c.linkEpolls, c.linkUnix, c.linkTCP, c.linkWatches, c.finishTerminals} {
+	for _, step := range []func() error{
+		c.checkSize, c.copyUpWritten, c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.linkTCP, c.finishTerminals,
+	} {
 		if err := step(); err != nil {
 			return nil, nil, err
 		}
 	}
 	return c.state, c.blobs, nil
+}
+
+// checkSize refuses a State whose descriptions would not fit in one table, as restore needs. Init has our limit.
+func (c *Capture) checkSize() error {
+	const others = 1000 // memory files, terminals that fill gaps, and the like
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	if need := c.state.slots(); need > others && uint64(need+others) > limit.Max {
+		return refuse("%d open files at once", len(c.state.Files))
+	}
+	return nil
 }
 
 func blame[T int | int32](pid T, err error) error {
@@ -227,7 +244,7 @@ func (c *Capture) describe(d *description) error {
 	case link == "anon_inode:[signalfd]":
 		captureSignalfd(d)
 	case link == "anon_inode:inotify":
-		err = captureInotify(d)
+		err = c.captureInotify(d)
 	case link == "anon_inode:[pidfd]" || kind == "pidfd":
 		err = c.capturePidfd(d)
 	case slices.Contains(namespaces, kind):

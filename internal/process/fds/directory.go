@@ -152,31 +152,29 @@ func (c *Capture) searchDirectory(dir string, done func(string, *unix.Stat_t) bo
 	return below, false
 }
 
-// A workshop is a directory that exists while files are given names that they are not to keep.
-type workshop struct {
-	parent int // slots
-	dir    int
-	name   string
-	times  []uint64
+// A visit is a stay in a directory, which leaves its times as they were.
+type visit struct {
+	dir   int // a slot
+	times []uint64
 }
 
-// openWorkshop makes one in a directory, whose times closeWorkshop puts back.
-func (r *Restorer) openWorkshop(in string) *workshop {
+func (r *Restorer) enter(dir string) visit {
 	const statSize, atimeWord = 144, 9
-	w := &workshop{parent: r.hold(r.open(in, unix.O_RDONLY|unix.O_DIRECTORY)), name: fmt.Sprintf(".forkyard-%x", rand.Uint64())}
+	v := visit{dir: r.hold(r.open(dir, unix.O_RDONLY|unix.O_DIRECTORY))}
 	st := r.batch.Out(statSize)
-	r.call(unix.SYS_FSTAT, w.parent, st)
-	r.call(unix.SYS_MKDIRAT, w.parent, w.name, 0o777)
-	w.dir = r.hold(r.call(unix.SYS_OPENAT, w.parent, w.name, unix.O_PATH))
+	r.call(unix.SYS_FSTAT, v.dir, st)
 	_ = r.flush() // kept in r.err
 	for i := range 4 {
-		w.times = append(w.times, st.Word(atimeWord+i))
+		v.times = append(v.times, st.Word(atimeWord+i))
 	}
-	return w
+	return v
 }
 
-func (r *Restorer) closeWorkshop(w *workshop) {
-	r.call(unix.SYS_UNLINKAT, w.parent, w.name, unix.AT_REMOVEDIR)
-	r.call(unix.SYS_UTIMENSAT, w.parent, nil, r.batch.Words(w.times...), 0)
-	r.release(w.parent, w.dir)
+func (r *Restorer) leave(v visit) {
+	r.call(unix.SYS_UTIMENSAT, v.dir, nil, r.batch.Words(v.times...), 0)
+	r.release(v.dir)
 }
+
+// temporaryName is for a file that is gone again before any program runs.
+func temporaryName() string { return fmt.Sprintf(".forkyard-%x", rand.Uint64()) }
+

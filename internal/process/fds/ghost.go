@@ -1,8 +1,10 @@
 package fds
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"path"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +17,9 @@ func (c *Capture) captureGhost(file *File, via, name string, st *unix.Stat_t) (e
 	index, known := c.ghosts[key]
 	if !known {
 		ghost := &Ghost{Attributes: c.attributes(st), Directory: []byte(c.ghostDirectory(name))}
+		if _, err := c.statInside(name); err == unix.ENOENT && string(ghost.Directory) == parent(name) {
+			ghost.Name = []byte(path.Base(name))
+		}
 		switch st.Mode & unix.S_IFMT {
 		case unix.S_IFDIR:
 		case unix.S_IFREG:
@@ -71,7 +76,7 @@ func describeMemfd(ghost *Ghost, via, name string) error {
 	}
 	defer unix.Close(fd)
 	seals, err := unix.FcntlInt(uintptr(fd), unix.F_GET_SEALS, 0)
-	ghost.Directory, ghost.Seals = nil, uint32(seals)
+	ghost.Directory, ghost.Name, ghost.Seals = nil, nil, uint32(seals)
 	ghost.Memfd = []byte(strings.TrimPrefix(name[1:], "memfd:"))
 	return err
 }
@@ -85,16 +90,9 @@ func (r *Restorer) openGhosts() {
 	}
 	for i, ghost := range r.state.Ghosts {
 		r.in(1)
-		var slot int
-		if ghost.Attributes.GetMode()&unix.S_IFMT == unix.S_IFDIR {
-			w := r.openWorkshop(string(ghost.Directory))
-			slot = r.hold(r.reopen(w.dir, unix.O_RDONLY))
-			r.reopenGhost(slot, ghost, users[i])
-			r.closeWorkshop(w)
-		} else {
-			slot = r.makeGhost(ghost)
-			r.reopenGhost(slot, ghost, users[i])
-		}
+		slot := r.makeGhost(ghost)
+		r.fillGhost(slot, ghost)
+		r.reopenGhost(slot, ghost, users[i])
 		seal := func() { r.call(unix.SYS_FCNTL, slot, unix.F_ADD_SEALS, ghost.Seals) }
 		switch {
 		case ghost.Seals&(unix.F_SEAL_WRITE|unix.F_SEAL_FUTURE_WRITE) == unix.F_SEAL_FUTURE_WRITE:
@@ -110,21 +108,41 @@ func (r *Restorer) openGhosts() {
 
 // makeGhost returns a slot with the file in it.
 func (r *Restorer) makeGhost(ghost *Ghost) (slot int) {
-	inMemory := len(ghost.Directory) == 0
 	switch {
-	case inMemory:
-		slot = r.hold(r.call(unix.SYS_MEMFD_CREATE, string(ghost.Memfd), unix.MFD_ALLOW_SEALING))
+	case ghost.inMemory():
+		return r.hold(r.call(unix.SYS_MEMFD_CREATE, string(ghost.Memfd), unix.MFD_ALLOW_SEALING))
 	case ghost.Linkable:
-		slot = r.hold(r.call(unix.SYS_OPEN, string(ghost.Directory), unix.O_TMPFILE|unix.O_RDWR, 0o600))
-	default:
-		slot = r.hold(r.call(unix.SYS_OPEN, string(ghost.Directory), unix.O_TMPFILE|unix.O_RDWR|unix.O_EXCL, 0o600))
+		return r.hold(r.call(unix.SYS_OPEN, string(ghost.Directory), unix.O_TMPFILE|unix.O_RDWR, 0o600))
 	}
+	// The name shows in /proc.
+	v, name := r.enter(string(ghost.Directory)), cmp.Or(string(ghost.Name), temporaryName())
+	defer r.leave(v)
+	if ghost.isDirectory() {
+		r.call(unix.SYS_MKDIRAT, v.dir, name, 0o700)
+		slot = r.hold(r.call(unix.SYS_OPENAT, v.dir, name, unix.O_RDONLY))
+		r.setAttributes(slot, ghost.Attributes)
+		r.call(unix.SYS_UNLINKAT, v.dir, name, unix.AT_REMOVEDIR)
+		return slot
+	}
+	slot = r.hold(r.call(unix.SYS_OPENAT, v.dir, name, unix.O_CREAT|unix.O_EXCL|unix.O_RDWR, 0o600))
+	r.call(unix.SYS_UNLINKAT, v.dir, name, 0)
+	return slot
+}
+
+func (g *Ghost) inMemory() bool    { return len(g.Directory) == 0 }
+func (g *Ghost) isDirectory() bool { return g.Attributes.GetMode()&unix.S_IFMT == unix.S_IFDIR }
+
+func (r *Restorer) fillGhost(slot int, ghost *Ghost) {
+	if ghost.isDirectory() {
+		return
+	}
+	defer r.setAttributes(slot, ghost.Attributes)
 	r.call(unix.SYS_FTRUNCATE, slot, ghost.Size)
 	extents := r.extents(ghost.Blob)
 	if len(extents) == 0 {
-		return slot
+		return
 	}
-	if inMemory {
+	if ghost.inMemory() {
 		// Pages are charged to whoever allocates them, and that must be the sandbox.
 		for _, e := range extents {
 			r.call(unix.SYS_FALLOCATE, slot, 0, e.Offset, e.Length)
@@ -139,20 +157,22 @@ func (r *Restorer) makeGhost(ghost *Ghost) (slot int) {
 			return err
 		})
 	})
-	return slot
 }
 
+// reopenGhost makes the descriptions. The first that can be is the one that made the file: a memfd can be
+// executed while that is open, but not while another writer is.
 func (r *Restorer) reopenGhost(slot int, ghost *Ghost, users []ID) {
+	original := ghost.inMemory() || ghost.Linkable
 	for _, id := range users {
 		file := r.file(id)
-		if ghost.Linkable && file.Flags&unix.O_TMPFILE == unix.O_TMPFILE && file.Flags&unix.O_ACCMODE == unix.O_RDWR {
+		if original && file.Flags&unix.O_ACCMODE == unix.O_RDWR {
 			r.call(unix.SYS_DUP3, slot, r.FD(id), 0)
+			original = file.Mapped
 		} else {
 			r.keep(r.reopen(slot, file.Flags), r.FD(id))
 		}
-		if ghost.Attributes.GetMode()&unix.S_IFMT == unix.S_IFREG {
+		if !ghost.isDirectory() {
 			r.seek(r.FD(id), file)
 		}
 	}
-	r.setAttributes(slot, ghost.Attributes)
 }

@@ -3,6 +3,7 @@ package fds
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,15 +41,62 @@ func familyOf(a netip.AddrPort) int32 {
 	return unix.AF_INET6
 }
 
-// bindInet binds a socket to its old address, if it had one. The address of the way out differs from jail to
-// jail, so that one need not exist.
-func (r *Restorer) bindInet(slot int, raw []byte) {
+// A binding is what decides whether two sockets can be bound at once.
+type binding struct {
+	family, kind int
+	port uint16
+}
+
+// sharedPorts counts the sockets that have to be bound to each port.
+func (s *State) sharedPorts() map[binding]int {
+	counts := map[binding]int{}
+	for _, file := range s.Files {
+		if udp := file.GetUdp(); udp != nil {
+			counts[binding{int(udp.Family), unix.SOCK_DGRAM, parseAddress(udp.Local).Port()}]++
+		} else if tcp := file.GetTcp(); tcp != nil && tcp.Phase <= TCPSocket_LISTENING {
+			counts[binding{int(tcp.Family), unix.SOCK_STREAM, parseAddress(tcp.Local).Port()}]++
+		}
+	}
+	return counts
+}
+
+// bindInet binds a socket to its old address, if it had one. That may take an option that the program has since
+// cleared, or never needed: the address of the way out differs from jail to jail. undo clears those again, once
+// all sockets are bound and listen.
+func (r *Restorer) bindInet(slot, kind int, raw []byte, options []*Option) (undo func()) {
 	a := parseAddress(raw)
 	if a.Port() == 0 {
-		return
+		return func() {}
+	}
+	var lent []*Option
+	lend := func(level, name int32) {
+		if !slices.ContainsFunc(options, func(o *Option) bool { return o.Level == level && o.Name == name }) {
+			r.setOptions(slot, []*Option{{Level: level, Name: name, Value: ints(1)}})
+			lent = append(lent, &Option{Level: level, Name: name, Value: ints(0)})
+		}
 	}
 	if !a.Addr().IsLoopback() && !a.Addr().IsUnspecified() {
-		r.setOption(slot, unix.SOL_IP, unix.IP_FREEBIND, 1)
+		lend(unix.SOL_IP, unix.IP_FREEBIND)
+	}
+	if r.ports == nil {
+		r.ports = r.state.sharedPorts()
+	}
+	if r.ports[binding{int(le.Uint16(raw)), kind, a.Port()}] > 1 {
+		lend(unix.SOL_SOCKET, unix.SO_REUSEPORT)
 	}
 	r.call(unix.SYS_BIND, slot, raw, len(raw)).Label("binding to " + a.String())
+	return func() { r.setOptions(slot, lent) }
 }
+
+// inetRequest makes a struct inet_diag_req_v2.
+func inetRequest(family int32, protocol byte, states uint32, r route) []byte {
+	p := append([]byte{byte(family), protocol, 0, 0}, ints(states)...)
+	for _, a := range []netip.AddrPort{r.local, r.remote} {
+		p = append(p, byte(a.Port()>>8), byte(a.Port()))
+	}
+	for _, a := range []netip.AddrPort{r.local, r.remote} {
+		p = append(p, append(a.Addr().AsSlice(), make([]byte, 16)...)[:16]...)
+	}
+	return append(p, ints(0, -1, -1)...)
+}
+

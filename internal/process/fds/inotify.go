@@ -11,7 +11,7 @@ import (
 
 const inotifySetNextWatch = 0x40044900 // INOTIFY_IOC_SETNEXTWD
 
-func captureInotify(d *description) error {
+func (c *Capture) captureInotify(d *description) error {
 	d.file.Kind = &File_Inotify{&Inotify{}}
 	return d.borrow(func(fd int) error {
 		// The queue can be neither peeked at nor written to.
@@ -19,8 +19,21 @@ func captureInotify(d *description) error {
 		if size > 0 {
 			return notNow("inotify events that have not been read")
 		}
+		c.inotifies = append(c.inotifies, d)
 		return err
 	})
+}
+
+// dropOwnEvents empties the queues again. With the sandbox stopped, all that can be in them is our own opening and
+// reading of its files.
+func (c *Capture) dropOwnEvents() {
+	for _, d := range c.inotifies {
+		_ = d.borrow(func(fd int) error { // fails only if the process has been killed
+			drain(fd)
+			return nil
+		})
+	}
+	c.inotifies = nil
 }
 
 // A watched is the file that an inotify watch is on. Inode numbers repeat between an overlay's layers, so it

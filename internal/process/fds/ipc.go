@@ -30,10 +30,11 @@ var (
 
 const (
 	// Offsets in the structures that IPC_STAT fills.
-	ipcUID, ipcGID, ipcMode                  = 4, 8, 20
-	segmentSize, semaphoreCount              = 48, 80
-	queueBytes, queueMessages, queueCapacity = 72, 80, 88
-	ipcStatSize                              = 128
+	ipcUID, ipcGID, ipcMode      = 4, 8, 20
+	segmentSize, semaphoreCount  = 48, 80
+	queueMessages, queueCapacity = 80, 88
+	lastOperation                = 48
+	ipcStatSize                  = 128
 
 	getAllValues, setAllValues = 13, 17
 	copyMessage                = 0o40000 // MSG_COPY
@@ -112,6 +113,9 @@ func (c *Capture) captureSemaphores(o *IPCObject, stat []byte) error {
 	// The kernel does not show SEM_UNDO adjustments, only who has a list for them: not init, but every process
 	// that has made one, or has started a thread.
 	for _, p := range c.sandbox.Processes {
+		if le.Uint64(stat[lastOperation:]) == 0 {
+			break
+		}
 		if differs, err := kcmp(c.sandbox.InitPID, p.HostPID, kcmpSysvSem, 0, 0); err != nil || differs != 0 {
 			return cmp.Or(err, blame(p.PID, refuse("semaphores beside a process that may have used SEM_UNDO")))
 		}

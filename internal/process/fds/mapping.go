@@ -79,7 +79,7 @@ func (c *Capture) describeMapped(pid int, m *tracee.Mapping, flags uint32) (mapp
 	if err != nil {
 		return mappedFile{}, err
 	}
-	d := c.add(&File{Flags: flags})
+	d := c.add(&File{Flags: flags, Mapped: true})
 	if strings.HasPrefix(link, "/SYSV") && strings.HasSuffix(link, deleted) {
 		var fs unix.Statfs_t
 		if err := unix.Statfs(via, &fs); err == nil && fs.Type == unix.TMPFS_MAGIC {
@@ -125,55 +125,73 @@ func isOnDisk(path string) bool {
 // inUpperLayer reports whether a file's data is in the upper layer, whose file system alone keeps birth times.
 func inUpperLayer(via string) bool {
 	var st unix.Statx_t
-	return unix.Statx(unix.AT_FDCWD, via, 0, unix.STATX_BTIME, &st) == nil && st.Mask&unix.STATX_BTIME != 0
+	var fs unix.Statfs_t
+	return unix.Statx(unix.AT_FDCWD, via, 0, unix.STATX_BTIME, &st) == nil && st.Mask&unix.STATX_BTIME != 0 &&
+		unix.Statfs(via, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC
 }
 
 // isStale reports whether a mapping was made before its file was copied up. Nothing in /proc tells, so it maps
 // the file afresh and looks whether both have the same physical page.
 func isStale(pid int, m *tracee.Mapping) (stale, sure bool, err error) {
+	addr, err := firstFilePage(pid, m)
+	if err != nil || addr == m.End {
+		return false, false, err
+	}
 	fd, err := tracee.Open(pid, m.MapFile(), unix.O_RDONLY)
 	if err != nil {
 		return false, false, err
 	}
 	defer unix.Close(fd)
-	ours, err := unix.Mmap(fd, int64(m.Offset), int(m.End-m.Start), unix.PROT_READ, unix.MAP_SHARED)
+	ours, err := unix.Mmap(fd, int64(m.Offset+addr-m.Start), tracee.PageSize, unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
 		return false, false, fmt.Errorf("mapping it again: %w", err)
 	}
 	defer func() { _ = unix.Munmap(ours) }()
-	for at := uint64(0); at < m.End-m.Start; at += tracee.PageSize {
-		if _, fromFile := frameOf(pid, m.Start+at); !fromFile {
-			continue
+	// The kernel may move a page between two looks, but hardly three times running.
+	for range 3 {
+		if theirs := frameOf(pid, addr); theirs == frameOf(os.Getpid(), address(ours)) {
+			return false, theirs != 0, nil
 		}
-		// The kernel may move a page between two looks, but hardly three times running.
-		for range 3 {
-			theirs, _ := frameOf(pid, m.Start+at)
-			if frame, _ := frameOf(os.Getpid(), address(ours)+at); frame == theirs {
-				return false, true, nil
-			}
-		}
-		return true, true, nil
 	}
-	return false, false, nil // every page is a private copy
+	return true, true, nil
 }
 
-// frameOf faults a page in, and returns its physical number if it is a page of a file.
-func frameOf(pid int, addr uint64) (frame uint64, fromFile bool) {
-	const present, file, frameMask = 1 << 63, 1 << 61, 1<<55 - 1
-	var word [8]byte
-	if tracee.ReadMemory(pid, addr, word[:1]) != nil {
-		return 0, false // past the end of the file
+// The bits of an entry of pagemap.
+const pagePresent, pageSwapped, pageOfFile, pageFrame = 1 << 63, 1 << 62, 1 << 61, 1<<55 - 1
+
+// firstFilePage returns the first page of a mapping that is not a private copy, or its end.
+func firstFilePage(pid int, m *tracee.Mapping) (uint64, error) {
+	entries := make([]byte, 4096)
+	for addr := m.Start; addr < m.End; {
+		if err := readPagemap(pid, addr, entries); err != nil {
+			return 0, err
+		}
+		for p := entries; len(p) > 0 && addr < m.End; p, addr = p[8:], addr+tracee.PageSize {
+			if bits := le.Uint64(p); bits&pageOfFile != 0 || bits&(pagePresent|pageSwapped) == 0 {
+				return addr, nil
+			}
+		}
 	}
-	pagemap, err := tracee.Open(pid, "pagemap", unix.O_RDONLY)
+	return m.End, nil
+}
+
+// frameOf faults a page in and returns its physical number, or zero if it is past the end of its file.
+func frameOf(pid int, addr uint64) uint64 {
+	var entry [8]byte
+	if tracee.ReadMemory(pid, addr, entry[:1]) != nil || readPagemap(pid, addr, entry[:]) != nil {
+		return 0
+	}
+	return le.Uint64(entry[:]) & pageFrame
+}
+
+func readPagemap(pid int, addr uint64, entries []byte) error {
+	fd, err := tracee.Open(pid, "pagemap", unix.O_RDONLY)
 	if err != nil {
-		return 0, false
+		return err
 	}
-	defer unix.Close(pagemap)
-	if _, err := unix.Pread(pagemap, word[:], int64(addr/tracee.PageSize*8)); err != nil {
-		return 0, false
-	}
-	bits := le.Uint64(word[:])
-	return bits & frameMask, bits&(present|file) == present|file
+	defer unix.Close(fd)
+	_, err = unix.Pread(fd, entries, int64(addr/tracee.PageSize*8))
+	return err
 }
 
 // captureStale saves the old bytes, which only the mapping can still reach, as a file without a name.

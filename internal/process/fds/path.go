@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -61,7 +60,7 @@ func (c *Capture) describeLinked(d *description, name, link string) error {
 	var st unix.Stat_t
 	if err := unix.Stat(via, &st); err != nil {
 		if strings.HasPrefix(link, "/proc/") {
-			return notNow("%s, whose process is gone", link)
+			return nameGone(d.file, link)
 		}
 		return fmt.Errorf("%s: %w", link, err)
 	}
@@ -103,7 +102,7 @@ func (c *Capture) name(file *File, via, link string) (err error) {
 	path := link
 	if strings.HasPrefix(link, "/proc/") {
 		if _, err := c.statInside(link); err != nil {
-			return notNow("%s, whose process is gone", link)
+			return nameGone(file, link)
 		}
 	} else if strings.HasSuffix(link, deleted) {
 		var st unix.Stat_t
@@ -194,7 +193,7 @@ func (r *Restorer) seek(fd any, file *File) {
 		return
 	}
 	r.call(unix.SYS_LSEEK, fd, file.Position, unix.SEEK_SET)
-	if strings.HasPrefix(string(file.GetPath().GetName()), "/proc/") {
+	if file.inProc() {
 		// Seeking wrote the text, about a process that is half restored. A read elsewhere makes the kernel drop it.
 		r.call(unix.SYS_PREAD64, fd, r.batch.Out(1), 1, 0).MayFail()
 	}
@@ -209,71 +208,16 @@ func (r *Restorer) openPaths() {
 		}
 	}
 	for slot, file := range r.files {
-		if name := file.GetNamespace(); name != "" {
-			r.in(file.Holder)
-			r.keep(r.call(unix.SYS_OPEN, "/proc/self/ns/"+name, unix.O_RDONLY), slot)
-		}
 		path := file.GetPath()
-		if path == nil || r.needsThreads(file) {
+		if path == nil || file.inProc() {
 			continue
 		}
-		// What /proc allows depends on who opens it, and init must not hand out its own memory.
-		name := string(path.Name)
-		if !strings.HasPrefix(name, "/proc/") {
-			r.in(1)
-		} else if r.in(file.Holder); r.task == r.init && len(r.state.Tables) > 0 {
-			r.in(r.state.Tables[0].Pid)
-		}
-		r.keep(r.open(name, file.Flags), slot)
+		r.in(1)
+		r.keep(r.open(string(path.Name), file.Flags), slot)
 		if path.Exhausted || path.NextEntry != nil {
 			r.borrow(slot, func(fd int) error { return restorePosition(fd, path) })
 		} else {
 			r.seek(slot, file)
-		}
-	}
-}
-
-// needsThreads reports whether a description refers to a thread that is not a main one, and so must wait for Finish.
-func (r *Restorer) needsThreads(file *File) bool {
-	if pid := file.GetPidfd(); pid > 1 {
-		return file.Flags&pidfdThread != 0 && r.tables[pid] == nil
-	}
-	rest, ok := strings.CutPrefix(string(file.GetPath().GetName()), "/proc/")
-	if !ok {
-		return false
-	}
-	parts := strings.Split(rest, "/")
-	if len(parts) >= 3 && parts[1] == "task" {
-		return parts[2] != parts[0]
-	}
-	pid, err := strconv.Atoi(parts[0])
-	return err == nil && pid != 1 && r.tables[int32(pid)] == nil
-}
-
-// openThreadFiles opens those descriptions, straight into each process that holds them.
-func (r *Restorer) openThreadFiles() {
-	for _, table := range r.state.Tables {
-		for _, d := range table.Descriptors {
-			file := r.file(d.File)
-			if !r.needsThreads(file) {
-				continue
-			}
-			r.in(table.Pid)
-			var opened *tracee.Call
-			if path := file.GetPath(); path != nil {
-				opened = r.open(string(path.Name), file.Flags)
-			} else {
-				opened = r.call(unix.SYS_PIDFD_OPEN, file.GetPidfd(), pidfdThread)
-			}
-			if r.flush() != nil {
-				return
-			}
-			if fd := opened.Result(); fd != uint64(d.Number) {
-				r.keep(fd, int(d.Number))
-			}
-			r.call(unix.SYS_FCNTL, d.Number, unix.F_SETFD, min(d.flags(), unix.FD_CLOEXEC))
-			r.call(unix.SYS_FCNTL, d.Number, unix.F_SETFL, file.Flags).MayFail() // not for O_PATH
-			r.seek(d.Number, file)
 		}
 	}
 }

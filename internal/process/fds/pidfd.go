@@ -13,33 +13,44 @@ import (
 const pidfdThread = unix.O_EXCL // PIDFD_THREAD
 
 func (c *Capture) capturePidfd(d *description) error {
-	pid := int32(-1)
-	if hostPID, _ := strconv.Atoi(d.info.Get("Pid")); hostPID > 0 {
-		if pid = c.innerPID(hostPID); pid == 0 {
-			return notNow("a pidfd of a process outside the sandbox")
-		}
+	var pid int32
+	if hostPID, _ := strconv.Atoi(d.info.Get("Pid")); hostPID <= 0 {
+		// Pidfds of one process have one inode, which is how programs compare them.
+		pid = -int32(c.byInode[d.info.Uint("ino", 10)][0].id)
+	} else if pid = c.innerPID(hostPID); pid == 0 {
+		return notNow("a pidfd of a process outside the sandbox")
 	}
 	d.file.Kind = &File_Pidfd{pid}
 	return nil
 }
 
 func (r *Restorer) openPidfds() {
+	reaped := map[int32][]int{}
 	for slot, file := range r.files {
 		switch pid := file.GetPidfd(); {
 		case pid < 0:
-			r.openDeadPidfd(slot)
-		case pid > 0 && !r.needsThreads(file):
+			reaped[pid] = append(reaped[pid], slot)
+		case pid > 0 && !r.state.isLate(file):
 			r.keep(r.call(unix.SYS_PIDFD_OPEN, pid, file.Flags&pidfdThread).Label("pidfd"), slot)
 		}
 	}
+	for _, slots := range reaped {
+		r.withStandIn(func(pid uint64) {
+			for _, slot := range slots {
+				r.keep(r.call(unix.SYS_PIDFD_OPEN, pid, 0), slot)
+			}
+		})
+	}
 }
 
-// openDeadPidfd makes a process only to reap it.
-func (r *Restorer) openDeadPidfd(slot int) {
+// withStandIn makes a process, lets f queue calls that refer to it, and reaps it.
+func (r *Restorer) withStandIn(f func(pid uint64)) {
 	r.in(1)
-	pidfd := r.batch.Out(4)
-	clone := r.call(unix.SYS_CLONE, unix.CLONE_PIDFD, 0, pidfd)
-	r.keep(pidfd.Load32(0), slot)
+	clone := r.call(unix.SYS_CLONE, unix.CLONE_FILES, 0)
+	if r.flush() != nil {
+		return
+	}
+	f(clone.Result())
 	r.do(func() error {
 		var exit tracee.Batch
 		exit.Call(unix.SYS_EXIT, 0)

@@ -40,6 +40,8 @@ type Restorer struct {
 	task  Task
 	err   error
 
+	ports map[binding]int
+	routes map[route]bool // of the TCP connections made so far
 	slaves []int    // by terminal
 	last   []func() // for Finish
 }
@@ -75,12 +77,7 @@ func (r *Restorer) Begin(init Task) error {
 // period, which takes longer than a whole restore.
 func (r *Restorer) growTable() {
 	const initialSize = 64
-	need := r.top + 8 + len(r.state.Terminals) + len(r.state.Ghosts)
-	for _, file := range r.state.Files {
-		if file.GetUnix() != nil {
-			need += 2
-		}
-	}
+	need := r.base + r.state.slots()
 	for _, file := range r.state.Files {
 		for _, watch := range file.GetEpoll().GetWatches() {
 			need = max(need, int(watch.Number))
@@ -91,12 +88,23 @@ func (r *Restorer) growTable() {
 	}
 }
 
+// slots is about how many restore uses.
+func (s *State) slots() int {
+	n := len(s.Files) + 2*len(s.Terminals) + len(s.Ghosts) + headroom
+	for _, file := range s.Files {
+		if u := file.GetUnix(); u != nil && (u.Peer == 0 || u.Bound) {
+			n += 2
+		}
+	}
+	return n
+}
+
 // Open makes every description. tasks returns the main thread of a process by its pid in the sandbox. All must
 // still have init's root and capabilities, and be in their sessions and groups.
 func (r *Restorer) Open(tasks func(pid int) Task) error {
 	r.tasks = tasks
 	for _, step := range []func(){
-		r.openPaths, r.openGhosts, r.openPipes, r.openEvents, r.openPidfds, r.restoreIPC, r.openNetlink, r.openUDP,
+		r.openPaths, r.openProc, r.openGhosts, r.openPipes, r.openEvents, r.openPidfds, r.restoreIPC, r.openNetlink, r.openUDP,
 		r.openTCP, r.openUnix, r.setFlags, r.fillEpolls, r.settleTerminals, r.addWatches,
 	} {
 		step()
@@ -118,7 +126,7 @@ func (r *Restorer) Place(b *tracee.Batch, pid int) {
 	table := r.tables[int32(pid)]
 	b.Call(unix.SYS_CLOSE_RANGE, highest, highest, unix.CLOSE_RANGE_UNSHARE)
 	descriptors := slices.DeleteFunc(slices.Clone(table.GetDescriptors()), func(d *Descriptor) bool {
-		return r.needsThreads(r.file(d.File))
+		return r.state.isLate(r.file(d.File))
 	})
 
 	// First move the slots that are in the way of a number.
@@ -163,7 +171,7 @@ func (d *Descriptor) flags() int {
 
 // Finish completes the restore, leaves init's table as it was, and returns the daemon's ends by id.
 func (r *Restorer) Finish() (map[uint64]*os.File, error) {
-	r.openThreadFiles()
+	r.openLate()
 	r.setOwners()
 	for _, step := range r.last {
 		step()
@@ -283,7 +291,7 @@ func slotPath(slot int) string { return "/proc/self/fd/" + strconv.Itoa(slot) }
 func (r *Restorer) setFlags() {
 	r.in(1)
 	for slot, file := range r.files {
-		if _, segment := file.Kind.(*File_Segment); !segment && file.Flags&unix.O_PATH == 0 && !r.needsThreads(file) {
+		if _, segment := file.Kind.(*File_Segment); !segment && file.Flags&unix.O_PATH == 0 && !r.state.isLate(file) {
 			r.call(unix.SYS_FCNTL, slot, unix.F_SETFL, file.Flags&^unix.O_ASYNC)
 		}
 	}

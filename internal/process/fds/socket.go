@@ -3,6 +3,7 @@ package fds
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -39,7 +40,7 @@ func (c *Capture) captureSocket(d *description, fd int) error {
 	case inet && k.kind == unix.SOCK_STREAM && k.protocol == unix.IPPROTO_TCP:
 		return c.captureTCP(d, fd, k)
 	case inet && k.kind == unix.SOCK_DGRAM && k.protocol == unix.IPPROTO_UDP:
-		return captureUDP(d, fd, k)
+		return c.captureUDP(d, fd, k)
 	}
 	return refuse("a socket of family %d, type %d and protocol %d", k.family, k.kind, k.protocol)
 }
@@ -131,10 +132,6 @@ func (r *Restorer) setOptions(slot int, options []*Option) {
 	}
 }
 
-func (r *Restorer) setOption(slot, level, name, value int) {
-	r.call(unix.SYS_SETSOCKOPT, slot, level, name, ints(value), 4)
-}
-
 func (r *Restorer) socket(family, kind, protocol int32) any {
 	return r.call(unix.SYS_SOCKET, family, kind|unix.SOCK_NONBLOCK, protocol)
 }
@@ -218,6 +215,15 @@ func (c *Capture) diagnose(request []byte, dump bool) (answers [][]byte, err err
 		}
 		if !dump {
 			return answers, nil
+		}
+	}
+}
+
+// attributesIn yields the type and value of each netlink attribute.
+func attributesIn(p []byte) iter.Seq2[uint16, []byte] {
+	return func(yield func(uint16, []byte) bool) {
+		for len(p) > 0 && yield(le.Uint16(p[2:]), p[4:le.Uint16(p)]) {
+			p = p[min(align(int(le.Uint16(p))), len(p)):]
 		}
 	}
 }

@@ -573,6 +573,8 @@ type File struct {
 	Holder int32        `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	Number int32        `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	Owner  *SignalOwner `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	// It is there for mappings, and no descriptor refers to it.
+	Mapped bool `protobuf:"varint,6,opt,name=mapped,proto3" json:"mapped,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*File_Path
@@ -591,6 +593,7 @@ type File struct {
 	//	*File_Netlink
 	//	*File_Segment
 	//	*File_Namespace
+	//	*File_Gone
 	Kind          isFile_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -659,6 +662,13 @@ func (x *File) GetOwner() *SignalOwner {
 		return x.Owner
 	}
 	return nil
+}
+
+func (x *File) GetMapped() bool {
+	if x != nil {
+		return x.Mapped
+	}
+	return false
 }
 
 func (x *File) GetKind() isFile_Kind {
@@ -812,6 +822,15 @@ func (x *File) GetNamespace() string {
 	return ""
 }
 
+func (x *File) GetGone() string {
+	if x != nil {
+		if x, ok := x.Kind.(*File_Gone); ok {
+			return x.Gone
+		}
+	}
+	return ""
+}
+
 type isFile_Kind interface {
 	isFile_Kind()
 }
@@ -853,7 +872,7 @@ type File_Inotify struct {
 }
 
 type File_Pidfd struct {
-	Pidfd int32 `protobuf:"varint,19,opt,name=pidfd,proto3,oneof"` // the pid, or -1 if it has been reaped
+	Pidfd int32 `protobuf:"varint,19,opt,name=pidfd,proto3,oneof"` // the pid; for one that has been reaped, a negative number that its other pidfds share
 }
 
 type File_Unix struct {
@@ -878,6 +897,10 @@ type File_Segment struct {
 
 type File_Namespace struct {
 	Namespace string `protobuf:"bytes,25,opt,name=namespace,proto3,oneof"` // its name under /proc/self/ns
+}
+
+type File_Gone struct {
+	Gone string `protobuf:"bytes,26,opt,name=gone,proto3,oneof"` // "." or "stat": it stands for what was open under /proc/PID of a reaped process
 }
 
 func (*File_Path) isFile_Kind() {}
@@ -911,6 +934,8 @@ func (*File_Netlink) isFile_Kind() {}
 func (*File_Segment) isFile_Kind() {}
 
 func (*File_Namespace) isFile_Kind() {}
+
+func (*File_Gone) isFile_Kind() {}
 
 // SignalOwner is what F_SETOWN_EX and F_SETSIG set.
 type SignalOwner struct {
@@ -1125,12 +1150,14 @@ type Ghost struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Attributes *Attributes            `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// Where to make it again. A memfd has a name instead.
-	Directory     []byte `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	Memfd         []byte `protobuf:"bytes,3,opt,name=memfd,proto3" json:"memfd,omitempty"`
-	Seals         uint32 `protobuf:"varint,4,opt,name=seals,proto3" json:"seals,omitempty"`
-	Linkable      bool   `protobuf:"varint,5,opt,name=linkable,proto3" json:"linkable,omitempty"`
-	Size          int64  `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
-	Blob          uint32 `protobuf:"varint,7,opt,name=blob,proto3" json:"blob,omitempty"` // index plus one
+	Directory []byte `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Memfd     []byte `protobuf:"bytes,3,opt,name=memfd,proto3" json:"memfd,omitempty"`
+	Seals     uint32 `protobuf:"varint,4,opt,name=seals,proto3" json:"seals,omitempty"`
+	Linkable  bool   `protobuf:"varint,5,opt,name=linkable,proto3" json:"linkable,omitempty"`
+	Size      int64  `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
+	Blob      uint32 `protobuf:"varint,7,opt,name=blob,proto3" json:"blob,omitempty"` // index plus one
+	// Its old name in the directory, unless another file has taken that.
+	Name          []byte `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,6 +1239,13 @@ func (x *Ghost) GetBlob() uint32 {
 		return x.Blob
 	}
 	return 0
+}
+
+func (x *Ghost) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
 }
 
 type Pipe struct {
@@ -2083,10 +2117,12 @@ type TCPSocket struct {
 	Backlog uint32                 `protobuf:"varint,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	SentFin bool                   `protobuf:"varint,7,opt,name=sent_fin,json=sentFin,proto3" json:"sent_fin,omitempty"`
 	// What it has yet to read, of which the last in_transit bytes were still with the sender.
-	UnreadBlob    uint32               `protobuf:"varint,8,opt,name=unread_blob,json=unreadBlob,proto3" json:"unread_blob,omitempty"`
-	InTransit     uint64               `protobuf:"varint,11,opt,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"`
-	SendBuffer    uint32               `protobuf:"varint,12,opt,name=send_buffer,json=sendBuffer,proto3" json:"send_buffer,omitempty"`
-	ReceiveBuffer uint32               `protobuf:"varint,13,opt,name=receive_buffer,json=receiveBuffer,proto3" json:"receive_buffer,omitempty"`
+	UnreadBlob    uint32 `protobuf:"varint,8,opt,name=unread_blob,json=unreadBlob,proto3" json:"unread_blob,omitempty"`
+	InTransit     uint64 `protobuf:"varint,11,opt,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"`
+	SendBuffer    uint32 `protobuf:"varint,12,opt,name=send_buffer,json=sendBuffer,proto3" json:"send_buffer,omitempty"`
+	ReceiveBuffer uint32 `protobuf:"varint,13,opt,name=receive_buffer,json=receiveBuffer,proto3" json:"receive_buffer,omitempty"`
+	// Reads do not wait: a FIN has arrived, or the program has called shutdown.
+	ReadShut      bool                 `protobuf:"varint,14,opt,name=read_shut,json=readShut,proto3" json:"read_shut,omitempty"`
 	Pending       []*TCPSocket_Pending `protobuf:"bytes,9,rep,name=pending,proto3" json:"pending,omitempty"`
 	Options       []*Option            `protobuf:"bytes,10,rep,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2198,6 +2234,13 @@ func (x *TCPSocket) GetReceiveBuffer() uint32 {
 		return x.ReceiveBuffer
 	}
 	return 0
+}
+
+func (x *TCPSocket) GetReadShut() bool {
+	if x != nil {
+		return x.ReadShut
+	}
+	return false
 }
 
 func (x *TCPSocket) GetPending() []*TCPSocket_Pending {
@@ -2894,13 +2937,14 @@ const file_internal_process_fds_state_proto_rawDesc = "" +
 	"\x05LEASE\x10\x03\"-\n" +
 	"\aHostEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04file\x18\x02 \x01(\rR\x04file\"\xad\x06\n" +
+	"\x04file\x18\x02 \x01(\rR\x04file\"\xdb\x06\n" +
 	"\x04File\x12\x14\n" +
 	"\x05flags\x18\x01 \x01(\rR\x05flags\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x03R\bposition\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\x05R\x06holder\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x05R\x06number\x12/\n" +
-	"\x05owner\x18\x05 \x01(\v2\x19.forkyard.fds.SignalOwnerR\x05owner\x12(\n" +
+	"\x05owner\x18\x05 \x01(\v2\x19.forkyard.fds.SignalOwnerR\x05owner\x12\x16\n" +
+	"\x06mapped\x18\x06 \x01(\bR\x06mapped\x12(\n" +
 	"\x04path\x18\n" +
 	" \x01(\v2\x12.forkyard.fds.PathH\x00R\x04path\x12\x16\n" +
 	"\x05ghost\x18\v \x01(\rH\x00R\x05ghost\x12\x14\n" +
@@ -2917,7 +2961,8 @@ const file_internal_process_fds_state_proto_rawDesc = "" +
 	"\x03udp\x18\x16 \x01(\v2\x17.forkyard.fds.UDPSocketH\x00R\x03udp\x127\n" +
 	"\anetlink\x18\x17 \x01(\v2\x1b.forkyard.fds.NetlinkSocketH\x00R\anetlink\x12\x1a\n" +
 	"\asegment\x18\x18 \x01(\rH\x00R\asegment\x12\x1e\n" +
-	"\tnamespace\x18\x19 \x01(\tH\x00R\tnamespaceB\x06\n" +
+	"\tnamespace\x18\x19 \x01(\tH\x00R\tnamespace\x12\x14\n" +
+	"\x04gone\x18\x1a \x01(\tH\x00R\x04goneB\x06\n" +
 	"\x04kind\"K\n" +
 	"\vSignalOwner\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x10\n" +
@@ -2935,7 +2980,7 @@ const file_internal_process_fds_state_proto_rawDesc = "" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x19\n" +
 	"\batime_ns\x18\x04 \x01(\x03R\aatimeNs\x12\x19\n" +
-	"\bmtime_ns\x18\x05 \x01(\x03R\amtimeNs\"\xcf\x01\n" +
+	"\bmtime_ns\x18\x05 \x01(\x03R\amtimeNs\"\xe3\x01\n" +
 	"\x05Ghost\x128\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x18.forkyard.fds.AttributesR\n" +
@@ -2945,7 +2990,8 @@ const file_internal_process_fds_state_proto_rawDesc = "" +
 	"\x05seals\x18\x04 \x01(\rR\x05seals\x12\x1a\n" +
 	"\blinkable\x18\x05 \x01(\bR\blinkable\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04blob\x18\a \x01(\rR\x04blob\"\xb7\x01\n" +
+	"\x04blob\x18\a \x01(\rR\x04blob\x12\x12\n" +
+	"\x04name\x18\b \x01(\fR\x04name\"\xb7\x01\n" +
 	"\x04Pipe\x12\x12\n" +
 	"\x04fifo\x18\x01 \x01(\fR\x04fifo\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x12\n" +
@@ -3042,7 +3088,7 @@ const file_internal_process_fds_state_proto_rawDesc = "" +
 	"\x04IDLE\x10\x00\x12\r\n" +
 	"\tLISTENING\x10\x01\x12\r\n" +
 	"\tCONNECTED\x10\x02\x12\v\n" +
-	"\aPENDING\x10\x03\"\xb7\x05\n" +
+	"\aPENDING\x10\x03\"\xd4\x05\n" +
 	"\tTCPSocket\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x05R\x06family\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.forkyard.fds.TCPSocket.PhaseR\x05phase\x12\x14\n" +
@@ -3057,7 +3103,8 @@ const file_internal_process_fds_state_proto_rawDesc = "" +
 	"in_transit\x18\v \x01(\x04R\tinTransit\x12\x1f\n" +
 	"\vsend_buffer\x18\f \x01(\rR\n" +
 	"sendBuffer\x12%\n" +
-	"\x0ereceive_buffer\x18\r \x01(\rR\rreceiveBuffer\x129\n" +
+	"\x0ereceive_buffer\x18\r \x01(\rR\rreceiveBuffer\x12\x1b\n" +
+	"\tread_shut\x18\x0e \x01(\bR\breadShut\x129\n" +
 	"\apending\x18\t \x03(\v2\x1f.forkyard.fds.TCPSocket.PendingR\apending\x12.\n" +
 	"\aoptions\x18\n" +
 	" \x03(\v2\x14.forkyard.fds.OptionR\aoptions\x1a\x8c\x01\n" +
@@ -3235,6 +3282,7 @@ func file_internal_process_fds_state_proto_init() {
 		(*File_Netlink)(nil),
 		(*File_Segment)(nil),
 		(*File_Namespace)(nil),
+		(*File_Gone)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -78,6 +78,7 @@ func (c *Capture) captureTCP(d *description, fd int, k socketKind) (err error) {
 		return notNow("a TCP connection in state %d", info.State)
 	default:
 		s.Phase, s.SentFin = TCPSocket_CONNECTED, hasSentFin(info.State)
+		s.ReadShut = events&unix.POLLRDHUP != 0
 	}
 	return nil
 }
@@ -207,20 +208,8 @@ func parseTCPEntry(p []byte) *tcpEntry {
 	return &tcpEntry{route{end(p[4:], p[8:]), end(p[6:], p[24:])}, p[1], le.Uint32(p[68:]) != 0}
 }
 
-// tcpRequest makes a struct inet_diag_req_v2.
-func tcpRequest(family int32, states uint32, r route) []byte {
-	p := append([]byte{byte(family), unix.IPPROTO_TCP, 0, 0}, ints(states)...)
-	for _, a := range []netip.AddrPort{r.local, r.remote} {
-		p = append(p, byte(a.Port()>>8), byte(a.Port()))
-	}
-	for _, a := range []netip.AddrPort{r.local, r.remote} {
-		p = append(p, append(a.Addr().AsSlice(), make([]byte, 16)...)[:16]...)
-	}
-	return append(p, ints(0, -1, -1)...)
-}
-
 func (c *Capture) findTCP(r route) (*tcpEntry, error) {
-	answers, err := c.diagnose(tcpRequest(familyOf(r.local), ^uint32(0), r), false)
+	answers, err := c.diagnose(inetRequest(familyOf(r.local), unix.IPPROTO_TCP, ^uint32(0), r), false)
 	if errors.Is(err, unix.ENOENT) {
 		return nil, nil
 	} else if err != nil {

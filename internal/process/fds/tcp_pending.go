@@ -68,7 +68,7 @@ func (p *TCPSocket_Pending) route() route {
 
 func (c *Capture) pendingAreInside(s *tcpSocket, byRoute map[route]*tcpSocket) (bool, error) {
 	const states = 1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_CLOSE_WAIT
-	answers, err := c.diagnose(tcpRequest(s.Family, states, route{local: s.route.local}), true)
+	answers, err := c.diagnose(inetRequest(s.Family, unix.IPPROTO_TCP, states, route{local: s.route.local}), true)
 	if err != nil {
 		return false, err
 	}
@@ -152,6 +152,7 @@ func (p *TCPSocket_Pending) redialClosed(initPID int, data []byte) error {
 func (r *Restorer) restorePending(p *TCPSocket_Pending) {
 	data, err := r.loadBytes(p.UnreadBlob)
 	r.fail(err)
+	r.claim(p.route())
 	if p.Client == 0 {
 		r.do(func() error { return p.redialClosed(r.initPID, data) })
 		return

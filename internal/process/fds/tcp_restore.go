@@ -3,6 +3,7 @@ package fds
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -33,7 +34,10 @@ func (r *Restorer) openTCP() {
 		r.call(unix.SYS_CONNECT, slot, nowhere, len(nowhere)).MayFail()
 	}, TCPSocket_REFUSED)
 	// Sockets can share a port only until one of them listens. Those in repair mode can at any time.
-	each(func(slot int, s *TCPSocket) { r.bindInet(slot, s.Local) }, TCPSocket_IDLE, TCPSocket_LISTENING)
+	var undo []func()
+	each(func(slot int, s *TCPSocket) {
+		undo = append(undo, r.bindInet(slot, unix.SOCK_STREAM, s.Local, s.Options))
+	}, TCPSocket_IDLE, TCPSocket_LISTENING)
 	each(func(slot int, s *TCPSocket) {
 		r.call(unix.SYS_LISTEN, slot, int(s.Backlog)+len(s.Pending)).Label("listening on " + parseAddress(s.Local).String())
 	}, TCPSocket_LISTENING)
@@ -45,10 +49,25 @@ func (r *Restorer) openTCP() {
 			r.call(unix.SYS_LISTEN, slot, s.Backlog)
 		}
 	}, TCPSocket_LISTENING)
-	each(r.reconnect, TCPSocket_CONNECTED, TCPSocket_RESET)
+	for _, f := range undo {
+		f()
+	}
+	// Those that have a peer come first, as they have the better right to their addresses.
+	for _, paired := range []bool{true, false} {
+		each(func(slot int, s *TCPSocket) {
+			if paired == (s.Peer != 0) {
+				r.reconnect(slot, s)
+			}
+		}, TCPSocket_CONNECTED, TCPSocket_RESET)
+	}
 	each(func(slot int, s *TCPSocket) {
 		r.call(unix.SYS_CONNECT, slot, s.Remote, len(s.Remote)).MayFail() // it is in progress
 	}, TCPSocket_CONNECTING)
+	each(func(slot int, s *TCPSocket) {
+		if s.ReadShut {
+			r.shutdown(slot, shutReceive)
+		}
+	}, TCPSocket_CONNECTED, TCPSocket_PENDING)
 	each(func(slot int, s *TCPSocket) {
 		for _, o := range s.Options {
 			// Too late for a socket that is bound, and by then it has no more effect.
@@ -75,10 +94,10 @@ func (r *Restorer) reconnect(slot int, s *TCPSocket) {
 		way := route{parseAddress(s.Local), parseAddress(s.Remote)}
 		if !way.local.Addr().IsLoopback() || !way.remote.Addr().IsLoopback() || way.local.Port() == 0 {
 			way = standInRoute(way, slot)
-		} else if s.Peer == 0 && s.SentFin {
-			// It has ended, so the peer's port no longer shows, and may belong to another connection by now.
-			const aboveEphemeral, ports = 61000, 4500
-			way.remote = netip.AddrPortFrom(way.remote.Addr(), uint16(aboveEphemeral+slot%ports))
+		}
+		// Only a connection that has ended can find them taken, and getpeername no longer shows its peer's port.
+		for port := uint16(math.MaxUint16); !r.claim(way) && port > 0; port-- {
+			way.remote = netip.AddrPortFrom(way.remote.Addr(), port)
 		}
 		a := &tcpEnd{TCPSocket: s, fd: fd}
 		if s.Peer != 0 {
@@ -98,6 +117,16 @@ func (r *Restorer) reconnect(slot int, s *TCPSocket) {
 		}
 		return r.join(a, &tcpEnd{TCPSocket: &TCPSocket{Family: family, SentFin: s.Phase != TCPSocket_RESET}, fd: other}, way)
 	})
+}
+
+// claim reports whether a route was still free.
+func (r *Restorer) claim(way route) bool {
+	if r.routes == nil {
+		r.routes = map[route]bool{}
+	}
+	free := !r.routes[way]
+	r.routes[way], r.routes[way.reverse()] = true, true
+	return free
 }
 
 // standInRoute replaces addresses that this jail may not have with loopback ones that nothing else uses.

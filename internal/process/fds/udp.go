@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func captureUDP(d *description, fd int, k socketKind) (err error) {
+func (c *Capture) captureUDP(d *description, fd int, k socketKind) (err error) {
 	s := &UDPSocket{Family: int32(k.family), Local: sockname(unix.SYS_GETSOCKNAME, fd), Remote: sockname(unix.SYS_GETPEERNAME, fd)}
 	d.file.Kind = &File_Udp{s}
 	if s.Options, err = captureOptions(fd, k); err != nil {
@@ -20,11 +20,8 @@ func captureUDP(d *description, fd int, k socketKind) (err error) {
 		return notNow("a UDP datagram that is half written")
 	}
 	events := ready(fd)
-	if events&unix.POLLRDHUP != 0 {
-		s.Shutdown = shutReceive
-		if events&unix.POLLHUP != 0 {
-			s.Shutdown |= shutSend
-		}
+	if s.Shutdown, err = c.udpShutdown(d, s); err != nil {
+		return err
 	}
 	if events&unix.POLLERR != 0 {
 		// Peeking would report the error, and so clear it.
@@ -51,21 +48,42 @@ func captureUDP(d *description, fd int, k socketKind) (err error) {
 	})
 }
 
+// udpShutdown asks sock_diag, since polling does not show a socket that is shut only for sending.
+func (c *Capture) udpShutdown(d *description, s *UDPSocket) (uint32, error) {
+	const headerSize, inodeOffset, attrShutdown = 72, 68, 8
+	local := parseAddress(s.Local)
+	if local.Port() == 0 {
+		return 0, nil
+	}
+	answers, err := c.diagnose(inetRequest(s.Family, unix.IPPROTO_UDP, ^uint32(0), route{local: local}), true)
+	for _, answer := range answers {
+		if uint64(le.Uint32(answer[inodeOffset:])) != d.info.Uint("ino", 10) {
+			continue
+		}
+		for kind, value := range attributesIn(answer[headerSize:]) {
+			if kind == attrShutdown {
+				return uint32(value[0]), nil
+			}
+		}
+	}
+	return 0, err
+}
+
 func (r *Restorer) openUDP() {
 	// An error is provoked again, before anything can be listening.
 	for _, refused := range []bool{true, false} {
 		for slot, file := range r.files {
 			if s := file.GetUdp(); s != nil && s.Refused == refused {
-				r.openUDPSocket(slot, s)
+				defer r.openUDPSocket(slot, s)()
 			}
 		}
 	}
 }
 
-func (r *Restorer) openUDPSocket(slot int, s *UDPSocket) {
+func (r *Restorer) openUDPSocket(slot int, s *UDPSocket) (undo func()) {
 	r.keep(r.socket(s.Family, unix.SOCK_DGRAM, 0), slot)
 	r.setOptions(slot, s.Options)
-	r.bindInet(slot, s.Local)
+	undo = r.bindInet(slot, unix.SOCK_DGRAM, s.Local, s.Options)
 	if len(s.Queue) > 0 {
 		r.borrow(slot, func(fd int) error {
 			defer widen(fd).set(fd)
@@ -86,6 +104,7 @@ func (r *Restorer) openUDPSocket(slot int, s *UDPSocket) {
 		r.call(unix.SYS_SENDTO, slot, nil, 0, 0, nil, 0)
 	}
 	r.shutdown(slot, s.Shutdown)
+	return undo
 }
 
 // inject delivers a datagram from its old sender, which may be gone or outside, through a raw socket.
@@ -124,8 +143,8 @@ func (r *Restorer) inject(packet *Packet, to netip.AddrPort) error {
 		writeAll(fd, append(header, packet.Data...)))
 }
 
-// The bits of the kernel's sk_shutdown, which are one more than the argument of shutdown.
-const shutReceive, shutSend = 1, 2
+// shutReceive is a bit of the kernel's sk_shutdown, whose value is one more than the argument of shutdown.
+const shutReceive = 1
 
 func (r *Restorer) shutdown(slot int, bits uint32) {
 	if bits != 0 {

@@ -18,6 +18,9 @@ const (
 	attrPeer, attrPending, attrLengths, attrShutdown = 2, 3, 4, 6
 
 	openSocketFile = 0x89e0 // SIOCUNIXFILE
+
+	// maxInFlight protects the descriptor table of the daemon, which holds them all during a capture.
+	maxInFlight = 1024
 )
 
 type unixSocket struct {
@@ -92,8 +95,8 @@ func (c *Capture) diagnoseUnix(s *unixSocket) error {
 	if answers[0][2] == unix.BPF_TCP_LISTEN {
 		s.Phase = UnixSocket_LISTENING
 	}
-	for p := answers[0][headerSize:]; len(p) > 0; p = p[min(align(int(le.Uint16(p))), len(p)):] {
-		switch value := p[4:le.Uint16(p)]; le.Uint16(p[2:]) {
+	for kind, value := range attributesIn(answers[0][headerSize:]) {
+		switch kind {
 		case attrPeer:
 			s.peerInode = le.Uint32(value)
 		case attrPending:
@@ -187,6 +190,9 @@ func parseMessage(control []byte) (m message) {
 
 func (c *Capture) savePacket(m message, data []byte) (*Packet, error) {
 	c.owned = append(c.owned, m.rights...)
+	if len(c.owned) > maxInFlight {
+		return nil, notNow("more than %d descriptors in flight", maxInFlight)
+	}
 	packet := &Packet{Data: slices.Clone(data), From: m.from}
 	if m.credentials != nil {
 		packet.Credentials = c.credentials(m.credentials)

@@ -142,7 +142,7 @@ func (u *unixRestore) bind(slot int, s *UnixSocket) {
 }
 
 // bindName gives a socket its name, and puts its file at path, or nowhere. The name need not lead there any more,
-// if it ever did from here, and something else may have it now. So it is bound inside a workshop that stands in
+// if it ever did from here, and something else may have it now. So it is bound inside a directory that stands in
 // for the root, and the file is then moved over the old one.
 func (u *unixRestore) bindName(slot int, name, path []byte) {
 	addr := unixAddress(name)
@@ -151,9 +151,11 @@ func (u *unixRestore) bindName(slot int, name, path []byte) {
 		return
 	}
 	u.in(1)
-	w := u.openWorkshop(parent(cmp.Or(string(path), "/")))
+	v, workshop := u.enter(parent(cmp.Or(string(path), "/"))), temporaryName()
+	u.call(unix.SYS_MKDIRAT, v.dir, workshop, 0o700)
 	root, cwd := u.hold(u.call(unix.SYS_OPEN, "/", unix.O_PATH)), u.hold(u.call(unix.SYS_OPEN, ".", unix.O_PATH))
-	u.call(unix.SYS_FCHDIR, w.dir)
+	u.call(unix.SYS_FCHDIR, v.dir)
+	u.call(unix.SYS_CHDIR, workshop)
 	u.call(unix.SYS_CHROOT, ".")
 	var parents []string
 	for i, c := range name {
@@ -167,7 +169,7 @@ func (u *unixRestore) bindName(slot int, name, path []byte) {
 	u.call(unix.SYS_CHMOD, string(name), 0o777)
 	if len(path) > 0 {
 		base := string(path[bytes.LastIndexByte(path, '/')+1:])
-		u.call(unix.SYS_RENAMEAT, unix.AT_FDCWD, string(name), w.parent, base).Label("replacing " + string(path))
+		u.call(unix.SYS_RENAMEAT, unix.AT_FDCWD, string(name), v.dir, base).Label("replacing " + string(path))
 	} else {
 		u.call(unix.SYS_UNLINK, string(name))
 	}
@@ -178,7 +180,8 @@ func (u *unixRestore) bindName(slot int, name, path []byte) {
 	u.call(unix.SYS_CHROOT, ".")
 	u.call(unix.SYS_FCHDIR, cwd)
 	u.release(root, cwd)
-	u.closeWorkshop(w)
+	u.call(unix.SYS_UNLINKAT, v.dir, workshop, unix.AT_REMOVEDIR)
+	u.leave(v)
 }
 
 // connect makes the one-sided connections: those that wait to be accepted, and those of datagram sockets.

@@ -64,6 +64,8 @@ func validate(s *State, blobs int) (err error) {
 			check(int(kind.Terminal.Terminal) < len(s.Terminals), "no such terminal")
 		case *File_Namespace:
 			check(isNamespace(kind.Namespace), "no such namespace")
+		case *File_Gone:
+			check(kind.Gone == "." || kind.Gone == "stat", "file of a reaped process")
 		case *File_Epoll:
 			for _, watch := range kind.Epoll.Watches {
 				file(watch.File)

@@ -104,6 +104,8 @@ def keeps_deleted_directory_and_program():
     before = os.stat("/tmp/case").st_mtime_ns
     yield
     fails(errno.ENOENT, os.getcwd)
+    same(os.readlink("/proc/self/cwd"), "/tmp/case/dir (deleted)")
+    same(os.readlink(f"/proc/{cat.pid}/exe"), "/tmp/case/cat (deleted)")
     same(cat.communicate(b"b")[0], b"b")
     same((os.listdir("/tmp/case"), os.stat("/tmp/case").st_mtime_ns), ([], before))
 
@@ -147,6 +149,16 @@ def keeps_mapping_from_before_copy_up():
     same(after[:13], b"CHANGED AGAIN")
 
 
+def keeps_readers_following_a_writer():
+    write("large", bytes(2 << 20))
+    reader, writer = os.open("large", os.O_RDONLY), os.open("large", os.O_WRONLY)
+    view = mmap.mmap(reader, 0, mmap.MAP_SHARED, mmap.PROT_READ)
+    zeros = mmap.mmap(os.open("/dev/zero", os.O_RDONLY), 1 << 30, mmap.MAP_PRIVATE, mmap.PROT_READ)
+    yield
+    os.write(writer, b"new")
+    same((view[:3], zeros[99]), (b"new", 0))
+
+
 def keeps_shared_memory():
     anonymous = mmap.mmap(-1, 1 << 30)
     anonymous[1 << 29] = 7
@@ -182,7 +194,16 @@ def keeps_proc_files():
     os.read(own, 6)
     threads = os.open(f"/proc/self/task/{thread.native_id}/stat", os.O_RDONLY)
     namespace = os.open("/proc/self/ns/net", os.O_RDONLY)
+    names = f"self/fdinfo/{own}", "self/environ", "self/maps", "self/pagemap", "1/stat", "meminfo", "self/net/dev"
+    others = [os.open("/proc/" + name, os.O_RDONLY) for name in names]
+    memory, text = os.open("/proc/self/mem", os.O_RDWR), ctypes.create_string_buffer(b"text")
+    listing = os.open("/proc/self/fd", os.O_RDONLY)
+    with subprocess.Popen(["true"]) as reaped:
+        gone = os.open(f"/proc/{reaped.pid}/status", os.O_RDONLY)
     yield
+    fails(errno.ESRCH, os.read, gone, 1)
+    assert all(os.read(fd, 8) for fd in others) and str(own) in os.listdir(listing)
+    same(os.pread(memory, 4, ctypes.addressof(text)), b"text")
     same(os.read(own, 6), b"python")
     same(int(os.read(threads, 99).split()[0]), thread.native_id)
     same(os.fstat(namespace).st_ino, os.stat("/proc/self/ns/net").st_ino)

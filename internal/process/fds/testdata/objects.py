@@ -84,12 +84,12 @@ def keeps_inotify_watches():
     fd = libc.inotify_init1(os.O_NONBLOCK)
     libc.inotify_rm_watch(fd, libc.inotify_add_watch(fd, b".", 2))
     os.read(fd, 99)
-    modify, create = 2, 0x100
-    watches = [libc.inotify_add_watch(fd, *args) for args in ((b"a/b", create), (b"a/file", modify), (b"/etc", create))]
+    modify, create = 2, 0x100 | 0x10  # and IN_CLOSE_NOWRITE, which a search for the paths would cause
+    watches = [libc.inotify_add_watch(fd, *args) for args in ((b"a/b", create), (b"a/file", modify), (b"/opt", create))]
     os.rename("a", "moved")
     yield
     same(events(fd), 0)
-    for path, watch in zip(("moved/b/new", "moved/file", "/etc/new"), watches, strict=True):
+    for path, watch in zip(("moved/b/new", "moved/file", "/opt/new"), watches, strict=True):
         write(path, b"x")
         same(struct.unpack_from("i", os.read(fd, 999))[0], watch)
     same(libc.inotify_add_watch(fd, b".", 2), watches[-1] + 1)

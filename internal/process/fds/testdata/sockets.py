@@ -204,8 +204,10 @@ def keeps_tcp_endings():
     refused = socket.socket()
     refused.setblocking(False)
     refused.connect_ex(("127.0.0.1", 9))
+    deaf, _speaker = connection(server)
+    deaf.shutdown(socket.SHUT_RD)
     time.sleep(0.05)
-    everything = half, open_end, done, also_done, reset, left, refused
+    everything = half, open_end, done, also_done, reset, left, refused, deaf
     before = [events(s) for s in everything]
     yield
     same([events(s) for s in everything], before)
@@ -249,7 +251,16 @@ def keeps_udp():
     refused = socket.socket(type=SOCK_DGRAM)
     refused.connect(("127.0.0.1", 9))
     refused.send(b"x")
+    mute, twin = socket.socket(type=SOCK_DGRAM), socket.socket(type=SOCK_DGRAM)
+    for s in mute, twin:
+        s.setsockopt(SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        s.bind(("127.0.0.1", 4321))
+    twin.setsockopt(SOL_SOCKET, socket.SO_REUSEADDR, 0)
+    mute.connect(("127.0.0.1", 9))
+    mute.shutdown(SHUT_WR)
     yield
+    fails(errno.EPIPE, mute.send, b"x")
+    same((twin.getsockname()[1], twin.getsockopt(SOL_SOCKET, socket.SO_REUSEPORT)), (4321, 0))
     for server, client, gone in cases:
         client.send(b"new")
         name = client.getsockname()
