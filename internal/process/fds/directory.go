@@ -177,4 +177,3 @@ func (r *Restorer) leave(v visit) {
 
 // temporaryName is for a file that is gone again before any program runs.
 func temporaryName() string { return fmt.Sprintf(".forkyard-%x", rand.Uint64()) }
-

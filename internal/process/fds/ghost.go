@@ -22,6 +22,10 @@ func (c *Capture) captureGhost(file *File, via, name string, st *unix.Stat_t) (e
 		}
 		switch st.Mode & unix.S_IFMT {
 		case unix.S_IFDIR:
+		case unix.S_IFLNK:
+			if ghost.Target, err = linkTarget(via); err != nil {
+				return err
+			}
 		case unix.S_IFREG:
 			if err := describeMemfd(ghost, via, name); err != nil {
 				return err
@@ -42,6 +46,18 @@ func (c *Capture) captureGhost(file *File, via, name string, st *unix.Stat_t) (e
 	}
 	file.Kind = &File_Ghost{index}
 	return nil
+}
+
+// linkTarget reads the symbolic link that a link in /proc leads to.
+func linkTarget(via string) ([]byte, error) {
+	fd, err := unix.Open(via, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(fd)
+	target := make([]byte, unix.PathMax)
+	n, err := unix.Readlinkat(fd, "", target)
+	return target[:max(n, 0)], err
 }
 
 func (c *Capture) addGhost(ghost *Ghost) uint32 {
@@ -124,7 +140,13 @@ func (r *Restorer) makeGhost(ghost *Ghost) (slot int) {
 		r.call(unix.SYS_UNLINKAT, v.dir, name, unix.AT_REMOVEDIR)
 		return slot
 	}
-	slot = r.hold(r.call(unix.SYS_OPENAT, v.dir, name, unix.O_CREAT|unix.O_EXCL|unix.O_RDWR, 0o600))
+	if ghost.Target != nil {
+		r.call(unix.SYS_SYMLINKAT, string(ghost.Target), v.dir, name)
+		slot = r.hold(r.call(unix.SYS_OPENAT, v.dir, name, unix.O_PATH|unix.O_NOFOLLOW))
+		r.call(unix.SYS_FCHOWNAT, slot, "", ghost.Attributes.GetUid(), ghost.Attributes.GetGid(), unix.AT_EMPTY_PATH)
+	} else {
+		slot = r.hold(r.call(unix.SYS_OPENAT, v.dir, name, unix.O_CREAT|unix.O_EXCL|unix.O_RDWR, 0o600))
+	}
 	r.call(unix.SYS_UNLINKAT, v.dir, name, 0)
 	return slot
 }
@@ -133,7 +155,7 @@ func (g *Ghost) inMemory() bool    { return len(g.Directory) == 0 }
 func (g *Ghost) isDirectory() bool { return g.Attributes.GetMode()&unix.S_IFMT == unix.S_IFDIR }
 
 func (r *Restorer) fillGhost(slot int, ghost *Ghost) {
-	if ghost.isDirectory() {
+	if ghost.isDirectory() || ghost.Target != nil {
 		return
 	}
 	defer r.setAttributes(slot, ghost.Attributes)

@@ -44,7 +44,7 @@ func familyOf(a netip.AddrPort) int32 {
 // A binding is what decides whether two sockets can be bound at once.
 type binding struct {
 	family, kind int
-	port uint16
+	port         uint16
 }
 
 // sharedPorts counts the sockets that have to be bound to each port.
@@ -99,4 +99,3 @@ func inetRequest(family int32, protocol byte, states uint32, r route) []byte {
 	}
 	return append(p, ints(0, -1, -1)...)
 }
-

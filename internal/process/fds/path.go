@@ -40,6 +40,9 @@ func (c *Capture) Link(hostPID int, name string) (ID, error) {
 	if err := c.name(d.file, tracee.Path(hostPID, name), link); err != nil {
 		return 0, blame(c.innerPID(hostPID), err)
 	}
+	if d.file.GetGone() != "" {
+		return 0, blame(d.file.Holder, notNow("%s as a working directory", link))
+	}
 	if !strings.HasSuffix(link, deleted) {
 		c.mapped[key] = mappedFile{id: d.id}
 	}

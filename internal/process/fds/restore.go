@@ -40,10 +40,10 @@ type Restorer struct {
 	task  Task
 	err   error
 
-	ports map[binding]int
+	ports  map[binding]int
 	routes map[route]bool // of the TCP connections made so far
-	slaves []int    // by terminal
-	last   []func() // for Finish
+	slaves []int          // by terminal
+	last   []func()       // for Finish
 }
 
 // NewRestorer prepares to restore a State under an init that has no children.

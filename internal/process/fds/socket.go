@@ -28,9 +28,6 @@ func (c *Capture) captureSocket(d *description, fd int) error {
 			return err
 		}
 	}
-	if filter, _ := getsockopt(fd, unix.SOL_SOCKET, unix.SO_GET_FILTER, nil); filter > 0 {
-		return refuse("a socket with a packet filter")
-	}
 	inet := k.family == unix.AF_INET || k.family == unix.AF_INET6
 	switch {
 	case k.family == unix.AF_UNIX:
@@ -53,7 +50,7 @@ var optionNames = []struct {
 	{unix.SOL_SOCKET, []int{unix.SO_REUSEADDR, unix.SO_REUSEPORT, unix.SO_KEEPALIVE, unix.SO_BROADCAST, unix.SO_LINGER,
 		unix.SO_OOBINLINE, unix.SO_DONTROUTE, unix.SO_NO_CHECK, unix.SO_RCVLOWAT, unix.SO_RCVTIMEO, unix.SO_SNDTIMEO,
 		unix.SO_PASSCRED, unix.SO_PASSSEC, unix.SO_PASSPIDFD, unix.SO_TIMESTAMP, unix.SO_TIMESTAMPNS, unix.SO_PRIORITY,
-		unix.SO_PEEK_OFF, unix.SO_RXQ_OVFL, unix.SO_ZEROCOPY, unix.SO_BINDTODEVICE}},
+		unix.SO_PEEK_OFF, unix.SO_RXQ_OVFL, unix.SO_ZEROCOPY, unix.SO_BINDTODEVICE, unix.SO_LOCK_FILTER}},
 	{unix.SOL_IP, []int{unix.IP_TOS, unix.IP_TTL, unix.IP_PKTINFO, unix.IP_RECVERR, unix.IP_RECVTOS, unix.IP_RECVTTL,
 		unix.IP_RECVORIGDSTADDR, unix.IP_MTU_DISCOVER, unix.IP_FREEBIND, unix.IP_MULTICAST_TTL, unix.IP_MULTICAST_LOOP,
 		unix.IP_BIND_ADDRESS_NO_PORT}},
@@ -112,6 +109,11 @@ func captureOptions(fd int, k socketKind) (changed []*Option, err error) {
 			changed = append(changed, &Option{Level: o.Level, Name: o.Name, Value: slices.Clone(value[:n])})
 		}
 	}
+	filter, err := captureFilter(fd)
+	if err != nil {
+		return nil, err
+	}
+	changed = append(filter, changed...) // before SO_LOCK_FILTER
 	// Setting a buffer's size stops the kernel from tuning it, so only those that the program has set are kept.
 	b := readBuffers(fd)
 	if b.locks&unix.SOCK_SNDBUF_LOCK != 0 {
@@ -123,8 +125,25 @@ func captureOptions(fd int, k socketKind) (changed []*Option, err error) {
 	return changed, nil
 }
 
+// captureFilter returns the socket's packet filter, if any, as an option whose value is the program.
+func captureFilter(fd int) ([]*Option, error) {
+	// This option counts instructions and not bytes.
+	count, err := getsockopt(fd, unix.SOL_SOCKET, unix.SO_GET_FILTER, nil)
+	if err != nil || count == 0 {
+		return nil, err
+	}
+	program := make([]byte, unix.BPF_MAXINSNS*unix.SizeofSockFilter)
+	count, err = getsockopt(fd, unix.SOL_SOCKET, unix.SO_GET_FILTER, program[:unix.BPF_MAXINSNS])
+	return []*Option{{Level: unix.SOL_SOCKET, Name: unix.SO_ATTACH_FILTER, Value: program[:count*unix.SizeofSockFilter]}}, err
+}
+
 func (r *Restorer) setOptions(slot int, options []*Option) {
 	for _, o := range options {
+		if o.Level == unix.SOL_SOCKET && o.Name == unix.SO_ATTACH_FILTER {
+			program := r.batch.Words(uint64(len(o.Value)/unix.SizeofSockFilter), 0).Point(8, r.batch.Bytes(o.Value))
+			r.call(unix.SYS_SETSOCKOPT, slot, o.Level, o.Name, program, unix.SizeofSockFprog).Label("socket filter")
+			continue
+		}
 		call := r.call(unix.SYS_SETSOCKOPT, slot, o.Level, o.Name, o.Value, len(o.Value)).Label("socket option")
 		if o.Level == unix.SOL_SOCKET && o.Name == unix.SO_BINDTODEVICE {
 			call.MayFail() // the way out may be gone

@@ -1158,6 +1158,7 @@ type Ghost struct {
 	Blob      uint32 `protobuf:"varint,7,opt,name=blob,proto3" json:"blob,omitempty"` // index plus one
 	// Its old name in the directory, unless another file has taken that.
 	Name          []byte `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
+	Target        []byte `protobuf:"bytes,9,opt,name=target,proto3" json:"target,omitempty"` // of a symbolic link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1244,6 +1245,13 @@ func (x *Ghost) GetBlob() uint32 {
 func (x *Ghost) GetName() []byte {
 	if x != nil {
 		return x.Name
+	}
+	return nil
+}
+
+func (x *Ghost) GetTarget() []byte {
+	if x != nil {
+		return x.Target
 	}
 	return nil
 }
@@ -2980,7 +2988,7 @@ const file_internal_process_fds_state_proto_rawDesc = "" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x19\n" +
 	"\batime_ns\x18\x04 \x01(\x03R\aatimeNs\x12\x19\n" +
-	"\bmtime_ns\x18\x05 \x01(\x03R\amtimeNs\"\xe3\x01\n" +
+	"\bmtime_ns\x18\x05 \x01(\x03R\amtimeNs\"\xfb\x01\n" +
 	"\x05Ghost\x128\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x18.forkyard.fds.AttributesR\n" +
@@ -2991,7 +2999,8 @@ const file_internal_process_fds_state_proto_rawDesc = "" +
 	"\blinkable\x18\x05 \x01(\bR\blinkable\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04blob\x18\a \x01(\rR\x04blob\x12\x12\n" +
-	"\x04name\x18\b \x01(\fR\x04name\"\xb7\x01\n" +
+	"\x04name\x18\b \x01(\fR\x04name\x12\x16\n" +
+	"\x06target\x18\t \x01(\fR\x06target\"\xb7\x01\n" +
 	"\x04Pipe\x12\x12\n" +
 	"\x04fifo\x18\x01 \x01(\fR\x04fifo\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x12\n" +

@@ -68,8 +68,12 @@ def keeps_unlinked_files():
     lower = os.open("/etc/debian_version", os.O_RDONLY)
     version = os.pread(lower, 99, 0)
     os.unlink("/etc/debian_version")
+    os.symlink("nowhere", "link")
+    link = os.open("link", os.O_PATH | os.O_NOFOLLOW)
+    os.unlink("link")
     before = os.fstat(one)
     yield
+    same(os.readlink("", dir_fd=link), "nowhere")
     after = os.fstat(other)
     for field in "mode", "uid", "gid", "size", "mtime_ns", "nlink":
         same(getattr(after, "st_" + field), getattr(before, "st_" + field))

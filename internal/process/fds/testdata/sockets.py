@@ -1,5 +1,6 @@
 """Unix, TCP, UDP and netlink sockets."""
 
+import ctypes
 import errno
 import os
 import select
@@ -266,6 +267,15 @@ def keeps_udp():
         name = client.getsockname()
         same([server.recvfrom(65_536) for _ in range(3)], [(bytes(60_000), name), (b"gone", gone), (b"new", name)])
     fails(errno.ECONNREFUSED, refused.send, b"x")
+
+
+def keeps_packet_filter():
+    attach, keep_ten = 26, ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 10))
+    s = bound(AF_INET, ("127.0.0.1", 0), SOCK_DGRAM)
+    s.setsockopt(SOL_SOCKET, attach, struct.pack("HP", 1, ctypes.addressof(keep_ten)))
+    yield
+    s.sendto(b"truncated", s.getsockname())
+    same(s.recv(99), b"tr")
 
 
 def keeps_netlink():
