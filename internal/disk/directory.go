@@ -190,7 +190,7 @@ func (c *capture) below(parent lowerDir, name string, m marks) (snapshot.Entry, 
 		name = m.redirect
 	}
 	e, err := snapshot.Lookup(c.ctx, c.pool.config.Chunks, parent.tree, name)
-	if err == fs.ErrNotExist { //nolint:errorlint // a missing pack file matches it too, and is no missing name
+	if err == fs.ErrNotExist { // not errors.Is: a missing pack file would match too
 		return snapshot.Entry{}, "", nil
 	}
 	return e, path.Join(parent.path, name), err

@@ -8,7 +8,8 @@
 // A child sees what its parent saw when captured: names, contents, holes,
 // owners, modes, times, link counts, extended attributes and files' inode
 // numbers. Overlayfs makes up the rest anew: st_dev, directories' inode numbers,
-// sizes and link counts, birth times, and the root's ctime.
+// sizes and link counts, birth times, and the root's ctime. journal/disk.md lists
+// the other gaps.
 package disk
 
 import (

@@ -1,0 +1,48 @@
+# Large files: a missed gate
+
+## Problem
+Overlayfs copies a whole file when it is first opened for writing. The gate is that a cold child that writes 4 KiB into a
+1 GiB file fetches under 3 MiB and stores under 3 MiB.
+
+**Storing is met; fetching is not.** On a shared 32-core VM, with a local store:
+
+| | |
+|---|---|
+| Stored by the next capture | 28,871 bytes |
+| Fetched by a cold child | the whole file (reading it cold took 1.7 s) |
+| The first write, with the file in the page cache: 1 GiB; 32 MiB | 977 ms; 24-40 ms |
+| The next capture, which hashes the whole file: 1 GiB; 32 MiB | 223 ms; 13-15 ms |
+
+The copy also counts against the sandbox's disk, and its pages are no longer shared. Holes are not copied. With
+`metacopy=on`, which we use, chmod, chown, rename and link copy nothing; nor does reading, which fetched 2.8 MiB for 1 MiB.
+
+## Tried: a sparse copy, filled on demand
+lazyfs would tell the copy that the file is one hole, and fill ranges in from fanotify's pre-content events. The overlay
+cannot be marked (EOPNOTSUPP), only the upper file can. Events raised, by the probe at 8ccdee6:
+
+| | On the upper file | Through the overlay |
+|---|---|---|
+| read, write, sendfile, punching a hole | yes | yes |
+| mmap | yes | **no** |
+| truncate | yes | **no** |
+| lseek to data | **no** | **no** |
+
+So a mapping would show zeros, a file cut short and grown again would get its old bytes back, and `cp` would skip all that
+was not filled yet. Filling would also move ctime on a mere read. Closing the first three with seccomp means a trip to the
+daemon for every file mapping in every sandbox. Rejected: it gives wrong answers.
+
+## Tried: a block image throughout
+Design A of [disk.md](disk.md), at e86b9c4, makes the write in 0.4 ms and needs only the blocks touched. But nothing shares
+page cache: 19 MiB more for each sandbox that imports Python, 14 GiB for 750 on a host of 16, and first runs two to three
+times slower. Rejected: it loses the main job to win one gate.
+
+## Not built: filling on demand beneath the loop device
+If the copy's blocks were allocated as written, and the image beneath were filled when they are first read, ext4 would keep
+every operation exact. Three things stand in the way.
+- ext4 must mark blocks written without writing them. `FALLOC_FL_WRITE_ZEROES` does, but not on loop devices, whose
+  `write_zeroes_unmap_max_hw_bytes` is 0.
+- The server must tell overlayfs's lseek from a program's, and find a copy that has no name yet.
+- Writeback would wait for one of our processes. Under cgroup v1 that process can itself wait for writeback when it
+  allocates, and `PR_SET_IO_FLUSHER` needs a capability that we do not assume.
+
+Pre-content events for mmap and truncate on overlayfs would make the first design nearly enough; so would a microVM, the second.
