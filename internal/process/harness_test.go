@@ -142,6 +142,8 @@ type shot struct {
 	nextTimer time.Duration
 }
 
+func (b *box) streams() map[uint64]*os.File { return map[uint64]*os.File{0: b.in, 1: b.out} }
+
 func (b *box) tryCapture(runsOn bool) (*shot, error) {
 	began := time.Now()
 	frozen, err := b.Freeze(b.Context())
@@ -161,7 +163,7 @@ func (b *box) tryCapture(runsOn bool) (*shot, error) {
 		}
 	}))
 	pending, err := frozen.Capture(b.Context(), CaptureOptions{
-		Reader: b.env.Chunks, Sink: b.env.Sink, External: map[uint64]*os.File{0: b.in, 1: b.out}, RunsOn: runsOn,
+		Reader: b.env.Chunks, Sink: b.env.Sink, External: b.streams(), RunsOn: runsOn,
 	})
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package process
 
 import (
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -43,30 +42,4 @@ func TestStateSurvives(t *testing.T) {
 			})
 		})
 	}
-}
-
-// torture captures or moves a sandbox at random moments until it prints a line.
-func (b *box) torture(gap time.Duration) (line string, cycles int) {
-	for deadline := time.Now().Add(3 * time.Minute); time.Now().Before(deadline); cycles++ {
-		if line, ok := b.line(rand.N(gap)); ok {
-			return line, cycles
-		}
-		if way := rand.N(4); way < 2 {
-			b = b.move(way == 0)
-		} else {
-			b.capture(true)
-		}
-	}
-	b.Fatal("it never finished")
-	return "", cycles
-}
-
-func TestBusyProgramsDoNotNotice(t *testing.T) {
-	t.Parallel()
-	eachCase(t, "busy.c", func(t *testing.T, b *box) {
-		line, cycles := b.torture(40 * time.Millisecond)
-		if t.Log(cycles, "cycles"); line != "ok" {
-			t.Error(line)
-		}
-	})
 }

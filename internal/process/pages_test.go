@@ -1,0 +1,39 @@
+package process
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func pagesOf(bits uint64) (p pages) {
+	for i := range uint64(64) {
+		if bits>>i&1 != 0 {
+			p = p.add(span{Start: i * pageSize, End: (i + 1) * pageSize})
+		}
+	}
+	return p
+}
+
+func TestPagesAgreeWithBitSets(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		a, b := rapid.Uint64().Draw(t, "a"), rapid.Uint64().Draw(t, "b")
+		p, q := pagesOf(a), pagesOf(b)
+		decoded, _ := decodePages(p.encode(0), span{End: 64 * pageSize})
+		coarse, bridged := p.coarse(pageSize, 3), p.bridged(q)
+		for name, pair := range map[string][2]pages{
+			"union":   {p.union(q), pagesOf(a | b)},
+			"minus":   {p.minus(q), pagesOf(a &^ b)},
+			"within":  {p.within(span{Start: 8 * pageSize, End: 24 * pageSize}), pagesOf(a & 0xffff00)},
+			"encode":  {decoded, p},
+			"batches": {slices.Concat(p.batches(3*pageSize, 2)...).union(nil), p},
+			"coarse":  {p.minus(coarse), coarse[min(3, len(coarse)):]},
+			"bridged": {bridged.minus(q), p.minus(q)},
+		} {
+			if !slices.Equal(pair[0], pair[1]) {
+				t.Fatalf("%s: got %v, want %v", name, pair[0], pair[1])
+			}
+		}
+	})
+}
