@@ -76,10 +76,6 @@ func setFlags(call func(nr int, args ...uint64), area span, flags uint32) {
 	}
 }
 
-func isKernelArea(m *tracee.Mapping) bool {
-	return m.Inode == 0 && slices.Contains([]string{"[vdso]", "[vvar]", "[vvar_vclock]"}, m.Path)
-}
-
 func isAnonymous(m *tracee.Mapping) bool { return m.Inode == 0 && m.Dev == 0 && !m.Shared }
 
 // An addressSpace is a process's memory in the course of a capture.
@@ -89,10 +85,10 @@ type addressSpace struct {
 	private []tracee.Mapping // those that have pages of their own
 	// mapped says what each of the sandbox's blobs backs.
 	mapped map[fileID]pages
-	// misplaced is mapped from a blob at another offset than its address. Only a race with the cure can do that.
-	misplaced pages
-	tracker   *tracker
-	content   *content
+	// reread is copied out each time: the vDSO, and whatever a race with the cure has moved away from its offset.
+	reread  pages
+	tracker *tracker
+	content *content
 }
 
 // saveAreas records the layout of a process. Mappings of blobs count as the anonymous memory that they stand for,
@@ -100,7 +96,7 @@ type addressSpace struct {
 func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.Process) (*addressSpace, error) {
 	status := p.threads[0].status
 	out.Memory = &state.Memory{}
-	space := &addressSpace{pid: p.pid, out: out.Memory, mapped: map[fileID]pages{}, tracker: c.sandbox.trackerOf(p.pid)}
+	space := &addressSpace{pid: p.pid, out: out.Memory, mapped: map[fileID]pages{}, tracker: c.sandbox.trackerOf(p.id)}
 	programs := map[fileID]bool{}
 	for _, m := range maps {
 		if m.Prot&unix.PROT_EXEC != 0 {
@@ -115,7 +111,9 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.
 		_, ours := c.sandbox.files[id]
 		switch {
 		case isKernelArea(m):
-			area.Kernel, flags = m.Path, 0
+			if area.Kernel, flags = m.Path, 0; m.Path == vdsoName {
+				space.reread = space.reread.add(m.Range)
+			}
 		case unknown != "":
 			return nil, uncapturable(status, "its mapping %s at %#x has the flag %q", m.Path, m.Start, unknown)
 		case m.Key != 0 && m.Prot != unix.PROT_EXEC: // the kernel uses a key for execute-only memory
@@ -127,7 +125,7 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.
 		case ours && m.Offset == m.Start:
 			space.mapped[id] = space.mapped[id].add(m.Range)
 		case ours:
-			space.misplaced = space.misplaced.add(m.Range)
+			space.reread = space.reread.add(m.Range)
 		case !isAnonymous(m):
 			file, err := c.files.Mapping(p.pid, m)
 			if err != nil {
@@ -201,7 +199,7 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 	if err != nil {
 		return err
 	}
-	private, dirty = private.union(space.misplaced), dirty.union(space.misplaced)
+	private, dirty = private.union(space.reread), dirty.union(space.reread)
 
 	next := &content{held: private, equal: map[fileID]pages{}}
 	var baseID fileID
@@ -225,7 +223,9 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 		if area.File == 0 && base == nil && len(runs) > maxChanges/8 {
 			runs = runs.coarse(pageSize, maxChanges/8) // the gaps are zeros in the blob too
 		}
-		area.Changed = runs.encode(area.Start)
+		if area.Kernel == "" {
+			area.Changed = runs.encode(area.Start)
+		}
 		if area.File == 0 {
 			area.Inherited = inherited.within(limits).encode(area.Start)
 		}

@@ -99,12 +99,28 @@ const (
 	lockFuture = "lock future memory"
 )
 
-func readOOMScore(pid int) (int, error) {
-	text, err := tracee.ReadFile(pid, "oom_score_adj")
-	if err != nil {
-		return 0, err
+// procNumbers are the attributes that only /proc shows.
+type procNumbers struct{ oomScore, loginUID int }
+
+func readProcNumbers(pid int) (n procNumbers, err error) {
+	text, _ := tracee.ReadFile(pid, "loginuid") // only kernels with auditing have it
+	n.loginUID, _ = strconv.Atoi(text)
+	if text, err = tracee.ReadFile(pid, "oom_score_adj"); err == nil {
+		n.oomScore, err = strconv.Atoi(strings.TrimSpace(text))
 	}
-	return strconv.Atoi(strings.TrimSpace(text))
+	return n, err
+}
+
+// setLoginUID must come while the process has init's root and no threads.
+func setLoginUID(b *tracee.Batch, in *state.Process) {
+	if in.LoginUid != nil {
+		text := strconv.Itoa(int(in.GetLoginUid()))
+		b.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1) // or the file is not its own
+		fd := b.Call(unix.SYS_OPEN, "/proc/self/loginuid", unix.O_WRONLY).Label("login uid")
+		b.Call(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
+		b.Call(unix.SYS_WRITE, fd, text, len(text)).Label("login uid")
+		b.Call(unix.SYS_CLOSE, fd)
+	}
 }
 
 func (c *capture) askAttributes(q *question, leader *thread, scratch *tracee.Scratch, out *state.Process) {
@@ -124,9 +140,12 @@ func (c *capture) askAttributes(q *question, leader *thread, scratch *tracee.Scr
 		if probe.Err() != nil {
 			out.Settings[lockFuture] = 1
 		}
-		score, err := readOOMScore(leader.TID)
-		if score != c.initOOM {
-			out.OomScoreAdj = new(int32(score))
+		n, err := readProcNumbers(leader.TID)
+		if n.oomScore != c.initNumbers.oomScore {
+			out.OomScoreAdj = new(int32(n.oomScore))
+		}
+		if n.loginUID != c.initNumbers.loginUID {
+			out.LoginUid = new(uint32(n.loginUID) - uint32(c.init.Uint("Uid", 10)))
 		}
 		return err
 	})

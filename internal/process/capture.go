@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/pack"
@@ -41,14 +42,14 @@ type Pending struct {
 
 type capture struct {
 	*Frozen
-	ctx     context.Context
-	options CaptureOptions
-	state   *state.State
-	files   *fds.Capture
-	store   *store
-	clocks  offsets
-	init    tracee.Fields // its status
-	initOOM int
+	ctx         context.Context
+	options     CaptureOptions
+	state       *state.State
+	files       *fds.Capture
+	store       *store
+	clocks      offsets
+	init        tracee.Fields // its status
+	initNumbers procNumbers
 }
 
 // Capture copies the sandbox's state out. The caller should Thaw or Kill it, and must then Finish the result
@@ -108,7 +109,7 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 	if c.init, err = tracee.ReadFields(s.init, "status"); err != nil {
 		return nil, err
 	}
-	if c.initOOM, err = readOOMScore(s.init); err != nil {
+	if c.initNumbers, err = readProcNumbers(s.init); err != nil {
 		return nil, err
 	}
 	if err := c.refuseSharing(); err != nil {
@@ -129,6 +130,13 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 		c.state.Processes = append(c.state.Processes, saved[p])
 		if p.threads != nil {
 			live.Processes = append(live.Processes, fds.Process{HostPID: p.pid, PID: int(saved[p].Pid)})
+		}
+	}
+	if len(live.Processes) > 0 {
+		c.state.Vdso, c.state.Needs = hostVDSO(), strings.TrimPrefix(Class(), hostVDSO().Build)
+	}
+	for _, t := range c.threads {
+		if t.inVDSO {
 			c.state.Needs = Class()
 		}
 	}
@@ -145,6 +153,11 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 		}
 		if spaces[p], err = c.saveProcess(p, saved[p]); err != nil {
 			return nil, fmt.Errorf("process %d: %w", saved[p].Pid, err)
+		}
+		if saved[p].LeaderExited {
+			if err := addDeadLeader(p, saved[p]); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if c.state.Files, blobs, err = c.files.Finish(); err != nil {

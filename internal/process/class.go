@@ -1,35 +1,31 @@
 package process
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"debug/elf"
 	"fmt"
 	"math/big"
-	"os"
 	"strings"
 	"sync"
-
-	"github.com/forkyard/forkyard/internal/tracee"
 )
 
 func cpuid(leaf, subleaf uint32) (a, b, c, d uint32)
 
 // features lists the instructions that programs look for once and then rely on, as CPUID reports them. A class
-// holds one bit for each, by position: only ever append.
+// holds one bit for each, by position: only ever append. Left out, to keep classes wide, are those that only code
+// built for one processor uses (sse4a, avx512_vp2intersect, rdpid, serialize, movdir, clwb), and those that
+// sandboxes are denied (protection keys, AMX).
 var features = []struct {
 	leaf, subleaf uint32
 	register      int
 	names         string // name:bit
 }{
 	{1, 0, 2, "sse3:0 pclmulqdq:1 ssse3:9 fma:12 cx16:13 sse4_1:19 sse4_2:20 movbe:22 popcnt:23 aes:25 xsave:26 avx:28 f16c:29 rdrand:30"},
-	{7, 0, 1, "fsgsbase:0 bmi1:3 avx2:5 bmi2:8 rtm:11 avx512f:16 avx512dq:17 rdseed:18 adx:19 avx512ifma:21 clflushopt:23 clwb:24 avx512cd:28 sha_ni:29 avx512bw:30 avx512vl:31"},
-	{7, 0, 2, "avx512vbmi:1 ospke:4 waitpkg:5 avx512_vbmi2:6 gfni:8 vaes:9 vpclmulqdq:10 avx512_vnni:11 avx512_bitalg:12 avx512_vpopcntdq:14 rdpid:22 movdiri:27 movdir64b:28"},
-	{7, 0, 3, "avx512_vp2intersect:8 serialize:14 avx512_fp16:23"},
+	{7, 0, 1, "fsgsbase:0 bmi1:3 avx2:5 bmi2:8 rtm:11 avx512f:16 avx512dq:17 rdseed:18 adx:19 avx512ifma:21 avx512cd:28 sha_ni:29 avx512bw:30 avx512vl:31"},
+	{7, 0, 2, "avx512vbmi:1 waitpkg:5 avx512_vbmi2:6 gfni:8 vaes:9 vpclmulqdq:10 avx512_vnni:11 avx512_bitalg:12 avx512_vpopcntdq:14"},
+	{7, 0, 3, "avx512_fp16:23"},
 	{7, 1, 0, "sha512:0 sm3:1 sm4:2 avx_vnni:4 avx512_bf16:5 cmpccxadd:7 avx_ifma:23"},
 	{7, 1, 3, "avx_vnni_int8:4 avx_ne_convert:5 avx_vnni_int16:10 avx10:19 apx:21"},
 	{0xd, 1, 0, "xsaveopt:0 xsavec:1 xgetbv1:2"},
-	{0x80000001, 0, 2, "lahf_lm:0 abm:5 sse4a:6 3dnowprefetch:8 xop:11 fma4:16 tbm:21"},
+	{0x80000001, 0, 2, "lahf_lm:0 abm:5 3dnowprefetch:8 xop:11 fma4:16 tbm:21"},
 	{0x80000001, 0, 3, "rdtscp:27"},
 }
 
@@ -52,8 +48,8 @@ func eachFeature(fn func(index int, name string, present bool)) {
 	}
 }
 
-// Class describes what this host offers to running programs, as "vdso-features". They have bound themselves to the
-// addresses in its vDSO, and have chosen code for its processor.
+// Class describes what this host offers to running programs, as "vdso-features". They have chosen code for
+// its processor. Its vDSO matters only to one that was caught inside it; otherwise needs leave that part empty.
 func Class() string { return class() }
 
 var class = sync.OnceValue(func() string {
@@ -63,33 +59,8 @@ var class = sync.OnceValue(func() string {
 			set.SetBit(&set, index, 1)
 		}
 	})
-	return vdsoLayout() + "-" + set.Text(16)
+	return hostVDSO().Build + "-" + set.Text(16)
 })
-
-// vdsoLayout identifies the build of the vDSO. Its code is left out, as the kernel patches that for the processor.
-func vdsoLayout() string {
-	maps, _ := tracee.ReadMaps(os.Getpid())
-	sum := sha256.New()
-	for _, m := range maps {
-		if !isKernelArea(&m) {
-			continue
-		}
-		_, _ = fmt.Fprintln(sum, m.Path, m.Size())
-		image := make([]byte, m.Size())
-		if m.Path != "[vdso]" || tracee.ReadMemory(os.Getpid(), m.Start, image) != nil {
-			continue
-		}
-		if file, err := elf.NewFile(bytes.NewReader(image)); err == nil {
-			for _, section := range file.Sections {
-				if section.Type == elf.SHT_DYNSYM || section.Type == elf.SHT_NOTE {
-					data, _ := section.Data()
-					sum.Write(data)
-				}
-			}
-		}
-	}
-	return fmt.Sprintf("%x", sum.Sum(nil)[:6])
-}
 
 // An IncompatibleError says what a host lacks to restore an Image.
 type IncompatibleError struct{ What string }
@@ -107,7 +78,7 @@ func Compatible(needs, class string) error {
 	if _, ok := missing.SetString(neededHex[:min(len(neededHex), 256)], 16); !ok || missing.Sign() < 0 {
 		return &IncompatibleError{fmt.Sprintf("a host of the unknown class %.80q", needs)}
 	}
-	if neededVDSO != vdso {
+	if neededVDSO != "" && neededVDSO != vdso {
 		return &IncompatibleError{fmt.Sprintf("a kernel with vDSO %.16s, not %s", neededVDSO, vdso)}
 	}
 	if _, ok := offered.SetString(hex, 16); ok {

@@ -12,6 +12,7 @@ func TestCompatible(t *testing.T) {
 		{"", "a-0", ""},
 		{Class(), Class(), ""},
 		{"a-5", "a-f", ""},
+		{"-5", "b-f", ""},
 		{"a-f", "a-5", "pclmulqdq fma"},
 		{"a-1", "b-1", "vDSO a"},
 		{"nonsense", Class(), "unknown class"},

@@ -78,6 +78,9 @@ func checkLive(p *state.Process, blobs int) error {
 	if m == nil || len(m.Landmarks) != landmarks || m.Own == 0 || int(m.Own) > blobs || int(m.Base) > blobs || len(p.Limits) != 2*resources {
 		return corrupt("malformed process")
 	}
+	if p.LeaderExited && len(p.Threads) < 2 || p.StopSignal != 0 && (p.StopSignal < uint32(unix.SIGSTOP) || p.StopSignal > uint32(unix.SIGTTOU)) {
+		return corrupt("impossible run state")
+	}
 	var end uint64
 	for _, area := range m.Areas {
 		if area.Start < end || area.End <= area.Start || area.End > tracee.UserTop || (area.Start|area.End)%pageSize != 0 ||

@@ -23,7 +23,8 @@ type Frozen struct {
 }
 
 type frozenProcess struct {
-	pid     int
+	id      int
+	pid     int            // of a thread that lives, for /proc
 	parent  *frozenProcess // nil under init
 	threads []*thread      // none for a zombie
 }
@@ -34,6 +35,7 @@ func (s *Sandbox) Freeze(ctx context.Context) (*Frozen, error) {
 	defer cancel()
 	s.gate.enter()
 	f := &Frozen{stopper: newStopper(s)}
+	f.leaveVDSO = true
 	if err := f.tracer.Do(func() error { return f.stopAll(ctx) }); err != nil {
 		f.Thaw()
 		return nil, err
@@ -79,7 +81,10 @@ func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 				return err
 			}
 			if parent != nil || threads != nil { // init reaps its own
-				found = append(found, &frozenProcess{pid, parent, threads})
+				p := &frozenProcess{pid, pid, parent, threads}
+				if found = append(found, p); threads != nil {
+					p.pid = threads[0].TID
+				}
 			}
 		}
 		return err

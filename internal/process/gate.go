@@ -31,10 +31,10 @@ func (g *gate) enterFor(tid int, giveWay func()) bool {
 	return true
 }
 
-func (g *gate) noteInterrupted(tid int) {
+func (g *gate) noteInterrupted(tid int, interrupted bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.interrupted[tid] = true
+	g.interrupted[tid] = interrupted
 	g.changed.Broadcast()
 }
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,8 +14,10 @@ import (
 	"github.com/forkyard/forkyard/internal/jail"
 	"github.com/forkyard/forkyard/internal/jail/jailtest"
 	"github.com/forkyard/forkyard/internal/lazyfs/lazyfstest"
+	"github.com/forkyard/forkyard/internal/process/state"
 	"github.com/forkyard/forkyard/internal/snapshot"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 )
 
 func TestMain(m *testing.M) { lazyfstest.Main(m) }
@@ -40,10 +43,12 @@ type world struct {
 	env     *lazyfstest.Env
 	factory *jail.Factory
 	disk    *jailtest.Disk
+	// otherKernel says whether the next move is to pass for one between kernels.
+	otherKernel func() bool
 }
 
 func newWorld(t testing.TB) *world {
-	return &world{t, lazyfstest.Start(t), jailtest.Factory(t, func(listener int) { go ServeCure(listener) }), jailtest.NewDisk(t)}
+	return &world{t, lazyfstest.Start(t), jailtest.Factory(t, func(listener int) { go ServeCure(listener) }), jailtest.NewDisk(t), func() bool { return rand.N(2) == 0 }}
 }
 
 // A box is a sandbox with one command, whose input and output the test holds.
@@ -142,6 +147,18 @@ type shot struct {
 	nextTimer time.Duration
 }
 
+// fromOtherKernel makes the capture look as if it was taken under another vDSO, unless it needs this one.
+func (s *shot) fromOtherKernel(t testing.TB) {
+	decoded := new(state.State)
+	check(t, proto.Unmarshal(s.State, decoded))
+	if s.Needs != Class() && decoded.Vdso != nil {
+		decoded.Vdso.Build = "other"
+	}
+	var err error
+	s.State, err = proto.Marshal(decoded)
+	check(t, err)
+}
+
 func (b *box) streams() map[uint64]*os.File { return map[uint64]*os.File{0: b.in, 1: b.out} }
 
 func (b *box) tryCapture(runsOn bool) (*shot, error) {
@@ -220,6 +237,9 @@ func (w *world) fork(s *shot) *box {
 func (b *box) move(waking bool) *box {
 	b.Helper()
 	s := b.capture(false)
+	if b.otherKernel() {
+		s.fromOtherKernel(b)
+	}
 	defer b.destroy()
 	b.jail.Close()
 	if !waking {

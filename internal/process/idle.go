@@ -143,8 +143,7 @@ func hasReceiveTimeout(tid, number int) bool {
 
 // borrowFD returns a descriptor of ours for one of a thread's.
 func borrowFD(tid, number int) (int, error) {
-	const anyThread = unix.O_EXCL // PIDFD_THREAD
-	pidfd, err := unix.PidfdOpen(tid, anyThread)
+	pidfd, err := unix.PidfdOpen(tid, unix.PIDFD_THREAD)
 	if err != nil {
 		return -1, err
 	}

@@ -70,20 +70,33 @@ func scanPages(pagemap int, area *tracee.Mapping, protect bool, buf []scanned, f
 	return nil
 }
 
+// A mappingQuery is a struct procmap_query.
+type mappingQuery struct {
+	size, flags, addr                         uint64
+	start, end, prot, pageSize, offset, inode uint64
+	major, minor, nameSize, _                 uint32
+	name                                      *byte // the kernel writes at most nameSize bytes
+	_                                         uint64
+}
+
+const procmapQuery = 0xc0686611
+
 // queryMapping returns the first mapping that ends after addr, without its path. maps is an open /proc/pid/maps.
 func queryMapping(maps int, addr uint64) (tracee.Mapping, error) {
-	const request, coveringOrNext, shared = 0xc0686611, 0x10, 8
-	arg := struct {
-		size, flags, addr                         uint64
-		start, end, prot, pageSize, offset, inode uint64
-		major, minor                              uint32
-		_                                         [3]uint64 // no name or build id is asked for
-	}{size: 104, flags: coveringOrNext, addr: addr}
-	_, err := ioctl(maps, request, &arg)
+	const coveringOrNext, shared = 0x10, 8
+	arg := mappingQuery{size: 104, flags: coveringOrNext, addr: addr}
+	_, err := ioctl(maps, procmapQuery, &arg)
 	return tracee.Mapping{
 		Range: span{Start: arg.start, End: arg.end}, Prot: int(arg.prot & 7), Shared: arg.prot&shared != 0,
 		Offset: arg.offset, Dev: unix.Mkdev(arg.major, arg.minor), Inode: arg.inode,
 	}, err
+}
+
+// mappingName returns the name of the mapping at addr, if it is a short one.
+func mappingName(maps int, addr uint64) string {
+	name := make([]byte, 32)
+	_, _ = ioctl(maps, procmapQuery, &mappingQuery{size: 104, addr: addr, name: &name[0], nameSize: uint32(len(name))})
+	return unix.ByteSliceToString(name)
 }
 
 func robustList(tid int) (head uint64, err error) {

@@ -115,9 +115,7 @@ func (r *restorer) openBlobs() (map[uint32]int, error) {
 // loadMemory replaces the copy of init's address space. It leaves calls queued.
 func (r *restorer) loadMemory(p *state.Process, t *task) error {
 	l, b := r.layouts[p.Pid], t.batch
-	if err := r.moveKernelAreas(b, p.Memory, t.scratch.Addr); err != nil {
-		return err
-	}
+	parked, low := r.clearAddressSpace(b, t.scratch.Addr)
 	for _, a := range l.areas {
 		if a.Kernel == "" {
 			r.mapArea(b, p.Memory, a)
@@ -130,6 +128,9 @@ func (r *restorer) loadMemory(p *state.Process, t *task) error {
 		return err
 	}
 	for _, a := range l.areas {
+		if a.Kernel != "" {
+			continue
+		}
 		if a.protection() != int(a.Protection) {
 			t.batch.Call(unix.SYS_MPROTECT, a.Start, a.End-a.Start, a.Protection)
 		}
@@ -140,36 +141,7 @@ func (r *restorer) loadMemory(p *state.Process, t *task) error {
 			}
 		}, span{Start: a.Start, End: a.End}, a.Flags)
 	}
-	return nil
-}
-
-// moveKernelAreas unmaps all of init but the scratch, and puts the vDSO where the program has it. It goes by way
-// of the room below the scratch, as the two places may overlap.
-func (r *restorer) moveKernelAreas(b *tracee.Batch, memory *state.Memory, scratch uint64) error {
-	const move = unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED
-	parked := map[string]span{}
-	low := scratch
-	for _, m := range r.initKernel {
-		low -= m.Size()
-		parked[m.Path] = span{Start: low, End: low + m.Size()}
-		b.Call(unix.SYS_MREMAP, m.Start, m.Size(), m.Size(), move, low).Label("moving the vDSO")
-	}
-	b.Call(unix.SYS_MUNMAP, 0, low)
-	b.Call(unix.SYS_MUNMAP, scratch+tracee.MaxScratch, tracee.UserTop-scratch-tracee.MaxScratch)
-	for _, area := range memory.Areas {
-		if area.Kernel == "" {
-			continue
-		}
-		from := parked[area.Kernel]
-		if from.Size() != area.End-area.Start {
-			return &IncompatibleError{fmt.Sprintf("a kernel whose %.20s has %d bytes", area.Kernel, area.End-area.Start)}
-		}
-		b.Call(unix.SYS_MREMAP, from.Start, from.Size(), from.Size(), move, area.Start).Label("moving the vDSO")
-	}
-	if low < scratch {
-		b.Call(unix.SYS_MUNMAP, low, scratch-low)
-	}
-	return nil
+	return r.loadVDSO(p.Memory, t, parked, low)
 }
 
 // protection is what the area is first mapped with. One that was once writable is accounted for as such.
@@ -242,6 +214,11 @@ func (r *restorer) remember() {
 		}
 		l := r.layouts[p.Pid]
 		last := &content{blob: r.blobs[p.Memory.Own-1], held: l.base.union(l.own).union(l.copied), equal: map[fileID]pages{}}
+		for _, area := range p.Memory.Areas {
+			if area.Kernel == vdsoName {
+				last.held = last.held.union(pages{{Start: area.Start, End: area.End}})
+			}
+		}
 		if l.base != nil {
 			last.equal[r.fileIDs[p.Memory.Base]] = l.base.minus(l.copied)
 		}

@@ -279,6 +279,7 @@ func (r *restorer) loadProcess(p *state.Process, t *task) error {
 	}
 	b := t.batch
 	setLandmarks(b, p.Memory, r.files.FD(p.Exe))
+	setLoginUID(b, p)
 	if !r.isInitRoot(p.Root) {
 		b.Call(unix.SYS_FCHDIR, r.files.FD(p.Root))
 		b.Call(unix.SYS_CHROOT, ".").Label("root directory")
@@ -338,5 +339,10 @@ func (r *restorer) finishProcess(p *state.Process, t *task) error {
 			return err
 		}
 	}
-	return t.scratch.Remove(t.threads[0])
+	if p.LeaderExited {
+		if _, err := t.threads[0].Syscall(t.scratch.SyscallAddr(), unix.SYS_EXIT, 0); !errors.Is(err, tracee.ErrGone) {
+			return errors.Join(err, errors.New("its first thread did not exit"))
+		}
+	}
+	return t.scratch.Remove(t.threads[len(t.threads)-1])
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/tracee"
 	"golang.org/x/sys/unix"
@@ -16,6 +17,8 @@ type thread struct {
 	at     int64         // when it was interrupted
 	status tracee.Fields // once it has stopped
 	sleep  sleep
+	inVDSO bool
+	nudges int
 }
 
 // A stopper stops threads so that they cannot tell afterwards. Its user holds the gate.
@@ -24,6 +27,8 @@ type stopper struct {
 	tracer  *tracee.Tracer
 	threads map[int]*thread
 	clock   schedClock
+	// leaveVDSO asks that threads do not stop inside the vDSO, if that can be helped.
+	leaveVDSO bool
 }
 
 func newStopper(s *Sandbox) *stopper {
@@ -33,7 +38,7 @@ func newStopper(s *Sandbox) *stopper {
 // errUnsettled says that threads came or went, so that the caller must look again.
 var errUnsettled = errors.New("threads are changing")
 
-// stopProcess returns the stopped threads of a process, leader first, or none if it is a zombie.
+// stopProcess stops the live threads of a process and returns them, leader first.
 func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) {
 	for {
 		tids, err := tracee.ListNumbers(pid, "task")
@@ -46,7 +51,10 @@ func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) 
 			t := st.threads[tid]
 			if t == nil {
 				if t, err = st.interrupt(tid); err != nil {
-					return nil, st.explain(pid, tid, err)
+					if err = st.explain(pid, tid, err); err != nil {
+						return nil, err
+					}
+					continue
 				}
 				settled = false
 			}
@@ -69,13 +77,13 @@ func (st *stopper) interrupt(tid int) (*thread, error) {
 	if err != nil {
 		return nil, err
 	}
-	st.sandbox.gate.noteInterrupted(tid)
+	st.sandbox.gate.noteInterrupted(tid, true)
 	t := &thread{Thread: traced, before: before, at: monotonic()}
 	st.threads[tid] = t
 	return t, nil
 }
 
-// explain says why a thread could not be interrupted. It returns nil for a zombie process.
+// explain says why a thread could not be interrupted. It returns nil for a leader that has exited.
 func (st *stopper) explain(pid, tid int, err error) error {
 	status, statusErr := tracee.ReadFields(tid, "status")
 	tracer := int(status.Uint("TracerPid", 10))
@@ -88,8 +96,6 @@ func (st *stopper) explain(pid, tid int, err error) error {
 		return errUnsettled
 	case tracer != 0:
 		return uncapturable(status, "it is being traced with ptrace")
-	case dead && status.Uint("Threads", 10) > 1:
-		return transient(status, "its main thread has exited")
 	case dead:
 		return nil
 	}
@@ -118,7 +124,9 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 			case !stopped:
 				slow = t
 			case t.status == "":
-				st.settle(t)
+				if st.settle(t); st.nudge(t) {
+					slow = t
+				}
 			}
 		}
 		if gone {
@@ -133,7 +141,7 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 			case errors.Is(err, context.Canceled):
 				return err
 			case isDead(status):
-				return transient(status, "its main thread has exited")
+				return transient(status, "its main thread is exiting")
 			case err != nil:
 				return uncapturable(status, "it did not stop in time, waiting in %s", wchan)
 			}
@@ -149,6 +157,19 @@ func (st *stopper) settle(t *thread) {
 	known := st.sandbox.sleeps[t.TID]
 	st.sandbox.mu.Unlock()
 	t.sleep = prepareRestart(t, known, &st.clock)
+}
+
+// nudge lets a thread that has stopped inside the vDSO run on for a moment, and reports whether it did.
+func (st *stopper) nudge(t *thread) bool {
+	const maxNudges = 40
+	if t.inVDSO = st.leaveVDSO && inVDSO(t); !t.inVDSO || t.StopSignal != 0 || t.nudges == maxNudges {
+		return false
+	}
+	t.nudges, t.status = t.nudges+1, ""
+	st.sandbox.gate.noteInterrupted(t.TID, false)
+	t.RunFor(time.Duration(t.nudges) * 5 * time.Microsecond)
+	st.sandbox.gate.noteInterrupted(t.TID, true)
+	return true
 }
 
 // resume lets every thread carry on, and gives up the gate.

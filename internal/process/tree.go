@@ -12,7 +12,7 @@ const initPID = 1
 
 // saveKin starts the record of a process with its place in the tree. For a zombie that is all there is.
 func (c *capture) saveKin(p *frozenProcess, parent *state.Process) (*state.Process, error) {
-	stat, err := tracee.ReadStat(p.pid)
+	stat, err := tracee.ReadStat(p.id)
 	if err != nil {
 		return nil, err
 	}
@@ -33,9 +33,10 @@ func (c *capture) saveKin(p *frozenProcess, parent *state.Process) (*state.Proce
 			return nil, err
 		}
 		out.Threads = append(out.Threads, &state.Thread{Tid: int32(t.status.Uint("NSpid", 10)), Name: name})
-		out.Stopped = out.Stopped || t.StopSignal != 0
+		out.StopSignal = max(out.StopSignal, uint32(t.StopSignal))
 	}
-	out.Pid = out.Threads[0].Tid
+	out.Pid = int32(status.Uint("NStgid", 10))
+	out.LeaderExited = out.Pid != out.Threads[0].Tid
 	if id := int32(status.Uint("NSsid", 10)); id > initPID {
 		out.Session = id
 	}
@@ -45,10 +46,20 @@ func (c *capture) saveKin(p *frozenProcess, parent *state.Process) (*state.Proce
 	return out, nil
 }
 
+// addDeadLeader gives a process whose first thread has exited one that can be restored, and then exit again.
+func addDeadLeader(p *frozenProcess, out *state.Process) error {
+	name, err := readName(p.id)
+	like := out.Threads[0]
+	out.Threads = slices.Insert(out.Threads, 0, &state.Thread{
+		Tid: out.Pid, Name: name, Credentials: like.Credentials, Registers: like.Registers, Vectors: like.Vectors, SignalStack: like.SignalStack,
+	})
+	return err
+}
+
 // askStops finds out which of a process's stopped children it has yet to wait for.
 func (c *capture) askStops(q *question, parent *state.Process) {
 	for _, child := range c.state.Processes {
-		if child.Stopped && child.Parent == parent.Pid {
+		if child.StopSignal != 0 && child.Parent == parent.Pid {
 			info := q.Out(tracee.SiginfoSize)
 			q.Call(unix.SYS_WAITID, unix.P_PID, child.Pid, info, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil)
 			q.then(func() error {
@@ -57,189 +68,4 @@ func (c *capture) askStops(q *question, parent *state.Process) {
 			})
 		}
 	}
-}
-
-// A step is one thing that a process does to rebuild the tree.
-type step struct {
-	kind       stepKind
-	actor, pid int32
-}
-
-type stepKind int
-
-const (
-	fork        stepKind = iota // actor gets the child pid
-	forkSibling                 // actor's parent gets the child pid
-	newSession
-	joinGroup // actor joins the group pid, or founds it
-	reap      // actor's child pid, a stand-in, exits and is waited for
-	adopt     // actor becomes a subreaper if pid is 1, and stops being one if it is 0
-)
-
-// A planner finds steps that give every process its parent, session and group. Sessions pass on only by fork, and
-// one whose leader is dead needs a stand-in with the leader's pid; so does a group.
-type planner struct {
-	processes map[int32]*state.Process
-	children  map[int32][]*state.Process
-	used      map[int32]bool // ids
-	nextFree  int32
-
-	parents  map[int32]int32 // of all that exist so far
-	sessions map[int32]int32
-	strays   []*state.Process // their parents exist, and cannot give them their session
-	standIns []int32
-	steps    []step
-}
-
-func planTree(processes []*state.Process) ([]step, error) {
-	p := &planner{
-		processes: map[int32]*state.Process{}, children: map[int32][]*state.Process{}, used: map[int32]bool{}, nextFree: initPID,
-		parents: map[int32]int32{}, sessions: map[int32]int32{},
-	}
-	for _, process := range processes {
-		p.processes[process.Pid] = process
-		p.children[process.Parent] = append(p.children[process.Parent], process)
-		p.used[process.Pid], p.used[process.Session], p.used[process.Group] = true, true, true
-		for _, t := range process.Threads {
-			p.used[t.Tid] = true
-		}
-	}
-	p.raise(initPID)
-	for len(p.strays) > 0 {
-		// The leader of a stray's session may be the descendant of another stray.
-		i := slices.IndexFunc(p.strays, func(stray *state.Process) bool {
-			return p.processes[stray.Session] == nil || p.parents[stray.Session] != 0
-		})
-		stray := p.strays[max(i, 0)]
-		if i < 0 || !p.place(stray) {
-			return nil, unreachable(stray, "session")
-		}
-		p.strays = slices.Delete(p.strays, i, i+1)
-		p.raise(stray.Pid)
-	}
-	if failed := p.formGroups(processes); failed != nil {
-		return nil, unreachable(failed, "group")
-	}
-	for _, pid := range slices.Backward(p.standIns) {
-		p.do(reap, p.parents[pid], pid)
-	}
-	return p.steps, nil
-}
-
-func unreachable(p *state.Process, what string) error {
-	return &UncapturableError{PID: int(p.Pid), Command: string(p.Threads[0].Name), What: "no order of forks puts it back in its " + what}
-}
-
-func (p *planner) do(kind stepKind, actor, pid int32) {
-	p.steps = append(p.steps, step{kind, actor, pid})
-	switch kind {
-	case fork:
-		p.parents[pid], p.sessions[pid] = actor, p.sessions[actor]
-	case forkSibling:
-		p.parents[pid], p.sessions[pid] = p.parents[actor], p.sessions[actor]
-	case newSession:
-		p.sessions[actor] = actor
-	}
-}
-
-// raise gives a new process its session and its descendants.
-func (p *planner) raise(pid int32) {
-	var born []int32
-	bear := func(leaders bool) {
-		for _, child := range p.children[pid] {
-			if p.parents[child.Pid] == 0 && (child.Session == p.sessions[pid] || leaders && child.Session == child.Pid) {
-				p.do(fork, pid, child.Pid)
-				born = append(born, child.Pid)
-			}
-		}
-	}
-	if pid != initPID && p.processes[pid].Session == pid {
-		bear(false) // those from before its setsid
-		p.do(newSession, pid, 0)
-	}
-	bear(true)
-	for _, child := range p.children[pid] {
-		if p.parents[child.Pid] == 0 {
-			p.strays = append(p.strays, child)
-		}
-	}
-	for _, child := range born {
-		p.raise(child)
-	}
-}
-
-// place makes a stray as a descendant of its session's leader, and then hands it to its parent.
-func (p *planner) place(stray *state.Process) bool {
-	leader := stray.Session
-	if leader == 0 {
-		leader = initPID
-	} else if p.parents[leader] == 0 {
-		p.standIn(stray.Parent, leader)
-		p.do(newSession, leader, 0)
-	}
-	if p.sessions[leader] != stray.Session {
-		return false
-	}
-	// An orphan goes to the nearest subreaper among its ancestors.
-	ancestor := leader
-	for ancestor != 0 && ancestor != stray.Parent {
-		ancestor = p.parents[ancestor]
-	}
-	switch {
-	case p.parents[leader] == stray.Parent:
-		p.do(forkSibling, leader, stray.Pid)
-	case ancestor != 0:
-		for p.nextFree++; p.used[p.nextFree]; {
-			p.nextFree++
-		}
-		p.do(fork, leader, p.nextFree)
-		p.do(fork, p.nextFree, stray.Pid)
-		p.do(adopt, stray.Parent, 1)
-		p.do(reap, leader, p.nextFree)
-		p.do(adopt, stray.Parent, 0)
-		p.parents[stray.Pid] = stray.Parent
-	default:
-		// Its parent left the session after bearing it. A sibling that is still there will do.
-		for _, sibling := range p.children[stray.Parent] {
-			if p.parents[sibling.Pid] != 0 && p.sessions[sibling.Pid] == stray.Session {
-				p.do(forkSibling, sibling.Pid, stray.Pid)
-				return true
-			}
-		}
-		return false
-	}
-	return true
-}
-
-func (p *planner) standIn(parent, pid int32) {
-	p.do(fork, parent, pid)
-	p.standIns = append(p.standIns, pid)
-}
-
-// formGroups moves processes out of the groups of their sessions' leaders. It returns one that it cannot move.
-func (p *planner) formGroups(processes []*state.Process) *state.Process {
-	founded := map[int32]bool{}
-	for _, member := range processes {
-		group := member.Group
-		if group == member.Session || founded[group] {
-			continue
-		}
-		if group != 0 && p.parents[group] == 0 {
-			p.standIn(member.Pid, group)
-		}
-		if group == 0 || p.sessions[group] != member.Session {
-			return member
-		}
-		p.do(joinGroup, group, group)
-		founded[group] = true
-	}
-	// Founders that have left their groups go last, so that no group is empty before its members have come.
-	for _, founders := range []bool{false, true} {
-		for _, member := range processes {
-			if founded[member.Pid] == founders && member.Group != member.Pid && (founders || member.Group != member.Session) {
-				p.do(joinGroup, member.Pid, member.Group)
-			}
-		}
-	}
-	return nil
 }

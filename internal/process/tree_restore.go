@@ -113,8 +113,8 @@ func (r *restorer) endOrStop(p *state.Process, t *task) error {
 		if p.ExitSignal != 0 {
 			dropSignal(parent.batch, unix.Signal(p.ExitSignal))
 		}
-	case p.Stopped:
-		if err := t.threads[0].JobStop(); err != nil || p.StopUnreported {
+	case p.StopSignal != 0:
+		if err := t.threads[0].JobStop(unix.Signal(p.StopSignal)); err != nil || p.StopUnreported {
 			return err
 		}
 		parent.batch.Call(unix.SYS_WAITID, unix.P_PID, p.Pid, nil, unix.WSTOPPED|unix.WNOHANG|unix.WALL, nil)

@@ -12,6 +12,7 @@ const (
 	legacySize    = 416 // x87 and SSE, the same everywhere
 	xsaveHeader   = 512
 	legacyPresent = 3
+	keysComponent = 9 // PKRU, which means nothing where no keys are in use
 )
 
 // An xsaveLayout says where a processor puts each component of its extended state.
@@ -36,7 +37,7 @@ func (l xsaveLayout) unpack(area []byte) *state.Vectors {
 	v := &state.Vectors{Legacy: bytes.Clone(area[:legacySize]), Components: map[uint32][]byte{}}
 	inUse := le.Uint64(area[xsaveHeader:])
 	for i, c := range l.components {
-		if inUse>>i&1 != 0 {
+		if inUse>>i&1 != 0 && i != keysComponent {
 			v.Components[i] = bytes.Clone(area[c.offset:][:c.size])
 		}
 	}

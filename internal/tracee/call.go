@@ -100,7 +100,11 @@ func (t *Thread) syscall(ip uint64, nr int, a [6]uint64, interrupt bool) (uint64
 			return 0, err
 		}
 		if status.StopSignal() == unix.SIGTRAP|0x80 {
-			stops++
+			if stops++; stops == 1 && !entering(t.TID, nr, a) {
+				// Somebody has changed the instruction, to get a call of their own past seccomp.
+				_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(unix.SIGKILL), 0)
+				return 0, fmt.Errorf("thread %d ran other code than ours: %w", t.TID, ErrGone)
+			}
 		} else if err := t.absorb(status); err != nil {
 			return 0, err
 		}
@@ -110,30 +114,29 @@ func (t *Thread) syscall(ip uint64, nr int, a [6]uint64, interrupt bool) (uint64
 	return regs.Rax, err
 }
 
-// JobStop stops the thread's process as SIGSTOP does, so that it stays stopped after Detach.
-func (t *Thread) JobStop() error {
-	if err := t.enter(0, func(*unix.PtraceRegs) {}); err != nil { // it never gets as far as running
+// JobStop stops the thread's process with a stop signal whose action is the default, so that it stays stopped
+// after Detach. In an orphaned group, which ignores the others, it uses SIGSTOP.
+func (t *Thread) JobStop(signal unix.Signal) error {
+	if err := t.enter(0, func(*unix.PtraceRegs) {}); err != nil { // if it gets as far as running, it faults
 		return err
 	}
-	_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(unix.SIGSTOP), 0)
-	for deliver := unix.Signal(0); ; {
+	t.blocked = ^bit(signal)
+	if err := sigmask(unix.PTRACE_SETSIGMASK, t.TID, &t.blocked); err != nil {
+		return err
+	}
+	_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(signal), 0)
+	for deliver := unix.Signal(0); ; deliver = signal {
 		if err := ptrace(unix.PTRACE_CONT, t.TID, 0, uintptr(deliver)); err != nil {
 			return err
 		}
 		t.state = running
-		status, _, err := t.wait(0)
-		switch {
-		case err != nil:
+		switch status, _, err := t.wait(0); {
+		case err != nil || event(status) == unix.PTRACE_EVENT_STOP:
 			return err
-		case status.StopSignal() != unix.SIGSTOP:
-			deliver, err = 0, t.absorb(status)
-			if err != nil {
-				return err
-			}
-		case event(status) == unix.PTRACE_EVENT_STOP:
-			return nil
-		default:
-			deliver = unix.SIGSTOP
+		case status.StopSignal() != signal && signal != unix.SIGSTOP:
+			return t.JobStop(unix.SIGSTOP)
+		case status.StopSignal() != signal:
+			return fmt.Errorf("thread %d got %v instead of stopping", t.TID, unix.SignalName(status.StopSignal()))
 		}
 	}
 }

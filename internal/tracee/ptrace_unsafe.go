@@ -43,6 +43,18 @@ func sigmask(request, tid int, mask *uint64) error {
 	return err
 }
 
+// entering reports whether a thread has stopped at the entry of exactly this 64-bit call.
+func entering(tid, nr int, args [6]uint64) bool {
+	var info struct { // the start of struct ptrace_syscall_info
+		op         uint8
+		arch       uint32
+		ip, sp, nr uint64
+		args       [6]uint64
+	}
+	_, err := ptraceData(unix.PTRACE_GET_SYSCALL_INFO, tid, unsafe.Sizeof(info), &info)
+	return err == nil && info.op == unix.PTRACE_SYSCALL_INFO_ENTRY && info.arch == unix.AUDIT_ARCH_X86_64 && info.nr == uint64(nr) && info.args == args
+}
+
 // XSave reads the floating point and vector registers into buf, and returns the part of it that they fill.
 func (t *Thread) XSave(buf []byte) ([]byte, error) {
 	iov := unix.Iovec{Base: &buf[0], Len: uint64(len(buf))}

@@ -161,6 +161,16 @@ func (t *Thread) wait(flags int) (status unix.WaitStatus, ok bool, err error) {
 	}
 }
 
+// RunFor lets a thread that has made no calls for us run for a moment, and interrupts it again. Changes to Regs
+// and Mask are lost. Follow it with Wait or Poll.
+func (t *Thread) RunFor(d time.Duration) {
+	_ = ptrace(unix.PTRACE_CONT, t.TID, 0, 0) // if it was killed, the next wait says so
+	t.state = stopping
+	pause := unix.NsecToTimespec(int64(d))
+	_ = unix.Nanosleep(&pause, nil)
+	_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0)
+}
+
 // Stopped reports whether the thread is stopped and ours.
 func (t *Thread) Stopped() bool { return t.state == stopped }
 

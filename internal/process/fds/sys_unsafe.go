@@ -129,7 +129,7 @@ func address(p []byte) uint64 { return uint64(uintptr(first(p))) }
 
 // take returns a descriptor of ours for one of another process.
 func take(pid, fd int) (int, error) {
-	pidfd, err := unix.PidfdOpen(pid, 0)
+	pidfd, err := unix.PidfdOpen(pid, unix.PIDFD_THREAD) // the leader may have exited
 	if err != nil {
 		return -1, fmt.Errorf("pidfd of %d: %w", pid, err)
 	}

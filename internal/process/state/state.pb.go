@@ -35,6 +35,7 @@ type State struct {
 	Files     *fds.State `protobuf:"bytes,5,opt,name=files,proto3" json:"files,omitempty"`
 	// This many blobs, the first ones, belong to files.
 	FileBlobs     uint32 `protobuf:"varint,6,opt,name=file_blobs,json=fileBlobs,proto3" json:"file_blobs,omitempty"`
+	Vdso          *VDSO  `protobuf:"bytes,7,opt,name=vdso,proto3" json:"vdso,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +112,67 @@ func (x *State) GetFileBlobs() uint32 {
 	return 0
 }
 
+func (x *State) GetVdso() *VDSO {
+	if x != nil {
+		return x.Vdso
+	}
+	return nil
+}
+
+// VDSO describes that of the kernel which the state was taken under. Its bytes
+// are in each process's own blob.
+type VDSO struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Functions     map[string]uint32      `protobuf:"bytes,2,rep,name=functions,proto3" json:"functions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // their offsets
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VDSO) Reset() {
+	*x = VDSO{}
+	mi := &file_internal_process_state_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VDSO) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VDSO) ProtoMessage() {}
+
+func (x *VDSO) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_process_state_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VDSO.ProtoReflect.Descriptor instead.
+func (*VDSO) Descriptor() ([]byte, []int) {
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *VDSO) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *VDSO) GetFunctions() map[string]uint32 {
+	if x != nil {
+		return x.Functions
+	}
+	return nil
+}
+
 type Process struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Pid        int32                  `protobuf:"varint,1,opt,name=pid,proto3" json:"pid,omitempty"`
@@ -121,9 +183,9 @@ type Process struct {
 	// A zombie has a wait status, one thread with a name and credentials, and nothing else.
 	Zombie     bool   `protobuf:"varint,6,opt,name=zombie,proto3" json:"zombie,omitempty"`
 	WaitStatus uint32 `protobuf:"varint,7,opt,name=wait_status,json=waitStatus,proto3" json:"wait_status,omitempty"`
-	// Stopped by job control, and whether the parent has yet to hear of it.
-	Stopped        bool `protobuf:"varint,8,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	StopUnreported bool `protobuf:"varint,9,opt,name=stop_unreported,json=stopUnreported,proto3" json:"stop_unreported,omitempty"`
+	// The signal that has stopped it, if any, and whether the parent has yet to hear of it.
+	StopSignal     uint32 `protobuf:"varint,8,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
+	StopUnreported bool   `protobuf:"varint,9,opt,name=stop_unreported,json=stopUnreported,proto3" json:"stop_unreported,omitempty"`
 	// The leader comes first.
 	Threads []*Thread `protobuf:"bytes,10,rep,name=threads,proto3" json:"threads,omitempty"`
 	Memory  *Memory   `protobuf:"bytes,11,opt,name=memory,proto3" json:"memory,omitempty"`
@@ -134,18 +196,21 @@ type Process struct {
 	Umask       uint32 `protobuf:"varint,15,opt,name=umask,proto3" json:"umask,omitempty"`
 	OomScoreAdj *int32 `protobuf:"varint,16,opt,name=oom_score_adj,json=oomScoreAdj,proto3,oneof" json:"oom_score_adj,omitempty"` // unset if it is init's
 	// Soft and hard, for each resource in turn.
-	Limits        []uint64          `protobuf:"varint,17,rep,packed,name=limits,proto3" json:"limits,omitempty"`
-	Settings      map[string]uint64 `protobuf:"bytes,18,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Actions       []*Action         `protobuf:"bytes,19,rep,name=actions,proto3" json:"actions,omitempty"`
-	Pending       [][]byte          `protobuf:"bytes,20,rep,name=pending,proto3" json:"pending,omitempty"` // siginfo
-	Timers        []*Timer          `protobuf:"bytes,21,rep,name=timers,proto3" json:"timers,omitempty"`
+	Limits   []uint64          `protobuf:"varint,17,rep,packed,name=limits,proto3" json:"limits,omitempty"`
+	Settings map[string]uint64 `protobuf:"bytes,18,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Actions  []*Action         `protobuf:"bytes,19,rep,name=actions,proto3" json:"actions,omitempty"`
+	Pending  [][]byte          `protobuf:"bytes,20,rep,name=pending,proto3" json:"pending,omitempty"` // siginfo
+	Timers   []*Timer          `protobuf:"bytes,21,rep,name=timers,proto3" json:"timers,omitempty"`
+	// The first thread has exited, and the others run on.
+	LeaderExited  bool    `protobuf:"varint,22,opt,name=leader_exited,json=leaderExited,proto3" json:"leader_exited,omitempty"`
+	LoginUid      *uint32 `protobuf:"varint,23,opt,name=login_uid,json=loginUid,proto3,oneof" json:"login_uid,omitempty"` // unset if it is init's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_process_state_state_proto_msgTypes[1]
+	mi := &file_internal_process_state_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +222,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_state_state_proto_msgTypes[1]
+	mi := &file_internal_process_state_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +235,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_process_state_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Process) GetPid() int32 {
@@ -222,11 +287,11 @@ func (x *Process) GetWaitStatus() uint32 {
 	return 0
 }
 
-func (x *Process) GetStopped() bool {
+func (x *Process) GetStopSignal() uint32 {
 	if x != nil {
-		return x.Stopped
+		return x.StopSignal
 	}
-	return false
+	return 0
 }
 
 func (x *Process) GetStopUnreported() bool {
@@ -320,6 +385,20 @@ func (x *Process) GetTimers() []*Timer {
 	return nil
 }
 
+func (x *Process) GetLeaderExited() bool {
+	if x != nil {
+		return x.LeaderExited
+	}
+	return false
+}
+
+func (x *Process) GetLoginUid() uint32 {
+	if x != nil && x.LoginUid != nil {
+		return *x.LoginUid
+	}
+	return 0
+}
+
 type Thread struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tid           int32                  `protobuf:"varint,1,opt,name=tid,proto3" json:"tid,omitempty"`
@@ -346,7 +425,7 @@ type Thread struct {
 
 func (x *Thread) Reset() {
 	*x = Thread{}
-	mi := &file_internal_process_state_state_proto_msgTypes[2]
+	mi := &file_internal_process_state_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +437,7 @@ func (x *Thread) String() string {
 func (*Thread) ProtoMessage() {}
 
 func (x *Thread) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_state_state_proto_msgTypes[2]
+	mi := &file_internal_process_state_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +450,7 @@ func (x *Thread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thread.ProtoReflect.Descriptor instead.
 func (*Thread) Descriptor() ([]byte, []int) {
-	return file_internal_process_state_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Thread) GetTid() int32 {
@@ -504,7 +583,7 @@ type Vectors struct {
 
 func (x *Vectors) Reset() {
 	*x = Vectors{}
-	mi := &file_internal_process_state_state_proto_msgTypes[3]
+	mi := &file_internal_process_state_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +595,7 @@ func (x *Vectors) String() string {
 func (*Vectors) ProtoMessage() {}
 
 func (x *Vectors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_state_state_proto_msgTypes[3]
+	mi := &file_internal_process_state_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +608,7 @@ func (x *Vectors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vectors.ProtoReflect.Descriptor instead.
 func (*Vectors) Descriptor() ([]byte, []int) {
-	return file_internal_process_state_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Vectors) GetLegacy() []byte {
@@ -564,7 +643,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_internal_process_state_state_proto_msgTypes[4]
+	mi := &file_internal_process_state_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +655,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_state_state_proto_msgTypes[4]
+	mi := &file_internal_process_state_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +668,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_internal_process_state_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Credentials) GetUids() []uint32 {
@@ -665,7 +744,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_internal_process_state_state_proto_msgTypes[5]
+	mi := &file_internal_process_state_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +756,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_state_state_proto_msgTypes[5]
+	mi := &file_internal_process_state_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +769,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_internal_process_state_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Action) GetSignal() uint32 {
@@ -726,7 +805,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_internal_process_state_state_proto_msgTypes[6]
+	mi := &file_internal_process_state_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +817,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_state_state_proto_msgTypes[6]
+	mi := &file_internal_process_state_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +830,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_internal_process_state_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Timer) GetPosix() bool {
@@ -835,7 +914,7 @@ type Memory struct {
 
 func (x *Memory) Reset() {
 	*x = Memory{}
-	mi := &file_internal_process_state_state_proto_msgTypes[7]
+	mi := &file_internal_process_state_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +926,7 @@ func (x *Memory) String() string {
 func (*Memory) ProtoMessage() {}
 
 func (x *Memory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_state_state_proto_msgTypes[7]
+	mi := &file_internal_process_state_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +939,7 @@ func (x *Memory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memory.ProtoReflect.Descriptor instead.
 func (*Memory) Descriptor() ([]byte, []int) {
-	return file_internal_process_state_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Memory) GetAreas() []*Area {
@@ -920,7 +999,7 @@ type Area struct {
 
 func (x *Area) Reset() {
 	*x = Area{}
-	mi := &file_internal_process_state_state_proto_msgTypes[8]
+	mi := &file_internal_process_state_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1011,7 @@ func (x *Area) String() string {
 func (*Area) ProtoMessage() {}
 
 func (x *Area) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_state_state_proto_msgTypes[8]
+	mi := &file_internal_process_state_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1024,7 @@ func (x *Area) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Area.ProtoReflect.Descriptor instead.
 func (*Area) Descriptor() ([]byte, []int) {
-	return file_internal_process_state_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Area) GetStart() uint64 {
@@ -1029,7 +1108,7 @@ var File_internal_process_state_state_proto protoreflect.FileDescriptor
 
 const file_internal_process_state_state_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/process/state/state.proto\x12\x10forkyard.process\x1a internal/process/fds/state.proto\"\xd5\x01\n" +
+	"\"internal/process/state/state.proto\x12\x10forkyard.process\x1a internal/process/fds/state.proto\"\x81\x02\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12\x19\n" +
@@ -1037,7 +1116,14 @@ const file_internal_process_state_state_proto_rawDesc = "" +
 	"\tprocesses\x18\x04 \x03(\v2\x19.forkyard.process.ProcessR\tprocesses\x12)\n" +
 	"\x05files\x18\x05 \x01(\v2\x13.forkyard.fds.StateR\x05files\x12\x1d\n" +
 	"\n" +
-	"file_blobs\x18\x06 \x01(\rR\tfileBlobs\"\x88\x06\n" +
+	"file_blobs\x18\x06 \x01(\rR\tfileBlobs\x12*\n" +
+	"\x04vdso\x18\a \x01(\v2\x16.forkyard.process.VDSOR\x04vdso\"\x9f\x01\n" +
+	"\x04VDSO\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12C\n" +
+	"\tfunctions\x18\x02 \x03(\v2%.forkyard.process.VDSO.FunctionsEntryR\tfunctions\x1a<\n" +
+	"\x0eFunctionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe4\x06\n" +
 	"\aProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x05R\x06parent\x12\x14\n" +
@@ -1047,8 +1133,9 @@ const file_internal_process_state_state_proto_rawDesc = "" +
 	"exitSignal\x12\x16\n" +
 	"\x06zombie\x18\x06 \x01(\bR\x06zombie\x12\x1f\n" +
 	"\vwait_status\x18\a \x01(\rR\n" +
-	"waitStatus\x12\x18\n" +
-	"\astopped\x18\b \x01(\bR\astopped\x12'\n" +
+	"waitStatus\x12\x1f\n" +
+	"\vstop_signal\x18\b \x01(\rR\n" +
+	"stopSignal\x12'\n" +
 	"\x0fstop_unreported\x18\t \x01(\bR\x0estopUnreported\x122\n" +
 	"\athreads\x18\n" +
 	" \x03(\v2\x18.forkyard.process.ThreadR\athreads\x120\n" +
@@ -1062,11 +1149,15 @@ const file_internal_process_state_state_proto_rawDesc = "" +
 	"\bsettings\x18\x12 \x03(\v2'.forkyard.process.Process.SettingsEntryR\bsettings\x122\n" +
 	"\aactions\x18\x13 \x03(\v2\x18.forkyard.process.ActionR\aactions\x12\x18\n" +
 	"\apending\x18\x14 \x03(\fR\apending\x12/\n" +
-	"\x06timers\x18\x15 \x03(\v2\x17.forkyard.process.TimerR\x06timers\x1a;\n" +
+	"\x06timers\x18\x15 \x03(\v2\x17.forkyard.process.TimerR\x06timers\x12#\n" +
+	"\rleader_exited\x18\x16 \x01(\bR\fleaderExited\x12 \n" +
+	"\tlogin_uid\x18\x17 \x01(\rH\x01R\bloginUid\x88\x01\x01\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
-	"\x0e_oom_score_adj\"\x8d\x05\n" +
+	"\x0e_oom_score_adjB\f\n" +
+	"\n" +
+	"_login_uid\"\x8d\x05\n" +
 	"\x06Thread\x12\x10\n" +
 	"\x03tid\x18\x01 \x01(\x05R\x03tid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1c\n" +
@@ -1161,40 +1252,44 @@ func file_internal_process_state_state_proto_rawDescGZIP() []byte {
 	return file_internal_process_state_state_proto_rawDescData
 }
 
-var file_internal_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_process_state_state_proto_goTypes = []any{
 	(*State)(nil),       // 0: forkyard.process.State
-	(*Process)(nil),     // 1: forkyard.process.Process
-	(*Thread)(nil),      // 2: forkyard.process.Thread
-	(*Vectors)(nil),     // 3: forkyard.process.Vectors
-	(*Credentials)(nil), // 4: forkyard.process.Credentials
-	(*Action)(nil),      // 5: forkyard.process.Action
-	(*Timer)(nil),       // 6: forkyard.process.Timer
-	(*Memory)(nil),      // 7: forkyard.process.Memory
-	(*Area)(nil),        // 8: forkyard.process.Area
-	nil,                 // 9: forkyard.process.Process.SettingsEntry
-	nil,                 // 10: forkyard.process.Thread.SettingsEntry
-	nil,                 // 11: forkyard.process.Vectors.ComponentsEntry
-	(*fds.State)(nil),   // 12: forkyard.fds.State
+	(*VDSO)(nil),        // 1: forkyard.process.VDSO
+	(*Process)(nil),     // 2: forkyard.process.Process
+	(*Thread)(nil),      // 3: forkyard.process.Thread
+	(*Vectors)(nil),     // 4: forkyard.process.Vectors
+	(*Credentials)(nil), // 5: forkyard.process.Credentials
+	(*Action)(nil),      // 6: forkyard.process.Action
+	(*Timer)(nil),       // 7: forkyard.process.Timer
+	(*Memory)(nil),      // 8: forkyard.process.Memory
+	(*Area)(nil),        // 9: forkyard.process.Area
+	nil,                 // 10: forkyard.process.VDSO.FunctionsEntry
+	nil,                 // 11: forkyard.process.Process.SettingsEntry
+	nil,                 // 12: forkyard.process.Thread.SettingsEntry
+	nil,                 // 13: forkyard.process.Vectors.ComponentsEntry
+	(*fds.State)(nil),   // 14: forkyard.fds.State
 }
 var file_internal_process_state_state_proto_depIdxs = []int32{
-	1,  // 0: forkyard.process.State.processes:type_name -> forkyard.process.Process
-	12, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
-	2,  // 2: forkyard.process.Process.threads:type_name -> forkyard.process.Thread
-	7,  // 3: forkyard.process.Process.memory:type_name -> forkyard.process.Memory
-	9,  // 4: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
-	5,  // 5: forkyard.process.Process.actions:type_name -> forkyard.process.Action
-	6,  // 6: forkyard.process.Process.timers:type_name -> forkyard.process.Timer
-	3,  // 7: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
-	4,  // 8: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
-	10, // 9: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
-	11, // 10: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
-	8,  // 11: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 0: forkyard.process.State.processes:type_name -> forkyard.process.Process
+	14, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
+	1,  // 2: forkyard.process.State.vdso:type_name -> forkyard.process.VDSO
+	10, // 3: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
+	3,  // 4: forkyard.process.Process.threads:type_name -> forkyard.process.Thread
+	8,  // 5: forkyard.process.Process.memory:type_name -> forkyard.process.Memory
+	11, // 6: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
+	6,  // 7: forkyard.process.Process.actions:type_name -> forkyard.process.Action
+	7,  // 8: forkyard.process.Process.timers:type_name -> forkyard.process.Timer
+	4,  // 9: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
+	5,  // 10: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
+	12, // 11: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
+	13, // 12: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
+	9,  // 13: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_process_state_state_proto_init() }
@@ -1202,14 +1297,14 @@ func file_internal_process_state_state_proto_init() {
 	if File_internal_process_state_state_proto != nil {
 		return
 	}
-	file_internal_process_state_state_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_process_state_state_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_process_state_state_proto_rawDesc), len(file_internal_process_state_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,7 @@
 #include "check.h"
 #include <linux/futex.h>
 #include <poll.h>
+#include <sched.h>
 #include <spawn.h>
 #include <sys/epoll.h>
 
@@ -96,6 +97,15 @@ static void *shuffler(void *which) {
 
 static void shuffle_case(void) { in_threads(4, shuffler); }
 
+static void *clock_reader(void *unused) {
+	double last = now(), end = last + 1;
+	for (double next; last < end; last = next)
+		CHECK((next = now()) >= last && time(0) > 1e9 && sched_getcpu() >= 0);
+	return 0;
+}
+
+static void clocks_case(void) { in_threads(2, clock_reader); }
+
 __attribute__((constructor)) static void be_child(int argc, char **argv) {
 	if (argc > 1 && !strcmp(argv[1], "exec_from_thread"))
 		in_threads(2, exec_true);
@@ -103,4 +113,4 @@ __attribute__((constructor)) static void be_child(int argc, char **argv) {
 		in_threads(3, exit_all);
 }
 
-MAIN(TEST(sleeps), TEST(churn), TEST(shuffle))
+MAIN(TEST(sleeps), TEST(churn), TEST(shuffle), TEST(clocks))

@@ -252,5 +252,18 @@ static void tree_case(void) {
 	CHECK(!strcmp(before, family()));
 }
 
+static void *outlive(void *leader) {
+	pthread_join((pthread_t)leader, 0);
+	moved();
+	CHECK(gettid() != getpid());
+	puts("ok"), exit(0);
+}
+
+static void dead_leader_case(void) {
+	pthread_t thread;
+	pthread_create(&thread, 0, outlive, (void *)pthread_self());
+	pthread_exit(0);
+}
+
 MAIN(TEST(signals), TEST(threads), TEST(vectors), TEST(credentials), TEST(attributes), TEST(chroot), TEST(timers), TEST(zombies),
-	TEST(stopped), TEST(tree))
+	TEST(stopped), TEST(tree), TEST(dead_leader))
