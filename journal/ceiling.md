@@ -1,0 +1,39 @@
+# A ceiling that stalls, on cgroup v1
+
+## Problem
+Siblings grow together. Rule 7 says that the host's ceiling then stalls them and kills none, and a stalled sandbox must
+still be capturable, since parking is how room is made. cgroup v2 has `memory.high` for this. The machines that we have use v1.
+
+## Tried
+The test: four sandboxes each want 200 MiB under a ceiling of 600 MiB, and take it through `read`. Nobody parks them until
+all have stalled. The machine was shared, with a load average of 75-175 on 32 cores.
+
+1. **The limit with `oom_kill_disable`, alone.** It stalls only page faults taken in user mode. One taken inside a system
+   call fails, so **3 of 4 programs got a short read and died**. That is a wrong answer, not a stall.
+2. **A brake: poll `memory.stat`, and freeze each sandbox at 92%** (commit 6699a58). Again 3 of 4
+   died. We guessed that the poll was late. In fact the figure was stale: `total_rss` stood still for 1.5 s while
+   `usage_in_bytes` reached 579 MiB. A script with one process two levels down showed the same, 226 MiB while it grew to
+   389. Our reading of it: the kernel sums a group when enough has changed beneath it, and a child that has had enough stops
+   reporting, which can leave its parent just short until the periodic sum. Our jails lay under an intermediate group,
+   which could do that to the ceiling for all of them at once.
+3. **The brake, with jails directly beneath the ceiling**, and private memory taken as the exact total less the page cache.
+   Two more guards went in with it, for a brake that does run late. Above 85% the hard limit gives way by a sixteenth, which
+   also leaves room for captures. And near the ceiling a CPU quota allows only as many cores as would need 50 ms to fill
+   what is left; the kernel enforces that whether or not the daemon runs. Usage stopped at 566-586 MiB, no charge failed,
+   and the test passed 5 of 5 times. With the brake off it still fails.
+
+We chose 3. The hard limit stays as the last resort.
+
+## A wrong turn
+The test first read `/dev/zero`, and still failed under 3, with no charge having failed. Freezing looks like a signal to a
+system call, and a read of `/dev/zero` then returns what it has. The test now reads a regular file, which only a failed
+charge cuts short.
+
+## Costs and gaps
+- Programs can notice the brake as they would SIGSTOP and SIGCONT: a short read of a device, or EINTR from `epoll_wait`. The
+  host begins to park at 60%, so the brake is for emergencies.
+- Each sandbox is frozen by itself, so that one can be let go for a call or a capture. The fence freezes the ceiling.
+- If nothing can be parked, sandboxes take 50 ms turns up to 96%, and then wait until one is destroyed or times out.
+- On a 14 GiB ceiling with 32 cores the quota begins at about 83%. Its cost on the main job has not been measured.
+- v1 counts cached directory entries as kernel memory, so private memory is overstated until the kernel reclaims them.
+- The v2 code has not been run: no machine of ours has its controllers.
