@@ -84,7 +84,7 @@ func gone(why string) error {
 func (g *guest) explain(ctx context.Context, err error) error {
 	if api.KindOf(err) == api.NotFound {
 		if _, missing := g.find(ctx, g.box.ID); api.KindOf(missing) == api.NotFound {
-			return gone("it was killed, or reached its timeout")
+			return gone("the sandbox was killed or reached its end of life")
 		}
 	}
 	if failure := api.FailureOf(err); failure.GetKind() == api.SandboxLost {

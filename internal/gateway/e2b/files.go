@@ -11,7 +11,11 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 )
 
@@ -58,9 +62,23 @@ func (g *guest) download(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	body := &counted{Writer: w}
-	err = g.box.Download(r.Context(), who.resolve(r.URL.Query().Get("path")), body)
+	if name := who.resolve(r.URL.Query().Get("path")); strings.HasPrefix(name, "/proc/") || strings.HasPrefix(name, "/sys/") {
+		err = g.cat(r.Context(), name, body)
+	} else {
+		err = g.box.Download(r.Context(), name, body)
+	}
 	if err != nil && body.written > 0 {
 		panic(http.ErrAbortHandler) // half a file must not look like a whole one
+	}
+	return err
+}
+
+// cat reads a file that exists only for the sandbox's own processes.
+func (g *guest) cat(ctx context.Context, name string, w io.Writer) error {
+	req := &api.ExecRequest{Argv: []string{"cat", name}, User: "0", Workdir: "/", Timeout: durationpb.New(time.Minute)}
+	result, err := g.box.Exec(ctx, req, client.Output{Stdout: w, Stderr: io.Discard})
+	if err == nil && result.Exit.Code != 0 {
+		err = api.Errorf(api.NotFound, "%s cannot be read", name)
 	}
 	return err
 }

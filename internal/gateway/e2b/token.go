@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"hash"
 	"net/http"
 	"slices"
 	"strconv"
@@ -80,18 +81,22 @@ func (h *Handler) authorize(r *http.Request, id string) (grant, error) {
 		operation = "read"
 	}
 	if query.Has("signature_expiration") {
-		expiry = ":" + query.Get("signature_expiration")
-		if at, _ := strconv.ParseInt(expiry[1:], 10, 64); at < time.Now().Unix() {
+		at, _ := strconv.ParseInt(query.Get("signature_expiration"), 10, 64)
+		if expiry = fmt.Sprint(":", at); at < time.Now().Unix() {
 			return grant{}, unauthorized("signature is already expired")
 		}
 	}
-	if len(r.URL.RawQuery) > 8<<10 {
-		return grant{}, invalid("the URL is too long")
-	}
-	signed := query.Get("path") + ":" + operation + ":" + query.Get("username") + ":"
+	// The caller may be anybody, so the part whose length it chooses is hashed only once.
+	prefix := sha256.New()
+	fmt.Fprintf(prefix, "%s:%s:%s:", query.Get("path"), operation, query.Get("username"))
+	signature, _ := base64.RawStdEncoding.DecodeString(strings.TrimPrefix(query.Get("signature"), "v1_"))
 	matches := func(token string) bool {
-		sum := sha256.Sum256([]byte(signed + token + expiry))
-		return same("v1_"+base64.RawStdEncoding.EncodeToString(sum[:]), query.Get("signature"))
+		whole, err := prefix.(hash.Cloner).Clone()
+		if err != nil {
+			return false
+		}
+		whole.Write([]byte(token + expiry))
+		return hmac.Equal(whole.Sum(nil), signature)
 	}
 	if id != "" {
 		if box, err := h.yard.Sandbox(id).Get(r.Context()); err == nil && matches(h.token(forEnvd, grant{id, box.Generation})) {

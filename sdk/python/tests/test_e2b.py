@@ -77,6 +77,7 @@ def test_files(sandbox):
     assert sandbox.files.read("dir/b", format="bytes") == data
     assert [entry.name for entry in sandbox.files.list("dir", depth=2)] == ["b", "sub"]
     assert fetch(sandbox.download_url("dir/b")) == (200, data)
+    assert "MemTotal" in sandbox.files.read("/proc/meminfo")
     sandbox.files.remove("dir")
     with pytest.raises(e2b.FileNotFoundException):
         sandbox.files.read("dir/b")
