@@ -214,6 +214,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
             - github.com/forkyard/forkyard/internal/chunk

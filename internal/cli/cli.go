@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/forkyard/forkyard/api"
@@ -66,24 +67,20 @@ func Report(w io.Writer, err error) int {
 	if status, ok := errors.AsType[exitStatus](err); ok {
 		return int(status)
 	}
-	fmt.Fprintln(w, "forkyard:", err)
+	text := err.Error()
+	remote, isRemote := errors.AsType[*connect.Error](err)
+	if isRemote {
+		text = strings.Replace(text, remote.Error(), remote.Message(), 1) // the protocol's code adds nothing
+	}
+	fmt.Fprintln(w, "forkyard:", text)
 	failed, ok := errors.AsType[clusterError](err)
 	if !ok {
 		return 1
 	}
-	if text := advice[kindOf(err)]; text != "" {
-		fmt.Fprintln(w, text)
+	if next := advice[api.KindOf(err)]; isRemote && next != "" {
+		fmt.Fprintln(w, next)
 	}
 	return failed.status
-}
-
-// kindOf is api.KindOf, except that a local error has no kind.
-func kindOf(err error) api.Failure_Kind {
-	var remote interface{ Message() string }
-	if !errors.As(err, &remote) {
-		return 0
-	}
-	return api.KindOf(err)
 }
 
 // session is one run of a client command.

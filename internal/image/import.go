@@ -40,7 +40,8 @@ const (
 // A malformed or hostile archive is an api.Invalid error.
 //
 // Later entries replace earlier ones. A global PAX header with the record
-// "FORKYARD.layer" starts a layer, whose whiteouts apply as in OCI images.
+// "FORKYARD.layer" starts a layer, whose whiteouts apply as in OCI images, and
+// "FORKYARD.workdir" names a directory to make if it is missing, as Docker does.
 // Device nodes are left out, as are all extended attributes but user.* and
 // file capabilities: overlayfs would obey some of the others.
 func Import(ctx context.Context, archive io.Reader, sink pack.Sink) (snapshot.Root, error) {
@@ -124,6 +125,10 @@ func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) erro
 	case tar.TypeXGlobalHeader:
 		if h.PAXRecords[layerRecord] != "" {
 			in.tree.layer++
+		}
+		if dir := h.PAXRecords[workdirRecord]; dir != "" {
+			_, _, err := in.tree.parentOf(dir+"/file", true)
+			return err
 		}
 		return nil
 	case tar.TypeChar, tar.TypeBlock:

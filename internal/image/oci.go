@@ -21,8 +21,9 @@ import (
 
 const (
 	layoutFile = "oci-layout"
-	// layerRecord, in a global PAX header, starts a layer. See Import.
-	layerRecord = "FORKYARD.layer"
+	// Records of global PAX headers. See Import.
+	layerRecord   = "FORKYARD.layer"
+	workdirRecord = "FORKYARD.workdir"
 )
 
 var platform = v1.Platform{OS: "linux", Architecture: runtime.GOARCH}
@@ -101,7 +102,10 @@ func stackLayers(img v1.Image, done func()) (io.ReadCloser, *api.Spec, error) {
 				return fmt.Errorf("layer %d of %d: %w", i+1, len(layers), err)
 			}
 		}
-		return nil
+		if spec.Workdir == "" {
+			return nil
+		}
+		return w.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: map[string]string{workdirRecord: spec.Workdir}})
 	}), spec, nil
 }
 

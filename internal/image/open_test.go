@@ -30,7 +30,7 @@ import (
 func layeredImage(t *testing.T) v1.Image {
 	owned := file("home/app/notes", "mine")
 	owned.Uid = 1234
-	img, err := mutate.Config(empty.Image, v1.Config{Env: []string{"A=b=c"}, User: "app", WorkingDir: "/home/app"})
+	img, err := mutate.Config(empty.Image, v1.Config{Env: []string{"A=b=c"}, User: "app", WorkingDir: "/work/here"})
 	must(t, err)
 	for _, data := range [][]byte{
 		archive(t, file("gone/a", "1"), file("opaque/old", "1"), file("opaque/sub/old", "1"), file("first", "old"),
@@ -56,7 +56,7 @@ func expectLayeredImage(t *testing.T, source string) {
 		"gone": "", ".wh.gone": "", "opaque/old": "", "opaque/sub/old": "", "opaque/sub/new": "2",
 		"first": "new", "second": "old", "usr/lib/libc": "2", "same": "2",
 	})
-	if spec.User != "app" || spec.Workdir != "/home/app" || spec.Env["A"] != "b=c" || img.entries["home/app/notes"].UID != 1234 {
+	if spec.User != "app" || spec.Workdir != "/work/here" || img.entries["work/here"].Mode == 0 || spec.Env["A"] != "b=c" || img.entries["home/app/notes"].UID != 1234 {
 		t.Errorf("the spec is %v, and the notes are %+v", spec, img.entries["home/app/notes"])
 	}
 }

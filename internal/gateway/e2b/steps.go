@@ -1,7 +1,9 @@
 package e2b
 
 import (
+	"bufio"
 	"cmp"
+	"compress/gzip"
 	"context"
 	"fmt"
 	"io"
@@ -72,11 +74,6 @@ func (b *build) prepare(ctx context.Context) error {
 		b.spec.Env = map[string]string{}
 	}
 	b.spec.User = cmp.Or(b.spec.User, defaultUser)
-	if b.spec.Workdir != "" {
-		if err := b.asRoot(ctx, "WORKDIR", `mkdir -p "$1"`, b.spec.Workdir); err != nil {
-			return err
-		}
-	}
 	return b.asRoot(ctx, "USER", addUserScript, defaultUser)
 }
 
@@ -112,15 +109,29 @@ func (b *build) apply(ctx context.Context, s step) error {
 		if strings.HasSuffix(args[1], "/") {
 			to += "/"
 		}
-		from, sink := io.Pipe()
-		defer from.Close()
-		go func() { sink.CloseWithError(b.desk.Download(ctx, "/files/"+s.FilesHash, sink)) }()
-		if err := b.box.Upload(ctx, archive, from, 0); err != nil {
+		if err := b.deliver(ctx, "/files/"+s.FilesHash, archive); err != nil {
 			return err
 		}
 		return b.asRoot(ctx, "COPY", copyScript, archive, args[0], to, cmp.Or(args[2], b.spec.User), args[3])
 	}
 	return unsupported("the build step " + s.Type)
+}
+
+// deliver copies an archive from the desk, decompressed, as the image may have no gzip.
+func (b *build) deliver(ctx context.Context, from, to string) (err error) {
+	source, sink := io.Pipe()
+	defer source.Close()
+	go func() { sink.CloseWithError(b.desk.Download(ctx, from, sink)) }()
+	buffered := bufio.NewReader(source)
+	magic, err := buffered.Peek(2)
+	var archive io.Reader = buffered
+	if string(magic) == "\x1f\x8b" {
+		archive, err = gzip.NewReader(buffered)
+	}
+	if err != nil {
+		return err
+	}
+	return b.box.Upload(ctx, to, archive, 0)
 }
 
 // expandVariables replaces $NAME, ${NAME} and ${NAME:-default}, as a Dockerfile does.
