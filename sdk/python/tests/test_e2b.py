@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import socket
 import subprocess
 import time
 import urllib.error
@@ -185,6 +186,30 @@ def test_template_builds_are_merged(tmp_path):
         script = "curl -s localhost:8000/deep/page; cat /data/one.txt; echo $PWD $TOOLS"
         assert sandbox.commands.run(script).stdout == "hello1/app /opt/tools\n"
         assert sandbox.get_info().memory_mb == 512
+
+
+@pytest.fixture
+def second_gateway(cluster):
+    pid = (cluster / "gateway.pid").read_text().strip()
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    argv = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+    with subprocess.Popen([*argv, "--listen", address]) as gateway:
+        try:
+            with Client(f"http://{address}") as yard:
+                yard.status(quick=True)
+            yield f"http://{address}"
+        finally:
+            gateway.terminate()
+
+
+def test_any_gateway_answers(second_gateway):
+    build = Template.build_in_background(Template().from_base_image().run_cmd("echo built >mark"), "roaming")
+    while Template.get_build_status(build, api_url=second_gateway).status.value == "building":
+        time.sleep(0.1)
+    # Its token comes from the first gateway, and its calls go to the second.
+    with Sandbox.create("roaming", sandbox_url=second_gateway) as sandbox:
+        assert sandbox.commands.run("cat mark").stdout == "built\n"
 
 
 def test_failed_build_says_why():
