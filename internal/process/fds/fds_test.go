@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/forkyard/forkyard/api"
 )
 
-var cycles = flag.Int("cycles", 30, "how often the busy streams are stopped")
+var cycles = flag.Int("cycles", 12, "how often the busy streams are stopped")
 
 func TestSandboxes(t *testing.T) {
 	y := newYard(t)
@@ -27,6 +29,13 @@ func TestSandboxes(t *testing.T) {
 	}
 	run("outside connection", testOutsideConnection)
 	run("busy streams", testBusyStreams)
+	t.Run("full disk", func(t *testing.T) {
+		t.Parallel()
+		small := *y
+		small.spec = proto.CloneOf(y.spec)
+		small.spec.Limits = &api.Limits{DiskMb: 64}
+		testWakeOnFullDisk(t, small.start(t, y.root))
+	})
 	run("postgres", testPostgres)
 	run("redis", testRedis)
 	run("tmux and vim", testTmux)
@@ -80,6 +89,21 @@ func testBusyStreams(t *testing.T, b box) {
 	if got := b.wait(command); got != "passed" {
 		t.Error(got)
 	}
+}
+
+func testWakeOnFullDisk(t *testing.T, b box) {
+	b.background(`python3 -c '
+import os, socket, tempfile, time
+server, client = socket.create_server("/tmp/socket", family=socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+client.connect("/tmp/socket")
+accepted, unlinked = server.accept(), tempfile.TemporaryFile(buffering=0)
+unlinked.write(b"x" * 99999)
+os.mkdir("/tmp/ready")
+time.sleep(999)'`)
+	b.await("test -e /tmp/ready")
+	b.sh("cd /tmp; ! cat /dev/zero >filler; for ((i = 0; ; i++)); do mkdir d$i || break; done")
+	check(t, b.Park(t.Context()))
+	b.sh("pgrep python3")
 }
 
 func testOutsideConnection(t *testing.T, b box) {

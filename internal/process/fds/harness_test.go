@@ -117,7 +117,7 @@ func (o *output) take(e *api.ExecEvent) error {
 	if started := e.GetStarted(); started != nil {
 		o.command = started.Command
 	}
-	o.code = int32(e.GetExit().GetCode())
+	o.code = e.GetExit().GetCode()
 	return nil
 }
 

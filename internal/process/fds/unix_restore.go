@@ -1,10 +1,7 @@
 package fds
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -14,10 +11,11 @@ import (
 // unixRestore is the state of restoring all Unix sockets.
 type unixRestore struct {
 	*Restorer
-	peers  map[int]int    // the slot of each socket's peer, or of the stand-in for one that has closed
-	nodes  map[int]int    // for each socket that is bound to a path, a slot with an O_PATH of its file
-	named  map[string]int // datagram sockets by name
-	closed []int          // the stand-ins
+	peers   map[int]int    // the slot of each socket's peer, or of the stand-in for one that has closed
+	nodes   map[int]int    // for each socket that is bound to a path, a slot with an O_PATH of its file
+	named   map[string]int // datagram sockets by name
+	closed  []int          // the stand-ins
+	hideout int            // a slot with a directory in memory, or zero
 }
 
 func (r *Restorer) openUnix() {
@@ -36,6 +34,9 @@ func (r *Restorer) openUnix() {
 	}
 	for _, slot := range u.closed {
 		u.discard(slot)
+	}
+	if u.hideout != 0 {
+		r.release(u.hideout)
 	}
 }
 
@@ -139,49 +140,6 @@ func (u *unixRestore) bind(slot int, s *UnixSocket) {
 	if s.Phase == UnixSocket_LISTENING {
 		u.as(s.PeerCredentials, func() { u.call(unix.SYS_LISTEN, slot, int(s.Backlog)+len(s.Pending)) })
 	}
-}
-
-// bindName gives a socket its name, and puts its file at path, or nowhere. The name need not lead there any more,
-// if it ever did from here, and something else may have it now. So it is bound inside a directory that stands in
-// for the root, and the file is then moved over the old one.
-func (u *unixRestore) bindName(slot int, name, path []byte) {
-	addr := unixAddress(name)
-	if !isPathName(name) {
-		u.call(unix.SYS_BIND, slot, addr, len(addr)).Label("binding an abstract name")
-		return
-	}
-	u.in(1)
-	v, workshop := u.enter(parent(cmp.Or(string(path), "/"))), temporaryName()
-	u.call(unix.SYS_MKDIRAT, v.dir, workshop, 0o700)
-	root, cwd := u.hold(u.call(unix.SYS_OPEN, "/", unix.O_PATH)), u.hold(u.call(unix.SYS_OPEN, ".", unix.O_PATH))
-	u.call(unix.SYS_FCHDIR, v.dir)
-	u.call(unix.SYS_CHDIR, workshop)
-	u.call(unix.SYS_CHROOT, ".")
-	var parents []string
-	for i, c := range name {
-		if c == '/' && i > 0 {
-			parents = append(parents, string(name[:i]))
-			u.call(unix.SYS_MKDIR, string(name[:i]), 0o777).MayFail() // "." and the like exist
-		}
-	}
-	u.call(unix.SYS_BIND, slot, addr, len(addr)).Label("binding to " + string(name))
-	u.nodes[slot] = u.hold(u.call(unix.SYS_OPEN, string(name), unix.O_PATH))
-	u.call(unix.SYS_CHMOD, string(name), 0o777)
-	if len(path) > 0 {
-		base := string(path[bytes.LastIndexByte(path, '/')+1:])
-		u.call(unix.SYS_RENAMEAT, unix.AT_FDCWD, string(name), v.dir, base).Label("replacing " + string(path))
-	} else {
-		u.call(unix.SYS_UNLINK, string(name))
-	}
-	for _, dir := range slices.Backward(parents) {
-		u.call(unix.SYS_RMDIR, strings.TrimRight(dir, "/")).MayFail()
-	}
-	u.call(unix.SYS_FCHDIR, root)
-	u.call(unix.SYS_CHROOT, ".")
-	u.call(unix.SYS_FCHDIR, cwd)
-	u.release(root, cwd)
-	u.call(unix.SYS_UNLINKAT, v.dir, workshop, unix.AT_REMOVEDIR)
-	u.leave(v)
 }
 
 // connect makes the one-sided connections: those that wait to be accepted, and those of datagram sockets.
