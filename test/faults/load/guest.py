@@ -1,0 +1,145 @@
+"""The program inside every sandbox of a fault run. check/content.go computes the same bytes apart from it.
+
+State is cells: pages of a heap, pages of a data file, and small files. A step overwrites a few
+that its token picks, and extends a hash chain of tokens. Every answer sums all the cells.
+"""
+
+import base64
+import ctypes
+import hashlib
+import mmap
+import os
+import select
+import socket
+import struct
+import sys
+import time
+
+PAGE, HEAP, DATA, FILES = 4096, 1024, 256, 32
+PICKS = [(0, HEAP)] * 24 + [(HEAP, DATA)] * 4 + [(HEAP + DATA, FILES)] * 2
+PR_SET_NAME = 15
+
+
+def content(token, cell):
+    page = hashlib.shake_128(f"{token}:{cell}".encode()).digest(PAGE // 2) + b"compressible txt" * (PAGE // 32)
+    if cell < HEAP + DATA:
+        return page
+    return page[: page[1] * 16 + 1] if page[0] % 4 else b""
+
+
+def mark(cell, data):
+    return int.from_bytes(hashlib.sha256(b"%d:" % cell + data).digest()[:8], "big") if data else 0
+
+
+class State:
+    def __init__(self, token):
+        self.heap = mmap.mmap(-1, HEAP * PAGE, flags=mmap.MAP_PRIVATE)
+        self.data = os.open("data", os.O_RDWR | os.O_CREAT)
+        self.chain = ""
+        os.mkdir("files")
+        self.write(token, range(HEAP + DATA + FILES))
+
+    def write(self, token, cells):
+        for cell in cells:
+            data = content(token, cell)
+            if cell < HEAP:
+                self.heap[cell * PAGE : (cell + 1) * PAGE] = data
+            elif cell < HEAP + DATA:
+                os.pwrite(self.data, data, (cell - HEAP) * PAGE)
+            else:
+                with open("new", "wb") as f:
+                    f.write(data)
+                os.rename("new", f"files/{cell}")
+                if not data:
+                    os.remove(f"files/{cell}")
+        self.chain = hashlib.sha256((self.chain + token).encode()).hexdigest()[:16]
+
+    def step(self, token):
+        draws = struct.unpack(f">{len(PICKS)}H", hashlib.shake_128(token.encode()).digest(2 * len(PICKS)))
+        self.write(token, [first + draw % count for (first, count), draw in zip(PICKS, draws)])
+
+    def report(self):
+        memory = sum(mark(i, self.heap[i * PAGE : (i + 1) * PAGE]) for i in range(HEAP))
+        with open("data", "rb") as f:
+            disk = sum(mark(HEAP + i, page) for i, page in enumerate(iter(lambda: f.read(PAGE), b"")))
+        for name in os.listdir("files"):
+            with open(f"files/{name}", "rb") as f:
+                disk += mark(int(name), f.read())
+        return f"{self.chain} {memory % 2**64:016x} {disk % 2**64:016x}\n"
+
+
+class Heart:
+    """Says, while this copy runs, which sandbox it is: in its process name, and by UDP.
+
+    Only a restore moves the wall clock against the monotonic one. A restored copy may be another
+    sandbox, so it draws a new identity and keeps silent until a client tells it its badge.
+    """
+
+    def __init__(self, witness):
+        self.witness = witness
+        self.prctl = ctypes.CDLL(None).prctl
+        self.offset = 0
+        self.badge = self.copy = None
+
+    def beat(self, badge=None):
+        while True:
+            now, steady, after = time.time(), time.monotonic(), time.time()
+            if after - now < 0.001:
+                break
+        if abs(now - steady - self.offset) > 0.005:
+            self.offset, self.badge, self.copy = now - steady, None, os.urandom(3)
+        self.badge = badge or self.badge
+        if not self.badge:
+            return
+        tenths = int(now * 10) % 2**32
+        name = b"~" + base64.b64encode(self.badge.to_bytes(3, "big") + self.copy + tenths.to_bytes(4, "big"))[:14]
+        self.prctl(PR_SET_NAME, name)
+        if self.witness:
+            host, port = self.witness.split(":")
+            try:
+                with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as s:
+                    s.sendto(name, socket.MSG_DONTWAIT, (host, int(port)))
+            except OSError:
+                pass  # the network is cut
+
+
+def serve(token, period, witness=None):
+    state, heart = State(token), Heart(witness)
+    listener = socket.create_server(("127.0.0.1", 7000))
+    print(state.report(), end="", flush=True)
+    if os.fork():
+        return
+    os.setsid()
+    for fd in range(3):
+        os.dup2(os.open("errors", os.O_WRONLY | os.O_APPEND | os.O_CREAT), fd)
+    period = float(period) or None
+    while True:
+        if not select.select([listener], [], [], period)[0]:
+            heart.beat()
+            continue
+        conn, _ = listener.accept()
+        with conn, conn.makefile() as request:
+            badge, *tokens = request.readline().split()
+            if period:
+                heart.beat(int(badge))
+            for token in tokens:
+                state.step(token)
+            conn.sendall(state.report().encode())
+
+
+def hog(token, mib, seconds):
+    """Fills memory with pages that all differ, keeps reading them, and says if they are intact."""
+    pages, filler = int(mib) * 256, content(token, 0)[PAGE // 2 - 56 :].ljust(PAGE - 8, b".")
+    memory = mmap.mmap(-1, pages * PAGE, flags=mmap.MAP_PRIVATE)
+    for i in range(pages):
+        memory.write(struct.pack("Q", i) + filler)
+    for _ in range(int(seconds) * 2):
+        time.sleep(0.5)
+        if any(memory[i * PAGE : i * PAGE + 8] != struct.pack("Q", i) for i in range(0, pages, 16)):
+            sys.exit("a page changed")
+    if all(memory[i * PAGE : (i + 1) * PAGE] == struct.pack("Q", i) + filler for i in range(pages)):
+        print("intact")
+
+
+os.chdir("/task")
+{"serve": serve, "hog": hog}[sys.argv[1]](*sys.argv[2:])

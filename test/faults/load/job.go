@@ -1,0 +1,285 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/test/faults/record"
+)
+
+// Job is the main job with everything else that a trainer can do mixed in.
+type Job struct {
+	Seed uint64
+	// Groups is how many groups of rollouts run at once, and Width how many siblings each has.
+	Groups, Width int
+	// BurstMiB caps the memory that a burst asks of one host. It asks for a quarter more than the host has.
+	BurstMiB int
+}
+
+const (
+	waves     = 3  // a preemption takes one wave of sandboxes
+	shelfSize = 16 // snapshots and paused sandboxes kept for later
+	hogMiB    = 96
+)
+
+type run struct {
+	Job
+	*Driver
+	ctx context.Context
+
+	mu        sync.Mutex
+	hosts     []string
+	hostMiB   int
+	snapshots []string
+	sleepers  []*Box
+}
+
+// Run works until ctx ends, and then until every rollout has. It returns a
+// function that proves on cold hosts all that the job left saved.
+func (d *Driver) Run(ctx context.Context, job Job) (verify func()) {
+	r := &run{Job: job, Driver: d, ctx: ctx}
+	var wg sync.WaitGroup
+	var stream uint64
+	repeat := func(gap time.Duration, do func(*rand.Rand)) {
+		stream++
+		rng := rand.New(rand.NewPCG(job.Seed, stream))
+		wg.Go(func() {
+			for r.think(rng, gap) {
+				do(rng)
+			}
+		})
+	}
+	r.survey(nil)
+	for range job.Groups {
+		repeat(200*time.Millisecond, r.group)
+	}
+	repeat(3*time.Second, r.survey)
+	repeat(10*time.Second, r.preempt)
+	repeat(25*time.Second, r.burst)
+	repeat(2*time.Second, func(*rand.Rand) { d.Collect() })
+	repeat(20*time.Second, func(*rand.Rand) { d.Fsck(true) })
+	repeat(15*time.Second, func(rng *rand.Rand) { d.Evict(r.host(rng)) })
+	wg.Wait()
+	return r.verify
+}
+
+// think waits about mean, and reports whether the job goes on.
+func (r *run) think(rng *rand.Rand, mean time.Duration) bool {
+	select {
+	case <-r.ctx.Done():
+	case <-time.After(time.Duration(rng.Int64N(int64(2 * mean)))):
+	}
+	return r.ctx.Err() == nil
+}
+
+func split(rng *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(rng.Uint64(), rng.Uint64())) }
+
+func wave(rng *rand.Rand) map[string]string {
+	return map[string]string{"wave": strconv.Itoa(rng.IntN(waves))}
+}
+
+func (r *run) survey(*rand.Rand) {
+	r.Census()
+	live := r.Hosts()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hosts = nil
+	for _, h := range live {
+		r.hosts, r.hostMiB = append(r.hosts, h.Name), int(h.Load.GetMemoryLimit()>>20)
+	}
+}
+
+func (r *run) host(rng *rand.Rand) string     { return r.pick(rng, &r.hosts) }
+func (r *run) snapshot(rng *rand.Rand) string { return r.pick(rng, &r.snapshots) }
+
+func (r *run) pick(rng *rand.Rand, from *[]string) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if draw := rng.Int(); len(*from) > 0 {
+		return (*from)[draw%len(*from)]
+	}
+	return ""
+}
+
+// shelve keeps item, and returns one that it pushed off a full shelf.
+func shelve[T any](r *run, rng *rand.Rand, shelf *[]T, item T) (old T, pushed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := rng.IntN(shelfSize)
+	if len(*shelf) < shelfSize {
+		*shelf = append(*shelf, item)
+		return old, false
+	}
+	old, (*shelf)[i] = (*shelf)[i], item
+	return old, true
+}
+
+// save snapshots b. The snapshot that makes room for it is deleted while others may be forking it.
+func (r *run) save(rng *rand.Rand, b *Box) record.Op {
+	op := b.Snapshot(0)
+	if op.Error == "" {
+		if old, ok := shelve(r, rng, &r.snapshots, op.Snapshot); ok {
+			r.Delete(old)
+		}
+	}
+	return op
+}
+
+// group prepares a task or takes an old snapshot, and runs its rollouts.
+func (r *run) group(rng *rand.Rand) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	from := r.snapshot(rng)
+	if from == "" || rng.IntN(3) == 0 {
+		parent := r.Prepare(rng.IntN(3) > 0, client.Options{Labels: wave(rng), Queue: 5 * time.Second})
+		if parent == nil {
+			return
+		}
+		if from = r.save(rng, parent).Snapshot; from == "" {
+			parent.Destroy()
+			return
+		}
+		// The parent writes on while its children start.
+		rng := split(rng)
+		wg.Go(func() { r.rollout(rng, parent, false) })
+	}
+	r.spawn(rng, &wg, from, r.Width, true)
+}
+
+func (r *run) spawn(rng *rand.Rand, wg *sync.WaitGroup, from string, n int, mayBranch bool) {
+	children, _ := r.Fork(from, n, client.Options{Labels: wave(rng), Queue: time.Duration(rng.IntN(3)) * time.Second})
+	for _, child := range children {
+		rng := split(rng)
+		wg.Go(func() { r.rollout(rng, child, mayBranch) })
+	}
+}
+
+// survives deals with the outcome of a call as a trainer would, and reports whether b is still of use.
+func survives(b *Box, op record.Op) bool {
+	switch op.Error {
+	case "":
+		return op.Exit == 0
+	case record.Lost, record.Refused, record.Uncapturable, record.NotFound:
+		return b.Recover()
+	}
+	return false
+}
+
+func (r *run) rollout(rng *rand.Rand, b *Box, mayBranch bool) {
+	var branches sync.WaitGroup
+	defer branches.Wait()
+	ok := survives(b, b.Look())
+	for turns := 4 + rng.IntN(24); ok && turns > 0 && r.think(rng, 400*time.Millisecond); turns-- {
+		var op record.Op
+		switch draw := rng.IntN(100); {
+		case draw < 60:
+			op = b.Step()
+		case draw < 70:
+			if op = r.save(rng, b); op.Error == "" && mayBranch && draw < 62 {
+				r.spawn(rng, &branches, op.Snapshot, 2, false)
+			}
+		case draw < 78:
+			b.Do(record.Pause, "")
+			b.Do(record.Resume, r.host(rng))
+			op = b.Look()
+		case draw < 84:
+			b.Do(record.Park, "")
+			op = b.Look()
+		case draw < 88:
+			if op = b.Rollback(r.snapshot(rng)); op.Error == "" {
+				op = b.Look()
+			}
+		default:
+			op = r.race(rng, b)
+		}
+		ok = survives(b, op)
+	}
+	if ok && survives(b, b.Look()) && rng.IntN(8) == 0 && b.Do(record.Pause, "").Error == "" {
+		if b, ok = shelve(r, rng, &r.sleepers, b); !ok {
+			return
+		}
+		survives(b, b.Look())
+	}
+	b.Destroy()
+}
+
+// race takes a step while strangers pause the sandbox, look at it, and resume it in two places.
+func (r *run) race(rng *rand.Rand, b *Box) record.Op {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	here, there := r.host(rng), r.host(rng)
+	for _, rival := range []func(){
+		func() { b.Do(record.Pause, "") },
+		func() { b.Do(record.Park, "") },
+		func() { b.Do(record.Resume, here) },
+		func() { b.Do(record.Resume, there) },
+		func() { b.ask(record.Look, "") },
+	} {
+		delay := time.Duration(rng.IntN(60)) * time.Millisecond
+		wg.Go(func() { time.Sleep(delay); rival() })
+	}
+	time.Sleep(time.Duration(rng.IntN(40)) * time.Millisecond)
+	return b.Step()
+}
+
+func (r *run) preempt(rng *rand.Rand) {
+	labels := wave(rng)
+	r.All(record.Pause, labels)
+	r.think(rng, time.Second)
+	r.All(record.Resume, labels)
+}
+
+// burst has siblings on one host grow together past its memory, and forks more there meanwhile.
+func (r *run) burst(rng *rand.Rand) {
+	from, host := r.snapshot(rng), r.host(rng)
+	r.mu.Lock()
+	n := min(r.BurstMiB, r.hostMiB*5/4) / hogMiB
+	r.mu.Unlock()
+	if from == "" || n == 0 {
+		return
+	}
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	options := client.Options{Host: host, Labels: map[string]string{"wave": "burst"}}
+	hogs, _ := r.Fork(from, n, options)
+	for _, b := range hogs {
+		wg.Go(func() {
+			defer b.Destroy()
+			_ = survives(b, b.Hog(hogMiB, 3*time.Second)) && survives(b, b.Look())
+		})
+	}
+	for range 4 {
+		r.think(rng, time.Second)
+		late, _ := r.Fork(from, r.Width, options)
+		for _, b := range late {
+			wg.Go(func() { b.Prove() })
+		}
+	}
+}
+
+// Prove has the sandbox report its state, and destroys it.
+func (b *Box) Prove() {
+	survives(b, b.Look())
+	b.Destroy()
+}
+
+func (r *run) verify() {
+	r.Collect()
+	r.Evict("")
+	var wg sync.WaitGroup
+	for _, b := range r.sleepers {
+		wg.Go(b.Prove)
+	}
+	wg.Wait()
+	for _, id := range r.snapshots {
+		children, _ := r.Fork(id, 1, client.Options{Queue: time.Minute})
+		for _, b := range children {
+			wg.Go(b.Prove)
+		}
+	}
+	wg.Wait()
+}
