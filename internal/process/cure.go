@@ -33,12 +33,12 @@ func ServeCure(listener int) {
 
 // A notice is a struct seccomp_notif, and where to answer it.
 type notice struct {
-	id         uint64
-	tid, flags uint32
-	nr, arch   uint32
-	ip         uint64
-	args       [6]uint64
-	listener   int
+	id       uint64
+	tid, _   uint32
+	nr, _    uint32
+	ip       uint64
+	args     [6]uint64
+	listener int
 }
 
 func receiveNotices(listener int, serving *sync.WaitGroup) {
@@ -214,9 +214,11 @@ func (st *stopper) convert(ctx context.Context, n *notice, t *thread) error {
 	}
 	if !n.discards() {
 		// What other threads wrote between the copy and the switch would be lost.
-		if _, err := st.stopProcess(ctx, int(t.status.Uint("Tgid", 10))); err != nil {
+		threads, err := st.stopProcess(ctx, int(t.status.Uint("Tgid", 10)))
+		if err != nil {
 			return err
 		}
+		resumeTransfers(threads)
 	}
 	parts, err := st.sandbox.affected(n) // again, now that nothing else of ours can change it
 	if err != nil {

@@ -55,6 +55,9 @@ func (f *Frozen) stopAll(ctx context.Context) error {
 			return err
 		}
 		if err == nil && f.processes != nil && slices.EqualFunc(found, f.processes, same) {
+			for _, p := range found {
+				resumeTransfers(p.threads)
+			}
 			f.processes = found
 			return nil
 		}

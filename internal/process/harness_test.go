@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,7 +77,7 @@ func (b *box) destroy() {
 	b.jail.Close()
 	b.Close()
 	_, _ = b.in.Close(), b.out.Close()
-	for _, detach := range b.attached {
+	for _, detach := range slices.Backward(b.attached) {
 		detach()
 	}
 	b.attached = nil
@@ -179,8 +180,10 @@ func (b *box) tryCapture(runsOn bool) (*shot, error) {
 			b.unread += string(buf[:n])
 		}
 	}))
+	sink := b.env.Scratch.NewWriter()
+	defer sink.Close()
 	pending, err := frozen.Capture(b.Context(), CaptureOptions{
-		Reader: b.env.Chunks, Sink: b.env.Sink, External: b.streams(), RunsOn: runsOn,
+		Reader: b.env.Chunks, Sink: sink, External: b.streams(), RunsOn: runsOn,
 	})
 	if err != nil {
 		return nil, err
@@ -190,8 +193,18 @@ func (b *box) tryCapture(runsOn bool) (*shot, error) {
 		frozen.Kill()
 	}
 	frozen.Thaw()
-	s.Image, err = pending.Finish()
+	if s.Image, err = pending.Finish(); err == nil {
+		b.hold(s)
+	}
 	return s, err
+}
+
+// hold keeps a capture's packs for as long as the sandbox lasts.
+func (b *box) hold(s *shot) {
+	for _, blob := range s.Memory {
+		b.env.Scratch.Hold(blob.Packs())
+		b.attached = append(b.attached, func() { b.env.Scratch.Release(blob.Packs()) })
+	}
 }
 
 func (b *box) capture(runsOn bool) *shot {
@@ -206,6 +219,7 @@ func (b *box) capture(runsOn bool) *shot {
 }
 
 func (b *box) tryRestore(s *shot, waking bool) error {
+	b.hold(s)
 	ends, err := b.Restore(b.Context(), s.Image, RestoreOptions{
 		Reader: b.env.Chunks, Waking: waking,
 		Attach: func(ctx context.Context, blob snapshot.Blob) (string, error) {

@@ -72,11 +72,11 @@ func scanPages(pagemap int, area *tracee.Mapping, protect bool, buf []scanned, f
 
 // A mappingQuery is a struct procmap_query.
 type mappingQuery struct {
-	size, flags, addr                         uint64
-	start, end, prot, pageSize, offset, inode uint64
-	major, minor, nameSize, _                 uint32
-	name                                      *byte // the kernel writes at most nameSize bytes
-	_                                         uint64
+	size, flags, addr                  uint64
+	start, end, prot, _, offset, inode uint64
+	major, minor, nameSize, _          uint32
+	name                               *byte // the kernel writes at most nameSize bytes
+	_                                  uint64
 }
 
 const procmapQuery = 0xc0686611

@@ -221,7 +221,6 @@ func (s sleep) shorten(t *tracee.Thread) {
 	if !timed || s.deadline == 0 {
 		return
 	}
-	const redZone = 128
 	switch arg := argRegisters(&t.Regs)[limit.arg]; {
 	case limit.kind == rewritten:
 		_ = tracee.WriteMemory(t.TID, *arg, encodeTime(s.left(), limit.unit)) // at worst it sleeps longer

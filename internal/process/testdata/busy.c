@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <spawn.h>
 #include <sys/epoll.h>
+#include <sys/socket.h>
 
 // A sleep must neither fail nor end early. One that started afresh at each stop would never end.
 static void *sleeper(void *which) {
@@ -106,6 +107,35 @@ static void *clock_reader(void *unused) {
 
 static void clocks_case(void) { in_threads(2, clock_reader); }
 
+static int pipe_ends[2], socket_ends[2];
+
+// Each call must move all its bytes, as it does when no signal comes.
+static void *mover(void *which) {
+	enum { size = 4 << 20, step = 1 << 15 };
+	char *data = malloc(size), *got = malloc(size);
+	for (int i = 0; i < size; i++)
+		data[i] = i % 251;
+	switch ((long)which) {
+	case 0: CHECK(write(pipe_ends[1], data, size) == size); return 0;
+	case 1:
+		for (long at = 0; at < size; usleep(5000))
+			at += read(pipe_ends[0], got + at, step);
+		break;
+	case 2:
+		for (long at = 0; at < size; at += step, usleep(5000))
+			CHECK(send(socket_ends[1], data + at, step, 0) == step);
+		return 0;
+	case 3: CHECK(recv(socket_ends[0], got, size, MSG_WAITALL) == size);
+	}
+	CHECK(!memcmp(data, got, size));
+	return 0;
+}
+
+static void transfers_case(void) {
+	CHECK(!pipe(pipe_ends) && !socketpair(AF_UNIX, SOCK_STREAM, 0, socket_ends));
+	in_threads(4, mover);
+}
+
 __attribute__((constructor)) static void be_child(int argc, char **argv) {
 	if (argc > 1 && !strcmp(argv[1], "exec_from_thread"))
 		in_threads(2, exec_true);
@@ -113,4 +143,4 @@ __attribute__((constructor)) static void be_child(int argc, char **argv) {
 		in_threads(3, exit_all);
 }
 
-MAIN(TEST(sleeps), TEST(churn), TEST(shuffle), TEST(clocks))
+MAIN(TEST(sleeps), TEST(churn), TEST(shuffle), TEST(clocks), TEST(transfers))
