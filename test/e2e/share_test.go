@@ -28,11 +28,11 @@ with open("/big", "wb") as f:
 	sums: `sha(heap), hashlib.file_digest(open("/big", "rb"), "sha256").hexdigest()`,
 }
 
-// Both have a written MiB at their start, and 4 KiB pages scattered over the rest.
+// Both have a written MiB at their start, and as many bytes as the dense heap in scattered pages.
 var sparse = shape{
 	setUp: `
 heap = mmap.mmap(-1, 2 << 30, flags=mmap.MAP_PRIVATE)
-pages = sorted(random.sample(range(256, 1 << 19), 12000))
+pages = sorted(random.sample(range(256, 1 << 19), 50000))
 put(heap, 0, os.urandom(1 << 20))
 for page in pages: put(heap, page << 12, os.urandom(4096))
 with open("/big", "wb") as f:
