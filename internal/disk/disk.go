@@ -56,6 +56,13 @@ type Disk struct {
 // Attach returns a disk that starts as tree and has room for size more bytes.
 // The tree's packs must be held until Close.
 func (p *Pool) Attach(ctx context.Context, tree snapshot.Tree, size int64) (*Disk, error) {
+	return p.AttachMapped(ctx, tree, size, nil)
+}
+
+// AttachMapped is Attach for a kernel that cannot idmap an overlay. It idmaps the
+// layers by the user namespace users, which must also map the host's root. Mounts
+// of the disk then show the host's ids. What is captured is the same.
+func (p *Pool) AttachMapped(ctx context.Context, tree snapshot.Tree, size int64, users *os.File) (*Disk, error) {
 	if size < MinSize || size > MaxSize {
 		return nil, fmt.Errorf("disk: size %d is not between %d and %d", size, MinSize, MaxSize)
 	}
@@ -67,13 +74,13 @@ func (p *Pool) Attach(ctx context.Context, tree snapshot.Tree, size int64) (*Dis
 	if d.upper, err = p.take(shapeFor(size, tree.MaxIno())); err != nil {
 		return nil, errors.Join(fmt.Errorf("disk: make upper layer: %w", err), lower.Close())
 	}
-	if err := d.mount(); err != nil {
+	if err := d.mount(users); err != nil {
 		return nil, errors.Join(fmt.Errorf("disk: mount overlay: %w", err), d.Close())
 	}
 	return d, nil
 }
 
-func (d *Disk) mount() error {
+func (d *Disk) mount(users *os.File) error {
 	// The overlay's root is the upper layer's.
 	if err := setAttributes(d.upper.path(upperDir), d.tree.Self()); err != nil {
 		return err
@@ -84,6 +91,16 @@ func (d *Disk) mount() error {
 		return err
 	}
 	defer closeFD(volume)
+	upper := d.upper.mount
+	if users != nil {
+		for _, mount := range []*int{&volume, &upper} {
+			if *mount, err = idmapped(*mount, users); err != nil {
+				return err
+			}
+			// The overlay makes its own copy. Dropping a mount waits for a grace period.
+			defer func(fd int) { go closeFD(fd) }(*mount)
+		}
+	}
 	var layers []string
 	for _, layer := range append([]string{d.lower.Path}, d.lower.Below...) {
 		layers = append(layers, filepath.Join(fdPath(volume), filepath.Base(layer)))
@@ -91,8 +108,8 @@ func (d *Disk) mount() error {
 	d.overlay, err = mountDetached("overlay",
 		"source=overlay",
 		"lowerdir="+strings.Join(layers, ":"),
-		"upperdir="+d.upper.path(upperDir),
-		"workdir="+d.upper.path(workDir),
+		"upperdir="+filepath.Join(fdPath(upper), upperDir),
+		"workdir="+filepath.Join(fdPath(upper), workDir),
 		"volatile",        // durability comes from snapshots, so fsync has nothing to do
 		"redirect_dir=on", // or renaming a directory gives EXDEV
 		"index=on",        // or writing to a file breaks its hard links
@@ -110,6 +127,18 @@ func (d *Disk) mount() error {
 	d.rootTime = st.Ctim
 	d.numbers = d.upper.steer(d.tree.MaxIno())
 	return nil
+}
+
+func idmapped(mount int, users *os.File) (int, error) {
+	clone, err := unix.OpenTree(mount, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
+	if err != nil {
+		return -1, fmt.Errorf("clone a layer: %w", err)
+	}
+	if err := unix.MountSetattr(clone, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_IDMAP, Userns_fd: uint64(users.Fd())}); err != nil {
+		closeFD(clone)
+		return -1, fmt.Errorf("idmap a layer: %w", err)
+	}
+	return clone, nil
 }
 
 // Mount returns a new detached mount of the disk, nodev and noatime, for the

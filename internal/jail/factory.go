@@ -177,7 +177,7 @@ func (f *Factory) fill(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		j, err := f.build(ctx)
+		j, err := f.build(ctx, nil)
 		if err == nil {
 			f.ready <- j
 			continue
@@ -199,15 +199,18 @@ func (f *Factory) take(ctx context.Context) (*Jail, error) {
 		f.wanted <- struct{}{}
 		return j, nil
 	default:
-		return f.build(ctx)
+		return f.build(ctx, nil)
 	}
 }
 
 // build makes a jail that lacks only its disk, limits and clocks.
-func (f *Factory) build(ctx context.Context) (_ *Jail, err error) {
-	j := &Jail{factory: f}
+func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) {
+	j := &Jail{factory: f, ids: f.ids}
 	j.life, j.end = context.WithCancel(context.Background())
-	if j.firstID, err = f.ids.claim(); err != nil {
+	if owner != nil {
+		j.ids, j.firstID = owner.ids, owner.firstID
+		j.ids.share(j.firstID)
+	} else if j.firstID, err = f.ids.claim(); err != nil {
 		return nil, err
 	}
 	defer func() {

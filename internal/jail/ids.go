@@ -32,7 +32,7 @@ type idAllocator struct {
 
 	mu   sync.Mutex
 	next int
-	used map[int]bool
+	used map[int]int // by range: its users
 }
 
 func newIDAllocator() (*idAllocator, error) {
@@ -43,7 +43,7 @@ func newIDAllocator() (*idAllocator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &idAllocator{locks: locks, next: rand.IntN(idRanges), used: map[int]bool{}}, nil
+	return &idAllocator{locks: locks, next: rand.IntN(idRanges), used: map[int]int{}}, nil
 }
 
 // claim returns the first id of a free range.
@@ -52,11 +52,11 @@ func (a *idAllocator) claim() (int, error) {
 	defer a.mu.Unlock()
 	for range idRanges {
 		a.next = (a.next + 1) % idRanges
-		if a.used[a.next] {
+		if a.used[a.next] > 0 {
 			continue
 		}
 		if err := a.lock(a.next, unix.F_WRLCK); err == nil {
-			a.used[a.next] = true
+			a.used[a.next] = 1
 			return firstID + a.next*IDs, nil
 		} else if !errors.Is(err, unix.EAGAIN) {
 			return 0, fmt.Errorf("claim ids: %w", err)
@@ -65,10 +65,20 @@ func (a *idAllocator) claim() (int, error) {
 	return 0, fmt.Errorf("all %d id ranges of this machine are taken: %w", idRanges, unix.ENOSPC)
 }
 
+// share adds a user to a claimed range. Each must release it.
+func (a *idAllocator) share(first int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.used[(first-firstID)/IDs]++
+}
+
 func (a *idAllocator) release(first int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	i := (first - firstID) / IDs
+	if a.used[i]--; a.used[i] > 0 {
+		return
+	}
 	delete(a.used, i)
 	_ = a.lock(i, unix.F_UNLCK) // if it stays locked, it is still ours to reuse
 }

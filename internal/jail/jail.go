@@ -50,6 +50,8 @@ type Options struct {
 	// Root is a detached mount whose ids are the jail's own, from zero.
 	// Start idmaps and attaches it; the caller closes the descriptor.
 	Root int
+	// Owner, if set, supplies the jail's ids, and Root has been mapped to them already.
+	Owner *Owner
 	// Offsets are added to the host's clocks, for all processes but init.
 	Offsets Clocks
 
@@ -64,6 +66,7 @@ type Options struct {
 // It is safe for concurrent use.
 type Jail struct {
 	factory *Factory
+	ids     *idAllocator
 	firstID int
 	group   *Cgroup
 	control *control
@@ -81,7 +84,7 @@ type Jail struct {
 
 // Start returns a jail in which only init runs.
 func (f *Factory) Start(ctx context.Context, opts Options) (*Jail, error) {
-	j, err := f.take(ctx)
+	j, err := f.takeFor(ctx, opts.Owner)
 	if err != nil {
 		return nil, err
 	}
@@ -118,18 +121,12 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	users, err := unix.Open(j.proc("ns/user"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return fmt.Errorf("open user namespace: %w", err)
-	}
-	defer closeAll(users)
-	attr := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_IDMAP | unix.MOUNT_ATTR_NODEV, Userns_fd: uint64(users), Propagation: unix.MS_PRIVATE}
-	if err := unix.MountSetattr(opts.Root, "", unix.AT_EMPTY_PATH, &attr); err != nil {
-		return fmt.Errorf("idmap the disk: %w", err)
+	if err := j.mapRoot(opts.Root, opts.Owner != nil); err != nil {
+		return err
 	}
 	t := j.factory.newTable()
 	t.enterDisk(t.pass(opts.Root))
-	_, err = j.run(ctx, t, nil)
+	_, err := j.run(ctx, t, nil)
 	return err
 }
 
@@ -197,7 +194,7 @@ func (j *Jail) Close() {
 			slog.Error("cannot free a jail", "init", j.pid, "err", err)
 			return
 		}
-		j.factory.ids.release(j.firstID)
+		j.ids.release(j.firstID)
 	})
 }
 

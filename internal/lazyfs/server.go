@@ -93,6 +93,7 @@ func (fs *filesystem) connect(device *os.File) error {
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,
 		EnableAcl:                fs.volume == xattrVolume,
+		IDMappedMount:            true,
 		DisableSplice:            true,
 		// Overlayfs finds the original of a copied file by its node id, even after the kernel has dropped it.
 		ExtraCapabilities:    fuse.CAP_EXPORT_SUPPORT,

@@ -159,7 +159,7 @@ func (s *Sandbox) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResp
 			return err
 		}
 		defer closeAll(fd)
-		if res.Info, err = describeFile(fd, ""); err == nil {
+		if res.Info, err = root.describeFile(fd, ""); err == nil {
 			res.Info.Name = path.Base(name)
 		}
 		return err
@@ -167,14 +167,14 @@ func (s *Sandbox) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResp
 }
 
 // describeFile describes an entry of the directory fd, or fd itself if name is empty.
-func describeFile(fd int, name string) (*api.FileInfo, error) {
+func (root rootFS) describeFile(fd int, name string) (*api.FileInfo, error) {
 	var st unix.Stat_t
 	if err := unix.Fstatat(fd, name, &st, unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH); err != nil {
 		return nil, err
 	}
 	// Protobuf strings must be UTF-8, and file names need not be.
 	info := &api.FileInfo{
-		Name: strings.ToValidUTF8(name, "\uFFFD"), Mode: st.Mode, Size: uint64(st.Size), Uid: st.Uid, Gid: st.Gid,
+		Name: strings.ToValidUTF8(name, "\uFFFD"), Mode: st.Mode, Size: uint64(st.Size), Uid: st.Uid - root.firstID, Gid: st.Gid - root.firstID,
 		Modified: timestamppb.New(time.Unix(st.Mtim.Unix())),
 	}
 	if st.Mode&unix.S_IFMT == unix.S_IFREG {
@@ -208,7 +208,7 @@ func (s *Sandbox) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListD
 		}
 		slices.Sort(names)
 		for _, name := range names {
-			if info, err := describeFile(fd, name); err == nil {
+			if info, err := root.describeFile(fd, name); err == nil {
 				res.Entries = append(res.Entries, info)
 			} else if !errors.Is(err, unix.ENOENT) {
 				return err

@@ -22,10 +22,20 @@ const maxDepth = 256
 // the sandbox's own, and nothing is mounted on it, so /proc and /dev are out of
 // reach. Programs may change it under us at any moment. Every path is therefore
 // resolved by the kernel, confined to the root, and then used by descriptor.
-type rootFS int
+type rootFS struct {
+	fd int
+	// firstID is what the sandbox's root is called on it: zero, unless it has an owner.
+	firstID uint32
+}
 
 // files needs the gate.
-func (s *Sandbox) files() rootFS { return rootFS(s.root.Fd()) }
+func (s *Sandbox) files() rootFS {
+	root := rootFS{fd: int(s.root.Fd())}
+	if s.owner != nil {
+		root.firstID = uint32(s.owner.FirstID())
+	}
+	return root
+}
 
 func (root rootFS) open(name string, flags int, mode uint32) (int, error) {
 	how := unix.OpenHow{
@@ -34,7 +44,7 @@ func (root rootFS) open(name string, flags int, mode uint32) (int, error) {
 	}
 	// A rename or mount anywhere on the machine spoils a lookup that passes "..".
 	for tries := 0; ; tries++ {
-		fd, err := unix.Openat2(int(root), name, &how)
+		fd, err := unix.Openat2(root.fd, name, &how)
 		if tries == 1000 || !isAny(err, unix.EAGAIN, unix.EINTR) {
 			return fd, err
 		}
@@ -108,7 +118,7 @@ func (root rootFS) makeDirs(name string, owner user, mode uint32) error {
 			return err
 		}
 		defer closeAll(made)
-		return own(made, owner, mode)
+		return root.own(made, owner, mode)
 	})
 	if isAny(err, unix.EEXIST, unix.EINVAL) { // made meanwhile, or named by "." or ".."
 		if dir, err = root.open(name, unix.O_PATH|unix.O_DIRECTORY, 0); err == nil {
@@ -118,8 +128,8 @@ func (root rootFS) makeDirs(name string, owner user, mode uint32) error {
 	return err
 }
 
-func own(fd int, owner user, mode uint32) error {
-	if err := unix.Fchown(fd, int(owner.uid), int(owner.gid)); err != nil {
+func (root rootFS) own(fd int, owner user, mode uint32) error {
+	if err := unix.Fchown(fd, int(root.firstID+owner.uid), int(root.firstID+owner.gid)); err != nil {
 		return err
 	}
 	return unix.Fchmod(fd, mode)
@@ -141,7 +151,7 @@ func (root rootFS) create(name string, flags int, owner user) (*os.File, error) 
 	} else if err != nil {
 		return nil, err
 	}
-	if err := own(fd, owner, 0o644); err != nil {
+	if err := root.own(fd, owner, 0o644); err != nil {
 		closeAll(fd)
 		return nil, err
 	}

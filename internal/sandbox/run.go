@@ -38,7 +38,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, waking bool)
 	}
 	defer closeFile(root)
 	j, err := s.rt.jails.Start(ctx, jail.Options{
-		Root: int(root.Fd()), Offsets: s.offsets, OnExit: s.commands.exited,
+		Root: int(root.Fd()), Owner: s.owner, Offsets: s.offsets, OnExit: s.commands.exited,
 		MemoryBytes: s.limits.MemoryMb << 20, Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
 	if err != nil {

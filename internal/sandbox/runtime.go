@@ -58,7 +58,9 @@ type Runtime struct {
 	cfg   Config
 	jails *jail.Factory
 	disks *disk.Pool
-	stop  context.CancelFunc
+	// mapsLayers is set on a kernel that cannot idmap an overlay.
+	mapsLayers bool
+	stop       context.CancelFunc
 	// work counts background loops, and sandboxes until they are freed.
 	work sync.WaitGroup
 
@@ -84,6 +86,9 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	disks.Prepare(diskBytes(withDefaults(nil)))
 	background, stop := context.WithCancel(context.Background())
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
+	if rt.mapsLayers, err = rt.mustMapLayers(ctx); err != nil {
+		return nil, errors.Join(err, rt.Close())
+	}
 	rt.work.Go(func() { rt.watchFailures(background) })
 	rt.work.Go(func() { rt.guardCeiling(background) })
 	return rt, nil

@@ -54,6 +54,7 @@ type Sandbox struct {
 
 	// These change only under the whole gate.
 	disk  *disk.Disk
+	owner *jail.Owner    // nil unless the runtime maps layers
 	root  *os.File       // a mount of it for file calls
 	image *process.Image // what to wake from; its packs are held
 	// hotMemory is the addresses that its processes read first after a start.
@@ -109,7 +110,7 @@ func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) 
 }
 
 func (s *Sandbox) boot(ctx context.Context, manifest *snapshot.Manifest, state *State) error {
-	d, err := s.rt.disks.Attach(ctx, manifest.Files, diskBytes(s.limits))
+	d, err := s.attach(ctx, manifest.Files)
 	if err != nil {
 		return err
 	}
@@ -328,6 +329,9 @@ func (s *Sandbox) free() {
 		if err := d.Close(); err != nil {
 			slog.Error("cannot free a sandbox's disk", "err", err)
 		}
+	}
+	if s.owner != nil {
+		s.owner.Close()
 	}
 	s.rt.cfg.Scratch.Release(slices.Concat(s.origin, imagePacks(s.image)))
 	s.image = nil

@@ -54,18 +54,37 @@ func Factory(t testing.TB, notify func(listener int)) *jail.Factory {
 }
 
 // A Disk is an overlay on this machine's root. Jails that share one see the same files.
-type Disk struct{ mount int }
+type Disk struct {
+	t     testing.TB
+	mount int
+	owner *jail.Owner // only on a kernel that cannot idmap an overlay
+}
 
 // NewDisk returns a disk that is dropped when the test ends.
 func NewDisk(t testing.TB) *Disk {
 	t.Helper()
+	return &Disk{t: t, mount: overlay(t, nil)}
+}
+
+// overlay idmaps its layers by users, unless that is nil.
+func overlay(t testing.TB, users *os.File) int {
+	t.Helper()
+	lower, err := unix.OpenTree(unix.AT_FDCWD, "/", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	check(t, err)
+	defer unix.Close(lower)
 	upper := mount(t, "tmpfs", nil)
 	defer unix.Close(upper)
 	check(t, errors.Join(unix.Mkdirat(upper, "upper", 0o755), unix.Mkdirat(upper, "work", 0o755)))
+	if users != nil {
+		attr := &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_IDMAP, Userns_fd: uint64(users.Fd())}
+		check(t, errors.Join(unix.MountSetattr(lower, "", unix.AT_EMPTY_PATH, attr), unix.MountSetattr(upper, "", unix.AT_EMPTY_PATH, attr)))
+	}
 	dir := "/proc/self/fd/" + strconv.Itoa(upper)
-	d := &Disk{mount(t, "overlay", [][2]string{{"lowerdir", "/"}, {"upperdir", dir + "/upper"}, {"workdir", dir + "/work"}, {"xino", "on"}})}
-	t.Cleanup(func() { check(t, unix.Close(d.mount)) })
-	return d
+	fd := mount(t, "overlay", [][2]string{
+		{"lowerdir", "/proc/self/fd/" + strconv.Itoa(lower)}, {"upperdir", dir + "/upper"}, {"workdir", dir + "/work"}, {"xino", "on"},
+	})
+	t.Cleanup(func() { check(t, unix.Close(fd)) })
+	return fd
 }
 
 func mount(t testing.TB, kind string, options [][2]string) int {
@@ -103,7 +122,7 @@ func StartOn(t testing.TB, f *jail.Factory, d *Disk, opts jail.Options) *Jail {
 	check(t, err)
 	defer unix.Close(root)
 	j := &Jail{exits: map[int]chan unix.WaitStatus{}}
-	opts.Root = root
+	opts.Root, opts.Owner = root, d.owner
 	opts.OnExit = func(pid int, status unix.WaitStatus) {
 		select {
 		case j.exit(pid) <- status:
@@ -111,6 +130,14 @@ func StartOn(t testing.TB, f *jail.Factory, d *Disk, opts jail.Options) *Jail {
 		}
 	}
 	j.Jail, err = f.Start(t.Context(), opts)
+	if errors.Is(err, jail.ErrCannotMap) {
+		owner, users, err := f.NewOwner(t.Context())
+		check(t, err)
+		defer users.Close()
+		d.t.Cleanup(owner.Close)
+		d.mount, d.owner = overlay(d.t, users), owner
+		return StartOn(t, f, d, opts)
+	}
 	check(t, err)
 	t.Cleanup(j.Close)
 	return j

@@ -1,0 +1,51 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/forkyard/forkyard/internal/disk"
+	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/snapshot"
+)
+
+// mapLayersVariable makes a newer kernel behave as an older one, for tests.
+const mapLayersVariable = "FORKYARD_MAP_LAYERS"
+
+// mustMapLayers starts an empty jail, to see whether the kernel can idmap its disk.
+func (rt *Runtime) mustMapLayers(ctx context.Context) (bool, error) {
+	if os.Getenv(mapLayersVariable) != "" {
+		return true, nil
+	}
+	d, err := rt.disks.Attach(ctx, snapshot.Tree{}, diskBytes(withDefaults(nil)))
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = d.Close() }() // nothing was written to it
+	root, err := d.Mount()
+	if err != nil {
+		return false, err
+	}
+	defer closeFile(root)
+	j, err := rt.jails.Start(ctx, jail.Options{Root: int(root.Fd())})
+	if errors.Is(err, jail.ErrCannotMap) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	j.Close()
+	return false, nil
+}
+
+// attach makes the sandbox's disk. The caller holds the whole gate.
+func (s *Sandbox) attach(ctx context.Context, tree snapshot.Tree) (_ *disk.Disk, err error) {
+	var users *os.File
+	if s.rt.mapsLayers {
+		if s.owner, users, err = s.rt.jails.NewOwner(ctx); err != nil {
+			return nil, err
+		}
+		defer closeFile(users)
+	}
+	return s.rt.disks.AttachMapped(ctx, tree, diskBytes(s.limits), users)
+}
