@@ -114,7 +114,7 @@ func (r *run) owns(n int) bool { return n%r.Shards == r.Shard }
 func (r *run) survey(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
-	status, err := r.yard.Status(ctx, true)
+	status, err := r.yard.Status(ctx, false)
 	if err != nil {
 		return fmt.Errorf("cannot reach the cluster: %w", err)
 	}

@@ -283,3 +283,21 @@ func TestSmoke(t *testing.T) {
 	t.Logf("%s", out)
 	check(t, err)
 }
+
+// Kernels before 7 cannot idmap an overlay. The variable makes any kernel take their way.
+func TestOwnersWithMappedLayers(t *testing.T) {
+	t.Setenv("FORKYARD_MAP_LAYERS", "1")
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB")
+	ctx := t.Context()
+	box := counting(t, c)
+	check(t, box.Write(ctx, "/dir/written", nil))
+	sh(t, box, "echo >>/etc/passwd; rm /etc/hosts; su user -c 'touch /tmp/theirs'; chown 5:6 /etc/group")
+	check(t, box.Park(ctx))
+	child := must(must(box.Snapshot(ctx))(t).Fork(ctx, 1))(t)[0]
+	for _, box := range []*client.Sandbox{box, child} {
+		wantOutput(t, box, ask("count()")+"stat -c %u:%g /dir /dir/written /etc/passwd /tmp/theirs /etc/group", "1\n0:0\n0:0\n0:0\n1000:1000\n5:6")
+		if info := must(box.Stat(ctx, "/etc/group"))(t); info.Uid != 5 || info.Gid != 6 {
+			t.Errorf("the API shows the owner %d:%d", info.Uid, info.Gid)
+		}
+	}
+}
