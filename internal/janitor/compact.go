@@ -150,6 +150,10 @@ func (c *compaction) step(ctx context.Context, w window) error {
 	moved := func(id pack.ID) bool { return p.move[id] }
 	moving := slices.DeleteFunc(touching(records, moved), func(r ledger.Record) bool { return c.stale[r] })
 
+	// The newest of each kind go first, so that a chain's tip comes to lie together.
+	slices.Reverse(moving)
+	slices.SortStableFunc(moving, func(a, b ledger.Record) int { return cmp.Compare(kind(a), kind(b)) })
+
 	// One Rewriter keeps relatives sharing. Images get packs of their own, so
 	// that nothing else stays behind with them.
 	sink := new(uploads)

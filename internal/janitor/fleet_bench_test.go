@@ -135,7 +135,9 @@ func (f *paperFleet) phase(name string, do func()) {
 	do()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	fmt.Printf("simulated: %-52s %8.3f s; slowest renewal %.3f s\n", name, time.Since(began).Seconds(), slices.Max(append(f.renewals, 0)).Seconds())
+	took := slices.Sorted(slices.Values(append(f.renewals, 0)))
+	fmt.Printf("simulated: %-52s %8.3f s; renewals: median %.3f s, p99 %.3f s, slowest %.3f s\n", name, time.Since(began).Seconds(),
+		took[len(took)/2].Seconds(), took[len(took)*99/100].Seconds(), took[len(took)-1].Seconds())
 	f.renewals = nil
 }
 

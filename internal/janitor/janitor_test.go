@@ -23,7 +23,7 @@ import (
 // yard is a janitor that is not running, a host's incarnation and an image.
 type yard struct {
 	*Janitor
-	t     *testing.T
+	t     testing.TB
 	ctx   context.Context
 	host  *ledger.Incarnation
 	image *ledger.Image
@@ -35,13 +35,13 @@ func realEtcd(t *testing.T) kv.Store {
 	return must(kv.Dial(server.Endpoints(), nil))
 }
 
-func newJanitor(t *testing.T, etcd kv.Store, store blob.Store) *Janitor {
+func newJanitor(t testing.TB, etcd kv.Store, store blob.Store) *Janitor {
 	l := must(ledger.OpenStore(t.Context(), etcd))
 	t.Cleanup(func() { l.Close() })
 	return must(New(Config{Ledger: l, Store: store, Hosts: func(string) apiconnect.HostClient { return mute{} }}))
 }
 
-func newYard(t *testing.T, etcd kv.Store, store blob.Store) *yard {
+func newYard(t testing.TB, etcd kv.Store, store blob.Store) *yard {
 	y := &yard{Janitor: newJanitor(t, etcd, store), t: t, ctx: t.Context(), image: &ledger.Image{Name: "base"}}
 	check(t, y.renew(y.ctx))
 	y.host = must(y.ledger.Register(y.ctx, ledger.Member{Role: ledger.Host}))

@@ -12,11 +12,15 @@ import (
 
 const (
 	// Packs are rewritten, the most wasteful first, until waste is down to this
-	// share of what is live; and any pack that is mostly waste.
-	tolerableWaste = 0.1
+	// share of what is live; those that are mostly waste, until it is negligible.
+	tolerableWaste  = 0.1
+	negligibleWaste = 0.02
 	// A root is scattered if it reaches this many packs smaller than smallPack.
 	scatteredPacks = 32
 	smallPack      = 1 << 20
+	// Gathering frees nothing, and rewrites every node above what it moves. It is
+	// done if those take at most this much, or tolerableWaste of what is live.
+	gatherNodeBytes = 32 << 20
 )
 
 // A window is the packs that one step of compaction looks at, oldest first. It
@@ -62,23 +66,39 @@ func makePlan(w window, s *survey, records []ledger.Record) plan {
 
 	p := plan{move: map[pack.ID]bool{}, kept: first}
 	for _, id := range candidates {
-		if share(id) <= 0.5 && float64(wasted) <= tolerableWaste*float64(live) {
+		if left := float64(wasted) / float64(max(live, 1)); left <= negligibleWaste || left <= tolerableWaste && share(id) <= 0.5 {
 			break
 		}
 		p.move[id], wasted = true, wasted-waste[id]
 	}
-	// Small packs are worth gathering even while pinned: a deep chain's forks
-	// resume from them, and its tip is pinned for as long as it runs.
+	if small, nodeBytes := scattered(w, s, records); float64(nodeBytes) <= max(gatherNodeBytes, tolerableWaste*float64(live)) {
+		maps.Copy(p.move, small)
+	}
+	maps.DeleteFunc(p.kept, func(_ chunk.Hash, at pack.Location) bool { return p.move[at.Pack] })
+	return p
+}
+
+// scattered returns the small packs of scattered roots, and the size of the live
+// nodes in them. Pinned packs count too: a deep chain's forks resume from them,
+// and its tip is pinned for as long as it runs.
+func scattered(w window, s *survey, records []ledger.Record) (packs map[pack.ID]bool, nodeBytes int64) {
+	packs = map[pack.ID]bool{}
 	for _, r := range records {
 		small := slices.DeleteFunc(slices.Clone(ledger.RootOf(r).Packs), func(id pack.ID) bool {
 			return !w.movable[id] || w.sizes[id].Size >= smallPack
 		})
 		if len(small) >= scatteredPacks {
 			for _, id := range small {
-				p.move[id] = true
+				packs[id] = true
 			}
 		}
 	}
-	maps.DeleteFunc(p.kept, func(_ chunk.Hash, at pack.Location) bool { return p.move[at.Pack] })
-	return p
+	for id := range packs {
+		for _, ref := range s.chunks[id] {
+			if ref.Hash.IsNode() {
+				nodeBytes += int64(ref.Length)
+			}
+		}
+	}
+	return packs, nodeBytes
 }

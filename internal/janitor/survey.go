@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/snapshot"
@@ -18,9 +16,10 @@ type survey struct {
 	// wanted says in which packs to note chunks.
 	wanted func(pack.ID) bool
 
-	mu sync.RWMutex
-	// walked has the nodes below which everything has been noted.
-	walked map[pack.Location]bool
+	// walked has the pack.Location of each node below which everything has been noted.
+	walked sync.Map
+
+	mu sync.Mutex
 	// chunks has each pack's chunks by offset.
 	chunks map[pack.ID]map[uint32]pack.Ref
 	// failed has the records that could not be read. None of their chunks is noted.
@@ -31,7 +30,7 @@ type survey struct {
 func (j *Janitor) takeSurvey(ctx context.Context, reader snapshot.Reader, records []ledger.Record, wanted func(pack.ID) bool) (*survey, error) {
 	s := &survey{
 		reader: reader, wanted: wanted,
-		walked: map[pack.Location]bool{}, chunks: map[pack.ID]map[uint32]pack.Ref{}, failed: map[ledger.Record]error{},
+		chunks: map[pack.ID]map[uint32]pack.Ref{}, failed: map[ledger.Record]error{},
 	}
 	return s, j.byKind(ctx, records, func(i int) { s.walk(ctx, records[i]) })
 }
@@ -48,18 +47,26 @@ func kind(r ledger.Record) int {
 	}
 }
 
-// byKind calls do for several records at once, but finishes each kind before the
-// next, whose records can then skip what they share with it.
+// byKind calls do for every record, in an order that lets each skip what it shares
+// with those before it: one kind after another, the first of each alone, and then
+// a run of neighbours for each worker.
 func (j *Janitor) byKind(ctx context.Context, records []ledger.Record, do func(i int)) error {
-	var group errgroup.Group
-	group.SetLimit(j.parallelRoots)
-	for i := 0; i < len(records) && ctx.Err() == nil; i++ {
-		if i > 0 && kind(records[i]) != kind(records[i-1]) {
-			_ = group.Wait()
+	for from, to := 0, 0; from < len(records) && ctx.Err() == nil; from = to {
+		for to < len(records) && kind(records[to]) == kind(records[from]) {
+			to++
 		}
-		group.Go(func() error { do(i); return nil })
+		do(from)
+		var workers sync.WaitGroup
+		rest := to - from - 1
+		for w := range j.parallelRoots {
+			workers.Go(func() {
+				for i := rest * w / j.parallelRoots; i < rest*(w+1)/j.parallelRoots && ctx.Err() == nil; i++ {
+					do(from + 1 + i)
+				}
+			})
+		}
+		workers.Wait()
 	}
-	_ = group.Wait()
 	return ctx.Err()
 }
 
@@ -68,12 +75,16 @@ func (j *Janitor) byKind(ctx context.Context, records []ledger.Record, do func(i
 func (s *survey) walk(ctx context.Context, r ledger.Record) {
 	found := map[pack.Location]pack.Ref{}
 	err := snapshot.Walk(ctx, s.reader, *ledger.RootOf(r), func(ref pack.Ref, isLeaf bool) (bool, error) {
-		if _, again := found[ref.Location]; again || isLeaf && !s.wanted(ref.Pack) {
+		if isLeaf {
+			if s.wanted(ref.Pack) {
+				found[ref.Location] = ref
+			}
 			return false, nil
 		}
-		s.mu.RLock()
-		defer s.mu.RUnlock()
-		if s.walked[ref.Location] {
+		if _, again := found[ref.Location]; again {
+			return false, nil
+		}
+		if _, walked := s.walked.Load(ref.Location); walked {
 			return false, nil
 		}
 		found[ref.Location] = ref
@@ -87,7 +98,7 @@ func (s *survey) walk(ctx context.Context, r ledger.Record) {
 	}
 	for _, ref := range found {
 		if ref.Hash.IsNode() {
-			s.walked[ref.Location] = true
+			s.walked.Store(ref.Location, nil)
 		}
 		if s.wanted(ref.Pack) {
 			if s.chunks[ref.Pack] == nil {
