@@ -328,7 +328,7 @@ func (f *Factory) Close() error {
 		_, _ = unix.Wait4(f.zygotePID, nil, 0, nil) // only to reap it
 	}
 	if f.ids != nil {
-		_ = f.ids.locks.Close() // never written
+		f.ids.close()
 	}
 	return nil
 }

@@ -83,6 +83,13 @@ func (a *idAllocator) release(first int) {
 	_ = a.lock(i, unix.F_UNLCK) // if it stays locked, it is still ours to reuse
 }
 
+// close gives up every range.
+func (a *idAllocator) close() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	_ = a.locks.Close() // never written
+}
+
 func (a *idAllocator) lock(i int, kind int16) error {
 	return unix.FcntlFlock(a.locks.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: int64(i), Len: 1})
 }

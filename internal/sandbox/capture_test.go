@@ -123,7 +123,8 @@ var captureTests = map[string]func(*testing.T, *yard){
 	},
 	"TerminalSurvives": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
-		b.inFlight(&api.ExecRequest{Target: key("k"), Script: "echo ready; read x; stty size; sleep 1000", Pty: &api.Window{Rows: 5, Cols: 6}})
+		// A builtin prints the size: bash ignores a control-C that comes while a child is exiting by itself.
+		b.inFlight(&api.ExecRequest{Target: key("k"), Script: "echo ready; read x; size=$(stty size); echo $size; exec sleep 1000", Pty: &api.Window{Rows: 5, Cols: 6}})
 		check(t, b.Park(t.Context()))
 		b = y.start(t, b.snapshot(), Options{Child: true})
 		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("hi\n")}))
