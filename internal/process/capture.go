@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/pack"
@@ -14,7 +15,6 @@ import (
 	"github.com/forkyard/forkyard/internal/process/state"
 	"github.com/forkyard/forkyard/internal/snapshot"
 	"github.com/forkyard/forkyard/internal/tracee"
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -115,9 +115,7 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 	if err := c.refuseSharing(); err != nil {
 		return nil, err
 	}
-	if err := c.saveLastPID(); err != nil {
-		return nil, err
-	}
+	smaps := c.startSmaps()
 	live := fds.Sandbox{InitPID: s.init, External: c.options.External}
 	s.mu.Lock()
 	live.Previous = s.lastFiles
@@ -151,13 +149,18 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 		if p.threads == nil {
 			continue
 		}
-		if spaces[p], err = c.saveProcess(p, saved[p]); err != nil {
+		if spaces[p], err = c.saveProcess(p, smaps[p], saved[p]); err != nil {
 			return nil, fmt.Errorf("process %d: %w", saved[p].Pid, err)
 		}
 		if saved[p].LeaderExited {
 			if err := addDeadLeader(p, saved[p]); err != nil {
 				return nil, err
 			}
+		}
+	}
+	if c.state.LastPid == 0 {
+		if err := c.askInitForLastPID(); err != nil {
+			return nil, err
 		}
 	}
 	if c.state.Files, blobs, err = c.files.Finish(); err != nil {
@@ -205,36 +208,24 @@ func (c *capture) refuseSharing() error {
 	return nil
 }
 
-// lastPIDFile shows, to whoever reads it, the pid last given out in their own namespace.
-const lastPIDFile = "/proc/sys/kernel/ns_last_pid"
-
-// saveLastPID asks init, so that pids are not reused early even in a sandbox that has no processes now.
-func (c *capture) saveLastPID() error {
-	ctx, cancel := context.WithTimeout(c.ctx, freezeTimeout)
-	defer cancel()
-	init, err := c.tracer.Seize(ctx, c.sandbox.init)
-	if err != nil {
-		return fmt.Errorf("init: %w", err)
+// startSmaps reads the mappings of every process in the background, as that walks all their page tables.
+func (c *capture) startSmaps() map[*frozenProcess]func() ([]tracee.Mapping, error) {
+	const readers = 3
+	results := map[*frozenProcess]func() ([]tracee.Mapping, error){}
+	queue := make(chan func() ([]tracee.Mapping, error), len(c.processes))
+	defer close(queue)
+	for _, p := range c.processes {
+		results[p] = sync.OnceValues(func() ([]tracee.Mapping, error) { return tracee.ReadSmaps(p.pid) })
+		queue <- results[p]
 	}
-	defer func() { _ = init.Detach() }()
-	maps, err := tracee.ReadMaps(init.TID)
-	if err != nil {
-		return err
+	for range min(readers, len(queue)) {
+		go func() {
+			for read := range queue {
+				_, _ = read()
+			}
+		}()
 	}
-	scratch, err := tracee.Install(init, maps)
-	if err != nil {
-		return fmt.Errorf("init: %w", err)
-	}
-	var b tracee.Batch
-	text := b.Out(16)
-	fd := b.Call(unix.SYS_OPEN, lastPIDFile, unix.O_RDONLY|unix.O_NONBLOCK).Label(lastPIDFile)
-	b.Call(unix.SYS_READ, fd, text, 15).MayFail()
-	b.Call(unix.SYS_CLOSE, fd)
-	if err := errors.Join(scratch.Run(init, &b), scratch.Remove(init)); err != nil {
-		return fmt.Errorf("init: %w", err)
-	}
-	_, err = fmt.Sscan(unix.ByteSliceToString(text.Bytes()), &c.state.LastPid)
-	return err
+	return results
 }
 
 // A question is a Batch that reads state, and what to do with the answers.
@@ -258,12 +249,12 @@ func (q *question) ask(t *thread, scratch *tracee.Scratch) error {
 }
 
 // saveProcess saves all of a live process but its descriptors and the contents of its memory.
-func (c *capture) saveProcess(p *frozenProcess, out *state.Process) (space *addressSpace, err error) {
+func (c *capture) saveProcess(p *frozenProcess, smaps func() ([]tracee.Mapping, error), out *state.Process) (space *addressSpace, err error) {
 	if err := c.ctx.Err(); err != nil {
 		return nil, err
 	}
 	leader := p.threads[0]
-	maps, err := tracee.ReadSmaps(p.pid)
+	maps, err := smaps()
 	if err != nil {
 		return nil, err
 	}
@@ -288,23 +279,26 @@ func (c *capture) saveProcess(p *frozenProcess, out *state.Process) (space *addr
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, scratch.Remove(leader.Thread)) }()
-	for i, t := range p.threads {
-		var q question
-		c.askThread(&q, t, out.Threads[i])
-		if i == 0 {
-			askActions(&q, out)
-			askLandmarks(&q, p.pid, out.Memory)
-			c.askAttributes(&q, t, scratch, out)
-			c.askStops(&q, out)
-		}
-		if err := q.ask(t, scratch); err != nil {
-			return nil, err
-		}
-	}
 	if c.options.RunsOn {
 		if err := space.startTracking(leader.Thread, scratch); err != nil {
 			return nil, err
 		}
 	}
-	return space, c.saveTimersAndSignals(p, scratch, out)
+	for i, t := range p.threads[1:] {
+		q := new(question)
+		c.askThread(q, t, out.Threads[1+i])
+		if err := q.ask(t, scratch); err != nil {
+			return nil, err
+		}
+	}
+	q := new(question)
+	c.askThread(q, leader, out.Threads[0])
+	askActions(q, out)
+	askLandmarks(q, p.pid, out.Memory)
+	c.askAttributes(q, leader, scratch, out)
+	c.askStops(q, out)
+	if c.state.LastPid == 0 {
+		c.askLastPID(q)
+	}
+	return space, c.saveTimersAndSignals(q, p, scratch, out)
 }

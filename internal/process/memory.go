@@ -184,8 +184,9 @@ func (r *restorer) copyIn(pid int, blob snapshot.Blob, where pages) error {
 	group.SetLimit(8) // on a cold host each part waits for the store, and for the pages that it overwrites
 	for _, part := range where.batches(256<<10, 16) {
 		group.Go(func() error {
-			data, free := borrowBuffer(int64(part.bytes()))
+			data, free := borrowBuffer(bufferSize)
 			defer free()
+			data = data[:part.bytes()]
 			rest := data
 			for _, run := range part {
 				if _, err := blob.ReadAt(ctx, r.options.Reader, rest[:run.Size()], int64(run.Start)); err != nil {

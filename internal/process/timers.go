@@ -23,18 +23,17 @@ var intervalClocks = [...]int32{
 }
 
 // saveTimersAndSignals saves both as of one moment. Timers run on while a process is frozen, and one that expired
-// between the two readings would fire twice.
-func (c *capture) saveTimersAndSignals(p *frozenProcess, scratch *tracee.Scratch, out *state.Process) error {
+// between the two readings would fire twice. It asks q of the leader on the way.
+func (c *capture) saveTimersAndSignals(q *question, p *frozenProcess, scratch *tracee.Scratch, out *state.Process) error {
 	timers, err := listTimers(p)
 	if err != nil {
 		return err
 	}
 	for again := 3; again > 0; again-- {
 		began := time.Now()
-		var q question
 		soonest := Never
 		for _, timer := range timers {
-			c.askTimer(&q, timer, &soonest)
+			c.askTimer(q, timer, &soonest)
 		}
 		if err := q.ask(p.threads[0], scratch); err != nil {
 			return err
@@ -50,6 +49,7 @@ func (c *capture) saveTimersAndSignals(p *frozenProcess, scratch *tracee.Scratch
 		if soonest > time.Since(began) {
 			break
 		}
+		q = new(question)
 	}
 	out.Timers = slices.DeleteFunc(timers, func(t *state.Timer) bool { return !t.Posix && t.DeadlineNs == 0 })
 	return nil

@@ -1,6 +1,9 @@
 package process
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/forkyard/forkyard/internal/process/state"
@@ -68,4 +71,41 @@ func (c *capture) askStops(q *question, parent *state.Process) {
 			})
 		}
 	}
+}
+
+// lastPIDFile shows, to whoever reads it, the pid last given out in their own namespace.
+const lastPIDFile = "/proc/sys/kernel/ns_last_pid"
+
+// askLastPID leaves the answer zero if the process cannot reach the file.
+func (c *capture) askLastPID(q *question) {
+	text := q.Out(16)
+	fd := q.Call(unix.SYS_OPEN, lastPIDFile, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOCTTY).MayFail()
+	q.Call(unix.SYS_READ, fd, text, 15).MayFail()
+	q.Call(unix.SYS_CLOSE, fd).MayFail()
+	q.then(func() error {
+		_, _ = fmt.Sscan(unix.ByteSliceToString(text.Bytes()), &c.state.LastPid)
+		return nil
+	})
+}
+
+// askInitForLastPID keeps pids from being reused early even in a sandbox that has no processes now.
+func (c *capture) askInitForLastPID() error {
+	ctx, cancel := context.WithTimeout(c.ctx, freezeTimeout)
+	defer cancel()
+	init, err := c.tracer.Seize(ctx, c.sandbox.init)
+	if err != nil {
+		return fmt.Errorf("init: %w", err)
+	}
+	defer func() { _ = init.Detach() }()
+	maps, err := tracee.ReadMaps(init.TID)
+	if err != nil {
+		return err
+	}
+	scratch, err := tracee.Install(init, maps)
+	if err != nil {
+		return fmt.Errorf("init: %w", err)
+	}
+	var q question
+	c.askLastPID(&q)
+	return errors.Join(q.ask(&thread{Thread: init}, scratch), scratch.Remove(init))
 }
