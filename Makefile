@@ -18,7 +18,7 @@ RUN_PACKAGES := mmdebstrap debian-archive-keyring e2fsprogs
 TEST_PACKAGES := $(RUN_PACKAGES) gcc libc6-dev git python3 python3-venv postgresql redis-tools tmux vim make nodejs openjdk-17-jdk-headless
 FAULT_PACKAGES := $(TEST_PACKAGES) nftables iproute2
 
-.PHONY: build test test-go test-python demo faults lint generate clean run-deps test-deps
+.PHONY: build test test-go test-python demo faults model lint generate clean run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -37,6 +37,11 @@ test-python: test-deps build $(VENV)/ready $(E2B_JS)/node_modules
 faults: build
 	@scripts/install.sh debian $(FAULT_PACKAGES)
 	go test -tags ceph -count=1 -p 1 -timeout 60m ./internal/blob/... ./test/faults/...
+
+model:
+	@scripts/install.sh debian spin gcc libc6-dev
+	test/model/check.sh
+	test/model/simulate.sh
 
 lint: $(VENV)/ready
 	@scripts/install.sh go $(TOOLS) $(GOLANGCI_LINT)

@@ -20,6 +20,11 @@ const (
 	// maxHush is how long hosts are spared when all go silent at once. That is
 	// more likely their way to etcd, and there is no host to fail over to.
 	maxHush = 5 * time.Minute
+	// When this many members have lately renewed after lateAfter of silence, etcd
+	// is overloaded, and the silent ones are likely just later still.
+	lateMembers = 3
+	lateAfter   = 5 * ledger.RenewInterval / 2
+	lately      = 10 * time.Second
 )
 
 // fenceDelay is how long after seeing a member dead it is safe to fence it. Its
@@ -42,7 +47,8 @@ type failover struct {
 type watched struct {
 	beat   int64
 	silent time.Duration
-	dead   time.Time
+	// dead is when it was first seen so, and late when it last renewed late.
+	dead, late time.Time
 }
 
 func newFailover(l *ledger.Ledger, members *ledger.Members) *failover {
@@ -67,7 +73,7 @@ func (f *failover) step(ctx context.Context) error {
 	for _, s := range list {
 		w := f.watched[s.ID]
 		// A member that is back under a new incarnation has no use for the old one.
-		spared := (now.Before(f.spared) || hushed && s.Role == ledger.Host) && !heard[s.Name]
+		spared := (now.Before(f.spared) || hushed && s.Role == ledger.Host) && !heard[s.Name] && w.silent < maxHush
 		switch {
 		case s.State == ledger.Dead && now.Sub(w.dead) >= fenceDelay(s.Term):
 			waitedOut = append(waitedOut, s)
@@ -90,7 +96,7 @@ func (f *failover) observe(list []ledger.Status, now time.Time) (hushed bool) {
 	f.spare(now, gap-blindGap)
 
 	watching := make(map[ledger.IncarnationID]*watched, len(list))
-	hosts, renewed := 0, false
+	hosts, late, renewed := 0, 0, false
 	for _, s := range list {
 		w := f.watched[s.ID]
 		if w == nil {
@@ -108,11 +114,20 @@ func (f *failover) observe(list []ledger.Status, now time.Time) (hushed bool) {
 			if s.Role == ledger.Host && w.beat != 0 && !renewed {
 				f.spare(now, now.Sub(f.heard)-2*ledger.RenewInterval)
 			}
+			if w.silent >= lateAfter {
+				w.late = now
+			}
 			w.beat, w.silent, renewed = s.Beat, 0, renewed || s.Role == ledger.Host
 		}
 		if s.State == ledger.Live && s.Role == ledger.Host {
 			hosts++
 		}
+		if !w.late.IsZero() && now.Sub(w.late) < lately {
+			late++
+		}
+	}
+	if late >= lateMembers {
+		f.spare(now, blindGap)
 	}
 	f.watched = watching
 	if renewed {

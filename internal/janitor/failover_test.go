@@ -27,18 +27,18 @@ func (l *link) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
 	return l.Store.Txn(ctx, txn)
 }
 
-// fleet is a running janitor and three renewing hosts, on a fake clock.
+// fleet is a running janitor and up to five renewing hosts, on a fake clock.
 type fleet struct {
 	truth *ledger.Ledger
 	links []*link // the hosts', then the janitor's
 	hosts []*ledger.Incarnation
 }
 
-func runFleet(t *testing.T, test func(*testing.T, *fleet)) {
+func runFleet(t *testing.T, hosts int, test func(*testing.T, *fleet)) {
 	synctest.Test(t, func(t *testing.T) {
 		etcd, ctx := kvtest.New(), t.Context()
-		f := &fleet{truth: must(ledger.OpenStore(ctx, etcd)), links: []*link{{Store: etcd}, {Store: etcd}, {Store: etcd}, {Store: etcd}}}
-		for i, name := range []string{"a", "b", "c"} {
+		f := &fleet{truth: must(ledger.OpenStore(ctx, etcd)), links: []*link{{Store: etcd}, {Store: etcd}, {Store: etcd}, {Store: etcd}, {Store: etcd}, {Store: etcd}}[:hosts+1]}
+		for i, name := range []string{"a", "b", "c", "d", "e"}[:hosts] {
 			l := must(ledger.OpenStore(ctx, f.links[i]))
 			inc := must(l.Register(ctx, ledger.Member{Name: name, Role: ledger.Host}))
 			f.hosts = append(f.hosts, inc)
@@ -49,7 +49,7 @@ func runFleet(t *testing.T, test func(*testing.T, *fleet)) {
 			}()
 		}
 		t.Cleanup(func() { time.Sleep(time.Minute) })
-		j := newJanitor(t, f.links[3], newBucket())
+		j := newJanitor(t, f.links[hosts], newBucket())
 		j.config.Capacity = 1 << 40
 		go j.Run(ctx)
 		time.Sleep(5300 * time.Millisecond)
@@ -76,7 +76,7 @@ func (f *fleet) until(i int, state ledger.State) time.Duration {
 }
 
 func TestDeadHostIsFencedInTime(t *testing.T) {
-	runFleet(t, func(t *testing.T, f *fleet) {
+	runFleet(t, 3, func(t *testing.T, f *fleet) {
 		must(f.truth.OpenUpload(t.Context(), f.hosts[0]))
 		f.cut(true, 0)
 		marked := f.until(0, ledger.Dead)
@@ -92,7 +92,7 @@ func TestDeadHostIsFencedInTime(t *testing.T) {
 }
 
 func TestDeathDuringAnElectionIsFencedInTime(t *testing.T) {
-	runFleet(t, func(t *testing.T, f *fleet) {
+	runFleet(t, 3, func(t *testing.T, f *fleet) {
 		f.cut(true, 0, 1, 2, 3)
 		time.Sleep(2500 * time.Millisecond)
 		f.cut(false, 1, 2, 3)
@@ -105,7 +105,7 @@ func TestDeathDuringAnElectionIsFencedInTime(t *testing.T) {
 func TestLosingEtcdLosesNoHost(t *testing.T) {
 	for name, cut := range map[string][]int{"for everybody": {0, 1, 2, 3}, "for the hosts": {0, 1, 2}} {
 		t.Run(name, func(t *testing.T) {
-			runFleet(t, func(t *testing.T, f *fleet) {
+			runFleet(t, 3, func(t *testing.T, f *fleet) {
 				f.cut(true, cut...)
 				time.Sleep(time.Minute)
 				f.cut(false, 3, 0)
@@ -118,4 +118,23 @@ func TestLosingEtcdLosesNoHost(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOverloadedEtcdLosesNoHost(t *testing.T) {
+	runFleet(t, 5, func(t *testing.T, f *fleet) {
+		// The janitor and one host get through at once, three late, and one not at all.
+		f.cut(true, 0)
+		for range 6 {
+			f.cut(true, 1, 2, 3)
+			time.Sleep(3 * time.Second)
+			f.cut(false, 1, 2, 3)
+			time.Sleep(2500 * time.Millisecond)
+		}
+		if f.state(0) != ledger.Live {
+			t.Error("the latest host was given up")
+		}
+		if took := f.until(0, ledger.Fenced); took > 30*time.Second {
+			t.Errorf("once etcd was well again, fencing took %v", took)
+		}
+	})
 }

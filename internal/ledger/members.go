@@ -208,10 +208,14 @@ func (l *Ledger) Fence(ctx context.Context, members ...Status) error {
 			return invalid("incarnation %s is %v", s.ID, s.State)
 		}
 	}
-	if err := errors.Join(l.applyEach(ctx, changes)...); err != nil || len(members) == 0 {
+	if len(members) == 0 {
+		return nil
+	}
+	// The dead can open no more, so a fenced incarnation never has an upload.
+	if err := l.closeOrphanedUploads(ctx); err != nil {
 		return err
 	}
-	return l.closeOrphanedUploads(ctx)
+	return errors.Join(l.applyEach(ctx, changes)...)
 }
 
 // GetMember returns an incarnation's status, without its load.

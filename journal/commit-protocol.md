@@ -1,0 +1,57 @@
+# Committing to etcd
+
+## Problem
+Rules 1-3 make every save one guarded transaction. Three things get in the way: a transaction that timed out may land at
+any later time; etcd takes 15,000 single records a second but 85,000 batched ([engines.md](engines.md), commit e86b9c4);
+and by default it allows 128 operations in one, where a fork has up to 32,000 children.
+
+## Knowing what became of a write
+| Option | Why not |
+|---|---|
+| Retry the compare-and-swap; on a conflict, read the record | By then compaction or a destroy may have changed it again, and "did my pause land?" has no answer. A delayed create can also land after a delete. |
+| Stamp each record with its writer | The same: the stamp goes with the record. |
+| A receipt key for each commit | Exact, but one more put for each, and all of them to clear away. |
+| **A lane key for each batch (chosen)** | One put for up to 39 commits. |
+
+Each process has up to four lane keys. A batch compares its lane's revision and puts the batch's number there, so at most
+one try ever lands, and the key says at what revision. Reading each commit's guards one revision earlier gives its exact
+outcome. So callers see success or a definite refusal unless their context ends. The price is that etcd must keep a few
+minutes of history. The first three options were argued away, not built. The planted bug "a retry is not told from its
+first try" is the first option without the read, and the simulation catches it at seed 4.
+
+## Large transactions
+etcd counts its 128 operations along a path through nested transactions, not over the whole tree. Split 40/48/40, one request
+carries 39 commits that fail separately, or one fork of about 900 children, on any etcd. A test holds these numbers to a
+real one. Larger forks write under a pending root that hides the children.
+
+Siblings share an id prefix and their labels, so the label index has one entry for a fork, not for a child. Pack lists take
+a byte a pack, and 13 for each upload. Paging through a range is quadratic, since etcd counts all of it each time (11.5 s
+for 300,000 keys by the thousand, in engines.md); ids are hashes, so scans cut the range by their first two letters.
+
+## Figures: SIMULATED hosts, real etcd, ledger and janitor
+`BenchmarkSimulatedFleet`: 1,000 hosts with their own connections, renewing every second; 1,000,000 records of 75 packs
+each; 3 etcd members. All ran on one 32-core machine **shared with other work, at a load average of 60 to 300**, once each.
+The columns differ in load as well as in code, so they do not show what the change gained.
+
+| | before the window (d6eeb89) | with it (9327968) |
+|---|---|---|
+| 2,000 forks of 16 | 1.8 s | 0.8 s |
+| the same with a time to live, ending at 1,000,000 records | 1.7 s | 1.5 s |
+| one fork of 32,000 | 2.5 s | 1.1 s |
+| list one task's children / one host's sandboxes | 42 / 17 ms | 18 / 3 ms |
+| pause 300,000 by label | 52 s | 34 s |
+| **slowest renewal meanwhile** | **16.5 s** | **8.6 s** |
+| resume them; slowest renewal | 41 s; 15.2 s | 31 s; 6.3 s |
+| destroy 32,000 by label | 3.2 s | 2.7 s |
+| read every root | 56 s | 23 s |
+| a host's death to its fence | 14.8 s | 14.3 s |
+| etcd's file; memory of a member | 1.3 GB; up to 2.7 GB | 1.3 GB; up to 2.6 GB |
+
+## A wrong guess, and what is still open
+We thought that renewals were safe because they take no lane. But they wait in etcd's log, and 1,000 hosts with four full
+lanes put 156,000 commits there. Members now keep a window of bytes in flight, 8 KiB at first, which grows only while etcd
+is quick. The slowest renewal is still longer than the 6 s term, which would freeze that host's sandboxes for a moment. No
+host was marked dead in either run, but 36 were in a third, at a load average of 650 to 800 ([fencing.md](fencing.md)).
+We do not know how much of the rest is the starved machine, with all 1,000 hosts in one
+process, and how much is their unpaced reads. The benchmark has them all commit at once, with no capture or upload first.
+It needs a run on quiet machines.

@@ -1,0 +1,48 @@
+# Fencing a host
+
+## Problem
+A dead host's sandboxes must be resumable within 20 s, never run in two places, and all survive a minute without etcd.
+
+## Leases and watches: not used
+With etcd's leader frozen for 18 s, 484 and 500 of 1,000 healthy leases vanished just after the thaw
+([engines.md](engines.md), commit e86b9c4). A watch on a frozen member looks like a quiet cluster. So the ledger uses only
+transactions, and views of members poll. That also left an interface small enough to fake and to schedule.
+
+A host has a *beat* key, which exists while it is live, and a *member* key, which exists until it is fenced. Commits need
+the first; taking a sandbox needs the absence of the second. Failover therefore writes nothing for each sandbox.
+
+The client stays with one etcd member and moves on when a try fails (1 s for the first three, then up to 4 s). The stock
+client takes members in turn, and kept using a frozen one for about 12 s (engines.md).
+
+## Safety and suspicion are apart
+Safety is one line: a janitor fences 8 s (the 6 s term and a third) after *it* first read the host as dead, on its own
+monotonic clock. Everything else only decides when to suspect, and may be wrong:
+
+- Silence counts only between looks at etcd that succeeded. After an outage hosts are spared for as long again, up to 30 s.
+  A fixed 30 s would break the 20 s bound whenever a host and etcd's leader die together.
+- If all of several hosts go silent at once, they are spared for up to 5 minutes. It is more likely their way to etcd, and
+  there is no host to fail over to. A host whose name has registered again is not spared.
+- While three or more members have lately renewed late, nobody is marked, for up to 5 minutes. We added this after a run of
+  1,000 simulated hosts, on a machine at a load average of 650 to 800, marked 36 healthy ones dead: etcd still answered the
+  janitor's reads while renewals queued. A test on a fake clock covers it; that run has not been repeated.
+
+On a fake clock a cut-off host is marked after 6.3 s and fenced 8.5 s later. Among 1,000 simulated hosts on real etcd it
+took 14.8 s and 14.3 s in all.
+
+## How it is checked
+`test/model/check.sh` has spin search a model of rules 1-5: 5,238,924 states with no violation, and 13 broken variants that
+each fail. It has one sandbox, two hosts and one save each; lanes and pending forks are not in it.
+
+`test/model/simulate.sh` runs the real ledger and janitor on a fake clock under a seeded scheduler, which loses requests and
+replies, applies them seconds late, and freezes, cuts off and kills processes. etcd is a fake that a test holds to the real
+one. Hosts and gateways are small stand-ins, so this says nothing of `internal/host`; `make faults` does.
+
+`make model` runs both. 10,000 seeds pass: 8.3 million calls, 157,000 faults, 15,800 crashes, 58,500 late arrivals, 37,000
+takeovers and 21,000 compactions, with the promises checked after every write. So do 228 planned crashes, three at each call
+of the longest save, fork, takeover, failover, collection and compaction seen. Each of 16 bugs planted in the real source is
+caught, the slowest at seed 131. `make test` runs three seeds and a few crashes.
+
+The first version caught too little. It missed a collector that reads roots at several revisions until actors were made to
+dawdle between calls. It then missed, in 200 seeds, a fork that ignores a change of its source, because a collector had to
+come by at the right moment. Now the checker asserts the invariant itself: a pack that no root reaches is never reached again.
+The first version was also not repeatable, because goroutines raced to name lanes.
