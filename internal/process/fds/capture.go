@@ -154,7 +154,7 @@ func (c *Capture) captureTable(p Process) error {
 		}
 		table.Descriptors = append(table.Descriptors,
 			&Descriptor{Number: int32(number), File: d.id, CloseOnExec: info.Uint("flags", 8)&unix.O_CLOEXEC != 0})
-		if err := c.captureLocks(table, number, info, d.pid == p.HostPID && d.fd == number); err != nil {
+		if err := c.captureLocks(table, p.HostPID, number, info, d.pid == p.HostPID && d.fd == number); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,8 @@
 package fds
 
 import (
+	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,7 +15,7 @@ var lockKinds = map[string]Lock_Kind{"POSIX": Lock_POSIX, "OFDLCK": Lock_OFD, "F
 
 // captureLocks records the locks that one descriptor shows. Those that belong to the description, and not to the
 // process, are kept only for its first descriptor. Waiters need nothing: their calls restart.
-func (c *Capture) captureLocks(table *Table, number int, info tracee.Fields, first bool) error {
+func (c *Capture) captureLocks(table *Table, hostPID, number int, info tracee.Fields, first bool) error {
 	for _, line := range info.All("lock") {
 		// 1: POSIX ADVISORY WRITE 1234 fe:00:5678 0 EOF
 		words := strings.Fields(line)
@@ -24,9 +26,6 @@ func (c *Capture) captureLocks(table *Table, number int, info tracee.Fields, fir
 		if !known {
 			return refuse("a lock of kind %s", words[1])
 		}
-		if words[2] == "BREAKING" {
-			return notNow("a lease that is being broken")
-		}
 		if kind != Lock_POSIX && !first {
 			continue
 		}
@@ -34,6 +33,19 @@ func (c *Capture) captureLocks(table *Table, number int, info tracee.Fields, fir
 		lock.Start, _ = strconv.ParseInt(words[6], 10, 64)
 		if last, err := strconv.ParseInt(words[7], 10, 64); err == nil { // else EOF
 			lock.Length = last - lock.Start + 1
+		}
+		if kind == Lock_LEASE {
+			var st unix.Stat_t
+			if err := unix.Stat(tracee.Path(hostPID, "fd/"+strconv.Itoa(number)), &st); err != nil {
+				return err
+			}
+			lock.FileOwner, _ = c.ids.inner(st.Uid, st.Gid)
+		}
+		// These show only what is to be left of them. A descriptor that can write cannot have had a read lease.
+		if words[2] == "BREAKING" && words[3] == "READ" {
+			lock.Write, lock.BrokenBy = true, new(uint32(unix.O_RDONLY))
+		} else if words[2] == "BREAKING" {
+			lock.Write, lock.BrokenBy = info.Uint("flags", 8)&unix.O_ACCMODE != unix.O_RDONLY, new(uint32(unix.O_WRONLY))
 		}
 		table.Locks = append(table.Locks, lock)
 	}
@@ -55,8 +67,31 @@ func takeLocks(b *tracee.Batch, locks []*Lock) {
 		case Lock_FLOCK:
 			call = b.Call(unix.SYS_FLOCK, lock.Number, operation|unix.LOCK_NB)
 		default:
+			b.Call(unix.SYS_SETFSUID, lock.FileOwner)
 			call = b.Call(unix.SYS_FCNTL, lock.Number, unix.F_SETLEASE, mode)
+			b.Call(unix.SYS_SETFSUID, 0)
 		}
 		call.Label("taking a lock")
+	}
+}
+
+// breakLeases starts breaking again, with the whole time to give in. It comes before setOwners, so that the holder
+// is not told twice.
+func (r *Restorer) breakLeases() {
+	for _, table := range r.state.Tables {
+		for _, lock := range table.Locks {
+			if lock.BrokenBy == nil {
+				continue
+			}
+			at := slices.IndexFunc(table.Descriptors, func(d *Descriptor) bool { return d.Number == lock.Number })
+			if at < 0 {
+				r.fail(fmt.Errorf("%w: a lease without a descriptor", ErrInvalid))
+				return
+			}
+			slot := r.FD(table.Descriptors[at].File)
+			r.in(1)
+			r.call(unix.SYS_FCNTL, slot, unix.F_SETOWN, 0)
+			r.reopen(slot, lock.GetBrokenBy()).MayFail() // with EWOULDBLOCK
+		}
 	}
 }

@@ -4,7 +4,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const ownerIsGroup = 2 // F_OWNER_PGRP
+const (
+	ownerIsGroup = 2  // F_OWNER_PGRP
+	getOwnerUIDs = 17 // F_GETOWNER_UIDS
+)
 
 // captureOwner records who gets SIGIO and SIGURG from a description.
 func (c *Capture) captureOwner(d *description) error {
@@ -24,6 +27,11 @@ func (c *Capture) captureOwner(d *description) error {
 		} else {
 			owner.Pid = c.innerPID(pid)
 		}
+		if err := fcntl(fd, getOwnerUIDs, raw); err != nil {
+			return err
+		}
+		owner.Uid, _ = c.ids.inner(le.Uint32(raw), 0)
+		owner.EffectiveUid, _ = c.ids.inner(le.Uint32(raw[4:]), 0)
 		d.file.Owner = owner
 		return nil
 	})
@@ -37,9 +45,11 @@ func (r *Restorer) setOwners() {
 		}
 		if r.in(file.Holder); r.task != r.init {
 			slot = int(file.Number)
+			r.call(unix.SYS_SETRESUID, file.Owner.GetUid(), file.Owner.GetEffectiveUid(), -1)
 		}
 		r.call(unix.SYS_FCNTL, slot, unix.F_SETFL, file.Flags)
 		r.call(unix.SYS_FCNTL, slot, unix.F_SETOWN_EX, ints(file.Owner.GetType(), file.Owner.GetPid()))
 		r.call(unix.SYS_FCNTL, slot, unix.F_SETSIG, file.Owner.GetSignal())
+		r.call(unix.SYS_SETRESUID, 0, 0, -1)
 	}
 }

@@ -41,7 +41,7 @@ func (c *Capture) Link(hostPID int, name string) (ID, error) {
 		return 0, blame(c.innerPID(hostPID), err)
 	}
 	if d.file.GetGone() != "" {
-		return 0, blame(d.file.Holder, notNow("%s as a working directory", link))
+		d.file.Kind = &File_Gone{goneButEntered}
 	}
 	if !strings.HasSuffix(link, deleted) {
 		c.mapped[key] = mappedFile{id: d.id}

@@ -35,30 +35,32 @@ func (r *Restorer) openPidfds() {
 		}
 	}
 	for _, slots := range reaped {
-		r.withStandIn(func(pid uint64) {
-			for _, slot := range slots {
-				r.keep(r.call(unix.SYS_PIDFD_OPEN, pid, 0), slot)
-			}
-		})
+		pid, end := r.standIn()
+		for _, slot := range slots {
+			r.keep(r.call(unix.SYS_PIDFD_OPEN, pid, 0), slot)
+		}
+		end()
 	}
 }
 
-// withStandIn makes a process, lets f queue calls that refer to it, and reaps it.
-func (r *Restorer) withStandIn(f func(pid uint64)) {
+// standIn makes a process for calls to refer to, until end reaps it.
+func (r *Restorer) standIn() (pid uint64, end func()) {
 	r.in(1)
 	clone := r.call(unix.SYS_CLONE, unix.CLONE_FILES, 0)
 	if r.flush() != nil {
-		return
+		return 0, func() {}
 	}
-	f(clone.Result())
-	r.do(func() error {
-		var exit tracee.Batch
-		exit.Call(unix.SYS_EXIT, 0)
-		scratch := *r.init.Scratch
-		if err := scratch.Run(clone.Child(), &exit); !errors.Is(err, tracee.ErrGone) {
-			return fmt.Errorf("ending a stand-in process: %w", err)
-		}
-		return nil
-	})
-	r.call(unix.SYS_WAIT4, clone.Result(), nil, unix.WALL, nil)
+	return clone.Result(), func() {
+		r.in(1)
+		r.do(func() error {
+			var exit tracee.Batch
+			exit.Call(unix.SYS_EXIT, 0)
+			scratch := *r.init.Scratch
+			if err := scratch.Run(clone.Child(), &exit); !errors.Is(err, tracee.ErrGone) {
+				return fmt.Errorf("ending a stand-in process: %w", err)
+			}
+			return nil
+		})
+		r.call(unix.SYS_WAIT4, clone.Result(), nil, unix.WALL, nil)
+	}
 }

@@ -13,6 +13,9 @@ import (
 
 func (f *File) inProc() bool { return strings.HasPrefix(string(f.GetPath().GetName()), "/proc/") }
 
+// goneButEntered is the directory of a reaped process, as somebody's working directory.
+const goneButEntered = "./"
+
 // nameGone describes a file of a process that has been reaped. All that is left of one is an error.
 func nameGone(file *File, link string) error {
 	pid, below, _ := strings.Cut(strings.TrimSuffix(link[len("/proc/"):], deleted), "/")
@@ -34,9 +37,13 @@ func (r *Restorer) openProc() {
 	for slot, file := range r.files {
 		switch {
 		case file.GetGone() != "":
-			r.withStandIn(func(pid uint64) {
-				r.keep(r.open(fmt.Sprintf("/proc/%d/%s", pid, file.GetGone()), file.Flags&^unix.O_ACCMODE), slot)
-			})
+			pid, end := r.standIn()
+			r.keep(r.open(fmt.Sprintf("/proc/%d/%s", pid, file.GetGone()), file.Flags&^unix.O_ACCMODE), slot)
+			if file.GetGone() == goneButEntered {
+				r.last = append(r.last, end) // nobody can enter it afterwards
+			} else {
+				end()
+			}
 		case file.GetNamespace() != "":
 			r.in(file.Holder)
 			r.keep(r.call(unix.SYS_OPEN, "/proc/self/ns/"+file.GetNamespace(), unix.O_RDONLY), slot)

@@ -172,6 +172,7 @@ func (d *Descriptor) flags() int {
 // Finish completes the restore, leaves init's table as it was, and returns the daemon's ends by id.
 func (r *Restorer) Finish() (map[uint64]*os.File, error) {
 	r.openLate()
+	r.breakLeases()
 	r.setOwners()
 	for _, step := range r.last {
 		step()

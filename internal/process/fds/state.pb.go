@@ -436,12 +436,16 @@ func (x *Descriptor) GetCloseOnExec() bool {
 }
 
 type Lock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Lock_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=forkyard.fds.Lock_Kind" json:"kind,omitempty"`
-	Number        int32                  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Write         bool                   `protobuf:"varint,3,opt,name=write,proto3" json:"write,omitempty"`
-	Start         int64                  `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
-	Length        int64                  `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   Lock_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=forkyard.fds.Lock_Kind" json:"kind,omitempty"`
+	Number int32                  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Write  bool                   `protobuf:"varint,3,opt,name=write,proto3" json:"write,omitempty"`
+	Start  int64                  `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	Length int64                  `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
+	// A lease can be taken only by the file's owner.
+	FileOwner uint32 `protobuf:"varint,6,opt,name=file_owner,json=fileOwner,proto3" json:"file_owner,omitempty"`
+	// For a lease that is being broken: how the one who waits has opened the file.
+	BrokenBy      *uint32 `protobuf:"varint,7,opt,name=broken_by,json=brokenBy,proto3,oneof" json:"broken_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +511,20 @@ func (x *Lock) GetStart() int64 {
 func (x *Lock) GetLength() int64 {
 	if x != nil {
 		return x.Length
+	}
+	return 0
+}
+
+func (x *Lock) GetFileOwner() uint32 {
+	if x != nil {
+		return x.FileOwner
+	}
+	return 0
+}
+
+func (x *Lock) GetBrokenBy() uint32 {
+	if x != nil && x.BrokenBy != nil {
+		return *x.BrokenBy
 	}
 	return 0
 }
@@ -939,10 +957,13 @@ func (*File_Gone) isFile_Kind() {}
 
 // SignalOwner is what F_SETOWN_EX and F_SETSIG set.
 type SignalOwner struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
-	Pid           int32                  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
-	Signal        int32                  `protobuf:"varint,3,opt,name=signal,proto3" json:"signal,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Type   int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	Pid    int32                  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
+	Signal int32                  `protobuf:"varint,3,opt,name=signal,proto3" json:"signal,omitempty"`
+	// Those of whoever set it. They decide whom it may signal.
+	Uid           uint32 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
+	EffectiveUid  uint32 `protobuf:"varint,5,opt,name=effective_uid,json=effectiveUid,proto3" json:"effective_uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +1015,20 @@ func (x *SignalOwner) GetPid() int32 {
 func (x *SignalOwner) GetSignal() int32 {
 	if x != nil {
 		return x.Signal
+	}
+	return 0
+}
+
+func (x *SignalOwner) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *SignalOwner) GetEffectiveUid() uint32 {
+	if x != nil {
+		return x.EffectiveUid
 	}
 	return 0
 }
@@ -2931,18 +2966,23 @@ const file_internal_process_fds_state_proto_rawDesc = "" +
 	"Descriptor\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x05R\x06number\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\rR\x04file\x12\"\n" +
-	"\rclose_on_exec\x18\x03 \x01(\bR\vcloseOnExec\"\xc1\x01\n" +
+	"\rclose_on_exec\x18\x03 \x01(\bR\vcloseOnExec\"\x90\x02\n" +
 	"\x04Lock\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.forkyard.fds.Lock.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x05R\x06number\x12\x14\n" +
 	"\x05write\x18\x03 \x01(\bR\x05write\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x03R\x05start\x12\x16\n" +
-	"\x06length\x18\x05 \x01(\x03R\x06length\"0\n" +
+	"\x06length\x18\x05 \x01(\x03R\x06length\x12\x1d\n" +
+	"\n" +
+	"file_owner\x18\x06 \x01(\rR\tfileOwner\x12 \n" +
+	"\tbroken_by\x18\a \x01(\rH\x00R\bbrokenBy\x88\x01\x01\"0\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05POSIX\x10\x00\x12\a\n" +
 	"\x03OFD\x10\x01\x12\t\n" +
 	"\x05FLOCK\x10\x02\x12\t\n" +
-	"\x05LEASE\x10\x03\"-\n" +
+	"\x05LEASE\x10\x03B\f\n" +
+	"\n" +
+	"_broken_by\"-\n" +
 	"\aHostEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\rR\x04file\"\xdb\x06\n" +
@@ -2971,11 +3011,13 @@ const file_internal_process_fds_state_proto_rawDesc = "" +
 	"\asegment\x18\x18 \x01(\rH\x00R\asegment\x12\x1e\n" +
 	"\tnamespace\x18\x19 \x01(\tH\x00R\tnamespace\x12\x14\n" +
 	"\x04gone\x18\x1a \x01(\tH\x00R\x04goneB\x06\n" +
-	"\x04kind\"K\n" +
+	"\x04kind\"\x82\x01\n" +
 	"\vSignalOwner\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x16\n" +
-	"\x06signal\x18\x03 \x01(\x05R\x06signal\"p\n" +
+	"\x06signal\x18\x03 \x01(\x05R\x06signal\x12\x10\n" +
+	"\x03uid\x18\x04 \x01(\rR\x03uid\x12#\n" +
+	"\reffective_uid\x18\x05 \x01(\rR\feffectiveUid\"p\n" +
 	"\x04Path\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3274,6 +3316,7 @@ func file_internal_process_fds_state_proto_init() {
 	if File_internal_process_fds_state_proto != nil {
 		return
 	}
+	file_internal_process_fds_state_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_process_fds_state_proto_msgTypes[5].OneofWrappers = []any{
 		(*File_Path)(nil),
 		(*File_Ghost)(nil),

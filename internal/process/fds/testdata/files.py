@@ -7,6 +7,7 @@ import mmap
 import os
 import select
 import shutil
+import signal
 import sqlite3
 import struct
 import subprocess
@@ -270,6 +271,54 @@ def keeps_locks():
     fails(errno.EAGAIN, fcntl.flock, whole, fcntl.LOCK_EX | fcntl.LOCK_NB)
     finish()
     fcntl.flock(whole, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def keeps_leases_of_an_ordinary_user():
+    os.chmod(".", 0o777)
+
+    def holder():
+        os.setuid(1234)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+        whole, to_read, to_none = (os.open(name, os.O_RDWR | os.O_CREAT) for name in "abc")
+        for fd in whole, to_read, to_none:
+            fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        fails(errno.EAGAIN, os.open, "b", os.O_RDONLY | os.O_NONBLOCK)
+        fails(errno.EAGAIN, os.open, "c", os.O_WRONLY | os.O_NONBLOCK)
+        signal.sigwait([signal.SIGIO])
+        yield
+        left = [fcntl.fcntl(fd, fcntl.F_GETLEASE) for fd in (whole, to_read, to_none)]
+        same((left, signal.sigpending()), ([fcntl.F_WRLCK, fcntl.F_RDLCK, fcntl.F_UNLCK], set()))
+        fails(errno.EAGAIN, os.open, "a", os.O_RDONLY | os.O_NONBLOCK)
+        same(signal.sigpending(), {signal.SIGIO})
+
+    finish = child(holder())
+    yield
+    finish()
+
+
+def keeps_sigio_for_an_ordinary_user():
+    def owner():
+        os.setuid(1234)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+        source, sink = os.pipe()
+        fcntl.fcntl(source, fcntl.F_SETOWN, os.getpid())
+        fcntl.fcntl(source, fcntl.F_SETFL, os.O_ASYNC)
+        yield
+        same(signal.sigpending(), set())
+        os.write(sink, b".")
+        same(signal.sigpending(), {signal.SIGIO})
+
+    finish = child(owner())
+    yield
+    finish()
+
+
+def keeps_directory_of_a_reaped_process():
+    with subprocess.Popen("cat", stdin=subprocess.PIPE) as gone:
+        os.chdir(f"/proc/{gone.pid}")
+    yield
+    fails(errno.ENOENT, os.getcwd)
+    fails(errno.ECHILD, os.wait)
 
 
 def keeps_sqlite_transaction():
