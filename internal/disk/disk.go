@@ -169,6 +169,20 @@ func (d *Disk) Used() int64 {
 	return d.upper.used()
 }
 
+// Shrink leaves the disk no more than room bytes free. What is deleted later becomes free as well.
+func (d *Disk) Shrink(room int64) error {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.upper == nil {
+		return ErrClosed
+	}
+	var st unix.Statfs_t
+	if err := unix.Fstatfs(d.upper.mount, &st); err != nil {
+		return fmt.Errorf("disk: shrink: %w", err)
+	}
+	return d.upper.tune("reserved_clusters", st.Bfree-min(st.Bavail, uint64(room)/blockSize))
+}
+
 // Err returns ErrDamaged from the first lost write on. The sandbox may then read
 // wrong bytes, so it must be ended. Err takes microseconds, and writes nothing.
 func (d *Disk) Err() error {

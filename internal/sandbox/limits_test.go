@@ -39,6 +39,29 @@ var limitTests = map[string]func(*testing.T, *yard){
 		wantKind(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/more", Data: make([]byte, maxWrite)}), api.LimitExceeded)
 		equal(t, b.sh("rm /dev/shm/fill; echo fine >/f; cat /f"), "fine\n")
 	},
+	"ResumingGivesNoEndlessDisk": func(t *testing.T, y *yard) {
+		spec := &api.Spec{Limits: &api.Limits{DiskMb: 16}}
+		b := y.create(t, spec)
+		resume := func() {
+			root := b.snapshot()
+			b.Destroy()
+			b = y.start(t, root, Options{Spec: spec})
+		}
+		// One that keeps within its limit always has all of it.
+		for range 5 {
+			b.sh("rm -f /one; yes | head -c 15M >/one")
+			resume()
+		}
+		b.sh("rm /one; mkdir /fill")
+		for range 6 {
+			b.sh("! yes >$(mktemp -p /fill)")
+			resume()
+		}
+		equal(t, b.sh("echo $(($(cat /fill/* | wc -c) <= 49 << 20))"), "1\n")
+		b.sh("rm -r /fill")
+		resume()
+		b.sh("yes | head -c 15M >/one")
+	},
 	"OutputFloodIsCut": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		r, err := b.exec(&api.ExecRequest{Script: "yes", MaxOutput: 3_000_000})

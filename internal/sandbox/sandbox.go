@@ -39,6 +39,7 @@ type Options struct {
 // A Sandbox is resident or parked. It is safe for concurrent use.
 type Sandbox struct {
 	rt       *Runtime
+	growth   *DiskGrowth // as of Start
 	spec     *api.Spec
 	limits   *api.Limits
 	tree     snapshot.Tree // the files that it started with
@@ -120,8 +121,16 @@ func (s *Sandbox) boot(ctx context.Context, manifest *snapshot.Manifest, state *
 	if s.root, err = d.Mount(); err != nil {
 		return err
 	}
+	s.growth = state.Disk.under(diskBytes(s.limits), manifest.Files)
 	if len(manifest.State) > 0 {
-		return s.launch(ctx, &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}, false)
+		if err := s.launch(ctx, &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}, false); err != nil {
+			return err
+		}
+		// Only now, so that a restore never lacks room for the files that it must copy.
+		if room := s.growth.room(); room < s.growth.Limit {
+			return d.Shrink(room)
+		}
+		return nil
 	}
 	if err := s.files().furnish(s.absolute("")); err != nil {
 		return err

@@ -33,6 +33,7 @@ type State struct {
 	MonotonicNs   int64         `protobuf:"varint,4,opt,name=monotonic_ns,json=monotonicNs,proto3" json:"monotonic_ns,omitempty"`
 	BoottimeNs    int64         `protobuf:"varint,5,opt,name=boottime_ns,json=boottimeNs,proto3" json:"boottime_ns,omitempty"`
 	Commands      *CommandTable `protobuf:"bytes,6,opt,name=commands,proto3" json:"commands,omitempty"`
+	Disk          *DiskGrowth   `protobuf:"bytes,7,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +110,76 @@ func (x *State) GetCommands() *CommandTable {
 	return nil
 }
 
+func (x *State) GetDisk() *DiskGrowth {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+// DiskGrowth follows a disk through forks and resumes, for as long as its limit stays the same.
+type DiskGrowth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Limit int64                  `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The size of its files when it was given that limit.
+	FirstBytes int64 `protobuf:"varint,2,opt,name=first_bytes,json=firstBytes,proto3" json:"first_bytes,omitempty"`
+	// How much it has grown since, at most.
+	Bytes         int64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskGrowth) Reset() {
+	*x = DiskGrowth{}
+	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskGrowth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskGrowth) ProtoMessage() {}
+
+func (x *DiskGrowth) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskGrowth.ProtoReflect.Descriptor instead.
+func (*DiskGrowth) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DiskGrowth) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *DiskGrowth) GetFirstBytes() int64 {
+	if x != nil {
+		return x.FirstBytes
+	}
+	return 0
+}
+
+func (x *DiskGrowth) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type CommandTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
@@ -122,7 +193,7 @@ type CommandTable struct {
 
 func (x *CommandTable) Reset() {
 	*x = CommandTable{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +205,7 @@ func (x *CommandTable) String() string {
 func (*CommandTable) ProtoMessage() {}
 
 func (x *CommandTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +218,7 @@ func (x *CommandTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandTable.ProtoReflect.Descriptor instead.
 func (*CommandTable) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CommandTable) GetCommands() []*CommandState {
@@ -195,7 +266,7 @@ type CommandState struct {
 
 func (x *CommandState) Reset() {
 	*x = CommandState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +278,7 @@ func (x *CommandState) String() string {
 func (*CommandState) ProtoMessage() {}
 
 func (x *CommandState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +291,7 @@ func (x *CommandState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandState.ProtoReflect.Descriptor instead.
 func (*CommandState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommandState) GetInfo() *api.CommandInfo {
@@ -322,7 +393,7 @@ type OutputState struct {
 
 func (x *OutputState) Reset() {
 	*x = OutputState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +405,7 @@ func (x *OutputState) String() string {
 func (*OutputState) ProtoMessage() {}
 
 func (x *OutputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +418,7 @@ func (x *OutputState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputState.ProtoReflect.Descriptor instead.
 func (*OutputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OutputState) GetStream() uint64 {
@@ -390,7 +461,7 @@ type InputState struct {
 
 func (x *InputState) Reset() {
 	*x = InputState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +473,7 @@ func (x *InputState) String() string {
 func (*InputState) ProtoMessage() {}
 
 func (x *InputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +486,7 @@ func (x *InputState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputState.ProtoReflect.Descriptor instead.
 func (*InputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InputState) GetStream() uint64 {
@@ -443,7 +514,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xd5\x01\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\x87\x02\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -451,7 +522,14 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\fmonotonic_ns\x18\x04 \x01(\x03R\vmonotonicNs\x12\x1f\n" +
 	"\vboottime_ns\x18\x05 \x01(\x03R\n" +
 	"boottimeNs\x12:\n" +
-	"\bcommands\x18\x06 \x01(\v2\x1e.forkyard.sandbox.CommandTableR\bcommands\"\x7f\n" +
+	"\bcommands\x18\x06 \x01(\v2\x1e.forkyard.sandbox.CommandTableR\bcommands\x120\n" +
+	"\x04disk\x18\a \x01(\v2\x1c.forkyard.sandbox.DiskGrowthR\x04disk\"Y\n" +
+	"\n" +
+	"DiskGrowth\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x1f\n" +
+	"\vfirst_bytes\x18\x02 \x01(\x03R\n" +
+	"firstBytes\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x7f\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
@@ -499,31 +577,33 @@ func file_internal_sandbox_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_state_proto_rawDescData
 }
 
-var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_sandbox_state_proto_goTypes = []any{
 	(*State)(nil),           // 0: forkyard.sandbox.State
-	(*CommandTable)(nil),    // 1: forkyard.sandbox.CommandTable
-	(*CommandState)(nil),    // 2: forkyard.sandbox.CommandState
-	(*OutputState)(nil),     // 3: forkyard.sandbox.OutputState
-	(*InputState)(nil),      // 4: forkyard.sandbox.InputState
-	(*api.CommandInfo)(nil), // 5: forkyard.v1.CommandInfo
-	(*api.Exit)(nil),        // 6: forkyard.v1.Exit
-	(*api.Failure)(nil),     // 7: forkyard.v1.Failure
+	(*DiskGrowth)(nil),      // 1: forkyard.sandbox.DiskGrowth
+	(*CommandTable)(nil),    // 2: forkyard.sandbox.CommandTable
+	(*CommandState)(nil),    // 3: forkyard.sandbox.CommandState
+	(*OutputState)(nil),     // 4: forkyard.sandbox.OutputState
+	(*InputState)(nil),      // 5: forkyard.sandbox.InputState
+	(*api.CommandInfo)(nil), // 6: forkyard.v1.CommandInfo
+	(*api.Exit)(nil),        // 7: forkyard.v1.Exit
+	(*api.Failure)(nil),     // 8: forkyard.v1.Failure
 }
 var file_internal_sandbox_state_proto_depIdxs = []int32{
-	1, // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
-	2, // 1: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
-	5, // 2: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
-	3, // 3: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
-	3, // 4: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
-	4, // 5: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
-	6, // 6: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
-	7, // 7: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2, // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
+	1, // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
+	3, // 2: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
+	6, // 3: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
+	4, // 4: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
+	4, // 5: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
+	5, // 6: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
+	7, // 7: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
+	8, // 8: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_state_proto_init() }
@@ -537,7 +617,7 @@ func file_internal_sandbox_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_state_proto_rawDesc), len(file_internal_sandbox_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
