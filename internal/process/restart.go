@@ -157,6 +157,7 @@ func prepareRestart(t *thread, known sleep, clock *schedClock) sleep {
 	if r.Rax == interrupted && failsWhenStopped[c.nr] && t.StopSignal == 0 {
 		r.Rax = restartNoHand
 	}
+	finishConnect(t.Thread)
 	if c.nr < 0 || (r.Rax != restartSys && r.Rax != restartAlways && r.Rax != restartNoHand && r.Rax != restartViaBlock) {
 		return sleep{}
 	}
@@ -192,6 +193,23 @@ func prepareRestart(t *thread, known sleep, clock *schedClock) sleep {
 		}
 	}
 	return s
+}
+
+// finishConnect ends an interrupted connect whose handshake is over. Started again on a restored socket, it would
+// fail with EISCONN.
+func finishConnect(t *tracee.Thread) {
+	if t.Regs.Orig_rax != unix.SYS_CONNECT || t.Regs.Rax != restartSys && t.Regs.Rax != restartNoHand {
+		return
+	}
+	fd, err := borrowFD(t.TID, int(int32(t.Regs.Rdi)))
+	if err != nil {
+		return
+	}
+	defer unix.Close(fd)
+	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+	if err == nil && (info.State == unix.BPF_TCP_ESTABLISHED || info.State == unix.BPF_TCP_CLOSE_WAIT) {
+		t.Regs.Rax = 0
+	}
 }
 
 // guessRestarted names the call behind a restart_syscall that job control or a cgroup freeze caused.
@@ -239,6 +257,7 @@ func milliseconds(ns int64) uint64 { return uint64(min((ns+999_999)/1e6, math.Ma
 // reenter makes a restored thread carry on in its sleep. If that needs a restart block, the thread makes the call
 // with what is left of the timeout and is interrupted at once, which leaves one.
 func (s sleep) reenter(t *tracee.Thread, scratch *tracee.Scratch) error {
+	finishConnect(t)
 	if t.Regs.Rax != restartViaBlock || int64(t.Regs.Orig_rax) < 0 {
 		s.shorten(t)
 		return nil

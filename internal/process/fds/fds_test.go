@@ -14,7 +14,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 )
 
-var cycles = flag.Int("cycles", 12, "how often the busy streams are stopped")
+var cycles = flag.Int("cycles", 12, "how often the busy programs are stopped")
 
 func TestSandboxes(t *testing.T) {
 	y := newYard(t)
@@ -28,7 +28,9 @@ func TestSandboxes(t *testing.T) {
 		run(name, func(t *testing.T, b box) { testCase(t, b, name) })
 	}
 	run("outside connection", testOutsideConnection)
-	run("busy streams", testBusyStreams)
+	for script, cycles := range map[string]int{"streams.py": *cycles, "connects.py": 8 * *cycles} {
+		run("busy "+script, func(t *testing.T, b box) { testBusy(t, b, script, cycles) })
+	}
 	t.Run("full disk", func(t *testing.T) {
 		t.Parallel()
 		small := *y
@@ -63,11 +65,11 @@ func testCase(t *testing.T, b box, name string) {
 	}
 }
 
-// testBusyStreams stops programs at arbitrary points of their traffic, in every way that a sandbox is stopped.
-func testBusyStreams(t *testing.T, b box) {
-	command := b.background("python3 /guest/streams.py")
+// testBusy stops programs at arbitrary points of their traffic, in every way that a sandbox is stopped.
+func testBusy(t *testing.T, b box, script string, cycles int) {
+	command := b.background("python3 /guest/" + script)
 	b.await("test -e /tmp/ready")
-	for cycle := range *cycles {
+	for cycle := range cycles {
 		time.Sleep(rand.N(20 * time.Millisecond))
 		switch cycle % 3 {
 		case 0:

@@ -124,10 +124,15 @@ func (p *TCPSocket_Pending) redial(fd int, family int32, data []byte) error {
 	if err != nil && !errors.Is(err, unix.EINVAL) { // it may still be bound
 		return fmt.Errorf("binding to %v: %w", r.local, err)
 	}
+	// The closed client's old connection may take a moment to go.
 	await(func() bool {
 		err = sockcall(unix.SYS_CONNECT, fd, rawAddress(family, r.remote))
-		return err != unix.EINPROGRESS && err != unix.EALREADY && err != unix.EADDRNOTAVAIL
+		return err != unix.EADDRNOTAVAIL
 	})
+	// A second connect would tell as well, but the client may have been about to make that one itself.
+	if err == unix.EINPROGRESS && await(func() bool { return ready(fd) != 0 }) && ready(fd)&unix.POLLERR == 0 {
+		err = nil
+	}
 	if err != nil {
 		return fmt.Errorf("connecting to %v: %w", r.remote, err)
 	}
