@@ -218,10 +218,10 @@ func (b *box) capture(runsOn bool) *shot {
 	}
 }
 
-func (b *box) tryRestore(s *shot, waking bool) error {
+func (b *box) tryRestore(s *shot, occasion Occasion) error {
 	b.hold(s)
 	ends, err := b.Restore(b.Context(), s.Image, RestoreOptions{
-		Reader: b.env.Chunks, Waking: waking,
+		Reader: b.env.Chunks, Occasion: occasion,
 		Attach: func(ctx context.Context, blob snapshot.Blob) (string, error) {
 			file, err := b.env.Files.AttachBlob(ctx, blob)
 			if err != nil {
@@ -243,12 +243,12 @@ func (w *world) emptyFor(s *shot) *box {
 func (w *world) fork(s *shot) *box {
 	w.Helper()
 	b := w.emptyFor(s)
-	check(w, b.tryRestore(s, false))
+	check(w, b.tryRestore(s, Forking))
 	return b
 }
 
 // move captures the sandbox, destroys it, and restores it. Its clocks run on if it is waking, as from a park.
-func (b *box) move(waking bool) *box {
+func (b *box) move(occasion Occasion) *box {
 	b.Helper()
 	s := b.capture(false)
 	if b.otherKernel() {
@@ -256,10 +256,11 @@ func (b *box) move(waking bool) *box {
 	}
 	defer b.destroy()
 	b.jail.Close()
-	if !waking {
-		return b.fork(s)
+	offsets := b.offsets
+	if occasion != Waking {
+		offsets = s.clocks.Sub(jail.HostClocks())
 	}
-	next := b.empty(b.offsets)
-	check(b, next.tryRestore(s, true))
+	next := b.empty(offsets)
+	check(b, next.tryRestore(s, occasion))
 	return next
 }

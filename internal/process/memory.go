@@ -1,6 +1,7 @@
 package process
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/forkyard/forkyard/internal/process/state"
@@ -12,7 +13,7 @@ import (
 
 // These bound the cost of a restore, however scattered the writes were. journal/memory-mapping.md has the reasons.
 const (
-	// A waking sandbox copies this much at most.
+	// A waking sandbox copies this much rather than map it, beside the changes that it lays over its bases.
 	wakeCopyBudget = 16 << 20
 	// A sandbox maps this many changed runs over its bases. Other areas come wholly from the process's own blob.
 	overlayBudget = 512
@@ -39,7 +40,7 @@ type areaLayout struct {
 func (r *restorer) planMemory() error {
 	r.layouts = map[int32]*layout{}
 	copyBudget, overlays := uint64(0), overlayBudget
-	if r.options.Waking {
+	if r.options.Occasion == Waking {
 		copyBudget = wakeCopyBudget
 	}
 	for _, p := range r.state.Processes {
@@ -60,6 +61,8 @@ func (r *restorer) planMemory() error {
 				a.base, a.copied = nil, changed.union(inherited)
 			case area.File != 0 && (!area.Segment || size <= smallSegment || len(changed) > maxAreaPieces):
 				a.copied = changed // so that discarding a page brings the file's back
+			case inherited != nil && r.options.Occasion == Waking:
+				a.copied = changed
 			case size <= copyBudget:
 				a.copied, copyBudget = changed, copyBudget-size
 			case area.File != 0:
@@ -68,6 +71,9 @@ func (r *restorer) planMemory() error {
 				a.copied = changed
 			case inherited != nil && len(changed) <= overlays:
 				a.base, a.own, overlays = inherited.minus(changed), changed, overlays-len(changed)
+			case inherited != nil && r.options.Occasion == Resuming:
+				// A capture keeps a base only while most of it is unchanged, and a file of our own would share none of that.
+				a.copied = changed
 			default:
 				a.base, a.own = nil, changed.union(inherited).coarse(maxMappedHole, maxAreaPieces)
 			}
@@ -81,6 +87,29 @@ func (r *restorer) planMemory() error {
 		r.layouts[p.Pid] = l
 	}
 	return nil
+}
+
+// prefetch fetches all at once the pages that will be copied, and those of the base that the kernel reads before it
+// lets us overwrite them. It is only advice.
+func (r *restorer) prefetch(ctx context.Context) {
+	chunks, ok := r.options.Reader.(snapshot.Prefetcher)
+	if !ok {
+		return
+	}
+	var hints []snapshot.Hint
+	hint := func(blob uint32, where pages) {
+		h := snapshot.Hint{Memory: int(blob) - 1}
+		for _, run := range where {
+			h.Ranges = append(h.Ranges, snapshot.Range{Offset: int64(run.Start), Length: int64(run.Size())})
+		}
+		hints = append(hints, h)
+	}
+	for _, p := range r.state.Processes {
+		l := r.layouts[p.Pid]
+		hint(p.GetMemory().GetOwn(), l.copied)
+		hint(p.GetMemory().GetBase(), l.copied.minus(l.copied.minus(l.base)))
+	}
+	_ = snapshot.Prefetch(ctx, chunks, &snapshot.Manifest{Memory: r.blobs}, hints)
 }
 
 // openBlobs opens the blobs that will be mapped, by their numbers in the state.

@@ -49,16 +49,37 @@ func TestForksShareMemoryAndSeeOnlyTheirOwnWrites(t *testing.T) {
 	}
 }
 
+// However scattered their writes, siblings that are paused and resumed still map one file.
+func TestResumedSiblingsShareTheirParentsMemory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.startServer(64).capture(true)
+	for _, occasion := range []Occasion{Resuming, Waking} {
+		child := w.fork(s)
+		child.ask("dirty 5000")
+		want := child.ask("sum")
+		child = child.move(occasion).move(occasion)
+		if child.ask("sum") != want {
+			t.Error("the heap changed")
+		}
+		sibling := w.fork(s)
+		sibling.ask("sum")
+		if own := child.sum("Private_Clean") + child.sum("Private_Dirty"); own > 40<<20 {
+			t.Errorf("on occasion %d it shares too little: %d bytes are its own", occasion, own)
+		}
+	}
+}
+
 // Each amount of writing takes another way through planMemory.
 func TestGenerations(t *testing.T) {
 	t.Parallel()
 	b := newWorld(t).startServer(32)
-	for _, waking := range []bool{false, true} {
+	for _, occasion := range []Occasion{Forking, Resuming, Waking} {
 		for _, count := range []int{0, 1, 200, 200, 1500, 6000, 10} {
 			b.ask(fmt.Sprint("dirty ", count))
 			want := b.ask("sum")
-			if b = b.move(waking); b.ask("sum") != want {
-				t.Fatalf("the heap changed, after %d writes (waking: %v)", count, waking)
+			if b = b.move(occasion); b.ask("sum") != want {
+				t.Fatalf("the heap changed, after %d writes (occasion %d)", count, occasion)
 			}
 		}
 	}
@@ -73,7 +94,7 @@ func TestRepeatedCapturesOfARunningSandbox(t *testing.T) {
 		case 3:
 			b.Forget()
 		case 5:
-			b = b.move(false)
+			b = b.move(Forking)
 		}
 		b.ask("dirty 1000")
 		want := b.ask("sum")
@@ -97,11 +118,11 @@ func BenchmarkCapture(bench *testing.B) {
 }
 
 func BenchmarkRestore(bench *testing.B) {
-	for _, waking := range []bool{false, true} {
-		for _, changed := range []int{0, 256, 3500} {
-			bench.Run(fmt.Sprintf("waking=%v/changed=%d", waking, changed), func(bench *testing.B) {
+	for _, occasion := range []Occasion{Forking, Resuming, Waking} {
+		for _, changed := range []int{0, 256, 4096} {
+			bench.Run(fmt.Sprintf("occasion=%d/changed=%d", occasion, changed), func(bench *testing.B) {
 				w := newWorld(bench)
-				parent := w.startServer(128).move(false)
+				parent := w.startServer(128).move(Forking)
 				parent.ask(fmt.Sprint("dirty ", changed))
 				s := parent.capture(true)
 				w.fork(s).ask("hello") // a sibling keeps the files attached
@@ -109,7 +130,7 @@ func BenchmarkRestore(bench *testing.B) {
 				for bench.Loop() {
 					b := w.emptyFor(s)
 					began := time.Now()
-					check(bench, b.tryRestore(s, waking))
+					check(bench, b.tryRestore(s, occasion))
 					restore += time.Since(began)
 					b.ask("hello")
 					answer += time.Since(began)

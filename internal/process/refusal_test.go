@@ -141,7 +141,7 @@ func TestForgedImagesAreRefused(t *testing.T) {
 		data, err := proto.Marshal(s)
 		check(t, err)
 		b := w.emptyFor(good)
-		if b.tryRestore(&shot{Image: &Image{State: data, Memory: good.Memory}}, false) == nil {
+		if b.tryRestore(&shot{Image: &Image{State: data, Memory: good.Memory}}, Forking) == nil {
 			t.Errorf("%s: it was restored", name)
 		}
 		b.destroy()

@@ -20,11 +20,21 @@ type RestoreOptions struct {
 	Reader snapshot.Reader
 	// Attach returns the path of a file that holds a blob, and must last as long as the sandbox. Sandboxes share
 	// the memory that they map from one file.
-	Attach func(context.Context, snapshot.Blob) (string, error)
-	// Waking says that the Image is on this host and that no other sandbox starts from it. Its changes are then
-	// copied over the files that it shares with its relatives, rather than mapped from a file of its own.
-	Waking bool
+	Attach   func(context.Context, snapshot.Blob) (string, error)
+	Occasion Occasion
 }
+
+// An Occasion says who else may use an Image's memory, which decides between mapping and copying its changes.
+type Occasion int
+
+const (
+	// Forking expects siblings, who will share a file of the Image's own.
+	Forking Occasion = iota
+	// Resuming expects none. Its changes are laid over the file that it shares with the siblings it once had.
+	Resuming
+	// Waking is Resuming from this host's disk, where copying a page costs less than a fault would.
+	Waking
+)
 
 type restorer struct {
 	sandbox *Sandbox
@@ -82,6 +92,11 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	}
 	if err := r.planMemory(); err != nil {
 		return nil, err
+	}
+	if options.Occasion != Waking {
+		fetching, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go r.prefetch(fetching)
 	}
 	s.gate.enter()
 	tracer := tracee.NewTracer()

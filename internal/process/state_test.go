@@ -33,7 +33,7 @@ func TestStateSurvives(t *testing.T) {
 				line, _ := b.line(time.Minute)
 				for line == "ready" {
 					b.capture(true)
-					b = b.move(true).move(false)
+					b = b.move(Waking).move(Forking)
 					line = b.ask("")
 				}
 				if line != "ok" {

@@ -18,8 +18,8 @@ func (b *box) torture(gap time.Duration) (last *box, line string, moves int) {
 		if line, ok := b.line(rand.N(gap)); ok {
 			return b, line, moves
 		}
-		if way := rand.N(5); way < 4 {
-			b, moves = b.move(way < 2), moves+1
+		if way := rand.N(Waking + 2); way <= Waking {
+			b, moves = b.move(way), moves+1
 		} else {
 			b.capture(true)
 		}

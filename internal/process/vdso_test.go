@@ -18,7 +18,7 @@ while True:
     input()'`)
 	b.expect("direct True 1")
 	for range 8 {
-		b = b.move(false)
+		b = b.move(Forking)
 		if got := b.ask(""); got != "proxied True 1" {
 			t.Fatal(got, b.unread)
 		}

@@ -147,7 +147,7 @@ func (s *Sandbox) wake(ctx context.Context) error {
 	}
 	defer s.gate.Release(wholeGate)
 	// An impatient caller must not undo the work for the next.
-	if err := classify(s.launch(s.life, s.image, true)); err != nil {
+	if err := classify(s.launch(s.life, s.image, process.Waking)); err != nil {
 		if api.KindOf(err) == api.Corrupt {
 			s.end(err)
 		}

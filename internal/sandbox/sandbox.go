@@ -102,7 +102,7 @@ func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) 
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
 	s.prefetch(manifest)
-	if err := s.boot(ctx, manifest, state); err != nil {
+	if err := s.boot(ctx, manifest, state, opts.Child); err != nil {
 		err = s.explain(err)
 		s.end(err)
 		return nil, err
@@ -110,7 +110,7 @@ func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) 
 	return s, nil
 }
 
-func (s *Sandbox) boot(ctx context.Context, manifest *snapshot.Manifest, state *State) error {
+func (s *Sandbox) boot(ctx context.Context, manifest *snapshot.Manifest, state *State, child bool) error {
 	d, err := s.attach(ctx, manifest.Files)
 	if err != nil {
 		return err
@@ -123,7 +123,11 @@ func (s *Sandbox) boot(ctx context.Context, manifest *snapshot.Manifest, state *
 	}
 	s.growth = state.Disk.under(diskBytes(s.limits), manifest.Files)
 	if len(manifest.State) > 0 {
-		if err := s.launch(ctx, &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}, false); err != nil {
+		occasion := process.Resuming
+		if child {
+			occasion = process.Forking
+		}
+		if err := s.launch(ctx, &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}, occasion); err != nil {
 			return err
 		}
 		// Only now, so that a restore never lacks room for the files that it must copy.
@@ -135,7 +139,7 @@ func (s *Sandbox) boot(ctx context.Context, manifest *snapshot.Manifest, state *
 	if err := s.files().furnish(s.absolute("")); err != nil {
 		return err
 	}
-	return s.launch(ctx, nil, false)
+	return s.launch(ctx, nil, process.Forking)
 }
 
 func decodeState(data []byte) (*State, error) {
