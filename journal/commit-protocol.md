@@ -33,25 +33,25 @@ for 300,000 keys by the thousand, in engines.md); ids are hashes, so scans cut t
 each; 3 etcd members. All ran on one 32-core machine **shared with other work, at a load average of 60 to 300**, once each.
 The columns differ in load as well as in code, so they do not show what the change gained.
 
-| | before the window (d6eeb89) | with it (9327968) |
-|---|---|---|
-| 2,000 forks of 16 | 1.8 s | 0.8 s |
-| the same with a time to live, ending at 1,000,000 records | 1.7 s | 1.5 s |
-| one fork of 32,000 | 2.5 s | 1.1 s |
-| list one task's children / one host's sandboxes | 42 / 17 ms | 18 / 3 ms |
-| pause 300,000 by label | 52 s | 34 s |
-| **slowest renewal meanwhile** | **16.5 s** | **8.6 s** |
-| resume them; slowest renewal | 41 s; 15.2 s | 31 s; 6.3 s |
-| destroy 32,000 by label | 3.2 s | 2.7 s |
-| read every root | 56 s | 23 s |
-| a host's death to its fence | 14.8 s | 14.3 s |
-| etcd's file; memory of a member | 1.3 GB; up to 2.7 GB | 1.3 GB; up to 2.6 GB |
+| | before the window (d6eeb89) | with it (9327968) | again (1448434) |
+|---|---|---|---|
+| 2,000 forks of 16 | 1.8 s | 0.8 s | 0.9 s |
+| the same with a time to live, ending at 1,000,000 records | 1.7 s | 1.5 s | 1.8 s |
+| one fork of 32,000 | 2.5 s | 1.1 s | 0.9 s |
+| list one task's children / one host's sandboxes | 42 / 17 ms | 18 / 3 ms | 296 / 3 ms |
+| pause 300,000 by label | 52 s | 34 s | 54 s |
+| **slowest renewal meanwhile** | **16.5 s** | **8.6 s** | **13.9 s** (median 0.27, p99 5.2) |
+| resume them; slowest renewal | 41 s; 15.2 s | 31 s; 6.3 s | 48 s; 9.6 s |
+| destroy 32,000 by label | 3.2 s | 2.7 s | 9.3 s |
+| read every root | 56 s | 23 s | 38 s |
+| a host's death to its fence | 14.8 s | 14.3 s | 15.4 s |
+| etcd's file; memory of a member | 1.3 GB; up to 2.7 GB | 1.3 GB; up to 2.6 GB | 1.3 GB; up to 2.5 GB |
 
 ## A wrong guess, and what is still open
 We thought that renewals were safe because they take no lane. But they wait in etcd's log, and 1,000 hosts with four full
 lanes put 156,000 commits there. Members now keep a window of bytes in flight, 8 KiB at first, which grows only while etcd
-is quick. The slowest renewal is still longer than the 6 s term, which would freeze that host's sandboxes for a moment. No
-host was marked dead in either run, but 36 were in a third, at a load average of 650 to 800 ([fencing.md](fencing.md)).
+is quick. These runs do not prove that it helps. The slowest renewal is still longer than the 6 s term, which would freeze that host's sandboxes for a moment. No
+host was marked dead in these runs, but 36 were in another, at a load average of 650 to 800 ([fencing.md](fencing.md)).
 We do not know how much of the rest is the starved machine, with all 1,000 hosts in one
 process, and how much is their unpaced reads. The benchmark has them all commit at once, with no capture or upload first.
 It needs a run on quiet machines.

@@ -24,10 +24,10 @@ monotonic clock. Everything else only decides when to suspect, and may be wrong:
   there is no host to fail over to. A host whose name has registered again is not spared.
 - While three or more members have lately renewed late, nobody is marked, for up to 5 minutes. We added this after a run of
   1,000 simulated hosts, on a machine at a load average of 650 to 800, marked 36 healthy ones dead: etcd still answered the
-  janitor's reads while renewals queued. A test on a fake clock covers it; that run has not been repeated.
+  janitor's reads while renewals queued. A test on a fake clock covers it; that load has not been repeated.
 
 On a fake clock a cut-off host is marked after 6.3 s and fenced 8.5 s later. Among 1,000 simulated hosts on real etcd it
-took 14.8 s and 14.3 s in all.
+took 14.3 to 15.4 s in all, in three runs.
 
 ## How it is checked
 `test/model/check.sh` has spin search a model of rules 1-5: 5,238,924 states with no violation, and 13 broken variants that
@@ -37,7 +37,7 @@ each fail. It has one sandbox, two hosts and one save each; lanes and pending fo
 replies, applies them seconds late, and freezes, cuts off and kills processes. etcd is a fake that a test holds to the real
 one. Hosts and gateways are small stand-ins, so this says nothing of `internal/host`; `make faults` does.
 
-`make model` runs both. 10,000 seeds pass: 8.3 million calls, 157,000 faults, 15,800 crashes, 58,500 late arrivals, 37,000
+`make model` runs both. 10,000 seeds pass: 8.3 million calls, 157,000 faults, 15,700 crashes, 58,400 late arrivals, 37,000
 takeovers and 21,000 compactions, with the promises checked after every write. So do 228 planned crashes, three at each call
 of the longest save, fork, takeover, failover, collection and compaction seen. Each of 16 bugs planted in the real source is
 caught, the slowest at seed 131. `make test` runs three seeds and a few crashes.
