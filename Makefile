@@ -15,7 +15,7 @@ GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 google.golang.org/protobuf
 	connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 
 RUN_PACKAGES := mmdebstrap debian-archive-keyring e2fsprogs
-TEST_PACKAGES := $(RUN_PACKAGES) gcc libc6-dev git python3 python3-venv postgresql redis-tools tmux vim make nodejs openjdk-17-jdk-headless
+TEST_PACKAGES := $(RUN_PACKAGES) chromium gcc libc6-dev git python3 python3-venv postgresql redis-tools tmux vim make nodejs openjdk-17-jdk-headless
 FAULT_PACKAGES := $(TEST_PACKAGES) nftables iproute2
 
 .PHONY: build test test-go test-python demo faults model lint generate clean run-deps test-deps

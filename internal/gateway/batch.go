@@ -37,7 +37,12 @@ type report func(...*api.Outcome)
 
 // Pause implements Yard.
 func (g *Gateway) Pause(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
-	return g.runBatch(ctx, req, g.onHosts(apiconnect.HostClient.Pause), out.Send)
+	return g.runBatch(ctx, req, g.onHosts(apiconnect.HostClient.Pause), func(progress *api.Progress) error {
+		for _, outcome := range progress.Outcomes {
+			g.routes.Invalidate(outcome.Id) // saves the next call a visit to the old host
+		}
+		return out.Send(progress)
+	})
 }
 
 // Park implements Yard.

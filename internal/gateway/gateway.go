@@ -20,6 +20,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/gateway/console"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/wire"
 )
@@ -82,6 +83,7 @@ func (g *Gateway) Handler() http.Handler {
 	mux.Handle(path, g.guard(handler))
 	path, handler = apiconnect.NewGuestHandler(guest{g}, options)
 	mux.Handle(path, g.guard(handler))
+	mux.Handle(console.Path, console.Handler(g, g.guard))
 	mux.Handle("/healthz", wire.Health(g.Healthy))
 	mux.Handle("/metrics", g.guard(wire.Metrics()))
 	return g.withE2B(mux)

@@ -114,7 +114,7 @@ func Up(ctx context.Context, config Config, out io.Writer) (err error) {
 	if err := writeEnv(dir, url, keys.APIKeys[0]); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "Forkyard is up at %s with %d hosts. In another shell:\n\n    . %s\n\n", url, config.Hosts, filepath.Join(dir, "env"))
+	fmt.Fprintf(out, "Forkyard is up with %d hosts, and its console is at %s/console/. In another shell:\n\n    . %s\n\n", config.Hosts, url, filepath.Join(dir, "env"))
 	<-ctx.Done()
 	return nil
 }

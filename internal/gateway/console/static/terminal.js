@@ -1,0 +1,85 @@
+// A terminal into a fork. It is enough for a shell; `forkyard shell` runs full-screen programs.
+import { call, stream } from "./api.js";
+
+const cols = 100, rows = 30, kept = 2000;
+const keys = {
+  Enter: "\r", Backspace: "\x7f", Tab: "\t", Delete: "\x1b[3~", Home: "\x1b[H", End: "\x1b[F",
+  ArrowUp: "\x1b[A", ArrowDown: "\x1b[B", ArrowRight: "\x1b[C", ArrowLeft: "\x1b[D",
+};
+
+// Screen is a dumb terminal: it knows carriage return, line feed, backspace and tab, and drops escapes.
+class Screen {
+  lines = [[]];
+  column = 0;
+
+  write(text) {
+    for (const c of text.replace(/\x1b(\[[0-?]*[ -/]*[@-~]|\][^\x07]*\x07)/g, "")) {
+      if (c === "\r") this.column = 0;
+      else if (c === "\n") this.lines.push([]);
+      else if (c === "\b") this.column = Math.max(this.column - 1, 0);
+      else if (c === "\t") this.column += 8 - (this.column % 8);
+      else if (c >= " ") this.put(c);
+    }
+    this.lines = this.lines.slice(-kept);
+  }
+
+  put(c) {
+    if (this.column >= cols) {
+      this.lines.push([]);
+      this.column = 0;
+    }
+    this.lines.at(-1)[this.column++] = c;
+  }
+
+  draw(element) {
+    const text = (line) => Array.from(line, (c) => c ?? " ").join("");
+    const last = text(this.lines.at(-1)).padEnd(this.column + 1);
+    const cursor = Object.assign(document.createElement("mark"), { textContent: last[this.column] });
+    const above = this.lines.slice(0, -1).map((line) => text(line) + "\n").join("");
+    element.replaceChildren(above + last.slice(0, this.column), cursor, last.slice(this.column + 1));
+    element.scrollTop = element.scrollHeight;
+  }
+}
+
+// openFork forks a snapshot, and destroys the fork when the dialog closes. The time to live covers a closed tab.
+export async function openFork(snapshot) {
+  const { sandboxes } = await call("Yard/Fork", { snapshot, ttl: "3600s", labels: { console: "terminal" } });
+  const target = { sandbox: sandboxes[0].id };
+  const [dialog, element] = ["shell", "screen"].map((id) => document.getElementById(id));
+  const screen = new Screen(), decoder = new TextDecoder(), closed = new AbortController();
+  const show = (text) => (screen.write(text), screen.draw(element));
+  const report = (error) => show(`\r\n${error.message}\r\n`);
+
+  let command, typed = Promise.resolve();
+  const type = (text) => {
+    const data = btoa(String.fromCharCode(...new TextEncoder().encode(text)));
+    typed = typed.then(() => call("Guest/Input", { target, command, data })).catch(report);
+  };
+  element.onpaste = (event) => type(event.clipboardData.getData("text"));
+  element.onkeydown = (event) => {
+    const text = event.key.length === 1 ? event.key : keys[event.key];
+    if (!text || !command || event.metaKey || (event.ctrlKey && event.key === "v")) return;
+    event.preventDefault();
+    type(event.ctrlKey ? String.fromCharCode(text.charCodeAt(0) & 31) : text);
+  };
+  document.getElementById("shell-title").textContent = `${target.sandbox}, a fork of ${snapshot}`;
+  document.getElementById("shell-close").onclick = () => dialog.close();
+  dialog.onclose = () => {
+    closed.abort();
+    stream("Yard/Destroy", { ids: [target.sandbox] }).next();
+  };
+  show("");
+  dialog.showModal();
+  element.focus();
+
+  try {
+    const script = "exec $(command -v bash || echo sh) -l";
+    for await (const event of stream("Guest/Exec", { target, script, env: { TERM: "dumb" }, pty: { rows, cols } }, closed.signal)) {
+      command ??= event.started.command;
+      if (event.stdout) show(decoder.decode(Uint8Array.from(atob(event.stdout), (c) => c.charCodeAt(0)), { stream: true }));
+    }
+    dialog.close();
+  } catch (error) {
+    report(error);
+  }
+}

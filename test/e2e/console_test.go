@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+// With $FORKYARD_SCREENSHOTS set, the test leaves pictures in that directory.
+func TestConsole(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--host-memory", "1GiB")
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	for _, run := range []string{"step-41", "step-42", "<img src=x>"} {
+		box := counting(t, c, client.Options{Labels: map[string]string{"run": run}})
+		sh(t, box, "echo prepared for this run >/note")
+		children := must(must(box.Snapshot(ctx))(t).Fork(ctx, 4))(t)
+		wantOutput(t, children[0], ask("count()"), "1")
+		must(children[0].Snapshot(ctx))(t)
+	}
+	must(c.Pause(ctx, client.Batch{Labels: map[string]string{"run": "step-41"}}))(t)
+	must(c.Status(ctx, false))(t)
+
+	res := must(http.Get(c.URL + "/console/survey"))(t)
+	if res.Body.Close(); res.StatusCode != http.StatusUnauthorized {
+		t.Errorf("without the key the survey gives %s", res.Status)
+	}
+
+	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.WindowSize(1400, 1000), chromedp.WSURLReadTimeout(2*time.Minute), chromedp.Flag("disable-component-update", true))...)
+	defer cancel()
+	ctx, cancel = chromedp.NewContext(ctx)
+	defer cancel()
+	do := func(actions ...chromedp.Action[chromedp.Void]) {
+		t.Helper()
+		check(t, chromedp.Do(ctx, actions...))
+	}
+	shows := func(selector, want string) {
+		t.Helper()
+		for text := ""; !strings.Contains(strings.Join(strings.Fields(text), " "), want); time.Sleep(50 * time.Millisecond) {
+			now, err := chromedp.Run(ctx, chromedp.Evaluate[string]("document.querySelector('"+selector+"').innerText"))
+			if err != nil {
+				t.Fatalf("%s shows %q, and never %q: %v", selector, text, want, err)
+			}
+			text = now
+		}
+	}
+	// Tables are redrawn all the time, so finding an element and clicking it must be one step.
+	click := func(selector string) {
+		must(chromedp.Run(ctx, chromedp.Evaluate[bool]("document.querySelector('"+selector+"').click(), true")))(t)
+	}
+	picture := func(name string) {
+		png := must(chromedp.Run(ctx, chromedp.CaptureScreenshot()))(t)
+		if dir := os.Getenv("FORKYARD_SCREENSHOTS"); dir != "" {
+			check(t, os.WriteFile(filepath.Join(dir, name), png, 0o644))
+		}
+	}
+
+	do(chromedp.Navigate(c.URL+"/console/"), chromedp.SendKeys(chromedp.CSS("#key"), "wrong\n"))
+	shows("#problem", "API key")
+	do(chromedp.Reset(chromedp.CSS("#login")), chromedp.SendKeys(chromedp.CSS("#key"), c.Key+"\n"))
+	shows("#hosts", "host2 live")
+	shows("#runs", "run=step-41 0 5 0 2")
+	shows("#runs", "run=<img src=x> 5 0 0 2")
+	shows("#tree", "└")
+	shows("#plots", "ms")
+	picture("console.png")
+
+	click("#tree button")
+	shows("#screen", "#")
+	do(chromedp.KeyEvent("cat /note; echo $((6*7))\r"))
+	shows("#screen", "prepared for this run 42")
+	picture("terminal.png")
+	click("#shell-close")
+	for len(must(c.ListSandboxes(ctx, map[string]string{"console": "terminal"}))(t)) > 0 {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
