@@ -47,6 +47,8 @@ type Report struct {
 	// Calls, Faults and Losses are totals. A loss is one generation of one sandbox.
 	Calls, Faults, Losses int
 	Failovers             []time.Duration
+	// Rewritten is the bytes that compaction moved when asked to.
+	Rewritten uint64
 }
 
 type checker struct {
@@ -109,6 +111,8 @@ func (c *checker) index(op record.Op) {
 	switch {
 	case op.Kind == record.Snapshot && op.Error == "":
 		c.snapshots[op.Snapshot] = op
+	case op.Kind == record.Collect:
+		c.Rewritten += op.Bytes
 	case op.Kind == record.Delete:
 		c.removals[op.Snapshot] = append(c.removals[op.Snapshot], op)
 	case op.Kind == record.Destroy:

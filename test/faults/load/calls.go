@@ -213,7 +213,8 @@ func (b *Box) Rollback(snapshot string) record.Op {
 	})
 }
 
-// Batch pauses, parks, resumes or destroys, and records one Op for each sandbox. It returns the last.
+// Batch pauses, parks, resumes or destroys, and records one Op for each sandbox. It returns
+// a refusal if there was one, or else the last.
 func (d *Driver) Batch(kind record.Kind, batch client.Batch) (last record.Op) {
 	ctx, cancel := context.WithTimeout(context.Background(), d.Patience)
 	defer cancel()
@@ -221,7 +222,9 @@ func (d *Driver) Batch(kind record.Kind, batch client.Batch) (last record.Op) {
 	batch.Progress = func(o *api.Outcome, _, _ int) {
 		op := record.Op{Kind: kind, Start: start, Sandbox: o.Id, Host: o.Host, Answered: o.Generation}
 		failed(&op, o.Failure)
-		last = d.Log.Add(op)
+		if op = d.Log.Add(op); last.Error != record.Refused {
+			last = op
+		}
 	}
 	outcomes, err := map[record.Kind]func(context.Context, client.Batch) ([]*api.Outcome, error){
 		record.Pause: d.Yard.Pause, record.Park: d.Yard.Park, record.Resume: d.Yard.Resume, record.Destroy: d.Yard.Destroy,
@@ -237,9 +240,9 @@ func (d *Driver) Batch(kind record.Kind, batch client.Batch) (last record.Op) {
 	return last
 }
 
-// All applies a batch call to the run's sandboxes that have the labels.
-func (d *Driver) All(kind record.Kind, labels map[string]string) {
-	d.Batch(kind, client.Batch{Labels: d.labels("", labels), Queue: 5 * time.Second})
+// All applies a batch call to the run's sandboxes that have the labels, and reports whether any was refused.
+func (d *Driver) All(kind record.Kind, labels map[string]string) (refused bool) {
+	return d.Batch(kind, client.Batch{Labels: d.labels("", labels), Queue: 5 * time.Second}).Error == record.Refused
 }
 
 // Do applies a batch call as a stranger would: the owner's handle learns nothing from it.

@@ -209,7 +209,7 @@ func (r *run) rollout(rng *rand.Rand, b *Box, mayBranch bool) {
 
 // race takes a step while strangers pause the sandbox, look at it, and resume it in two places.
 func (r *run) race(rng *rand.Rand, b *Box) record.Op {
-	var wg sync.WaitGroup
+	var wg, rivals sync.WaitGroup
 	defer wg.Wait()
 	here, there := r.host(rng), r.host(rng)
 	for _, rival := range []func(){
@@ -217,11 +217,18 @@ func (r *run) race(rng *rand.Rand, b *Box) record.Op {
 		func() { b.Do(record.Park, "") },
 		func() { b.Do(record.Resume, here) },
 		func() { b.Do(record.Resume, there) },
-		func() { b.ask(record.Look, "") },
 	} {
 		delay := time.Duration(rng.IntN(60)) * time.Millisecond
-		wg.Go(func() { time.Sleep(delay); rival() })
+		rivals.Go(func() { time.Sleep(delay); rival() })
 	}
+	wg.Go(func() { b.ask(record.Look, "") })
+	wg.Go(func() {
+		// A command that a pause has caught halfway waits until somebody resumes its sandbox.
+		rivals.Wait()
+		for b.Do(record.Resume, "").Error == record.Refused {
+			time.Sleep(time.Second)
+		}
+	})
 	time.Sleep(time.Duration(rng.IntN(40)) * time.Millisecond)
 	return b.Step()
 }
@@ -230,7 +237,9 @@ func (r *run) preempt(rng *rand.Rand) {
 	labels := wave(rng)
 	r.All(record.Pause, labels)
 	r.think(rng, time.Second)
-	r.All(record.Resume, labels)
+	for r.All(record.Resume, labels) {
+		time.Sleep(time.Second)
+	}
 }
 
 // burst has siblings on one host grow together past its memory, and forks more there meanwhile.

@@ -1,0 +1,196 @@
+//go:build ceph
+
+package faults
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/test/faults/load"
+	"github.com/forkyard/forkyard/test/faults/record"
+	"github.com/forkyard/forkyard/test/faults/rig"
+)
+
+func TestSchedule(t *testing.T) {
+	report := hold(t, func(t *trial) {
+		t.underLoad(func() { t.rig.Schedule(t.Log, *seed, *rounds) })
+	})
+	if report.Losses == 0 || report.Counts[string(record.Instance)] == 0 {
+		t.Error("the run lost no sandbox, or witnessed none")
+	}
+}
+
+// No fault here excuses a loss, so the checker reports any.
+func TestOutagesThatLoseNothing(t *testing.T) {
+	hold(t, func(t *trial) {
+		t.underLoad(func() {
+			t.inject(rig.Upgrade, t.rig.Hosts[0], func() {})
+			t.rig.Settle()
+			var wg sync.WaitGroup
+			for _, member := range t.rig.Etcd {
+				wg.Go(func() { t.inject(rig.CutOff, member, func() { time.Sleep(time.Minute) }) })
+			}
+			wg.Wait()
+			time.Sleep(10 * time.Second)
+		})
+	})
+}
+
+func TestFailover(t *testing.T) {
+	hold(t, func(t *trial) {
+		t.underLoad(func() {
+			for _, pair := range [][]rig.Fault{{rig.Crash, rig.StopDaemon}, {rig.NoEtcd, rig.StopWarden}} {
+				var wg sync.WaitGroup
+				for i, fault := range pair {
+					wg.Go(func() { t.failover(fault, t.rig.Hosts[i]) })
+				}
+				wg.Wait()
+				t.rig.Settle()
+			}
+		})
+	})
+}
+
+// originDestroyed destroys a host, and perhaps a storage node, the moment that a snapshot is acknowledged.
+func (t *trial) originDestroyed(withStore bool) {
+	host := t.rig.Hosts[0]
+	b, _ := t.prepare(host, true)
+	b.Step()
+	last := b.Snapshot(0)
+	verify := func() {
+		t.prove(last.Snapshot)
+		b.Prove()
+	}
+	t.inject(rig.Destroy, host, func() {
+		if withStore {
+			t.inject(rig.Destroy, t.rig.Stores[*seed%4], verify)
+		} else {
+			verify()
+		}
+	})
+	t.rig.Settle()
+}
+
+func TestOriginAndStorageNodeDestroyed(t *testing.T) {
+	hold(t, func(t *trial) { t.originDestroyed(true) })
+}
+
+// collecting runs collection back to back while body does.
+func (t *trial) collecting(body func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		body()
+	}()
+	for {
+		select {
+		case <-done:
+			return
+		default:
+			t.Collect()
+		}
+	}
+}
+
+// snapshotsDuringCollection has sandboxes on one host save as fast as they can until it dies.
+func (t *trial) snapshotsDuringCollection(lifetime time.Duration) {
+	host := t.rig.Hosts[1]
+	_, base := t.prepare(host, false)
+	boxes, _ := t.Fork(base, 6, client.Options{Host: host.Name, Queue: time.Minute})
+	t.collecting(func() {
+		var wg sync.WaitGroup
+		for _, b := range boxes {
+			wg.Go(func() {
+				last := base
+				for b.Step().Error == "" {
+					op := b.Snapshot(0)
+					if op.Error != "" {
+						break
+					}
+					if last != base {
+						t.Delete(last)
+					}
+					last = op.Snapshot
+				}
+				t.prove(last)
+				b.Prove()
+			})
+		}
+		time.Sleep(lifetime)
+		t.inject(rig.Destroy, host, wg.Wait)
+	})
+	t.rig.Settle()
+}
+
+func TestHostDiesMidSnapshotDuringCollection(t *testing.T) {
+	report := hold(t, func(t *trial) {
+		// Holding back its uploads makes sure that the host dies in the middle of some.
+		go func() {
+			time.Sleep(5 * time.Second)
+			t.inject(rig.NoStore, t.rig.Hosts[1], func() { time.Sleep(6 * time.Second) })
+		}()
+		t.snapshotsDuringCollection(8 * time.Second)
+	})
+	if report.Counts["snapshot "+record.Lost] == 0 {
+		t.Error("no snapshot was under way when the host died")
+	}
+}
+
+func TestDeepChain(t *testing.T) {
+	const depth, forkEvery, keepEvery = 1000, 10, 100
+	report := hold(t, func(t *trial) {
+		b, parent := t.prepare(t.rig.Hosts[2], false)
+		var forks sync.WaitGroup
+		var mu sync.Mutex
+		var children []*load.Box
+		var kept []string
+		t.collecting(func() {
+			defer forks.Wait()
+			for i := range depth {
+				b.Step()
+				op, old := b.Snapshot(0), parent
+				if op.Error != "" {
+					t.tb.Errorf("at depth %d: %v", i, op)
+					return
+				}
+				parent = op.Snapshot
+				if i%keepEvery == 0 {
+					kept = append(kept, old)
+					continue
+				}
+				forks.Go(func() {
+					var forked []*load.Box
+					if i%forkEvery == 1 {
+						forked, _ = t.Fork(old, 1, client.Options{Queue: time.Minute})
+					}
+					t.Delete(old)
+					// Half stay live without having loaded anything; half write, and wait in the store.
+					for _, child := range forked {
+						if i/forkEvery%2 == 0 {
+							child.Step()
+							child.Do(record.Pause, "")
+						}
+					}
+					mu.Lock()
+					defer mu.Unlock()
+					children = append(children, forked...)
+				})
+			}
+		})
+		if t.Collect(); len(children) != depth/forkEvery {
+			t.tb.Errorf("only %d forks were made", len(children))
+		}
+		t.Evict("")
+		for _, child := range append(children, b) {
+			child.Prove()
+		}
+		for _, snapshot := range append(kept, parent) {
+			t.prove(snapshot)
+		}
+	})
+	if report.Rewritten == 0 {
+		t.Error("nothing was compacted")
+	}
+}
