@@ -36,7 +36,13 @@ test-python: test-deps build $(VENV)/ready $(E2B_JS)/node_modules
 
 faults: build
 	@scripts/install.sh debian $(FAULT_PACKAGES)
-	go test -tags ceph -count=1 -p 1 -timeout 60m ./internal/blob/... ./test/faults/...
+	go test -tags ceph -count=1 -p 1 -v -timeout 30m ./test/faults
+	go test -tags ceph -count=1 -timeout 30m ./internal/blob/...
+
+# The tests that build forkyard with a patch: a bug planted for each promise, and a clock twelve hours ahead.
+faults-patched: build
+	@scripts/install.sh debian $(FAULT_PACKAGES)
+	go test -tags ceph,patched -count=1 -v -timeout 60m ./test/faults -run 'Planted|TwelveHours'
 
 model:
 	@scripts/install.sh debian spin gcc libc6-dev

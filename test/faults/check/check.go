@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -83,6 +84,7 @@ func Check(ops []record.Op) *Report {
 	c.contents()
 	c.instances()
 	c.censuses()
+	c.shortages()
 	c.ending()
 	return &c.Report
 }
@@ -102,7 +104,7 @@ func (c *checker) index(op record.Op) {
 		name += " " + op.Token
 	case record.Failover:
 		c.Failovers = append(c.Failovers, op.End.Sub(op.Start).Round(100*time.Millisecond))
-	case record.Instance:
+	case record.Instance, record.Shortage:
 	default:
 		c.Calls++
 		c.histories[op.Sandbox] = append(c.histories[op.Sandbox], op)
@@ -130,6 +132,11 @@ func (c *checker) isGone(id string, then time.Time) bool {
 	return slices.ContainsFunc(c.removals[id], func(op record.Op) bool { return op.Error == "" && op.End.Before(then) })
 }
 
+// noSuchHost reports whether what was not found is the host that op asked for, which may well be down.
+func noSuchHost(op record.Op) bool {
+	return op.Error == record.NotFound && op.Host != "" && strings.Contains(op.Message, strconv.Quote(op.Host))
+}
+
 // outcome judges what one line shows by itself.
 func (c *checker) outcome(op record.Op) {
 	fromSnapshot := op.Kind == record.Fork || op.Kind == record.Rollback
@@ -140,8 +147,8 @@ func (c *checker) outcome(op record.Op) {
 			c.violate(Explicit, "a refusal gave no reason", op)
 		}
 	case record.NotFound:
-		// The workload names hosts that may have gone since. lifecycle judges a sandbox that is not found.
-		if fromSnapshot && op.Host == "" && !c.mayBeGone(op.Snapshot, op.End) {
+		// lifecycle judges a sandbox that is not found.
+		if fromSnapshot && !noSuchHost(op) && !c.mayBeGone(op.Snapshot, op.End) {
 			c.violate(Kept, "an acknowledged snapshot was not found", c.snapshots[op.Snapshot], op)
 		}
 	case record.Unavailable:
@@ -149,7 +156,7 @@ func (c *checker) outcome(op record.Op) {
 			c.violate(Progress, "a call stayed undecided for as long as the client waited", op)
 		}
 	case record.Corrupt:
-		c.violate(Kept, "saved state could not be read", op)
+		c.violate(Saved, "saved state could not be read", op)
 	default:
 		c.violate(Explicit, "a valid call within its sandbox's limits failed", op)
 	}
@@ -275,6 +282,18 @@ func (c *checker) censuses() {
 		for id, maker := range made {
 			if _, listed := census.Listed[id]; !listed && maker.End.Before(census.Start) && !c.mayBeGone(id, census.End) {
 				report(id, Kept, " is not listed", maker, census)
+			}
+		}
+	}
+}
+
+// shortages checks that what cannot have fitted was refused.
+func (c *checker) shortages() {
+	for _, short := range c.kinds[record.Shortage] {
+		for _, fork := range c.kinds[record.Fork] {
+			within := !fork.Start.Before(short.Start) && !fork.End.After(short.End)
+			if within && fork.Count >= short.Count && (short.Host == "" || fork.Host == short.Host) && fork.Error != record.Refused {
+				c.violate(Explicit, "a fork for which there was no room was not refused", short, fork)
 			}
 		}
 	}

@@ -3,6 +3,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	_ "embed"
@@ -220,7 +221,7 @@ func (d *Driver) Batch(kind record.Kind, batch client.Batch) (last record.Op) {
 	defer cancel()
 	start := record.Now()
 	batch.Progress = func(o *api.Outcome, _, _ int) {
-		op := record.Op{Kind: kind, Start: start, Sandbox: o.Id, Host: o.Host, Answered: o.Generation}
+		op := record.Op{Kind: kind, Start: start, Sandbox: o.Id, Host: cmp.Or(o.Host, batch.Host), Answered: o.Generation}
 		failed(&op, o.Failure)
 		if op = d.Log.Add(op); last.Error != record.Refused {
 			last = op
@@ -230,7 +231,7 @@ func (d *Driver) Batch(kind record.Kind, batch client.Batch) (last record.Op) {
 		record.Pause: d.Yard.Pause, record.Park: d.Yard.Park, record.Resume: d.Yard.Resume, record.Destroy: d.Yard.Destroy,
 	}[kind](ctx, batch)
 	if err != nil && (len(outcomes) == 0 || ctx.Err() != nil) {
-		op := record.Op{Kind: kind, Start: start}
+		op := record.Op{Kind: kind, Start: start, Host: batch.Host}
 		if len(batch.Sandboxes) == 1 {
 			op.Sandbox = batch.Sandboxes[0].ID
 		}

@@ -46,6 +46,7 @@ const (
 	Begin    Kind = "begin" // Bytes is what the store held before the run
 	Finish   Kind = "finish"
 	Fault    Kind = "fault"
+	Shortage Kind = "shortage" // a time in which a host, or the whole cluster, is known to have no room for Count sandboxes
 	Failover Kind = "failover" // from a host's death until one of its sandboxes answered elsewhere
 	Instance Kind = "instance" // one running copy of a sandbox, from its first heartbeat to its last
 )

@@ -49,20 +49,20 @@ var (
 	StopWarden = Fault{"stop daemon and warden", true, func(_ *Rig, n *Node) func() { return stop(append(n.part("daemon"), n.pid)...) }}
 	NoEtcd     = Fault{"cut from etcd", true, func(r *Rig, n *Node) func() { return cut(n, r.Etcd, r.Etcd) }}
 	NoStore    = Fault{"cut from the store", true, func(r *Rig, n *Node) func() { return cut(n, r.Stores, r.Stores) }}
+	FillDisk   = Fault{"fill disk", true, fillDisk}
 	Upgrade    = Fault{"shut down", false, func(r *Rig, n *Node) func() {
 		r.Shutdown(n)
 		return func() { r.Boot(n) }
 	}}
 
 	hostFaults = []Fault{
-		Crash, Destroy, CutOff, deaf, mute, StopDaemon, StopWarden, NoEtcd, NoStore,
+		Crash, Destroy, CutOff, deaf, mute, StopDaemon, StopWarden, NoEtcd, NoStore, FillDisk,
 		{Upgrade.Name, true, Upgrade.do}, // the store may be away meanwhile
 		{"cut from gateways", false, func(r *Rig, n *Node) func() { return cut(n, r.Gateways, r.Gateways) }},
 		{"stop lazyfs", true, func(_ *Rig, n *Node) func() { return stop(n.part("lazyfs")...) }},
 		{"kill daemon", true, func(_ *Rig, n *Node) func() { send(syscall.SIGKILL, n.part("daemon")...); return func() {} }},
 		{"kill lazyfs", true, func(_ *Rig, n *Node) func() { send(syscall.SIGKILL, n.part("lazyfs")...); return func() {} }},
 		{"old disk", true, oldDisk},
-		{"fill disk", true, fillDisk},
 		{"damage cache", false, damageCache},
 	}
 )
@@ -119,7 +119,10 @@ func fillDisk(r *Rig, n *Node) func() {
 
 // damageCache changes a byte in every 16 KiB of every cached pack.
 func damageCache(r *Rig, n *Node) func() {
-	_ = filepath.WalkDir(filepath.Join(r.disk(n), "data", "cache"), func(path string, entry fs.DirEntry, err error) error {
+	cache := filepath.Join(r.disk(n), "data", "cache")
+	_, err := os.Stat(cache)
+	must(err)
+	_ = filepath.WalkDir(cache, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return nil // the host evicts meanwhile
 		}

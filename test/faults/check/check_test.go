@@ -1,0 +1,81 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/test/faults/record"
+)
+
+// story returns a sound record, a second for each line, and the place of each named line.
+func story() ([]record.Op, map[string]int) {
+	l := lineage{links: map[chain]link{}}
+	first := l.after("", "t1")
+	second := l.after(first, "t2")
+	third := l.after(second, "t3")
+	l.after(third, "t3")
+	says := l.answers()
+	var ops []record.Op
+	places := map[string]int{}
+	add := func(name string, op record.Op) {
+		op.Start = time.Unix(int64(len(ops)+1), 0)
+		op.End = op.Start.Add(time.Second / 2)
+		places[name], ops = len(ops), append(ops, op)
+	}
+	add("begin", record.Op{Kind: record.Begin, Bytes: 100})
+	add("create", record.Op{Kind: record.Fork, Token: "f1", Count: 1, IDs: []string{"parent"}})
+	add("prepare", record.Op{Kind: record.Step, Sandbox: "parent", Generation: 1, Token: "t1", Output: says[first]})
+	add("snapshot", record.Op{Kind: record.Snapshot, Sandbox: "parent", Generation: 1, Token: "s1", State: first, Snapshot: "snap"})
+	add("step", record.Op{Kind: record.Step, Sandbox: "parent", Generation: 1, Token: "t2", Output: says[second]})
+	add("fork", record.Op{Kind: record.Fork, Token: "f2", Snapshot: "snap", Count: 1, IDs: []string{"child"}})
+	add("child", record.Op{Kind: record.Look, Sandbox: "child", Generation: 1, Output: says[first]})
+	add("pause", record.Op{Kind: record.Pause, Sandbox: "parent", Answered: 1})
+	add("unsaved", record.Op{Kind: record.Step, Sandbox: "parent", Generation: 1, Token: "t3", Output: says[third]})
+	add("fault", record.Op{Kind: record.Fault, Lossy: true})
+	add("lost", record.Op{Kind: record.Look, Sandbox: "parent", Generation: 1, Error: record.Lost})
+	add("resume", record.Op{Kind: record.Resume, Sandbox: "parent", Answered: 2})
+	add("recovered", record.Op{Kind: record.Look, Sandbox: "parent", Generation: 2, Output: says[second]})
+	add("refused", record.Op{Kind: record.Fork, Token: "f3", Snapshot: "snap", Count: 1, Error: record.Refused, Message: "full"})
+	add("census", record.Op{Kind: record.Census, Listed: map[string]string{"parent": "f1", "child": "f2", "snap": "s1"}})
+	add("old copy", record.Op{Kind: record.Instance, Sandbox: "parent"})
+	add("new copy", record.Op{Kind: record.Instance, Sandbox: "parent"})
+	add("finish", record.Op{Kind: record.Finish, Bytes: 100})
+	return ops, places
+}
+
+func TestCheck(t *testing.T) {
+	type lines func(name string) *record.Op
+	ops, places := story()
+	if report := Check(ops); len(report.Violations) > 0 {
+		t.Fatal(report)
+	}
+	for _, c := range []struct {
+		name   string
+		breaks Promise
+		edit   func(lines)
+	}{
+		{"a pause is forgotten", Saved, func(at lines) { at("recovered").Output = at("prepare").Output }},
+		{"a byte differs after a resume", Saved, func(at lines) { at("recovered").Output += "0" }},
+		{"a child sees its parent's later write", Isolated, func(at lines) { at("child").Output = at("step").Output }},
+		{"a command runs twice", Saved, func(at lines) {
+			l := lineage{links: map[chain]link{}}
+			at("unsaved").Output = l.after(stateIn(*at("unsaved")), "t3")
+		}},
+		{"a silent rollback", Isolated, func(at lines) { at("lost").Error, at("lost").Output = "", at("step").Output }},
+		{"a lost generation answers", OnePlace, func(at lines) { at("resume").Answered = 1 }},
+		{"two copies overlap", OnePlace, func(at lines) { at("old copy").End = at("finish").End }},
+		{"a snapshot vanishes", Kept, func(at lines) { delete(at("census").Listed, "snap") }},
+		{"a snapshot is not found", Kept, func(at lines) { at("refused").Error = record.NotFound }},
+		{"a refusal leaves a sandbox", Explicit, func(at lines) { at("census").Listed["stray"] = "f3" }},
+		{"a retry forks twice", Explicit, func(at lines) { at("census").Listed["twin"] = "f2" }},
+		{"a kill passes for a result", Explicit, func(at lines) { at("child").Exit = 137 }},
+		{"a loss has no cause", Progress, func(at lines) { at("fault").Lossy = false }},
+		{"packs are left", NoLeak, func(at lines) { at("finish").Bytes++ }},
+	} {
+		ops, _ := story()
+		c.edit(func(name string) *record.Op { return &ops[places[name]] })
+		if report := Check(ops); !report.Broke(c.breaks) {
+			t.Errorf("%s: want %q broken, got %v", c.name, c.breaks, report)
+		}
+	}
+}
