@@ -16,6 +16,7 @@ GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 google.golang.org/protobuf
 
 RUN_PACKAGES := mmdebstrap debian-archive-keyring e2fsprogs
 TEST_PACKAGES := $(RUN_PACKAGES) chromium gcc libc6-dev git python3 python3-venv postgresql redis-tools tmux vim make nodejs openjdk-17-jdk-headless
+TEST_PACKAGES += python3-pytest python3-ipykernel python3-numpy $(if $(shell command -v npm),,npm)
 FAULT_PACKAGES := $(TEST_PACKAGES) nftables iproute2
 
 .PHONY: build test test-go test-python demo faults model lint generate clean run-deps test-deps

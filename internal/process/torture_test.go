@@ -44,6 +44,13 @@ var programs = map[string]string{
 	"python":    `python3 workers.py`,
 	"node":      `node server.js`,
 	"java":      `java -XX:+UseG1GC -XX:ActiveProcessorCount=2 -Xmx256m Garbage.java`,
+	"pytest":    `cp pool_checks.py $TMPDIR && cd $TMPDIR && python3 -m pytest -q pool_checks.py | sed 's/ in [0-9].*//'`,
+	"ipython":   `HOME=$TMPDIR OPENBLAS_NUM_THREADS=2 python3 notebook.py 2>/dev/null`,
+	"pip": `cd $TMPDIR && wheel=$(echo /usr/share/python-wheels/pip-*.whl) && python3 $wheel/pip -q install --root-user-action=ignore \
+		--no-index --no-compile --target site $wheel && find site -name '*.py' | sort | xargs cat | sha256sum`,
+	"npm": `cd $TMPDIR && export HOME=$TMPDIR && mkdir package app && for i in $(seq 200); do seq $i >package/$i.js; done &&
+		echo '{"name": "p", "version": "1.0.0", "scripts": {"postinstall": "cat *.js >all"}}' >package/package.json && tar czf p.tgz package &&
+		cd app && npm install --offline --silent --no-audit --no-update-notifier ../p.tgz && sha256sum node_modules/p/all`,
 	"make": `cp *.[ch] $TMPDIR && cd $TMPDIR && make -s -j3 CFLAGS="-O2 -w" LDLIBS="-pthread -lm" kernel memory busy &&
 		cat kernel memory busy | sha256sum`,
 	// These packages need no runtime, which takes far longer to compile.
