@@ -72,6 +72,7 @@ const callQueue = 30 * time.Second
 // forward makes a call on the host of target, wherever that is by now, and
 // resumes the sandbox if it is paused. But once *begun is true the call waits
 // for somebody else to do that: a command in flight must not undo a preemption.
+// After a drain there is nobody else.
 func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, call func(context.Context, *peer) error) error {
 	if err := checkTarget(target); err != nil {
 		return err
@@ -91,7 +92,7 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 				return err
 			}
 			if p = owner; p == nil {
-				if begun == nil || !*begun {
+				if begun == nil || !*begun || record.Displaced {
 					outcome := g.resumeOne(ctx, record)
 					if outcome.Failure != nil && outcome.Failure.Kind != api.Moved {
 						return outcome.Failure.Err()

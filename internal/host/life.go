@@ -113,7 +113,7 @@ func (h *Host) claimLocked(boxes []*box, recoverLost bool) map[*box]error {
 // giveBackLocked pauses a sandbox that is ours but has not run.
 func (h *Host) giveBackLocked(b *box) error {
 	return h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
-		next.Incarnation = ""
+		next.Incarnation, next.Displaced = "", h.room.load().Draining
 		return ledger.Commit{}, nil
 	})
 }

@@ -270,7 +270,7 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box) ([]*api.Outcome, e
 		if err == nil {
 			err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 				setSaved(next, "", s.root, s.capture.Needs)
-				next.Incarnation = ""
+				next.Incarnation, next.Displaced = "", h.room.load().Draining
 				return ledger.Commit{Upload: up.id}, nil
 			})
 		}

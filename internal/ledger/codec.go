@@ -135,7 +135,7 @@ func (s *Sandbox) encode() ([]byte, error) {
 		Root: encodeRoot(s.Root), Needs: s.Needs, Spec: s.Spec, Labels: s.Labels,
 		Created: encodeTime(s.Created), Expires: encodeTime(s.Expires), TtlNs: int64(s.TTL),
 		Parent: s.Parent, Line: s.Line, Incarnation: string(s.Incarnation), Epoch: s.Epoch, Generation: s.Generation,
-		Failed: s.Failed, Destroyed: s.Destroyed, Saved: s.Saved, LastKey: s.LastKey,
+		Failed: s.Failed, Destroyed: s.Destroyed, Displaced: s.Displaced, Saved: s.Saved, LastKey: s.LastKey,
 		RunsOnRoot: slices.Equal(s.Running, s.Root.Packs),
 	}
 	if !m.RunsOnRoot {
@@ -164,7 +164,7 @@ func decodeSandbox(p kv.Pair) (*Sandbox, error) {
 		ID: strings.TrimPrefix(p.Key, sandboxPrefix), Root: root, Needs: m.Needs, Spec: m.Spec, Labels: m.Labels,
 		Created: decodeTime(m.Created), Expires: decodeTime(m.Expires), TTL: time.Duration(m.TtlNs),
 		Parent: m.Parent, Line: m.Line, Incarnation: IncarnationID(m.Incarnation), Epoch: m.Epoch, Generation: m.Generation,
-		Failed: m.Failed, Destroyed: m.Destroyed, Saved: m.Saved, LastKey: m.LastKey, Running: running,
+		Failed: m.Failed, Destroyed: m.Destroyed, Displaced: m.Displaced, Saved: m.Saved, LastKey: m.LastKey, Running: running,
 	}
 	s.landed(p.Rev)
 	return s, nil

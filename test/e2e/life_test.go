@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -248,7 +249,11 @@ func TestStoppingSavesAndLeavesNothing(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "2", "--host-memory", "1GiB")
 	box := counting(t, c, client.Options{Host: "host0"})
 	wantOutput(t, box, ask("count()"), "1")
-	must(c.Drain(t.Context(), client.Batch{Host: "host0"}))(t)
+	// A command that is under way carries on, though nobody resumes its sandbox.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	drain := func(*api.Started) { must(c.Drain(ctx, client.Batch{Host: "host0"}))(t) }
+	must(box.Exec(ctx, &api.ExecRequest{Script: "sleep 2"}, client.Output{Started: drain}))(t)
 	wantOutput(t, box, ask("count()"), "2")
 	if host := must(box.Get(t.Context()))(t).Host; host != "host1" {
 		t.Errorf("after a drain it is on %s", host)

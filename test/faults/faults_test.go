@@ -26,9 +26,13 @@ func TestSchedule(t *testing.T) {
 func TestOutagesThatLoseNothing(t *testing.T) {
 	hold(t, func(t *trial) {
 		t.underLoad(func() {
-			t.inject(rig.Upgrade, t.rig.Hosts[0], func() {})
-			t.rig.Settle()
+			// A command that is under way must carry on elsewhere, though nobody resumes its sandbox.
 			var wg sync.WaitGroup
+			b, _ := t.prepare(t.rig.Hosts[0], true)
+			wg.Go(func() { b.Hog(16, 5*time.Second) })
+			time.Sleep(2 * time.Second)
+			t.inject(rig.Upgrade, t.rig.Hosts[0], wg.Wait)
+			t.rig.Settle()
 			for _, member := range t.rig.Etcd {
 				wg.Go(func() { t.inject(rig.CutOff, member, func() { time.Sleep(time.Minute) }) })
 			}

@@ -68,8 +68,10 @@ func run(args ...string) string {
 func Start(repo, binary, logs string) *Rig {
 	r := &Rig{
 		Dir: os.Getenv(dirVariable), groups: strings.Split(os.Getenv(cgroupsVariable), ":"),
-		repo: repo, Binary: binary, Logs: logs,
+		repo: repo, Logs: logs,
 	}
+	r.Binary = filepath.Join(r.Dir, "forkyard") // a copy, which no build replaces in mid-run
+	run("cp", binary, r.Binary)
 	must(os.MkdirAll(logs, 0o755))
 	must(os.Symlink(logs, filepath.Join(r.Dir, "log")))
 	must(os.Setenv("OSD_MEMORY_MIB", "896"))
