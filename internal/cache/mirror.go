@@ -199,6 +199,16 @@ func (m *mirror) list() ([]pack.ID, error) {
 	return ids, err
 }
 
+func (m *mirror) dropPages() {
+	ids, _ := m.list() // this is only advice
+	for _, id := range ids {
+		if f, err := openFile(m.path(id)); err == nil {
+			_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+			f.Close()
+		}
+	}
+}
+
 func (m *mirror) evict(goes func(pack.ID) bool) error {
 	ids, err := m.list()
 	for _, id := range ids {

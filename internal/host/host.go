@@ -70,6 +70,7 @@ type Host struct {
 	files   *lazyfs.Client
 	runtime *sandbox.Runtime
 	room    *room
+	crowd   *crowd
 	lenders *snapshot.Lenders
 
 	// life ends with the incarnation.
@@ -116,6 +117,7 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 	go h.report()
 	go h.openUploads()
 	go h.govern()
+	go h.watchCrowd()
 	slog.Info("host is ready", "name", config.Name, "incarnation", h.self.ID, "address", config.Address)
 
 	select {
@@ -135,7 +137,7 @@ func (h *Host) open() (err error) {
 		return err
 	}
 	h.files = lazyfs.Dial(h.given.Control, warden.MountDir(h.config.Dir))
-	h.room = newRoom(h.given.Ceiling, h.config.Dir)
+	h.room, h.crowd = newRoom(h.given.Ceiling, h.config.Dir), newCrowd()
 	config := h.config.Sandbox
 	config.Dir, config.Ceiling = filepath.Join(h.config.Dir, "run"), h.given.Ceiling
 	config.Files, config.Chunks, config.Scratch = h.files, h.chunks, h.scratch
