@@ -33,6 +33,8 @@ type instance struct {
 	*sandbox.Sandbox
 	// began is the record that it started from. It never changes.
 	began *ledger.Sandbox
+	// shed is how much it had written when its files were last shed.
+	shed atomic.Uint64
 }
 
 var errMoved = api.Errorf(api.Moved, "the sandbox is not on this host")

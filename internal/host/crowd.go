@@ -2,10 +2,13 @@ package host
 
 import (
 	"context"
+	"math"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -15,10 +18,15 @@ import (
 // only a few commands for each core, and keeps no second copy of their pages.
 const (
 	// fullAbove is the share of the host's memory, page cache included, at which it is full.
-	fullAbove = 0.90
+	fullAbove = 0.80
 	// fullFor keeps a host counted as full after dropping pages has made some room.
-	fullFor   = 5 * time.Second
-	fullEvery = 500 * time.Millisecond
+	fullFor     = 5 * time.Second
+	reliefEvery = 500 * time.Millisecond
+	// worthRelief is the least memory for which a sandbox is disturbed before that is urgent.
+	worthRelief = 4 << 20
+	// A sandbox is long idle once that has lasted longer than usualShare of the gaps between commands.
+	usualShare         = 0.95
+	firstGap, leastGap = 10 * time.Second, 2 * time.Second
 
 	seatsPerCore, leastSeats = 2, 4
 	// A command gives up its seat when it has used no CPU for seatIdle, or after seatLongest.
@@ -30,27 +38,91 @@ const (
 type crowd struct {
 	seats     *semaphore.Weighted
 	fullUntil atomic.Pointer[time.Time]
+
+	mu       sync.Mutex
+	usualGap time.Duration
 }
 
 func newCrowd() *crowd {
-	c := &crowd{seats: semaphore.NewWeighted(int64(max(leastSeats, seatsPerCore*runtime.NumCPU())))}
+	c := &crowd{usualGap: firstGap, seats: semaphore.NewWeighted(int64(max(leastSeats, seatsPerCore*runtime.NumCPU())))}
 	c.fullUntil.Store(&time.Time{})
 	return c
 }
 
+func (c *crowd) full() bool { return time.Now().Before(*c.fullUntil.Load()) }
+
+// noteGap learns from the time that a sandbox was idle before a command.
+func (c *crowd) noteGap(gap time.Duration) {
+	const step = 0.05
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// These steps balance where usualShare of the gaps are shorter.
+	if gap > c.usualGap {
+		c.usualGap += time.Duration(float64(c.usualGap) * step * usualShare)
+	} else {
+		c.usualGap = max(leastGap, c.usualGap-time.Duration(float64(c.usualGap)*step*(1-usualShare)))
+	}
+}
+
+func (c *crowd) longIdle() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.usualGap
+}
+
+// watchCrowd frees memory while the host is full, so that sandboxes need not stop to reclaim it.
 func (h *Host) watchCrowd() {
+	for _, relieve := range []func(){h.dropCopies, h.shedFiles, h.parkLongIdle} {
+		go func() {
+			for sleep(h.life, reliefEvery) {
+				if h.crowd.full() {
+					relieve()
+				}
+			}
+		}()
+	}
 	full := uint64(fullAbove * float64(h.given.Whole.Ceiling()))
-	for sleep(h.life, fullEvery) {
+	for sleep(h.life, sampleCalm) {
 		if whole, err := h.given.Whole.Memory(); err == nil && whole.Total > full {
 			h.crowd.fullUntil.Store(new(time.Now().Add(fullFor)))
-			h.chunks.DropPages()
 		}
 	}
 }
 
+func (h *Host) dropCopies() {
+	h.chunks.DropPages()
+	h.scratch.DropPages(reliefEvery)
+}
+
+func (h *Host) shedFiles() {
+	var shedding errgroup.Group
+	shedding.SetLimit(4)
+	for _, in := range h.instances() {
+		if written := in.DiskBytes(); written > in.shed.Load()+worthRelief && time.Since(in.IdleSince()) > reliefEvery {
+			in.shed.Store(written)
+			shedding.Go(func() error { in.ShedFiles(); return nil })
+		}
+	}
+	_ = shedding.Wait()
+}
+
+// parkLongIdle parks the large sandboxes that have been idle for unusually long: they have probably finished.
+func (h *Host) parkLongIdle() {
+	long := h.crowd.longIdle()
+	candidates := h.candidates(func(in *instance, idle time.Duration) bool {
+		return idle > long && in.PrivateBytes()+in.DiskBytes() > worthRelief
+	})
+	h.parkSome(candidates, math.MaxUint64, max(1, runtime.NumCPU()/8), func(in *instance, ctx context.Context) (bool, error) {
+		if time.Since(in.IdleSince()) <= long {
+			return false, nil
+		}
+		return parkIdle(in, ctx)
+	})
+}
+
 // enter waits for a seat if the host is full. cpu reports the time that the command's sandbox has used.
 func (c *crowd) enter(ctx context.Context, cpu func() uint64) (leave func(), err error) {
-	if time.Now().After(*c.fullUntil.Load()) {
+	if !c.full() {
 		return func() {}, nil
 	}
 	if err := c.seats.Acquire(ctx, 1); err != nil {

@@ -57,38 +57,41 @@ type candidate struct {
 	worth float64
 }
 
-// makeRoom parks idle sandboxes, and busy ones too if memory is nearly spent.
-func (h *Host) makeRoom() {
-	var candidates []candidate
+// candidates returns the resident sandboxes that pass a test, those most worth parking first.
+func (h *Host) candidates(pass func(in *instance, idle time.Duration) bool) (candidates []candidate) {
 	for _, in := range h.instances() {
-		if in.Parked() {
-			continue
-		}
-		if bytes := in.PrivateBytes(); bytes >= worthParking {
-			idle := time.Since(in.IdleSince()).Seconds()
-			candidates = append(candidates, candidate{in, bytes, float64(bytes) * idle})
+		if idle := time.Since(in.IdleSince()); !in.Parked() && pass(in, idle) {
+			if bytes := in.PrivateBytes(); bytes >= worthParking {
+				candidates = append(candidates, candidate{in, bytes, float64(bytes) * idle.Seconds()})
+			}
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.worth, a.worth) })
+	return candidates
+}
+
+// makeRoom parks idle sandboxes, and busy ones too if memory is nearly spent.
+func (h *Host) makeRoom() {
+	candidates, atOnce := h.candidates(func(*instance, time.Duration) bool { return true }), cap(h.saving)/2
 	// Going a little lower than need be keeps this from running all the time.
-	if h.parkSome(candidates, h.room.over(parkAbove*0.92), (*instance).ParkIfIdle) > 0 {
+	if h.parkSome(candidates, h.room.over(parkAbove*0.92), atOnce, parkIdle) > 0 {
 		return
 	}
 	// The largest goes on, so that somebody finishes.
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.bytes, a.bytes) })
-	if len(candidates) < 2 || h.parkSome(candidates[1:], h.room.over(turnsAbove), parkForTurn) == 0 {
+	if len(candidates) < 2 || h.parkSome(candidates[1:], h.room.over(turnsAbove), atOnce, parkForTurn) == 0 {
 		sleep(h.life, sampleCalm)
 	}
 }
 
 // parkSome parks candidates in order until bytes are freed, and returns how many it parked.
-func (h *Host) parkSome(candidates []candidate, bytes uint64, park func(*instance, context.Context) (bool, error)) (parked int) {
+func (h *Host) parkSome(candidates []candidate, bytes uint64, atOnce int, park func(*instance, context.Context) (bool, error)) (parked int) {
 	ctx, cancel := context.WithTimeout(h.life, parkTimeout)
 	defer cancel()
 	for freed := uint64(0); freed < bytes && len(candidates) > 0; {
 		var mu sync.Mutex
 		var all sync.WaitGroup
-		for planned, n := freed, 0; planned < bytes && n < cap(h.saving)/2 && len(candidates) > 0; n++ {
+		for planned, n := freed, 0; planned < bytes && n < atOnce && len(candidates) > 0; n++ {
 			c := candidates[0]
 			planned, candidates = planned+c.bytes, candidates[1:]
 			all.Go(func() {
@@ -107,6 +110,15 @@ func (h *Host) parkSome(candidates []candidate, bytes uint64, park func(*instanc
 	}
 	h.room.measure()
 	return parked
+}
+
+// parkIdle parks a sandbox if no program could notice, and has its files shed.
+func parkIdle(in *instance, ctx context.Context) (bool, error) {
+	parked, err := in.ParkIfIdle(ctx)
+	if parked {
+		in.shed.Store(0)
+	}
+	return parked, err
 }
 
 // parkForTurn parks a sandbox that has work to do. It then queues for room to wake.

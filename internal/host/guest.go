@@ -67,6 +67,7 @@ func (h *Host) events(ctx context.Context, in *instance, out *connect.ServerStre
 func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.ServerStream[api.ExecEvent]) error {
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
 		began := time.Now()
+		g.crowd.noteGap(began.Sub(in.IdleSince()))
 		if err := g.room.awaitTurn(ctx); err != nil {
 			return err
 		}

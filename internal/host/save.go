@@ -64,9 +64,16 @@ func (h *Host) newUpload(ctx context.Context, uploader func(blob.Store, pack.Upl
 			return nil, err
 		}
 	}
-	up.Uploader = uploader(h.config.Store, up.id, h.chunks.Keep)
+	up.Uploader = uploader(h.config.Store, up.id, h.keep)
 	up.rewriter = snapshot.NewRewriter(h.chunks, up.Uploader, pack.ID.IsScratch)
 	return up, nil
+}
+
+// keep caches a pack that has just been written, unless sandboxes are leaving in such numbers that it would only slow them.
+func (h *Host) keep(id pack.ID, data []byte) {
+	if len(h.pausing) < cap(h.pausing) {
+		h.chunks.Keep(id, data)
+	}
 }
 
 // add moves a root out of scratch. It stores nothing that known has already.

@@ -7,12 +7,14 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
 // An Errand is something that the server needs its client to do. Only a process
@@ -23,6 +25,9 @@ type Errand struct {
 	Subdirectories bool   // and those in it
 	Pin            string // or look this file up, and call Pinned with Token
 	Token          uint64
+	// Warm is a file whose Ranges are to be read, or a directory whose files are, or those of its Subdirectories.
+	Warm   string
+	Ranges []snapshot.Range
 }
 
 // pinPrefix starts a name, in a mount's root, for the file with that node id.
@@ -71,7 +76,7 @@ func (s *server) offer(e Errand) {
 // runErrands serves the server until it is gone.
 func (c *Client) runErrands() {
 	defer close(c.failures)
-	listing := make(chan struct{}, 16)
+	listing, warming := make(chan struct{}, 16), make(chan struct{}, max(2, runtime.NumCPU()/2))
 	for {
 		var errands []Errand
 		if c.rpc.Call("Control.NextErrands", os.Getpid(), &errands) != nil {
@@ -83,6 +88,12 @@ func (c *Client) runErrands() {
 				c.fail(e.Stuck)
 			case e.Pin != "":
 				go c.pin(e)
+			case e.Warm != "":
+				go func() {
+					warming <- struct{}{}
+					defer func() { <-warming }()
+					c.warm(e)
+				}()
 			default:
 				select {
 				case listing <- struct{}{}:

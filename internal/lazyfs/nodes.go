@@ -74,6 +74,7 @@ type directory struct {
 	misses  int      // lookups of single names
 	listed  int      // subdirectories that have been listed because of those
 	size    int      // entries
+	scan    scan
 }
 
 func newFilesystem(s *server, v volume) *filesystem {

@@ -3,6 +3,7 @@ package lazyfs
 import (
 	"context"
 
+	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -22,12 +23,16 @@ type stream struct {
 	end     int64 // how far it has come
 	length  int64 // how much it has read
 	fetched int64 // how far the server has fetched
+
+	// These outlast a run.
+	scattered int64 // bytes read outside runs
+	warmed    bool
 }
 
 // advance notes a read, and returns the range to fetch now, which may be empty.
 func (s *stream) advance(off, n int64) snapshot.Range {
 	if off < s.end-streamSlack || off > s.end+min(s.length, streamSlack) {
-		*s = stream{end: off}
+		s.end, s.length, s.fetched = off, 0, 0
 	}
 	if off+n <= s.end {
 		return snapshot.Range{}
@@ -57,17 +62,18 @@ func (fs *filesystem) noteRead(n *node, e *snapshot.Entry, r snapshot.Range) {
 	}
 	if n.stream == nil || n.stream.length < streamAfter {
 		fs.noteReadLocked(n, e.Name, r)
+		if n.stream != nil {
+			fs.noteScatterLocked(n, data, r.Length)
+		}
+	}
+	if r.Offset == 0 && data.Size() <= smallFile {
+		fs.noteScanLocked(n)
 	}
 	fs.mu.Unlock()
 	if ahead.Length == 0 || ahead.Offset >= data.Size() {
 		return
 	}
-	go func() {
-		ctx, cancel := context.WithTimeout(fs.ctx, tryTimeout)
-		defer cancel()
-		// What fails here is tried again, and reported, by the read that needs it.
-		if refs, err := data.Refs(ctx, fs.chunks, ahead.Offset, ahead.Length); err == nil {
-			_ = fs.chunks.Prefetch(ctx, refs)
-		}
-	}()
+	go fs.ahead(func(ctx context.Context) ([]pack.Ref, error) {
+		return data.Refs(ctx, fs.chunks, ahead.Offset, ahead.Length)
+	})
 }

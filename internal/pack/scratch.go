@@ -10,6 +10,9 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/chunk"
 )
@@ -51,6 +54,21 @@ func OpenScratch(dir string) (*Scratch, error) {
 
 // Dir returns the directory, for cache.Config.ScratchDir.
 func (s *Scratch) Dir() string { return s.dir }
+
+// DropPages starts writing out the packs that have not changed for age, and drops
+// the pages that are written out. Younger ones may well be gone before they need to be.
+func (s *Scratch) DropPages(age time.Duration) {
+	entries, _ := os.ReadDir(s.dir) // this is only advice
+	for _, e := range entries {
+		if info, err := e.Info(); err != nil || time.Since(info.ModTime()) < age {
+			continue
+		}
+		if f, err := os.Open(filepath.Join(s.dir, e.Name())); err == nil {
+			_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+			f.Close()
+		}
+	}
+}
 
 // Hold adds a user to each scratch pack in ids. Somebody, such as its writer, must be holding it already.
 func (s *Scratch) Hold(ids []ID) {

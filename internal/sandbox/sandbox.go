@@ -279,6 +279,27 @@ func (s *Sandbox) PrivateBytes() uint64 {
 	return 0
 }
 
+// DiskBytes is Usage().DiskBytes at a fraction of the cost.
+func (s *Sandbox) DiskBytes() uint64 {
+	if d := s.currentDisk(); d != nil {
+		return uint64(d.Used())
+	}
+	return 0
+}
+
+// ShedFiles frees the memory that holds the larger files that the sandbox has written. It waits for the disk.
+func (s *Sandbox) ShedFiles() {
+	if d := s.currentDisk(); d != nil {
+		d.Shed()
+	}
+}
+
+func (s *Sandbox) currentDisk() *disk.Disk {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.disk
+}
+
 // Usage measures the sandbox without waking it.
 func (s *Sandbox) Usage() *api.Usage {
 	s.mu.Lock()
