@@ -205,7 +205,8 @@ func (c *Cache) readScratch(ref pack.Ref) ([]byte, error) {
 // Keep caches a whole pack that has just been written. It suits pack.NewUploader.
 func (c *Cache) Keep(id pack.ID, data []byte) { c.mirror.write(id, 0, data) }
 
-// DropPages asks the kernel to forget the page cache of Dir, which mostly repeats what readers hold decompressed.
+// DropPages asks the kernel to forget the page cache of the packs that are not being read.
+// It mostly repeats what readers hold decompressed.
 func (c *Cache) DropPages() { c.mirror.dropPages() }
 
 // Eviction chooses packs to drop from a cache.

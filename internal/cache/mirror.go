@@ -23,7 +23,7 @@ const (
 	// spareBytes of the disk are left to scratch packs and sandboxes, whose data cannot be fetched again.
 	spareBytes = 2 << 30
 	// touchEvery is how often the use of a pack is noted on disk.
-	touchEvery = time.Minute
+	touchEvery = time.Second
 )
 
 // mirror keeps a sparse copy of each pack, with fetched bytes at their own offsets. It needs no index, locks or
@@ -53,6 +53,8 @@ func openFile(path string) (*os.File, error) {
 	for {
 		fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		if err == nil {
+			// Neighbours in a pack are often strangers, and some disks read 8 MiB ahead.
+			_ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM)
 			return os.NewFile(uintptr(fd), path), nil
 		} else if err != unix.EINTR {
 			return nil, err
@@ -97,6 +99,11 @@ func (m *mirror) missing(refs []pack.Ref) []pack.Ref {
 		return refs
 	}
 	defer f.Close()
+	// They are about to be read, so the disk may as well have all the requests at once.
+	for _, s := range coalesce(refs) {
+		_ = unix.Fadvise(int(f.Fd()), s.from, s.size(), unix.FADV_WILLNEED)
+	}
+	m.touch(refs[0].Pack)
 	var first [1]byte
 	return slices.DeleteFunc(refs, func(ref pack.Ref) bool {
 		_, err := f.ReadAt(first[:], int64(ref.Offset))
@@ -202,6 +209,9 @@ func (m *mirror) list() ([]pack.ID, error) {
 func (m *mirror) dropPages() {
 	ids, _ := m.list() // this is only advice
 	for _, id := range ids {
+		if info, err := os.Stat(m.path(id)); err != nil || time.Since(info.ModTime()) < 2*touchEvery {
+			continue
+		}
 		if f, err := openFile(m.path(id)); err == nil {
 			_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
 			f.Close()

@@ -22,6 +22,8 @@ const (
 	// fullFor keeps a host counted as full after dropping pages has made some room.
 	fullFor     = 5 * time.Second
 	reliefEvery = 500 * time.Millisecond
+	// scratchAge is how long a capture may stay in memory only, in case it is uploaded or woken by then.
+	scratchAge = 3 * time.Second
 	// worthRelief is the least memory for which a sandbox is disturbed before that is urgent.
 	worthRelief = 4 << 20
 	// A sandbox is long idle once that has lasted longer than usualShare of the gaps between commands.
@@ -91,7 +93,7 @@ func (h *Host) watchCrowd() {
 
 func (h *Host) dropCopies() {
 	h.chunks.DropPages()
-	h.scratch.DropPages(reliefEvery)
+	h.scratch.DropPages(scratchAge)
 }
 
 func (h *Host) shedFiles() {
