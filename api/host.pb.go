@@ -170,6 +170,60 @@ func (x *StartRequest) GetIds() []string {
 	return nil
 }
 
+// Eviction names packs by the bytes of their ids.
+type Eviction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All, if empty.
+	Only          [][]byte `protobuf:"bytes,1,rep,name=only,proto3" json:"only,omitempty"`
+	Keep          [][]byte `protobuf:"bytes,2,rep,name=keep,proto3" json:"keep,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Eviction) Reset() {
+	*x = Eviction{}
+	mi := &file_api_host_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Eviction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Eviction) ProtoMessage() {}
+
+func (x *Eviction) ProtoReflect() protoreflect.Message {
+	mi := &file_api_host_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Eviction.ProtoReflect.Descriptor instead.
+func (*Eviction) Descriptor() ([]byte, []int) {
+	return file_api_host_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Eviction) GetOnly() [][]byte {
+	if x != nil {
+		return x.Only
+	}
+	return nil
+}
+
+func (x *Eviction) GetKeep() [][]byte {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
 type HostBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
@@ -183,7 +237,7 @@ type HostBatch struct {
 
 func (x *HostBatch) Reset() {
 	*x = HostBatch{}
-	mi := &file_api_host_proto_msgTypes[3]
+	mi := &file_api_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +249,7 @@ func (x *HostBatch) String() string {
 func (*HostBatch) ProtoMessage() {}
 
 func (x *HostBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[3]
+	mi := &file_api_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +262,7 @@ func (x *HostBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostBatch.ProtoReflect.Descriptor instead.
 func (*HostBatch) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{3}
+	return file_api_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HostBatch) GetIds() []string {
@@ -242,7 +296,7 @@ type HostOutcomes struct {
 
 func (x *HostOutcomes) Reset() {
 	*x = HostOutcomes{}
-	mi := &file_api_host_proto_msgTypes[4]
+	mi := &file_api_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +308,7 @@ func (x *HostOutcomes) String() string {
 func (*HostOutcomes) ProtoMessage() {}
 
 func (x *HostOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[4]
+	mi := &file_api_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +321,7 @@ func (x *HostOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostOutcomes.ProtoReflect.Descriptor instead.
 func (*HostOutcomes) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{4}
+	return file_api_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HostOutcomes) GetOutcomes() []*Outcome {
@@ -296,14 +350,17 @@ const file_api_host_proto_rawDesc = "" +
 	"\vreservation\x18\x01 \x01(\tR\vreservation\"B\n" +
 	"\fStartRequest\x12 \n" +
 	"\vreservation\x18\x01 \x01(\tR\vreservation\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\tR\x03ids\"h\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\"2\n" +
+	"\bEviction\x12\x12\n" +
+	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"h\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
 	"\x05queue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05queue\"m\n" +
 	"\fHostOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\x12+\n" +
-	"\x06timing\x18\x02 \x01(\v2\x13.forkyard.v1.TimingR\x06timing2\xe8\x06\n" +
+	"\x06timing\x18\x02 \x01(\v2\x13.forkyard.v1.TimingR\x06timing2\xe4\x06\n" +
 	"\x04Host\x12D\n" +
 	"\aReserve\x12\x1b.forkyard.v1.ReserveRequest\x1a\x1c.forkyard.v1.ReserveResponse\x12=\n" +
 	"\x05Start\x12\x19.forkyard.v1.StartRequest\x1a\x19.forkyard.v1.HostOutcomes\x12;\n" +
@@ -315,8 +372,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\bRollback\x12\x1c.forkyard.v1.RollbackRequest\x1a\x1a.forkyard.v1.GuestResponse\x12@\n" +
 	"\x06Update\x12\x1a.forkyard.v1.UpdateRequest\x1a\x1a.forkyard.v1.GuestResponse\x123\n" +
 	"\bGetUsage\x12\x13.forkyard.v1.Target\x1a\x12.forkyard.v1.Usage\x120\n" +
-	"\aGetLoad\x12\x12.forkyard.v1.Empty\x1a\x11.forkyard.v1.Load\x126\n" +
-	"\x05Evict\x12\x19.forkyard.v1.EvictRequest\x1a\x12.forkyard.v1.Empty\x123\n" +
+	"\aGetLoad\x12\x12.forkyard.v1.Empty\x1a\x11.forkyard.v1.Load\x122\n" +
+	"\x05Evict\x12\x15.forkyard.v1.Eviction\x1a\x12.forkyard.v1.Empty\x123\n" +
 	"\x05Drain\x12\x12.forkyard.v1.Empty\x1a\x16.forkyard.v1.HostBatch\x12D\n" +
 	"\vImportImage\x12\x1f.forkyard.v1.ImportImageRequest\x1a\x12.forkyard.v1.Image(\x01B\"Z github.com/forkyard/forkyard/apib\x06proto3"
 
@@ -332,22 +389,22 @@ func file_api_host_proto_rawDescGZIP() []byte {
 	return file_api_host_proto_rawDescData
 }
 
-var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_host_proto_goTypes = []any{
 	(*ReserveRequest)(nil),      // 0: forkyard.v1.ReserveRequest
 	(*ReserveResponse)(nil),     // 1: forkyard.v1.ReserveResponse
 	(*StartRequest)(nil),        // 2: forkyard.v1.StartRequest
-	(*HostBatch)(nil),           // 3: forkyard.v1.HostBatch
-	(*HostOutcomes)(nil),        // 4: forkyard.v1.HostOutcomes
-	(*durationpb.Duration)(nil), // 5: google.protobuf.Duration
-	(*Outcome)(nil),             // 6: forkyard.v1.Outcome
-	(*Timing)(nil),              // 7: forkyard.v1.Timing
-	(*TakeSnapshotRequest)(nil), // 8: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),     // 9: forkyard.v1.RollbackRequest
-	(*UpdateRequest)(nil),       // 10: forkyard.v1.UpdateRequest
-	(*Target)(nil),              // 11: forkyard.v1.Target
-	(*Empty)(nil),               // 12: forkyard.v1.Empty
-	(*EvictRequest)(nil),        // 13: forkyard.v1.EvictRequest
+	(*Eviction)(nil),            // 3: forkyard.v1.Eviction
+	(*HostBatch)(nil),           // 4: forkyard.v1.HostBatch
+	(*HostOutcomes)(nil),        // 5: forkyard.v1.HostOutcomes
+	(*durationpb.Duration)(nil), // 6: google.protobuf.Duration
+	(*Outcome)(nil),             // 7: forkyard.v1.Outcome
+	(*Timing)(nil),              // 8: forkyard.v1.Timing
+	(*TakeSnapshotRequest)(nil), // 9: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),     // 10: forkyard.v1.RollbackRequest
+	(*UpdateRequest)(nil),       // 11: forkyard.v1.UpdateRequest
+	(*Target)(nil),              // 12: forkyard.v1.Target
+	(*Empty)(nil),               // 13: forkyard.v1.Empty
 	(*ImportImageRequest)(nil),  // 14: forkyard.v1.ImportImageRequest
 	(*Snapshot)(nil),            // 15: forkyard.v1.Snapshot
 	(*GuestResponse)(nil),       // 16: forkyard.v1.GuestResponse
@@ -356,37 +413,37 @@ var file_api_host_proto_goTypes = []any{
 	(*Image)(nil),               // 19: forkyard.v1.Image
 }
 var file_api_host_proto_depIdxs = []int32{
-	5,  // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
-	5,  // 1: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
-	6,  // 2: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
-	7,  // 3: forkyard.v1.HostOutcomes.timing:type_name -> forkyard.v1.Timing
+	6,  // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
+	6,  // 1: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
+	7,  // 2: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
+	8,  // 3: forkyard.v1.HostOutcomes.timing:type_name -> forkyard.v1.Timing
 	0,  // 4: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
 	2,  // 5: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
-	3,  // 6: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
-	3,  // 7: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
-	3,  // 8: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
-	3,  // 9: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
-	8,  // 10: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	9,  // 11: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
-	10, // 12: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
-	11, // 13: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	12, // 14: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	13, // 15: forkyard.v1.Host.Evict:input_type -> forkyard.v1.EvictRequest
-	12, // 16: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
+	4,  // 6: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
+	4,  // 7: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
+	4,  // 8: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
+	4,  // 9: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
+	9,  // 10: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	10, // 11: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
+	11, // 12: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
+	12, // 13: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
+	13, // 14: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	3,  // 15: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	13, // 16: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
 	14, // 17: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
 	1,  // 18: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	4,  // 19: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	4,  // 20: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	4,  // 21: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	4,  // 22: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	4,  // 23: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	5,  // 19: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	5,  // 20: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	5,  // 21: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	5,  // 22: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	5,  // 23: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
 	15, // 24: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
 	16, // 25: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
 	16, // 26: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
 	17, // 27: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
 	18, // 28: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	12, // 29: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	3,  // 30: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	13, // 29: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	4,  // 30: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
 	19, // 31: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
 	18, // [18:32] is the sub-list for method output_type
 	4,  // [4:18] is the sub-list for method input_type
@@ -407,7 +464,7 @@ func file_api_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_host_proto_rawDesc), len(file_api_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1135,8 +1135,11 @@ type Target struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Sandbox string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
 	// The generation that the client last saw; zero accepts any.
-	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Key        string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// The host on which the client last saw it. It is only a hint, which saves the
+	// gateway a look at the ledger; a wrong one costs a detour.
+	Host          string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1191,13 @@ func (x *Target) GetGeneration() uint64 {
 func (x *Target) GetKey() string {
 	if x != nil {
 		return x.Key
+	}
+	return ""
+}
+
+func (x *Target) GetHost() string {
+	if x != nil {
+		return x.Host
 	}
 	return ""
 }
@@ -4675,13 +4685,14 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12%\n" +
 	"\x04spec\x18\x03 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12#\n" +
-	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\"T\n" +
+	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\"h\n" +
 	"\x06Target\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\x1c\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x12\n" +
+	"\x04host\x18\x04 \x01(\tR\x04host\"\x1c\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x87\x03\n" +

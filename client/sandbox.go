@@ -43,7 +43,7 @@ func (s *Sandbox) Host() string {
 
 // Target opens one raw call to the sandbox, with a fresh key.
 func (s *Sandbox) Target() *api.Target {
-	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey()}
+	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey(), Host: s.Host()}
 }
 
 // observe notes the generation of an answer, if it is the handle's first.

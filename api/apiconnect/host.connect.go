@@ -81,7 +81,7 @@ type HostClient interface {
 	Update(context.Context, *api.UpdateRequest) (*api.GuestResponse, error)
 	GetUsage(context.Context, *api.Target) (*api.Usage, error)
 	GetLoad(context.Context, *api.Empty) (*api.Load, error)
-	Evict(context.Context, *api.EvictRequest) (*api.Empty, error)
+	Evict(context.Context, *api.Eviction) (*api.Empty, error)
 	// Drain refuses new sandboxes from now on, and lists the present ones.
 	Drain(context.Context, *api.Empty) (*api.HostBatch, error)
 	ImportImage(context.Context) (*connect.ClientStreamForClientSimple[api.ImportImageRequest, api.Image], error)
@@ -164,7 +164,7 @@ func NewHostClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(hostMethods.ByName("GetLoad")),
 			connect.WithClientOptions(opts...),
 		),
-		evict: connect.NewClient[api.EvictRequest, api.Empty](
+		evict: connect.NewClient[api.Eviction, api.Empty](
 			httpClient,
 			baseURL+HostEvictProcedure,
 			connect.WithSchema(hostMethods.ByName("Evict")),
@@ -198,7 +198,7 @@ type hostClient struct {
 	update       *connect.Client[api.UpdateRequest, api.GuestResponse]
 	getUsage     *connect.Client[api.Target, api.Usage]
 	getLoad      *connect.Client[api.Empty, api.Load]
-	evict        *connect.Client[api.EvictRequest, api.Empty]
+	evict        *connect.Client[api.Eviction, api.Empty]
 	drain        *connect.Client[api.Empty, api.HostBatch]
 	importImage  *connect.Client[api.ImportImageRequest, api.Image]
 }
@@ -303,7 +303,7 @@ func (c *hostClient) GetLoad(ctx context.Context, req *api.Empty) (*api.Load, er
 }
 
 // Evict calls forkyard.v1.Host.Evict.
-func (c *hostClient) Evict(ctx context.Context, req *api.EvictRequest) (*api.Empty, error) {
+func (c *hostClient) Evict(ctx context.Context, req *api.Eviction) (*api.Empty, error) {
 	response, err := c.evict.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -343,7 +343,7 @@ type HostHandler interface {
 	Update(context.Context, *api.UpdateRequest) (*api.GuestResponse, error)
 	GetUsage(context.Context, *api.Target) (*api.Usage, error)
 	GetLoad(context.Context, *api.Empty) (*api.Load, error)
-	Evict(context.Context, *api.EvictRequest) (*api.Empty, error)
+	Evict(context.Context, *api.Eviction) (*api.Empty, error)
 	// Drain refuses new sandboxes from now on, and lists the present ones.
 	Drain(context.Context, *api.Empty) (*api.HostBatch, error)
 	ImportImage(context.Context, *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error)
@@ -523,7 +523,7 @@ func (UnimplementedHostHandler) GetLoad(context.Context, *api.Empty) (*api.Load,
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.GetLoad is not implemented"))
 }
 
-func (UnimplementedHostHandler) Evict(context.Context, *api.EvictRequest) (*api.Empty, error) {
+func (UnimplementedHostHandler) Evict(context.Context, *api.Eviction) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.Evict is not implemented"))
 }
 

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -208,6 +209,12 @@ func (c *Cache) Keep(id pack.ID, data []byte) { c.mirror.write(id, 0, data) }
 // DropPages asks the kernel to forget the page cache of the packs that are not being read.
 // It mostly repeats what readers hold decompressed.
 func (c *Cache) DropPages() { c.mirror.dropPages() }
+
+// Mirrored reports whether any of a pack is on disk.
+func (c *Cache) Mirrored(id pack.ID) bool {
+	_, err := os.Stat(c.mirror.path(id))
+	return c.mirror.dir != "" && err == nil
+}
 
 // Eviction chooses packs to drop from a cache.
 type Eviction struct {

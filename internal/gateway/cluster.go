@@ -12,6 +12,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/pack"
 )
 
 const loadTimeout = 5 * time.Second
@@ -94,9 +95,35 @@ func (g *Gateway) Status(ctx context.Context, req *api.StatusRequest) (*api.Stat
 
 // Evict implements Yard.
 func (g *Gateway) Evict(ctx context.Context, req *api.EvictRequest) (*api.Empty, error) {
-	if req.Sandbox != "" {
-		if _, err := g.GetSandbox(ctx, &api.GetRequest{Id: req.Sandbox}); err != nil {
+	images, err := g.ledger.ListImages(ctx)
+	if err != nil {
+		return nil, err
+	}
+	which, keep := &api.Eviction{}, map[pack.ID]bool{}
+	for _, image := range images {
+		for _, id := range image.Root.Packs {
+			keep[id] = true
+		}
+	}
+	if req.Sandbox == "" {
+		for id := range keep {
+			which.Keep = append(which.Keep, id.Bytes())
+		}
+	} else {
+		if err := checkID("sandbox", req.Sandbox); err != nil {
 			return nil, err
+		}
+		record, _, err := g.read(ctx, req.Sandbox)
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range record.Root.Packs {
+			if !keep[id] {
+				which.Only = append(which.Only, id.Bytes())
+			}
+		}
+		if len(which.Only) == 0 {
+			return &api.Empty{}, nil
 		}
 	}
 	hosts, err := g.hosts(ctx, req.Host)
@@ -104,7 +131,7 @@ func (g *Gateway) Evict(ctx context.Context, req *api.EvictRequest) (*api.Empty,
 		return nil, err
 	}
 	return &api.Empty{}, g.eachHost(ctx, hosts, func(ctx context.Context, _ int, p *peer) error {
-		_, err := p.host.Evict(ctx, req)
+		_, err := p.host.Evict(ctx, which)
 		return err
 	})
 }

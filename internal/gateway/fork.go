@@ -139,7 +139,7 @@ func (g *Gateway) source(ctx context.Context, req *api.ForkRequest) (source, err
 	if err != nil {
 		return source{}, err
 	}
-	return source{snap, snap.Spec, snap.Labels, wish{parent: snap.ID, needs: snap.Needs, host: req.Host}}, nil
+	return source{snap, snap.Spec, snap.Labels, wish{parent: snap.ID, home: snap.Home, needs: snap.Needs, host: req.Host}}, nil
 }
 
 func (g *Gateway) reserve(ctx context.Context, groups []*group, w wish, deadline time.Time) error {

@@ -32,7 +32,7 @@ const (
 
 // placer chooses hosts. It only guesses: the host may refuse.
 type placer struct {
-	// homes has the host that last had each snapshot's data.
+	// homes has the host to which this gateway last sent each snapshot's children.
 	homes *otter.Cache[string, ledger.IncarnationID]
 
 	mu sync.Mutex
@@ -58,6 +58,8 @@ type wish struct {
 	count int
 	// parent is their snapshot, if any; needs is what its CPU and kernel must offer.
 	parent, needs string
+	// home is where parent was taken, if that is known.
+	home ledger.IncarnationID
 	// host, if set, is the only one that will do.
 	host string
 	// refused has the hosts that have turned this group away.
@@ -124,11 +126,10 @@ func (g *Gateway) state(s ledger.Status) string {
 }
 
 func (p *placer) choose(hosts []ledger.Status, w wish) ledger.Status {
-	home, _ := p.homes.GetIfPresent(w.parent)
+	last, _ := p.homes.GetIfPresent(w.parent)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 
-	at := slices.IndexFunc(hosts, func(s ledger.Status) bool { return s.ID == home })
 	sample := make([]ledger.Status, 0, choices)
 	for _, i := range rand.Perm(len(hosts))[:min(choices, len(hosts))] {
 		sample = append(sample, hosts[i])
@@ -136,8 +137,12 @@ func (p *placer) choose(hosts []ledger.Status, w wish) ledger.Status {
 	best := slices.MinFunc(sample, func(a, b ledger.Status) int {
 		return cmp.Compare(p.costLocked(a, 0), p.costLocked(b, 0))
 	})
-	if at >= 0 && fullness(hosts[at]) < crowded && p.costLocked(hosts[at], 0) <= p.costLocked(best, homeSlack) {
-		best = hosts[at]
+	for _, home := range []ledger.IncarnationID{w.home, last} {
+		at := slices.IndexFunc(hosts, func(s ledger.Status) bool { return s.ID == home })
+		if at >= 0 && fullness(hosts[at]) < crowded && p.costLocked(hosts[at], 0) <= p.costLocked(best, homeSlack) {
+			best = hosts[at]
+			break
+		}
 	}
 	p.recentLocked(best).now += w.count
 	if w.parent != "" {

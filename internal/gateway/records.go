@@ -94,11 +94,7 @@ func (g *Gateway) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest
 	}
 	req.Target.Key = cmp.Or(req.Target.Key, newKey())
 	res, err := ask(ctx, g, req.Target, func(ctx context.Context, p *peer) (*api.Snapshot, error) {
-		res, err := p.host.TakeSnapshot(ctx, req)
-		if err == nil {
-			g.placer.homes.Set(res.Id, p.id)
-		}
-		return res, err
+		return p.host.TakeSnapshot(ctx, req)
 	})
 	if kind := api.KindOf(err); err != nil && kind != api.Unavailable {
 		// An earlier try may have been saved before the sandbox was lost or destroyed.

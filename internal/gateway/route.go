@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sort"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -30,6 +31,19 @@ func (g *Gateway) peer(status ledger.Status) *peer {
 		g.peers[status.ID] = p
 	}
 	return p
+}
+
+// peerNamed returns the newest incarnation of a host, if it is live.
+func (g *Gateway) peerNamed(name string) (*peer, bool) {
+	all := g.members.List()
+	end := sort.Search(len(all), func(i int) bool { return all[i].Name > name })
+	if end == 0 {
+		return nil, false
+	}
+	if s := all[end-1]; s.Name == name && s.Role == ledger.Host && g.state(s) == "live" {
+		return g.peer(s), true
+	}
+	return nil, false
 }
 
 // buryDead ends the calls to incarnations that have died.
@@ -77,12 +91,16 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 	if err := checkTarget(target); err != nil {
 		return err
 	}
-	id := target.Sandbox
+	id, hint := target.Sandbox, target.Host
 	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, time.Second) {
 		if err := sleep(ctx, delay); err != nil {
 			return err
 		}
 		p, ok := g.routes.GetIfPresent(id)
+		if !ok && hint != "" {
+			p, ok = g.peerNamed(hint)
+			hint = ""
+		}
 		if !ok || p.alive() != nil {
 			record, owner, err := g.locate(ctx, id)
 			if err == nil {

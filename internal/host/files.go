@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -60,29 +61,26 @@ func followPeers(ctx context.Context, config Config, chunks *cache.Cache) {
 }
 
 // Evict implements Host.
-func (h *Host) Evict(ctx context.Context, req *api.EvictRequest) (*api.Empty, error) {
-	images, err := h.ledger.ListImages(ctx)
-	if err != nil {
+func (h *Host) Evict(ctx context.Context, req *api.Eviction) (*api.Empty, error) {
+	only, onlyErr := packIDs(req.Only)
+	keep, keepErr := packIDs(req.Keep)
+	if err := errors.Join(onlyErr, keepErr); err != nil {
 		return nil, err
 	}
-	keep := map[pack.ID]bool{}
-	for _, image := range images {
-		for _, id := range image.Root.Packs {
-			keep[id] = true
-		}
+	// Evicting also drops every idle mount, which a host that has none of the packs is spared.
+	if len(only) > 0 && !slices.ContainsFunc(only, h.chunks.Mirrored) {
+		return &api.Empty{}, nil
 	}
-	var which cache.Eviction
-	if req.Sandbox != "" {
-		record, err := h.ledger.GetSandbox(ctx, req.Sandbox)
-		if err != nil {
-			return nil, err
-		}
-		which.Only = record.Root.Packs
-	}
-	for id := range keep {
-		which.Keep = append(which.Keep, id)
-	}
+	which := cache.Eviction{Only: only, Keep: keep}
 	return &api.Empty{}, errors.Join(h.chunks.Evict(which), h.files.Evict(ctx, which))
+}
+
+func packIDs(raw [][]byte) (ids []pack.ID, err error) {
+	ids = make([]pack.ID, len(raw))
+	for i := 0; i < len(raw) && err == nil; i++ {
+		ids[i], err = pack.FromBytes(raw[i])
+	}
+	return ids, err
 }
 
 // ImportImage implements Host.

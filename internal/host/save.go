@@ -106,7 +106,7 @@ func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (
 		if err := h.room.storageRefusal(); err != nil {
 			return err
 		}
-		snap := &ledger.Snapshot{ID: id, Sandbox: b.id, Created: began, Labels: map[string]string{}}
+		snap := &ledger.Snapshot{ID: id, Sandbox: b.id, Home: h.self.ID, Created: began, Labels: map[string]string{}}
 		maps.Copy(snap.Labels, b.record.Labels)
 		maps.Copy(snap.Labels, req.Labels)
 		if ttl := req.Ttl.AsDuration(); ttl > 0 {

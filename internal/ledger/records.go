@@ -136,6 +136,8 @@ type Snapshot struct {
 	NewBytes, LogicalBytes uint64
 	Root                   snapshot.Root
 	Needs                  string
+	// Home took it, and so is likely to have its data. It guides placement only.
+	Home IncarnationID
 
 	// Rev is zero for a snapshot that is to be created.
 	Rev int64

@@ -303,17 +303,19 @@ func (x *Sandbox) GetDisplaced() bool {
 
 // Snapshot is a snapshot or an image.
 type Snapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          *Root                  `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	Needs         string                 `protobuf:"bytes,2,opt,name=needs,proto3" json:"needs,omitempty"`
-	Spec          *api.Spec              `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Created       int64                  `protobuf:"varint,5,opt,name=created,proto3" json:"created,omitempty"`
-	Expires       int64                  `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
-	Parent        string                 `protobuf:"bytes,7,opt,name=parent,proto3" json:"parent,omitempty"`
-	Sandbox       string                 `protobuf:"bytes,8,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
-	NewBytes      uint64                 `protobuf:"varint,9,opt,name=new_bytes,json=newBytes,proto3" json:"new_bytes,omitempty"`
-	LogicalBytes  uint64                 `protobuf:"varint,10,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Root         *Root                  `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Needs        string                 `protobuf:"bytes,2,opt,name=needs,proto3" json:"needs,omitempty"`
+	Spec         *api.Spec              `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
+	Labels       map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Created      int64                  `protobuf:"varint,5,opt,name=created,proto3" json:"created,omitempty"`
+	Expires      int64                  `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
+	Parent       string                 `protobuf:"bytes,7,opt,name=parent,proto3" json:"parent,omitempty"`
+	Sandbox      string                 `protobuf:"bytes,8,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	NewBytes     uint64                 `protobuf:"varint,9,opt,name=new_bytes,json=newBytes,proto3" json:"new_bytes,omitempty"`
+	LogicalBytes uint64                 `protobuf:"varint,10,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	// The incarnation that took it.
+	Home          string `protobuf:"bytes,11,opt,name=home,proto3" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +418,13 @@ func (x *Snapshot) GetLogicalBytes() uint64 {
 		return x.LogicalBytes
 	}
 	return 0
+}
+
+func (x *Snapshot) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
 }
 
 // Family is the receipt of one fork.
@@ -890,7 +899,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\tdisplaced\x18\x13 \x01(\bR\tdisplaced\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9a\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x03\n" +
 	"\bSnapshot\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -902,7 +911,8 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\asandbox\x18\b \x01(\tR\asandbox\x12\x1b\n" +
 	"\tnew_bytes\x18\t \x01(\x04R\bnewBytes\x12#\n" +
 	"\rlogical_bytes\x18\n" +
-	" \x01(\x04R\flogicalBytes\x1a9\n" +
+	" \x01(\x04R\flogicalBytes\x12\x12\n" +
+	"\x04home\x18\v \x01(\tR\x04home\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"d\n" +
