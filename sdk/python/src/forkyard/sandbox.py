@@ -180,7 +180,7 @@ class AsyncSandbox:
         await self._client.destroy(ids=[self.id])
 
     def _target(self) -> Message:
-        return {"sandbox": self.id, "generation": self.generation, "key": new_key()}
+        return {"sandbox": self.id, "generation": self.generation, "key": new_key(), "host": self.host}
 
     async def _call(self, method: str, **fields: Any) -> Message:
         answer = await self._transport.call(method, present(target=self._target(), **fields))
