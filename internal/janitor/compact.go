@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -23,6 +24,8 @@ const (
 	maxCompactions = 3
 	// swapRounds bounds how often a swap is tried with other holders.
 	swapRounds = 8
+	// watchedPaused is how many paused sandboxes stand for all.
+	watchedPaused = 32
 )
 
 // compactInBackground leaves young packs alone. Most die soon anyway, and hosts
@@ -85,15 +88,51 @@ func (j *Janitor) compact(ctx context.Context, before time.Time) (uint64, error)
 	slices.SortStableFunc(c.records, func(a, b ledger.Record) int {
 		return cmp.Or(cmp.Compare(kind(a), kind(b)), created(a).Compare(created(b)))
 	})
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go j.watchPaused(ctx, samplePaused(c.records), stop)
 	for _, w := range c.windows(packs, roots, before) {
 		if err = c.step(ctx, w); err != nil {
 			break
 		}
 	}
+	if errors.Is(context.Cause(ctx), errOvertaken) {
+		return 0, nil
+	}
 	if c.swapped == 0 {
 		return 0, err
 	}
 	return c.written, err
+}
+
+var errOvertaken = errors.New("the paused sandboxes have moved on")
+
+// samplePaused picks paused sandboxes evenly, if they are most of the work.
+func samplePaused(records []ledger.Record) (ids []string) {
+	paused := records[sort.Search(len(records), func(i int) bool { return kind(records[i]) == kind(&ledger.Sandbox{}) }):]
+	if len(paused) < max(watchedPaused, len(records)/2) {
+		return nil
+	}
+	for i := range watchedPaused {
+		ids = append(ids, paused[i*len(paused)/watchedPaused].(*ledger.Sandbox).ID)
+	}
+	return ids
+}
+
+// watchPaused stops a compaction once a preemption is ending. Its swaps would
+// all be refused, and the resumes need the store.
+func (j *Janitor) watchPaused(ctx context.Context, ids []string, stop context.CancelCauseFunc) {
+	for len(ids) > 0 {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return
+		}
+		now, err := j.ledger.GetSandboxes(ctx, ids)
+		if still := slices.DeleteFunc(now, func(s *ledger.Sandbox) bool { return s == nil || !s.Paused() }); err == nil && len(still) < len(ids)*3/4 {
+			stop(errOvertaken)
+		}
+	}
 }
 
 func created(r ledger.Record) time.Time {
@@ -136,6 +175,9 @@ func (c *compaction) step(ctx context.Context, w window) error {
 	}
 	within := func(id pack.ID) bool { _, ok := w.movable[id]; return ok }
 	records := slices.DeleteFunc(touching(c.records, within), func(r ledger.Record) bool { return c.stale[r] })
+	if !w.promising(records) {
+		return nil
+	}
 	s, err := c.takeSurvey(ctx, c.reader, records, within)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,11 +75,13 @@ func New(config Config) (*Janitor, error) {
 		return nil, errors.New("a janitor needs a ledger, a store and a way to reach hosts")
 	}
 	config.Self.Role = ledger.Janitor
+	// Walking waits on the store far more than it computes.
+	parallel := min(max(16*runtime.NumCPU(), 32), 128)
 	return &Janitor{
 		config: config, ledger: config.Ledger, store: config.Store,
-		members: config.Ledger.NewMembers(), parallelRoots: 16, compacting: make(chan struct{}, 1),
+		members: config.Ledger.NewMembers(), parallelRoots: parallel, compacting: make(chan struct{}, 1),
 		chunks: func() (snapshot.Reader, error) {
-			return cache.New(cache.Config{Store: config.Store, MemoryBytes: 512 << 20})
+			return cache.New(cache.Config{Store: config.Store, MemoryBytes: 512 << 20, MaxStoreReads: 2 * parallel})
 		},
 	}, nil
 }

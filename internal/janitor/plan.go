@@ -32,6 +32,26 @@ type window struct {
 	movable, pinned map[pack.ID]bool
 }
 
+// promising reports whether a survey, which reads every node, could find work.
+// While a job runs, its sandboxes pin nearly everything.
+func (w window) promising(records []ledger.Record) bool {
+	var free, all int64
+	for _, id := range w.packs {
+		if all += w.sizes[id].Size; w.movable[id] && !w.pinned[id] {
+			free += w.sizes[id].Size
+		}
+	}
+	return float64(free) > tolerableWaste*float64(all-free) ||
+		slices.ContainsFunc(records, func(r ledger.Record) bool { return len(w.small(r)) >= scatteredPacks })
+}
+
+// small returns the small packs of r that may be moved.
+func (w window) small(r ledger.Record) []pack.ID {
+	return slices.DeleteFunc(slices.Clone(ledger.RootOf(r).Packs), func(id pack.ID) bool {
+		return !w.movable[id] || w.sizes[id].Size >= smallPack
+	})
+}
+
 // A plan says which packs to empty.
 type plan struct {
 	move map[pack.ID]bool
@@ -84,10 +104,7 @@ func makePlan(w window, s *survey, records []ledger.Record) plan {
 func scattered(w window, s *survey, records []ledger.Record) (packs map[pack.ID]bool, nodeBytes int64) {
 	packs = map[pack.ID]bool{}
 	for _, r := range records {
-		small := slices.DeleteFunc(slices.Clone(ledger.RootOf(r).Packs), func(id pack.ID) bool {
-			return !w.movable[id] || w.sizes[id].Size >= smallPack
-		})
-		if len(small) >= scatteredPacks {
+		if small := w.small(r); len(small) >= scatteredPacks {
 			for _, id := range small {
 				packs[id] = true
 			}
