@@ -13,6 +13,7 @@ import (
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/bench/report"
 	"github.com/forkyard/forkyard/internal/bench/work"
+	"github.com/forkyard/forkyard/internal/cache"
 )
 
 // Breadth keeps its proportions at any number of hosts.
@@ -210,6 +211,7 @@ func (b *breadth) storm(ctx context.Context) error {
 			}
 		}
 	}
+	var needed cache.Sketch
 	reads := func() float64 {
 		if !b.leads() {
 			return 0
@@ -217,6 +219,9 @@ func (b *breadth) storm(ctx context.Context) error {
 		status, err := b.status(ctx, false)
 		if b.problem(ctx, "storm", err); err != nil {
 			return 0
+		}
+		for _, host := range status.Hosts {
+			needed.Merge(host.Load.GetNeeded())
 		}
 		return total(status, (*api.Load).GetStoreReadBytes)
 	}
@@ -235,6 +240,7 @@ func (b *breadth) storm(ctx context.Context) error {
 		return err
 	}
 	b.report.Figure(report.StormReadBytes, report.Number(reads()-before))
+	b.report.Figure(report.StormNeededBytes, report.Number(needed.Bytes()))
 	each(gusts, 64, func(_ int, g *gust) { b.destroy(ctx, g.boxes...) })
 	return nil
 }

@@ -69,6 +69,7 @@ type Cache struct {
 	mirror     *mirror
 	flights    flights
 	peers      peers
+	needed     needed
 
 	storeSlots, prefetchSlots chan struct{}
 
@@ -157,6 +158,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 	if ref.Pack.IsScratch() {
 		return c.readScratch(ref)
 	}
+	c.needed.add(ref)
 	// A flight ends only after its bytes are in the mirror, so looking in this order misses nothing.
 	f := c.flights.find(recordOf(ref))
 	if f == nil {
@@ -241,6 +243,9 @@ func (e Eviction) Matcher() func(pack.ID) bool {
 // Other processes' caches over the same directory keep what they have in memory.
 func (c *Cache) Evict(e Eviction) error {
 	goes := e.Matcher()
+	if len(e.Only) == 0 {
+		c.needed.reset()
+	}
 	c.flights.drop(goes)
 	for k := range c.memory.Keys() {
 		if goes(k.Pack) {

@@ -130,7 +130,11 @@ func parkForTurn(in *instance, ctx context.Context) (bool, error) {
 // GetLoad implements Host.
 func (h *Host) GetLoad(ctx context.Context, _ *api.Empty) (*api.Load, error) {
 	h.room.measure()
-	return h.currentLoad(ctx), nil
+	load := h.currentLoad(ctx)
+	needed, err := h.files.Needed(ctx)
+	needed.Merge(h.chunks.Needed())
+	load.Needed = needed
+	return load, err
 }
 
 func (h *Host) currentLoad(ctx context.Context) *api.Load {

@@ -187,6 +187,15 @@ func (c *Client) Evict(ctx context.Context, e cache.Eviction) error {
 	return c.call(ctx, "Control.Evict", e, &struct{}{})
 }
 
+// Needed returns the server's cache.Cache.Needed.
+func (c *Client) Needed(ctx context.Context) (cache.Sketch, error) {
+	needed := new(cache.Sketch)
+	if err := c.call(ctx, "Control.Needed", struct{}{}, needed); err != nil {
+		return nil, err
+	}
+	return *needed, nil
+}
+
 // Stats returns the server's counters.
 func (c *Client) Stats(ctx context.Context) (Stats, error) {
 	stats := new(Stats)

@@ -55,6 +55,11 @@ func (c *controller) Evict(e cache.Eviction, _ *struct{}) error {
 	return c.chunks.Evict(e)
 }
 
+func (c *controller) Needed(_ struct{}, needed *cache.Sketch) error {
+	*needed = c.chunks.Needed()
+	return nil
+}
+
 func (c *controller) Stats(_ struct{}, stats *Stats) error {
 	*stats = Stats{
 		Lookups:   c.lookups.Load(),

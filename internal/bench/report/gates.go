@@ -119,7 +119,7 @@ func (r *Report) judge(cut *Cut) []Gate {
 	add("resume at depth 1000 over depth 1", chain, 1.2, "x", depth(1000))
 	add("RAM of an idle fork", weight, 2*mib, "bytes", r.figure(IdleForkBytes))
 	add("storm until the last has answered", breadth, 3000, "ms", saved(r.figure(StormMillis)))
-	add("storm's reads over the bytes it needed", breadth, 1.5, "x", reading{lacks: "the API does not tell what was needed"})
+	add("storm's reads over the bytes it needed", breadth, 1.5, "x", ratio(r.figure(StormReadBytes), r.figure(StormNeededBytes)))
 	add("pause everything", breadth, 60000, "ms", saved(r.figure(PauseMillis)))
 	add("resume everything until answered", breadth, 60000, "ms", saved(r.figure(ResumeMillis)))
 	add("4 KiB into 1 GiB, fetched", chain, 3*mib, "bytes", r.figure(BigFetchedBytes))

@@ -30,18 +30,19 @@ func Flat(n int) string { return fmt.Sprintf("resume flat, as %d", n) }
 
 // Names of figures. Merging keeps the worst.
 const (
-	IdleForkBytes   = "idle_fork_bytes"
-	StormMillis     = "storm_ms"
-	StormReadBytes  = "storm_read_bytes"
-	PauseMillis     = "pause_all_ms"
-	ResumeMillis    = "resume_all_ms"
-	BigFetchedBytes = "big_write_fetched_bytes"
-	BigStoredBytes  = "big_write_stored_bytes"
-	StoredOverLive  = "stored_over_live"
-	RAMPerSandbox   = "ram_bytes_per_sandbox"
-	StorePerSandbox = "stored_bytes_per_sandbox"
-	PeakLive        = "peak_live_sandboxes"
-	RunMillis       = "run_ms"
+	IdleForkBytes    = "idle_fork_bytes"
+	StormMillis      = "storm_ms"
+	StormReadBytes   = "storm_read_bytes"
+	StormNeededBytes = "storm_needed_bytes"
+	PauseMillis      = "pause_all_ms"
+	ResumeMillis     = "resume_all_ms"
+	BigFetchedBytes  = "big_write_fetched_bytes"
+	BigStoredBytes   = "big_write_stored_bytes"
+	StoredOverLive   = "stored_over_live"
+	RAMPerSandbox    = "ram_bytes_per_sandbox"
+	StorePerSandbox  = "stored_bytes_per_sandbox"
+	PeakLive         = "peak_live_sandboxes"
+	RunMillis        = "run_ms"
 )
 
 // Names of counts. Merging adds them.
