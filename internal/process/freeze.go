@@ -33,7 +33,11 @@ type frozenProcess struct {
 func (s *Sandbox) Freeze(ctx context.Context) (*Frozen, error) {
 	ctx, cancel := context.WithTimeout(ctx, freezeTimeout)
 	defer cancel()
-	s.gate.enter()
+	if err := s.gate.enter(ctx); errors.Is(err, context.Canceled) {
+		return nil, err
+	} else if err != nil {
+		return nil, &UncapturableError{PID: 1, Command: "init", What: "a process took too long to move or discard its memory"}
+	}
 	f := &Frozen{stopper: newStopper(s)}
 	f.leaveVDSO = true
 	if err := f.tracer.Do(func() error { return f.stopAll(ctx) }); err != nil {

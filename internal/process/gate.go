@@ -1,6 +1,9 @@
 package process
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // A gate admits one party at a time to stop a sandbox's threads.
 //
@@ -13,7 +16,23 @@ type gate struct {
 	interrupted map[int]bool
 }
 
-func (g *gate) enter() { g.enterFor(0, nil) }
+func (g *gate) enter(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.changed.Broadcast()
+	})()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for g.held {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		g.changed.Wait()
+	}
+	g.held, g.interrupted = true, map[int]bool{}
+	return nil
+}
 
 // enterFor takes the gate on behalf of a thread, unless the holder interrupts that thread first. Then it calls
 // giveWay, during which the interruption is certain to be still pending, and returns false.

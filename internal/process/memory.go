@@ -23,6 +23,7 @@ const (
 	// Holes wider than this stay anonymous, since a fault in a blob costs far more than one in fresh memory.
 	maxMappedHole = 256 << 10
 	maxAreaPieces = 64
+	maxReserved   = 256 << 20
 )
 
 // A layout says how one process gets its memory back.
@@ -188,7 +189,8 @@ func (r *restorer) mapArea(b *tracee.Batch, memory *state.Memory, a areaLayout) 
 	} else if a.Flags&droppable != 0 {
 		flags = unix.MAP_FIXED | unix.MAP_DROPPABLE
 	}
-	if a.Flags&noReserve != 0 {
+	// The kernel would refuse to reserve more than this host has, and the area may be several that we have joined.
+	if a.Flags&noReserve != 0 || size > maxReserved && !a.Shared {
 		flags |= unix.MAP_NORESERVE
 	}
 	if a.Flags&growsDown != 0 {

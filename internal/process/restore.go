@@ -98,7 +98,9 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 		defer cancel()
 		go r.prefetch(fetching)
 	}
-	s.gate.enter()
+	if err := s.gate.enter(ctx); err != nil {
+		return nil, err
+	}
 	tracer := tracee.NewTracer()
 	defer s.gate.leave(tracer.Close) // which starts the programs
 	err = tracer.Do(func() error {

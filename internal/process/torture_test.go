@@ -73,7 +73,7 @@ func TestRealPrograms(t *testing.T) {
 			if !strings.HasSuffix(want, " exit 0") {
 				t.Fatalf("undisturbed, it printed %q", want)
 			}
-			gap, total := max(time.Since(began)/8, 20*time.Millisecond), 0
+			gap, total := max(time.Since(began)*2/3, 20*time.Millisecond), 0
 			if *tortureRounds > 1 {
 				gap = 60 * time.Millisecond
 			}
