@@ -79,6 +79,7 @@ without them and none after they were fetched. A snapshot of a sandbox that was 
   are on a mount that refuses it: their files answer EOPNOTSUPP, not ENODATA. One attribute anywhere moves a tree to a
   slower mount with its own page cache.
 - `chattr` flags, birth times and unwritten `fallocate` space are not kept. Pages of zeros come back as holes.
-- The limit counts what was written since the disk was attached, so each fork or resume starts afresh.
+- The limit counts what was written since the disk was attached. Over many resumes a disk can approach three times its
+  limit ([zdtm.md](zdtm.md)).
 - If the host's disk fills, writes are lost after they have succeeded. `Disk.Err` reports that, and capture refuses.
 - Renaming a lower directory whose path is over 256 bytes gives EXDEV. Overlays on detached mounts need Linux 6.15.

@@ -36,4 +36,5 @@ Unpacking and deleting a repository of 2,000 files twice took 815-854 ms against
 - Directories' numbers. They also change within one sandbox's life, when the kernel drops a directory that nothing is using.
 
 So a program that remembers a directory's device and number across a fork will find them changed. GNU `rm -r`, `find` and `du`
-do that when they climb out of a deep tree. A block image would keep directories' numbers, but not `st_dev`.
+do that when they climb out of a deep tree, so a capture waits for them ([zdtm.md](zdtm.md)).
+A block image would keep directories' numbers, but not `st_dev`.

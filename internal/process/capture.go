@@ -115,6 +115,9 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 	if err := c.refuseSharing(); err != nil {
 		return nil, err
 	}
+	if err := c.refuseWalkers(); err != nil {
+		return nil, err
+	}
 	smaps := c.startSmaps()
 	live := fds.Sandbox{InitPID: s.init, External: c.options.External}
 	s.mu.Lock()

@@ -16,9 +16,12 @@
 package process
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/process/fds"
 	"github.com/forkyard/forkyard/internal/snapshot"
@@ -53,6 +56,30 @@ type UncapturableError struct {
 	What    string
 	// Transient says that the state usually passes by itself: thaw, wait a moment and try again.
 	Transient bool
+
+	untilExit int // the process, on the host, that the state will last as long as
+}
+
+// UntilExit reports whether the state will last as long as the process does.
+func (e *UncapturableError) UntilExit() bool { return e.untilExit != 0 }
+
+// AwaitExit returns when that process has ended, or after a time at most.
+func (e *UncapturableError) AwaitExit(ctx context.Context, atMost time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, atMost)
+	defer cancel()
+	fd, err := unix.PidfdOpen(e.untilExit, unix.PIDFD_NONBLOCK)
+	if err != nil {
+		return // it has been reaped
+	}
+	process := os.NewFile(uintptr(fd), "pidfd")
+	defer process.Close()
+	defer context.AfterFunc(ctx, func() { _ = process.SetReadDeadline(time.Now()) })()
+	if raw, err := process.SyscallConn(); err == nil {
+		_ = raw.Read(func(uintptr) bool { // fails when ctx ends
+			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			return n > 0
+		})
+	}
 }
 
 func (e *UncapturableError) Error() string {

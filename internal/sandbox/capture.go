@@ -15,8 +15,11 @@ import (
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
-// transientPatience is how long a capture waits out state that passes by itself, such as a vfork.
-const transientPatience = 5 * time.Second
+// How long a capture waits out state that passes by itself, such as a vfork, and a program that must end first, such as rm -r.
+const (
+	transientPatience = 5 * time.Second
+	exitPatience      = 20 * time.Second
+)
 
 // A Capture is a snapshot that lies partly in scratch packs.
 type Capture struct {
@@ -83,8 +86,9 @@ func (s *Sandbox) Continue() {
 }
 
 type purpose struct {
-	files  bool // make a whole snapshot; otherwise only processes are captured
-	runsOn bool // otherwise the sandbox ends up parked
+	files    bool // make a whole snapshot; otherwise only processes are captured
+	runsOn   bool // otherwise the sandbox ends up parked
+	optional bool // nobody asked for it, so calls must not be kept waiting for long
 	// confirm, if set, is told how long the frozen sandbox would have done nothing, and may call parking off.
 	confirm func(nextTimer time.Duration) bool
 }
@@ -115,12 +119,21 @@ func (s *Sandbox) capture(ctx context.Context, p purpose) (*Capture, error) {
 	for delay := time.Millisecond; ; delay = min(2*delay, 100*time.Millisecond) {
 		c, err := s.captureRun(ctx, r, sink, p)
 		var passing *process.UncapturableError
-		if !errors.As(err, &passing) || !passing.Transient || time.Since(began) > transientPatience {
+		if !errors.As(err, &passing) || !passing.Transient {
 			return c, err
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		switch waited := time.Since(began); {
+		case !passing.UntilExit() && waited < transientPatience:
+			select {
+			case <-time.After(delay):
+			case <-ctx.Done():
+			}
+		case passing.UntilExit() && waited < exitPatience && !p.optional:
+			passing.AwaitExit(ctx, exitPatience-waited)
+		default:
+			return nil, err
+		}
+		if ctx.Err() != nil {
 			return nil, err
 		}
 	}

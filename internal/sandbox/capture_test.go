@@ -37,6 +37,22 @@ func (b box) inFlight(req *api.ExecRequest) (*result, <-chan error) {
 }
 
 var captureTests = map[string]func(*testing.T, *yard){
+	"WalksOfTreesAreWaitedFor": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.sh("mkdir -p /t/{1,2}/a/b/c/d/e/f; mkfifo /go")
+		b.must(&api.ExecRequest{Target: key("find"), Background: true, Script: `find /t -name f -exec sh -c 'touch /in; cat /go' \; -print`})
+		b.sh("until [ -e /in ]; do sleep 0.01; done")
+		eventually(t, "parking is refused", func() bool {
+			parked, err := b.ParkIfIdle(t.Context())
+			equal(t, parked, false)
+			return api.KindOf(err) == api.Uncapturable
+		})
+
+		b.must(&api.ExecRequest{Background: true, Script: "sleep 0.3; mv /go /gone; touch /go; echo -n >/gone"})
+		r := b.move(y).attach("find")
+		equal(t, r.exit.Code, 0)
+		equal(t, strings.Count(r.out(), "/f\n"), 2)
+	},
 	"ForksShareNothingLater": func(t *testing.T, y *yard) {
 		parent := y.create(t, nil)
 		parent.sh(startCounter + "; echo parent >/f")

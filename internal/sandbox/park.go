@@ -71,7 +71,7 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error)
 		}
 		return still || next >= atLeast
 	}
-	if _, err := s.capture(ctx, purpose{confirm: confirm}); err != nil || !s.Parked() {
+	if _, err := s.capture(ctx, purpose{optional: atLeast > 0, confirm: confirm}); err != nil || !s.Parked() {
 		return false, err
 	}
 	s.mu.Lock()
