@@ -16,6 +16,9 @@ import (
 func TestSchedule(t *testing.T) {
 	report := hold(t, func(t *trial) {
 		t.underLoad(func() { t.rig.Schedule(t.Log, *seed, *rounds) })
+		if t.Witness.Packets.Load() == 0 {
+			t.tb.Error("no heartbeat came over the network")
+		}
 	})
 	if report.Losses == 0 || report.Counts[string(record.Instance)] == 0 {
 		t.Error("the run lost no sandbox, or witnessed none")

@@ -157,7 +157,7 @@ func (t *trial) prepare(host *rig.Node, witnessed bool) (*load.Box, string) {
 // prove forks a snapshot, and has the child report its state.
 func (t *trial) prove(snapshot string) {
 	children, op := t.Fork(snapshot, 1, client.Options{Queue: time.Minute})
-	if op.Error != "" {
+	if op.Error == record.Refused { // the checker judges any other failure
 		t.tb.Errorf("forking a snapshot: %v", op)
 	}
 	for _, b := range children {

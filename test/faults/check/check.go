@@ -162,6 +162,8 @@ func (c *checker) outcome(op record.Op) {
 	}
 	switch {
 	case len(op.Broken) > 0:
+		// From outside, a chunk that was never stored looks like one that was deleted.
+		c.violate(Saved, "fsck found chunks missing or damaged", op)
 		c.violate(Kept, "fsck found chunks missing or damaged", op)
 	case op.Error != "":
 	case op.Exit != 0 || op.Kind == record.Hog && op.Output != "intact":

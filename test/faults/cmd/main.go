@@ -92,7 +92,10 @@ func recordCommand() *cobra.Command {
 		slog.Info("verifying and deleting")
 		verify()
 		driver.Finish(stored)
-		return log.Close()
+		if *witness != "" && driver.Witness.Packets.Load() == 0 {
+			err = errors.New("no heartbeat arrived, so the record has no witness: can hosts reach " + *witness + "?")
+		}
+		return errors.Join(err, log.Close())
 	}
 	return cmd
 }

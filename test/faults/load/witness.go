@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/test/faults/record"
@@ -16,6 +17,8 @@ import (
 // them. A heartbeat names a sandbox, one running copy of it, and the time there.
 type Witness struct {
 	address string
+	// Packets counts the heartbeats that came over the network.
+	Packets atomic.Int64
 
 	mu        sync.Mutex
 	sandboxes []string // by badge, less one
@@ -37,6 +40,7 @@ func (w *Witness) Listen(ip string) (net.PacketConn, error) {
 			if err != nil {
 				return
 			}
+			w.Packets.Add(1)
 			w.Hear(string(packet[:n]))
 		}
 	}()
