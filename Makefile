@@ -40,10 +40,10 @@ faults: build
 	go test -tags ceph -count=1 -p 1 -v -timeout 30m ./test/faults
 	go test -tags ceph -count=1 -timeout 30m ./internal/blob/...
 
-# The tests that build forkyard with a patch: a bug planted for each promise, and a clock twelve hours ahead.
-faults-patched: build
+# What takes too long for CI: the chain 1,000 deep, a bug planted for each promise, and twelve hours later.
+faults-slow: build
 	@scripts/install.sh debian $(FAULT_PACKAGES)
-	go test -tags ceph,patched -count=1 -v -timeout 60m ./test/faults -run 'Planted|TwelveHours'
+	go test -tags ceph,slow -count=1 -v -timeout 60m ./test/faults -run 'DeepChain|Planted|TwelveHours'
 
 model:
 	@scripts/install.sh debian spin gcc libc6-dev

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/blob"
 	"github.com/forkyard/forkyard/internal/chunk"
 	"github.com/forkyard/forkyard/internal/disk"
 	"github.com/forkyard/forkyard/internal/process"
@@ -30,7 +31,7 @@ func classify(err error) error {
 		kind = api.Uncapturable
 	case errors.As(err, &incompatible):
 		kind = api.Incompatible
-	case isAny(err, chunk.ErrCorrupt, process.ErrCorrupt):
+	case isAny(err, chunk.ErrCorrupt, blob.ErrNotFound, process.ErrCorrupt):
 		kind = api.Corrupt
 	case isAny(err, unix.ENOMEM, unix.ENOSPC, unix.EMFILE, unix.ENFILE, unix.EAGAIN):
 		kind = api.Refused

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/test/faults/load"
 	"github.com/forkyard/forkyard/test/faults/record"
 	"github.com/forkyard/forkyard/test/faults/rig"
 )
@@ -102,7 +101,7 @@ func (t *trial) collecting(body func()) {
 }
 
 // snapshotsDuringCollection has sandboxes on one host save as fast as they can until it dies.
-func (t *trial) snapshotsDuringCollection(lifetime time.Duration) {
+func (t *trial) snapshotsDuringCollection() {
 	host := t.rig.Hosts[1]
 	_, base := t.prepare(host, false)
 	boxes, _ := t.Fork(base, 6, client.Options{Host: host.Name, Queue: time.Minute})
@@ -125,79 +124,25 @@ func (t *trial) snapshotsDuringCollection(lifetime time.Duration) {
 				b.Prove()
 			})
 		}
-		time.Sleep(lifetime)
+		// Short breaks hold saves between their upload and their commit, for whole collections.
+		for range 3 {
+			time.Sleep(2 * time.Second)
+			t.inject(rig.NoEtcd, host, func() { time.Sleep(1500 * time.Millisecond) })
+		}
+		time.Sleep(2 * time.Second)
+		// It dies with uploads half done.
+		t.inject(rig.NoStore, host, func() {
+			time.Sleep(time.Second)
+			t.rig.Kill(host)
+		})
 		t.inject(rig.Destroy, host, wg.Wait)
 	})
 	t.rig.Settle()
 }
 
 func TestHostDiesMidSnapshotDuringCollection(t *testing.T) {
-	report := hold(t, func(t *trial) {
-		// Holding back its uploads makes sure that the host dies in the middle of some.
-		go func() {
-			time.Sleep(5 * time.Second)
-			t.inject(rig.NoStore, t.rig.Hosts[1], func() { time.Sleep(6 * time.Second) })
-		}()
-		t.snapshotsDuringCollection(8 * time.Second)
-	})
+	report := hold(t, (*trial).snapshotsDuringCollection)
 	if report.Counts["snapshot "+record.Lost] == 0 {
 		t.Error("no snapshot was under way when the host died")
-	}
-}
-
-func TestDeepChain(t *testing.T) {
-	const depth, forkEvery, keepEvery = 1000, 10, 100
-	report := hold(t, func(t *trial) {
-		b, parent := t.prepare(t.rig.Hosts[2], false)
-		var forks sync.WaitGroup
-		var mu sync.Mutex
-		var children []*load.Box
-		var kept []string
-		t.collecting(func() {
-			defer forks.Wait()
-			for i := range depth {
-				b.Step()
-				op, old := b.Snapshot(0), parent
-				if op.Error != "" {
-					t.tb.Errorf("at depth %d: %v", i, op)
-					return
-				}
-				parent = op.Snapshot
-				if i%keepEvery == 0 {
-					kept = append(kept, old)
-					continue
-				}
-				forks.Go(func() {
-					var forked []*load.Box
-					if i%forkEvery == 1 {
-						forked, _ = t.Fork(old, 1, client.Options{Queue: time.Minute})
-					}
-					t.Delete(old)
-					// Half stay live without having loaded anything; half write, and wait in the store.
-					for _, child := range forked {
-						if i/forkEvery%2 == 0 {
-							child.Step()
-							child.Do(record.Pause, "")
-						}
-					}
-					mu.Lock()
-					defer mu.Unlock()
-					children = append(children, forked...)
-				})
-			}
-		})
-		if t.Collect(); len(children) != depth/forkEvery {
-			t.tb.Errorf("only %d forks were made", len(children))
-		}
-		t.Evict("")
-		for _, child := range append(children, b) {
-			child.Prove()
-		}
-		for _, snapshot := range append(kept, parent) {
-			t.prove(snapshot)
-		}
-	})
-	if report.Rewritten == 0 {
-		t.Error("nothing was compacted")
 	}
 }

@@ -1,4 +1,4 @@
-//go:build ceph && patched
+//go:build ceph && slow
 
 package faults
 
@@ -117,7 +117,7 @@ var plants = []struct {
 		{"internal/janitor/failover.go", "return term + term/3", "return 0"},
 		{"internal/janitor/failover.go", "w.silent >= s.Term &&", "w.silent >= s.Term/2 &&"},
 	}},
-	{"collection that ignores open uploads", check.Kept, func(t *trial) { t.snapshotsDuringCollection(20 * time.Second) }, []patch{
+	{"collection that ignores open uploads", check.Kept, (*trial).snapshotsDuringCollection, []patch{
 		{"internal/ledger/roots.go", "held || r.Uploads[id.Upload]", "held"},
 	}},
 	{"admission switched off", check.Explicit, (*trial).diskIsFull, []patch{
