@@ -10,6 +10,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -61,15 +64,18 @@ var callers = map[string]attack{
 			t.Errorf("an unsigned upload gives %d", code)
 		}
 	},
-	"EveryOtherPortNeedsACertificate": func(t *testing.T, c *clustertest.Cluster) {
+	"NoPortServesStrangers": func(t *testing.T, c *clustertest.Cluster) {
 		stranger := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
-		for _, flag := range [][2]string{{"host0", "--listen"}, {"janitor", "--listen"}, {"host0", "--etcd"}} {
-			address := flagOf(t, c, flag[0], flag[1])
-			for _, scheme := range []string{"http://", "https://"} {
-				req := must(http.NewRequestWithContext(soon(t), "GET", scheme+address[strings.LastIndex(address, "/")+1:]+"/version", nil))(t)
-				if res, err := stranger.Do(req); err == nil {
-					if _ = res.Body.Close(); res.StatusCode != http.StatusBadRequest { // "plain HTTP to an HTTPS server"
-						t.Errorf("%v answers %s with %s", flag, scheme, res.Status)
+		listening := regexp.MustCompile(`:(\w{4}) 0+:0000 0A`).FindAllSubmatch(must(os.ReadFile("/proc/net/tcp"))(t), -1)
+		if len(listening) < 4 {
+			t.Fatalf("only %d ports are open", len(listening))
+		}
+		for _, match := range listening {
+			for _, scheme := range []string{"http", "https"} {
+				url := fmt.Sprintf("%s://127.0.0.1:%d/version", scheme, must(strconv.ParseUint(string(match[1]), 16, 16))(t))
+				if res, err := stranger.Do(must(http.NewRequestWithContext(soon(t), "GET", url, nil))(t)); err == nil {
+					if _ = res.Body.Close(); res.StatusCode != 401 && res.StatusCode != 400 { // "plain HTTP to an HTTPS server"
+						t.Errorf("%s answers %s", url, res.Status)
 					}
 				}
 			}

@@ -140,7 +140,7 @@ func launch(t testing.TB, box *client.Sandbox, command string) {
 func pauseBeside(t *testing.T, c *clustertest.Cluster, box *client.Sandbox) (err error) {
 	t.Helper()
 	innocent := create(t, c, nil)
-	outcomes, batchErr := c.Pause(soon(t), client.Batch{IDs: []string{box.ID, innocent.ID}})
+	outcomes, batchErr := c.Pause(soon(t), client.Batch{Sandboxes: []*client.Sandbox{box, innocent}})
 	if state := must(innocent.Get(soon(t)))(t).State; state != api.Sandbox_PAUSED {
 		t.Fatalf("its neighbour is %v after a pause: %v", state, batchErr)
 	}
