@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"connectrpc.com/connect"
 )
@@ -49,7 +50,7 @@ var codes = map[Failure_Kind]connect.Code{
 
 // Errorf returns an error of the given kind that keeps its kind on the wire.
 func Errorf(kind Failure_Kind, format string, args ...any) error {
-	return (&Failure{Kind: kind, Message: fmt.Sprintf(format, args...)}).Err()
+	return (&Failure{Kind: kind, Message: valid(fmt.Sprintf(format, args...))}).Err()
 }
 
 // Err returns f as an error, or nil if f is nil.
@@ -76,7 +77,7 @@ func FailureOf(err error) *Failure {
 	}
 	var wire *connect.Error
 	if !errors.As(err, &wire) {
-		return &Failure{Kind: Unavailable, Message: err.Error()}
+		return &Failure{Kind: Unavailable, Message: valid(err.Error())}
 	}
 	for _, detail := range wire.Details() {
 		if value, derr := detail.Value(); derr == nil {
@@ -126,3 +127,6 @@ func (c classifier) WrapStreamingHandler(next connect.StreamingHandlerFunc) conn
 		return c.convert(next(ctx, conn))
 	}
 }
+
+// valid makes text fit for protobuf. Messages quote names that a sandbox chose, and one bad byte would spoil a whole reply.
+func valid(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }

@@ -68,12 +68,14 @@ type roleFlags struct {
 	logLevel       string
 	logJSON        bool
 	monitor        string
+	advertise      string
 	// Gateways have none of these.
-	name, advertise, store string
+	name, store string
 }
 
 func (f *roleFlags) add(flags *pflag.FlagSet, listen string) {
 	flags.StringVar(&f.listen, "listen", listen, "the address to listen on")
+	flags.StringVar(&f.advertise, "advertise", "", "the address at which others reach it (default: from --listen and the machine's name)")
 	flags.StringSliceVar(&f.etcd, "etcd", []string{"127.0.0.1:2379"}, "etcd's URLs; with --keys they use TLS unless they start with http://")
 	flags.StringVar(&f.keyDir, "keys", "", "the directory that 'forkyard keygen' made")
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without --keys, letting anybody do anything")
@@ -86,7 +88,6 @@ func (f *roleFlags) addMember(flags *pflag.FlagSet, listen string) {
 	f.add(flags, listen)
 	machine, _ := os.Hostname() // an empty name is refused later
 	flags.StringVar(&f.name, "name", machine, "its name in the cluster")
-	flags.StringVar(&f.advertise, "advertise", "", "the address at which other roles reach it (default: from --listen and the machine's name)")
 	flags.StringVar(&f.store, "store", "", storeUsage+" (default $FORKYARD_STORE)")
 }
 

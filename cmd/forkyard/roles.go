@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/netip"
 	"os"
@@ -48,6 +50,14 @@ func gatewayCommand() *cobra.Command {
 			}
 		}
 		if config.Ledger, err = f.openLedger(ctx, keys); err != nil {
+			return err
+		}
+		address, err := f.address(listener.Addr())
+		if err != nil {
+			return err
+		}
+		machine, _, _ := net.SplitHostPort(address) // an address without a port is announced whole
+		if err := config.Ledger.AnnounceGateway(ctx, cmp.Or(machine, address)); err != nil {
 			return err
 		}
 		g, err := gateway.New(ctx, config)
@@ -135,7 +145,7 @@ func hostCommand() *cobra.Command {
 	flags.Var(&f.memory, "memory", "the most that it may use in all (default: 15/16 of the machine's)")
 	flags.Var(&f.cache, "cache", "the most that cached chunks may take of the disk")
 	flags.Uint64Var(&f.processes, "processes", 0, "the most threads in all its sandboxes (default: 7/8 of the machine's limit)")
-	flags.StringSliceVar(&f.deny, "deny", nil, "CIDR ranges that sandboxes never reach, beside hosts, janitors, --etcd and --store")
+	flags.StringSliceVar(&f.deny, "deny", nil, "CIDR ranges that sandboxes never reach, beside the roles, --etcd and --store")
 	flags.StringVar(&f.part, "part", "warden", "")
 	_ = flags.MarkHidden("part") // it was just added
 	return cmd

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +23,20 @@ const (
 
 // ErrTooDeep says that a disk cannot be captured until some directories are removed.
 var ErrTooDeep = fmt.Errorf("directories are nested more than %d deep", MaxDepth)
+
+// maxMetadata bounds the memory that a capture takes. The disk's size does not: each
+// hard link takes a few bytes of it, and repeats its file's attributes in the tree.
+const maxMetadata, bytesPerName = 256 << 20, 128
+
+// ErrTooManyNames says that a disk cannot be captured until some files are removed.
+var ErrTooManyNames = fmt.Errorf("new files have more than %d MiB of names and attributes", maxMetadata>>20)
+
+func (c *capture) spend(bytes int) error {
+	if c.metadata.Add(int64(bytes)) > maxMetadata {
+		return ErrTooManyNames
+	}
+	return nil
+}
 
 // A layer is what one capture found in the upper layer. The next shares the
 // parts that have not changed. Nothing in it changes once that capture is over.
@@ -62,6 +77,8 @@ type capture struct {
 	relink map[string]bool
 	// reindexed says that some indexed file differs from the last capture's.
 	reindexed bool
+
+	metadata atomic.Int64 // counts against maxMetadata
 
 	nextMu sync.Mutex // guards next.inodes
 	next   *layer

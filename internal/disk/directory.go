@@ -85,6 +85,9 @@ func (c *capture) scanDir(parent *frame, name string, st *unix.Stat_t, old *dirS
 	if err != nil {
 		return nil, err
 	}
+	if err := c.spend(metadataOf(children)); err != nil {
+		return nil, err
+	}
 	relink := c.reindexed && c.relink[d.lower.path]
 	if same && !relink && slices.Equal(children, old.children) {
 		return old, nil
@@ -96,6 +99,19 @@ func (c *capture) scanDir(parent *frame, name string, st *unix.Stat_t, old *dirS
 	}
 	next.entry.Dir, next.entry.Nlink, err = c.merge(d.lower, children)
 	return next, err
+}
+
+func metadataOf(children []child) (bytes int) {
+	for _, ch := range children {
+		bytes += bytesPerName + len(ch.name)
+		if e := ch.entry(); e != nil {
+			bytes += len(e.Link)
+			for key, value := range e.Xattrs {
+				bytes += len(key) + len(value)
+			}
+		}
+	}
+	return bytes
 }
 
 // sameEntry compares locations too: a layer may keep only chunks that its tree reaches, since only those are held.
@@ -177,7 +193,9 @@ func readNames(dir int) ([]string, error) {
 			slices.Sort(names)
 			return names, err
 		}
-		_, _, names = unix.ParseDirent(buf[:n], -1, names)
+		if _, _, names = unix.ParseDirent(buf[:n], -1, names); len(names) > maxMetadata/bytesPerName {
+			return nil, ErrTooManyNames
+		}
 	}
 }
 

@@ -27,6 +27,8 @@ const (
 	pauseGroup = 32
 	// saveTimeout ends a save that the store never lets finish.
 	saveTimeout = 5 * time.Minute
+	// stopTimeout keeps one sandbox from using up the time of those that are paused with it.
+	stopTimeout = 2 * time.Minute
 )
 
 // An upload is open in the ledger (rule 2) until close, or until a commit closes it.
@@ -302,7 +304,12 @@ func (h *Host) stopLocked(ctx context.Context, b *box, up *upload, s *stopped) (
 		return err
 	}
 	defer func() { <-h.saving }()
-	if s.capture, err = b.live.Load().Stop(ctx); err != nil {
+	stopCtx, cancel := context.WithTimeout(ctx, stopTimeout)
+	defer cancel()
+	if s.capture, err = b.live.Load().Stop(stopCtx); err != nil {
+		if stopCtx.Err() != nil && ctx.Err() == nil {
+			return api.Errorf(api.Uncapturable, "it was not captured within %v: %v", stopTimeout, err)
+		}
 		return err
 	}
 	s.root, err = up.add(ctx, s.capture.Root, b.record.Root)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 )
@@ -21,15 +22,19 @@ type resolved struct {
 	at       time.Time
 }
 
-// shieldCluster keeps sandboxes' egress away from the cluster's members, etcd and
+// shieldCluster keeps sandboxes' egress away from the cluster's members, gateways, etcd and
 // the store. The first list is in force when it returns.
 func (h *Host) shieldCluster() {
 	members, names := h.config.Ledger.NewPeers(), map[string]resolved{}
+	var gateways []string
 	update := func() {
 		ctx, cancel := context.WithTimeout(h.life, shieldEvery)
 		defer cancel()
 		_ = members.Refresh(ctx) // the old list will do
-		addresses := h.config.Services[:len(h.config.Services):len(h.config.Services)]
+		if now, err := h.config.Ledger.Gateways(ctx); err == nil {
+			gateways = now
+		}
+		addresses := slices.Concat(h.config.Services, gateways)
 		for _, m := range members.List() {
 			addresses = append(addresses, m.Address)
 		}

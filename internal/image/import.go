@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -118,9 +119,6 @@ func (in *importer) read(ctx context.Context, src *source) error {
 }
 
 func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) error {
-	if err := in.tree.charge(len(h.Linkname)); err != nil {
-		return err
-	}
 	switch h.Typeflag {
 	case tar.TypeXGlobalHeader:
 		if h.PAXRecords[layerRecord] != "" {
@@ -151,11 +149,6 @@ func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) erro
 	}
 
 	file := &inode{Entry: attributes(h)}
-	for key, value := range file.Xattrs {
-		if err := in.tree.charge(len(key) + len(value)); err != nil {
-			return err
-		}
-	}
 	switch h.Typeflag {
 	case tar.TypeLink:
 		if file, err = in.tree.linkTarget(h.Linkname); err != nil {
@@ -181,7 +174,12 @@ func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) erro
 	default:
 		return invalid("gives %.200q the unknown type %q", h.Name, h.Typeflag)
 	}
-	return in.tree.put(dir, name, file)
+	// Each name of a file is stored with all its attributes.
+	size := len(file.Link)
+	for key, value := range file.Xattrs {
+		size += len(key) + len(value)
+	}
+	return cmp.Or(in.tree.charge(size), in.tree.put(dir, name, file))
 }
 
 // store sets file.Data, by the time that in.stores is done.

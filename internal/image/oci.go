@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"net/http"
+	"net/netip"
 	"runtime"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/google/go-containerregistry/pkg/authn"
@@ -39,11 +43,31 @@ func Pull(ctx context.Context, reference string, login *Login) (io.ReadCloser, *
 	if login != nil {
 		auth = remote.WithAuth(login)
 	}
-	img, err := remote.Image(ref, remote.WithContext(ctx), remote.WithPlatform(platform), auth)
+	img, err := remote.Image(ref, remote.WithContext(ctx), remote.WithPlatform(platform), remote.WithTransport(transport()), auth)
 	if err != nil {
 		return nil, nil, fmt.Errorf("pulling %s: %w", ref, err)
 	}
+	const maxConfig = 8 << 20 // it is read whole
+	manifest, err := img.Manifest()
+	if err != nil {
+		return nil, nil, err
+	}
+	if size := manifest.Config.Size; size < 0 || size > maxConfig {
+		return nil, nil, fmt.Errorf("the image's configuration claims %d bytes", size)
+	}
 	return stackLayers(img, func() {})
+}
+
+// transport keeps a registry's redirects away from a cloud's metadata server.
+func transport() http.RoundTripper {
+	t := remote.DefaultTransport.(*http.Transport).Clone()
+	t.DialContext = (&net.Dialer{Timeout: 30 * time.Second, Control: func(_, address string, _ syscall.RawConn) error {
+		if to, _ := netip.ParseAddrPort(address); to.Addr().IsLinkLocalUnicast() {
+			return errors.New("a registry cannot be at a link-local address")
+		}
+		return nil
+	}}).DialContext
+	return t
 }
 
 func openLayout(dir string, done func()) (io.ReadCloser, *api.Spec, error) {

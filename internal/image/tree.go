@@ -164,13 +164,17 @@ func (t *tree) hideLower(dir *inode) {
 }
 
 // addMountPoints makes the directories that every sandbox needs, which an image of one static program lacks.
+// It drops links in their place, which a jail refuses to mount on.
 func (t *tree) addMountPoints() error {
 	for name, mode := range map[string]uint32{"dev": 0o755, "proc": 0o555, "sys": 0o555, "tmp": 0o1777} {
-		if t.root.children[name].inode == nil {
+		if n := t.root.children[name].inode; n == nil || !n.isDir() && name != "tmp" {
 			if err := t.put(t.root, name, newDir(mode)); err != nil {
 				return err
 			}
 		}
+	}
+	if dev := t.root.children["dev"].inode; !dev.children["shm"].inode.isDir() {
+		delete(dev.children, "shm") // a jail makes it
 	}
 	return nil
 }

@@ -147,7 +147,7 @@ func (c *control) handle(kind, a, b uint64, files []int) {
 	closeAll(files...)
 
 	switch {
-	case kind == msgExited && onExit != nil:
+	case kind == msgExited && onExit != nil && !unix.WaitStatus(b).Stopped(): // a child can make init its tracer
 		onExit(int(a), unix.WaitStatus(b))
 	case kind == msgExited || kind == msgFiles || r == nil:
 	case kind == msgChildFailed:

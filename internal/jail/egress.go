@@ -36,6 +36,8 @@ var (
 	loopback = netip.MustParseAddr("127.0.0.1")
 	// relayAddr is on a port that no program is likely to want.
 	relayAddr = netip.AddrPortFrom(Resolver, 1)
+	// metadataServers are those of Alibaba's cloud and Azure, which are not link-local.
+	metadataServers = []netip.Addr{netip.MustParseAddr("100.100.100.200"), netip.MustParseAddr("168.63.129.16")}
 )
 
 const (
@@ -55,7 +57,7 @@ type Egress struct {
 }
 
 func (e *Egress) permits(addr netip.Addr) bool {
-	if !addr.IsGlobalUnicast() || e.Deny != nil && e.Deny(addr) ||
+	if !addr.IsGlobalUnicast() || slices.Contains(metadataServers, addr) || e.Deny != nil && e.Deny(addr) ||
 		!slices.ContainsFunc(e.Allow, func(p netip.Prefix) bool { return p.Contains(addr) }) {
 		return false
 	}

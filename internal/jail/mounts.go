@@ -148,12 +148,15 @@ func (t *table) stageMounts() {
 }
 
 // enterDisk lays the disk over the stage. Unlike a pivot it unmounts nothing,
-// and so waits for no RCU grace period. Links in a hostile disk can lead only
-// to the stage.
+// and so waits for no RCU grace period. It follows no link of the disk's: one could
+// bind /proc without its masks, or let programs swap the /proc that a restore trusts.
 func (t *table) enterDisk(disk int) {
 	t.privileged("attach disk", unix.SYS_MOVE_MOUNT, disk, "", unix.AT_FDCWD, "root", unix.MOVE_MOUNT_F_EMPTY_PATH)
+	noLinks := t.words(unix.O_PATH|unix.O_DIRECTORY, 0, unix.RESOLVE_NO_SYMLINKS)
 	mkdir := func(path string, mode int) {
 		t.call("mkdir "+path, unix.SYS_MKDIR, "root"+path, mode).tolerated = unix.EEXIST
+		t.call("find the directory "+path, unix.SYS_OPENAT2, unix.AT_FDCWD, "root"+path, noLinks, len(noLinks))
+		t.call("close "+path, unix.SYS_CLOSE, disk+1)
 	}
 	mkdir("/dev", 0o755)
 	mkdir("/proc", 0o555)

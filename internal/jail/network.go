@@ -17,7 +17,9 @@ import (
 const (
 	maxJailConnections = 256
 	maxHostConnections = 2048
-	dialTimeout        = 10 * time.Second
+	// The last quarter of the host's is kept for jails that have few.
+	fewConnections = 8
+	dialTimeout    = 10 * time.Second
 )
 
 // ErrTooManyConnections means that a jail, or all together, may have no more with the outside.
@@ -61,7 +63,7 @@ func (j *Jail) countConnection() (func(), error) {
 		j.connections.Add(-1)
 		j.factory.connections.Add(-1)
 	})
-	if own > maxJailConnections || all > maxHostConnections {
+	if own > maxJailConnections || all > maxHostConnections || own > fewConnections && all > maxHostConnections*3/4 {
 		uncount()
 		return nil, ErrTooManyConnections
 	}

@@ -48,6 +48,8 @@ func policy(key uint64, supervised bool) filter {
 		is(choose(arg(1), allow, is(fail(unix.EPERM), unix.TIOCSTI, unix.TIOCSETD, unix.TIOCLINUX)), unix.SYS_IOCTL),
 		is(choose(arg(0), allow, has(fail(unix.EPERM), namespaces)), unix.SYS_CLONE),
 		is(choose(arg(0), allow, has(initOnly(unix.EPERM), namespaces|unix.CLONE_NEWTIME)), unix.SYS_UNSHARE),
+		// Root has init's uid, which is all that the kernel asks of whoever lowers its limits.
+		is(choose(arg(0), allow, is(fail(unix.EPERM), 1)), unix.SYS_PRLIMIT64),
 		is(sockets, unix.SYS_SOCKET, unix.SYS_SOCKETPAIR),
 		is(choose(arg(1), allow, is(choose(arg(2), allow, is(fail(unix.ENOENT), unix.TCP_ULP)), unix.SOL_TCP)), unix.SYS_SETSOCKOPT),
 		is(choose(arg(0), allow, is(fail(unix.EINVAL), unix.PR_SET_SECCOMP, unix.PR_SET_SYSCALL_USER_DISPATCH,
@@ -100,7 +102,7 @@ var ordinaryCalls = []uint32{
 	unix.SYS_MSGCTL, unix.SYS_MSGGET, unix.SYS_MSGRCV, unix.SYS_MSGSND, unix.SYS_MSYNC, unix.SYS_MUNLOCK, unix.SYS_MUNLOCKALL,
 	unix.SYS_MUNMAP, unix.SYS_NANOSLEEP, unix.SYS_NEWFSTATAT, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_PAUSE,
 	unix.SYS_PERSONALITY, unix.SYS_PIDFD_GETFD, unix.SYS_PIDFD_OPEN, unix.SYS_PIDFD_SEND_SIGNAL, unix.SYS_PIPE, unix.SYS_PIPE2,
-	unix.SYS_POLL, unix.SYS_PPOLL, unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_PRLIMIT64,
+	unix.SYS_POLL, unix.SYS_PPOLL, unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2,
 	unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_PSELECT6, unix.SYS_PTRACE, unix.SYS_PWRITE64,
 	unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_READ, unix.SYS_READAHEAD, unix.SYS_READLINK, unix.SYS_READLINKAT,
 	unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMMSG, unix.SYS_RECVMSG, unix.SYS_REMOVEXATTR, unix.SYS_RENAME,

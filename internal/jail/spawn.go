@@ -1,10 +1,16 @@
 package jail
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
+	"os"
 	"path"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -83,11 +89,35 @@ func (j *Jail) Spawn(ctx context.Context, c Command) (int, error) {
 			r.tolerated = unix.ENOENT
 		}
 	}
+	defer j.killStoppedChild()()
 	r, err := j.run(ctx, t, c.OnStart)
 	if err != nil {
 		return 0, err
 	}
 	return r.pid, nil
+}
+
+// killStoppedChild kills any child that a program has stopped before its exec, until done is called.
+// Init would wait for it for ever, and it cannot be captured while it has init's privileges.
+func (j *Jail) killStoppedChild() (done func()) {
+	const every = time.Second
+	var over atomic.Bool
+	timer := time.AfterFunc(every, func() {
+		for ; !over.Load(); time.Sleep(every) {
+			own, _ := os.Readlink(j.proc("exe")) // a dead init has no children either
+			children, _ := os.ReadFile(j.proc("task/" + strconv.Itoa(j.pid) + "/children"))
+			for child := range strings.FieldsSeq(string(children)) {
+				pid, _ := strconv.Atoi(child)
+				process, _ := os.FindProcess(pid) // holds a pidfd, and never fails
+				exe, _ := os.Readlink("/proc/" + child + "/exe")
+				if status, _ := os.ReadFile("/proc/" + child + "/status"); exe == own && FirstIDOf(pid) == j.firstID && bytes.Contains(status, []byte("\nState:\tT")) {
+					_ = process.Kill() // it may be gone
+				}
+				_ = process.Release()
+			}
+		}
+	})
+	return func() { over.Store(true); timer.Stop() }
 }
 
 // Signal sends a signal as kill(2) in the jail would: a negative pid is a group.

@@ -38,6 +38,7 @@ const (
 	memberPrefix      = "fy/m/" // + incarnation: exists until it is fenced
 	beatPrefix        = "fy/b/" // + incarnation: its load; exists while it is live
 	reservationPrefix = "fy/v/" // + incarnation
+	gatewayPrefix     = "fy/g/" // + address: when it last announced itself
 	lanePrefix        = "fy/w/" // + a random name
 
 	clusterKey    = "fy/cluster"

@@ -8,14 +8,17 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/process/fds"
 	"github.com/forkyard/forkyard/internal/process/state"
 	"github.com/forkyard/forkyard/internal/snapshot"
 	"github.com/forkyard/forkyard/internal/tracee"
-	"google.golang.org/protobuf/proto"
 )
 
 // CaptureOptions says where a capture goes.
@@ -217,8 +220,9 @@ func (c *capture) startSmaps() map[*frozenProcess]func() ([]tracee.Mapping, erro
 	results := map[*frozenProcess]func() ([]tracee.Mapping, error){}
 	queue := make(chan func() ([]tracee.Mapping, error), len(c.processes))
 	defer close(queue)
+	var total atomic.Int64
 	for _, p := range c.processes {
-		results[p] = sync.OnceValues(func() ([]tracee.Mapping, error) { return tracee.ReadSmaps(p.pid) })
+		results[p] = sync.OnceValues(func() ([]tracee.Mapping, error) { return readSmaps(p, &total) })
 		queue <- results[p]
 	}
 	for range min(readers, len(queue)) {
@@ -229,6 +233,27 @@ func (c *capture) startSmaps() map[*frozenProcess]func() ([]tracee.Mapping, erro
 		}()
 	}
 	return results
+}
+
+// readSmaps adds the size of a process's smaps to total. A mapping costs a sandbox far less than its text costs us.
+func readSmaps(p *frozenProcess, total *atomic.Int64) (maps []tracee.Mapping, err error) {
+	const mostText, textOfEach = 256 << 20, 800
+	if p.threads == nil {
+		return nil, nil
+	}
+	if total.Load() <= mostText {
+		maps, err = tracee.ReadSmaps(p.pid)
+	}
+	for i := range maps {
+		total.Add(int64(textOfEach + len(maps[i].Path)))
+	}
+	if errors.Is(err, unix.EFBIG) {
+		total.Add(mostText + 1)
+	}
+	if total.Load() > mostText {
+		return nil, uncapturable(p.threads[0].status, "the sandbox has too many mappings")
+	}
+	return maps, err
 }
 
 // A question is a Batch that reads state, and what to do with the answers.

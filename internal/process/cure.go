@@ -7,9 +7,10 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forkyard/forkyard/internal/snapshot"
 	"github.com/forkyard/forkyard/internal/tracee"
-	"golang.org/x/sys/unix"
 )
 
 // ServeCure answers a seccomp listener until its filter has no users, and then closes it.
@@ -141,7 +142,15 @@ func isBlob(files map[fileID]snapshot.Blob, m tracee.Mapping) bool {
 // maxZeroed is the largest discard that is answered by writing zeros. That frees nothing, but adds no mappings.
 const maxZeroed = 64 << 10
 
+// maxCopied is the most that a cure reads or writes page by page, while no capture can begin. Address space costs
+// a program nothing, and one that moves memory has a slower way to fall back on.
+const maxCopied = 16 << 30
+
 func (s *Sandbox) cure(n *notice, parts []tracee.Mapping) {
+	if !n.discards() && parts[len(parts)-1].End-parts[0].Start > maxCopied {
+		n.fail(unix.ENOMEM)
+		return
+	}
 	whole := len(parts) == 1 && parts[0].Range == n.span()
 	if n.discards() && whole && n.span().Size() <= maxZeroed && parts[0].Prot&unix.PROT_WRITE != 0 {
 		n.fail(writeZeros(n, n.span()))
@@ -173,7 +182,7 @@ func (s *Sandbox) cure(n *notice, parts []tracee.Mapping) {
 
 func writeZeros(n *notice, where span) unix.Errno {
 	zeros := make([]byte, min(where.Size(), bufferSize))
-	for _, part := range (pages{where}).batches(bufferSize, 1) {
+	for part := range (pages{where}).batches(bufferSize, 1) {
 		if tracee.WriteMemory(int(n.tid), part[0].Start, zeros[:part[0].Size()]) != nil {
 			return unix.ENOMEM
 		}
@@ -184,7 +193,7 @@ func writeZeros(n *notice, where span) unix.Errno {
 // cureTraced does what can be done for a thread that a debugger in the sandbox is tracing. Programs that move
 // memory have a slower way to fall back on.
 func (s *Sandbox) cureTraced(n *notice) {
-	if !n.discards() {
+	if !n.discards() || n.span().Size() > maxCopied {
 		n.fail(unix.ENOMEM)
 		return
 	}
@@ -249,6 +258,9 @@ const freshMemory = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE
 
 // copyToAnonymous builds a copy elsewhere and moves it into place, so that a failure leaves the original.
 func copyToAnonymous(t *tracee.Thread, ip uint64, m tracee.Mapping) (err error) {
+	if m.Size() > maxCopied { // it has changed since cure looked
+		return unix.ENOMEM
+	}
 	maps, err := tracee.ReadSmaps(t.TID)
 	if err != nil {
 		return err
@@ -277,7 +289,7 @@ func copyToAnonymous(t *tracee.Thread, ip uint64, m tracee.Mapping) (err error) 
 	data, free := borrowBuffer(bufferSize)
 	defer free()
 	var zeros [pageSize]byte
-	for _, part := range (pages{m.Range}).batches(bufferSize, 1) {
+	for part := range (pages{m.Range}).batches(bufferSize, 1) {
 		if err := tracee.ReadMemory(t.TID, part[0].Start, data[:part[0].Size()]); err != nil {
 			return err
 		}

@@ -1,14 +1,16 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/process/state"
 	"github.com/forkyard/forkyard/internal/snapshot"
 	"github.com/forkyard/forkyard/internal/tracee"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 )
 
 // These bound the cost of a restore, however scattered the writes were. journal/memory-mapping.md has the reasons.
@@ -213,7 +215,10 @@ func (r *restorer) mapArea(b *tracee.Batch, memory *state.Memory, a areaLayout) 
 func (r *restorer) copyIn(pid int, blob snapshot.Blob, where pages) error {
 	group, ctx := errgroup.WithContext(r.ctx)
 	group.SetLimit(8) // on a cold host each part waits for the store, and for the pages that it overwrites
-	for _, part := range where.batches(256<<10, 16) {
+	for part := range where.batches(256<<10, 16) {
+		if ctx.Err() != nil {
+			return cmp.Or(group.Wait(), r.ctx.Err())
+		}
 		group.Go(func() error {
 			data, free := borrowBuffer(bufferSize)
 			defer free()

@@ -2,6 +2,7 @@ package process
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 
@@ -117,17 +118,23 @@ func decodePages(counts []uint64, area span) (out pages, err error) {
 }
 
 // batches splits the set into parts of at most size bytes and count spans.
-func (p pages) batches(size uint64, count int) (parts []pages) {
-	room := uint64(0)
-	for _, s := range p {
-		for s.Start < s.End {
-			if room == 0 || len(parts[len(parts)-1]) == count {
-				parts, room = append(parts, nil), size
+func (p pages) batches(size uint64, count int) iter.Seq[pages] {
+	return func(yield func(pages) bool) {
+		part, room := pages(nil), size
+		for _, s := range p {
+			for s.Start < s.End {
+				n := min(room, s.Size())
+				part = append(part, span{Start: s.Start, End: s.Start + n})
+				if s.Start, room = s.Start+n, room-n; room == 0 || len(part) == count {
+					if !yield(part) {
+						return
+					}
+					part, room = nil, size
+				}
 			}
-			n := min(room, s.Size())
-			parts[len(parts)-1] = append(parts[len(parts)-1], span{Start: s.Start, End: s.Start + n})
-			s.Start, room = s.Start+n, room-n
+		}
+		if part != nil {
+			yield(part)
 		}
 	}
-	return parts
 }

@@ -27,7 +27,7 @@ func TestPagesAgreeWithBitSets(t *testing.T) {
 			"minus":   {p.minus(q), pagesOf(a &^ b)},
 			"within":  {p.within(span{Start: 8 * pageSize, End: 24 * pageSize}), pagesOf(a & 0xffff00)},
 			"encode":  {decoded, p},
-			"batches": {slices.Concat(p.batches(3*pageSize, 2)...).union(nil), p},
+			"batches": {slices.Concat(slices.Collect(p.batches(3*pageSize, 2))...).union(nil), p},
 			"coarse":  {p.minus(coarse), coarse[min(3, len(coarse)):]},
 			"bridged": {bridged.minus(q), p.minus(q)},
 		} {

@@ -8,11 +8,12 @@ import (
 	"slices"
 	"strconv"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forkyard/forkyard/internal/process/fds"
 	"github.com/forkyard/forkyard/internal/process/state"
 	"github.com/forkyard/forkyard/internal/snapshot"
 	"github.com/forkyard/forkyard/internal/tracee"
-	"golang.org/x/sys/unix"
 )
 
 // RestoreOptions says where an Image's memory is to be found.

@@ -5,11 +5,12 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/forkyard/forkyard/internal/process/fds"
 	"github.com/forkyard/forkyard/internal/snapshot"
 	"github.com/forkyard/forkyard/internal/tracee"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -83,7 +84,7 @@ func (s *store) add(space *addressSpace, previous *content, base *snapshot.Blob,
 		}
 		return err
 	})
-	for _, part := range dirty.batches(bufferSize, maxIovecs) {
+	for part := range dirty.batches(bufferSize, maxIovecs) {
 		size := int64(part.bytes())
 		if err := s.reserve(size); err != nil {
 			return err

@@ -27,7 +27,7 @@ func classify(err error) error {
 	switch {
 	case err == nil || errors.As(err, &typed):
 		return err
-	case errors.As(err, &uncapturable), errors.Is(err, disk.ErrTooDeep):
+	case errors.As(err, &uncapturable), isAny(err, disk.ErrTooDeep, disk.ErrTooManyNames):
 		kind = api.Uncapturable
 	case errors.As(err, &incompatible):
 		kind = api.Incompatible

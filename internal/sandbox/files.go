@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
@@ -27,6 +28,7 @@ const (
 	maxWrite   = 8 << 20
 	readPiece  = 1 << 20
 	maxEntries = 100_000
+	maxListing = 32 << 20
 )
 
 // onDisk resolves a call's path, and refuses those that programs see on another file system.
@@ -207,9 +209,13 @@ func (s *Sandbox) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListD
 			return api.Errorf(api.LimitExceeded, "%s has more than %d entries; use a command to list it", name, maxEntries)
 		}
 		slices.Sort(names)
-		for _, name := range names {
-			if info, err := root.describeFile(fd, name); err == nil {
-				res.Entries = append(res.Entries, info)
+		size := 0
+		for _, entry := range names {
+			if size > maxListing {
+				return api.Errorf(api.LimitExceeded, "the listing of %s is too large; use a command to list it", name)
+			}
+			if info, err := root.describeFile(fd, entry); err == nil {
+				res.Entries, size = append(res.Entries, info), size+proto.Size(info)
 			} else if !errors.Is(err, unix.ENOENT) {
 				return err
 			}
@@ -232,9 +238,6 @@ func (s *Sandbox) MakeDir(ctx context.Context, req *api.PathRequest) error {
 // Remove removes a file, or a directory with all that is in it.
 func (s *Sandbox) Remove(ctx context.Context, req *api.PathRequest) error {
 	return s.fileCall(ctx, keyOf("remove", req.Target), req.Path, func(root rootFS, name string) error {
-		if path.Clean(name) == "/dev/shm" {
-			return unix.EBUSY
-		}
 		return root.inParent(name, func(dir int, base string) error { return removeAll(dir, base, 0) })
 	})
 }
@@ -246,9 +249,6 @@ func (s *Sandbox) Move(ctx context.Context, req *api.MoveRequest) error {
 		return err
 	}
 	return s.fileCall(ctx, keyOf("move", req.Target), req.From, func(root rootFS, from string) error {
-		if path.Clean(from) == "/dev/shm" || path.Clean(to) == "/dev/shm" {
-			return unix.EBUSY
-		}
 		return root.inParent(from, func(fromDir int, fromBase string) error {
 			return fileError(from+" to "+to, root.inParent(to, func(toDir int, toBase string) error {
 				return unix.Renameat(fromDir, fromBase, toDir, toBase)

@@ -93,7 +93,19 @@ func (root rootFS) inParent(name string, f func(dir int, base string) error) err
 		return err
 	}
 	defer closeAll(dir)
+	if root.isMountPoint(dir, base) {
+		return unix.EBUSY
+	}
 	return f(dir, base)
+}
+
+// isMountPoint goes by inode, since a link can lead anywhere. The kernel would let us remove what is mounted
+// on only in the jail, and unmount it there.
+func (root rootFS) isMountPoint(dir int, base string) bool {
+	parent, ok := map[string]string{"dev": ".", "proc": ".", "sys": ".", "shm": "dev"}[base]
+	var is, want unix.Stat_t
+	return ok && unix.Fstat(dir, &is) == nil && unix.Fstatat(root.fd, parent, &want, unix.AT_SYMLINK_NOFOLLOW) == nil &&
+		is.Dev == want.Dev && is.Ino == want.Ino
 }
 
 // makeDirs makes a directory and its missing parents.

@@ -1,7 +1,10 @@
 package tracee
 
 import (
+	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,12 +21,17 @@ func (t *Thread) AvoidSignals(pending uint64) {
 
 func bit(sig unix.Signal) uint64 { return 1 << (sig - 1) }
 
-// enter points the thread at code of ours, with every signal but the doorbell blocked.
-func (t *Thread) enter(ip uint64, set func(*unix.PtraceRegs)) error {
+// enter points the thread at code of ours, with every signal but the doorbell blocked. Seccomp may be suspended
+// only for a call that is checked as it begins, or in a process that has never run the program's code.
+func (t *Thread) enter(ip uint64, unfiltered bool, set func(*unix.PtraceRegs)) error {
 	if t.state != stopped {
 		return fmt.Errorf("thread %d: %w", t.TID, ErrGone)
 	}
-	if err := t.addOptions(callOptions); err != nil {
+	options := t.options&^unix.PTRACE_O_SUSPEND_SECCOMP | callOptions
+	if unfiltered {
+		options |= unix.PTRACE_O_SUSPEND_SECCOMP
+	}
+	if err := errors.Join(t.setOptions(options), t.leaveSequence()); err != nil {
 		return err
 	}
 	if mask := ^bit(t.doorbell); t.blocked != mask {
@@ -37,6 +45,39 @@ func (t *Thread) enter(ip uint64, set func(*unix.PtraceRegs)) error {
 		Rsp: t.Regs.Rsp, Fs_base: t.Regs.Fs_base, Gs_base: t.Regs.Gs_base}
 	set(&regs)
 	return setRegs(t.TID, &regs)
+}
+
+// leaveSequence ends the thread's restartable sequence. The program says what addresses that covers, and if they
+// include our code the kernel would run the program's abort handler in its place.
+func (t *Thread) leaveSequence() error {
+	const sequenceAt = 8
+	rseq, err := t.Rseq()
+	if err != nil || rseq.Addr == 0 {
+		return err
+	}
+	var pointer, none [8]byte
+	if err := ReadMemory(t.TID, rseq.Addr+sequenceAt, pointer[:]); err != nil || pointer == none {
+		return err
+	}
+	return WriteMemory(t.TID, rseq.Addr+sequenceAt, none[:])
+}
+
+// killIfLooping kills the thread if it spends time in user mode, until stop is called. A single call spends none
+// there, unless a thread that is still running has overwritten its instruction.
+func (t *Thread) killIfLooping() (stop func()) {
+	const every, userTime, mostTicks = time.Second, 14, 10
+	var stopped atomic.Bool
+	timer := time.AfterFunc(every, func() {
+		first, err := ReadStat(t.TID)
+		for now := first; err == nil && !stopped.Load(); now, err = ReadStat(t.TID) {
+			if now.Field(userTime) > first.Field(userTime)+mostTicks {
+				_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(unix.SIGKILL), 0)
+				return
+			}
+			time.Sleep(every)
+		}
+	})
+	return func() { stopped.Store(true); timer.Stop() }
 }
 
 func (t *Thread) resume(request int) error {
@@ -82,7 +123,8 @@ func (t *Thread) InterruptedSyscall(ip uint64, nr int, args ...uint64) (uint64, 
 }
 
 func (t *Thread) syscall(ip uint64, nr int, a [6]uint64, interrupt bool) (uint64, error) {
-	err := t.enter(ip, func(r *unix.PtraceRegs) {
+	defer t.killIfLooping()()
+	err := t.enter(ip, true, func(r *unix.PtraceRegs) {
 		r.Rax, r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9 = uint64(nr), a[0], a[1], a[2], a[3], a[4], a[5]
 	})
 	if err != nil {
@@ -117,7 +159,7 @@ func (t *Thread) syscall(ip uint64, nr int, a [6]uint64, interrupt bool) (uint64
 // JobStop stops the thread's process with a stop signal whose action is the default, so that it stays stopped
 // after Detach. In an orphaned group, which ignores the others, it uses SIGSTOP.
 func (t *Thread) JobStop(signal unix.Signal) error {
-	if err := t.enter(0, func(*unix.PtraceRegs) {}); err != nil { // if it gets as far as running, it faults
+	if err := t.enter(0, false, func(*unix.PtraceRegs) {}); err != nil { // if it gets as far as running, it faults
 		return err
 	}
 	t.blocked = ^bit(signal)

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxProcFile bounds what a hostile process can make us read: 65,530 mappings with long paths.
-const maxProcFile = 512 << 20
+// maxProcFile bounds what a hostile process can make us read: smaps of 65,530 mappings with ordinary paths fits.
+const maxProcFile = 80 << 20
 
 // Path returns the path of a file under /proc/pid.
 func Path(pid int, name string) string { return "/proc/" + strconv.Itoa(pid) + "/" + name }

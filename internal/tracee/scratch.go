@@ -187,7 +187,7 @@ func (s *Scratch) Start(t *Thread, b *Batch) error {
 	if err := WriteMemory(t.TID, table, image); err != nil {
 		return err
 	}
-	if err := t.enter(s.Addr, func(r *unix.PtraceRegs) { r.Rbx, r.R12 = table, uint64(t.doorbell) }); err != nil {
+	if err := t.enter(s.Addr, t.rebuilding(), func(r *unix.PtraceRegs) { r.Rbx, r.R12 = table, uint64(t.doorbell) }); err != nil {
 		return err
 	}
 	return t.resume(unix.PTRACE_CONT)

@@ -19,8 +19,8 @@ const (
 )
 
 // callOptions are set before a thread runs calls of ours. Exits are traced because waiting for a dead leader would
-// block for as long as its other threads are traced. Seccomp is suspended because the calls are not the program's.
-const callOptions = unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_TRACEEXIT | unix.PTRACE_O_SUSPEND_SECCOMP
+// block for as long as its other threads are traced.
+const callOptions = unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_TRACEEXIT
 
 // A Thread is a traced thread.
 type Thread struct {
@@ -175,17 +175,20 @@ func (t *Thread) RunFor(d time.Duration) {
 func (t *Thread) Stopped() bool { return t.state == stopped }
 
 // TraceChildren makes the threads and processes that a Batch clones start out stopped (see Call.Child). The
-// thread and its clones are killed if the tracer dies before it has detached.
+// thread and its clones are killed if the tracer dies before it has detached. Their batches bypass seccomp.
 func (t *Thread) TraceChildren() error {
 	const clones = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_EXITKILL
-	return t.addOptions(callOptions | clones)
+	return t.setOptions(t.options | callOptions | clones)
 }
 
-func (t *Thread) addOptions(options uintptr) error {
-	if t.options&options == options {
+// rebuilding reports whether the thread, or the one that cloned it, was given to TraceChildren.
+func (t *Thread) rebuilding() bool { return t.options&unix.PTRACE_O_TRACEFORK != 0 }
+
+func (t *Thread) setOptions(options uintptr) error {
+	if t.options == options {
 		return nil
 	}
-	t.options |= options
+	t.options = options
 	return ptrace(unix.PTRACE_SETOPTIONS, t.TID, 0, t.options)
 }
 

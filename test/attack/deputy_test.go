@@ -60,7 +60,7 @@ var deputies = map[string]attack{
 	"StopIsNoExit": func(t *testing.T, c *clustertest.Cluster) {
 		// Init becomes the tracer of a command that asks for one, and then hears of its stops.
 		const script = `exec python3 -c 'import ctypes, os; ctypes.CDLL(None).ptrace(0, 0, 0, 0); os.kill(os.getpid(), 28); os._exit(7)'`
-		res, err := create(t, c, nil).Exec(soon(t), &api.ExecRequest{Script: script, Timeout: seconds(10)}, quiet)
+		res, err := create(t, c, nil).Exec(soon(t), &api.ExecRequest{Script: script, Timeout: seconds(3)}, quiet)
 		if api.KindOf(err) != api.CommandTimeout && (err != nil || res.Exit.Code != 7) {
 			t.Errorf("got %v, %v", res, err)
 		}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"strconv"
+	"strings"
 
 	"github.com/forkyard/forkyard/api"
 )
@@ -37,6 +38,10 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 			p.Out.URL.Scheme, p.Out.URL.Host = "http", "sandbox"
 			for _, secret := range []string{trafficHeader, "X-Access-Token", api.KeyHeader} {
 				p.Out.Header.Del(secret)
+			}
+			// The gateway takes its key here too. Any other value is the sandbox's business.
+			if len(h.keys) > 0 && h.allows(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")) {
+				p.Out.Header.Del("Authorization")
 			}
 		},
 		// A connection that stayed open would keep the sandbox from being parked.

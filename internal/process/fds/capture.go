@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/snapshot"
@@ -40,7 +42,9 @@ type Capture struct {
 	unix      []*unixSocket
 	tcp       []*tcpSocket
 	inotifies []*description // found empty
-	diagFD    int
+	// spent counts against maxState, and stale against maxStale.
+	spent, stale int
+	diagFD       int
 }
 
 // A description is an open file description, and one place where it can be reached.
@@ -66,6 +70,17 @@ func NewCapture(ctx context.Context, sandbox Sandbox, reader snapshot.Reader, si
 		pipes:   map[inode]uint32{},
 		diagFD:  -1,
 	}
+}
+
+// maxState bounds the memory that a capture takes in the daemon. The sandbox's own limit does not: thousands of
+// pipes or sockets can refer to the same few pages.
+const maxState = 128 << 20
+
+func (c *Capture) spend(bytes int) error {
+	if c.spent += bytes; c.spent > maxState {
+		return refuse("more than %d MiB of descriptors, and of data queued in them", maxState>>20)
+	}
+	return c.ctx.Err()
 }
 
 // Close frees what the Capture holds.
@@ -94,7 +109,7 @@ func (c *Capture) Finish() (*State, []snapshot.Blob, error) {
 			return nil, nil, err
 		}
 		if d := c.all[i]; d.pid != 0 {
-			if err := c.describe(d); err != nil {
+			if err := cmp.Or(c.describe(d), c.spend(proto.Size(d.file))); err != nil {
 				return nil, nil, d.blame(err)
 			}
 		}
@@ -197,7 +212,7 @@ func (c *Capture) intern(pid, fd int) (*description, tracee.Fields, error) {
 		d.pid, d.fd, d.info = pid, fd, info
 		c.byInode[ino] = slices.Insert(c.byInode[ino], at, d)
 	}
-	return c.byInode[ino][at], info, nil
+	return c.byInode[ino][at], info, c.spend(len(info))
 }
 
 // find searches the descriptions of an inode number. kcmp orders as well as compares, so even the thousands of

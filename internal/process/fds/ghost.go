@@ -86,7 +86,7 @@ func describeMemfd(ghost *Ghost, via, name string) error {
 	default:
 		return nil
 	}
-	fd, err := unix.Open(via, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	fd, err := unix.Open(via, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}

@@ -67,7 +67,9 @@ func (c *Capture) captureIPC() error {
 		return nil
 	}
 	c.segments = map[int32]uint32{}
+	const maxSegments = 256 << 30
 	var attached [][]byte
+	room := uint64(maxSegments)
 	defer func() {
 		for _, memory := range attached {
 			_ = unix.SysvShmDetach(memory)
@@ -76,10 +78,15 @@ func (c *Capture) captureIPC() error {
 	err := inNamespace(c.sandbox.InitPID, "ipc", func() error {
 		return cmp.Or(c.eachIPC(ipcSemaphore, c.captureSemaphores), c.eachIPC(ipcMessages, c.captureQueue),
 			c.eachIPC(ipcMemory, func(o *IPCObject, stat []byte) error {
+				// Empty segments cost the sandbox nothing, and could fill our address space.
+				if size := le.Uint64(stat[segmentSize:]); size > room {
+					return refuse("more than %d GiB of System V segments", maxSegments>>30)
+				}
 				memory, err := unix.SysvShmAttach(int(o.Id), 0, unix.SHM_RDONLY)
 				if err != nil {
 					return err
 				}
+				room -= uint64(len(memory))
 				attached, c.segments[o.Id] = append(attached, memory), uint32(len(c.state.Segments))
 				c.state.Segments = append(c.state.Segments,
 					&Segment{Object: o, Size: le.Uint64(stat[segmentSize:]), Removed: le.Uint32(stat[ipcMode:])&segmentRemoved != 0})
@@ -123,7 +130,7 @@ func (c *Capture) captureSemaphores(o *IPCObject, stat []byte) error {
 	set := &Semaphores{Object: o, Values: make([]byte, 2*le.Uint64(stat[semaphoreCount:]))}
 	c.state.Semaphores = append(c.state.Semaphores, set)
 	_, err := ipcControl(unix.SYS_SEMCTL, int(o.Id), getAllValues, set.Values)
-	return err
+	return cmp.Or(err, c.spend(32*len(set.Values))) // a restore charges us the kernel's 64 bytes for each
 }
 
 func (c *Capture) captureQueue(o *IPCObject, stat []byte) error {
@@ -133,7 +140,7 @@ func (c *Capture) captureQueue(o *IPCObject, stat []byte) error {
 	buf := make([]byte, 8+longest)
 	for i := range int(le.Uint64(stat[queueMessages:])) {
 		n, err := ipcMessage(unix.SYS_MSGRCV, int(o.Id), buf, i, copyMessage|unix.IPC_NOWAIT)
-		if err != nil {
+		if err := cmp.Or(err, c.spend(64+n)); err != nil {
 			return err
 		}
 		queue.Messages = append(queue.Messages, append([]byte(nil), buf[:8+n]...))
@@ -147,6 +154,9 @@ func (r *Restorer) makeIPC(kind ipcKind, o *IPCObject, size, capacity uint64) er
 		return err
 	}
 	flags := uintptr(unix.IPC_CREAT | unix.IPC_EXCL | o.GetMode()&0o777)
+	if kind == ipcMemory {
+		flags |= 0o10000 // SHM_NORESERVE: it may have had that, and be larger than memory
+	}
 	args := [2]uintptr{uintptr(size), flags}
 	if kind == ipcMessages {
 		args[0] = flags

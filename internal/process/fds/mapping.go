@@ -194,12 +194,18 @@ func readPagemap(pid int, addr uint64, entries []byte) error {
 	return err
 }
 
+// maxStale bounds what captureStale writes, since one file can be mapped many times.
+const maxStale = 4 << 30
+
 // captureStale saves the old bytes, which only the mapping can still reach, as a file without a name.
 func (c *Capture) captureStale(pid int, m *tracee.Mapping) (ID, error) {
 	size := int64(m.Offset + m.End - m.Start)
 	blob, err := c.saveBlob(size, func(e *snapshot.BlobEditor) error {
 		page := make([]byte, tracee.PageSize)
 		for at := uint64(0); at < m.End-m.Start && tracee.ReadMemory(pid, m.Start+at, page) == nil; at += tracee.PageSize {
+			if c.stale += len(page); c.stale > maxStale {
+				return refuse("more than %d GiB of mappings of files that have been written since", maxStale>>30)
+			}
 			if err := e.Write(c.ctx, int64(m.Offset+at), page); err != nil {
 				return err
 			}

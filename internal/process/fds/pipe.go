@@ -54,6 +54,9 @@ func (c *Capture) describePipe(d *description, fd int, link string, st *unix.Sta
 	if err != nil || size == 0 {
 		return pipe, err
 	}
+	if err := c.spend(size); err != nil {
+		return nil, err
+	}
 	if d.file.Flags&unix.O_ACCMODE == unix.O_WRONLY {
 		if fd, err = unix.Open(d.path(), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
 			return nil, fmt.Errorf("opening the other end: %w", err)
