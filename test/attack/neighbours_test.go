@@ -1,0 +1,143 @@
+package attack
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/bench"
+	"github.com/forkyard/forkyard/internal/bench/report"
+	"github.com/forkyard/forkyard/internal/image"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+// An offender passes one limit again and again, and must be told so each time.
+type offender struct {
+	limits *api.Limits
+	want   api.Failure_Kind
+	offend func(context.Context, *client.Sandbox) error
+}
+
+func run(ctx context.Context, box *client.Sandbox, req *api.ExecRequest) error {
+	_, err := box.Exec(ctx, req, quiet)
+	return err
+}
+
+const bombSize = 200
+
+var offenders = map[string]offender{
+	"memory hog": {&api.Limits{MemoryMb: 256}, api.OutOfMemory, func(ctx context.Context, box *client.Sandbox) error {
+		return run(ctx, box, &api.ExecRequest{Script: "tail /dev/zero"})
+	}},
+	"disk filler": {&api.Limits{MemoryMb: 128, DiskMb: 256}, api.LimitExceeded, func(ctx context.Context, box *client.Sandbox) error {
+		if err := run(ctx, box, &api.ExecRequest{Script: "rm -f /fill /more; yes >/fill"}); err != nil {
+			return err
+		}
+		return box.Write(ctx, "/more", make([]byte, 8<<20))
+	}},
+	"fork bomb": {&api.Limits{MemoryMb: 256, Processes: bombSize}, api.LimitExceeded, func(ctx context.Context, box *client.Sandbox) error {
+		// Repeating the key starts no second bomb.
+		bomb := &api.ExecRequest{Target: &api.Target{Key: "bomb"}, Argv: []string{"perl", "-e", "fork while 1"}, Background: true}
+		for err := run(ctx, box, bomb); err == nil; {
+			time.Sleep(100 * time.Millisecond)
+			var now *api.Sandbox
+			if now, err = box.Get(ctx); now.GetUsage().GetThreads() == bombSize {
+				break
+			}
+		}
+		return run(ctx, box, &api.ExecRequest{Script: "true"})
+	}},
+	"spinner": {nil, api.CommandTimeout, func(ctx context.Context, box *client.Sandbox) error {
+		return run(ctx, box, &api.ExecRequest{Script: "for i in $(seq $(nproc)); do while :; do :; done & done; wait", Timeout: seconds(3)})
+	}},
+	"output flood": {nil, api.LimitExceeded, func(ctx context.Context, box *client.Sandbox) error {
+		return run(ctx, box, &api.ExecRequest{Script: "yes"})
+	}},
+}
+
+var hosts = []string{"host0", "host1"}
+
+func startForSmoke(t testing.TB) *clustertest.Cluster {
+	return clustertest.Start(t, "--hosts", fmt.Sprint(len(hosts)), "--host-memory", "4GiB")
+}
+
+// offend sets every offender going on every host, and returns once each has been told off.
+func offend(t testing.TB, c *clustertest.Cluster) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var told, all sync.WaitGroup
+	stop = sync.OnceFunc(func() { cancel(); all.Wait() })
+	t.Cleanup(stop)
+	for _, host := range hosts {
+		for name, o := range offenders {
+			box := must(c.Create(soon(t), image.BaseName, client.Options{Spec: &api.Spec{Limits: o.limits}, Host: host}))(t)
+			told.Add(1)
+			once := sync.OnceFunc(told.Done)
+			all.Go(func() {
+				for err := o.offend(ctx, box); ctx.Err() == nil; err = o.offend(ctx, box) {
+					if once(); api.KindOf(err) != o.want {
+						t.Errorf("the %s got %v (%v), want %v", name, api.KindOf(err), err, o.want)
+						break
+					}
+				}
+				if err := box.Destroy(context.WithoutCancel(ctx)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	told.Wait()
+	return stop
+}
+
+func smoke(t testing.TB, c *clustertest.Cluster, config bench.Config) *report.Report {
+	config.Profile = "smoke"
+	r := must(bench.Run(t.Context(), c.Client, config))(t)
+	if r.Conclude(nil); !r.OK || r.Counted(report.Correct) == 0 {
+		t.Fatalf("the smoke profile failed:\n%v", r)
+	}
+	return r
+}
+
+func TestOffendersHarmNoNeighbour(t *testing.T) {
+	c := startForSmoke(t)
+	offend(t, c)
+	smoke(t, c, bench.Config{Seed: uint64(time.Now().Unix()), Samples: 1})
+}
+
+// BenchmarkNeighbours runs the smoke profile alone and among offenders, alternately, three times each,
+// and logs the p99 of everything that it times. Run it with -benchtime 1x on an idle machine.
+func BenchmarkNeighbours(b *testing.B) {
+	c := startForSmoke(b)
+	var pooled [2]*report.Report
+	for round := range 6 {
+		noisy, stop := round%2, func() {}
+		if noisy == 1 {
+			stop = offend(b, c)
+		}
+		r := smoke(b, c, bench.Config{Seed: uint64(time.Now().Unix()), Samples: 30})
+		load, _, _ := strings.Cut(string(must(os.ReadFile("/proc/loadavg"))(b)), " ")
+		stop()
+		fmt.Printf("offenders %d, load %s: %v\n", noisy, load, r.Summary)
+		if pooled[noisy] == nil {
+			pooled[noisy] = r
+		} else {
+			check(b, pooled[noisy].Merge(r))
+		}
+	}
+	pooled[0].Conclude(nil)
+	pooled[1].Conclude(nil)
+	for _, name := range slices.Sorted(maps.Keys(pooled[0].Times)) {
+		if calm, noisy := pooled[0].Times[name], pooled[1].Times[name]; noisy != nil {
+			fmt.Printf("%-28s %5d samples  p50 %7.1f -> %7.1f ms  p99 %7.1f -> %7.1f ms  x%.2f\n",
+				name, calm.Count, calm.P50, noisy.P50, calm.P99, noisy.P99, noisy.P99/calm.P99)
+		}
+	}
+}
