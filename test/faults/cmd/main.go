@@ -2,7 +2,7 @@
 // FORKYARD_URL names, while faults come from elsewhere, and judges its record.
 //
 //	go build -o bin/faults ./test/faults/cmd
-//	bin/faults record --duration 30m --groups 24 --witness 10.0.0.9 --out run.jsonl
+//	bin/faults record --duration 30m --groups 24 --witness 192.0.2.9 --out run.jsonl
 //	bin/faults check run.jsonl
 package main
 

@@ -17,7 +17,7 @@ import (
 
 const (
 	// ClientAddress is the bridge's own, where tests run. No partition hides it.
-	ClientAddress = "10.77.0.1"
+	ClientAddress = "198.18.0.1"
 	// HostMiB is each host's memory: small, so that a burst can fill it.
 	HostMiB     = 1024
 	hostDiskGiB = 4
@@ -109,7 +109,7 @@ func (r *Rig) nodes(role string, count, first int) (nodes []*Node) {
 	const script = `ip netns add $1; ip link add $1 type veth peer name eth0 netns $1; ip link set $1 master rig up
 		ip -n $1 link set lo up; ip -n $1 link set eth0 up; ip -n $1 address add $2/24 dev eth0`
 	for i := range count {
-		n := &Node{Name: fmt.Sprint(role, i), Address: fmt.Sprintf("10.77.0.%d", first+i), role: role}
+		n := &Node{Name: fmt.Sprint(role, i), Address: fmt.Sprintf("198.18.0.%d", first+i), role: role}
 		run("sh", "-ec", script, "node", n.Name, n.Address)
 		nodes = append(nodes, n)
 	}
