@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -185,6 +186,12 @@ func (f *hostFlags) runChild(ctx context.Context, keys *wire.Keys) (err error) {
 		control, devices := warden.InheritFiles(lazyfs.Devices)
 		if config.Ledger, config.Store, err = f.openBoth(ctx, keys); err != nil {
 			return err
+		}
+		// A fixed port is the daemon's.
+		if strings.HasSuffix(f.monitor, ":0") {
+			if err := f.startMonitor(func() error { return nil }); err != nil {
+				return err
+			}
 		}
 		return host.ServeFiles(ctx, config, control, devices)
 	}

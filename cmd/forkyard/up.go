@@ -49,6 +49,7 @@ storage; start again with the same DIR to have them back.`,
 	flags.Var(&capacity, "capacity", capacityUsage)
 	flags.StringVar(&config.Store, "store", "", storeUsage+" (default DIR/store)")
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "etcd's URLs (default: an embedded one)")
+	flags.BoolVar(&config.Monitor, "monitor", false, "give each role a loopback port for /metrics and /debug/pprof, which its log names")
 	return cmd
 }
 

@@ -32,6 +32,8 @@ type Config struct {
 	// Store and Etcd replace the directory store and the embedded etcd.
 	Store string
 	Etcd  []string
+	// Monitor gives each role a loopback port for metrics and profiles, which its log names.
+	Monitor bool
 	// HostFlags and JanitorFlags are added to those roles' own.
 	HostFlags, JanitorFlags []string
 }
@@ -150,6 +152,9 @@ func roles(config Config, dir, keyDir string, orphan syscall.Signal) (services, 
 	// The store's URL may hold a secret, which an argument would show to everybody.
 	env := []string{"FORKYARD_STORE=" + config.Store}
 	newRole := func(name string, args ...string) *role {
+		if config.Monitor {
+			args = append(args, "--monitor", "127.0.0.1:0")
+		}
 		return &role{name: name, env: env, orphan: orphan, args: append(args, "--keys", keyDir, "--etcd", strings.Join(config.Etcd, ","))}
 	}
 	services = []*role{

@@ -1,0 +1,156 @@
+package soak
+
+import (
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forkyard/forkyard/internal/wire"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+// gauges are the amounts of all that a cluster could leak, by name.
+type gauges map[string]int64
+
+// slack is by how much a gauge whose name ends so may have grown. Connections and
+// bounded caches come and go. A leak of one for each sandbox passes these in seconds.
+var slack = map[string]int64{
+	"descriptors": 12,
+	"goroutines":  24,
+	"heap KiB":    24 << 10,
+	// Writers open a few lanes as they need them.
+	"etcd fy/w": 16,
+}
+
+// beyond names the gauges that have grown too much.
+func (g gauges) beyond(before gauges) (names []string) {
+	for name, now := range g {
+		allowed := before[name]
+		for suffix, more := range slack {
+			if strings.HasSuffix(name, suffix) {
+				allowed += more
+			}
+		}
+		// A fork's key is remembered for an hour.
+		if now > allowed && name != "etcd fy/f" && name != "etcd fy/r" {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// atRest collects garbage, and measures once the pools have stopped filling.
+func atRest(t *testing.T, c *clustertest.Cluster) gauges {
+	for last := (gauges{}); ; {
+		time.Sleep(time.Second)
+		must(c.Collect(t.Context()))
+		if err := c.Evict(t.Context(), ""); err != nil {
+			t.Fatal(err)
+		}
+		g := gauges{"stored bytes": int64(must(c.Status(t.Context(), false)).StoredBytes)}
+		g.addKernel(c)
+		g.addRoles(c)
+		g.addLedger(t, c)
+		if g["cgroups"] == last["cgroups"] && g["loop devices"] == last["loop devices"] {
+			return g
+		}
+		last = g
+	}
+}
+
+func read(format string, args ...any) string {
+	text, _ := os.ReadFile(fmt.Sprintf(format, args...)) // what has gone counts for nothing
+	return string(text)
+}
+
+func countBelow(root string, dirs bool) (n int64) {
+	filepath.WalkDir(root, func(_ string, d fs.DirEntry, err error) error {
+		if err == nil && d.IsDir() == dirs {
+			n++
+		}
+		return nil
+	})
+	return n
+}
+
+func (g gauges) addKernel(c *clustertest.Cluster) {
+	g["processes"] = int64(len(c.Processes()))
+	for _, file := range must(filepath.Glob("/sys/block/loop*/loop/backing_file")) {
+		if strings.Contains(read("%s", file), c.Dir) {
+			g["loop devices"]++
+		}
+	}
+	pids := map[string]int{"gateway": c.PID("gateway"), "janitor": c.PID("janitor")}
+	for _, host := range []string{"host0", "host1"} {
+		daemon := c.Part(host, "daemon")
+		pids[host+" warden"], pids[host+" daemon"], pids[host+" lazyfs"] = c.PID(host), daemon, c.Part(host, "lazyfs")
+		g["mounts"] += int64(strings.Count(read("/proc/%d/mountinfo", daemon), "\n"))
+		g["scratch files"] += countBelow(filepath.Join(c.Dir, "hosts", host, "scratch"), false)
+		g["scratch files"] += countBelow(filepath.Join(c.Dir, "hosts", host, "run"), false)
+		for line := range strings.FieldsSeq(read("/proc/%d/cgroup", daemon)) {
+			if f := strings.Split(line, ":"); strings.HasSuffix(f[2], "/services") {
+				g["cgroups"] += countBelow(filepath.Join("/sys/fs/cgroup", f[1], filepath.Dir(f[2])), true)
+			}
+		}
+	}
+	for name, pid := range pids {
+		g[name+" descriptors"] = int64(len(must(os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid)))))
+	}
+}
+
+var monitorLine = regexp.MustCompile(`msg=monitoring( part=\w+)? address=(\S+)`)
+
+// addRoles asks each process for its goroutines, and for its heap after a collection.
+func (g gauges) addRoles(c *clustertest.Cluster) {
+	get := func(url string) string {
+		res := must(http.Get(url))
+		defer res.Body.Close()
+		return string(must(io.ReadAll(res.Body)))
+	}
+	for _, role := range []string{"gateway", "janitor", "host0", "host1"} {
+		for _, match := range monitorLine.FindAllStringSubmatch(read("%s/logs/%s.log", c.Dir, role), -1) {
+			name, url := role+strings.Replace(match[1], "part=", "", 1), "http://"+match[2]
+			for range 2 { // the second empties the sync.Pools
+				get(url + "/debug/pprof/heap?gc=1")
+			}
+			metrics := get(url + "/metrics")
+			value := func(metric string) int64 {
+				return int64(must(strconv.ParseFloat(regexp.MustCompile(`\n` + metric + ` (\S+)`).FindStringSubmatch(metrics)[1], 64)))
+			}
+			g[name+" goroutines"], g[name+" heap KiB"] = value("go_goroutines"), value("go_memstats_heap_alloc_bytes")>>10
+		}
+	}
+}
+
+func (g gauges) addLedger(t *testing.T, c *clustertest.Cluster) {
+	args := strings.Split(read("/proc/%d/cmdline", c.PID("janitor")), "\x00")
+	etcd := must(clientv3.New(clientv3.Config{
+		Endpoints: []string{args[slices.Index(args, "--etcd")+1]}, TLS: must(wire.Load(filepath.Join(c.Dir, "keys"))).Mutual(),
+	}))
+	defer etcd.Close()
+	for _, pair := range must(etcd.Get(t.Context(), "fy/", clientv3.WithPrefix(), clientv3.WithKeysOnly())).Kvs {
+		// The cluster's few single keys appear when they are first needed.
+		if parts := strings.Split(string(pair.Key), "/"); len(parts) > 2 {
+			g["etcd fy/"+parts[1]]++
+		}
+	}
+}
