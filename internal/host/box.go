@@ -150,7 +150,7 @@ func (h *Host) ensureLocked(ctx context.Context, b *box) error {
 	began := *b.record
 	// Only a pause saves a sandbox under no name. Any other state is also its
 	// relatives', and the calls made to it are not theirs.
-	options := sandbox.Options{Spec: began.Spec, Child: began.Saved.GetSnapshot() != ""}
+	options := sandbox.Options{ID: b.id, Spec: began.Spec, Child: began.Saved.GetSnapshot() != ""}
 	// A start that a caller gave up half way might have run a little already.
 	started, err := h.runtime.Start(h.life, began.Root, options)
 	if err != nil {

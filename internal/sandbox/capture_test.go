@@ -83,6 +83,35 @@ var captureTests = map[string]func(*testing.T, *yard){
 		check(t, child.WriteFile(t.Context(), write))
 		equal(t, child.must(run).out()+child.sh("cat /f"), "xxfirst")
 	},
+	"ItsOwnSnapshotKeepsItsKeys": func(t *testing.T, y *yard) {
+		b := y.start(t, y.base, Options{ID: "parent"})
+		run := &api.ExecRequest{Target: key("run"), Script: "echo -n x >>/runs; cat /runs"}
+		b.must(run)
+		root := b.snapshot()
+		equal(t, y.start(t, root, Options{ID: "parent", Child: true}).must(run).out(), "x")
+		equal(t, y.start(t, root, Options{ID: "child", Child: true}).must(run).out(), "xx")
+	},
+	"KeysAreForgottenOnlyWhenOld": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		runs := func(key string) (ran bool) {
+			check(t, b.commands.once(t.Context(), key, func() error { ran = true; return nil }))
+			return ran
+		}
+		age := func(key string) {
+			b.commands.mu.Lock()
+			b.commands.agedAt -= int64(keyLife)
+			b.commands.mu.Unlock()
+			runs(key)
+			b = b.move(y)
+		}
+		for i := range 2 * keptKeys {
+			runs(fmt.Sprint(i))
+		}
+		age("later")
+		equal(t, runs("0"), false)
+		age("much later")
+		equal(t, fmt.Sprint(runs(fmt.Sprint(2*keptKeys-1)), runs("0")), "false true")
+	},
 	"CommandInFlightCarriesOn": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		req := &api.ExecRequest{Target: key("k"), Script: "echo before; read x; echo $x; exit 7", KeepStdin: true, Stdin: []byte("half ")}

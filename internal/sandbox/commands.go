@@ -18,7 +18,10 @@ import (
 // What a sandbox remembers for retries. A key outlives its command's result by
 // far, so that a late retry gets an error and never a second run.
 const (
+	// The last keptKeys are kept, and all of the last keyLife on the sandbox's
+	// clock, which stands still while it is paused.
 	keptKeys    = 4096
+	keyLife     = 10 * time.Minute
 	keptResults = 64
 	// Finished commands' output is kept up to keptOutput while it is fresh or has
 	// not been sent, and up to keptSentOutput after that and in snapshots.
@@ -34,10 +37,13 @@ const (
 type commands struct {
 	sandbox *Sandbox
 
-	mu         sync.Mutex
-	changed    chan struct{} // closed at the next change, if anybody waits
-	list       []*command
-	keys       []uint64
+	mu      sync.Mutex
+	changed chan struct{} // closed at the next change, if anybody waits
+	list    []*command
+	keys    []uint64
+	// The first oldKeys of them were there at agedAt.
+	oldKeys    int
+	agedAt     int64
 	claimed    map[uint64]bool // keys of calls in progress
 	lastStream uint64
 	jail       *jail.Jail // nil when parked
@@ -77,8 +83,8 @@ func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || 
 
 func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
 	t := &commands{sandbox: s, held: true, lastStream: saved.GetLastStream(), claimed: map[uint64]bool{}}
-	if !child {
-		t.keys = saved.GetKeys()
+	if t.agedAt = t.now(); !child && saved != nil {
+		t.keys, t.oldKeys, t.agedAt = saved.Keys, min(int(saved.OldKeys), len(saved.Keys)), saved.AgedAtNs
 	}
 	for _, state := range saved.GetCommands() {
 		state.Keyed = state.Keyed && !child
@@ -141,10 +147,18 @@ func (t *commands) once(ctx context.Context, key string, f func() error) (err er
 	t.mu.Lock()
 	delete(t.claimed, hash)
 	if err == nil {
-		t.keys = append(t.keys[max(0, len(t.keys)-keptKeys+1):], hash)
+		t.ageKeysLocked()
+		t.keys = append(t.keys, hash)
 	}
 	t.notifyLocked()
 	return err
+}
+
+func (t *commands) ageKeysLocked() {
+	if now := t.now(); now-t.agedAt > int64(keyLife) {
+		t.keys = slices.Clone(t.keys[min(t.oldKeys, max(0, len(t.keys)-keptKeys)):])
+		t.oldKeys, t.agedAt = len(t.keys), now
+	}
 }
 
 // find returns the latest command with that id, or nil.
@@ -263,7 +277,7 @@ func (t *commands) endLocked(c *command, status unix.WaitStatus) {
 		c.Exit.Code = 128 + c.Exit.Signal
 	}
 	if c.Failure == nil && c.Exit.Code != 0 && t.jail.Cgroup().OOMKills() > c.oomKills {
-		c.Failure = &api.Failure{Kind: api.OutOfMemory, Message: "a process was killed, as the sandbox passed its memory limit"}
+		c.Failure = t.sandbox.outOfMemory()
 	}
 	if c.timeout != nil {
 		c.timeout.Stop()

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
@@ -10,7 +11,9 @@ import (
 	"github.com/forkyard/forkyard/internal/blob"
 	"github.com/forkyard/forkyard/internal/chunk"
 	"github.com/forkyard/forkyard/internal/disk"
+	"github.com/forkyard/forkyard/internal/jail"
 	"github.com/forkyard/forkyard/internal/process"
+	"github.com/forkyard/forkyard/internal/tracee"
 )
 
 // ErrClosed ends the calls to a destroyed sandbox. It may live on elsewhere.
@@ -35,8 +38,40 @@ func classify(err error) error {
 		kind = api.Corrupt
 	case isAny(err, unix.ENOMEM, unix.ENOSPC, unix.EMFILE, unix.ENFILE, unix.EAGAIN):
 		kind = api.Refused
+	case deniedByKernel(err):
+		return denial{api.Errorf(kind, "%v", err)}
 	}
 	return api.Errorf(kind, "%v", err)
+}
+
+// A denial is a failure that waiting for storage, memory or another role will not cure.
+type denial struct{ error }
+
+func (d denial) Unwrap() error { return d.error }
+
+func deniedByKernel(err error) bool {
+	_, inJail := errors.AsType[*jail.CallError](err)
+	_, inRestore := errors.AsType[*tracee.CallError](err)
+	if inJail || inRestore {
+		return !isAny(err, unix.EIO, unix.EINTR, unix.EFAULT, unix.ENOTCONN, unix.ECONNABORTED, unix.ESTALE)
+	}
+	return isAny(err, unix.ENOTDIR, unix.EISDIR, unix.ELOOP)
+}
+
+// insist repeats a start that the kernel denies. If it always does, the caller
+// gets an error that it will not retry for ever.
+func insist(start func() error) error {
+	const tries, rest = 3, 50 * time.Millisecond
+	for try := 1; ; try++ {
+		err := start()
+		if _, denied := errors.AsType[denial](err); !denied {
+			return err
+		}
+		if try == tries {
+			return api.Errorf(api.Incompatible, "this host cannot start the sandbox: %s", api.FailureOf(err).Message)
+		}
+		time.Sleep(rest)
+	}
 }
 
 // fileError gives a kind to an error of a file call.

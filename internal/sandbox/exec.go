@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"os"
@@ -23,6 +24,8 @@ const (
 	defaultMaxOutput = 256 << 20
 	defaultPath      = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 	maxPathEntries   = 96
+	// maxScript leaves the environment some of the MiB that init has for a command.
+	maxScript = 900 << 10
 	// Input waits while a command has this much that it has not read.
 	maxPendingInput = 4 << 20
 	endOfFile       = 4 // control-D
@@ -175,6 +178,9 @@ func (s *Sandbox) describe(req *api.ExecRequest) (jail.Command, error) {
 	if (req.Script == "") == (len(req.Argv) == 0) {
 		return jail.Command{}, api.Errorf(api.Invalid, "a command needs either a script or argv")
 	}
+	if len(req.Script) > maxScript {
+		return jail.Command{}, api.Errorf(api.Invalid, "a script has at most %d KiB: write it to a file, and run that", maxScript>>10)
+	}
 	u, err := s.files().lookUpUser(cmp.Or(req.User, s.spec.User))
 	if err != nil {
 		return jail.Command{}, err
@@ -194,7 +200,7 @@ func (s *Sandbox) describe(req *api.ExecRequest) (jail.Command, error) {
 	}
 	switch {
 	case req.Script != "":
-		program.Paths, program.Argv = shells, []string{"", "-c", req.Script} // BusyBox goes by its name
+		program.Paths, program.Argv = shells, shellArguments(req.Script)
 	case !strings.Contains(req.Argv[0], "/"):
 		dirs := strings.Split(env["PATH"], ":")
 		for _, dir := range dirs[:min(len(dirs), maxPathEntries)] {
@@ -205,6 +211,22 @@ func (s *Sandbox) describe(req *api.ExecRequest) (jail.Command, error) {
 		return jail.Command{}, api.Errorf(api.Invalid, "a command cannot contain a NUL byte")
 	}
 	return program, nil
+}
+
+// shellArguments leaves the first empty for the shell's own name, which BusyBox
+// goes by. A script that is too long for one argument is put together from several.
+func shellArguments(script string) []string {
+	const longest = 128<<10 - 1
+	if len(script) <= longest {
+		return []string{"", "-c", script}
+	}
+	argv, whole := []string{"", "-c", "", "sh"}, ""
+	for i := 1; script != ""; i++ {
+		n := min(len(script), longest)
+		argv, script, whole = append(argv, script[:n]), script[n:], whole+fmt.Sprintf("${%d}", i)
+	}
+	argv[2] = `eval "set --; ` + whole + `"`
+	return argv
 }
 
 // absolute resolves name against the sandbox's working directory.

@@ -49,6 +49,10 @@ var execTests = map[string]func(*testing.T, *yard){
 		equal(t, r.out(), "nobody /tmp 1 3\n4096\n")
 		equal(t, b.must(&api.ExecRequest{Script: "id -u; id -g; pwd", User: "7:tty", Workdir: "../usr"}).out(), "7\n5\n/usr\n")
 	},
+	"LongScriptsRun": func(t *testing.T, y *yard) {
+		text := strings.Repeat("é $x `y` \"z\" \\\n", 50_000)
+		equal(t, y.create(t, nil).sh("cat <<'end'\n"+text+"end\necho $#"), text+"0\n")
+	},
 	"ScriptsRunWithoutBash": func(t *testing.T, y *yard) {
 		b := y.create(t, &api.Spec{Workdir: "/not/in/the/image"})
 		equal(t, b.sh("echo $0; rm /bin/bash"), "bash\n")

@@ -32,7 +32,9 @@ func (t *commands) save() *CommandTable {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.settleLocked()
-	saved := &CommandTable{Keys: slices.Clone(t.keys), LastStream: t.lastStream}
+	saved := &CommandTable{
+		Owner: t.sandbox.id, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
+	}
 	budget := keptSentOutput
 	for _, c := range slices.Backward(t.list) {
 		state := proto.CloneOf(c.CommandState)

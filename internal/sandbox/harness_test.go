@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"log"
 	"os"
@@ -76,7 +77,7 @@ func newYard(t testing.TB) *yard {
 
 // another returns a second host's Runtime, which reads the same storage.
 func (y *yard) another(t testing.TB, ceiling uint64, cfg Config) *yard {
-	cfg.Dir, cfg.Ceiling = t.TempDir(), jailtest.Ceiling(t, ceiling)
+	cfg.Dir, cfg.Ceiling = cmp.Or(cfg.Dir, t.TempDir()), jailtest.Ceiling(t, ceiling)
 	cfg.Files, cfg.Chunks, cfg.Scratch = y.env.Files, y.env.Chunks, y.env.Scratch
 	rt, err := NewRuntime(t.Context(), cfg)
 	check(t, err)
@@ -192,7 +193,7 @@ func (b box) parkWhenIdle() {
 
 func TestSandbox(t *testing.T) {
 	y := newYard(t)
-	for _, tests := range []map[string]func(*testing.T, *yard){execTests, fileTests, captureTests, limitTests, networkTests} {
+	for _, tests := range []map[string]func(*testing.T, *yard){execTests, fileTests, captureTests, limitTests, failureTests, networkTests} {
 		for name, test := range tests {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -117,7 +117,9 @@ func (s *Sandbox) setAlarmLocked(d time.Duration) {
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.setAlarmLocked(wakeRetry)
+		if api.KindOf(err) != api.Incompatible { // which the next call is told
+			s.setAlarmLocked(wakeRetry)
+		}
 	})
 }
 
@@ -147,7 +149,7 @@ func (s *Sandbox) wake(ctx context.Context) error {
 	}
 	defer s.gate.Release(wholeGate)
 	// An impatient caller must not undo the work for the next.
-	if err := classify(s.launch(s.life, s.image, process.Waking)); err != nil {
+	if err := insist(func() error { return classify(s.launch(s.life, s.image, process.Waking)) }); err != nil {
 		if api.KindOf(err) == api.Corrupt {
 			s.end(err)
 		}

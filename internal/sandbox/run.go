@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"sync"
 
@@ -39,7 +40,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, occasion pro
 	defer closeFile(root)
 	j, err := s.rt.jails.Start(ctx, jail.Options{
 		Root: int(root.Fd()), Owner: s.owner, Offsets: s.offsets, OnExit: s.commands.exited,
-		MemoryBytes: s.limits.MemoryMb << 20, Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
+		MemoryBytes: s.memoryLimit(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
 	if err != nil {
 		return err
@@ -73,7 +74,8 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, occasion pro
 			return err
 		}
 	}
-	if err := s.commands.connect(j, streams); err != nil {
+	s.ran = true
+	if err := s.rt.connect(s.commands, j, streams); err != nil {
 		// The processes have run, so the image is of no use for another try.
 		s.end(api.Errorf(api.SandboxLost, "cannot take over the sandbox's pipes: %v", err))
 		return err
@@ -85,6 +87,18 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, occasion pro
 		}
 	}()
 	return nil
+}
+
+// memoryLimit is the sandbox's own, unless the host could never give it that
+// much. It would then stall for ever, and its neighbours with it.
+func (s *Sandbox) memoryLimit() uint64 { return min(s.limits.MemoryMb<<20, s.rt.mostMemory) }
+
+func (s *Sandbox) outOfMemory() *api.Failure {
+	why := "the sandbox passed its memory limit"
+	if most := s.memoryLimit() >> 20; most < s.limits.MemoryMb {
+		why = fmt.Sprintf("the sandbox needed more than the %d MiB that its host can give to one", most)
+	}
+	return &api.Failure{Kind: api.OutOfMemory, Message: "a process was killed, as " + why}
 }
 
 func (r *run) attach(ctx context.Context, b snapshot.Blob) (string, error) {

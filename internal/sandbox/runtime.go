@@ -20,6 +20,7 @@ import (
 	"errors"
 	"maps"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -60,7 +61,11 @@ type Runtime struct {
 	disks *disk.Pool
 	// mapsLayers is set on a kernel that cannot idmap an overlay.
 	mapsLayers bool
-	stop       context.CancelFunc
+	// mostMemory is what one sandbox can have when all the others are parked.
+	mostMemory uint64
+	// connect is a variable so that tests can fail the step that follows a restore.
+	connect func(*commands, *jail.Jail, map[uint64]*os.File) error
+	stop    context.CancelFunc
 	// work counts background loops, and sandboxes until they are freed.
 	work sync.WaitGroup
 
@@ -86,6 +91,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	disks.Prepare(diskBytes(withDefaults(nil)))
 	background, stop := context.WithCancel(context.Background())
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
+	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(cfg.Ceiling.Ceiling())), (*commands).connect
 	if rt.mapsLayers, err = rt.mustMapLayers(ctx); err != nil {
 		return nil, errors.Join(err, rt.Close())
 	}

@@ -31,14 +31,18 @@ const (
 
 // Options say how to start a sandbox.
 type Options struct {
+	// ID tells the sandbox's own snapshots from its relatives'.
+	ID   string
 	Spec *api.Spec
-	// Child is set for a fork or a rollback, which forget idempotency keys.
+	// Child is set for a state that relatives may start from too. Its idempotency
+	// keys are forgotten, unless they were given to this very sandbox.
 	Child bool
 }
 
 // A Sandbox is resident or parked. It is safe for concurrent use.
 type Sandbox struct {
 	rt       *Runtime
+	id       string
 	growth   *DiskGrowth // as of Start
 	spec     *api.Spec
 	limits   *api.Limits
@@ -58,6 +62,7 @@ type Sandbox struct {
 	owner *jail.Owner    // nil unless the runtime maps layers
 	root  *os.File       // a mount of it for file calls
 	image *process.Image // what to wake from; its packs are held
+	ran   bool           // its programs have been let go
 	// hotMemory is the addresses that its processes read first after a start.
 	hotMemory []snapshot.Range
 
@@ -75,7 +80,18 @@ type Sandbox struct {
 
 // Start starts a sandbox from a snapshot or an image. The caller keeps root's
 // stored packs from being collected for as long as Packs names them.
-func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) (*Sandbox, error) {
+//
+// An error means that none of its programs has run, so it is safe to try again.
+// After a later failure Start returns the sandbox, and its Err says what happened.
+func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) (s *Sandbox, err error) {
+	err = insist(func() (err error) {
+		s, err = rt.start(ctx, root, opts)
+		return err
+	})
+	return s, err
+}
+
+func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) (*Sandbox, error) {
 	manifest, err := snapshot.Open(ctx, rt.cfg.Chunks, root)
 	if err != nil {
 		return nil, classify(err)
@@ -86,12 +102,13 @@ func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) 
 	}
 	spec := cmp.Or(proto.CloneOf(opts.Spec), &api.Spec{})
 	s := &Sandbox{
-		rt: rt, spec: spec, limits: withDefaults(spec.Limits), network: spec.Network, origin: root.Packs, tree: manifest.Files,
+		rt: rt, id: opts.ID, spec: spec, limits: withDefaults(spec.Limits), network: spec.Network, origin: root.Packs, tree: manifest.Files,
 		waking: semaphore.NewWeighted(1), gate: semaphore.NewWeighted(wholeGate), idleSince: time.Now(),
 	}
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
 	s.life, s.finish = context.WithCancelCause(context.Background())
-	s.commands = newCommands(s, state.Commands, opts.Child)
+	own := opts.ID != "" && opts.ID == state.Commands.GetOwner()
+	s.commands = newCommands(s, state.Commands, opts.Child && !own)
 	s.gate.TryAcquire(wholeGate)
 	defer s.gate.Release(wholeGate)
 	rt.cfg.Scratch.Hold(s.origin)
@@ -103,8 +120,15 @@ func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) 
 	defer cancel()
 	s.prefetch(manifest)
 	if err := s.boot(ctx, manifest, state, opts.Child); err != nil {
+		if s.ran {
+			s.end(api.Errorf(api.SandboxLost, "it failed just after it had started: %v", err))
+			return s, nil
+		}
 		err = s.explain(err)
 		s.end(err)
+		if failure := api.FailureOf(err); failure.Kind == api.SandboxLost { // but its saved state is all that it had
+			err = api.Errorf(api.Unavailable, "%s", failure.Message)
+		}
 		return nil, err
 	}
 	return s, nil

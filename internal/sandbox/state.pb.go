@@ -185,8 +185,13 @@ type CommandTable struct {
 	// Oldest first.
 	Commands []*CommandState `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Hashes of the latest idempotency keys, oldest first.
-	Keys          []uint64 `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
-	LastStream    uint64   `protobuf:"varint,3,opt,name=last_stream,json=lastStream,proto3" json:"last_stream,omitempty"`
+	Keys       []uint64 `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	LastStream uint64   `protobuf:"varint,3,opt,name=last_stream,json=lastStream,proto3" json:"last_stream,omitempty"`
+	// The sandbox that was given the keys.
+	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	// How many of the keys it had at that time on its monotonic clock.
+	OldKeys       uint64 `protobuf:"varint,5,opt,name=old_keys,json=oldKeys,proto3" json:"old_keys,omitempty"`
+	AgedAtNs      int64  `protobuf:"varint,6,opt,name=aged_at_ns,json=agedAtNs,proto3" json:"aged_at_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +243,27 @@ func (x *CommandTable) GetKeys() []uint64 {
 func (x *CommandTable) GetLastStream() uint64 {
 	if x != nil {
 		return x.LastStream
+	}
+	return 0
+}
+
+func (x *CommandTable) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *CommandTable) GetOldKeys() uint64 {
+	if x != nil {
+		return x.OldKeys
+	}
+	return 0
+}
+
+func (x *CommandTable) GetAgedAtNs() int64 {
+	if x != nil {
+		return x.AgedAtNs
 	}
 	return 0
 }
@@ -529,12 +555,16 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x1f\n" +
 	"\vfirst_bytes\x18\x02 \x01(\x03R\n" +
 	"firstBytes\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x7f\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xce\x01\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
 	"\vlast_stream\x18\x03 \x01(\x04R\n" +
-	"lastStream\"\xe5\x03\n" +
+	"lastStream\x12\x14\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x19\n" +
+	"\bold_keys\x18\x05 \x01(\x04R\aoldKeys\x12\x1c\n" +
+	"\n" +
+	"aged_at_ns\x18\x06 \x01(\x03R\bagedAtNs\"\xe5\x03\n" +
 	"\fCommandState\x12,\n" +
 	"\x04info\x18\x01 \x01(\v2\x18.forkyard.v1.CommandInfoR\x04info\x12\x14\n" +
 	"\x05keyed\x18\x02 \x01(\bR\x05keyed\x12\x1e\n" +

@@ -1,0 +1,57 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/jail"
+)
+
+var failureTests = map[string]func(*testing.T, *yard){
+	"AStartThatHasRunIsALoss": func(t *testing.T, y *yard) {
+		parent := y.create(t, nil)
+		parent.sh(startCounter)
+		other := y.another(t, 1<<30, Config{})
+		other.connect = func(*commands, *jail.Jail, map[uint64]*os.File) error { return unix.EMFILE }
+		wantKind(t, other.start(t, parent.snapshot(), Options{Child: true}).Err(), api.SandboxLost)
+	},
+	"AStartThatIsAlwaysDeniedSaysSo": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		// From outside, where nothing is mounted on it.
+		check(t, unix.Renameat(int(b.root.Fd()), "etc/passwd", int(b.root.Fd()), "dev/file"))
+		check(t, b.Park(t.Context()))
+		check(t, unix.Renameat(int(b.root.Fd()), "proc", int(b.root.Fd()), "old"))
+		check(t, unix.Renameat(int(b.root.Fd()), "dev/file", int(b.root.Fd()), "proc"))
+		wantKind(t, b.Wake(t.Context()), api.Incompatible)
+		_, err := y.Start(t.Context(), b.snapshot(), Options{Child: true})
+		wantKind(t, err, api.Incompatible)
+	},
+	"MoreThanTheHostHasIsOutOfMemory": func(t *testing.T, y *yard) {
+		b := y.another(t, 256<<20, Config{}).create(t, nil)
+		_, err := b.exec(&api.ExecRequest{Script: `python3 -c 'x = b"x" * (400 << 20)'`})
+		if wantKind(t, err, api.OutOfMemory); !strings.Contains(err.Error(), "its host") {
+			t.Error(err)
+		}
+		equal(t, b.sh("echo fine"), "fine\n")
+	},
+	"AFullHostDiskFailsTheSandbox": func(t *testing.T, y *yard) {
+		dir := t.TempDir()
+		check(t, unix.Mount("small", dir, "tmpfs", 0, ""))
+		t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+		b := y.another(t, 1<<30, Config{Dir: dir}).create(t, &api.Spec{Limits: &api.Limits{DiskMb: 128}})
+		var fs unix.Statfs_t
+		check(t, unix.Statfs(dir, &fs))
+		check(t, unix.Mount("small", dir, "tmpfs", unix.MS_REMOUNT, fmt.Sprintf("nr_blocks=%d", fs.Blocks-fs.Bfree+4096)))
+		// Reading past the page cache has it written back first.
+		r, err := b.exec(&api.ExecRequest{Script: "yes | head -c 100M >/f; dd if=/f iflag=direct bs=1M | sha256sum"})
+		wantKind(t, err, api.SandboxLost)
+		equal(t, r.exit, nil)
+		_, err = b.Snapshot(t.Context())
+		wantKind(t, err, api.SandboxLost)
+	},
+}
