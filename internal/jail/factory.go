@@ -36,6 +36,7 @@ type Factory struct {
 	zygote    *control
 	zygotePID int
 	serial    atomic.Uint64
+	spares    spares
 	starting  sync.Map // by first id
 	// connections counts those of all jails with the outside.
 	connections atomic.Int32
@@ -218,7 +219,7 @@ func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) 
 			go j.Close()
 		}
 	}()
-	if j.group, err = f.group.Child(strconv.FormatUint(f.serial.Add(1), 10)); err != nil {
+	if j.group, err = f.newGroup(); err != nil {
 		return nil, err
 	}
 	if err := f.forkInit(ctx, j); err != nil {

@@ -214,5 +214,5 @@ func (j *Jail) free() error {
 			return err
 		}
 	}
-	return j.group.Remove()
+	return j.factory.freeGroup(j.group)
 }

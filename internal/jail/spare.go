@@ -1,0 +1,95 @@
+package jail
+
+import (
+	"errors"
+	"maps"
+	"strconv"
+	"sync"
+)
+
+// maxLeftover is how much kernel memory a spare group may still be charged. Its
+// next jail is taken to use that much more.
+const maxLeftover = 256 << 10
+
+// maxSpares bounds the groups that wait for their charges to go.
+const maxSpares = 512
+
+// spares are the memory groups of closed jails, kept for new ones.
+//
+// Removing a memory group visits every superblock of the machine under the lock
+// that all cgroup changes take. Each sandbox has several, so among thousands one
+// removal stalls every fork for tens of milliseconds (journal/scale-kernel.md).
+// This is done on v1 only: on v2 the group also carries the last jail's CPU time.
+type spares struct {
+	mu   sync.Mutex
+	dirs []string // oldest first, since the kernel frees namespaces late
+}
+
+// newGroup makes a jail's group.
+func (f *Factory) newGroup() (*Cgroup, error) {
+	name := strconv.FormatUint(f.serial.Add(1), 10)
+	spare := f.spares.take()
+	if spare == "" {
+		return f.group.Child(name)
+	}
+	group, err := f.group.without("memory").Child(name)
+	if err != nil {
+		f.spares.put(spare)
+		return nil, err
+	}
+	group.dirs["memory"] = spare
+	return group, nil
+}
+
+// freeGroup disposes of a group that holds no process.
+func (f *Factory) freeGroup(group *Cgroup) error {
+	rest := group.without("memory")
+	// Not on v2, nor where memory is mounted with another controller. And a count of kills cannot be reset.
+	if len(rest.distinct()) == len(group.distinct()) || group.OOMKills() > 0 {
+		return group.Remove()
+	}
+	// That these could be removed shows that no task is left.
+	if err := errors.Join(rest.Remove(), group.write("memory", "memory.limit_in_bytes", "-1")); err != nil {
+		return group.Remove()
+	}
+	f.spares.put(group.dirs["memory"])
+	return nil
+}
+
+func (c *Cgroup) without(controller string) *Cgroup {
+	rest := &Cgroup{v2: c.v2, dirs: maps.Clone(c.dirs)}
+	delete(rest.dirs, controller)
+	return rest
+}
+
+func (s *spares) put(dir string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dirs = append(s.dirs, dir)
+}
+
+// take returns a directory, or "". One that is still charged for much goes to
+// the back, and is removed if there are many such.
+func (s *spares) take() string {
+	for range 4 {
+		s.mu.Lock()
+		if len(s.dirs) == 0 {
+			s.mu.Unlock()
+			break
+		}
+		dir := s.dirs[0]
+		s.dirs = s.dirs[1:]
+		crowded := len(s.dirs) > maxSpares
+		s.mu.Unlock()
+		group := &Cgroup{dirs: map[string]string{"memory": dir}}
+		if memory, err := group.Memory(); err == nil && memory.Private <= maxLeftover {
+			return dir
+		}
+		if !crowded {
+			s.put(dir)
+			continue
+		}
+		go func() { _ = group.Remove() }() // or else the factory's Close does
+	}
+	return ""
+}
