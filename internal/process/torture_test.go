@@ -14,6 +14,8 @@ var tortureRounds = flag.Int("torture", 1, "how many times TestRealPrograms runs
 
 // torture captures or moves a sandbox at random moments until it prints a line, and returns the last sandbox.
 func (b *box) torture(gap time.Duration) (last *box, line string, moves int) {
+	time.Sleep(rand.N(gap / 4))
+	b, moves = b.move(rand.N(Waking+1)), 1
 	for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); {
 		if line, ok := b.line(rand.N(gap)); ok {
 			return b, line, moves
@@ -73,7 +75,7 @@ func TestRealPrograms(t *testing.T) {
 			if !strings.HasSuffix(want, " exit 0") {
 				t.Fatalf("undisturbed, it printed %q", want)
 			}
-			gap, total := max(time.Since(began)*2/3, 20*time.Millisecond), 0
+			gap, total := max(time.Since(began)/2, 20*time.Millisecond), 0
 			if *tortureRounds > 1 {
 				gap = 60 * time.Millisecond
 			}
