@@ -86,9 +86,10 @@ type addressSpace struct {
 	// mapped says what each of the sandbox's blobs backs.
 	mapped map[fileID]pages
 	// reread is copied out each time: the vDSO, and whatever a race with the cure has moved away from its offset.
-	reread  pages
-	tracker *tracker
-	content *content
+	reread    pages
+	tracker   *tracker
+	content   *content
+	databases map[fileID]int32 // see openDatabases
 }
 
 // saveAreas records the layout of a process. Mappings of blobs count as the anonymous memory that they stand for,
@@ -197,6 +198,9 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 	previous, trusted := c.sandbox.takeBaseline(space.tracker)
 	private, dirty, err := space.scan(trusted, c.options.RunsOn)
 	if err != nil {
+		return err
+	}
+	if err := space.findRecords(private); err != nil {
 		return err
 	}
 	private, dirty = private.union(space.reread), dirty.union(space.reread)

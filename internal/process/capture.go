@@ -173,10 +173,13 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 		return nil, err
 	}
 	c.state.FileBlobs = uint32(len(blobs))
+	tables := c.state.Files.Tables // one for each live process, in order
 	for _, p := range c.processes {
 		if p.threads == nil {
 			continue
 		}
+		spaces[p].databases = openDatabases(p.threads[0].TID, tables[0], c.state.Files.Files)
+		tables = tables[1:]
 		if err := c.saveContents(spaces[p], spaces[p.parent]); err != nil {
 			return nil, fmt.Errorf("memory of process %d: %w", saved[p].Pid, err)
 		}

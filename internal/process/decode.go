@@ -92,6 +92,12 @@ func checkLive(p *state.Process, blobs int) error {
 		}
 		end = area.End
 	}
+	for _, database := range m.Databases {
+		// Anywhere else might be the code that restores the process, which still has init's privileges.
+		if !canHoldRecord(m, database.Record) {
+			return corrupt("database record at %#x", database.Record)
+		}
+	}
 	queues := [][][]byte{p.Pending}
 	for _, t := range p.Threads {
 		if queues = append(queues, t.Pending); len(t.SignalStack) != signalStackSize {

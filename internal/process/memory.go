@@ -262,6 +262,6 @@ func (r *restorer) remember() {
 		if id, mapped := r.fileIDs[p.Memory.Own]; mapped {
 			last.equal[id] = pages{{End: tracee.UserTop}}
 		}
-		s.trackers[r.tasks[p.Pid].threads[0].TID] = &tracker{sandbox: s, last: last}
+		s.trackers[r.tasks[p.Pid].threads[0].TID] = &tracker{sandbox: s, last: last, databases: p.Memory.Databases}
 	}
 }

@@ -317,7 +317,7 @@ func (r *restorer) loadProcess(p *state.Process, t *task) error {
 	for _, call := range clones {
 		t.threads = append(t.threads, call.Child())
 	}
-	return setOOMScore(t.threads[0].TID, p)
+	return errors.Join(renumberDatabases(t.threads[0].TID, p.Memory), setOOMScore(t.threads[0].TID, p))
 }
 
 func (r *restorer) isInitRoot(id fds.ID) bool {

@@ -3,6 +3,7 @@ package process
 import (
 	"errors"
 
+	"github.com/forkyard/forkyard/internal/process/state"
 	"github.com/forkyard/forkyard/internal/snapshot"
 	"github.com/forkyard/forkyard/internal/tracee"
 	"golang.org/x/sys/unix"
@@ -28,6 +29,7 @@ type tracker struct {
 	last    *content
 	// protected says that every protected page is as last has it.
 	protected bool
+	databases []*state.Database // as last found
 }
 
 // Small areas are read again each time: that is cheaper than a descriptor and a fault at each write.

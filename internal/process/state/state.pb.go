@@ -906,8 +906,9 @@ type Memory struct {
 	// inherited pages, less its changed ones.
 	Base uint32 `protobuf:"varint,3,opt,name=base,proto3" json:"base,omitempty"`
 	// The start of struct prctl_mm_map.
-	Landmarks     []uint64 `protobuf:"varint,4,rep,packed,name=landmarks,proto3" json:"landmarks,omitempty"`
-	Auxv          []byte   `protobuf:"bytes,5,opt,name=auxv,proto3" json:"auxv,omitempty"`
+	Landmarks     []uint64    `protobuf:"varint,4,rep,packed,name=landmarks,proto3" json:"landmarks,omitempty"`
+	Auxv          []byte      `protobuf:"bytes,5,opt,name=auxv,proto3" json:"auxv,omitempty"`
+	Databases     []*Database `protobuf:"bytes,6,rep,name=databases,proto3" json:"databases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +978,66 @@ func (x *Memory) GetAuxv() []byte {
 	return nil
 }
 
+func (x *Memory) GetDatabases() []*Database {
+	if x != nil {
+		return x.Databases
+	}
+	return nil
+}
+
+// Database says where SQLite remembers the device and inode number of an open file.
+type Database struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Record        uint64                 `protobuf:"varint,1,opt,name=record,proto3" json:"record,omitempty"`
+	Fd            int32                  `protobuf:"varint,2,opt,name=fd,proto3" json:"fd,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Database) Reset() {
+	*x = Database{}
+	mi := &file_internal_process_state_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Database) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Database) ProtoMessage() {}
+
+func (x *Database) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_process_state_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Database.ProtoReflect.Descriptor instead.
+func (*Database) Descriptor() ([]byte, []int) {
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Database) GetRecord() uint64 {
+	if x != nil {
+		return x.Record
+	}
+	return 0
+}
+
+func (x *Database) GetFd() int32 {
+	if x != nil {
+		return x.Fd
+	}
+	return 0
+}
+
 type Area struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Start      uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -999,7 +1060,7 @@ type Area struct {
 
 func (x *Area) Reset() {
 	*x = Area{}
-	mi := &file_internal_process_state_state_proto_msgTypes[9]
+	mi := &file_internal_process_state_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1072,7 @@ func (x *Area) String() string {
 func (*Area) ProtoMessage() {}
 
 func (x *Area) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_state_state_proto_msgTypes[9]
+	mi := &file_internal_process_state_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1085,7 @@ func (x *Area) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Area.ProtoReflect.Descriptor instead.
 func (*Area) Descriptor() ([]byte, []int) {
-	return file_internal_process_state_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Area) GetStart() uint64 {
@@ -1217,13 +1278,17 @@ const file_internal_process_state_state_proto_rawDesc = "" +
 	"\vdeadline_ns\x18\b \x01(\x03R\n" +
 	"deadlineNs\x12\x1f\n" +
 	"\vinterval_ns\x18\t \x01(\x03R\n" +
-	"intervalNs\"\x8e\x01\n" +
+	"intervalNs\"\xc8\x01\n" +
 	"\x06Memory\x12,\n" +
 	"\x05areas\x18\x01 \x03(\v2\x16.forkyard.process.AreaR\x05areas\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\rR\x03own\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\rR\x04base\x12\x1c\n" +
 	"\tlandmarks\x18\x04 \x03(\x04R\tlandmarks\x12\x12\n" +
-	"\x04auxv\x18\x05 \x01(\fR\x04auxv\"\x92\x02\n" +
+	"\x04auxv\x18\x05 \x01(\fR\x04auxv\x128\n" +
+	"\tdatabases\x18\x06 \x03(\v2\x1a.forkyard.process.DatabaseR\tdatabases\"2\n" +
+	"\bDatabase\x12\x16\n" +
+	"\x06record\x18\x01 \x01(\x04R\x06record\x12\x0e\n" +
+	"\x02fd\x18\x02 \x01(\x05R\x02fd\"\x92\x02\n" +
 	"\x04Area\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x1e\n" +
@@ -1252,7 +1317,7 @@ func file_internal_process_state_state_proto_rawDescGZIP() []byte {
 	return file_internal_process_state_state_proto_rawDescData
 }
 
-var file_internal_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_process_state_state_proto_goTypes = []any{
 	(*State)(nil),       // 0: forkyard.process.State
 	(*VDSO)(nil),        // 1: forkyard.process.VDSO
@@ -1263,33 +1328,35 @@ var file_internal_process_state_state_proto_goTypes = []any{
 	(*Action)(nil),      // 6: forkyard.process.Action
 	(*Timer)(nil),       // 7: forkyard.process.Timer
 	(*Memory)(nil),      // 8: forkyard.process.Memory
-	(*Area)(nil),        // 9: forkyard.process.Area
-	nil,                 // 10: forkyard.process.VDSO.FunctionsEntry
-	nil,                 // 11: forkyard.process.Process.SettingsEntry
-	nil,                 // 12: forkyard.process.Thread.SettingsEntry
-	nil,                 // 13: forkyard.process.Vectors.ComponentsEntry
-	(*fds.State)(nil),   // 14: forkyard.fds.State
+	(*Database)(nil),    // 9: forkyard.process.Database
+	(*Area)(nil),        // 10: forkyard.process.Area
+	nil,                 // 11: forkyard.process.VDSO.FunctionsEntry
+	nil,                 // 12: forkyard.process.Process.SettingsEntry
+	nil,                 // 13: forkyard.process.Thread.SettingsEntry
+	nil,                 // 14: forkyard.process.Vectors.ComponentsEntry
+	(*fds.State)(nil),   // 15: forkyard.fds.State
 }
 var file_internal_process_state_state_proto_depIdxs = []int32{
 	2,  // 0: forkyard.process.State.processes:type_name -> forkyard.process.Process
-	14, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
+	15, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
 	1,  // 2: forkyard.process.State.vdso:type_name -> forkyard.process.VDSO
-	10, // 3: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
+	11, // 3: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
 	3,  // 4: forkyard.process.Process.threads:type_name -> forkyard.process.Thread
 	8,  // 5: forkyard.process.Process.memory:type_name -> forkyard.process.Memory
-	11, // 6: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
+	12, // 6: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
 	6,  // 7: forkyard.process.Process.actions:type_name -> forkyard.process.Action
 	7,  // 8: forkyard.process.Process.timers:type_name -> forkyard.process.Timer
 	4,  // 9: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
 	5,  // 10: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
-	12, // 11: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
-	13, // 12: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
-	9,  // 13: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 11: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
+	14, // 12: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
+	10, // 13: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
+	9,  // 14: forkyard.process.Memory.databases:type_name -> forkyard.process.Database
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_process_state_state_proto_init() }
@@ -1304,7 +1371,7 @@ func file_internal_process_state_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_process_state_state_proto_rawDesc), len(file_internal_process_state_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

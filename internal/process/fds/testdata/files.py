@@ -321,6 +321,23 @@ def keeps_directory_of_a_reaped_process():
     fails(errno.ECHILD, os.wait)
 
 
+def keeps_sqlite_connections_acquainted():
+    def connect():
+        return sqlite3.connect("db", isolation_level=None)
+
+    old = connect()
+    old.executescript("pragma journal_mode=wal; create table t(n); insert into t values(1)")
+    numbers = (os.stat("db").st_dev, os.stat("db").st_ino) * 1000
+    lookalike = struct.pack("2000Q", *numbers)
+    yield
+    new = connect()
+    new.execute("insert into t values(2)")
+    new.close()
+    old.execute("insert into t values(4)")
+    same(connect().execute("select sum(n) from t").fetchone(), (7,))
+    same(struct.unpack("2000Q", lookalike), numbers)
+
+
 def keeps_sqlite_transaction():
     def writer():
         db = sqlite3.connect("db", isolation_level=None)
