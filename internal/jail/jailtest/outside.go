@@ -78,8 +78,9 @@ func StartOutside(t testing.TB) (received *atomic.Int64) {
 	own, err := net.Listen("tcp4", ":7")
 	check(t, err)
 	t.Cleanup(func() {
-		_, _, _ = echo.Close(), dns.Close(), own.Close()
+		// The sockets keep the far namespace, and with it the link, alive until now.
 		check(t, netlink.LinkDel(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "near"}}))
+		_, _, _ = echo.Close(), dns.Close(), own.Close()
 	})
 
 	received = &atomic.Int64{}
