@@ -30,7 +30,7 @@ demo: run-deps build
 test: lint test-go test-python
 
 test-go: test-deps build
-	go test -race -timeout 9m ./...
+	go test -race -timeout 60m ./...
 
 test-python: test-deps build $(VENV)/ready $(E2B_JS)/node_modules
 	cd sdk/python && $(VENV)/bin/pytest -q

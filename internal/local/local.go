@@ -155,7 +155,7 @@ func roles(config Config, dir, keyDir string, orphan syscall.Signal) (services, 
 		if config.Monitor {
 			args = append(args, "--monitor", "127.0.0.1:0")
 		}
-		return &role{name: name, env: env, orphan: orphan, args: append(args, "--keys", keyDir, "--etcd", strings.Join(config.Etcd, ","))}
+		return &role{name: name, env: env, orphan: syscall.SIGTERM, args: append(args, "--keys", keyDir, "--etcd", strings.Join(config.Etcd, ","))}
 	}
 	services = []*role{
 		newRole("gateway", "gateway", "--listen", config.Listen, "--plain-http"),
@@ -164,7 +164,9 @@ func roles(config Config, dir, keyDir string, orphan syscall.Signal) (services, 
 	for i := range config.Hosts {
 		name := "host" + strconv.Itoa(i)
 		args := []string{"host", "--name", name, "--dir", filepath.Join(dir, "hosts", name), "--listen", "127.0.0.1:0"}
-		hosts = append(hosts, newRole(name, append(args, config.HostFlags...)...))
+		host := newRole(name, append(args, config.HostFlags...)...)
+		host.orphan = orphan
+		hosts = append(hosts, host)
 	}
 	return services, hosts
 }

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -129,14 +130,17 @@ func (c *Cluster) Stop() {
 
 // Kill ends the cluster without saving anything, and waits until its hosts have cleaned up.
 func (c *Cluster) Kill() {
+	if c.up == nil {
+		return
+	}
+	left := Watch(c.Processes())
 	_ = c.end(syscall.SIGKILL) // it reports the signal
 	pidFiles, _ := filepath.Glob(filepath.Join(c.Dir, "*.pid"))
 	for _, file := range pidFiles {
-		pid := c.PID(strings.TrimSuffix(filepath.Base(file), ".pid"))
-		for deadline := time.Now().Add(stopTimeout); Alive(pid) && time.Now().Before(deadline); {
-			time.Sleep(20 * time.Millisecond)
-		}
 		_ = os.Remove(file)
+	}
+	for deadline := time.Now().Add(stopTimeout); len(left()) > 0 && time.Now().Before(deadline); {
+		time.Sleep(20 * time.Millisecond)
 	}
 }
 
@@ -192,6 +196,25 @@ func Descendants(pid int) (all []int) {
 		}
 	}
 	return all
+}
+
+// Watch returns a function that lists those of pids that have not ended. It knows
+// each by its start time too, since a busy machine reuses a pid within seconds.
+func Watch(pids []int) (left func() []int) {
+	startOf := func(pid int) string {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)) // empty once it is gone
+		if fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])); len(fields) > 19 && fields[0] != "Z" {
+			return fields[19]
+		}
+		return ""
+	}
+	starts := map[int]string{}
+	for _, pid := range pids {
+		starts[pid] = startOf(pid)
+	}
+	return func() []int {
+		return slices.DeleteFunc(slices.Clone(pids), func(pid int) bool { return starts[pid] == "" || startOf(pid) != starts[pid] })
+	}
 }
 
 // Alive reports whether pid is a process that has not ended.

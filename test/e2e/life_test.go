@@ -213,13 +213,16 @@ func TestLossIsExplicit(t *testing.T) {
 			}
 		},
 	}
-	boxes, saved, processes := map[string]*client.Sandbox{}, map[string]string{}, map[string][]int{}
+	boxes, saved, processes := map[string]*client.Sandbox{}, map[string]string{}, map[string]func() []int{}
 	for host := range faults {
 		box := counting(t, c, client.Options{Host: host})
 		wantOutput(t, box, ask("count()"), "1")
 		boxes[host], saved[host] = box, must(box.Snapshot(ctx))(t).ID
 		wantOutput(t, box, ask("count()"), "2")
-		processes[host] = clustertest.Descendants(c.Part(host, "daemon"))
+		processes[host] = clustertest.Watch(clustertest.Descendants(c.Part(host, "daemon")))
+		if len(processes[host]()) == 0 {
+			t.Fatalf("%s shows no sandbox process", host)
+		}
 	}
 	for host, fault := range faults {
 		fault(host)
@@ -234,10 +237,8 @@ func TestLossIsExplicit(t *testing.T) {
 				t.Errorf("%s: the error names %v", host, api.FailureOf(err).GetSaved())
 			}
 		}
-		for _, pid := range processes[host] {
-			if clustertest.Alive(pid) {
-				t.Errorf("%s: process %d has outlived its host", host, pid)
-			}
+		if left := processes[host](); len(left) > 0 {
+			t.Errorf("%s: processes %v have outlived their host", host, left)
 		}
 		check(t, box.Resume(ctx))
 		wantOutput(t, box, ask("count()"), "2")
@@ -258,14 +259,12 @@ func TestStoppingSavesAndLeavesNothing(t *testing.T) {
 	if host := must(box.Get(t.Context()))(t).Host; host != "host1" {
 		t.Errorf("after a drain it is on %s", host)
 	}
-	processes := c.Processes()
+	processes := clustertest.Watch(c.Processes())
 	groups := must(os.ReadFile(filepath.Join("/proc", strconv.Itoa(c.Part("host1", "daemon")), "cgroup")))(t)
 	c.Stop()
 
-	for _, pid := range processes {
-		if clustertest.Alive(pid) {
-			t.Errorf("process %d is left", pid)
-		}
+	if left := processes(); len(left) > 0 {
+		t.Errorf("processes %v are left", left)
 	}
 	for line := range strings.FieldsSeq(string(groups)) {
 		if f := strings.Split(line, ":"); strings.HasSuffix(f[2], "/services") {

@@ -32,7 +32,8 @@ with open("/big", "wb") as f:
 var sparse = shape{
 	setUp: `
 heap = mmap.mmap(-1, 2 << 30, flags=mmap.MAP_PRIVATE)
-pages = sorted(random.sample(range(256, 1 << 19), 50000))
+import array # unlike a list, reading one writes no reference counts
+pages = array.array("q", sorted(random.sample(range(256, 1 << 19), 50000)))
 put(heap, 0, os.urandom(1 << 20))
 for page in pages: put(heap, page << 12, os.urandom(4096))
 with open("/big", "wb") as f:
@@ -41,7 +42,9 @@ with open("/big", "wb") as f:
     f.truncate(10 << 30)
 def around(read, stride):
     "Hashes each written page with the hole after it."
-    return sha(read(0, 1 << 20) + b"".join(hashlib.md5(read(page * stride << 12, 8192)).digest() for page in pages))
+    digest = hashlib.sha256(read(0, 1 << 20))
+    for page in pages: digest.update(read(page * stride << 12, 8192))
+    return digest.hexdigest()
 def sums():
     with open("/big", "rb") as f:
         return around(lambda at, n: heap[at:at+n], 1), around(lambda at, n: os.pread(f.fileno(), n, at), 5), os.path.getsize("/big")`,
@@ -127,9 +130,14 @@ func testShape(t *testing.T, s shape) {
 		}
 	}
 	must(c.Pause(ctx, client.Batch{Labels: map[string]string{"run": "r1"}}))(t)
-	for _, pid := range c.Processes() {
-		syscall.Kill(pid, syscall.SIGKILL)
+	// Everything below a host's daemon ends with it, and may by now have given its pid away.
+	for _, host := range []string{"host0", "host1", "host2"} {
+		for _, pid := range []int{c.Part(host, "daemon"), c.Part(host, "lazyfs"), c.PID(host)} {
+			syscall.Kill(pid, syscall.SIGKILL)
+		}
 	}
+	syscall.Kill(c.PID("gateway"), syscall.SIGKILL)
+	syscall.Kill(c.PID("janitor"), syscall.SIGKILL)
 	c.Kill()
 	check(t, os.RemoveAll(filepath.Join(c.Dir, "hosts")))
 	c.Start()
