@@ -21,6 +21,103 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CompactRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counted from zero.
+	Part          uint32 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	Parts         uint32 `protobuf:"varint,2,opt,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactRequest) Reset() {
+	*x = CompactRequest{}
+	mi := &file_api_janitor_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactRequest) ProtoMessage() {}
+
+func (x *CompactRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_janitor_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactRequest.ProtoReflect.Descriptor instead.
+func (*CompactRequest) Descriptor() ([]byte, []int) {
+	return file_api_janitor_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CompactRequest) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *CompactRequest) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+type CompactResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WrittenBytes  uint64                 `protobuf:"varint,1,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactResponse) Reset() {
+	*x = CompactResponse{}
+	mi := &file_api_janitor_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactResponse) ProtoMessage() {}
+
+func (x *CompactResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_janitor_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactResponse.ProtoReflect.Descriptor instead.
+func (*CompactResponse) Descriptor() ([]byte, []int) {
+	return file_api_janitor_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CompactResponse) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
 type MeasureResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoredBytes   uint64                 `protobuf:"varint,1,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
@@ -31,7 +128,7 @@ type MeasureResponse struct {
 
 func (x *MeasureResponse) Reset() {
 	*x = MeasureResponse{}
-	mi := &file_api_janitor_proto_msgTypes[0]
+	mi := &file_api_janitor_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +140,7 @@ func (x *MeasureResponse) String() string {
 func (*MeasureResponse) ProtoMessage() {}
 
 func (x *MeasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_janitor_proto_msgTypes[0]
+	mi := &file_api_janitor_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +153,7 @@ func (x *MeasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureResponse.ProtoReflect.Descriptor instead.
 func (*MeasureResponse) Descriptor() ([]byte, []int) {
-	return file_api_janitor_proto_rawDescGZIP(), []int{0}
+	return file_api_janitor_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MeasureResponse) GetStoredBytes() uint64 {
@@ -77,17 +174,23 @@ var File_api_janitor_proto protoreflect.FileDescriptor
 
 const file_api_janitor_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/janitor.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\"T\n" +
+	"\x11api/janitor.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\":\n" +
+	"\x0eCompactRequest\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x02 \x01(\rR\x05parts\"6\n" +
+	"\x0fCompactResponse\x12#\n" +
+	"\rwritten_bytes\x18\x01 \x01(\x04R\fwrittenBytes\"T\n" +
 	"\x0fMeasureResponse\x12!\n" +
 	"\fstored_bytes\x18\x01 \x01(\x04R\vstoredBytes\x12\x1e\n" +
 	"\n" +
 	"replicated\x18\x02 \x01(\bR\n" +
-	"replicated2\x88\x02\n" +
+	"replicated2\xce\x02\n" +
 	"\aJanitor\x12D\n" +
 	"\aCollect\x12\x1b.forkyard.v1.CollectRequest\x1a\x1c.forkyard.v1.CollectResponse\x12;\n" +
 	"\x04Fsck\x12\x18.forkyard.v1.FsckRequest\x1a\x19.forkyard.v1.FsckResponse\x12=\n" +
 	"\x04Diff\x12\x18.forkyard.v1.DiffRequest\x1a\x19.forkyard.v1.DiffResponse0\x01\x12;\n" +
-	"\aMeasure\x12\x12.forkyard.v1.Empty\x1a\x1c.forkyard.v1.MeasureResponseB\"Z github.com/forkyard/forkyard/apib\x06proto3"
+	"\aMeasure\x12\x12.forkyard.v1.Empty\x1a\x1c.forkyard.v1.MeasureResponse\x12D\n" +
+	"\aCompact\x12\x1b.forkyard.v1.CompactRequest\x1a\x1c.forkyard.v1.CompactResponseB\"Z github.com/forkyard/forkyard/apib\x06proto3"
 
 var (
 	file_api_janitor_proto_rawDescOnce sync.Once
@@ -101,28 +204,32 @@ func file_api_janitor_proto_rawDescGZIP() []byte {
 	return file_api_janitor_proto_rawDescData
 }
 
-var file_api_janitor_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_api_janitor_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_api_janitor_proto_goTypes = []any{
-	(*MeasureResponse)(nil), // 0: forkyard.v1.MeasureResponse
-	(*CollectRequest)(nil),  // 1: forkyard.v1.CollectRequest
-	(*FsckRequest)(nil),     // 2: forkyard.v1.FsckRequest
-	(*DiffRequest)(nil),     // 3: forkyard.v1.DiffRequest
-	(*Empty)(nil),           // 4: forkyard.v1.Empty
-	(*CollectResponse)(nil), // 5: forkyard.v1.CollectResponse
-	(*FsckResponse)(nil),    // 6: forkyard.v1.FsckResponse
-	(*DiffResponse)(nil),    // 7: forkyard.v1.DiffResponse
+	(*CompactRequest)(nil),  // 0: forkyard.v1.CompactRequest
+	(*CompactResponse)(nil), // 1: forkyard.v1.CompactResponse
+	(*MeasureResponse)(nil), // 2: forkyard.v1.MeasureResponse
+	(*CollectRequest)(nil),  // 3: forkyard.v1.CollectRequest
+	(*FsckRequest)(nil),     // 4: forkyard.v1.FsckRequest
+	(*DiffRequest)(nil),     // 5: forkyard.v1.DiffRequest
+	(*Empty)(nil),           // 6: forkyard.v1.Empty
+	(*CollectResponse)(nil), // 7: forkyard.v1.CollectResponse
+	(*FsckResponse)(nil),    // 8: forkyard.v1.FsckResponse
+	(*DiffResponse)(nil),    // 9: forkyard.v1.DiffResponse
 }
 var file_api_janitor_proto_depIdxs = []int32{
-	1, // 0: forkyard.v1.Janitor.Collect:input_type -> forkyard.v1.CollectRequest
-	2, // 1: forkyard.v1.Janitor.Fsck:input_type -> forkyard.v1.FsckRequest
-	3, // 2: forkyard.v1.Janitor.Diff:input_type -> forkyard.v1.DiffRequest
-	4, // 3: forkyard.v1.Janitor.Measure:input_type -> forkyard.v1.Empty
-	5, // 4: forkyard.v1.Janitor.Collect:output_type -> forkyard.v1.CollectResponse
-	6, // 5: forkyard.v1.Janitor.Fsck:output_type -> forkyard.v1.FsckResponse
-	7, // 6: forkyard.v1.Janitor.Diff:output_type -> forkyard.v1.DiffResponse
-	0, // 7: forkyard.v1.Janitor.Measure:output_type -> forkyard.v1.MeasureResponse
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
+	3, // 0: forkyard.v1.Janitor.Collect:input_type -> forkyard.v1.CollectRequest
+	4, // 1: forkyard.v1.Janitor.Fsck:input_type -> forkyard.v1.FsckRequest
+	5, // 2: forkyard.v1.Janitor.Diff:input_type -> forkyard.v1.DiffRequest
+	6, // 3: forkyard.v1.Janitor.Measure:input_type -> forkyard.v1.Empty
+	0, // 4: forkyard.v1.Janitor.Compact:input_type -> forkyard.v1.CompactRequest
+	7, // 5: forkyard.v1.Janitor.Collect:output_type -> forkyard.v1.CollectResponse
+	8, // 6: forkyard.v1.Janitor.Fsck:output_type -> forkyard.v1.FsckResponse
+	9, // 7: forkyard.v1.Janitor.Diff:output_type -> forkyard.v1.DiffResponse
+	2, // 8: forkyard.v1.Janitor.Measure:output_type -> forkyard.v1.MeasureResponse
+	1, // 9: forkyard.v1.Janitor.Compact:output_type -> forkyard.v1.CompactResponse
+	5, // [5:10] is the sub-list for method output_type
+	0, // [0:5] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -140,7 +247,7 @@ func file_api_janitor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_janitor_proto_rawDesc), len(file_api_janitor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,8 @@ const (
 	JanitorDiffProcedure = "/forkyard.v1.Janitor/Diff"
 	// JanitorMeasureProcedure is the fully-qualified name of the Janitor's Measure RPC.
 	JanitorMeasureProcedure = "/forkyard.v1.Janitor/Measure"
+	// JanitorCompactProcedure is the fully-qualified name of the Janitor's Compact RPC.
+	JanitorCompactProcedure = "/forkyard.v1.Janitor/Compact"
 )
 
 // JanitorClient is a client for the forkyard.v1.Janitor service.
@@ -49,6 +51,8 @@ type JanitorClient interface {
 	Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error)
 	Diff(context.Context, *api.DiffRequest) (*connect.ServerStreamForClient[api.DiffResponse], error)
 	Measure(context.Context, *api.Empty) (*api.MeasureResponse, error)
+	// Compact does one part of a round of compaction, for the janitor that is collecting.
+	Compact(context.Context, *api.CompactRequest) (*api.CompactResponse, error)
 }
 
 // NewJanitorClient constructs a client for the forkyard.v1.Janitor service. By default, it uses the
@@ -86,6 +90,12 @@ func NewJanitorClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(janitorMethods.ByName("Measure")),
 			connect.WithClientOptions(opts...),
 		),
+		compact: connect.NewClient[api.CompactRequest, api.CompactResponse](
+			httpClient,
+			baseURL+JanitorCompactProcedure,
+			connect.WithSchema(janitorMethods.ByName("Compact")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -95,6 +105,7 @@ type janitorClient struct {
 	fsck    *connect.Client[api.FsckRequest, api.FsckResponse]
 	diff    *connect.Client[api.DiffRequest, api.DiffResponse]
 	measure *connect.Client[api.Empty, api.MeasureResponse]
+	compact *connect.Client[api.CompactRequest, api.CompactResponse]
 }
 
 // Collect calls forkyard.v1.Janitor.Collect.
@@ -129,12 +140,23 @@ func (c *janitorClient) Measure(ctx context.Context, req *api.Empty) (*api.Measu
 	return nil, err
 }
 
+// Compact calls forkyard.v1.Janitor.Compact.
+func (c *janitorClient) Compact(ctx context.Context, req *api.CompactRequest) (*api.CompactResponse, error) {
+	response, err := c.compact.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // JanitorHandler is an implementation of the forkyard.v1.Janitor service.
 type JanitorHandler interface {
 	Collect(context.Context, *api.CollectRequest) (*api.CollectResponse, error)
 	Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error)
 	Diff(context.Context, *api.DiffRequest, *connect.ServerStream[api.DiffResponse]) error
 	Measure(context.Context, *api.Empty) (*api.MeasureResponse, error)
+	// Compact does one part of a round of compaction, for the janitor that is collecting.
+	Compact(context.Context, *api.CompactRequest) (*api.CompactResponse, error)
 }
 
 // NewJanitorHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -168,6 +190,12 @@ func NewJanitorHandler(svc JanitorHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(janitorMethods.ByName("Measure")),
 		connect.WithHandlerOptions(opts...),
 	)
+	janitorCompactHandler := connect.NewUnaryHandlerSimple(
+		JanitorCompactProcedure,
+		svc.Compact,
+		connect.WithSchema(janitorMethods.ByName("Compact")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/forkyard.v1.Janitor/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case JanitorCollectProcedure:
@@ -178,6 +206,8 @@ func NewJanitorHandler(svc JanitorHandler, opts ...connect.HandlerOption) (strin
 			janitorDiffHandler.ServeHTTP(w, r)
 		case JanitorMeasureProcedure:
 			janitorMeasureHandler.ServeHTTP(w, r)
+		case JanitorCompactProcedure:
+			janitorCompactHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -201,4 +231,8 @@ func (UnimplementedJanitorHandler) Diff(context.Context, *api.DiffRequest, *conn
 
 func (UnimplementedJanitorHandler) Measure(context.Context, *api.Empty) (*api.MeasureResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Janitor.Measure is not implemented"))
+}
+
+func (UnimplementedJanitorHandler) Compact(context.Context, *api.CompactRequest) (*api.CompactResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Janitor.Compact is not implemented"))
 }

@@ -84,7 +84,10 @@ func janitorCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		config := janitor.Config{Self: ledger.Member{Name: f.name, Role: ledger.Janitor}, Hosts: wire.NewDialer(keys).Host, Capacity: uint64(capacity)}
+		dialer := wire.NewDialer(keys)
+		config := janitor.Config{
+			Self: ledger.Member{Name: f.name, Role: ledger.Janitor}, Hosts: dialer.Host, Janitors: dialer.Janitor, Capacity: uint64(capacity),
+		}
 		if config.Self.Address, err = f.address(listener.Addr()); err != nil {
 			return err
 		}

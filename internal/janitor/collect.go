@@ -167,10 +167,12 @@ func (j *Janitor) collect(ctx context.Context, res *api.CollectResponse) error {
 	if err != nil {
 		return fmt.Errorf("reading roots: %w", err)
 	}
+	res.StoredBytes = 0
 	deletions, ctx := errgroup.WithContext(ctx)
 	deletions.SetLimit(storeCalls)
 	for id, info := range packs {
 		if roots.Reach(id) || ctx.Err() != nil {
+			res.StoredBytes += uint64(info.Size)
 			continue
 		}
 		deletions.Go(func() error {

@@ -34,7 +34,7 @@ func (j *Janitor) compactInBackground(ctx context.Context) error {
 	if _, err := j.checkMark(ctx); err != nil {
 		return err
 	}
-	written, err := j.compact(ctx, time.Now().Add(-compactInterval))
+	written, err := j.compact(ctx, time.Now().Add(-compactInterval), part{})
 	if written > 0 {
 		slog.Info("janitor: compacted", "written", written)
 	}
@@ -58,7 +58,7 @@ type compaction struct {
 
 // compact returns how much it wrote for records that it swapped. Unless before
 // is zero, it rewrites only packs older than that.
-func (j *Janitor) compact(ctx context.Context, before time.Time) (uint64, error) {
+func (j *Janitor) compact(ctx context.Context, before time.Time, mine part) (uint64, error) {
 	select {
 	case j.compacting <- struct{}{}:
 		defer func() { <-j.compacting }()
@@ -85,6 +85,7 @@ func (j *Janitor) compact(ctx context.Context, before time.Time) (uint64, error)
 	if err != nil {
 		return 0, err
 	}
+	c.records = mine.take(c.records, roots)
 	slices.SortStableFunc(c.records, func(a, b ledger.Record) int {
 		return cmp.Or(cmp.Compare(kind(a), kind(b)), created(a).Compare(created(b)))
 	})

@@ -47,6 +47,8 @@ type Config struct {
 	Self ledger.Member
 	// Hosts returns a client for the host at an address.
 	Hosts func(address string) apiconnect.HostClient
+	// Janitors returns a client for another janitor. If it is nil, this one works alone.
+	Janitors func(address string) apiconnect.JanitorClient
 	// Capacity limits the cluster's storage in bytes. Zero lifts the limit, so
 	// give every janitor the same.
 	Capacity uint64
@@ -191,7 +193,7 @@ func (j *Janitor) Collect(ctx context.Context, _ *api.CollectRequest) (*api.Coll
 		if round == maxCompactions {
 			break
 		}
-		written, err := j.compact(ctx, time.Time{})
+		written, err := j.compactTogether(ctx, res.StoredBytes)
 		if err != nil {
 			return nil, err
 		}

@@ -332,7 +332,7 @@ func runJanitor(p *process) {
 			p.do("collect", func(ctx context.Context) error { return j.collect(ctx, new(api.CollectResponse)) })
 		case n < 8:
 			p.do("compact", func(ctx context.Context) error {
-				written, err := j.compact(ctx, time.Time{})
+				written, err := j.compact(ctx, time.Time{}, part{})
 				if err == nil && written == 0 {
 					return errIdle
 				}
