@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"strconv"
 	"strings"
 
@@ -105,7 +106,8 @@ func (f *roleFlags) command(role, short string, run func(context.Context, *wire.
 					return err
 				}
 			}
-			ctx := cmd.Context()
+			ctx, stop := outliveTerminal(cmd.Context())
+			defer stop()
 			flush, err := wire.StartTracing(ctx, "forkyard-"+role)
 			if err != nil {
 				return err
@@ -117,6 +119,16 @@ func (f *roleFlags) command(role, short string, run func(context.Context, *wire.
 			return err
 		},
 	}
+}
+
+// outliveTerminal keeps a closed terminal or log pipe from killing a process that
+// has sandboxes to save. Ctrl-C ends `| tee` first. A hang-up ends the context.
+func outliveTerminal(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE) // children would inherit Ignore
+	if signal.Ignored(unix.SIGHUP) {                     // by nohup
+		return context.WithCancel(ctx)
+	}
+	return signal.NotifyContext(ctx, unix.SIGHUP)
 }
 
 func (f *roleFlags) startLogging() error {

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +39,9 @@ storage; start again with the same DIR to have them back.`,
 			threads := machineThreads() * 7 / 8 / uint64(min(config.Hosts, 2)) // hosts are seldom all full
 			config.HostFlags = []string{"--memory", memory.String(), "--processes", strconv.FormatUint(threads, 10)}
 			config.JanitorFlags = []string{"--capacity", capacity.String()}
-			return local.Up(cmd.Context(), config, cmd.OutOrStdout())
+			ctx, stop := outliveTerminal(cmd.Context())
+			defer stop()
+			return local.Up(ctx, config, cmd.OutOrStdout())
 		},
 	}
 	home, _ := os.UserHomeDir() // without one the default is relative
@@ -72,29 +76,40 @@ func keygenCommand() *cobra.Command {
 	return cmd
 }
 
+// A verdict is one line of `forkyard doctor`.
+type verdict struct {
+	Name    string `json:"name"`
+	Status  string `json:"status"`
+	Problem string `json:"problem,omitempty"`
+}
+
 func doctorCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "doctor",
-		Short: "Say what this machine lacks to be a host",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			lacking := 0
-			for _, f := range jail.Diagnose(cmd.Context()) {
-				switch {
-				case f.Err == nil:
-					fmt.Fprintf(cmd.OutOrStdout(), "ok       %s\n", f.Name)
-				case f.Optional:
-					fmt.Fprintf(cmd.OutOrStdout(), "warning  %s: %v\n", f.Name, f.Err)
-				default:
-					fmt.Fprintf(cmd.OutOrStdout(), "MISSING  %s: %v\n", f.Name, f.Err)
-					lacking++
-				}
+	cmd := &cobra.Command{Use: "doctor", Short: "Say what this machine lacks to be a host", Args: cobra.NoArgs}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (lacking error) {
+		var verdicts []verdict
+		for _, f := range jail.Diagnose(cmd.Context()) {
+			switch {
+			case f.Err == nil:
+				verdicts = append(verdicts, verdict{f.Name, "ok", ""})
+			case f.Optional:
+				verdicts = append(verdicts, verdict{f.Name, "warning", f.Err.Error()})
+			default:
+				verdicts = append(verdicts, verdict{f.Name, "MISSING", f.Err.Error()})
+				lacking = errors.New("this machine cannot be a host until what is missing is there")
 			}
-			if lacking > 0 {
-				return errors.New("this machine cannot be a host until what is missing is there")
-			}
-			fmt.Fprintln(cmd.OutOrStdout(), "This machine has all that a host needs.")
-			return nil
-		},
+		}
+		out := cmd.OutOrStdout()
+		if *asJSON {
+			return errors.Join(lacking, json.NewEncoder(out).Encode(verdicts))
+		}
+		for _, v := range verdicts {
+			fmt.Fprintf(out, "%-8s %s\n", v.Status, strings.TrimSuffix(v.Name+": "+v.Problem, ": "))
+		}
+		if lacking == nil {
+			fmt.Fprintln(out, "This machine has all that a host needs.")
+		}
+		return lacking
 	}
+	return cmd
 }

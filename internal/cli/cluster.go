@@ -90,7 +90,7 @@ func drainCommand() *cobra.Command {
 func evictCommand() *cobra.Command {
 	req := &api.EvictRequest{}
 	cmd := &cobra.Command{
-		Use: "evict [ID]", Short: "Empty the caches of every host, or of one sandbox's host",
+		Use: "evict [ID]", Short: "Empty the hosts' caches, or drop one sandbox's saved state from them",
 		Args: cobra.MaximumNArgs(1), ValidArgsFunction: complete(sandboxIDs),
 	}
 	cmd.Flags().StringVar(&req.Host, "host", "", "only this host")

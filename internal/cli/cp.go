@@ -37,11 +37,15 @@ func cpCommand() *cobra.Command {
 			return s.Sandbox(fromID).Download(ctx, from, s.out)
 		}
 		c := &copier{box: s.Sandbox(fromID + toID), bar: s.progress("Copying", size)}
-		defer c.bar.stop()
+		transfer := c.download
 		if toID != "" {
-			return c.upload(ctx, from, to)
+			transfer = c.upload
 		}
-		return c.download(ctx, from, to)
+		err := transfer(ctx, from, to)
+		if c.bar.stop(); err != nil {
+			return err
+		}
+		return s.print(map[string]string{"from": args[0], "to": args[1]})
 	})
 }
 

@@ -3,9 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -40,7 +42,9 @@ func execCommand() *cobra.Command {
 	timeout := cmd.Flags().Duration("timeout", 0, "kill it after this long")
 	tty := cmd.Flags().BoolP("tty", "t", false, "give it a terminal")
 	noStdin := cmd.Flags().BoolP("no-stdin", "n", false, "leave stdin unread")
+	asJSON := cmd.Flags().Bool("json", false, "print exit_code, stdout and stderr as JSON when it ends")
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
+		s.json = *asJSON
 		if req.Argv = args[1:]; len(args) == 2 {
 			req.Argv, req.Script = nil, args[1]
 		}
@@ -52,10 +56,20 @@ func execCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return s.print(nil, row(result.Command))
+			return s.print(map[string]string{"command": result.Command}, row(result.Command))
 		}
 		req.KeepStdin = !*noStdin && (*tty || !isDevice(s.in))
-		return s.interact(ctx, s.Sandbox(args[0]), req, *tty)
+		if !s.json {
+			return s.interact(ctx, s.Sandbox(args[0]), req, *tty)
+		}
+		var stdout, stderr strings.Builder
+		quiet := &session{Client: s.Client, in: s.in, out: &stdout, err: &stderr}
+		err := quiet.interact(ctx, s.Sandbox(args[0]), req, *tty)
+		status, ran := errors.AsType[exitStatus](err)
+		if err != nil && !ran {
+			return err
+		}
+		return cmp.Or(s.print(map[string]any{"exit_code": status, "stdout": stdout.String(), "stderr": stderr.String()}), err)
 	})
 }
 
