@@ -229,8 +229,10 @@ type HostBatch struct {
 	Ids   []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	// For Resume: whether lost sandboxes may go back to their saved state, and
 	// how long to wait for room.
-	Recover       bool                 `protobuf:"varint,2,opt,name=recover,proto3" json:"recover,omitempty"`
-	Queue         *durationpb.Duration `protobuf:"bytes,3,opt,name=queue,proto3" json:"queue,omitempty"`
+	Recover bool                 `protobuf:"varint,2,opt,name=recover,proto3" json:"recover,omitempty"`
+	Queue   *durationpb.Duration `protobuf:"bytes,3,opt,name=queue,proto3" json:"queue,omitempty"`
+	// For Pause and Resume. A sandbox that this key has paused or resumed is left as it is.
+	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +286,13 @@ func (x *HostBatch) GetQueue() *durationpb.Duration {
 		return x.Queue
 	}
 	return nil
+}
+
+func (x *HostBatch) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type HostOutcomes struct {
@@ -353,11 +362,12 @@ const file_api_host_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"h\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"z\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
-	"\x05queue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05queue\"m\n" +
+	"\x05queue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\"m\n" +
 	"\fHostOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\x12+\n" +
 	"\x06timing\x18\x02 \x01(\v2\x13.forkyard.v1.TimingR\x06timing2\xe4\x06\n" +

@@ -8,7 +8,8 @@
 // JSON, behind the header "X-API-Key".
 //
 // Every call that changes something takes a key chosen by the client. Repeating
-// a call with its key never does the work twice.
+// a call with its key never does the work twice. A key is remembered for at least
+// ten minutes, not counting pauses.
 
 package api
 
@@ -1742,6 +1743,7 @@ func (x *BatchRequest) GetQueue() *durationpb.Duration {
 }
 
 // Progress reports each sandbox of a batch once. One failure stops no other.
+// Empty messages only show that the gateway is alive.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Total         uint64                 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
@@ -3265,7 +3267,8 @@ func (x *Window) GetCols() uint32 {
 }
 
 // ExecEvent streams are Started, any output, then Exit. A command ends when its
-// first process does, whatever that left running.
+// first process does, whatever that left running. Empty events, which may come
+// at any time, only show that the gateway is alive.
 type ExecEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Event:

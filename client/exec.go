@@ -80,8 +80,9 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 	open func(stdout, stderr uint64) (*execStream, error),
 ) (*Result, error) {
 	result, stdout, stderr := &Result{}, tap{to: out.Stdout}, tap{to: out.Stderr}
-	started := false
+	started, tries := false, 0
 	err := s.client.retry(ctx, func(progressed func()) error {
+		tries++
 		stream, err := open(stdout.offset, stderr.offset)
 		if err != nil {
 			return err
@@ -105,6 +106,10 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 				return stderr.write(e.Stderr)
 			case *api.ExecEvent_Exit:
 				result.Exit = e.Exit
+			case nil: // the gateway is alive, and waiting
+				if started {
+					progressed()
+				}
 			}
 			return nil
 		})
@@ -112,6 +117,8 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 		switch {
 		case done && api.KindOf(err) == api.Unavailable:
 			return nil
+		case tries > 1 && api.KindOf(err) == api.Refused:
+			return api.Errorf(api.Unavailable, "an earlier try may have started the command, and now %s", api.FailureOf(err).Message)
 		case !done && err == nil:
 			return api.Errorf(api.Unavailable, "the stream ended before the command did")
 		}

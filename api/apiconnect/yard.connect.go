@@ -6,7 +6,8 @@
 // JSON, behind the header "X-API-Key".
 //
 // Every call that changes something takes a key chosen by the client. Repeating
-// a call with its key never does the work twice.
+// a call with its key never does the work twice. A key is remembered for at least
+// ten minutes, not counting pauses.
 package apiconnect
 
 import (

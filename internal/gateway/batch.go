@@ -81,6 +81,10 @@ func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, act round
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 
+	stream := keepAlive(send, &api.Progress{})
+	defer stream.close()
+	send = stream.send
+
 	ids := slices.Compact(slices.Sorted(slices.Values(req.Ids)))
 	records, err := g.labelled(ctx, req.Labels)
 	if err != nil {
@@ -202,7 +206,7 @@ func (g *Gateway) sort(ctx context.Context, records []*ledger.Sandbox, report re
 type hostCall func(apiconnect.HostClient, context.Context, *api.HostBatch) (*api.HostOutcomes, error)
 
 // callHosts makes call for every sandbox in live, on all hosts at once.
-func callHosts(ctx context.Context, live map[*peer][]string, call hostCall, report report) {
+func callHosts(ctx context.Context, live map[*peer][]string, call hostCall, key string, report report) {
 	var hosts sync.WaitGroup
 	for p, ids := range live {
 		hosts.Go(func() {
@@ -212,7 +216,7 @@ func callHosts(ctx context.Context, live map[*peer][]string, call hostCall, repo
 				calls.Go(func() error {
 					var res *api.HostOutcomes
 					err := p.do(ctx, func(ctx context.Context, p *peer) (err error) {
-						res, err = call(p.host, ctx, &api.HostBatch{Ids: ids, Recover: true})
+						res, err = call(p.host, ctx, &api.HostBatch{Ids: ids, Recover: true, Key: key})
 						return err
 					})
 					if err != nil {
@@ -231,7 +235,7 @@ func callHosts(ctx context.Context, live map[*peer][]string, call hostCall, repo
 
 // onHosts is the round of an operation that leaves a paused sandbox as it is.
 func (g *Gateway) onHosts(call hostCall) round {
-	return func(ctx context.Context, _ *api.BatchRequest, records []*ledger.Sandbox, report report) {
+	return func(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox, report report) {
 		s := g.sort(ctx, records, report)
 		var outcomes []*api.Outcome
 		for _, record := range s.paused {
@@ -250,7 +254,7 @@ func (g *Gateway) onHosts(call hostCall) round {
 			}
 		}
 		report(outcomes...)
-		callHosts(ctx, s.live, call, report)
+		callHosts(ctx, s.live, call, req.Key, report)
 	}
 }
 
@@ -268,7 +272,7 @@ func (g *Gateway) destroyRound(ctx context.Context, _ *api.BatchRequest, records
 		waiting[record.ID] = true
 	}
 	report(allFailed(slices.DeleteFunc(ids, func(id string) bool { return waiting[id] }), nil)...)
-	callHosts(ctx, g.sort(ctx, tombstones, report).live, apiconnect.HostClient.Destroy, report)
+	callHosts(ctx, g.sort(ctx, tombstones, report).live, apiconnect.HostClient.Destroy, "", report)
 }
 
 func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox, report report) {
@@ -276,13 +280,13 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 	var all errgroup.Group
 	all.SetLimit(4 * fanOut)
 	all.Go(func() error {
-		callHosts(ctx, s.live, apiconnect.HostClient.Resume, report)
+		callHosts(ctx, s.live, apiconnect.HostClient.Resume, req.Key, report)
 		return nil
 	})
 	deadline := time.Now().Add(req.Queue.AsDuration())
 	for _, siblings := range families(slices.Concat(s.paused, s.lost)) {
 		all.Go(func() error {
-			report(g.resumeGroup(ctx, siblings, req.Host, true, deadline)...)
+			report(g.resumeGroup(ctx, siblings, req.Host, req.Key, true, deadline)...)
 			return nil
 		})
 	}
@@ -307,16 +311,16 @@ func families(records []*ledger.Sandbox) (groups [][]*ledger.Sandbox) {
 
 // resumeOne resumes a paused sandbox for a call. It never recovers a lost one.
 func (g *Gateway) resumeOne(ctx context.Context, record *ledger.Sandbox) *api.Outcome {
-	return g.resumeGroup(ctx, []*ledger.Sandbox{record}, "", false, time.Now().Add(callQueue))[0]
+	return g.resumeGroup(ctx, []*ledger.Sandbox{record}, "", "", false, time.Now().Add(callQueue))[0]
 }
 
 // resumeGroup may ask several hosts in turn. The ledger lets only one claim each sandbox.
-func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, host string, recoverLost bool, deadline time.Time) (outcomes []*api.Outcome) {
+func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, host, key string, recoverLost bool, deadline time.Time) (outcomes []*api.Outcome) {
 	ids := idsOf(records)
 	w := wish{count: len(ids), parent: records[0].Parent, needs: records[0].Needs, host: host}
 	var chosen *peer
 	err := g.findRoom(ctx, w, deadline, func(ctx context.Context, p *peer, queue time.Duration) error {
-		res, err := p.host.Resume(ctx, &api.HostBatch{Ids: ids, Recover: recoverLost, Queue: durationpb.New(queue)})
+		res, err := p.host.Resume(ctx, &api.HostBatch{Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(queue)})
 		chosen, outcomes = p, res.GetOutcomes()
 		return err
 	})
@@ -324,7 +328,7 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, ho
 		return allFailed(ids, err)
 	}
 	for _, outcome := range outcomes {
-		if outcome.Failure == nil {
+		if outcome.Host != "" {
 			g.routes.Set(outcome.Id, chosen)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -187,6 +188,9 @@ func eachGroup(groups []*group, fn func(*group) error) error {
 
 // regroup finds where the children of an earlier try are now, keeping their order.
 func (g *Gateway) regroup(ctx context.Context, children []*ledger.Sandbox) (groups []*group, err error) {
+	if !slices.ContainsFunc(children, func(child *ledger.Sandbox) bool { return !child.Destroyed }) {
+		return nil, api.Errorf(api.NotFound, "an earlier try with this key failed, or its sandboxes have been destroyed since")
+	}
 	for _, child := range children {
 		owner, err := g.members.Owner(ctx, child)
 		if err != nil {

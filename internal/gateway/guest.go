@@ -40,31 +40,40 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 	if req.Target != nil && req.Target.Key == "" {
 		req.Target.Key = newKey() // so that we can follow the command if its sandbox moves
 	}
-	f := follower{out: out, target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset}
-	return g.forward(ctx, req.Target, &f.started, func(ctx context.Context, p *peer) error {
-		stream, err := p.guest.Exec(ctx, req)
-		if err != nil {
-			return err
-		}
-		return relay(p, stream, f.send)
-	})
+	f := follower{target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset}
+	return g.follow(ctx, &f, out, func(ctx context.Context, p *peer) (*events, error) { return p.guest.Exec(ctx, req) })
 }
 
 func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.ServerStream[api.ExecEvent]) error {
-	f := follower{out: out, target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset}
-	return g.forward(ctx, req.Target, &f.started, func(ctx context.Context, p *peer) error {
-		stream, err := p.guest.Attach(ctx, req)
+	f := follower{target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset}
+	return g.follow(ctx, &f, out, func(ctx context.Context, p *peer) (*events, error) { return p.guest.Attach(ctx, req) })
+}
+
+type events = connect.ServerStreamForClient[api.ExecEvent]
+
+// follow passes on a command's events from whichever host has its sandbox.
+func (g guest) follow(ctx context.Context, f *follower, out *connect.ServerStream[api.ExecEvent], open func(context.Context, *peer) (*events, error)) error {
+	f.out = keepAlive(out.Send, &api.ExecEvent{})
+	defer f.out.close()
+	err := g.forward(ctx, f.target, &f.started, func(ctx context.Context, p *peer) error {
+		stream, err := open(ctx, p)
 		if err != nil {
 			return err
 		}
 		return relay(p, stream, f.send)
 	})
+	if failure := api.FailureOf(err); f.started && failure.GetKind() == api.Refused {
+		// A refusal says that nothing has happened, and invites a second run.
+		failure.Kind, failure.Message = api.Unavailable, "the command has started, but "+failure.Message
+		return failure.Err()
+	}
+	return err
 }
 
 // follower advances a request as output passes, so that repeating it on another
 // host carries on where the last one stopped.
 type follower struct {
-	out            *connect.ServerStream[api.ExecEvent]
+	out            *liveStream[api.ExecEvent]
 	target         *api.Target
 	stdout, stderr *uint64
 	started        bool
@@ -80,7 +89,7 @@ func (f *follower) send(event *api.ExecEvent) error {
 	}
 	*f.stdout += uint64(len(event.GetStdout()))
 	*f.stderr += uint64(len(event.GetStderr()))
-	return f.out.Send(event)
+	return f.out.send(event)
 }
 
 func (g guest) ReadFile(ctx context.Context, req *api.ReadFileRequest, out *connect.ServerStream[api.ReadFileResponse]) error {

@@ -82,8 +82,13 @@ func (g *Gateway) candidates(w wish) (hosts []ledger.Status, err error) {
 	named, able := 0, 0
 	var mismatch error
 	verdicts := map[string]error{} // by class, of which there are few
-	for _, s := range g.members.List() {
+	all := g.members.List()
+	for i, s := range all {
 		if s.Role != ledger.Host || w.host != "" && s.Name != w.host {
+			continue
+		}
+		// A daemon that has just crashed still looks live, and its successor answers at its address.
+		if i+1 < len(all) && all[i+1].Address == s.Address {
 			continue
 		}
 		named++

@@ -102,6 +102,7 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 			hint = ""
 		}
 		if !ok || p.alive() != nil {
+			g.routes.Invalidate(id)
 			record, owner, err := g.locate(ctx, id)
 			if err == nil {
 				err = record.Check(target.Generation)

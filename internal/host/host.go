@@ -185,28 +185,35 @@ func (h *Host) renew() {
 	}
 }
 
+// leaveTries is how often a stopping host tries to save a sandbox. Scratch may
+// have been full of the others, or the store away.
+const leaveTries = 3
+
 // leave pauses everything and retires. What cannot be saved is lost, explicitly.
 func (h *Host) leave() error {
 	var errs []error
 	// Forks that had reserved room may still be recorded, so look until none is left.
-	for failed := map[string]bool{}; ; {
+	for tries := map[string]int{}; ; {
 		present, err := h.Drain(h.life, &api.Empty{})
 		if err != nil {
 			return err
 		}
 		var ids []string
 		for _, id := range present.Ids {
-			if !failed[id] {
+			if tries[id] < leaveTries {
 				ids = append(ids, id)
 			}
 		}
 		if len(ids) == 0 {
 			break
 		}
-		for _, outcome := range h.pauseAll(h.life, ids) {
-			failed[outcome.Id] = true
-			if kind := outcome.Failure.GetKind(); kind != 0 && kind != api.Moved && kind != api.NotFound && kind != api.SandboxLost {
-				errs = append(errs, fmt.Errorf("sandbox %s was not saved: %w", outcome.Id, outcome.Failure.Err()))
+		for _, outcome := range h.pauseAll(h.life, ids, "") {
+			switch tries[outcome.Id]++; outcome.Failure.GetKind() {
+			case 0, api.Moved, api.NotFound, api.SandboxLost:
+			default:
+				if tries[outcome.Id] == leaveTries {
+					errs = append(errs, fmt.Errorf("sandbox %s was not saved: %w", outcome.Id, outcome.Failure.Err()))
+				}
 			}
 		}
 	}

@@ -1,11 +1,11 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -47,26 +47,36 @@ func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutco
 
 // Resume implements Host. If it is refused, it has claimed nothing.
 func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	if absent := len(slices.DeleteFunc(slices.Clone(req.Ids), func(id string) bool { return h.running(id) != nil })); absent > 0 {
+	admitted := map[string]bool{}
+	for _, id := range req.Ids {
+		if h.running(id) == nil {
+			admitted[id] = true
+		}
+	}
+	if len(admitted) > 0 {
 		// Saved sandboxes come back even when storage is short: they cannot finish otherwise.
-		reservation, err := h.room.reserve(ctx, absent, req.Queue.AsDuration(), false)
+		reservation, err := h.room.reserve(ctx, len(admitted), req.Queue.AsDuration(), false)
 		if err != nil {
 			return nil, err
 		}
 		defer h.room.release(reservation)
 	}
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
-		claimed := h.claimLocked(boxes, req.Recover)
+		claimed := h.claimLocked(boxes, req, admitted)
 		return h.each(boxes, func(b *box) error {
 			err, tried := claimed[b]
-			if err != nil {
+			if err != nil || tried && b.record.Paused() {
 				return err
 			}
 			if err = h.ensureLocked(ctx, b); err == nil {
 				return b.live.Load().Wake(ctx)
 			}
 			if tried && api.KindOf(err) != api.Moved {
-				_ = h.giveBackLocked(b) // it stays ours, and the next call tries to start it
+				// If this fails it stays ours, and the next call tries to start it.
+				_ = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
+					next.Incarnation, next.ResumeKey = "", ""
+					return ledger.Commit{}, nil
+				})
 			}
 			return err
 		}), nil
@@ -75,7 +85,7 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 
 // claimLocked makes the paused sandboxes among boxes this host's, and the lost
 // ones too if asked. It returns how each try ended.
-func (h *Host) claimLocked(boxes []*box, recoverLost bool) map[*box]error {
+func (h *Host) claimLocked(boxes []*box, req *api.HostBatch, admitted map[string]bool) map[*box]error {
 	results := map[*box]error{}
 	var commits []ledger.Commit
 	var claimants []*box
@@ -84,7 +94,15 @@ func (h *Host) claimLocked(boxes []*box, recoverLost bool) map[*box]error {
 			h.failLocked(b, in.Err())
 		}
 		r := b.record
-		if r == nil || r.Destroyed || r.Incarnation == h.self.ID && r.Failed == nil || !r.Paused() && !recoverLost {
+		if r == nil || r.Destroyed || r.Incarnation == h.self.ID && r.Failed == nil || !r.Paused() && !req.Recover {
+			continue
+		}
+		if r.Paused() && req.Key != "" && r.ResumeKey == req.Key { // it has been paused again since
+			results[b] = nil
+			continue
+		}
+		if !admitted[b.id] { // it left while the call waited for its box, perhaps in a drain
+			results[b] = errMoved
 			continue
 		}
 		if err := sandbox.Compatible(r.Needs, h.self.Class); err != nil {
@@ -96,6 +114,7 @@ func (h *Host) claimLocked(boxes []*box, recoverLost bool) map[*box]error {
 		if !r.Paused() {
 			next.Generation++ // the ledger refuses this unless its last host is fenced, or is us
 		}
+		next.ResumeKey = cmp.Or(req.Key, r.ResumeKey)
 		next.RestartTTL()
 		commits, claimants = append(commits, ledger.Commit{Put: []ledger.Record{&next}}), append(claimants, b)
 	}
@@ -108,14 +127,6 @@ func (h *Host) claimLocked(boxes []*box, recoverLost bool) map[*box]error {
 		results[claimants[i]] = err
 	}
 	return results
-}
-
-// giveBackLocked pauses a sandbox that is ours but has not run.
-func (h *Host) giveBackLocked(b *box) error {
-	return h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
-		next.Incarnation, next.Displaced = "", h.room.load().Draining
-		return ledger.Commit{}, nil
-	})
 }
 
 // Park implements Host.
@@ -208,7 +219,11 @@ func (h *Host) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Gue
 			}
 		}
 		res.Generation = b.record.Generation
-		return h.ensureLocked(ctx, b)
+		// It has happened, so it cannot be refused. The next call tries to start it again.
+		if err := h.ensureLocked(ctx, b); api.KindOf(err) != api.Refused {
+			return err
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, err

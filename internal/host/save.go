@@ -205,14 +205,12 @@ func (h *Host) publishLocked(ctx context.Context, b *box, root snapshot.Root, sn
 
 // Pause implements Host.
 func (h *Host) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids)}, nil
+	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids, req.Key)}, nil
 }
 
 // pauseAll pauses sandboxes in groups. Siblings have neighbouring ids, so they
 // end up in the same packs, and come back together in few reads.
-func (h *Host) pauseAll(ctx context.Context, ids []string) (outcomes []*api.Outcome) {
-	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
-	defer cancel()
+func (h *Host) pauseAll(ctx context.Context, ids []string, key string) (outcomes []*api.Outcome) {
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for ids := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(ids))), pauseGroup) {
@@ -221,8 +219,10 @@ func (h *Host) pauseAll(ctx context.Context, ids []string) (outcomes []*api.Outc
 			err := take(ctx, h.pausing)
 			if err == nil {
 				defer func() { <-h.pausing }()
+				ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+				defer cancel()
 				err = h.withBoxes(ctx, ids, func(boxes []*box) (err error) {
-					group, err = h.pauseLocked(ctx, boxes)
+					group, err = h.pauseLocked(ctx, boxes, key)
 					return err
 				})
 			}
@@ -247,7 +247,7 @@ type stopped struct {
 
 // pauseLocked saves boxes through one upload. A sandbox ends only once its own
 // commit has landed; after any failure it runs on.
-func (h *Host) pauseLocked(ctx context.Context, boxes []*box) ([]*api.Outcome, error) {
+func (h *Host) pauseLocked(ctx context.Context, boxes []*box, key string) ([]*api.Outcome, error) {
 	if err := h.mayAnswer(ctx); err != nil {
 		return nil, err
 	}
@@ -258,19 +258,30 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box) ([]*api.Outcome, e
 	defer up.close()
 	saves := make(map[*box]*stopped, len(boxes))
 	for _, b := range boxes {
-		saves[b] = &stopped{}
+		if key == "" || b.record == nil || b.record.PauseKey != key { // else it has been resumed since
+			saves[b] = &stopped{}
+		}
 	}
 	h.each(boxes, func(b *box) error {
-		saves[b].err = h.stopLocked(ctx, b, up, saves[b])
+		if s := saves[b]; s != nil {
+			s.err = h.stopLocked(ctx, b, up, s)
+		}
 		return nil
 	})
+	leave := func(next *ledger.Sandbox) (ledger.Commit, error) {
+		next.Incarnation, next.Displaced, next.PauseKey = "", h.room.load().Draining, cmp.Or(key, next.PauseKey)
+		return ledger.Commit{Upload: up.id}, nil
+	}
 	flushed := up.Flush(ctx)
 
 	return h.each(boxes, func(b *box) error {
 		s := saves[b]
+		if s == nil {
+			return nil
+		}
 		if s.capture == nil {
 			if s.err == nil { // it never started, so its saved state is all that it has
-				return h.giveBackLocked(b)
+				return h.updateLocked(b, leave)
 			}
 			return s.err
 		}
@@ -279,8 +290,7 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box) ([]*api.Outcome, e
 		if err == nil {
 			err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 				setSaved(next, "", s.root, s.capture.Needs)
-				next.Incarnation, next.Displaced = "", h.room.load().Draining
-				return ledger.Commit{Upload: up.id}, nil
+				return leave(next)
 			})
 		}
 		if err == nil {

@@ -60,6 +60,8 @@ type Janitor struct {
 	ledger  *ledger.Ledger
 	store   blob.Store
 	members *ledger.Members
+	// pausing has the incarnations that are being asked to pause expired sandboxes.
+	pausing sync.Map
 	self    atomic.Pointer[ledger.Incarnation]
 	// chunks returns a new reader for each job, which cannot hide damage in the store.
 	chunks func() (snapshot.Reader, error)

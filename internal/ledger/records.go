@@ -67,8 +67,8 @@ type Sandbox struct {
 	// Whoever resumes it sets Expires afresh from TTL.
 	TTL     time.Duration
 	Expires time.Time
-	// LastKey is the idempotency key of the last call that changed the record.
-	LastKey string
+	// These are the idempotency keys of its last rollback, pause and resume.
+	LastKey, PauseKey, ResumeKey string
 
 	// Rev is the etcd revision at which the record was last written.
 	Rev int64

@@ -134,6 +134,8 @@ type Sandbox struct {
 	Running       []byte `protobuf:"bytes,17,opt,name=running,proto3" json:"running,omitempty"`
 	LastKey       string `protobuf:"bytes,18,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	Displaced     bool   `protobuf:"varint,19,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	PauseKey      string `protobuf:"bytes,20,opt,name=pause_key,json=pauseKey,proto3" json:"pause_key,omitempty"`
+	ResumeKey     string `protobuf:"bytes,21,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,20 @@ func (x *Sandbox) GetDisplaced() bool {
 		return x.Displaced
 	}
 	return false
+}
+
+func (x *Sandbox) GetPauseKey() string {
+	if x != nil {
+		return x.PauseKey
+	}
+	return ""
+}
+
+func (x *Sandbox) GetResumeKey() string {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return ""
 }
 
 // Snapshot is a snapshot or an image.
@@ -872,7 +888,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x14\n" +
 	"\x05packs\x18\x05 \x01(\fR\x05packs\x12\x12\n" +
-	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xaa\x05\n" +
+	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xe6\x05\n" +
 	"\aSandbox\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -896,7 +912,10 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"runsOnRoot\x12\x18\n" +
 	"\arunning\x18\x11 \x01(\fR\arunning\x12\x19\n" +
 	"\blast_key\x18\x12 \x01(\tR\alastKey\x12\x1c\n" +
-	"\tdisplaced\x18\x13 \x01(\bR\tdisplaced\x1a9\n" +
+	"\tdisplaced\x18\x13 \x01(\bR\tdisplaced\x12\x1b\n" +
+	"\tpause_key\x18\x14 \x01(\tR\bpauseKey\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x15 \x01(\tR\tresumeKey\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x03\n" +

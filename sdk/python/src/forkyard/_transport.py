@@ -25,6 +25,8 @@ _ENVELOPE = struct.Struct(">BI")
 _END_OF_STREAM = 2
 _BROKEN = (aiohttp.ClientError, asyncio.TimeoutError, asyncio.IncompleteReadError, OSError)
 _SHUN_SECONDS = 10
+#: For a call whose length depends on the size of the cluster or of an image.
+VERY_SLOW = 24 * 3600.0
 
 
 def new_key() -> str:
@@ -85,8 +87,8 @@ class Transport:
     def attempts(self) -> Attempts:
         return Attempts(self._patience)
 
-    async def call(self, method: str, request: Message, *, slow: bool = False) -> Message:
-        """Makes a unary call. A slow one may be silent for any length of time."""
+    async def call(self, method: str, request: Message, *, slow: float = 0) -> Message:
+        """Makes a unary call. It may be silent for `slow` seconds more than others."""
         attempts, body = self.attempts(), json.dumps(request).encode()
         while True:
             try:
@@ -97,7 +99,7 @@ class Transport:
                 await attempts.failed(error)
 
     async def stream(
-        self, method: str, request: Message | AsyncIterator[Message], *, slow: bool = False
+        self, method: str, request: Message | AsyncIterator[Message], *, slow: float = 0
     ) -> AsyncGenerator[Message, None]:
         """Makes one try at a streaming call. Only the caller knows how to carry on from the middle of it."""
         body = _frame(request) if isinstance(request, dict) else (_frame(message) async for message in request)
@@ -113,14 +115,14 @@ class Transport:
             raise _wire.error(message["error"])
 
     @contextlib.asynccontextmanager
-    async def _post(self, method: str, kind: str, body: Any, slow: bool) -> AsyncIterator[aiohttp.ClientResponse]:
+    async def _post(self, method: str, kind: str, body: Any, slow: float) -> AsyncIterator[aiohttp.ClientResponse]:
         url = self._pick()
         try:
             async with self._open().post(
                 f"{url}/forkyard.v1.{method}",
                 data=body,
                 headers={"Content-Type": kind},
-                timeout=aiohttp.ClientTimeout(sock_connect=10, sock_read=None if slow else self.silence),
+                timeout=aiohttp.ClientTimeout(sock_connect=10, sock_read=self.silence + slow),
             ) as response:
                 if response.status != 200:
                     raise await _refusal(response)

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import aclosing
 
 from . import _wire
-from ._transport import Transport, new_key
+from ._transport import VERY_SLOW, Transport, new_key
 from ._wire import Message, decode, duration, present
 from .errors import ForkyardError, Invalid, Unavailable
 from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot, Egress, Strings, egress
@@ -152,7 +152,9 @@ class AsyncClient:
                 yield {"tar": _wire.encode(data)}
 
         with await asyncio.to_thread(lambda: open(tar, "rb")) as file:  # noqa: SIM115
-            answers = [answer async for answer in self._transport.stream("Yard/ImportImage", messages(), slow=True)]
+            answers = [
+                answer async for answer in self._transport.stream("Yard/ImportImage", messages(), slow=VERY_SLOW)
+            ]
         return decode(Image, answers[0])
 
     async def delete_image(self, name: str) -> None:
@@ -161,15 +163,17 @@ class AsyncClient:
 
     async def status(self, *, quick: bool = False) -> Status:
         """Describes the cluster. A quick one uses what hosts last reported, and does not measure the store."""
-        return decode(Status, await self._transport.call("Yard/Status", {"quick": quick}, slow=not quick))
+        return decode(
+            Status, await self._transport.call("Yard/Status", {"quick": quick}, slow=0 if quick else VERY_SLOW)
+        )
 
     async def gc(self) -> Collected:
         """Runs one whole cycle of expiry, compaction and garbage collection."""
-        return decode(Collected, await self._transport.call("Yard/Collect", {}, slow=True))
+        return decode(Collected, await self._transport.call("Yard/Collect", {}, slow=VERY_SLOW))
 
     async def evict(self, *, host: str | None = None) -> None:
         """Empties the caches of one host, or of all. This is for benchmarks."""
-        await self._transport.call("Yard/Evict", present(host=host), slow=True)
+        await self._transport.call("Yard/Evict", present(host=host), slow=VERY_SLOW)
 
     async def _list(self, what: str, labels: Strings | None) -> AsyncIterator[Message]:
         page = ""
@@ -201,7 +205,7 @@ class AsyncClient:
             queue=duration(queue),
         )
         group = AsyncGroup()
-        for child in (await self._transport.call("Yard/Fork", request, slow=bool(queue)))["sandboxes"]:
+        for child in (await self._transport.call("Yard/Fork", request, slow=queue or 0))["sandboxes"]:
             group.append(self.sandbox(child["id"]))
             group[-1]._adopt(child)
         return group
@@ -225,7 +229,7 @@ class AsyncClient:
         attempts, total = self._transport.attempts(), 0
         while any(chosen.values()):
             try:
-                async with aclosing(self._transport.stream(f"Yard/{method}", request | chosen, slow=True)) as pages:
+                async with aclosing(self._transport.stream(f"Yard/{method}", request | chosen)) as pages:
                     async for page in pages:
                         for outcome in page.get("outcomes", ()):
                             id = outcome["id"]
@@ -240,7 +244,7 @@ class AsyncClient:
                             if method == "Resume" and (handle := self._sandboxes.get(id)):
                                 handle._adopt(outcome)
                         total = max(total, int(page.get("total", 0)))
-                        if on_progress:
+                        if on_progress and page:
                             on_progress(len(done), total)
             except Unavailable as error:
                 await attempts.failed(error)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Literal
 
 from . import _wire
 from ._wire import Message
-from .errors import ForkyardError, Unavailable
+from .errors import ForkyardError, Refused, Unavailable
 from .types import Output, Result
 
 if TYPE_CHECKING:
@@ -86,7 +86,7 @@ class AsyncCommand:
         transport, target = self._sandbox._transport, self._sandbox._target()
         if method == "Exec":
             target["key"] = self.id
-        attempts = transport.attempts()
+        attempts, repeated = transport.attempts(), False
         while self._exit is None:
             # The offsets are this stream's own, since several may follow one command at once.
             offsets = {stream: len(self._output[stream]) for stream in _STREAMS}
@@ -94,7 +94,9 @@ class AsyncCommand:
             try:
                 async with aclosing(transport.stream(f"Guest/{method}", message)) as events:
                     async for event in events:
-                        attempts.progressed()
+                        # Every try is told of the start, and empty events only say that the gateway is waiting.
+                        if ("started" in event) == (self.pid is None):
+                            attempts.progressed()
                         if "started" in event:
                             # From here on a retry must find this very state, or it would run the command again.
                             target["generation"] = self._sandbox._observe(event["started"])
@@ -110,3 +112,8 @@ class AsyncCommand:
                 if self._exit is not None or (request.get("background") and self.pid is not None):
                     return
                 await attempts.failed(error)
+                repeated = True
+            except Refused as error:
+                if not repeated:
+                    raise
+                await attempts.failed(Unavailable(f"an earlier try may have started the command, and now {error}"))

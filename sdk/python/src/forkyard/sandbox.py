@@ -22,6 +22,8 @@ Strings = Mapping[str, str]
 Egress = bool | Sequence[str]
 
 _WRITE_SIZE = 4 << 20
+# A host gives a save this long. Leaving sooner would cancel a large one at every try.
+_SAVE_SECONDS = 300
 
 
 class AsyncSandbox:
@@ -156,7 +158,7 @@ class AsyncSandbox:
 
     async def snapshot(self, *, labels: Strings | None = None, ttl: float | None = None) -> AsyncSnapshot:
         """Saves memory, processes and files, and returns once storage has acknowledged them. The sandbox runs on."""
-        answer = await self._call("Yard/TakeSnapshot", labels=labels and dict(labels), ttl=duration(ttl))
+        answer = await self._call("Yard/TakeSnapshot", _SAVE_SECONDS, labels=labels and dict(labels), ttl=duration(ttl))
         return AsyncSnapshot(self._client, answer["id"])
 
     async def rollback(self, snapshot: AsyncSnapshot | str) -> None:
@@ -182,8 +184,8 @@ class AsyncSandbox:
     def _target(self) -> Message:
         return {"sandbox": self.id, "generation": self.generation, "key": new_key(), "host": self.host}
 
-    async def _call(self, method: str, **fields: Any) -> Message:
-        answer = await self._transport.call(method, present(target=self._target(), **fields))
+    async def _call(self, method: str, slow: float = 0, /, **fields: Any) -> Message:
+        answer = await self._transport.call(method, present(target=self._target(), **fields), slow=slow)
         self._observe(answer)
         return answer
 
@@ -291,7 +293,7 @@ def _command(
 ) -> Message:
     if timeout is not None and timeout <= 0:
         raise Invalid("a timeout must be positive; None means no timeout")
-    what = {"script": command} if isinstance(command, str) else {"argv": list(command)}
+    what = {"script": command or ":"} if isinstance(command, str) else {"argv": list(command)}
     return present(
         **what,
         timeout=duration(timeout),
