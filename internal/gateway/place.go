@@ -25,7 +25,7 @@ const (
 	// home may have, before a fork is worth fetching the data again.
 	homeSlack = 64
 	// crowded is the share of its memory above which a host is nobody's home.
-	crowded = 0.75
+	crowded = 0.70
 	// silence is how long a host may miss renewals and still get new sandboxes.
 	silence = 5 * ledger.RenewInterval / 2
 )

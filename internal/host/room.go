@@ -12,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/sandbox"
 )
 
 // Shares of the ceiling, in memory that the kernel cannot reclaim. The rest is
@@ -257,5 +258,5 @@ func (r *room) storageRefusal() error {
 func (r *room) load() *api.Load {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return &api.Load{MemoryLimit: r.limit, MemoryUsed: r.sampled.memory, DiskFree: r.sampled.diskFree, Draining: r.draining}
+	return &api.Load{MemoryLimit: sandbox.HardLimit(r.limit), MemoryUsed: r.sampled.memory, DiskFree: r.sampled.diskFree, Draining: r.draining}
 }

@@ -119,13 +119,16 @@ func (b *brake) setCores(cores int) {
 	}
 }
 
+// HardLimit returns how far a ceiling can give way.
+func HardLimit(ceiling uint64) uint64 { return ceiling + uint64(stretch*float64(ceiling)) }
+
 func (b *brake) setStretched(on bool) {
 	if on == b.stretched {
 		return
 	}
 	limit := b.limit
 	if b.stretched = on; on {
-		limit += uint64(stretch * float64(limit))
+		limit = HardLimit(limit)
 	}
 	if err := b.rt.cfg.Ceiling.SetCeiling(limit); err != nil {
 		slog.Warn("cannot move the ceiling", "err", err)

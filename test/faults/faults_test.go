@@ -15,7 +15,7 @@ import (
 func TestSchedule(t *testing.T) {
 	report := hold(t, func(t *trial) {
 		t.underLoad(func() { t.rig.Schedule(t.Log, *seed, *rounds) })
-		if t.Witness.Packets.Load() == 0 {
+		if t.Witness.Received.Load() == 0 {
 			t.tb.Error("no heartbeat came over the network")
 		}
 	})

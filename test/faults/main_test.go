@@ -177,7 +177,7 @@ func (t *trial) failover(f rig.Fault, host *rig.Node) {
 		}
 		b.Recover()
 		t.Log.Add(record.Op{Kind: record.Failover, Start: start, Sandbox: b.ID, Token: f.Name})
-		time.Sleep(2 * time.Second) // for a stale copy to be seen beside the new one
+		time.Sleep(3 * time.Second) // for a stale copy to be seen beside the new one
 	})
 	b.Prove()
 }

@@ -58,7 +58,7 @@ func recordCommand() *cobra.Command {
 	duration := flags.Duration("duration", 5*time.Minute, "how long to work before verifying and deleting everything; SIGTERM cuts it short")
 	patience := flags.Duration("patience", 3*time.Minute, "how long a call may stay undecided: more than the longest outage")
 	out := flags.String("out", "faults.jsonl", "the record")
-	witness := flags.String("witness", "", "an IPv4 address of this machine to which sandboxes can send heartbeats")
+	witness := flags.String("witness", "", "an IPv4 address of this machine for heartbeats; it must run no role, etcd or store")
 	flags.Uint64Var(&job.Seed, "seed", rand.Uint64N(1e6), "decides the workload's choices")
 	flags.IntVar(&job.Groups, "groups", 4, "groups of rollouts at a time")
 	flags.IntVar(&job.Width, "width", 4, "siblings in a group")
@@ -92,7 +92,7 @@ func recordCommand() *cobra.Command {
 		slog.Info("verifying and deleting")
 		verify()
 		driver.Finish(stored)
-		if *witness != "" && driver.Witness.Packets.Load() == 0 {
+		if *witness != "" && driver.Witness.Received.Load() == 0 {
 			err = errors.New("no heartbeat arrived, so the record has no witness: can hosts reach " + *witness + "?")
 		}
 		return errors.Join(err, log.Close())

@@ -69,7 +69,7 @@ class State:
 
 
 class Heart:
-    """Says, while this copy runs, which sandbox it is: in its process name, and by UDP.
+    """Says, while this copy runs, which sandbox it is: in its process name, and over the network.
 
     Only a restore moves the wall clock against the monotonic one. A restored copy may be another
     sandbox, so it draws a new identity and keeps silent until a client tells it its badge.
@@ -78,7 +78,7 @@ class Heart:
     def __init__(self, witness):
         self.witness = witness
         self.prctl = ctypes.CDLL(None).prctl
-        self.offset = 0
+        self.offset = self.sent = 0
         self.badge = self.copy = None
 
     def beat(self, badge=None):
@@ -94,13 +94,16 @@ class Heart:
         tenths = int(now * 10) % 2**32
         name = b"~" + base64.b64encode(self.badge.to_bytes(3, "big") + self.copy + tenths.to_bytes(4, "big"))[:14]
         self.prctl(PR_SET_NAME, name)
-        if self.witness:
+        if self.witness and now > self.sent + 0.2:
+            self.sent = now
             host, port = self.witness.split(":")
             try:
-                with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as s:
-                    s.sendto(name, socket.MSG_DONTWAIT, (host, int(port)))
+                with socket.socket() as s:
+                    s.settimeout(0.2)
+                    s.connect((host, int(port)))
+                    s.sendall(name)
             except OSError:
-                pass  # the network is cut
+                pass  # egress is cut, or a capture has reset the connection
 
 
 def serve(token, period, witness=None):

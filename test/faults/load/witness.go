@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -17,8 +18,8 @@ import (
 // them. A heartbeat names a sandbox, one running copy of it, and the time there.
 type Witness struct {
 	address string
-	// Packets counts the heartbeats that came over the network.
-	Packets atomic.Int64
+	// Received counts the heartbeats that came over the network.
+	Received atomic.Int64
 
 	mu        sync.Mutex
 	sandboxes []string // by badge, less one
@@ -27,24 +28,34 @@ type Witness struct {
 
 func newWitness() *Witness { return &Witness{copies: map[[6]byte]*record.Op{}} }
 
-// Listen has guests prepared from now on send heartbeats to an IPv4 address of this machine.
-func (w *Witness) Listen(ip string) (net.PacketConn, error) {
-	conn, err := net.ListenPacket("udp4", ip+":0")
+// Listen has guests prepared from now on send heartbeats to an IPv4 address of
+// this machine. Egress never reaches a machine of the cluster itself.
+func (w *Witness) Listen(ip string) (io.Closer, error) {
+	listener, err := net.Listen("tcp4", ip+":0")
 	if err != nil {
 		return nil, err
 	}
-	w.address = conn.LocalAddr().String()
+	w.address = listener.Addr().String()
 	go func() {
-		for packet := make([]byte, 64); ; {
-			n, _, err := conn.ReadFrom(packet)
+		for {
+			conn, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			w.Packets.Add(1)
-			w.Hear(string(packet[:n]))
+			go w.receive(conn)
 		}
 	}()
-	return conn, nil
+	return listener, nil
+}
+
+func (w *Witness) receive(conn net.Conn) {
+	defer func() { _ = conn.Close() }()
+	_ = conn.SetDeadline(time.Now().Add(time.Minute)) // the read says if it is closed
+	beat := make([]byte, 15)
+	if _, err := io.ReadFull(conn, beat); err == nil {
+		w.Received.Add(1)
+		w.Hear(string(beat))
+	}
 }
 
 func (w *Witness) badge(sandbox string) uint32 {
@@ -54,7 +65,7 @@ func (w *Witness) badge(sandbox string) uint32 {
 	return uint32(len(w.sandboxes))
 }
 
-// Hear takes a packet, or the name of a process. It ignores what is no heartbeat.
+// Hear takes what a guest sent, or the name of a process. It ignores what is no heartbeat.
 func (w *Witness) Hear(name string) {
 	text, ok := strings.CutPrefix(name, "~")
 	beat, err := base64.RawStdEncoding.DecodeString(text)
