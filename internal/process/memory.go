@@ -17,6 +17,8 @@ import (
 const (
 	// A waking sandbox copies this much rather than map it, beside the changes that it lays over its bases.
 	wakeCopyBudget = 16 << 20
+	// A resumed one copies this much. Nobody shares its own blob, and each fault there would read 16 pages.
+	resumeCopyBudget = 2 << 20
 	// A sandbox maps this many changed runs over its bases. Other areas come wholly from the process's own blob.
 	overlayBudget = 512
 	// An anonymous area with no more than this is copied, and so is a program's data with no more than that.
@@ -43,8 +45,11 @@ type areaLayout struct {
 func (r *restorer) planMemory() error {
 	r.layouts = map[int32]*layout{}
 	copyBudget, overlays := uint64(0), overlayBudget
-	if r.options.Occasion == Waking {
+	switch r.options.Occasion {
+	case Waking:
 		copyBudget = wakeCopyBudget
+	case Resuming:
+		copyBudget = resumeCopyBudget
 	}
 	for _, p := range r.state.Processes {
 		l := &layout{}
