@@ -26,6 +26,8 @@ const (
 	swapRounds = 8
 	// watchedPaused is how many paused sandboxes stand for all.
 	watchedPaused = 32
+	// leastPreemption is how many sandboxes, lately paused, make a preemption.
+	leastPreemption = 2000
 )
 
 // compactInBackground leaves young packs alone. Most die soon anyway, and hosts
@@ -85,7 +87,7 @@ func (j *Janitor) compact(ctx context.Context, before time.Time, mine part) (uin
 	if err != nil {
 		return 0, err
 	}
-	c.records = mine.take(c.records, roots)
+	c.records = mine.take(settled(c.records, roots), roots)
 	slices.SortStableFunc(c.records, func(a, b ledger.Record) int {
 		return cmp.Or(cmp.Compare(kind(a), kind(b)), created(a).Compare(created(b)))
 	})
@@ -104,6 +106,30 @@ func (j *Janitor) compact(ctx context.Context, before time.Time, mine part) (uin
 		return 0, err
 	}
 	return c.written, err
+}
+
+// settled leaves out a preemption that is still under way or has just ended, and pins its packs.
+func settled(records []ledger.Record, roots *ledger.Roots) []ledger.Record {
+	fresh := func(r ledger.Record) bool {
+		s, ok := r.(*ledger.Sandbox)
+		return ok && time.Since(s.Saved.GetAt().AsTime()) < compactInterval
+	}
+	rest := slices.DeleteFunc(slices.Clone(records), fresh)
+	if len(records)-len(rest) < leastPreemption {
+		return records
+	}
+	for _, r := range records {
+		if fresh(r) {
+			pin(r, roots)
+		}
+	}
+	return rest
+}
+
+func pin(r ledger.Record, roots *ledger.Roots) {
+	for _, id := range ledger.RootOf(r).Packs {
+		roots.Packs[id] = true
+	}
 }
 
 var errOvertaken = errors.New("the paused sandboxes have moved on")

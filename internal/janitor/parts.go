@@ -91,10 +91,8 @@ func (p part) take(records []ledger.Record, roots *ledger.Roots) (mine []ledger.
 		}
 		if home != "" && crc32.ChecksumIEEE([]byte(home))%p.of == p.index {
 			mine = append(mine, r)
-			continue
-		}
-		for _, id := range ledger.RootOf(r).Packs {
-			roots.Packs[id] = true
+		} else {
+			pin(r, roots)
 		}
 	}
 	return mine
