@@ -161,20 +161,21 @@ func floorCommand() *cobra.Command {
 
 func mergeCommand() *cobra.Command {
 	var asJSON bool
-	var calm, host string
+	var calm string
+	var hosts []string
 	cmd := &cobra.Command{
 		Use:   "merge REPORT.json...",
 		Short: "Pool the reports of several drivers or seeds, and add saved floors",
 		Args:  cobra.MinimumNArgs(1), SilenceUsage: true,
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
-	cmd.Flags().StringVar(&host, "cut", "", "the `host` that was cut off in the hold")
+	cmd.Flags().StringSliceVar(&hosts, "cut", nil, "the `hosts` that were cut off in the hold")
 	cmd.Flags().StringVar(&calm, "calm", "", "the merged `report` of the same run with nothing cut off")
 	cmd.MarkFlagsRequiredTogether("cut", "calm")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
 		var cut *report.Cut
 		if calm != "" {
-			cut = &report.Cut{Host: host}
+			cut = &report.Cut{Hosts: hosts}
 			if cut.Calm, err = readReport(calm); err != nil {
 				return err
 			}

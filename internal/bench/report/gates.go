@@ -77,11 +77,11 @@ func (r *Report) judge(cut *Cut) []Gate {
 	weight, breadth, chain, both := []string{"weight"}, []string{"breadth"}, []string{"chain"}, []string{"weight", "breadth"}
 
 	floor := r.Summary[floorP99]
-	wait := ratio(p99(r.waits("")), reading{value: &floor}).
+	wait := ratio(p99(r.waits()), reading{value: &floor}).
 		unless(floor == 0, "needs `bench floor` of each seed").unless(len(r.Seeds) < 3, "needs three seeds")
 	faulty := reading{lacks: "needs `bench merge --calm --cut`"}
 	if cut != nil {
-		faulty = ratio(p99(r.waits(cut.Host)), p99(cut.Calm.waits(""))).unless(r.Hosts < 40, "needs 40 hosts")
+		faulty = ratio(p99(r.waits(cut.Hosts...)), p99(cut.Calm.waits())).unless(r.Hosts < 40, "needs 40 hosts")
 	}
 	depth := func(n int) reading { return ratio(r.percentile(Depth(n), 0.5), r.percentile(Flat(n), 0.5)) }
 	saved := func(g reading) reading { return g.unless(!r.Replicated, notS3) }

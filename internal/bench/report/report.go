@@ -188,7 +188,7 @@ func (r *Report) Merge(other *Report) error {
 
 // Cut describes a run in which a host and a storage node were cut off in the hold.
 type Cut struct {
-	Host string
+	Hosts []string
 	// Calm is the same run without the fault.
 	Calm *Report
 }
@@ -201,7 +201,7 @@ func (r *Report) Conclude(cut *Cut) {
 	}
 	r.OK = r.Counts[Wrong]+r.Counts[Failed]+r.Counts[Errors] == 0
 	r.Summary = map[string]Number{}
-	if waits := r.waits(""); len(waits) > 0 {
+	if waits := r.waits(); len(waits) > 0 {
 		r.Summary[waitP50], r.Summary[waitP99] = Quantile(0.5, waits), Quantile(0.99, waits)
 		var floors []Number
 		for _, g := range r.Groups {
@@ -229,9 +229,9 @@ const (
 )
 
 // waits returns the waits of the groups that were not on a host.
-func (r *Report) waits(without string) (waits []Number) {
+func (r *Report) waits(without ...string) (waits []Number) {
 	for _, g := range r.Groups {
-		if without == "" || !slices.Contains(g.Hosts, without) {
+		if !slices.ContainsFunc(g.Hosts, func(host string) bool { return slices.Contains(without, host) }) {
 			waits = append(waits, g.Wait)
 		}
 	}
