@@ -44,6 +44,12 @@ linters:
           allow:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
+        phase:
+          files: ["**/internal/phase/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/api
         chunk:
           files: ["**/internal/chunk/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -134,6 +140,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/phase
             - github.com/forkyard/forkyard/internal/chunk
             - github.com/forkyard/forkyard/internal/pack
             - github.com/forkyard/forkyard/internal/snapshot
@@ -154,6 +161,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/phase
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/chunk
             - github.com/forkyard/forkyard/internal/blob
@@ -181,6 +189,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/phase
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
             - github.com/forkyard/forkyard/internal/chunk
@@ -214,6 +223,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/phase
             - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire

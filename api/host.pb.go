@@ -174,8 +174,10 @@ func (x *StartRequest) GetIds() []string {
 type Eviction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All, if empty.
-	Only          [][]byte `protobuf:"bytes,1,rep,name=only,proto3" json:"only,omitempty"`
-	Keep          [][]byte `protobuf:"bytes,2,rep,name=keep,proto3" json:"keep,omitempty"`
+	Only [][]byte `protobuf:"bytes,1,rep,name=only,proto3" json:"only,omitempty"`
+	Keep [][]byte `protobuf:"bytes,2,rep,name=keep,proto3" json:"keep,omitempty"`
+	// The snapshot that `only` is of. Its memory may also have been read from other packs.
+	Root          []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *Eviction) GetOnly() [][]byte {
 func (x *Eviction) GetKeep() [][]byte {
 	if x != nil {
 		return x.Keep
+	}
+	return nil
+}
+
+func (x *Eviction) GetRoot() []byte {
+	if x != nil {
+		return x.Root
 	}
 	return nil
 }
@@ -359,10 +368,11 @@ const file_api_host_proto_rawDesc = "" +
 	"\vreservation\x18\x01 \x01(\tR\vreservation\"B\n" +
 	"\fStartRequest\x12 \n" +
 	"\vreservation\x18\x01 \x01(\tR\vreservation\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\tR\x03ids\"2\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\"F\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"z\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"z\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +

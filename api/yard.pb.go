@@ -398,12 +398,13 @@ func (x *Saved) GetAt() *timestamppb.Timestamp {
 
 // Timing says where a call's time went, in microseconds.
 type Timing struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	QueueUs   int64                  `protobuf:"varint,1,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
-	EtcdUs    int64                  `protobuf:"varint,2,opt,name=etcd_us,json=etcdUs,proto3" json:"etcd_us,omitempty"`
-	FetchUs   int64                  `protobuf:"varint,3,opt,name=fetch_us,json=fetchUs,proto3" json:"fetch_us,omitempty"`
-	RestoreUs int64                  `protobuf:"varint,4,opt,name=restore_us,json=restoreUs,proto3" json:"restore_us,omitempty"`
-	RunUs     int64                  `protobuf:"varint,5,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	QueueUs int64                  `protobuf:"varint,1,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
+	EtcdUs  int64                  `protobuf:"varint,2,opt,name=etcd_us,json=etcdUs,proto3" json:"etcd_us,omitempty"`
+	// Waiting for a snapshot's manifest and working set. Later misses count as running.
+	FetchUs   int64 `protobuf:"varint,3,opt,name=fetch_us,json=fetchUs,proto3" json:"fetch_us,omitempty"`
+	RestoreUs int64 `protobuf:"varint,4,opt,name=restore_us,json=restoreUs,proto3" json:"restore_us,omitempty"`
+	RunUs     int64 `protobuf:"varint,5,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	// How long the sandbox's processes stood still.
 	StoppedUs     int64 `protobuf:"varint,6,opt,name=stopped_us,json=stoppedUs,proto3" json:"stopped_us,omitempty"`
 	UploadUs      int64 `protobuf:"varint,7,opt,name=upload_us,json=uploadUs,proto3" json:"upload_us,omitempty"`
@@ -1797,11 +1798,13 @@ func (x *Progress) GetOutcomes() []*Outcome {
 }
 
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Host          string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Host       string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	Failure    *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Of a resume.
+	Timing        *Timing `protobuf:"bytes,5,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1860,6 +1863,13 @@ func (x *Outcome) GetHost() string {
 func (x *Outcome) GetFailure() *Failure {
 	if x != nil {
 		return x.Failure
+	}
+	return nil
+}
+
+func (x *Outcome) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
 	}
 	return nil
 }
@@ -4754,14 +4764,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x120\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\"}\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\"\xaa\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12.\n" +
-	"\afailure\x18\x04 \x01(\v2\x14.forkyard.v1.FailureR\afailure\"\xf0\x01\n" +
+	"\afailure\x18\x04 \x01(\v2\x14.forkyard.v1.FailureR\afailure\x12+\n" +
+	"\x06timing\x18\x05 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\"\xf0\x01\n" +
 	"\x13TakeSnapshotRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12D\n" +
 	"\x06labels\x18\x02 \x03(\v2,.forkyard.v1.TakeSnapshotRequest.LabelsEntryR\x06labels\x12+\n" +
@@ -5171,122 +5182,123 @@ var file_api_yard_proto_depIdxs = []int32{
 	76,  // 34: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
 	24,  // 35: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
 	4,   // 36: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	14,  // 37: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	71,  // 38: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	76,  // 39: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	14,  // 40: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	29,  // 41: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 42: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	9,   // 43: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	13,  // 44: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	35,  // 45: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	36,  // 46: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	14,  // 47: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	72,  // 48: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	76,  // 49: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	45,  // 50: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	47,  // 51: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	48,  // 52: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	12,  // 53: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	6,   // 54: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	14,  // 55: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	14,  // 56: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	14,  // 57: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	14,  // 58: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	45,  // 59: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	73,  // 60: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	53,  // 61: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	14,  // 62: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	14,  // 63: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	74,  // 64: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	14,  // 65: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	14,  // 66: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	77,  // 67: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	75,  // 68: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	60,  // 69: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	60,  // 70: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	14,  // 71: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	16,  // 72: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	15,  // 73: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	18,  // 74: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	21,  // 75: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	22,  // 76: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	22,  // 77: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	22,  // 78: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	22,  // 79: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	25,  // 80: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	26,  // 81: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	15,  // 82: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	18,  // 83: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	15,  // 84: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	27,  // 85: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	30,  // 86: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	31,  // 87: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	15,  // 88: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	3,   // 89: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.Empty
-	15,  // 90: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	33,  // 91: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	37,  // 92: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	38,  // 93: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	39,  // 94: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	41,  // 95: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	44,  // 96: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	49,  // 97: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	50,  // 98: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	51,  // 99: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	52,  // 100: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	14,  // 101: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	55,  // 102: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	57,  // 103: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	58,  // 104: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	58,  // 105: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	58,  // 106: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	58,  // 107: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	59,  // 108: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	63,  // 109: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	17,  // 110: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	10,  // 111: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	19,  // 112: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	10,  // 113: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	23,  // 114: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	23,  // 115: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	23,  // 116: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	23,  // 117: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	12,  // 118: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	10,  // 119: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	12,  // 120: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	20,  // 121: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	3,   // 122: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	28,  // 123: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	13,  // 124: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	13,  // 125: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	13,  // 126: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	32,  // 127: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	3,   // 128: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	34,  // 129: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	3,   // 130: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	23,  // 131: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	40,  // 132: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	42,  // 133: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	46,  // 134: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	46,  // 135: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	43,  // 136: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	43,  // 137: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	43,  // 138: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	54,  // 139: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	56,  // 140: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	43,  // 141: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	61,  // 142: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	62,  // 143: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	43,  // 144: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	43,  // 145: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	43,  // 146: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	64,  // 147: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	110, // [110:148] is the sub-list for method output_type
-	72,  // [72:110] is the sub-list for method input_type
-	72,  // [72:72] is the sub-list for extension type_name
-	72,  // [72:72] is the sub-list for extension extendee
-	0,   // [0:72] is the sub-list for field type_name
+	6,   // 37: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	14,  // 38: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	71,  // 39: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	76,  // 40: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	14,  // 41: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	29,  // 42: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 43: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	9,   // 44: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	13,  // 45: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	35,  // 46: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	36,  // 47: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	14,  // 48: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	72,  // 49: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	76,  // 50: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	45,  // 51: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	47,  // 52: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	48,  // 53: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	12,  // 54: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	6,   // 55: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	14,  // 56: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	14,  // 57: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	14,  // 58: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	14,  // 59: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	45,  // 60: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	73,  // 61: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	53,  // 62: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	14,  // 63: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	14,  // 64: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	74,  // 65: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	14,  // 66: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	14,  // 67: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	77,  // 68: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	75,  // 69: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	60,  // 70: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	60,  // 71: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	14,  // 72: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	16,  // 73: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	15,  // 74: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	18,  // 75: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	21,  // 76: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	22,  // 77: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	22,  // 78: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	22,  // 79: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	22,  // 80: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	25,  // 81: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	26,  // 82: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	15,  // 83: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	18,  // 84: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	15,  // 85: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	27,  // 86: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	30,  // 87: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	31,  // 88: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	15,  // 89: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	3,   // 90: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.Empty
+	15,  // 91: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	33,  // 92: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	37,  // 93: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	38,  // 94: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	39,  // 95: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	41,  // 96: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	44,  // 97: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	49,  // 98: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	50,  // 99: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	51,  // 100: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	52,  // 101: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	14,  // 102: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	55,  // 103: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	57,  // 104: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	58,  // 105: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	58,  // 106: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	58,  // 107: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	58,  // 108: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	59,  // 109: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	63,  // 110: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	17,  // 111: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	10,  // 112: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	19,  // 113: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	10,  // 114: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	23,  // 115: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	23,  // 116: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	23,  // 117: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	23,  // 118: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	12,  // 119: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	10,  // 120: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	12,  // 121: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	20,  // 122: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	3,   // 123: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	28,  // 124: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	13,  // 125: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	13,  // 126: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	13,  // 127: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	32,  // 128: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	3,   // 129: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	34,  // 130: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	3,   // 131: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	23,  // 132: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	40,  // 133: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	42,  // 134: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	46,  // 135: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	46,  // 136: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	43,  // 137: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	43,  // 138: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	43,  // 139: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	54,  // 140: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	56,  // 141: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	43,  // 142: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	61,  // 143: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	62,  // 144: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	43,  // 145: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	43,  // 146: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	43,  // 147: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	64,  // 148: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	111, // [111:149] is the sub-list for method output_type
+	73,  // [73:111] is the sub-list for method input_type
+	73,  // [73:73] is the sub-list for extension type_name
+	73,  // [73:73] is the sub-list for extension extendee
+	0,   // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }

@@ -14,6 +14,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/phase"
 )
 
 // A batch keeps no state of its own. Each sandbox's record says how far it has
@@ -52,7 +53,13 @@ func (g *Gateway) Park(ctx context.Context, req *api.BatchRequest, out *connect.
 
 // Resume implements Yard.
 func (g *Gateway) Resume(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
-	return g.runBatch(ctx, req, g.resumeRound, out.Send)
+	ctx = phase.Begin(ctx)
+	return g.runBatch(ctx, req, g.resumeRound, func(progress *api.Progress) error {
+		for _, outcome := range progress.Outcomes {
+			outcome.Timing = phase.Report(ctx, outcome.Timing)
+		}
+		return out.Send(progress)
+	})
 }
 
 // Destroy implements Yard.
@@ -128,6 +135,7 @@ func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, act round
 }
 
 func (g *Gateway) labelled(ctx context.Context, labels map[string]string) (all []*ledger.Sandbox, err error) {
+	defer phase.Enter(ctx, phase.Etcd)()
 	for page := ""; len(labels) > 0; {
 		found, next, err := g.ledger.ListSandboxes(ctx, labels, page, listedAtATime)
 		if all, page = append(all, found...), next; err != nil || next == "" {
@@ -139,6 +147,7 @@ func (g *Gateway) labelled(ctx context.Context, labels map[string]string) (all [
 
 // named reads records by id, and reports those that do not exist.
 func (g *Gateway) named(ctx context.Context, ids []string, report report) ([]*ledger.Sandbox, error) {
+	defer phase.Enter(ctx, phase.Etcd)()
 	var missing []*api.Outcome
 	ids = slices.DeleteFunc(ids, func(id string) bool {
 		err := checkID("sandbox", id)

@@ -105,11 +105,10 @@ func (g *Gateway) Evict(ctx context.Context, req *api.EvictRequest) (*api.Empty,
 			keep[id] = true
 		}
 	}
-	if req.Sandbox == "" {
-		for id := range keep {
-			which.Keep = append(which.Keep, id.Bytes())
-		}
-	} else {
+	for id := range keep {
+		which.Keep = append(which.Keep, id.Bytes())
+	}
+	if req.Sandbox != "" {
 		if err := checkID("sandbox", req.Sandbox); err != nil {
 			return nil, err
 		}
@@ -117,6 +116,7 @@ func (g *Gateway) Evict(ctx context.Context, req *api.EvictRequest) (*api.Empty,
 		if err != nil {
 			return nil, err
 		}
+		which.Root = record.Root.Marshal()
 		for _, id := range record.Root.Packs {
 			if !keep[id] {
 				which.Only = append(which.Only, id.Bytes())

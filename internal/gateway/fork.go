@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -208,11 +209,17 @@ func (g *Gateway) regroup(ctx context.Context, children []*ledger.Sandbox) (grou
 
 // start takes a fork's last step. If a child can never start, none is kept.
 func (g *Gateway) start(ctx context.Context, groups []*group, timing *api.Timing) (*api.ForkResponse, error) {
-	began := time.Now()
+	var mu sync.Mutex
+	var slowest *api.Timing
 	err := eachGroup(groups, func(group *group) error {
 		return group.peer.do(ctx, func(ctx context.Context, p *peer) error {
 			res, err := p.host.Start(ctx, &api.StartRequest{Reservation: group.reservation, Ids: idsOf(group.children)})
 			for _, outcome := range res.GetOutcomes() {
+				mu.Lock()
+				if total(outcome.Timing) > total(slowest) {
+					slowest = outcome.Timing
+				}
+				mu.Unlock()
 				switch outcome.Failure.GetKind() {
 				case 0:
 					g.routes.Set(outcome.Id, p)
@@ -224,7 +231,9 @@ func (g *Gateway) start(ctx context.Context, groups []*group, timing *api.Timing
 			return err
 		})
 	})
-	timing.RestoreUs = lap(&began)
+	timing.QueueUs += slowest.GetQueueUs()
+	timing.EtcdUs += slowest.GetEtcdUs()
+	timing.FetchUs, timing.RestoreUs = slowest.GetFetchUs(), slowest.GetRestoreUs()
 
 	res := &api.ForkResponse{Timing: timing}
 	var ids []string
@@ -242,6 +251,10 @@ func (g *Gateway) start(ctx context.Context, groups []*group, timing *api.Timing
 		}
 	}
 	return res, err
+}
+
+func total(t *api.Timing) int64 {
+	return t.GetQueueUs() + t.GetEtcdUs() + t.GetFetchUs() + t.GetRestoreUs()
 }
 
 func idsOf(records []*ledger.Sandbox) []string {

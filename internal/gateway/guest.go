@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/phase"
 )
 
 // guest forwards the Guest service to each sandbox's host.
@@ -55,12 +56,18 @@ type events = connect.ServerStreamForClient[api.ExecEvent]
 func (g guest) follow(ctx context.Context, f *follower, out *connect.ServerStream[api.ExecEvent], open func(context.Context, *peer) (*events, error)) error {
 	f.out = keepAlive(out.Send, &api.ExecEvent{})
 	defer f.out.close()
+	ctx = phase.Begin(ctx)
 	err := g.forward(ctx, f.target, &f.started, func(ctx context.Context, p *peer) error {
 		stream, err := open(ctx, p)
 		if err != nil {
 			return err
 		}
-		return relay(p, stream, f.send)
+		return relay(p, stream, func(event *api.ExecEvent) error {
+			if exit := event.GetExit(); exit != nil {
+				exit.Timing = phase.Report(ctx, exit.Timing)
+			}
+			return f.send(event)
+		})
 	})
 	if failure := api.FailureOf(err); f.started && failure.GetKind() == api.Refused {
 		// A refusal says that nothing has happened, and invites a second run.

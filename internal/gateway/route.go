@@ -8,6 +8,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/phase"
 )
 
 // A peer is one incarnation of a host.
@@ -113,6 +114,7 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 			if p = owner; p == nil {
 				if begun == nil || !*begun || record.Displaced {
 					outcome := g.resumeOne(ctx, record)
+					phase.Add(ctx, outcome.Timing)
 					if outcome.Failure != nil && outcome.Failure.Kind != api.Moved {
 						return outcome.Failure.Err()
 					}
@@ -146,6 +148,7 @@ func (g *Gateway) locate(ctx context.Context, id string) (*ledger.Sandbox, *peer
 
 // read returns a record with the status that its owner had at the same moment.
 func (g *Gateway) read(ctx context.Context, id string) (*ledger.Sandbox, ledger.Status, error) {
+	defer phase.Enter(ctx, phase.Etcd)()
 	var fenced ledger.IncarnationID
 	for {
 		record, err := g.ledger.GetSandbox(ctx, id)

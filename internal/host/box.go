@@ -11,6 +11,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/phase"
 	"github.com/forkyard/forkyard/internal/sandbox"
 )
 
@@ -42,6 +43,7 @@ var errMoved = api.Errorf(api.Moved, "the sandbox is not on this host")
 // lock returns the boxes of ids, locked, in order of id and without repeats.
 func (h *Host) lock(ctx context.Context, ids ...string) ([]*box, error) {
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	defer phase.Enter(ctx, phase.Queue)()
 	boxes := make([]*box, 0, len(ids))
 	for _, id := range ids {
 		h.mu.Lock()
@@ -113,6 +115,7 @@ func (h *Host) readLocked(ctx context.Context, boxes []*box) error {
 	if len(ids) == 0 {
 		return nil
 	}
+	defer phase.Enter(ctx, phase.Etcd)()
 	records, err := h.ledger.GetSandboxes(ctx, ids)
 	if err != nil {
 		return err
@@ -140,6 +143,7 @@ func (h *Host) ensureLocked(ctx context.Context, b *box) error {
 	if err := h.ownLocked(b); err != nil || b.live.Load() != nil {
 		return err
 	}
+	defer phase.Enter(ctx, phase.Queue)()
 	if err := take(ctx, h.working); err != nil {
 		return err
 	}
@@ -152,7 +156,7 @@ func (h *Host) ensureLocked(ctx context.Context, b *box) error {
 	// relatives', and the calls made to it are not theirs.
 	options := sandbox.Options{ID: b.id, Spec: began.Spec, Child: began.Saved.GetSnapshot() != ""}
 	// A start that a caller gave up half way might have run a little already.
-	started, err := h.runtime.Start(h.life, began.Root, options)
+	started, err := h.runtime.Start(phase.Lend(h.life, ctx), began.Root, options)
 	if err != nil {
 		return err
 	}
@@ -265,6 +269,19 @@ func (h *Host) each(boxes []*box, fn func(*box) error) []*api.Outcome {
 		all.Go(func() { outcomes[i] = h.outcomeLocked(b, fn(b)) })
 	}
 	all.Wait()
+	return outcomes
+}
+
+// eachTimed is each with a Timing in every outcome.
+func (h *Host) eachTimed(ctx context.Context, boxes []*box, fn func(context.Context, *box) error) []*api.Outcome {
+	sheets := make(map[*box]context.Context, len(boxes))
+	for _, b := range boxes {
+		sheets[b] = phase.Begin(ctx)
+	}
+	outcomes := h.each(boxes, func(b *box) error { return fn(sheets[b], b) })
+	for i, b := range boxes {
+		outcomes[i].Timing = phase.Report(sheets[b], nil)
+	}
 	return outcomes
 }
 

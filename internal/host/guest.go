@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/phase"
 	"github.com/forkyard/forkyard/internal/sandbox"
 )
 
@@ -65,6 +66,7 @@ func (h *Host) events(ctx context.Context, in *instance, out *connect.ServerStre
 }
 
 func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.ServerStream[api.ExecEvent]) error {
+	ctx = phase.Begin(ctx)
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
 		began := time.Now()
 		g.crowd.noteGap(began.Sub(in.IdleSince()))
@@ -90,9 +92,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 			return err
 		}
 		end := exit.GetExit()
-		if end.Timing == nil {
-			end.Timing = &api.Timing{}
-		}
+		end.Timing = phase.Report(ctx, end.Timing)
 		end.Timing.QueueUs += queued.Microseconds()
 		if req.Snapshot && err == nil {
 			target := &api.Target{Sandbox: req.Target.Sandbox, Generation: in.began.Generation, Key: req.Target.Key}

@@ -12,7 +12,9 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/phase"
 	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
 // batch runs act on the boxes of ids, and answers with its outcomes.
@@ -40,13 +42,15 @@ func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reser
 // Start implements Host.
 func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutcomes, error) {
 	defer h.room.release(req.Reservation)
+	ctx = phase.Begin(ctx)
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
-		return h.each(boxes, func(b *box) error { return h.ensureLocked(ctx, b) }), nil
+		return h.eachTimed(ctx, boxes, h.ensureLocked), nil
 	})
 }
 
 // Resume implements Host. If it is refused, it has claimed nothing.
 func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
+	ctx = phase.Begin(ctx)
 	admitted := map[string]bool{}
 	for _, id := range req.Ids {
 		if h.running(id) == nil {
@@ -55,15 +59,17 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	}
 	if len(admitted) > 0 {
 		// Saved sandboxes come back even when storage is short: they cannot finish otherwise.
+		reserved := phase.Enter(ctx, phase.Queue)
 		reservation, err := h.room.reserve(ctx, len(admitted), req.Queue.AsDuration(), false)
+		reserved()
 		if err != nil {
 			return nil, err
 		}
 		defer h.room.release(reservation)
 	}
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
-		claimed := h.claimLocked(boxes, req, admitted)
-		return h.each(boxes, func(b *box) error {
+		claimed := h.claimLocked(ctx, boxes, req, admitted)
+		return h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {
 			err, tried := claimed[b]
 			if err != nil || tried && b.record.Paused() {
 				return err
@@ -85,7 +91,8 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 
 // claimLocked makes the paused sandboxes among boxes this host's, and the lost
 // ones too if asked. It returns how each try ended.
-func (h *Host) claimLocked(boxes []*box, req *api.HostBatch, admitted map[string]bool) map[*box]error {
+func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch, admitted map[string]bool) map[*box]error {
+	defer phase.Enter(ctx, phase.Etcd)()
 	results := map[*box]error{}
 	var commits []ledger.Commit
 	var claimants []*box
@@ -108,6 +115,9 @@ func (h *Host) claimLocked(boxes []*box, req *api.HostBatch, admitted map[string
 		if err := sandbox.Compatible(r.Needs, h.self.Class); err != nil {
 			results[b] = err
 			continue
+		}
+		if len(commits) < cap(h.working) {
+			go func() { _, _ = snapshot.Open(ctx, h.chunks, r.Root) }() // only to have it on its way
 		}
 		next := *r
 		next.Incarnation, next.Epoch, next.Running, next.Failed = h.self.ID, r.Epoch+1, r.Root.Packs, nil

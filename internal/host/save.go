@@ -180,6 +180,7 @@ func (h *Host) publishLocked(ctx context.Context, b *box, root snapshot.Root, sn
 		return err
 	}
 	defer up.close()
+	up.rewriter.Hurry = true
 	known := []snapshot.Root{b.record.Root}
 	for _, lender := range lenders {
 		known = append(known, *ledger.RootOf(lender))

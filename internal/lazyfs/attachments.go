@@ -8,6 +8,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -27,6 +29,7 @@ type attachment struct {
 	below    []*attachment
 	listings map[*listing]*directory // with one directory that has shown each
 	touched  workingSet
+	packs    []pack.ID // that it reaches
 }
 
 // attach counts a user of target, and returns the names of its layers from the top down.
@@ -49,6 +52,7 @@ func (fs *filesystem) attach(target Target) ([]string, error) {
 		return nil, err
 	}
 	var views []view
+	packs := slices.Concat(top.Data.Packs(), top.Dir.Packs())
 	if target.Layered {
 		views = fs.cut(top.Dir)
 	}
@@ -57,13 +61,13 @@ func (fs *filesystem) attach(target Target) ([]string, error) {
 	defer fs.mu.Unlock()
 	a := fs.byTarget[target]
 	if a == nil && views == nil {
-		a = fs.addLocked(target, top, nil)
+		a = fs.addLocked(target, top, nil, packs)
 	} else if a == nil {
-		a = fs.addLocked(target, top, views[ownLayer].listing)
+		a = fs.addLocked(target, top, views[ownLayer].listing, packs)
 		for _, v := range views[ownLayer+1:] {
 			shared := Target{Volume: fs.volume, Value: v.key}
 			if fs.byTarget[shared] == nil {
-				fs.addLocked(shared, madeUp(""), v.listing)
+				fs.addLocked(shared, madeUp(""), v.listing, v.listing.packs())
 			}
 			a.below = append(a.below, fs.byTarget[shared])
 		}
@@ -72,11 +76,12 @@ func (fs *filesystem) attach(target Target) ([]string, error) {
 }
 
 // addLocked makes an attachment that shows top, with the contents of a view if there is one.
-func (fs *filesystem) addLocked(target Target, top snapshot.Entry, contents *listing) *attachment {
+func (fs *filesystem) addLocked(target Target, top snapshot.Entry, contents *listing, packs []pack.ID) *attachment {
 	fs.lastID++
 	top.Name = strconv.FormatUint(fs.lastID, 10)
 	a := &attachment{
 		target:   target,
+		packs:    packs,
 		name:     top.Name,
 		top:      &listing{fixed: []snapshot.Entry{top}, madeUp: map[string]*listing{top.Name: contents}},
 		listings: make(map[*listing]*directory),
@@ -107,7 +112,7 @@ func (fs *filesystem) detach(target Target) {
 	fs.mu.Lock()
 	fs.closeLocked(fs.byTarget[target])
 	fs.mu.Unlock()
-	fs.trim(keptClosed[fs.volume])
+	fs.trim()
 }
 
 func (fs *filesystem) closeLocked(a *attachment) {
@@ -119,14 +124,38 @@ func (fs *filesystem) closeLocked(a *attachment) {
 	}
 }
 
-// trim drops all but the newest keep of the closed attachments.
-func (fs *filesystem) trim(keep int) {
+// trim drops all but the newest of the closed attachments.
+func (fs *filesystem) trim() {
+	fs.drop(func(*attachment) (goes, more bool) {
+		over := fs.closed.Len() > keptClosed[fs.volume]
+		return over, over
+	})
+}
+
+// evict drops the closed attachments that reach a chosen pack, or that show one of the
+// blobs: equal blobs are one inode wherever they are stored.
+func (fs *filesystem) evict(chosen func(pack.ID) bool, blobs []chunk.Hash) {
+	fs.drop(func(a *attachment) (goes, more bool) {
+		named := fs.volume == memoryVolume && slices.Contains(blobs, a.top.fixed[0].Data.Hash())
+		return named || slices.ContainsFunc(a.packs, chosen), true
+	})
+}
+
+// drop asks about the closed attachments, oldest first and with fs.mu held, and drops those that go.
+func (fs *filesystem) drop(ask func(*attachment) (goes, more bool)) {
 	var names []string
 	fs.mu.Lock()
-	for fs.closed.Len() > keep {
-		a := fs.closed.Remove(fs.closed.Front()).(*attachment)
-		fs.dropLocked(a)
-		names = append(names, a.name)
+	for at := fs.closed.Front(); at != nil; {
+		a := at.Value.(*attachment)
+		goes, more := ask(a)
+		if at = at.Next(); goes {
+			fs.closed.Remove(a.closed)
+			fs.dropLocked(a)
+			names = append(names, a.name)
+		}
+		if !more {
+			break
+		}
 	}
 	fs.mu.Unlock()
 	for _, name := range names {

@@ -179,12 +179,17 @@ func (c *Client) release(s *share) {
 	}()
 }
 
-// Evict drops the page cache of all files that are not attached, and the packs
-// that e chooses from the server's cache.
-func (c *Client) Evict(ctx context.Context, e cache.Eviction) error {
+// Evict drops the packs that e chooses from the server's cache. Of what is not
+// attached, it drops the page cache of the blobs that reach those or are given,
+// and of all trees and layers that reach any pack but those to keep.
+func (c *Client) Evict(ctx context.Context, e cache.Eviction, blobs ...snapshot.Blob) error {
+	which := Eviction{Eviction: e}
+	for _, b := range blobs {
+		which.Blobs = append(which.Blobs, b.Hash())
+	}
 	c.detaching.Lock()
 	c.detaching.Unlock() //nolint:staticcheck // only waits for those under way
-	return c.call(ctx, "Control.Evict", e, &struct{}{})
+	return c.call(ctx, "Control.Evict", which, &struct{}{})
 }
 
 // Needed returns the server's cache.Cache.Needed.

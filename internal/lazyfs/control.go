@@ -2,6 +2,7 @@ package lazyfs
 
 import (
 	"github.com/forkyard/forkyard/internal/cache"
+	"github.com/forkyard/forkyard/internal/chunk"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -19,6 +20,12 @@ type Target struct {
 	Volume  volume
 	Value   string
 	Layered bool
+}
+
+// Eviction is a cache.Eviction on the wire, with blobs that go whichever packs they were read from.
+type Eviction struct {
+	cache.Eviction
+	Blobs []chunk.Hash
 }
 
 // Stuck is a Failure on the wire.
@@ -47,12 +54,21 @@ func (c *controller) Touched(target Target, hints *[]snapshot.Hint) error {
 	return nil
 }
 
-func (c *controller) Evict(e cache.Eviction, _ *struct{}) error {
+func (c *controller) Evict(e Eviction, _ *struct{}) error {
+	chosen, unkept := e.Matcher(), cache.Eviction{Keep: e.Keep}.Matcher()
 	for _, fs := range c.volumes {
-		fs.trim(0)
+		if fs.volume == memoryVolume {
+			fs.evict(chosen, e.Blobs)
+		} else {
+			fs.evict(unkept, nil) // any other tree may have some of the same files, from other packs
+		}
 	}
-	c.decoded.InvalidateAll()
-	return c.chunks.Evict(e)
+	for ref := range c.decoded.Keys() {
+		if chosen(ref.Pack) {
+			c.decoded.Invalidate(ref)
+		}
+	}
+	return c.chunks.Evict(e.Eviction)
 }
 
 func (c *controller) Needed(_ struct{}, needed *cache.Sketch) error {

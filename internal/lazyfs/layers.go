@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -83,6 +84,18 @@ func (fs *filesystem) cut(tree snapshot.Tree) []view {
 		views[layer] = view{string(key[:]), &listing{fixed: tops[layer].fixed, madeUp: map[string]*listing{"usr": {fixed: usrs[layer].fixed}}}}
 	}
 	return views
+}
+
+// packs returns those that a made-up directory reaches.
+func (l *listing) packs() (ids []pack.ID) {
+	for _, e := range l.fixed {
+		if below := l.madeUp[e.Name]; below != nil {
+			ids = append(ids, below.packs()...)
+		} else {
+			ids = slices.Concat(ids, e.Dir.Packs(), e.Data.Packs())
+		}
+	}
+	return ids
 }
 
 // madeUp returns the entry of a directory that is in no snapshot.

@@ -2,6 +2,7 @@ package lazyfs
 
 import (
 	"context"
+	"slices"
 
 	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/snapshot"
@@ -27,6 +28,27 @@ type stream struct {
 	// These outlast a run.
 	scattered int64 // bytes read outside runs
 	warmed    bool
+	recent    []int64 // the latest regions to be missed, or their complements once fetched
+}
+
+// A process's objects lie close together, and so do its first misses. A second miss
+// in a region fetches all of it, which reads at random in a large heap seldom do.
+const (
+	regionSize    = 512 << 10
+	recentRegions = 16
+)
+
+// cluster notes a miss, and returns the range to fetch now, which may be empty.
+func (s *stream) cluster(off int64) snapshot.Range {
+	region := off / regionSize
+	if i := slices.Index(s.recent, region); i >= 0 {
+		s.recent[i] = ^region
+		return snapshot.Range{Offset: region * regionSize, Length: regionSize}
+	}
+	if !slices.Contains(s.recent, ^region) {
+		s.recent = append(s.recent[max(0, len(s.recent)-recentRegions+1):], region)
+	}
+	return snapshot.Range{}
 }
 
 // advance notes a read, and returns the range to fetch now, which may be empty.
@@ -64,6 +86,9 @@ func (fs *filesystem) noteRead(n *node, e *snapshot.Entry, r snapshot.Range) {
 		fs.noteReadLocked(n, e.Name, r)
 		if n.stream != nil {
 			fs.noteScatterLocked(n, data, r.Length)
+		}
+		if n.stream != nil && fs.volume == memoryVolume {
+			ahead = n.stream.cluster(r.Offset + r.Length/2)
 		}
 	}
 	if r.Offset == 0 && data.Size() <= smallFile {

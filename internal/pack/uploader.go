@@ -115,6 +115,15 @@ func (u *Uploader) sealLocked(ctx context.Context) error {
 	return nil
 }
 
+// Cut starts to put the open pack, however small it is.
+func (u *Uploader) Cut(ctx context.Context) error {
+	if err := u.lock(ctx); err != nil {
+		return err
+	}
+	defer u.unlock()
+	return u.sealLocked(ctx)
+}
+
 // Flush returns once every chunk added before it is in the store. More may be added, during and after.
 func (u *Uploader) Flush(ctx context.Context) error {
 	if err := u.lock(ctx); err != nil {

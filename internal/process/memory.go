@@ -2,7 +2,6 @@ package process
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -42,26 +41,27 @@ type areaLayout struct {
 	base, own, copied pages
 }
 
-func (r *restorer) planMemory() error {
-	r.layouts = map[int32]*layout{}
+// planMemory returns the layouts by pid.
+func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error) {
+	layouts := map[int32]*layout{}
 	copyBudget, overlays := uint64(0), overlayBudget
-	switch r.options.Occasion {
+	switch occasion {
 	case Waking:
 		copyBudget = wakeCopyBudget
 	case Resuming:
 		copyBudget = resumeCopyBudget
 	}
-	for _, p := range r.state.Processes {
+	for _, p := range saved.Processes {
 		l := &layout{}
 		for _, area := range p.GetMemory().GetAreas() {
 			limits := span{Start: area.Start, End: area.End}
 			inherited, err := decodePages(area.Inherited, limits)
 			if err != nil {
-				return err
+				return nil, err
 			}
 			changed, err := decodePages(area.Changed, limits)
 			if err != nil {
-				return err
+				return nil, err
 			}
 			a := areaLayout{Area: area, base: inherited}
 			switch size := changed.bytes(); {
@@ -69,7 +69,7 @@ func (r *restorer) planMemory() error {
 				a.base, a.copied = nil, changed.union(inherited)
 			case area.File != 0 && (!area.Segment || size <= smallSegment || len(changed) > maxAreaPieces):
 				a.copied = changed // so that discarding a page brings the file's back
-			case inherited != nil && r.options.Occasion == Waking:
+			case inherited != nil && occasion == Waking:
 				a.copied = changed
 			case size <= copyBudget:
 				a.copied, copyBudget = changed, copyBudget-size
@@ -79,7 +79,7 @@ func (r *restorer) planMemory() error {
 				a.copied = changed
 			case inherited != nil && len(changed) <= overlays:
 				a.base, a.own, overlays = inherited.minus(changed), changed, overlays-len(changed)
-			case inherited != nil && r.options.Occasion == Resuming:
+			case inherited != nil && occasion == Resuming:
 				// A capture keeps a base only while most of it is unchanged, and a file of our own would share none of that.
 				a.copied = changed
 			default:
@@ -92,38 +92,15 @@ func (r *restorer) planMemory() error {
 				}
 			}
 		}
-		r.layouts[p.Pid] = l
+		layouts[p.Pid] = l
 	}
-	return nil
-}
-
-// prefetch fetches all at once the pages that will be copied, and those of the base that the kernel reads before it
-// lets us overwrite them. It is only advice.
-func (r *restorer) prefetch(ctx context.Context) {
-	chunks, ok := r.options.Reader.(snapshot.Prefetcher)
-	if !ok {
-		return
-	}
-	var hints []snapshot.Hint
-	hint := func(blob uint32, where pages) {
-		h := snapshot.Hint{Memory: int(blob) - 1}
-		for _, run := range where {
-			h.Ranges = append(h.Ranges, snapshot.Range{Offset: int64(run.Start), Length: int64(run.Size())})
-		}
-		hints = append(hints, h)
-	}
-	for _, p := range r.state.Processes {
-		l := r.layouts[p.Pid]
-		hint(p.GetMemory().GetOwn(), l.copied)
-		hint(p.GetMemory().GetBase(), l.copied.minus(l.copied.minus(l.base)))
-	}
-	_ = snapshot.Prefetch(ctx, chunks, &snapshot.Manifest{Memory: r.blobs}, hints)
+	return layouts, nil
 }
 
 // openBlobs opens the blobs that will be mapped, by their numbers in the state.
 func (r *restorer) openBlobs() (map[uint32]int, error) {
 	files := map[uint32]int{}
-	r.fileIDs = map[uint32]fileID{}
+	r.fileIDs, r.blobPaths = map[uint32]fileID{}, map[uint32]string{}
 	for _, p := range r.state.Processes {
 		l := r.layouts[p.Pid]
 		for i, number := range []uint32{p.GetMemory().GetBase(), p.GetMemory().GetOwn()} {
@@ -138,7 +115,7 @@ func (r *restorer) openBlobs() (map[uint32]int, error) {
 			if err != nil {
 				return files, fmt.Errorf("opening %s: %w", path, err)
 			}
-			files[number] = fd
+			files[number], r.blobPaths[number] = fd, path
 			var stat unix.Stat_t
 			if err := unix.Fstat(fd, &stat); err != nil {
 				return files, err

@@ -173,6 +173,6 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		_, _ = planTree(s.Processes)
-		_ = (&restorer{state: s}).planMemory()
+		_, _ = planMemory(s, Forking)
 	})
 }

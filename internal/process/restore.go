@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/phase"
 	"github.com/forkyard/forkyard/internal/process/fds"
 	"github.com/forkyard/forkyard/internal/process/state"
 	"github.com/forkyard/forkyard/internal/snapshot"
@@ -23,6 +24,10 @@ type RestoreOptions struct {
 	// the memory that they map from one file.
 	Attach   func(context.Context, snapshot.Blob) (string, error)
 	Occasion Occasion
+	// WorkingSet is read into the page cache once Fetched, if set, says that Prefetch has ended. The programs wait for
+	// that, or each of their faults would ask the store again for what is on its way.
+	WorkingSet []snapshot.Hint
+	Fetched    <-chan struct{}
 }
 
 // An Occasion says who else may use an Image's memory, which decides between mapping and copying its changes.
@@ -50,6 +55,7 @@ type restorer struct {
 	limits     []uint64         // its hard limits
 	layouts    map[int32]*layout
 	blobFDs    map[uint32]int // in init's table
+	blobPaths  map[uint32]string
 	fileIDs    map[uint32]fileID
 	files      *fds.Restorer
 	tasks      map[int32]*task // by pid
@@ -91,13 +97,8 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	if err != nil {
 		return nil, corrupt("%v", err)
 	}
-	if err := r.planMemory(); err != nil {
+	if r.layouts, err = planMemory(r.state, options.Occasion); err != nil {
 		return nil, err
-	}
-	if options.Occasion != Waking {
-		fetching, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go r.prefetch(fetching)
 	}
 	if err := s.gate.enter(ctx); err != nil {
 		return nil, err
@@ -137,6 +138,14 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.prepareInit(tracer); err != nil {
 		return nil, fmt.Errorf("init: %w", err)
 	}
+	warmed := make(chan struct{})
+	go func() {
+		defer close(warmed)
+		if r.options.Fetched != nil {
+			<-r.options.Fetched
+			r.warm()
+		}
+	}()
 	init := r.tasks[initPID]
 	r.files = fds.NewRestorer(r.ctx, r.state.Files, r.blobs[:r.state.FileBlobs], r.options.Reader, r.sandbox.init)
 	if err := r.files.Begin(init.forFiles()); err != nil {
@@ -172,6 +181,8 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 		return external, err
 	}
 	r.remember()
+	defer phase.Enter(r.ctx, phase.Fetch)()
+	<-warmed
 	return external, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/phase"
 	"github.com/forkyard/forkyard/internal/process"
 )
 
@@ -129,6 +130,7 @@ func (s *Sandbox) Wake(ctx context.Context) error {
 }
 
 func (s *Sandbox) wake(ctx context.Context) error {
+	defer phase.Enter(ctx, phase.Queue)()
 	if err := s.waking.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -148,8 +150,11 @@ func (s *Sandbox) wake(ctx context.Context) error {
 		return err
 	}
 	defer s.gate.Release(wholeGate)
+	defer phase.Enter(ctx, phase.Restore)()
 	// An impatient caller must not undo the work for the next.
-	if err := insist(func() error { return classify(s.launch(s.life, s.image, process.Waking)) }); err != nil {
+	if err := insist(func() error {
+		return classify(s.launch(s.life, s.image, process.RestoreOptions{Occasion: process.Waking}))
+	}); err != nil {
 		if api.KindOf(err) == api.Corrupt {
 			s.end(err)
 		}

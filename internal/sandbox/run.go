@@ -32,7 +32,7 @@ type run struct {
 
 // launch makes the sandbox resident, with the processes of image if there is one.
 // On failure it is as it was. The caller holds the whole gate.
-func (s *Sandbox) launch(ctx context.Context, image *process.Image, occasion process.Occasion) (err error) {
+func (s *Sandbox) launch(ctx context.Context, image *process.Image, options process.RestoreOptions) (err error) {
 	root, err := s.disk.Mount()
 	if err != nil {
 		return err
@@ -69,8 +69,8 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, occasion pro
 	}
 	var streams map[uint64]*os.File
 	if image != nil {
-		streams, err = r.processes.Restore(ctx, image, process.RestoreOptions{Reader: s.rt.cfg.Chunks, Attach: r.attach, Occasion: occasion})
-		if err != nil {
+		options.Reader, options.Attach = s.rt.cfg.Chunks, r.attach
+		if streams, err = r.processes.Restore(ctx, image, options); err != nil {
 			return err
 		}
 	}

@@ -68,6 +68,8 @@ type Runtime struct {
 	stop    context.CancelFunc
 	// work counts background loops, and sandboxes until they are freed.
 	work sync.WaitGroup
+	// fetching has the working sets on their way, by fetchKey.
+	fetching sync.Map
 
 	mu        sync.Mutex
 	sandboxes map[*Sandbox]struct{} // nil once closed

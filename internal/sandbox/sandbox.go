@@ -17,6 +17,7 @@ import (
 	"github.com/forkyard/forkyard/internal/disk"
 	"github.com/forkyard/forkyard/internal/jail"
 	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/phase"
 	"github.com/forkyard/forkyard/internal/process"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
@@ -92,7 +93,10 @@ func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) 
 }
 
 func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) (*Sandbox, error) {
+	defer phase.Enter(ctx, phase.Restore)()
+	opened := phase.Enter(ctx, phase.Fetch)
 	manifest, err := snapshot.Open(ctx, rt.cfg.Chunks, root)
+	opened()
 	if err != nil {
 		return nil, classify(err)
 	}
@@ -118,8 +122,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	}
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
-	s.prefetch(manifest)
-	if err := s.boot(ctx, manifest, state, opts.Child); err != nil {
+	if err := s.boot(ctx, root, manifest, state, opts.Child); err != nil {
 		if s.ran {
 			s.end(api.Errorf(api.SandboxLost, "it failed just after it had started: %v", err))
 			return s, nil
@@ -134,7 +137,13 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	return s, nil
 }
 
-func (s *Sandbox) boot(ctx context.Context, manifest *snapshot.Manifest, state *State, child bool) error {
+func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapshot.Manifest, state *State, child bool) error {
+	image := &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}
+	options := process.RestoreOptions{Occasion: process.Resuming, WorkingSet: manifest.WorkingSet}
+	if child {
+		options.Occasion = process.Forking
+	}
+	options.Fetched, s.hotMemory = s.rt.prefetch(root, manifest, image, options.Occasion), hintedMemory(manifest.WorkingSet)
 	d, err := s.attach(ctx, manifest.Files)
 	if err != nil {
 		return err
@@ -147,11 +156,7 @@ func (s *Sandbox) boot(ctx context.Context, manifest *snapshot.Manifest, state *
 	}
 	s.growth = state.Disk.under(diskBytes(s.limits), manifest.Files)
 	if len(manifest.State) > 0 {
-		occasion := process.Resuming
-		if child {
-			occasion = process.Forking
-		}
-		if err := s.launch(ctx, &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}, occasion); err != nil {
+		if err := s.launch(ctx, image, options); err != nil {
 			return err
 		}
 		// Only now, so that a restore never lacks room for the files that it must copy.
@@ -163,7 +168,7 @@ func (s *Sandbox) boot(ctx context.Context, manifest *snapshot.Manifest, state *
 	if err := s.files().furnish(s.absolute("")); err != nil {
 		return err
 	}
-	return s.launch(ctx, nil, process.Forking)
+	return s.launch(ctx, nil, options)
 }
 
 func decodeState(data []byte) (*State, error) {

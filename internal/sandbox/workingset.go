@@ -1,11 +1,13 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/process"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -17,26 +19,67 @@ const (
 	// maxHintedMemory bounds the whole, since forked processes have data at the same addresses.
 	maxHintedMemory = 8 << 20
 	hintTimeout     = time.Second
+	// A read with no other this near, and data all around it, was a random one in something large.
+	neighbourhood = 256 << 10
 )
 
-// prefetch fetches a snapshot's working set in the background.
-func (s *Sandbox) prefetch(m *snapshot.Manifest) {
-	if len(m.WorkingSet) == 0 {
-		return
-	}
-	for _, hint := range m.WorkingSet {
-		if hint.Path == "" {
-			s.hotMemory = append(s.hotMemory, hint.Ranges...)
-		}
-	}
-	go func() {
-		if err := snapshot.Prefetch(s.life, s.rt.cfg.Chunks, m, m.WorkingSet); err != nil && s.life.Err() == nil {
-			slog.Debug("cannot prefetch a working set", "err", err)
-		}
-	}()
+type fetchKey struct {
+	root     string
+	occasion process.Occasion
 }
 
-// learn notes the addresses that r read first, if it had to read any. The caller holds the whole gate.
+// prefetch fetches a snapshot's working set, once for all the siblings that start
+// together. The channel is closed when its memory has arrived, or is overdue.
+func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, image *process.Image, occasion process.Occasion) <-chan struct{} {
+	key, fetched := fetchKey{root.Digest().String(), occasion}, make(chan struct{})
+	if under, way := rt.fetching.LoadOrStore(key, fetched); way {
+		return under.(chan struct{})
+	}
+	fetch := func(do func(context.Context) error) {
+		ctx, cancel := context.WithTimeout(context.Background(), hintTimeout)
+		defer cancel()
+		if err := do(ctx); err != nil {
+			slog.Debug("cannot prefetch a working set", "err", err)
+		}
+	}
+	// Files lie under more levels of nodes than memory does, and are needed later.
+	go fetch(func(ctx context.Context) error {
+		files := slices.DeleteFunc(slices.Clone(m.WorkingSet), func(h snapshot.Hint) bool { return h.Path == "" })
+		return snapshot.Prefetch(ctx, rt.cfg.Chunks, m, files)
+	})
+	go fetch(func(ctx context.Context) error {
+		defer close(fetched)
+		defer rt.fetching.Delete(key)
+		return process.Prefetch(ctx, rt.cfg.Chunks, image, occasion, m.WorkingSet)
+	})
+	return fetched
+}
+
+// hintedMemory returns the addresses in a working set.
+func hintedMemory(hints []snapshot.Hint) (hot []snapshot.Range) {
+	for _, hint := range hints {
+		if hint.Path == "" {
+			hot = append(hot, hint.Ranges...)
+		}
+	}
+	return joined(hot)
+}
+
+// joined returns ranges in order, with those that touch made one.
+func joined(ranges []snapshot.Range) (out []snapshot.Range) {
+	slices.SortFunc(ranges, func(a, b snapshot.Range) int { return cmp.Compare(a.Offset, b.Offset) })
+	for _, r := range ranges {
+		if n := len(out); n > 0 && out[n-1].End() >= r.Offset {
+			out[n-1].Length = max(out[n-1].End(), r.End()) - out[n-1].Offset
+		} else {
+			out = append(out, r)
+		}
+	}
+	return out
+}
+
+// learn adds the addresses that r had to read first. What was known already
+// was prefetched, and so is never missed. The caller holds the whole gate.
 func (s *Sandbox) learn(ctx context.Context, r *run) {
 	if r.learnt {
 		return
@@ -45,15 +88,19 @@ func (s *Sandbox) learn(ctx context.Context, r *run) {
 	r.mu.Lock()
 	attachments := slices.Clone(r.attachments)
 	r.mu.Unlock()
-	var hot []snapshot.Range
+	var hints []snapshot.Hint
 	for _, a := range attachments {
-		hints, _ := a.Touched(ctx)
-		for _, hint := range hints {
-			hot = append(hot, hint.Ranges...)
-		}
+		more, _ := a.Touched(ctx)
+		hints = append(hints, more...)
 	}
-	if len(hot) > 0 {
-		s.hotMemory = hot
+	missed := hintedMemory(hints)
+	all := joined(slices.Concat(missed, s.hotMemory))
+	var size int64
+	for _, r := range all {
+		size += r.Length
+	}
+	if s.hotMemory = all; size > maxHintedMemory {
+		s.hotMemory = missed // the program has moved on
 	}
 }
 
@@ -63,19 +110,18 @@ func (s *Sandbox) workingSet(ctx context.Context, memory []snapshot.Blob) []snap
 	defer cancel()
 	hints, _ := s.disk.Lower().Touched(ctx)
 	// Offsets in a blob are addresses, so a range belongs to whichever blobs have data there.
-	room := int64(maxHintedMemory)
+	room, hot := int64(maxHintedMemory), s.hotMemory
 	for i, blob := range memory {
 		hint := snapshot.Hint{Memory: i}
-		for _, r := range s.hotMemory {
-			if room <= 0 {
-				break
+		for k := 0; k < len(hot) && room > 0; k++ {
+			r := hot[k]
+			alone := r.Length <= snapshot.SlotSize &&
+				(k == 0 || hot[k-1].End()+neighbourhood < r.Offset) && (k == len(hot)-1 || r.End()+neighbourhood < hot[k+1].Offset)
+			if around := r.Length + 2*neighbourhood; alone && s.dataBytes(ctx, blob, r.Offset-neighbourhood, around) == around {
+				continue
 			}
-			data, _ := blob.DataRanges(ctx, s.rt.cfg.Chunks, r.Offset, r.Length)
-			for _, d := range data {
-				room -= d.Length
-			}
-			if len(data) > 0 {
-				hint.Ranges = append(hint.Ranges, r)
+			if size := s.dataBytes(ctx, blob, r.Offset, r.Length); size > 0 {
+				hint.Ranges, room = append(hint.Ranges, r), room-size
 			}
 		}
 		if len(hint.Ranges) > 0 {
@@ -83,4 +129,12 @@ func (s *Sandbox) workingSet(ctx context.Context, memory []snapshot.Blob) []snap
 		}
 	}
 	return hints
+}
+
+func (s *Sandbox) dataBytes(ctx context.Context, blob snapshot.Blob, off, n int64) (size int64) {
+	data, _ := blob.DataRanges(ctx, s.rt.cfg.Chunks, off, n)
+	for _, d := range data {
+		size += d.Length
+	}
+	return size
 }

@@ -15,6 +15,9 @@ const (
 	maxLead = 256 << 10
 	// batchBytes is how much data one Rewrite holds in memory.
 	batchBytes = 4 << 20
+	// A hurried Rewrite of up to batchBytes makes this many packs at most, none much under leastHurried.
+	hurriedPacks = 4
+	leastHurried = 512 << 10
 	// spareLevels is how much deeper than in the new root a chunk is looked for in known roots.
 	spareLevels = 2
 )
@@ -22,6 +25,7 @@ const (
 // recordSink is what a *pack.Uploader offers beyond Sink.
 type recordSink interface {
 	AddRecord(ctx context.Context, record []byte) (pack.Location, error)
+	Cut(ctx context.Context) error
 }
 
 // Rewriter copies snapshots out of some packs and into a Sink, keeping every hash. Saving a capture moves it out of
@@ -36,6 +40,9 @@ type Rewriter struct {
 	// Reuse, if set before the first Rewrite, offers stored copies of leaves, which are then neither read nor
 	// written. Any result may reach their packs, so the caller must be able to vouch for those.
 	Reuse func(chunk.Hash) (pack.Location, bool)
+	// Hurry has a small root put in a few packs at once, the first while the rest is compressed. A store takes one
+	// object's bytes in turn.
+	Hurry bool
 
 	reader Reader
 	sink   pack.Sink
@@ -243,15 +250,26 @@ func (j *rewrite) listLeaves(l link) {
 }
 
 func (j *rewrite) copyLeaves(ctx context.Context) error {
+	limit := int64(batchBytes)
+	sink, cuts := j.sink.(recordSink)
+	total := totalBytes(j.leaves)
+	if cuts = cuts && j.Hurry && total <= batchBytes; cuts {
+		limit = total/min(max(total/leastHurried, 1), hurriedPacks) + 1
+	}
 	for len(j.leaves) > 0 {
 		var batch []link
-		for size := int64(0); size < batchBytes && len(j.leaves) > 0; j.leaves = j.leaves[1:] {
+		for size := int64(0); size < limit && len(j.leaves) > 0; j.leaves = j.leaves[1:] {
 			if _, done := j.settled(j.leaves[0]); !done {
 				batch, size = append(batch, j.leaves[0]), size+j.leaves[0].bytes
 			}
 		}
 		if err := j.copyBatch(ctx, batch); err != nil {
 			return err
+		}
+		if cuts && len(j.leaves) > 0 {
+			if err := sink.Cut(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -65,8 +65,13 @@ func observeCall(spec connect.Spec, began time.Time, err error) {
 }
 
 func observePhases(spec connect.Spec, message any) {
-	if event, ok := message.(*api.ExecEvent); ok {
-		message = event.GetExit()
+	switch m := message.(type) {
+	case *api.ExecEvent:
+		message = m.GetExit()
+	case *api.Progress:
+		for _, outcome := range m.Outcomes {
+			observePhases(spec, outcome)
+		}
 	}
 	timed, ok := message.(interface{ GetTiming() *api.Timing })
 	if !ok || timed.GetTiming() == nil {
