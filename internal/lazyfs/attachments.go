@@ -150,8 +150,7 @@ func (fs *filesystem) drop(ask func(*attachment) (goes, more bool)) {
 		goes, more := ask(a)
 		if at = at.Next(); goes {
 			fs.closed.Remove(a.closed)
-			fs.dropLocked(a)
-			names = append(names, a.name)
+			names = append(append(names, a.name), fs.dropLocked(a)...)
 		}
 		if !more {
 			break
@@ -164,7 +163,8 @@ func (fs *filesystem) drop(ask func(*attachment) (goes, more bool)) {
 	}
 }
 
-func (fs *filesystem) dropLocked(a *attachment) {
+// dropLocked returns the names in the root that would keep a's files in the page cache.
+func (fs *filesystem) dropLocked(a *attachment) (pins []string) {
 	delete(fs.byTarget, a.target)
 	delete(fs.byName, a.name)
 	for l := range a.listings {
@@ -177,10 +177,14 @@ func (fs *filesystem) dropLocked(a *attachment) {
 		}
 		for _, n := range l.files {
 			n.sources = slices.DeleteFunc(n.sources, func(s source) bool { return s.listing == l })
+			if len(n.sources) == 0 && n.stream != nil && n.stream.warmed {
+				pins = append(pins, pinPrefix+strconv.FormatUint(n.id, 10))
+			}
 			fs.reapLocked(n)
 		}
 	}
 	a.listings = nil
+	return pins
 }
 
 // own notes that a has l, which it shows as d.

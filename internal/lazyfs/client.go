@@ -144,6 +144,13 @@ func (c *Client) attach(ctx context.Context, target Target) (*Attachment, error)
 	return &Attachment{Path: paths[0], Below: paths[1:], client: c, share: s}, nil
 }
 
+// Prefetch has the server fetch what hints name in tree, and does not wait. The server's own reads then find it on its way.
+func (c *Client) Prefetch(tree snapshot.Tree, hints []snapshot.Hint) {
+	if len(hints) > 0 {
+		c.rpc.Go("Control.Prefetch", Advice{Tree: tree.Marshal(), Hints: hints}, &struct{}{}, make(chan *rpc.Call, 1))
+	}
+}
+
 // Touched returns the first few megabytes that were read of the attachment, by
 // anybody, leaving out long runs and what the page cache had. A blob has at most
 // one hint, whose Memory is for the caller to set.

@@ -1,6 +1,8 @@
 package lazyfs
 
 import (
+	"context"
+
 	"github.com/forkyard/forkyard/internal/cache"
 	"github.com/forkyard/forkyard/internal/chunk"
 	"github.com/forkyard/forkyard/internal/snapshot"
@@ -28,6 +30,12 @@ type Eviction struct {
 	Blobs []chunk.Hash
 }
 
+// Advice is a working set of files on the wire.
+type Advice struct {
+	Tree  []byte
+	Hints []snapshot.Hint
+}
+
 // Stuck is a Failure on the wire.
 type Stuck struct {
 	PID       int
@@ -47,6 +55,16 @@ func (c *controller) Attach(target Target, names *[]string) (err error) {
 func (c *controller) Detach(target Target, _ *struct{}) error {
 	c.volumes[target.Volume].detach(target)
 	return nil
+}
+
+func (c *controller) Prefetch(advice Advice, _ *struct{}) error {
+	var m snapshot.Manifest
+	if err := m.Files.Unmarshal(advice.Tree); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, tryTimeout)
+	defer cancel()
+	return snapshot.Prefetch(ctx, c.chunks, &m, advice.Hints)
 }
 
 func (c *controller) Touched(target Target, hints *[]snapshot.Hint) error {

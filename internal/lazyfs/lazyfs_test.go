@@ -233,7 +233,7 @@ func TestTouched(t *testing.T) {
 	defer f.Close()
 	must(f.ReadAt(make([]byte, 10), 5<<20))
 	hints := must(a.Touched(t.Context()))
-	if len(hints) != 1 || hints[0].Path != "dir/read" || hints[0].Ranges[0].Offset != 5<<20 {
+	if len(hints) != 2 || hints[0].Path != "dir" || hints[0].Ranges != nil || hints[1].Path != "dir/read" || hints[1].Ranges[0].Offset != 5<<20 {
 		t.Errorf("got %+v", hints)
 	}
 }

@@ -75,6 +75,8 @@ type directory struct {
 	listed  int      // subdirectories that have been listed because of those
 	size    int      // entries
 	scan    scan
+	// searched says that a name has been looked up in it, even one that it lacks.
+	searched bool
 }
 
 func newFilesystem(s *server, v volume) *filesystem {

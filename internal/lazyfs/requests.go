@@ -46,6 +46,10 @@ func (fs *filesystem) Lookup(_ <-chan struct{}, req *fuse.InHeader, name string,
 	}
 	status := fs.serveDir(req, func(n *node, entries []snapshot.Entry) {
 		out.EntryValid = forever // with no node id, this is a cached "no"
+		if !n.dir.searched {
+			n.dir.searched = true
+			n.dir.noteSearchLocked(name)
+		}
 		i, ok := slices.BinarySearchFunc(entries, name, func(e snapshot.Entry, name string) int { return strings.Compare(e.Name, name) })
 		if ok {
 			fillEntry(out, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(i)}, &entries[i]), &entries[i])

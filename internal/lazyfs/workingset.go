@@ -9,10 +9,14 @@ import (
 // A working set is fetched beside what a resume is waiting for, so it must stay small.
 var workingSetBytes = [volumeCount]int64{memoryVolume: 4 << 20, filesVolume: 1 << 20, xattrVolume: 1 << 20}
 
-// workingSet is the first reads of an attachment's files that missed the page cache.
+const workingSetDirs = 32
+
+// workingSet is the first reads of an attachment's files that missed the page cache,
+// and a name in each of the first directories to be searched.
 type workingSet struct {
 	reads []read
 	bytes int64
+	dirs  int
 }
 
 type read struct {
@@ -34,6 +38,13 @@ func (fs *filesystem) noteReadLocked(n *node, name string, r snapshot.Range) {
 				set.bytes += max(r.Length, snapshot.PageSize)
 			}
 		}
+	}
+}
+
+// noteSearchLocked adds d, in which name has been looked up, to its owner's working set.
+func (d *directory) noteSearchLocked(name string) {
+	if set := &d.owner.touched; d.madeUp == nil && set.dirs < workingSetDirs {
+		set.reads, set.dirs = append(set.reads, read{dir: d, name: name}), set.dirs+1
 	}
 }
 
@@ -61,7 +72,9 @@ func (fs *filesystem) hints(target Target) []snapshot.Hint {
 				index[name] = len(hints)
 				hints = append(hints, snapshot.Hint{Path: name})
 			}
-			hints[index[name]].Ranges = append(hints[index[name]].Ranges, r.Range)
+			if r.Length > 0 {
+				hints[index[name]].Ranges = append(hints[index[name]].Ranges, r.Range)
+			}
 		}
 	}
 	return hints

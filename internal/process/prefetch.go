@@ -3,12 +3,23 @@ package process
 import (
 	"context"
 
+	"github.com/forkyard/forkyard/internal/process/state"
 	"github.com/forkyard/forkyard/internal/snapshot"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
+// A sandbox that has never been restored has no working set, and one that ran on a warm host has learnt little. So
+// we guess as well: a runtime's own objects lie in small areas or at the ends of large ones, and compress well.
+const (
+	guessEdge   = 4 << 20
+	guessPiece  = 256 << 10
+	guessPieces = 256     // looked at, in each blob
+	guessBudget = 2 << 20 // stored bytes
+)
+
 // Prefetch fetches all at once the pages that a restore will copy, those of the base that the kernel reads before it
-// lets us overwrite them, and those of the working set that will be mapped. It is only advice.
+// lets us overwrite them, and those of the working set that will be mapped, known or guessed. It is only advice.
 func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occasion Occasion, workingSet []snapshot.Hint) error {
 	if len(image.State) == 0 {
 		return nil
@@ -21,20 +32,48 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 	if err != nil {
 		return err
 	}
-	var hints []snapshot.Hint
-	hint := func(blob uint32, mapped, copied pages) {
-		h := snapshot.Hint{Memory: int(blob) - 1}
-		for _, run := range hotPages(workingSet, blob, mapped).union(copied) {
-			h.Ranges = append(h.Ranges, snapshot.Range{Offset: int64(run.Start), Length: int64(run.Size())})
+	var parts errgroup.Group
+	parts.SetLimit(16)
+	fetch := func(p *state.Process, number uint32, mapped, copied pages) {
+		if number == 0 || int(number) > len(image.Memory) || mapped == nil && copied == nil {
+			return
 		}
-		hints = append(hints, h)
+		parts.Go(func() error {
+			blob := image.Memory[number-1]
+			guessed := snapshot.Bargains(ctx, chunks, blob, edges(p, mapped).ranges(), guessBudget/int64(len(saved.Processes)))
+			hints := []snapshot.Hint{{Ranges: guessed}, {Ranges: hotPages(workingSet, number, mapped).union(copied).ranges()}}
+			return snapshot.Prefetch(ctx, chunks, &snapshot.Manifest{Memory: []snapshot.Blob{blob}}, hints)
+		})
 	}
 	for _, p := range saved.Processes {
 		l := layouts[p.Pid]
-		hint(p.GetMemory().GetOwn(), l.own, l.copied)
-		hint(p.GetMemory().GetBase(), l.base, l.copied.minus(l.copied.minus(l.base)))
+		fetch(p, p.GetMemory().GetOwn(), l.own, l.copied)
+		fetch(p, p.GetMemory().GetBase(), l.base, l.copied.minus(l.copied.minus(l.base)))
 	}
-	return snapshot.Prefetch(ctx, chunks, &snapshot.Manifest{Memory: image.Memory}, hints)
+	return parts.Wait()
+}
+
+// edges returns, in pieces, the part of mapped that lies near either end of one of p's areas.
+func edges(p *state.Process, mapped pages) (pieces pages) {
+	var middles pages
+	for _, area := range p.Memory.Areas {
+		if area.End-area.Start > 2*guessEdge {
+			middles = middles.add(span{Start: area.Start + guessEdge, End: area.End - guessEdge})
+		}
+	}
+	for _, run := range mapped.minus(middles) {
+		for at := run.Start; at < run.End && len(pieces) < guessPieces; at += guessPiece {
+			pieces = append(pieces, span{Start: at, End: min(at+guessPiece, run.End)})
+		}
+	}
+	return pieces
+}
+
+func (p pages) ranges() (out []snapshot.Range) {
+	for _, run := range p {
+		out = append(out, snapshot.Range{Offset: int64(run.Start), Length: int64(run.Size())})
+	}
+	return out
 }
 
 // hotPages returns the part of mapped that the working set names in a blob, which is given by its number in the state.

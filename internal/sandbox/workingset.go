@@ -35,23 +35,16 @@ func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, image *pro
 	if under, way := rt.fetching.LoadOrStore(key, fetched); way {
 		return under.(chan struct{})
 	}
-	fetch := func(do func(context.Context) error) {
-		ctx, cancel := context.WithTimeout(context.Background(), hintTimeout)
-		defer cancel()
-		if err := do(ctx); err != nil {
-			slog.Debug("cannot prefetch a working set", "err", err)
-		}
-	}
-	// Files lie under more levels of nodes than memory does, and are needed later.
-	go fetch(func(ctx context.Context) error {
-		files := slices.DeleteFunc(slices.Clone(m.WorkingSet), func(h snapshot.Hint) bool { return h.Path == "" })
-		return snapshot.Prefetch(ctx, rt.cfg.Chunks, m, files)
-	})
-	go fetch(func(ctx context.Context) error {
+	rt.cfg.Files.Prefetch(m.Files, slices.DeleteFunc(slices.Clone(m.WorkingSet), func(h snapshot.Hint) bool { return h.Path == "" }))
+	go func() {
 		defer close(fetched)
 		defer rt.fetching.Delete(key)
-		return process.Prefetch(ctx, rt.cfg.Chunks, image, occasion, m.WorkingSet)
-	})
+		ctx, cancel := context.WithTimeout(context.Background(), hintTimeout)
+		defer cancel()
+		if err := process.Prefetch(ctx, rt.cfg.Chunks, image, occasion, m.WorkingSet); err != nil {
+			slog.Debug("cannot prefetch a working set", "err", err)
+		}
+	}()
 	return fetched
 }
 

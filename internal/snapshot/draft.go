@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 
 	"github.com/forkyard/forkyard/internal/pack"
@@ -130,13 +131,17 @@ func (d *draft) store(ctx context.Context, sink pack.Sink) (link, error) {
 		e, dataBytes = encodeExtents(d.extents)
 	} else {
 		e.kind = kindBranch
+		indexes := slices.Sorted(maps.Keys(d.children))
+		changed := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return !d.children[i].opened })
+		if err := inParallel(ctx, len(changed), runtime.GOMAXPROCS(0), 4, func(k int) error {
+			_, err := d.children[changed[k]].store(ctx, sink)
+			return err
+		}); err != nil {
+			return link{}, err
+		}
 		next := 0
-		for _, i := range slices.Sorted(maps.Keys(d.children)) {
-			l, err := d.children[i].store(ctx, sink)
-			if err != nil {
-				return link{}, err
-			}
-			if !l.isZero() {
+		for _, i := range indexes {
+			if l := d.children[i].stored; !l.isZero() {
 				e.uint(uint64(i - next))
 				e.links, next, dataBytes = append(e.links, l), i+1, dataBytes+l.bytes
 			}

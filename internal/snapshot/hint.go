@@ -94,6 +94,29 @@ func Prefetch(ctx context.Context, p Prefetcher, m *Manifest, hints []Hint) erro
 	return errors.Join(err, p.Prefetch(ctx, all))
 }
 
+// Bargains returns those of ranges whose chunks are stored in a third of their size or less, up to budget stored
+// bytes in all. They cost little to fetch on a guess.
+func Bargains(ctx context.Context, r Reader, b Blob, ranges []Range, budget int64) (cheap []Range) {
+	costs := make([]int64, len(ranges))
+	_ = inParallel(ctx, len(ranges), maxFetchers, 4, func(i int) error { // what cannot be read is no bargain
+		var stored, size int64
+		err := b.scan(ctx, r, ranges[i].Offset, ranges[i].End(), func(x extent) error {
+			stored, size = stored+int64(x.chunk.Length)*(x.to-x.from)/x.chunk.bytes, size+x.to-x.from
+			return nil
+		})
+		if err == nil && 3*stored <= size {
+			costs[i] = stored
+		}
+		return nil
+	})
+	for i, cost := range costs {
+		if cost > 0 && cost <= budget {
+			cheap, budget = append(cheap, ranges[i]), budget-cost
+		}
+	}
+	return cheap
+}
+
 func (h Hint) blob(ctx context.Context, r Reader, m *Manifest) (Blob, error) {
 	if h.Path == "" {
 		if h.Memory < 0 || h.Memory >= len(m.Memory) {

@@ -31,7 +31,7 @@ func SampleUnsaved(ctx context.Context, r Reader, root Root) (Sample, error) {
 	var sample Sample
 	seen := map[chunk.Hash]bool{}
 	for level := []link{root.link()}; len(level) > 0; {
-		var next []link
+		var read []link
 		for _, l := range level {
 			if !l.reaches(pack.ID.IsScratch) {
 				continue
@@ -41,14 +41,17 @@ func SampleUnsaved(ctx context.Context, r Reader, root Root) (Sample, error) {
 					sample = append(sample, binary.LittleEndian.Uint64(l.Hash[:]))
 				}
 			} else if !seen[l.Hash] {
-				n, err := load(ctx, r, l)
-				if err != nil {
-					return nil, err
-				}
-				next, seen[l.Hash] = append(next, n.links...), true
+				read, seen[l.Hash] = append(read, l), true
 			}
 		}
-		level = next
+		nodes, err := loadAll(ctx, r, read, len(read))
+		if err != nil {
+			return nil, err
+		}
+		level = nil
+		for _, n := range nodes {
+			level = append(level, n.links...)
+		}
 	}
 	slices.Sort(sample)
 	return slices.Compact(sample), nil

@@ -15,7 +15,7 @@ const (
 	maxLead = 256 << 10
 	// batchBytes is how much data one Rewrite holds in memory.
 	batchBytes = 4 << 20
-	// A hurried Rewrite of up to batchBytes makes this many packs at most, none much under leastHurried.
+	// A hurried Rewrite of up to batchBytes makes this many packs of data at most, none much under leastHurried.
 	hurriedPacks = 4
 	leastHurried = 512 << 10
 	// spareLevels is how much deeper than in the new root a chunk is looked for in known roots.
@@ -204,7 +204,7 @@ func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 				read, seen[l.Hash] = append(read, l), true
 			}
 		}
-		nodes, err := j.loadAll(ctx, read, needed)
+		nodes, err := loadAll(ctx, j.reader, read, needed)
 		if err != nil {
 			return err
 		}
@@ -221,11 +221,11 @@ func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 }
 
 // loadAll reads nodes, of which only the first needed must be had: the rest would merely save space.
-func (j *rewrite) loadAll(ctx context.Context, links []link, needed int) ([]*node, error) {
-	preload(ctx, j.reader, refsOf(links))
+func loadAll(ctx context.Context, r Reader, links []link, needed int) ([]*node, error) {
+	preload(ctx, r, refsOf(links))
 	nodes := make([]*node, len(links))
-	return nodes, inParallel(ctx, len(links), runtime.GOMAXPROCS(0), 8, func(i int) (err error) {
-		if nodes[i], err = load(ctx, j.reader, links[i]); i >= needed {
+	return nodes, inParallel(ctx, len(links), runtime.GOMAXPROCS(0), 4, func(i int) (err error) {
+		if nodes[i], err = load(ctx, r, links[i]); i >= needed {
 			return nil
 		}
 		return err
@@ -253,8 +253,8 @@ func (j *rewrite) copyLeaves(ctx context.Context) error {
 	limit := int64(batchBytes)
 	sink, cuts := j.sink.(recordSink)
 	total := totalBytes(j.leaves)
-	if cuts = cuts && j.Hurry && total <= batchBytes; cuts {
-		limit = total/min(max(total/leastHurried, 1), hurriedPacks) + 1
+	if cuts = cuts && j.Hurry && 2*leastHurried <= total && total <= batchBytes; cuts {
+		limit = total/min(total/leastHurried, hurriedPacks) + 1
 	}
 	for len(j.leaves) > 0 {
 		var batch []link
@@ -266,7 +266,7 @@ func (j *rewrite) copyLeaves(ctx context.Context) error {
 		if err := j.copyBatch(ctx, batch); err != nil {
 			return err
 		}
-		if cuts && len(j.leaves) > 0 {
+		if cuts {
 			if err := sink.Cut(ctx); err != nil {
 				return err
 			}
