@@ -100,6 +100,29 @@ func TestPageCacheIsSharedAndKept(t *testing.T) {
 	}
 }
 
+func TestEvictDropsWhatItIsAskedAndNoMore(t *testing.T) {
+	env, data := lazyfstest.Start(t), [][]byte{random(1 << 20), random(1 << 20), random(1 << 20)}
+	var blobs []snapshot.Blob
+	for _, d := range data {
+		sink := env.Scratch.NewWriter()
+		defer sink.Close()
+		blobs = append(blobs, must(snapshot.WriteBlob(t.Context(), sink, bytes.NewReader(d))))
+	}
+	missed := func(i int) bool {
+		before, a := reads(t, env), must(env.Files.AttachBlob(t.Context(), blobs[i]))
+		defer a.Close()
+		expect(t, a.Path, data[i])
+		return reads(t, env) > before
+	}
+	for i := range blobs {
+		missed(i)
+	}
+	must(0, env.Files.Evict(t.Context(), cache.Eviction{Only: blobs[1].Packs()}, blobs[2]))
+	if other, byPack, named := missed(0), missed(1), missed(2); other || !byPack || !named {
+		t.Errorf("read again: another %v, one in the packs %v, one that was named %v", other, byPack, named)
+	}
+}
+
 func TestOnlyEqualRecordsShareAnInode(t *testing.T) {
 	env, data := lazyfstest.Start(t), random(1000)
 	one := attach(t, env, env.Sink, file(t, env.Sink, "a", 20, data))

@@ -63,3 +63,26 @@ until (` + ask + `) 2>/dev/null; do sleep 0.05; done`)
 		t.Error("the hints did not halve them")
 	}
 }
+
+func TestAnUnchangedSandboxKeepsItsMemoryAndFiles(t *testing.T) {
+	y, ctx := newYard(t), t.Context()
+	parent := y.create(t, nil)
+	parent.sh(`python3 -c '
+import os, signal
+heap = os.urandom(8 << 20)
+open("/ready", "w").close()
+signal.pause()
+' >/dev/null 2>&1 &
+until [ -e /ready ] && grep -q '^State:.S' /proc/$!/status; do sleep 0.05; done; sleep 0.2`)
+	var manifests [2]*snapshot.Manifest
+	for i := range manifests {
+		var err error
+		manifests[i], err = snapshot.Open(ctx, y.env.Chunks, parent.snapshot())
+		check(t, err)
+	}
+	equal(t, manifests[1].Files.Hash(), manifests[0].Files.Hash())
+	equal(t, len(manifests[1].Memory), len(manifests[0].Memory))
+	for i, blob := range manifests[1].Memory {
+		equal(t, blob.Hash(), manifests[0].Memory[i].Hash())
+	}
+}

@@ -150,3 +150,31 @@ func TestOfferedCopiesAreReused(t *testing.T) {
 		t.Errorf("stored %d bytes", stored)
 	}
 }
+
+func TestHurryCutsOnlySmallSaves(t *testing.T) {
+	for size, packs := range map[int]int{100 << 10: 1, 2 << 20: hurriedPacks + 1, 6 << 20: 1} {
+		r, heap := newRig(t), generate(1, size)
+		root := must(Write(ctx, r.sink, &Manifest{Memory: []Blob{r.blob(heap)}}))
+		r.upload(pack.ID.IsScratch, func(w *Rewriter) {
+			w.Hurry = true
+			root = must(w.Rewrite(ctx, root))
+		})
+		if cold := r.cold(); len(root.Packs) != packs || !bytes.Equal(contents(cold, must(Open(ctx, cold, root)).Memory[0]), heap) {
+			t.Errorf("%d bytes lie in %d packs, or are wrong", size, len(root.Packs))
+		}
+	}
+}
+
+func TestBargainsAreWhatCompressesWell(t *testing.T) {
+	const piece = 256 << 10
+	r, text := newRig(t), bytes.Repeat([]byte("some text "), piece/5)[:piece]
+	root, _ := r.save(&Manifest{Memory: []Blob{r.blob(append(generate(1, piece), text...))}})
+	cold, pieces := r.cold(), []Range{{0, piece}, {piece, piece}, {2 * piece, piece}}
+	b := must(Open(ctx, cold, root)).Memory[0]
+	if got := Bargains(ctx, cold, b, pieces, 1<<20); len(got) != 1 || got[0] != pieces[1] {
+		t.Errorf("got %v", got)
+	}
+	if got := Bargains(ctx, cold, b, pieces, 10); got != nil {
+		t.Errorf("got %v, over the budget", got)
+	}
+}

@@ -31,6 +31,24 @@ func TestLifecycle(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "2", "--host-memory", "2GiB")
 	ctx := t.Context()
 
+	t.Run("replies say where their time went", func(t *testing.T) {
+		box := counting(t, c, client.Options{})
+		check(t, box.Park(ctx))
+		if woke := must(box.Run(ctx, "true"))(t).Exit.Timing; woke.RestoreUs == 0 || woke.RunUs == 0 || woke.FetchUs != 0 {
+			t.Errorf("a call that woke it: %v", woke)
+		}
+		check(t, box.Pause(ctx))
+		check(t, c.Evict(ctx, box.ID))
+		resumed := must(c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}}))(t)[0].Timing
+		check(t, box.Pause(ctx))
+		for _, cold := range []*api.Timing{resumed, must(box.Run(ctx, "true"))(t).Exit.Timing} {
+			if cold.GetEtcdUs() == 0 || cold.FetchUs == 0 || cold.RestoreUs == 0 {
+				t.Errorf("a resume: %v", cold)
+			}
+		}
+		check(t, box.Destroy(ctx))
+	})
+
 	t.Run("park, pause and move", func(t *testing.T) {
 		box := counting(t, c, client.Options{Host: "host0"})
 		wantOutput(t, box, ask("count()"), "1")
