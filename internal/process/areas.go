@@ -90,6 +90,8 @@ type addressSpace struct {
 	tracker   *tracker
 	content   *content
 	databases map[fileID]int32 // see openDatabases
+	// untracked are the pages that are read again only because their areas are too small to track.
+	untracked pages
 }
 
 // saveAreas records the layout of a process. Mappings of blobs count as the anonymous memory that they stand for,

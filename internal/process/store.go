@@ -107,7 +107,7 @@ func (s *store) add(space *addressSpace, previous *content, base *snapshot.Blob,
 			if err != nil {
 				return err
 			}
-			return s.write(e, part, data, previous != nil)
+			return s.write(e, part, space.untracked, data, previous != nil)
 		})
 	}
 	return nil
@@ -150,11 +150,11 @@ func (s *store) edit(previous, next *content) (*snapshot.BlobEditor, error) {
 	return e, nil
 }
 
-func (s *store) write(e *snapshot.BlobEditor, where pages, data []byte, edits bool) error {
+func (s *store) write(e *snapshot.BlobEditor, where, untracked pages, data []byte, edits bool) error {
 	for _, run := range where {
 		write := e.Write
-		// Comparing costs a read of the old chunk, which only a long run is likely to repay.
-		if edits && run.Size() >= snapshot.SlotSize/2 {
+		// Comparing costs a read of the old chunk, which only a long run is likely to repay, or one that may not have been written.
+		if edits && (run.Size() >= snapshot.SlotSize/2 || untracked.within(run) != nil) {
 			write = e.Update
 		}
 		if err := write(s.ctx, int64(run.Start), data[:run.Size()]); err != nil {

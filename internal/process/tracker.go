@@ -140,6 +140,9 @@ func (space *addressSpace) scan(trusted, runsOn bool) (private, dirty pages, err
 			if !trusted || !tracked || run.categories != pagePresent {
 				dirty = dirty.add(run.span)
 			}
+			if trusted && !tracked && m.Private < minTrackedArea {
+				space.untracked = space.untracked.add(run.span)
+			}
 		})
 		if err != nil {
 			return nil, nil, err

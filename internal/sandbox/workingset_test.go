@@ -83,6 +83,11 @@ until [ -e /ready ] && grep -q '^State:.S' /proc/$!/status; do sleep 0.05; done;
 	equal(t, manifests[1].Files.Hash(), manifests[0].Files.Hash())
 	equal(t, len(manifests[1].Memory), len(manifests[0].Memory))
 	for i, blob := range manifests[1].Memory {
-		equal(t, blob.Hash(), manifests[0].Memory[i].Hash())
+		changed, err := snapshot.Diff(ctx, y.env.Chunks, manifests[0].Memory[i], blob)
+		check(t, err)
+		// The kernel tells a thread in its rseq area which processor it has woken on.
+		if t.Log(changed); len(changed) > 1 || len(changed) == 1 && changed[0].Length > snapshot.PageSize {
+			t.Error("more than a page has changed")
+		}
 	}
 }

@@ -38,7 +38,7 @@ func TestLifecycle(t *testing.T) {
 			t.Errorf("a call that woke it: %v", woke)
 		}
 		check(t, box.Pause(ctx))
-		check(t, c.Evict(ctx, box.ID))
+		check(t, c.Evict(ctx, ""))
 		resumed := must(c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}}))(t)[0].Timing
 		check(t, box.Pause(ctx))
 		for _, cold := range []*api.Timing{resumed, must(box.Run(ctx, "true"))(t).Exit.Timing} {
