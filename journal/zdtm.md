@@ -48,7 +48,7 @@ The first run through the API (aec8dad) passed 236 of 249. Our own tests had nea
 
 | Test | Fault |
 |---|---|
-| `file_lease01` | **Saved, and could not be restored.** Only a file's owner may take a lease |
+| `file_lease01` | **Saved, and could not be restored.** Only a file's owner may take a lease. One more test ended in an error in that run; we did not note which |
 | `file_fown` | SIGIO never came. The kernel remembers who asked for it, and a sandbox's root may not signal other users that way |
 | `stopped03`, `loginuid` | The stop signal and the login uid were not kept |
 | `file_lease02` to `04`, `session00`, `session01`, `unhashed_proc` | Refused needlessly: leases being broken, two nested `setsid`s, a working directory in a reaped process |
@@ -64,7 +64,7 @@ real programs, up to three times in each of four runs, over a tree of 19,069 ent
 | `cp -r`; `cp` of many files | 2; 1: "replaced while being copied" | 0 |
 | `ls -R`; `diff -r` | 2; 1: a loop that was not there | 0 |
 | `git add`, `tar c`, Python's `copytree` and `rmtree` | 0 | not waited for |
-| SQLite in WAL mode, given a second connection afterwards | 1 of 1: **a commit was lost, silently** | 0 |
+| SQLite in WAL mode, given a second connection afterwards | 1 of 1: **a commit was lost, silently** | 0, unless the database was still empty at the capture |
 
 Options, of which only the last two were built:
 - Keep the number. Each mount gets its own from the kernel, and siblings are mounted side by side. A block image is no different.
@@ -72,10 +72,10 @@ Options, of which only the last two were built:
   for a round trip (8 us against 1 for `madvise`), and the host would resolve paths for untrusted programs.
 - Rewrite the numbers wherever they are in memory. `find` and `grep` hash directories by inode number, and abort if one is missing.
 - **Wait for the programs that walk trees** (15bbedc). They are short-lived, so a capture waits for their exit, and is
-  refused by name after 20 s. With 5 s, 6 of 75 pauses were refused; with 20 s none of 82, the longest taking 17.9 s.
+  refused by name after 20 s. With 5 s, 6 of 67 pauses were refused; with 20 s none of 82, the longest taking 17.9 s.
   The cost is that a long `find -exec` cannot be captured at all, even over a tree too shallow to fail.
 - **Rewrite them for SQLite** (8eb2c41), which is long-lived and cannot be refused. It keeps them in a plain list, in a record
-  whose other eight fields we check. The first capture after a database is opened searches the process's written heap;
+  whose other fields we check. The first capture after a database is opened searches the process's written heap;
   later ones look at the same address. The cost of that search was not measured.
 
 Both go by knowledge of particular programs, and others that compare the two numbers across a fork are still exposed. A microVM would end that.
