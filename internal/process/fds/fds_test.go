@@ -38,9 +38,6 @@ func TestSandboxes(t *testing.T) {
 		small.spec.Limits = &api.Limits{DiskMb: 64}
 		testWakeOnFullDisk(t, small.start(t, y.root))
 	})
-	run("postgres", testPostgres)
-	run("redis", testRedis)
-	run("tmux and vim", testTmux)
 }
 
 // testCase runs a case of testdata/guest.py. It must pass in the sandbox that was captured, and in its descendant.

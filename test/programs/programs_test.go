@@ -1,0 +1,258 @@
+// Package programs shows on a running cluster that real programs do not notice being forked, parked or paused.
+//
+// Each is a script in testdata, which run.sh repeats until it is told to stop. Every round must print what an
+// undisturbed one does.
+package programs
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+var long = flag.Int("long", 0, "torture each program for this many cycles, and add the less usual programs")
+
+// A program is testdata/NAME.sh, and the Debian packages that it needs beyond the base image.
+type program struct{ name, packages string }
+
+var usual = []program{
+	{"go", ""},
+	{"ipython", "python3-ipykernel python3-numpy"},
+	{"java", "openjdk-17-jdk-headless"},
+	{"make", ""},
+	{"node", "nodejs"},
+	{"npm", "nodejs npm"},
+	{"pip", ""},
+	{"pipelines", ""},
+	{"postgres", "postgresql"},
+	{"pytest", "python3-pytest"},
+	{"python", ""},
+	{"redis", "redis-tools"},
+	{"sqlite", ""},
+	{"tmux", "tmux vim"},
+}
+
+var lessUsual = []program{}
+
+const (
+	shortCycles = 8
+	// patience is for one round of a program, on a machine that is far too busy.
+	patience = 5 * time.Minute
+)
+
+func TestPrograms(t *testing.T) {
+	programs := usual
+	if *long > 0 {
+		programs = slices.Concat(usual, lessUsual)
+	}
+	cluster := clustertest.Start(t, "--hosts", "2", "--host-memory", "8GiB")
+	installed := install(t, cluster, programs)
+	// Subtests run as many at once as there are cores, or as -parallel says.
+	for _, p := range programs {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			undisturbed := start(t, installed, p, "touch /tmp/stop")
+			began := time.Now()
+			want := undisturbed.finish()
+			round := time.Since(began)
+			if !strings.HasSuffix(want, "exit 0\n") {
+				t.Fatalf("undisturbed, it printed:\n%s", want)
+			}
+			t.Run("generations", func(t *testing.T) { testGenerations(start(t, installed, p, "touch /tmp/hold"), round, want) })
+			t.Run("torture", func(t *testing.T) { testTorture(start(t, installed, p, ""), round, want) })
+		})
+	}
+}
+
+// testGenerations forks three generations deep: where the program says, or else in the course of one round.
+func testGenerations(r *run, round time.Duration, want string) {
+	script, err := os.ReadFile("testdata/" + r.name + ".sh")
+	check(r, err)
+	if bytes.Contains(script, []byte("\nmidway\n")) {
+		sh(r, r.box, "until [ -e /tmp/midway ]; do sleep 0.01; done")
+		round = 100 * time.Millisecond
+	}
+	for range 3 {
+		time.Sleep(rand.N(round / 4))
+		check(r, r.fork())
+	}
+	r.expect(want)
+}
+
+func testTorture(r *run, round time.Duration, want string) {
+	cycles, gap := shortCycles, round/shortCycles
+	if *long > 0 {
+		cycles, gap = *long, 100*time.Millisecond
+	}
+	moves := []func() error{r.fork, r.park, r.pause}
+	began := time.Now()
+	for cycle := range cycles {
+		time.Sleep(rand.N(gap))
+		var err error
+		if rand.N(4) == 0 { // the next capture is then of changes only
+			err = r.snapshot(func(*client.Snapshot) error { return nil })
+		}
+		if err == nil {
+			err = moves[rand.N(len(moves))]()
+		}
+		if api.KindOf(err) == api.Uncapturable {
+			r.Errorf("cycle %d: %v", cycle, err)
+		} else if err != nil {
+			r.Fatalf("cycle %d: %v", cycle, err)
+		}
+	}
+	each := time.Since(began) / time.Duration(cycles)
+	r.Logf("%d cycles of %v, in %d rounds", cycles, each.Round(time.Millisecond), r.expect(want))
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func sh(t testing.TB, box *client.Sandbox, script string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	res, err := box.Run(ctx, "set -e; "+script)
+	check(t, err)
+	if res.Exit.Code != 0 {
+		t.Fatalf("%s: exit %d\n%s", script, res.Exit.Code, res.Stderr)
+	}
+	return string(res.Stdout)
+}
+
+// install returns a snapshot of the base image with the programs added. They come from this machine, so that the
+// test needs no network.
+func install(t *testing.T, cluster *clustertest.Cluster, programs []program) *client.Snapshot {
+	box, err := cluster.Create(t.Context(), "base")
+	check(t, err)
+	pack := exec.CommandContext(t.Context(), "./pack.sh")
+	for _, p := range programs {
+		pack.Args = append(pack.Args, strings.Fields(p.packages)...)
+	}
+	pack.Stdin, pack.Stderr = strings.NewReader(sh(t, box, `dpkg-query -Wf '${Package}\n'`)), os.Stderr
+	archive, err := pack.StdoutPipe()
+	check(t, err)
+	check(t, pack.Start())
+	check(t, box.Upload(t.Context(), "/archive", archive, 0))
+	check(t, pack.Wait())
+	sh(t, box, "tar -C / -xif /archive --skip-old-files --keep-directory-symlink --no-same-owner; rm /archive; ldconfig")
+	snapshot, err := box.Snapshot(t.Context())
+	check(t, err)
+	check(t, box.Destroy(t.Context()))
+	return snapshot
+}
+
+// A run is a program at work, and the sandbox that it has got to.
+type run struct {
+	*testing.T
+	program
+	box     *client.Sandbox
+	command string
+}
+
+func start(t *testing.T, installed *client.Snapshot, p program, setUp string) *run {
+	boxes, err := installed.Fork(t.Context(), 1, client.Options{Queue: patience})
+	check(t, err)
+	r := &run{T: t, program: p, box: boxes[0]}
+	t.Cleanup(func() { check(t, r.box.Destroy(context.Background())) })
+	sh(t, r.box, setUp)
+	script := fmt.Sprintf("LONG=%d bash /guest/run.sh %s", *long, p.name)
+	res, err := r.box.Exec(t.Context(), &api.ExecRequest{Script: script, Background: true}, client.Output{})
+	check(t, err)
+	r.command = res.Command
+	return r
+}
+
+// finish waits for the program to stop, and returns all that it has printed in this sandbox and its ancestors.
+func (r *run) finish() string {
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	var output strings.Builder
+	if _, err := r.box.Attach(ctx, r.command, client.Output{Stdout: &output, Stderr: &output}); err != nil {
+		r.Fatalf("%v, after:\n%s\n%s", err, &output, sh(r, r.box, "ps -eLo pid,ppid,stat,wchan:20,args"))
+	}
+	return output.String()
+}
+
+// expect lets the round under way be the last, checks every round, and returns how many there were.
+func (r *run) expect(want string) (rounds int) {
+	sh(r, r.box, "touch /tmp/stop; rm -f /tmp/hold")
+	got := r.finish()
+	if rounds = strings.Count(got, want); rounds == 0 || got != strings.Repeat(want, rounds) {
+		r.Errorf("undisturbed, it printed:\n%sbut here, with those rounds as dots:\n%s", want, strings.ReplaceAll(got, want, "."))
+	}
+	return rounds
+}
+
+func (r *run) elsewhere() client.Options {
+	return client.Options{Host: map[string]string{"host0": "host1", "host1": "host0"}[r.box.Host()], Queue: patience}
+}
+
+func (r *run) snapshot(use func(*client.Snapshot) error) error {
+	snapshot, err := r.box.Snapshot(r.Context())
+	if err != nil {
+		return err
+	}
+	if err := use(snapshot); err != nil {
+		return err
+	}
+	return snapshot.Delete(r.Context())
+}
+
+// fork carries on in a child on the other host, with neither its parent nor its snapshot left.
+func (r *run) fork() error {
+	return r.snapshot(func(snapshot *client.Snapshot) error {
+		if err := r.box.Destroy(r.Context()); err != nil {
+			return err
+		}
+		return r.mustMove(func() error {
+			children, err := snapshot.Fork(r.Context(), 1, r.elsewhere())
+			if err == nil {
+				r.box = children[0]
+			}
+			return err
+		})
+	})
+}
+
+func (r *run) pause() error {
+	if err := r.box.Pause(r.Context()); err != nil {
+		return err
+	}
+	return r.mustMove(func() error { return r.box.Resume(r.Context(), r.elsewhere()) })
+}
+
+func (r *run) mustMove(move func() error) error {
+	from := r.box.Host()
+	if err := move(); err != nil {
+		return err
+	}
+	if r.box.Host() == from {
+		return fmt.Errorf("it is still on %q", from)
+	}
+	return nil
+}
+
+func (r *run) park() error {
+	if err := r.box.Park(r.Context()); err != nil {
+		return err
+	}
+	_, err := r.box.Stat(r.Context(), "/") // any call wakes it
+	return err
+}

@@ -1,0 +1,1 @@
+node /guest/server.js
