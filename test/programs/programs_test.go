@@ -44,7 +44,17 @@ var usual = []program{
 	{"tmux", "tmux vim"},
 }
 
-var lessUsual = []program{}
+var lessUsual = []program{
+	{"agents", "openssh-client"},
+	{"apt", ""},
+	{"cargo", "cargo"},
+	{"chromium", "chromium"},
+	{"debuggers", "gdb strace"},
+	{"git", ""},
+	{"jupyter", "jupyter-notebook"},
+	{"screen", "screen"},
+	{"watchers", "inotify-tools nodejs"},
+}
 
 const (
 	shortCycles = 8
@@ -70,6 +80,7 @@ func TestPrograms(t *testing.T) {
 			if !strings.HasSuffix(want, "exit 0\n") {
 				t.Fatalf("undisturbed, it printed:\n%s", want)
 			}
+			t.Logf("undisturbed, a round takes %v and prints %q", round.Round(time.Millisecond), want)
 			t.Run("generations", func(t *testing.T) { testGenerations(start(t, installed, p, "touch /tmp/hold"), round, want) })
 			t.Run("torture", func(t *testing.T) { testTorture(start(t, installed, p, ""), round, want) })
 		})

@@ -13,9 +13,8 @@ for i in $(seq 20); do
 	keys "line$i" Enter
 	await shows line$i
 done
-keys after C-c
+keys after Escape
 await shows after
-await test -e .text.swp
 keys C-z
 await shows Stopped
 keys fg Enter

@@ -1,0 +1,11 @@
+# sudo, and ssh-agent, which makes itself undumpable.
+cat >as-user <<'SCRIPT'
+cd
+rm -f key*
+ssh-keygen -qt ed25519 -N '' -f key -C key
+ssh-add -q key
+for i in $(seq 20); do
+	ssh-add -T key.pub && sudo id -u
+done
+SCRIPT
+sudo -u user ssh-agent -a $PWD/agent bash -e $PWD/as-user | uniq -c
