@@ -81,6 +81,7 @@ func isAnonymous(m *tracee.Mapping) bool { return m.Inode == 0 && m.Dev == 0 && 
 // An addressSpace is a process's memory in the course of a capture.
 type addressSpace struct {
 	pid     int
+	threads []*thread
 	out     *state.Memory
 	private []tracee.Mapping // those that have pages of their own
 	// mapped says what each of the sandbox's blobs backs.
@@ -99,7 +100,7 @@ type addressSpace struct {
 func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.Process) (*addressSpace, error) {
 	status := p.threads[0].status
 	out.Memory = &state.Memory{}
-	space := &addressSpace{pid: p.pid, out: out.Memory, mapped: map[fileID]pages{}, tracker: c.sandbox.trackerOf(p.id)}
+	space := &addressSpace{pid: p.pid, threads: p.threads, out: out.Memory, mapped: map[fileID]pages{}, tracker: c.sandbox.trackerOf(p.id)}
 	programs := map[fileID]bool{}
 	for _, m := range maps {
 		if m.Prot&unix.PROT_EXEC != 0 {

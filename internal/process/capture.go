@@ -173,6 +173,7 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 		return nil, err
 	}
 	c.state.FileBlobs = uint32(len(blobs))
+	libraries := map[uint32][]byte{}
 	tables := c.state.Files.Tables // one for each live process, in order
 	for _, p := range c.processes {
 		if p.threads == nil {
@@ -180,6 +181,7 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 		}
 		spaces[p].databases = openDatabases(p.threads[0].TID, tables[0], c.state.Files.Files)
 		tables = tables[1:]
+		spaces[p].findLibraries(libraries)
 		if err := c.saveContents(spaces[p], spaces[p.parent]); err != nil {
 			return nil, fmt.Errorf("memory of process %d: %w", saved[p].Pid, err)
 		}

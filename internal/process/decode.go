@@ -98,6 +98,11 @@ func checkLive(p *state.Process, blobs int) error {
 			return corrupt("database record at %#x", database.Record)
 		}
 	}
+	for _, library := range m.Libraries {
+		if !canHoldRecord(m, library.Record) {
+			return corrupt("library record at %#x", library.Record)
+		}
+	}
 	queues := [][][]byte{p.Pending}
 	for _, t := range p.Threads {
 		if queues = append(queues, t.Pending); len(t.SignalStack) != signalStackSize {

@@ -47,8 +47,9 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 	}
 	for _, p := range saved.Processes {
 		l := layouts[p.Pid]
-		fetch(p, p.GetMemory().GetOwn(), l.own, l.copied)
-		fetch(p, p.GetMemory().GetBase(), l.base, l.copied.minus(l.copied.minus(l.base)))
+		written := l.copied.union(libraryPages(p.Memory))
+		fetch(p, p.GetMemory().GetOwn(), l.own, l.copied.union(written.minus(l.base)))
+		fetch(p, p.GetMemory().GetBase(), l.base, written.minus(written.minus(l.base)))
 	}
 	return parts.Wait()
 }

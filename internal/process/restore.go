@@ -58,7 +58,8 @@ type restorer struct {
 	blobPaths  map[uint32]string
 	fileIDs    map[uint32]fileID
 	files      *fds.Restorer
-	tasks      map[int32]*task // by pid
+	numbers    map[uint32][]byte // of libraries, by description
+	tasks      map[int32]*task   // by pid
 }
 
 // A task is a process that is being rebuilt. Its calls are queued, and run when their effect is needed.
@@ -83,7 +84,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	if len(image.State) == 0 {
 		return map[uint64]*os.File{}, nil
 	}
-	r := &restorer{sandbox: s, ctx: ctx, options: options, blobs: image.Memory, tasks: map[int32]*task{}}
+	r := &restorer{sandbox: s, ctx: ctx, options: options, blobs: image.Memory, tasks: map[int32]*task{}, numbers: map[uint32][]byte{}}
 	if r.init, err = tracee.ReadFields(s.init, "status"); err != nil {
 		return nil, err
 	}
@@ -328,7 +329,8 @@ func (r *restorer) loadProcess(p *state.Process, t *task) error {
 	for _, call := range clones {
 		t.threads = append(t.threads, call.Child())
 	}
-	return errors.Join(renumberDatabases(t.threads[0].TID, p.Memory), setOOMScore(t.threads[0].TID, p))
+	tid := t.threads[0].TID
+	return errors.Join(renumberDatabases(tid, p.Memory), r.renumberLibraries(tid, p.Memory), setOOMScore(tid, p))
 }
 
 func (r *restorer) isInitRoot(id fds.ID) bool {

@@ -16,7 +16,7 @@ import (
 // that it looks up by st_dev and st_ino. A restored disk has another st_dev. A connection made afterwards would find
 // no record, believe itself alone, and on closing delete the log that the older ones still commit to.
 //
-// So restore writes the new numbers into those records. It is the one place where we change a program's memory.
+// So restore writes the new numbers into those records. Only here and for libraries do we change a program's memory.
 
 const sqliteMagic = "SQLite format 3\x00"
 
@@ -25,10 +25,13 @@ type inodeRecord [80]byte
 
 func (r *inodeRecord) file() fileID { return fileID{le.Uint64(r[:]), le.Uint64(r[8:])} }
 
+// users is zero while the record is being made.
+func (r *inodeRecord) users() uint32 { return le.Uint32(r[48:]) }
+
 // plausible tells a record from data that happens to start with the same two numbers.
 func (r *inodeRecord) plausible(areas []*state.Area) bool {
 	const (
-		mutex, sharedLocks, locks, level, unused, users, log, next, previous = 16, 24, 28, 32, 40, 48, 56, 64, 72
+		mutex, sharedLocks, locks, level, unused, log, next, previous = 16, 24, 28, 32, 40, 56, 64, 72
 
 		dummyMutex, exclusive, most = 8, 4, 1 << 16
 	)
@@ -39,14 +42,14 @@ func (r *inodeRecord) plausible(areas []*state.Area) bool {
 			return false
 		}
 	}
-	count := le.Uint32(r[users:])
-	return 0 < count && count < most && le.Uint32(r[sharedLocks:]) <= count && le.Uint32(r[locks:]) <= count && r[level] <= exclusive
+	count := r.users()
+	return count < most && le.Uint32(r[sharedLocks:]) <= count && le.Uint32(r[locks:]) <= count && r[level] <= exclusive
 }
 
-// canHoldRecord reports whether the numbers that start a record would lie in anonymous memory.
+// canHoldRecord reports whether the numbers that start a record would lie in private memory.
 func canHoldRecord(memory *state.Memory, addr uint64) bool {
 	return slices.ContainsFunc(memory.Areas, func(a *state.Area) bool {
-		return a.Kernel == "" && a.File == 0 && a.Start <= addr && addr <= a.End-16
+		return a.Kernel == "" && !a.Shared && a.Start <= addr && addr <= a.End-numbersSize
 	})
 }
 
@@ -57,15 +60,17 @@ func openDatabases(tid int, table *fds.Table, files []*fds.File) map[fileID]int3
 		// SQLite avoids the standard descriptors and closes its own on exec. Its files are whole pages.
 		var st unix.Stat_t
 		if d.Number <= 2 || !d.CloseOnExec || files[d.File-1].GetPath() == nil || statDescriptor(tid, d.Number, &st) != nil ||
-			st.Mode&unix.S_IFMT != unix.S_IFREG || st.Size == 0 || st.Size%512 != 0 {
+			st.Mode&unix.S_IFMT != unix.S_IFREG || st.Size%512 != 0 {
 			continue
 		}
 		fd, err := borrowFD(tid, int(d.Number))
 		if err != nil {
 			continue // it has been killed, which the capture will notice
 		}
-		header := make([]byte, len(sqliteMagic))
-		if _, err := unix.Pread(fd, header, 0); err == nil && string(header) == sqliteMagic {
+		// A database has no header before its first commit. Only the way that it was opened can tell.
+		var header, blank [len(sqliteMagic)]byte
+		mayBeNew := files[d.File-1].Flags&(unix.O_ACCMODE|unix.O_APPEND|unix.O_NOFOLLOW) == unix.O_RDWR|unix.O_NOFOLLOW
+		if _, err := unix.Pread(fd, header[:], 0); err == nil && (string(header[:]) == sqliteMagic || mayBeNew && header == blank) {
 			found[fileID{st.Dev, st.Ino}] = d.Number
 		}
 		_ = unix.Close(fd)
@@ -88,7 +93,9 @@ func (space *addressSpace) findRecords(private pages) error {
 		}
 		if fd, open := space.databases[record.file()]; open && record.plausible(space.out.Areas) && canHoldRecord(space.out, addr) {
 			space.out.Databases = append(space.out.Databases, &state.Database{Record: addr, Fd: fd})
-			delete(missing, record.file())
+			if record.users() > 0 {
+				delete(missing, record.file())
+			}
 		}
 	}
 	for _, known := range space.tracker.databases {
@@ -101,7 +108,27 @@ func (space *addressSpace) findRecords(private pages) error {
 		}
 	}
 	space.tracker.databases = space.out.Databases
+	space.findOnStacks()
 	return nil
+}
+
+// findOnStacks covers a thread that is making a connection: it has asked for the numbers, and not yet looked them up.
+func (space *addressSpace) findOnStacks() {
+	if len(space.databases) == 0 {
+		return
+	}
+	top := make([]byte, 1024)
+	for _, t := range space.threads {
+		if !space.readSome(t.Regs.Rsp, top) {
+			continue
+		}
+		for at := 0; at+numbersSize <= len(top); at += 8 {
+			addr := t.Regs.Rsp + uint64(at)
+			if fd, open := space.databases[fileID{le.Uint64(top[at:]), le.Uint64(top[at+8:])}]; open && canHoldRecord(space.out, addr) {
+				space.out.Databases = append(space.out.Databases, &state.Database{Record: addr, Fd: fd})
+			}
+		}
+	}
 }
 
 // search calls try for the places in anonymous memory that start with the numbers of an open database.
@@ -147,7 +174,7 @@ func renumberDatabases(tid int, memory *state.Memory) error {
 		if err := statDescriptor(tid, database.Fd, &st); err != nil {
 			return fmt.Errorf("SQLite database: %w", err)
 		}
-		if err := tracee.WriteMemory(tid, database.Record, le.AppendUint64(le.AppendUint64(nil, st.Dev), st.Ino)); err != nil {
+		if err := tracee.WriteMemory(tid, database.Record, fileID{st.Dev, st.Ino}.numbers()); err != nil {
 			return fmt.Errorf("SQLite database: %w", err)
 		}
 	}

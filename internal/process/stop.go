@@ -95,7 +95,7 @@ func (st *stopper) explain(pid, tid int, err error) error {
 	case tracer != 0 && unix.Tgkill(unix.Getpid(), tracer, 0) == nil: // an earlier tracer of ours is ending
 		return errUnsettled
 	case tracer != 0:
-		return uncapturable(status, "it is being traced with ptrace")
+		return transient(status, "it is being traced with ptrace") // strace and gdb -batch are soon done
 	case dead:
 		return nil
 	}

@@ -909,6 +909,7 @@ type Memory struct {
 	Landmarks     []uint64    `protobuf:"varint,4,rep,packed,name=landmarks,proto3" json:"landmarks,omitempty"`
 	Auxv          []byte      `protobuf:"bytes,5,opt,name=auxv,proto3" json:"auxv,omitempty"`
 	Databases     []*Database `protobuf:"bytes,6,rep,name=databases,proto3" json:"databases,omitempty"`
+	Libraries     []*Library  `protobuf:"bytes,7,rep,name=libraries,proto3" json:"libraries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +986,66 @@ func (x *Memory) GetDatabases() []*Database {
 	return nil
 }
 
+func (x *Memory) GetLibraries() []*Library {
+	if x != nil {
+		return x.Libraries
+	}
+	return nil
+}
+
+// Library says where the dynamic loader remembers the device and inode number of a mapped file.
+type Library struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Record        uint64                 `protobuf:"varint,1,opt,name=record,proto3" json:"record,omitempty"`
+	File          uint32                 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Library) Reset() {
+	*x = Library{}
+	mi := &file_internal_process_state_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Library) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Library) ProtoMessage() {}
+
+func (x *Library) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_process_state_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Library.ProtoReflect.Descriptor instead.
+func (*Library) Descriptor() ([]byte, []int) {
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Library) GetRecord() uint64 {
+	if x != nil {
+		return x.Record
+	}
+	return 0
+}
+
+func (x *Library) GetFile() uint32 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
 // Database says where SQLite remembers the device and inode number of an open file.
 type Database struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -996,7 +1057,7 @@ type Database struct {
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_internal_process_state_state_proto_msgTypes[9]
+	mi := &file_internal_process_state_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1069,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_state_state_proto_msgTypes[9]
+	mi := &file_internal_process_state_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1082,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_internal_process_state_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Database) GetRecord() uint64 {
@@ -1060,7 +1121,7 @@ type Area struct {
 
 func (x *Area) Reset() {
 	*x = Area{}
-	mi := &file_internal_process_state_state_proto_msgTypes[10]
+	mi := &file_internal_process_state_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1133,7 @@ func (x *Area) String() string {
 func (*Area) ProtoMessage() {}
 
 func (x *Area) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_process_state_state_proto_msgTypes[10]
+	mi := &file_internal_process_state_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1146,7 @@ func (x *Area) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Area.ProtoReflect.Descriptor instead.
 func (*Area) Descriptor() ([]byte, []int) {
-	return file_internal_process_state_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_process_state_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Area) GetStart() uint64 {
@@ -1278,14 +1339,18 @@ const file_internal_process_state_state_proto_rawDesc = "" +
 	"\vdeadline_ns\x18\b \x01(\x03R\n" +
 	"deadlineNs\x12\x1f\n" +
 	"\vinterval_ns\x18\t \x01(\x03R\n" +
-	"intervalNs\"\xc8\x01\n" +
+	"intervalNs\"\x81\x02\n" +
 	"\x06Memory\x12,\n" +
 	"\x05areas\x18\x01 \x03(\v2\x16.forkyard.process.AreaR\x05areas\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\rR\x03own\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\rR\x04base\x12\x1c\n" +
 	"\tlandmarks\x18\x04 \x03(\x04R\tlandmarks\x12\x12\n" +
 	"\x04auxv\x18\x05 \x01(\fR\x04auxv\x128\n" +
-	"\tdatabases\x18\x06 \x03(\v2\x1a.forkyard.process.DatabaseR\tdatabases\"2\n" +
+	"\tdatabases\x18\x06 \x03(\v2\x1a.forkyard.process.DatabaseR\tdatabases\x127\n" +
+	"\tlibraries\x18\a \x03(\v2\x19.forkyard.process.LibraryR\tlibraries\"5\n" +
+	"\aLibrary\x12\x16\n" +
+	"\x06record\x18\x01 \x01(\x04R\x06record\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\rR\x04file\"2\n" +
 	"\bDatabase\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\x04R\x06record\x12\x0e\n" +
 	"\x02fd\x18\x02 \x01(\x05R\x02fd\"\x92\x02\n" +
@@ -1317,7 +1382,7 @@ func file_internal_process_state_state_proto_rawDescGZIP() []byte {
 	return file_internal_process_state_state_proto_rawDescData
 }
 
-var file_internal_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_process_state_state_proto_goTypes = []any{
 	(*State)(nil),       // 0: forkyard.process.State
 	(*VDSO)(nil),        // 1: forkyard.process.VDSO
@@ -1328,35 +1393,37 @@ var file_internal_process_state_state_proto_goTypes = []any{
 	(*Action)(nil),      // 6: forkyard.process.Action
 	(*Timer)(nil),       // 7: forkyard.process.Timer
 	(*Memory)(nil),      // 8: forkyard.process.Memory
-	(*Database)(nil),    // 9: forkyard.process.Database
-	(*Area)(nil),        // 10: forkyard.process.Area
-	nil,                 // 11: forkyard.process.VDSO.FunctionsEntry
-	nil,                 // 12: forkyard.process.Process.SettingsEntry
-	nil,                 // 13: forkyard.process.Thread.SettingsEntry
-	nil,                 // 14: forkyard.process.Vectors.ComponentsEntry
-	(*fds.State)(nil),   // 15: forkyard.fds.State
+	(*Library)(nil),     // 9: forkyard.process.Library
+	(*Database)(nil),    // 10: forkyard.process.Database
+	(*Area)(nil),        // 11: forkyard.process.Area
+	nil,                 // 12: forkyard.process.VDSO.FunctionsEntry
+	nil,                 // 13: forkyard.process.Process.SettingsEntry
+	nil,                 // 14: forkyard.process.Thread.SettingsEntry
+	nil,                 // 15: forkyard.process.Vectors.ComponentsEntry
+	(*fds.State)(nil),   // 16: forkyard.fds.State
 }
 var file_internal_process_state_state_proto_depIdxs = []int32{
 	2,  // 0: forkyard.process.State.processes:type_name -> forkyard.process.Process
-	15, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
+	16, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
 	1,  // 2: forkyard.process.State.vdso:type_name -> forkyard.process.VDSO
-	11, // 3: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
+	12, // 3: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
 	3,  // 4: forkyard.process.Process.threads:type_name -> forkyard.process.Thread
 	8,  // 5: forkyard.process.Process.memory:type_name -> forkyard.process.Memory
-	12, // 6: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
+	13, // 6: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
 	6,  // 7: forkyard.process.Process.actions:type_name -> forkyard.process.Action
 	7,  // 8: forkyard.process.Process.timers:type_name -> forkyard.process.Timer
 	4,  // 9: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
 	5,  // 10: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
-	13, // 11: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
-	14, // 12: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
-	10, // 13: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
-	9,  // 14: forkyard.process.Memory.databases:type_name -> forkyard.process.Database
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 11: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
+	15, // 12: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
+	11, // 13: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
+	10, // 14: forkyard.process.Memory.databases:type_name -> forkyard.process.Database
+	9,  // 15: forkyard.process.Memory.libraries:type_name -> forkyard.process.Library
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_process_state_state_proto_init() }
@@ -1371,7 +1438,7 @@ func file_internal_process_state_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_process_state_state_proto_rawDesc), len(file_internal_process_state_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -321,6 +321,25 @@ def keeps_directory_of_a_reaped_process():
     fails(errno.ECHILD, os.wait)
 
 
+def keeps_libraries_loaded_once():
+    names = ["libtinfo.so.6", "libsqlite3.so.0", "libc.so.6"]
+    handles = [ctypes.CDLL(name)._handle for name in names]
+    yield
+    for name, handle in zip(names, handles):
+        same(ctypes.CDLL("/usr/lib/./x86_64-linux-gnu/" + name)._handle, handle)
+
+
+def keeps_sqlite_acquainted_with_an_empty_database():
+    old = sqlite3.connect("db", isolation_level=None)
+    yield
+    old.executescript("pragma journal_mode=wal; create table t(n)")
+    new = sqlite3.connect("db", isolation_level=None)
+    new.execute("insert into t values(2)")
+    new.close()
+    old.execute("insert into t values(4)")
+    same(sqlite3.connect("db").execute("select sum(n) from t").fetchone(), (6,))
+
+
 def keeps_sqlite_connections_acquainted():
     def connect():
         return sqlite3.connect("db", isolation_level=None)
