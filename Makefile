@@ -17,9 +17,10 @@ GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 google.golang.org/protobuf
 RUN_PACKAGES := mmdebstrap debian-archive-keyring e2fsprogs
 TEST_PACKAGES := $(RUN_PACKAGES) chromium gcc libc6-dev git python3 python3-venv postgresql redis-tools tmux vim make nodejs openjdk-17-jdk-headless
 TEST_PACKAGES += python3-pytest python3-ipykernel python3-numpy $(if $(shell command -v npm),,npm)
+TORTURE_PACKAGES := $(TEST_PACKAGES) cargo gdb inotify-tools jupyter-notebook openssh-client screen strace
 FAULT_PACKAGES := $(TEST_PACKAGES) nftables iproute2
 
-.PHONY: build test test-go test-python demo faults model lint generate clean run-deps test-deps
+.PHONY: build test test-go test-python demo faults torture model lint generate clean run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -44,6 +45,11 @@ faults: build
 faults-slow: build
 	@scripts/install.sh debian $(FAULT_PACKAGES)
 	go test -tags ceph,slow -count=1 -v -timeout 60m ./test/faults -run 'DeepChain|Planted|TwelveHours'
+
+# Real programs, forked, parked and paused over 10,000 times.
+torture: build
+	@scripts/install.sh debian $(TORTURE_PACKAGES)
+	go test -count=1 -v -timeout 90m ./test/programs -long 450
 
 model:
 	@scripts/install.sh debian spin gcc libc6-dev

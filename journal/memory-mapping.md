@@ -59,4 +59,4 @@ get zeros: without that, 5,000 one-page discards added 10,000 mappings. Of the t
   is mapped when over 32 KiB is written, to keep idle forks small; nothing is known to discard that.
 - mremap across an area that we have split makes it one again.
 - **EINTR is not cured.** The prototype saw it in 154-228 of 50,000 calls under 1 kHz signals without SA_RESTART.
-  WAIT_KILLABLE_RECV closes the window after we receive a notice, not the one before. We have not counted again.
+  WAIT_KILLABLE_RECV closes the window after we receive a notice, not the one before. It is as common now ([programs.md](programs.md)).

@@ -45,7 +45,7 @@ The machine was shared and its load average above 100, so these say little. Rest
 cloning (0.7), mapping (0.3 a process) and copying (0.25 a process). That misses the prototype's 2.8 ms for one process.
 
 ## Torture
-`go test ./internal/process -run RealPrograms -torture N` lets each program run for up to 60 ms, captures it, kills it and restores
+At 1a06849, `go test ./internal/process -run RealPrograms -torture N` (since moved to [the cluster](programs.md)) lets each program run for up to 60 ms, captures it, kills it and restores
 it, until it ends; half of the moves go through the vDSO proxy. Its output must be that of an undisturbed run. These are real jails
 and lazyfs over a shared overlay, so the disk is not captured. Runs at 1f10801 and 7a7df80:
 

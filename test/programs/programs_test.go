@@ -49,7 +49,7 @@ var lessUsual = []program{
 	{"apt", ""},
 	{"cargo", "cargo"},
 	{"chromium", "chromium"},
-	{"debuggers", "gdb strace"},
+	{"debuggers", "gdb libboost-regex1.74.0 strace"},
 	{"git", ""},
 	{"jupyter", "jupyter-notebook"},
 	{"screen", "screen"},
