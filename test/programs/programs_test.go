@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -69,6 +70,7 @@ func TestPrograms(t *testing.T) {
 	}
 	cluster := clustertest.Start(t, "--hosts", "2", "--host-memory", "8GiB")
 	installed := install(t, cluster, programs)
+	collectMeanwhile(t, cluster)
 	// Subtests run as many at once as there are cores, or as -parallel says.
 	for _, p := range programs {
 		t.Run(p.name, func(t *testing.T) {
@@ -167,6 +169,24 @@ func install(t *testing.T, cluster *clustertest.Cluster, programs []program) *cl
 	check(t, err)
 	check(t, box.Destroy(t.Context()))
 	return snapshot
+}
+
+// collectMeanwhile keeps the store small, and moves what the programs run on from under them.
+func collectMeanwhile(t *testing.T, cluster *clustertest.Cluster) {
+	var collecting sync.WaitGroup
+	t.Cleanup(collecting.Wait)
+	collecting.Go(func() {
+		for {
+			select {
+			case <-t.Context().Done():
+				return
+			case <-time.After(20 * time.Second):
+			}
+			if _, err := cluster.Collect(t.Context()); err != nil && t.Context().Err() == nil {
+				t.Errorf("collecting: %v", err)
+			}
+		}
+	})
 }
 
 // A run is a program at work, and the sandbox that it has got to.

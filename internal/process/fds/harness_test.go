@@ -137,13 +137,6 @@ func (b box) sh(script string) string {
 	return strings.TrimSpace(b.exec(&api.ExecRequest{Script: "set -e\n" + script}).String())
 }
 
-func (b box) expect(script, want string) {
-	b.t.Helper()
-	if got := b.sh(script); got != want {
-		b.t.Fatalf("%s: got %q, want %q", script, got, want)
-	}
-}
-
 func (b box) background(script string) (command string) {
 	b.t.Helper()
 	return b.exec(&api.ExecRequest{Script: script, Background: true}).command
