@@ -28,6 +28,7 @@ import (
 var (
 	seed   = flag.Uint64("seed", rand.Uint64N(1e6), "decides the faults and the workload")
 	rounds = flag.Int("rounds", 1, "how many times the schedule deals every kind of fault")
+	groups = flag.Int("groups", 4, "groups of rollouts at a time")
 	out    = flag.String("out", "../../.cache/faults", "where records and logs are left")
 )
 
@@ -136,7 +137,7 @@ func (t *trial) underLoad(faults func()) {
 		time.Sleep(5 * time.Second)
 		faults()
 	}()
-	t.Run(ctx, load.Job{Seed: *seed, Groups: 4, Width: 3, BurstMiB: rig.HostMiB})()
+	t.Run(ctx, load.Job{Seed: *seed, Groups: *groups, Width: 3, BurstMiB: rig.HostMiB})()
 }
 
 func (t *trial) inject(f rig.Fault, n *rig.Node, during func()) { t.rig.Inject(t.Log, f, n, during) }
