@@ -83,3 +83,30 @@ func (t *trial) restartJanitors(flags ...string) {
 	}
 	t.rig.Settle()
 }
+
+// A full disk fails the writes beneath sandboxes' file systems. They may be lost, but no program may notice.
+func TestDiskFillsUnderWriters(t *testing.T) {
+	hold(t, func(t *trial) {
+		host := t.rig.Hosts[3]
+		_, snapshot := t.prepare(host, false)
+		writers, _ := t.Fork(snapshot, 16, client.Options{Host: host.Name, Queue: time.Minute})
+		var wg sync.WaitGroup
+		end := time.Now().Add(10 * time.Second)
+		for _, b := range writers {
+			wg.Go(func() {
+				for b.Step().Error == "" && time.Now().Before(end) {
+					b.Do(record.Park, "")
+				}
+				b.Prove()
+			})
+		}
+		time.Sleep(2 * time.Second)
+		t.inject(rig.FillDisk, host, func() {
+			for time.Now().Before(end) {
+				t.Evict(host.Name) // writes dirty pages back
+				time.Sleep(500 * time.Millisecond)
+			}
+		})
+		wg.Wait()
+	})
+}
