@@ -18,7 +18,7 @@ Hosts notice too, when etcd has forgotten a renewal. A restore voids all incarna
 `fsck` finds nothing missing or damaged. So an empty cluster's bucket holds its images and this one empty object.
 
 A host that registered after the backup is unknown to the restored etcd, and so counts as fenced. Keep etcd down for longer
-than a term (6 s) when restoring.
+than a term (5 s) when restoring.
 
 ## Compaction
 It walks snapshots, images and paused sandboxes, counts each leaf's oldest copy as live, and rewrites the most wasteful packs

@@ -46,3 +46,9 @@ The first version caught too little. It missed a collector that reads roots at s
 dawdle between calls. It then missed, in 200 seeds, a fork that ignores a change of its source, because a collector had to
 come by at the right moment. Now the checker asserts the invariant itself: a pack that no root reaches is never reached again.
 The first version was also not repeatable, because goroutines raced to name lanes.
+
+## A shorter term
+The figures above are for a term of 6 s. With the whole fault rig on two cores of a shared machine, two failovers took
+20.2 and 20.3 s: 15 s of waiting, and 5 s for a cold resume that was short of CPU. The term is now 5 s, which shortens the
+wait after the mark from 8 s to 6.7 s. A host is still marked only after 6 s of silence, so no more sandboxes are lost;
+the cost is that they freeze a second sooner when etcd is slow.

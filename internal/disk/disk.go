@@ -191,6 +191,9 @@ func (d *Disk) Err() error {
 	if d.upper == nil {
 		return ErrClosed
 	}
+	if d.upper.broken() {
+		return fmt.Errorf("%w: %w", ErrDamaged, unix.EROFS)
+	}
 	root, err := unix.Openat(d.overlay, ".", unix.O_RDONLY|dirFlags, 0)
 	if err != nil {
 		return err

@@ -63,6 +63,12 @@ func (u *upper) tune(knob string, value uint64) error {
 	return os.WriteFile("/sys/fs/ext4/"+u.device+"/"+knob, strconv.AppendUint(nil, value, 10), 0)
 }
 
+// broken reports whether ext4 has met an error, such as a failed write of metadata, and so become read-only.
+func (u *upper) broken() bool {
+	count, err := os.ReadFile("/sys/fs/ext4/" + u.device + "/errors_count")
+	return err == nil && string(count) != "0\n"
+}
+
 func (u *upper) used() int64 {
 	var st unix.Statfs_t
 	if unix.Fstatfs(u.mount, &st) != nil {

@@ -78,7 +78,7 @@ func (f *failover) step(ctx context.Context) error {
 		case s.State == ledger.Dead && now.Sub(w.dead) >= fenceDelay(s.Term):
 			waitedOut = append(waitedOut, s)
 			slog.Info("janitor: fencing", "role", s.Role, "name", s.Name, "incarnation", s.ID)
-		case s.State == ledger.Live && w.silent >= s.Term && !spared:
+		case s.State == ledger.Live && w.silent >= s.Term+ledger.RenewInterval && !spared:
 			silent = append(silent, s)
 		}
 	}

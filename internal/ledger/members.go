@@ -16,7 +16,7 @@ import (
 // A member that renews every RenewInterval with DefaultTerm rides out an etcd
 // election, and is fenced about two terms after it dies.
 const (
-	DefaultTerm   = 6 * time.Second
+	DefaultTerm   = 5 * time.Second
 	RenewInterval = time.Second
 )
 

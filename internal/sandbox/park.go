@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -158,7 +159,7 @@ func (s *Sandbox) wake(ctx context.Context) error {
 		if api.KindOf(err) == api.Corrupt {
 			s.end(err)
 		}
-		return err
+		return cmp.Or(s.checkDisk(), err)
 	}
 	s.setImage(nil, 0)
 	s.mu.Lock()
