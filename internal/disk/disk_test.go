@@ -54,6 +54,15 @@ func TestFullHost(t *testing.T) {
 	}
 }
 
+func TestAFileSystemErrorIsDamage(t *testing.T) {
+	b := newHost(t).attach(snapshot.Tree{})
+	check(b.Err())
+	check(b.Break())
+	if err := b.Err(); !errors.Is(err, disk.ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
+}
+
 func TestOnlyChangesAreStored(t *testing.T) {
 	h := newHost(t)
 	parent := h.attach(snapshot.Tree{})
