@@ -132,6 +132,10 @@ func (c *Capture) captureTerminal(t *terminal, master int) error {
 		})
 	}
 	if !t.SlaveClosed || t.Locked {
+		// Its queues cannot be read without a slave, but an echo shows that they hold something.
+		if ready(master)&unix.POLLIN != 0 && !t.PacketMode {
+			return notNow("input to /dev/pts/%d, which nobody has open", t.Index)
+		}
 		return nil // never opened: closing it again would look like a hangup
 	}
 	slave, err := ioctlValue(master, unix.TIOCGPTPEER, unix.O_RDWR|unix.O_NOCTTY|unix.O_CLOEXEC)

@@ -285,3 +285,12 @@ def keeps_netlink():
     same(s.getsockname(), name)
     s.send(struct.pack("IHHII16x", 32, 18, 0x301, 1, 0))  # dump the links
     assert b"lo\0" in s.recv(65_536)
+
+
+def keeps_out_of_multicast_groups():
+    four, six = socket.socket(AF_INET, SOCK_DGRAM), socket.socket(AF_INET6, SOCK_DGRAM)
+    group = socket.inet_aton("239.1.2.3") + socket.inet_aton("127.0.0.1")
+    fails(errno.ENODEV, four.setsockopt, socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, group)
+    group = socket.inet_pton(AF_INET6, "ff02::123") + (1).to_bytes(4, "little")
+    fails(errno.ENODEV, six.setsockopt, socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP, group)
+    yield

@@ -1,5 +1,6 @@
 """Pseudo-terminals."""
 
+import ctypes
 import errno
 import fcntl
 import os
@@ -10,7 +11,7 @@ import termios
 import time
 import tty
 
-from common import child, events, fails, same
+from common import child, events, fails, libc, same
 
 
 def read(fd, size):
@@ -100,3 +101,12 @@ def keeps_job_control():
     os.write(master, b"\x03")
     time.sleep(0.01)
     finish()
+
+
+def refuses_input_before_the_slave_is_opened():
+    master = os.open("/dev/ptmx", os.O_RDWR | os.O_NOCTTY)
+    libc.unlockpt(master)
+    os.write(master, b"early\n")
+    yield
+    libc.ptsname.restype = ctypes.c_char_p
+    same(os.read(os.open(libc.ptsname(master), os.O_RDWR | os.O_NOCTTY), 9), b"early\n")
