@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -186,7 +187,13 @@ func (f *roleFlags) address(listening net.Addr) (string, error) {
 	return net.JoinHostPort(machine, strconv.Itoa(addr.Port)), err
 }
 
+// sayIfSlow explains a role's silence: it waits for a service for as long as that takes.
+func sayIfSlow(service string) (done func() bool) {
+	return time.AfterFunc(5*time.Second, func() { slog.Warn("still waiting for " + service + "; check its address") }).Stop
+}
+
 func (f *roleFlags) openLedger(ctx context.Context, keys *wire.Keys) (*ledger.Ledger, error) {
+	defer sayIfSlow("etcd")()
 	return ledger.Open(ctx, ledger.Config{Endpoints: f.etcd, TLS: keys.Mutual()})
 }
 
@@ -205,7 +212,9 @@ func (f *roleFlags) openBoth(ctx context.Context, keys *wire.Keys) (*ledger.Ledg
 	if err := f.checkMember(); err != nil {
 		return nil, nil, err
 	}
+	opened := sayIfSlow("the store")
 	store, err := blob.Open(ctx, f.store)
+	opened()
 	if err != nil {
 		return nil, nil, err
 	}

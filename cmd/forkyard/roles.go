@@ -146,7 +146,7 @@ func hostCommand() *cobra.Command {
 	flags := cmd.Flags()
 	f.addMember(flags, "127.0.0.1:7781")
 	flags.StringVar(&f.dir, "dir", "/var/lib/forkyard", "its caches and parked sandboxes; nothing there needs to outlive it")
-	flags.Var(&f.memory, "memory", "the most that it may use in all (default: 15/16 of the machine's)")
+	flags.Var(&f.memory, "memory", "the most that it may use in all (default: 15/16 of the machine's); below 1GiB, sandboxes get half and its own processes 512MiB")
 	flags.Var(&f.cache, "cache", "the most that cached chunks may take of the disk")
 	flags.Uint64Var(&f.processes, "processes", 0, "the most threads in all its sandboxes (default: 7/8 of the machine's limit)")
 	flags.StringSliceVar(&f.deny, "deny", nil, "CIDR ranges that sandboxes never reach, beside the roles, --etcd and --store")

@@ -177,7 +177,11 @@ func furnish(ctx context.Context, url, key string, hosts int, out io.Writer) err
 	if err != nil {
 		return err
 	}
-	if err := awaitRoles(ctx, yard, hosts); err != nil {
+	slow := time.AfterFunc(7*time.Second, func() {
+		fmt.Fprintln(out, "Still waiting for the roles. After a crash this takes 15 s; otherwise see DIR/logs.")
+	})
+	err = awaitRoles(ctx, yard, hosts)
+	if slow.Stop(); err != nil {
 		return err
 	}
 	_, err = client.Call(ctx, yard, yard.Yard.GetImage, &api.GetRequest{Id: image.BaseName})

@@ -3,6 +3,7 @@ package warden
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/jail"
@@ -16,9 +17,13 @@ type groups struct {
 
 const killTimeout = 30 * time.Second
 
+// leastServices is what the host's own processes need. With less they stall in
+// the middle of a save, and every sandbox is lost with them.
+const leastServices = 512 << 20
+
 // ceilingFor leaves the host's own processes an eighth of memory, within bounds.
 func ceilingFor(memory uint64) uint64 {
-	return memory - min(max(memory/8, 512<<20), 4<<30, memory/2)
+	return memory - min(max(memory/8, leastServices), 4<<30, memory/2)
 }
 
 func makeGroups(own *jail.Cgroup, name string, config Config) (g *groups, err error) {
@@ -35,9 +40,13 @@ func makeGroups(own *jail.Cgroup, name string, config Config) (g *groups, err er
 	if g.services, err = g.whole.Child("services"); err == nil {
 		g.sandboxes, err = g.whole.Child("sandboxes")
 	}
+	whole := max(config.Memory, ceilingFor(config.Memory)+leastServices)
+	if whole > config.Memory {
+		slog.Warn("the host's own processes do not fit in so little memory, and may pass it", "most_mib", whole>>20)
+	}
 	if err == nil {
 		err = errors.Join(
-			g.whole.SetCeiling(config.Memory),
+			g.whole.SetCeiling(whole),
 			g.sandboxes.SetCeiling(ceilingFor(config.Memory)),
 			g.sandboxes.SetProcesses(config.Processes),
 			// Every sandbox waits for the daemon and lazyfs, and so does the fence.

@@ -323,3 +323,20 @@ func TestOwnersWithMappedLayers(t *testing.T) {
 		}
 	}
 }
+
+// Its own processes once had only half of so small a host's memory, and stalled.
+func TestASmallHostSurvivesBeingFull(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "256MiB")
+	var boxes []*client.Sandbox
+	sums := map[*client.Sandbox]string{}
+	for range 6 {
+		box := must(c.Create(t.Context(), "base", client.Options{Queue: time.Minute}))(t)
+		serve(t, box, "heap = os.urandom(24 << 20)")
+		boxes, sums[box] = append(boxes, box), sh(t, box, ask("sha(heap)"))
+	}
+	must(c.Pause(t.Context(), client.Batch{Sandboxes: boxes}))(t)
+	for box, sum := range sums {
+		wantOutput(t, box, ask("sha(heap)"), sum)
+	}
+}
