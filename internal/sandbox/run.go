@@ -83,7 +83,11 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	go func() {
 		<-j.Gone()
 		if s.current() == r {
-			s.end(api.Errorf(api.SandboxLost, "the sandbox's init was killed"))
+			why := "the sandbox's init was killed"
+			if j.Cgroup().OOMKills() > 0 {
+				why += ", and the sandbox had passed its own memory limit"
+			}
+			s.end(api.Errorf(api.SandboxLost, "%s", why))
 		}
 	}()
 	return nil

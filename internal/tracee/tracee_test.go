@@ -100,3 +100,11 @@ func TestCloneStartsStopped(t *testing.T) {
 		return nil
 	})
 }
+
+func TestPanicIsAnError(t *testing.T) {
+	tracer := NewTracer()
+	defer tracer.Close()
+	if err := tracer.Do(func() error { panic("odd state") }); err == nil {
+		t.Fatal("no error")
+	}
+}

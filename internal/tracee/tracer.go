@@ -9,7 +9,10 @@ package tracee
 
 import (
 	"errors"
+	"fmt"
+	"log/slog"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -56,10 +59,19 @@ func (tr *Tracer) serve(locked chan<- struct{}) {
 	}
 }
 
-// Do runs f on the tracer's OS thread. It must not be nested.
+// Do runs f on the tracer's OS thread. It must not be nested. A panic becomes an error: f reads state that one
+// sandbox chose, which must not end all the others.
 func (tr *Tracer) Do(f func() error) error {
 	done := make(chan error, 1)
-	tr.work <- func() { done <- f() }
+	tr.work <- func() {
+		defer func() {
+			if cause := recover(); cause != nil {
+				slog.Error("panic while tracing", "cause", cause, "stack", string(debug.Stack()))
+				done <- fmt.Errorf("panic while tracing: %v", cause)
+			}
+		}()
+		done <- f()
+	}
 	return <-done
 }
 

@@ -119,6 +119,7 @@ conn = listener.accept()[0]; conn.sendall(b"HTTP/1.0 200 OK\r\n\r\n" + conn.recv
 
 // Every call gets requests made of extreme values. Each must be answered, and blame the caller if it fails.
 func TestMalformedCalls(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "2GiB")
 	box, bystander := create(t, c, nil), create(t, c, nil)
 	must(box.Exec(soon(t), &api.ExecRequest{Target: &api.Target{Key: "cat"}, Script: "cat", KeepStdin: true, Background: true}, quiet))(t)

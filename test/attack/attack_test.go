@@ -62,7 +62,10 @@ func runAll(t *testing.T, groups ...map[string]attack) {
 	}
 }
 
-func TestHostileSandboxes(t *testing.T) { runAll(t, confinement, deputies, greed, callers) }
+func TestHostileSandboxes(t *testing.T) {
+	t.Parallel()
+	runAll(t, confinement, deputies, greed, callers)
+}
 
 func TestHostileSandboxesOnOlderKernels(t *testing.T) {
 	t.Setenv("FORKYARD_MAP_LAYERS", "1")

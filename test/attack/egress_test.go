@@ -74,3 +74,15 @@ func TestEgress(t *testing.T) {
 		eventually(t, func() bool { return !reaches(t, box, jailtest.ServerAddr) && !reaches(t, box, jailtest.PrivateAddr) })
 	})
 }
+
+func TestRegistryCannotFillTheGateway(t *testing.T) {
+	const kind = "application/vnd.oci.image.manifest.v1+json"
+	registry := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", kind)
+		fmt.Fprintf(w, `{"schemaVersion": 2, "config": {"size": %d, "digest": "sha256:%064d"}}`, 1<<40, 0)
+	}))
+	defer registry.Close()
+	if _, _, err := image.Pull(soon(t), registry.Listener.Addr().String()+"/image", nil); err == nil || !strings.Contains(err.Error(), "claims") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -74,7 +74,7 @@ func NewCapture(ctx context.Context, sandbox Sandbox, reader snapshot.Reader, si
 
 // maxState bounds the memory that a capture takes in the daemon. The sandbox's own limit does not: thousands of
 // pipes or sockets can refer to the same few pages.
-const maxState = 128 << 20
+const maxState, bytesPerPacket = 128 << 20, 128
 
 func (c *Capture) spend(bytes int) error {
 	if c.spent += bytes; c.spent > maxState {

@@ -193,6 +193,9 @@ func (c *Capture) savePacket(m message, data []byte) (*Packet, error) {
 	if len(c.owned) > maxInFlight {
 		return nil, notNow("more than %d descriptors in flight", maxInFlight)
 	}
+	if err := c.spend(bytesPerPacket); err != nil { // even an empty one
+		return nil, err
+	}
 	packet := &Packet{Data: slices.Clone(data), From: m.from}
 	if m.credentials != nil {
 		packet.Credentials = c.credentials(m.credentials)
