@@ -37,6 +37,11 @@ func cutShort(t *thread) bool {
 	if int64(done) <= 0 || done >= min(c.args[2], mostAtOnce) || t.StopSignal != 0 || t.Regs.Cs != longMode {
 		return false
 	}
+	// A thread that the kernel has just set to restart its call has the call's number in rax, and no count.
+	var next [2]byte
+	if done == t.Regs.Orig_rax && tracee.ReadMemory(t.TID, t.Regs.Rip, next[:]) == nil && bytes.HasPrefix(transferStub, next[:]) {
+		return false
+	}
 	switch flags := c.args[3]; {
 	case c.nr == unix.SYS_WRITE, c.nr == unix.SYS_READ:
 	case c.nr == unix.SYS_SENDTO && flags&unix.MSG_DONTWAIT == 0:
