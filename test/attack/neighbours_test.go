@@ -1,8 +1,11 @@
 package attack
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -38,10 +41,12 @@ var offenders = map[string]offender{
 		return run(ctx, box, &api.ExecRequest{Script: "tail /dev/zero"})
 	}},
 	"disk filler": {&api.Limits{MemoryMb: 128, DiskMb: 256}, api.LimitExceeded, func(ctx context.Context, box *client.Sandbox) error {
-		if err := run(ctx, box, &api.ExecRequest{Script: "rm -f /fill /more; yes >/fill"}); err != nil {
-			return err
+		res, err := box.Run(ctx, "rm -f /fill /more; yes >/fill")
+		if err != nil || !bytes.Contains(res.Stderr, []byte("No space left")) {
+			return fmt.Errorf("filling the disk: %v, %v", res, err) //nolint:errorlint // its kind must not pass for the right one
 		}
-		return box.Write(ctx, "/more", make([]byte, 8<<20))
+		// A disk that has said it is full can find a little room later.
+		return box.Upload(ctx, "/more", io.LimitReader(rand.Reader, 32<<20), 0)
 	}},
 	"fork bomb": {&api.Limits{MemoryMb: 256, Processes: bombSize}, api.LimitExceeded, func(ctx context.Context, box *client.Sandbox) error {
 		// Repeating the key starts no second bomb.
