@@ -26,11 +26,12 @@ We chose 3. The hard limit stays as the last resort.
 
 ## A wrong turn
 The test first read `/dev/zero`, and still failed under 3, with no charge having failed. Freezing looks like a signal to a
-system call, and a read of `/dev/zero` then returns what it has. The test now reads a regular file, which only a failed
-charge cuts short.
+system call, and a read of `/dev/zero` then returns what it has. For a while the test read a regular file instead. That hid a
+wrong answer, so each thaw now happens under ptrace and the calls are finished ([attack review](attack-review.md)).
 
 ## Costs and gaps
-- Programs can notice the brake as they would SIGSTOP and SIGCONT: a short read of a device, or EINTR from `epoll_wait`. The
+- A thread that cannot be caught at a thaw (it is traced, or waits in the kernel for over 10 ms) can still notice the brake as it
+  would SIGSTOP and SIGCONT, and any thread can notice the fence so: a short read of a device, or EINTR from `epoll_wait`. The
   host begins to park at 60%, so the brake is for emergencies.
 - Each sandbox is frozen by itself, so that one can be let go for a call or a capture. The fence freezes the ceiling.
 - If nothing can be parked, sandboxes take 50 ms turns up to 96%, and then wait until one is destroyed or times out.

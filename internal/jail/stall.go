@@ -3,18 +3,34 @@ package jail
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 )
 
 // A stall freezes one jail until memory is freed, except while something needs it to answer.
 type stall struct {
+	wanted atomic.Bool
+
 	mu      sync.Mutex
-	wanted  bool
+	mend    func(thaw func())
 	excused int
 	frozen  bool
 }
 
 // Stall freezes the jail's processes, or lets them go. Calls on the jail still work.
-func (j *Jail) Stall(on bool) { j.changeStall(func(s *stall) { s.wanted = on }) }
+// It never waits for a thaw, which takes a while: there may be other jails to freeze.
+func (j *Jail) Stall(on bool) {
+	s := &j.stall
+	changed := s.wanted.Swap(on) != on
+	if on && s.mu.TryLock() {
+		defer s.mu.Unlock()
+		j.applyStallLocked()
+	} else if changed {
+		go j.changeStall(func(*stall) {})
+	}
+}
+
+// MendStalls has mend wrap each thaw, to hide the freeze from programs. It is never called for a killed jail.
+func (j *Jail) MendStalls(mend func(thaw func())) { j.changeStall(func(s *stall) { s.mend = mend }) }
 
 // Excuse lifts any stall until done is called. A frozen thread cannot be stopped by ptrace, nor die.
 func (j *Jail) Excuse() (done func()) {
@@ -27,13 +43,21 @@ func (j *Jail) changeStall(change func(*stall)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	change(s)
-	freeze, apply := s.wanted && s.excused == 0, j.group.Thaw
-	if freeze {
-		apply = j.group.Freeze
-	}
-	// After a failure the next change tries again.
-	if freeze != s.frozen && apply() == nil {
-		s.frozen = freeze
+	j.applyStallLocked()
+}
+
+// After a failure the next change tries again.
+func (j *Jail) applyStallLocked() {
+	s := &j.stall
+	thaw := func() { s.frozen = j.group.Thaw() != nil }
+	switch freeze := s.wanted.Load() && s.excused == 0; {
+	case freeze == s.frozen:
+	case freeze:
+		s.frozen = j.group.Freeze() == nil
+	case s.mend != nil:
+		s.mend(thaw)
+	default:
+		thaw()
 	}
 }
 

@@ -9,14 +9,12 @@ import (
 )
 
 // growInKernel takes 200 MiB through system calls, which fail at a bare v1 limit where a page fault would wait.
-// It reads a regular file, as any stop may cut a read of /dev/zero short.
 const growInKernel = `python3 -c '
 import mmap
-source, heap = open("/usr/bin/python3", "rb", 0), []
+zero, heap = open("/dev/zero", "rb", 0), []
 for i in range(200):
     heap.append(mmap.mmap(-1, 1 << 20, mmap.MAP_PRIVATE))
-    source.seek(0)
-    assert source.readinto(heap[i]) == 1 << 20
+    assert zero.readinto(heap[i]) == 1 << 20
     heap[i][:] = bytes([i + 1]) * (1 << 20)
 print(all(m[-1] == i + 1 for i, m in enumerate(heap)))
 input()'`
@@ -50,4 +48,38 @@ func testCeilingStalls(t *testing.T, y *yard) {
 		r := b.attach("grow")
 		equal(t, r.out()+r.stderr.String(), "True\n")
 	}
+}
+
+// noticeStalls counts the calls that a bare freeze would cut short or fail.
+const noticeStalls = `python3 -c '
+import ctypes, os, select, threading
+libc, zero, poller, (source, sink) = ctypes.CDLL(None), open("/dev/zero", "rb", 0), select.epoll(), os.pipe()
+block, noticed = bytearray(4 << 20), []
+def repeat(name, works):
+    while not os.path.exists("/stop"):
+        if not works(): noticed.append(name)
+def drain():
+    while os.read(source, 1 << 16): pass
+threading.Thread(target=drain, daemon=True).start()
+threads = [threading.Thread(target=repeat, args=call) for call in {
+    "read": lambda: zero.readinto(block) == len(block),
+    "write": lambda: os.write(sink, block) == len(block),
+    "wait": lambda: libc.epoll_wait(poller.fileno(), bytes(12), 1, 20) == 0}.items()]
+for thread in threads: thread.start()
+open("/ready", "w")
+for thread in threads: thread.join()
+print(noticed)'`
+
+func testStallsGoUnnoticed(t *testing.T, y *yard) {
+	b := y.create(t, nil)
+	b.must(&api.ExecRequest{Target: key("k"), Script: noticeStalls, Background: true})
+	b.sh("until [ -e /ready ]; do sleep 0.02; done")
+	j := b.current().jail
+	for i := range 60 {
+		j.Stall(i%2 == 0)
+		time.Sleep(15 * time.Millisecond)
+	}
+	b.sh("touch /stop")
+	r := b.attach("k")
+	equal(t, r.out()+r.stderr.String(), "[]\n")
 }

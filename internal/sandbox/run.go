@@ -67,6 +67,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	if r.processes, err = process.Open(j.PID()); err != nil {
 		return err
 	}
+	j.MendStalls(r.processes.Mend)
 	var streams map[uint64]*os.File
 	if image != nil {
 		options.Reader, options.Attach = s.rt.cfg.Chunks, r.attach

@@ -1,0 +1,85 @@
+package process
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/tracee"
+)
+
+const (
+	// Attaching to a frozen thread can wait for the thaw itself, as in an exec.
+	attachTimeout = 250 * time.Millisecond
+	mendTimeout   = time.Second
+)
+
+// Mend calls thaw, which must undo a cgroup freeze, so that programs cannot tell that there was one. The freezer
+// interrupts calls as a signal does: dd would copy a short block, and a write to a pipe would end early. So each
+// thread is caught on its way out of the kernel. One that cannot be caught in time is left as the freezer left it.
+func (s *Sandbox) Mend(thaw func()) {
+	thaw = sync.OnceFunc(thaw)
+	defer thaw()
+	attaching, cancel := context.WithTimeout(context.Background(), attachTimeout)
+	defer cancel()
+	context.AfterFunc(attaching, thaw)
+	if s.gate.enter(attaching) != nil {
+		return
+	}
+	st := newStopper(s)
+	defer st.resume()
+	_ = st.tracer.Do(func() error {
+		st.interruptAll()
+		thaw()
+		st.mendAll()
+		return nil
+	})
+}
+
+// interruptAll passes over the threads that are gone or traced.
+func (st *stopper) interruptAll() {
+	pids, _ := childrenOf(st.sandbox.init)
+	for i := 0; i < len(pids); i++ {
+		tids, _ := tracee.ListNumbers(pids[i], "task")
+		for _, tid := range tids {
+			children, _ := childrenOf(tid)
+			pids = append(pids, children...)
+			_, _ = st.interrupt(tid)
+		}
+	}
+}
+
+// mendAll lets each thread go as soon as it can, since one may be waiting for another.
+func (st *stopper) mendAll() {
+	const patience = 100 // rounds; about 10 ms
+	ctx, cancel := context.WithTimeout(context.Background(), mendTimeout)
+	defer cancel()
+	for round := 0; ; round++ {
+		awaited := false
+		for tid, t := range st.threads {
+			stopped, err := t.Poll()
+			if stopped && err == nil {
+				st.settle(t)
+				resumeTransfers([]*thread{t})
+				t.sleep.shorten(t.Thread)
+				st.sandbox.noteSleep(tid, t.sleep)
+				st.sandbox.gate.noteInterrupted(tid, false)
+				_ = t.Detach() // fails only if it was killed
+			}
+			if stopped || err != nil {
+				delete(st.threads, tid)
+			} else {
+				awaited = awaited || round < patience || isRunnable(tid)
+			}
+		}
+		if !awaited || tracee.Backoff(ctx, round) != nil {
+			return
+		}
+	}
+}
+
+// isRunnable tells a thread that is about to stop, or just has, from one that waits for a file system or for memory.
+func isRunnable(tid int) bool {
+	stat, err := tracee.ReadStat(tid)
+	return err == nil && (stat.State == 'R' || stat.State == 't')
+}
