@@ -2,8 +2,11 @@ package process
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/tracee"
 )
@@ -17,34 +20,44 @@ const (
 // Mend calls thaw, which must undo a cgroup freeze, so that programs cannot tell that there was one. The freezer
 // interrupts calls as a signal does: dd would copy a short block, and a write to a pipe would end early. So each
 // thread is caught on its way out of the kernel. One that cannot be caught in time is left as the freezer left it.
+// Mend returns at the thaw, so that nothing delays the next freeze.
 func (s *Sandbox) Mend(thaw func()) {
 	thaw = sync.OnceFunc(thaw)
 	defer thaw()
-	attaching, cancel := context.WithTimeout(context.Background(), attachTimeout)
-	defer cancel()
-	context.AfterFunc(attaching, thaw)
+	attaching, attached := context.WithTimeout(context.Background(), attachTimeout)
+	defer attached()
 	if s.gate.enter(attaching) != nil {
 		return
 	}
-	st := newStopper(s)
-	defer st.resume()
-	_ = st.tracer.Do(func() error {
-		st.interruptAll()
-		thaw()
-		st.mendAll()
-		return nil
-	})
+	go func() {
+		st := newStopper(s)
+		defer st.resume()
+		_ = st.tracer.Do(func() error {
+			st.interruptAll(attaching)
+			thaw()
+			attached()
+			st.mendAll()
+			return nil
+		})
+	}()
+	<-attaching.Done()
 }
 
 // interruptAll passes over the threads that are gone or traced.
-func (st *stopper) interruptAll() {
+func (st *stopper) interruptAll(ctx context.Context) {
 	pids, _ := childrenOf(st.sandbox.init)
 	for i := 0; i < len(pids); i++ {
 		tids, _ := tracee.ListNumbers(pids[i], "task")
 		for _, tid := range tids {
 			children, _ := childrenOf(tid)
 			pids = append(pids, children...)
-			_, _ = st.interrupt(tid)
+			for round := 0; ctx.Err() == nil; round++ { // the last tracer may still be ending
+				_, err := st.interrupt(tid)
+				if !errors.Is(err, unix.EPERM) || !errors.Is(st.explain(pids[i], tid, err), errUnsettled) {
+					break
+				}
+				_ = tracee.Backoff(ctx, round)
+			}
 		}
 	}
 }

@@ -44,7 +44,9 @@ func testCeilingStalls(t *testing.T, y *yard) {
 		check(t, b.Park(t.Context()))
 	}
 	for _, b := range boxes {
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "grow", Data: []byte("\n")}))
+		if err := b.Input(t.Context(), &api.InputRequest{Command: "grow", Data: []byte("\n")}); err != nil {
+			t.Error(err) // its output says why it has ended
+		}
 		r := b.attach("grow")
 		equal(t, r.out()+r.stderr.String(), "True\n")
 	}

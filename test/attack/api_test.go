@@ -73,8 +73,8 @@ var callers = map[string]attack{
 		for _, match := range listening {
 			for _, scheme := range []string{"http", "https"} {
 				url := fmt.Sprintf("%s://127.0.0.1:%d/version", scheme, must(strconv.ParseUint(string(match[1]), 16, 16))(t))
-				if res, err := stranger.Do(must(http.NewRequestWithContext(soon(t), "GET", url, nil))(t)); err == nil {
-					if _ = res.Body.Close(); res.StatusCode != 401 && res.StatusCode != 400 { // "plain HTTP to an HTTPS server"
+				if res, err := stranger.Do(must(http.NewRequestWithContext(soon(t), http.MethodGet, url, nil))(t)); err == nil {
+					if _ = res.Body.Close(); res.StatusCode != http.StatusUnauthorized && res.StatusCode != http.StatusBadRequest { // "plain HTTP to an HTTPS server"
 						t.Errorf("%s answers %s", url, res.Status)
 					}
 				}
