@@ -59,6 +59,9 @@ restart a `write` has 1, the call's number, in `rax`. That was taken for one byt
 check, 24 runs passed and met the case 3 times. My first version held the jail's lock until all threads were mended, which
 delayed the next freeze; the second let another goroutine thaw, by when the mender had given up.
 
+With the final code the ceiling test failed once with `EFAULT`, at a load of 240: the hard limit was reached before the brake
+acted. It passed the other nine runs that had disk space. Whether the older code does the same with `/dev/zero` is not known.
+
 The fence's freeze is not mended: the warden thaws it, and knows nothing of threads.
 
 ## Noisy neighbours
@@ -68,3 +71,19 @@ first check was wrong: after `ENOSPC`, one write of 8 MiB once found room. It no
 
     go test ./test/attack -run '^$' -bench Neighbours -benchtime 1x
 
+**The bar of at most double is missed, on a machine that was never idle.** Its 32 cores were shared with other work, at a load
+of 104 to 495 in the runs without offenders and 461 to 624 in those with, whose own processes count. Milliseconds, without and with:
+
+| | p50 | p99 | p99 ratio |
+|---|---|---|---|
+| Group wait, runs 1 and 2 | 2,015, 5,039 | 2,312, 8,399 | 3.6 |
+| Runs 3 and 4 | 2,331, 8,951 | 3,061, 10,675 | 3.5 |
+| Runs 5 and 6 | 5,143, 7,316 | 5,745, 11,813 | 2.1 |
+| read, all runs | 30, 108 | 712, 1,051 | 1.5 |
+| edit | 50, 225 | 787, 1,342 | 1.7 |
+| grade | 738, 1,875 | 1,663, 5,729 | 3.4 |
+| fork 16 | 263, 937 | 2,370, 8,003 | 3.4 |
+
+An earlier set, as loaded, gave group-wait ratios of 4.0, 1.4 and 2.1. No p99 here has 500 samples, and a run has only five groups.
+It must be run again on an idle machine. Two suspects, neither measured: a spinner takes an equal share of whatever CPU the host
+gets, and the daemon and gateway carry an output flood at their own weight, not the offender's.
