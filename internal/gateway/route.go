@@ -92,8 +92,8 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 	if err := checkTarget(target); err != nil {
 		return err
 	}
-	id, hint := target.Sandbox, target.Host
-	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, time.Second) {
+	id, hint, reached := target.Sandbox, target.Host, time.Now()
+	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, longestWait(time.Since(reached))) {
 		if err := sleep(ctx, delay); err != nil {
 			return err
 		}
@@ -127,6 +127,7 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 		}
 		err := p.do(ctx, call)
 		kind := api.KindOf(err)
+		reached = time.Now()
 		if kind == api.Moved || kind == api.Unavailable {
 			g.routes.Invalidate(id)
 		}
@@ -134,6 +135,11 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 			return err
 		}
 	}
+}
+
+// longestWait spares etcd the commands that sit out a long preemption.
+func longestWait(waited time.Duration) time.Duration {
+	return min(max(waited/60, time.Second), 15*time.Second)
 }
 
 // locate reads a sandbox's record and finds its host, which is nil if it is paused.

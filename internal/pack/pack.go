@@ -32,15 +32,6 @@ func NewUploadID() UploadID {
 
 func (u UploadID) String() string { return hex.EncodeToString(u[:]) }
 
-// ParseUploadID undoes UploadID.String.
-func ParseUploadID(s string) (UploadID, error) {
-	b, err := hex.DecodeString(s)
-	if err != nil || len(b) != len(UploadID{}) {
-		return UploadID{}, fmt.Errorf("%q is not an upload id", s)
-	}
-	return UploadID(b), nil
-}
-
 // IDSize is the length of ID.Bytes.
 const IDSize = 16
 

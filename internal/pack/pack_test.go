@@ -29,7 +29,7 @@ func noise(n int) []byte {
 
 func TestNames(t *testing.T) {
 	id := ID{NewUploadID(), 7}
-	if must(Parse(id.String())) != id || must(FromBytes(id.Bytes())) != id || must(ParseUploadID(id.Upload.String())) != id.Upload {
+	if must(Parse(id.String())) != id || must(FromBytes(id.Bytes())) != id {
 		t.Error("a name does not survive")
 	}
 	for _, name := range []string{"", "packs/", id.FileName(), id.String() + "0", id.String() + "00", "other/" + id.FileName()} {

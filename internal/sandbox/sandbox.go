@@ -80,7 +80,7 @@ type Sandbox struct {
 }
 
 // Start starts a sandbox from a snapshot or an image. The caller keeps root's
-// stored packs from being collected for as long as Packs names them.
+// stored packs from being collected for as long as the sandbox lives.
 //
 // An error means that none of its programs has run, so it is safe to try again.
 // After a later failure Start returns the sandbox, and its Err says what happened.
@@ -283,11 +283,6 @@ func (s *Sandbox) inside(ctx context.Context, f func(*run) error) error {
 // once is inside for a change: f is skipped if it has succeeded under this key before.
 func (s *Sandbox) once(ctx context.Context, key string, f func(*run) error) error {
 	return s.inside(ctx, func(r *run) error { return s.commands.once(ctx, key, func() error { return f(r) }) })
-}
-
-// Packs returns the stored packs that the sandbox may still read.
-func (s *Sandbox) Packs() []pack.ID {
-	return slices.DeleteFunc(slices.Clone(s.origin), pack.ID.IsScratch)
 }
 
 // IdleSince returns when the last call ended, or now if one is in progress.

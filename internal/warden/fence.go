@@ -140,7 +140,11 @@ func (f *Fence) Extend(sent Instant, term time.Duration) error {
 	f.extended = make(chan struct{})
 	// A warden that has been stopped for so long that its socket is full holds us
 	// here until the timer fires.
-	return send(f.warden, deadline)
+	err := send(f.warden, deadline)
+	if errors.Is(err, unix.ENOBUFS) || errors.Is(err, unix.ENOMEM) {
+		return nil // the warden keeps to an earlier deadline until the next one gets through
+	}
+	return err
 }
 
 // Open reports whether the host may run sandboxes and answer for them.

@@ -13,6 +13,9 @@ import (
 // sandboxes' ceiling, so that they can still act when it is reached (rule 7).
 type groups struct {
 	whole, services, sandboxes *jail.Cgroup
+	// heap is where the daemon should collect garbage rather than grow. At the
+	// host's limit its system calls fail. Only small hosts come near this.
+	heap uint64
 }
 
 const killTimeout = 30 * time.Second
@@ -41,6 +44,7 @@ func makeGroups(own *jail.Cgroup, name string, config Config) (g *groups, err er
 		g.sandboxes, err = g.whole.Child("sandboxes")
 	}
 	whole := max(config.Memory, ceilingFor(config.Memory)+leastServices)
+	g.heap = (whole - ceilingFor(config.Memory)/2) * 2 / 5
 	if whole > config.Memory {
 		slog.Warn("the host's own processes do not fit in so little memory, and may pass it", "most_mib", whole>>20)
 	}

@@ -151,10 +151,10 @@ func live(ctx context.Context, config Config, own *jail.Cgroup, name string) (er
 	defer daemonControl.Close()
 
 	daemonEnded, otherEnded := make(chan error, 1), make(chan error, 2)
-	if _, err := spawn("lazyfs", config.Files, groups, otherEnded, append([]*os.File{control}, devices...)); err != nil {
+	if _, err := spawn("lazyfs", config.Files, groups, groups.heap/2, otherEnded, append([]*os.File{control}, devices...)); err != nil {
 		return err
 	}
-	daemon, err := spawn("daemon", config.Daemon, groups, daemonEnded, []*os.File{daemonControl, daemonFence, config.Listener})
+	daemon, err := spawn("daemon", config.Daemon, groups, groups.heap, daemonEnded, []*os.File{daemonControl, daemonFence, config.Listener})
 	if err != nil {
 		return err
 	}
@@ -187,11 +187,12 @@ func socketPair(kind int) (a, b *os.File, err error) {
 }
 
 // spawn starts this program again with args, and reports its end.
-func spawn(name string, args []string, groups *groups, ended chan<- error, files []*os.File) (*os.Process, error) {
+func spawn(name string, args []string, groups *groups, heap uint64, ended chan<- error, files []*os.File) (*os.Process, error) {
 	cmd := exec.Command("/proc/self/exe", args...)
 	cmd.Args[0] = os.Args[0]
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, files
-	cmd.Env = append(os.Environ(), ceilingVariable+"="+groups.sandboxes.Name(), wholeVariable+"="+groups.whole.Name())
+	cmd.Env = append([]string{fmt.Sprint("GOMEMLIMIT=", heap)}, os.Environ()...) // an operator's wins
+	cmd.Env = append(cmd.Env, ceilingVariable+"="+groups.sandboxes.Name(), wholeVariable+"="+groups.whole.Name())
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Pdeathsig:  unix.SIGKILL,
 		Cloneflags: unix.CLONE_NEWNS, // its mounts go with it

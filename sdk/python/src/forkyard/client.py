@@ -171,9 +171,9 @@ class AsyncClient:
         """Runs one whole cycle of expiry, compaction and garbage collection."""
         return decode(Collected, await self._transport.call("Yard/Collect", {}, slow=VERY_SLOW))
 
-    async def evict(self, *, host: str | None = None) -> None:
-        """Empties the caches of one host, or of all. This is for benchmarks."""
-        await self._transport.call("Yard/Evict", present(host=host), slow=VERY_SLOW)
+    async def evict(self, id: str | None = None, *, host: str | None = None) -> None:
+        """Empties the caches of one host or of all, or drops one sandbox's saved state. This is for benchmarks."""
+        await self._transport.call("Yard/Evict", present(sandbox=id, host=host), slow=VERY_SLOW)
 
     async def _list(self, what: str, labels: Strings | None) -> AsyncIterator[Message]:
         page = ""
