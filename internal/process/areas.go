@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -91,6 +92,7 @@ type addressSpace struct {
 	tracker   *tracker
 	content   *content
 	databases map[fileID]int32 // see openDatabases
+	followed  map[fileID]int32 // see followedFiles
 	// untracked are the pages that are read again only because their areas are too small to track.
 	untracked pages
 }
@@ -203,7 +205,7 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 	if err != nil {
 		return err
 	}
-	if err := space.findRecords(private); err != nil {
+	if err := cmp.Or(space.findRecords(private), space.findFollowed(private)); err != nil {
 		return err
 	}
 	private, dirty = private.union(space.reread), dirty.union(space.reread)

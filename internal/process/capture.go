@@ -180,6 +180,7 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 			continue
 		}
 		spaces[p].databases = openDatabases(p.threads[0].TID, tables[0], c.state.Files.Files)
+		spaces[p].followed = followedFiles(p.threads[0].TID, tables[0])
 		tables = tables[1:]
 		spaces[p].findLibraries(libraries)
 		if err := c.saveContents(spaces[p], spaces[p.parent]); err != nil {

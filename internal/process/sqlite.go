@@ -16,7 +16,7 @@ import (
 // that it looks up by st_dev and st_ino. A restored disk has another st_dev. A connection made afterwards would find
 // no record, believe itself alone, and on closing delete the log that the older ones still commit to.
 //
-// So restore writes the new numbers into those records. Only here and for libraries do we change a program's memory.
+// So restore writes the new numbers into those records. Only here, in libraries.go and in tail.go do we change a program's memory.
 
 const sqliteMagic = "SQLite format 3\x00"
 
@@ -103,7 +103,7 @@ func (space *addressSpace) findRecords(private pages) error {
 	}
 	if len(missing) > 0 {
 		space.out.Databases = nil
-		if err := space.search(private, try); err != nil {
+		if err := space.search(private, space.databases, try); err != nil {
 			return err
 		}
 	}
@@ -123,16 +123,13 @@ func (space *addressSpace) findOnStacks() {
 			continue
 		}
 		for at := 0; at+numbersSize <= len(top); at += 8 {
-			addr := t.Regs.Rsp + uint64(at)
-			if fd, open := space.databases[fileID{le.Uint64(top[at:]), le.Uint64(top[at+8:])}]; open && canHoldRecord(space.out, addr) {
-				space.out.Databases = append(space.out.Databases, &state.Database{Record: addr, Fd: fd})
-			}
+			space.noteNumbers(space.databases, t.Regs.Rsp+uint64(at), top[at:])
 		}
 	}
 }
 
-// search calls try for the places in anonymous memory that start with the numbers of an open database.
-func (space *addressSpace) search(private pages, try func(addr uint64)) error {
+// search calls try for the places in anonymous memory that start with the numbers of one of the files.
+func (space *addressSpace) search(private pages, files map[fileID]int32, try func(addr uint64)) error {
 	const step = 1 << 20
 	var heap pages
 	for _, area := range space.out.Areas {
@@ -141,7 +138,7 @@ func (space *addressSpace) search(private pages, try func(addr uint64)) error {
 		}
 	}
 	var devices []uint64
-	for file := range space.databases {
+	for file := range files {
 		if !slices.Contains(devices, file.dev) {
 			devices = append(devices, file.dev)
 		}
@@ -158,7 +155,7 @@ func (space *addressSpace) search(private pages, try func(addr uint64)) error {
 			for at := 0; at < len(words); at += 8 {
 				// The inode number may be beyond the end.
 				if dev := le.Uint64(words[at:]); slices.Contains(devices, dev) &&
-					(at+8 == len(words) || space.databases[fileID{dev, le.Uint64(words[at+8:])}] != 0) {
+					(at+8 == len(words) || files[fileID{dev, le.Uint64(words[at+8:])}] != 0) {
 					try(run.Start + uint64(at))
 				}
 			}

@@ -1046,7 +1046,7 @@ func (x *Library) GetFile() uint32 {
 	return 0
 }
 
-// Database says where SQLite remembers the device and inode number of an open file.
+// Database says where SQLite, or tail, remembers the device and inode number of an open file.
 type Database struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Record        uint64                 `protobuf:"varint,1,opt,name=record,proto3" json:"record,omitempty"`

@@ -12,6 +12,7 @@ import sqlite3
 import struct
 import subprocess
 import threading
+import time
 
 from common import child, events, fails, libc, same, write
 
@@ -319,6 +320,18 @@ def keeps_directory_of_a_reaped_process():
     yield
     fails(errno.ENOENT, os.getcwd)
     fails(errno.ECHILD, os.wait)
+
+
+def keeps_tail_following_by_name():
+    write("log", b"before\n")
+    tail = subprocess.Popen(["tail", "-F", "-s", "0.01", "log"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    same(tail.stdout.readline(), b"before\n")
+    yield
+    time.sleep(0.3)  # it looks at the name when the file has been quiet for five rounds
+    with open("log", "ab") as log:
+        log.write(b"after\n")
+    same(tail.stdout.readline(), b"after\n")
+    tail.kill()
 
 
 def keeps_libraries_loaded_once():
