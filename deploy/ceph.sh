@@ -182,7 +182,10 @@ all_vote() { (($(ceph quorum_status 2>/dev/null | grep -o '"quorum":[^]]*' | tr 
 all_clean() { [[ $(ceph pg stat 2>/dev/null) =~ ^[0-9]+\ pgs:\ [0-9]+\ active\+clean\; ]]; }
 
 # Statistics lag, so "clean" is believed only once each OSD has sent in its own.
-reported() { (($(ceph osd last-stat-seq "osd.$1" || echo 0) >= $2)); }
+reported() {
+	local seq
+	seq=$(ceph osd last-stat-seq "osd.$1") && ((seq >= $2))
+}
 flush_stats() {
 	local seq
 	seq=$(ceph tell "osd.$1" flush_pg_stats) && retry reported "$1" "$seq"

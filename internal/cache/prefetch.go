@@ -33,6 +33,20 @@ func (c *Cache) Load(ctx context.Context, refs []pack.Ref) error {
 	return waitAll(ctx, flights)
 }
 
+// PrefetchWhole starts to fetch packs in one request each, but for those of which some part is at hand or on its way.
+func (c *Cache) PrefetchWhole(ids []pack.ID) {
+	for _, id := range ids {
+		if c.mirror.dir == "" || c.Mirrored(id) {
+			continue
+		}
+		c.flights.mu.Lock()
+		if len(c.flights.byPack[id]) == 0 {
+			c.startLocked(span{id, 0, pack.Size}, anySource)
+		}
+		c.flights.mu.Unlock()
+	}
+}
+
 func waitAll(ctx context.Context, flights []*flight) error {
 	for i, f := range flights {
 		if err := f.wait(ctx); err != nil {

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/phase"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/snapshot"
@@ -69,6 +72,7 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	}
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
 		claimed := h.claimLocked(ctx, boxes, req, admitted)
+		h.prefetchPausedLocked(claimed)
 		return h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {
 			err, tried := claimed[b]
 			if err != nil || tried && b.record.Paused() {
@@ -87,6 +91,26 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 			return err
 		}), nil
 	})
+}
+
+// prefetchPausedLocked fetches the packs that many small sandboxes were paused into.
+// They will want nearly all of them, and the store is shorter of requests than of bytes.
+func (h *Host) prefetchPausedLocked(claimed map[*box]error) {
+	const leastPerPack = 4
+	packs := map[pack.ID]bool{}
+	for b, err := range claimed {
+		if err != nil || b.record.Saved.GetSnapshot() != "" {
+			continue
+		}
+		for _, id := range b.record.Root.Packs {
+			if id.Upload == b.record.Root.Manifest.Pack.Upload {
+				packs[id] = true
+			}
+		}
+	}
+	if len(packs)*leastPerPack <= len(claimed) {
+		h.chunks.PrefetchWhole(slices.Collect(maps.Keys(packs)))
+	}
 }
 
 // claimLocked makes the paused sandboxes among boxes this host's, and the lost

@@ -93,7 +93,7 @@ func TestFlushCoversEarlierChunksWhileOthersAdd(t *testing.T) {
 	var total int64
 	for _, id := range u.Packs() {
 		data := must(store.Get(t.Context(), id.String(), 0, blob.ToEnd))
-		if total += int64(len(data)); len(data) > packSize || !bytes.HasPrefix(data, []byte(header)) {
+		if total += int64(len(data)); len(data) > Size || !bytes.HasPrefix(data, []byte(header)) {
 			t.Errorf("%s has %d bytes", id, len(data))
 		}
 	}

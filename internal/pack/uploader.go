@@ -13,8 +13,8 @@ import (
 const (
 	// header starts every stored pack; its last byte is the version of the format.
 	header = "FYPACK\x00\x01"
-	// packSize is where a pack is cut. Ceph keeps an object of up to 4 MiB in one piece and frees it at once.
-	packSize = 4 << 20
+	// Size is where a pack is cut. Ceph keeps an object of up to 4 MiB in one piece and frees it at once.
+	Size = 4 << 20
 	// maxPuts bounds an uploader's packs in flight, and so its memory.
 	maxPuts = 8
 )
@@ -68,7 +68,7 @@ func (u *Uploader) AddRecord(ctx context.Context, record []byte) (Location, erro
 		return Location{}, err
 	}
 	defer u.unlock()
-	if len(header)+u.size+len(record) > packSize {
+	if len(header)+u.size+len(record) > Size {
 		if err := u.sealLocked(ctx); err != nil {
 			return Location{}, err
 		}
