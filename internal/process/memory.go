@@ -71,6 +71,10 @@ func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error
 				a.copied = changed // so that discarding a page brings the file's back
 			case inherited != nil && occasion == Waking:
 				a.copied = changed
+			case size <= copyBudget && inherited != nil && len(changed) <= overlays:
+				// Into anonymous patches, or the kernel would first fetch each page of the base, only for us to overwrite it.
+				a.base, a.copied = inherited.minus(changed), changed
+				copyBudget, overlays = copyBudget-size, overlays-len(changed)
 			case size <= copyBudget:
 				a.copied, copyBudget = changed, copyBudget-size
 			case area.File != 0:
