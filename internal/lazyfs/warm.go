@@ -5,6 +5,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,7 @@ import (
 const (
 	// A file is warmed once scattered misses have read leastScattered bytes, and one part in warmShare of it.
 	leastScattered = 8 << 20
+	leastWarmed    = 32 << 10
 	warmShare      = 16
 	// A directory is warmed after scanAfter misses of its files in order, and its siblings after a second such scan.
 	scanAfter      = 4
@@ -57,7 +59,10 @@ func (fs *filesystem) noteScatterLocked(n *node, data snapshot.Blob, length int6
 		if err != nil {
 			return nil, err
 		}
-		fs.offer(Errand{Warm: name, Ranges: ranges})
+		// Reading a scrap ahead takes as many requests as missing it would, and its neighbours still miss.
+		if ranges = slices.DeleteFunc(ranges, func(r snapshot.Range) bool { return r.Length < leastWarmed }); len(ranges) > 0 {
+			fs.offer(Errand{Warm: name, Ranges: ranges})
+		}
 		return data.Refs(ctx, fs.chunks, 0, data.Size())
 	})
 }

@@ -175,6 +175,7 @@ func (j *rewrite) remember(l link) {
 // nodes that the new root lacks, for only below them can be the saved copies of what it has in other packs.
 func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 	seen := map[chunk.Hash]bool{} // in the new root, or already read in a known one
+	top := ours[0].Ref
 	for depth, spare := 0, spareLevels; len(ours) > 0 || len(theirs) > 0 && spare > 0; depth++ {
 		if depth > maxDepth {
 			return errTooDeep
@@ -199,6 +200,11 @@ func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 		if depth == 0 && needed == 0 {
 			return nil
 		}
+		if depth == 1 && j.nodes[top].manifest != nil {
+			for _, base := range j.bases(j.nodes[top].manifest) {
+				delete(seen, base)
+			}
+		}
 		for _, l := range theirs {
 			if l.Hash.IsNode() && !seen[l.Hash] {
 				read, seen[l.Hash] = append(read, l), true
@@ -218,6 +224,23 @@ func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 		}
 	}
 	return nil
+}
+
+// bases returns the memory blobs that are saved already, but whose unsaved copies a changed blob may have been made
+// from. A process that has been parked has such a pair, and only below the saved copy are the chunks that they share.
+func (j *rewrite) bases(m *manifestBody) (hashes []chunk.Hash) {
+	var largest int64 // of those that have changed
+	for _, b := range m.memory {
+		if _, done := j.settled(b.root); !done {
+			largest = max(largest, b.root.bytes)
+		}
+	}
+	for _, b := range m.memory {
+		if _, done := j.settled(b.root); done && b.root.reaches(j.move) && b.root.bytes <= 2*largest {
+			hashes = append(hashes, b.root.Hash)
+		}
+	}
+	return hashes
 }
 
 // loadAll reads nodes, of which only the first needed must be had: the rest would merely save space.

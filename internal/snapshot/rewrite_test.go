@@ -178,3 +178,13 @@ func TestBargainsAreWhatCompressesWell(t *testing.T) {
 		t.Errorf("got %v, over the budget", got)
 	}
 }
+
+func TestABlobSavedBesideItsBaseStoresOnlyWhatChanged(t *testing.T) {
+	r, heap := newRig(t), generate(1, 16<<20)
+	m := &Manifest{Memory: []Blob{r.blob(heap)}}
+	first, _ := r.save(m)
+	m.Memory = append(m.Memory, r.scatter(m.Memory[0], heap, 3, 64))
+	if _, stored := r.save(m, first); stored > 256<<10 {
+		t.Errorf("256 KiB that compress to half stored %d bytes", stored)
+	}
+}
