@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/process"
@@ -18,7 +19,9 @@ import (
 const (
 	// maxHintedMemory bounds the whole, since forked processes have data at the same addresses.
 	maxHintedMemory = 8 << 20
-	hintTimeout     = time.Second
+	// Nobody waits for hints for longer than hintTimeout, but a slow fetch goes on.
+	hintTimeout  = time.Second
+	fetchTimeout = time.Minute
 	// A read with no other this near, and data all around it, was a random one in something large.
 	neighbourhood = 256 << 10
 )
@@ -37,9 +40,11 @@ func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, image *pro
 	}
 	rt.cfg.Files.Prefetch(m.Files, slices.DeleteFunc(slices.Clone(m.WorkingSet), func(h snapshot.Hint) bool { return h.Path == "" }))
 	go func() {
-		defer close(fetched)
+		release := sync.OnceFunc(func() { close(fetched) })
+		defer release()
+		defer time.AfterFunc(hintTimeout, release).Stop()
 		defer rt.fetching.Delete(key)
-		ctx, cancel := context.WithTimeout(context.Background(), hintTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 		defer cancel()
 		if err := process.Prefetch(ctx, rt.cfg.Chunks, image, occasion, m.WorkingSet); err != nil {
 			slog.Debug("cannot prefetch a working set", "err", err)
