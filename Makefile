@@ -38,7 +38,7 @@ test-python: test-deps build $(VENV)/ready $(E2B_JS)/node_modules
 
 faults: build
 	@scripts/install.sh debian $(FAULT_PACKAGES)
-	go test -tags ceph -count=1 -v -timeout 30m ./test/faults
+	go test -tags ceph -count=1 -v -timeout 30m ./test/faults $(FAULT_FLAGS)
 
 # What takes too long for CI: the chain 1,000 deep, a bug planted for each promise, twelve hours later, and the S3 client on Ceph.
 faults-slow: build
