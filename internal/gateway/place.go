@@ -24,6 +24,10 @@ const (
 	// homeSlack is how many more sandboxes than the best other host a snapshot's
 	// home may have, before a fork is worth fetching the data again.
 	homeSlack = 64
+	// rushCost is how many sandboxes each recent placement counts for, beside its
+	// own. A new sandbox is about to be busy, and other gateways are choosing the
+	// same emptiest hosts unseen (journal/placement.md).
+	rushCost = 64
 	// crowded is the share of its memory above which a host is nobody's home.
 	crowded = 0.70
 	// silence is how long a host may miss renewals and still get new sandboxes.
@@ -43,8 +47,10 @@ type placer struct {
 // placed counts placements since a host's last two reports.
 type placed struct {
 	beat        int64
-	now, before int
+	now, before tally
 }
+
+type tally struct{ sandboxes, groups int }
 
 func newPlacer() *placer {
 	return &placer{
@@ -140,7 +146,7 @@ func (p *placer) choose(hosts []ledger.Status, w wish) ledger.Status {
 		sample = append(sample, hosts[i])
 	}
 	best := slices.MinFunc(sample, func(a, b ledger.Status) int {
-		return cmp.Compare(p.costLocked(a, 0), p.costLocked(b, 0))
+		return cmp.Compare(p.costLocked(a, p.rushLocked(a)), p.costLocked(b, p.rushLocked(b)))
 	})
 	for _, home := range []ledger.IncarnationID{w.home, last} {
 		at := slices.IndexFunc(hosts, func(s ledger.Status) bool { return s.ID == home })
@@ -149,7 +155,9 @@ func (p *placer) choose(hosts []ledger.Status, w wish) ledger.Status {
 			break
 		}
 	}
-	p.recentLocked(best).now += w.count
+	recent := p.recentLocked(best)
+	recent.now.sandboxes += w.count
+	recent.now.groups++
 	if w.parent != "" {
 		p.homes.Set(w.parent, best.ID)
 	}
@@ -160,8 +168,13 @@ func (p *placer) choose(hosts []ledger.Status, w wish) ledger.Status {
 // memory. It rises steeply once that memory is crowded.
 func (p *placer) costLocked(s ledger.Status, extra int) float64 {
 	recent := p.recentLocked(s)
-	count := int(s.Load.GetResident()+s.Load.GetParked()) + recent.now + recent.before + extra
+	count := int(s.Load.GetResident()+s.Load.GetParked()) + recent.now.sandboxes + recent.before.sandboxes + extra
 	return float64(count+1) / float64(max(s.Load.GetMemoryLimit(), 1)) * (1 + 10*max(fullness(s)-crowded, 0))
+}
+
+func (p *placer) rushLocked(s ledger.Status) int {
+	recent := p.recentLocked(s)
+	return rushCost * (recent.now.groups + recent.before.groups)
 }
 
 func fullness(s ledger.Status) float64 {
