@@ -119,9 +119,11 @@ func (x *ReserveResponse) GetReservation() string {
 }
 
 type StartRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reservation   string                 `protobuf:"bytes,1,opt,name=reservation,proto3" json:"reservation,omitempty"`
-	Ids           []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Reservation string                 `protobuf:"bytes,1,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	Ids         []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	// Many hosts are starting from the same snapshot, so they read it through each other.
+	Shared        bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,13 @@ func (x *StartRequest) GetIds() []string {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *StartRequest) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
 }
 
 // Eviction names packs by the bytes of their ids.
@@ -365,10 +374,11 @@ const file_api_host_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12/\n" +
 	"\x05queue\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05queue\"3\n" +
 	"\x0fReserveResponse\x12 \n" +
-	"\vreservation\x18\x01 \x01(\tR\vreservation\"B\n" +
+	"\vreservation\x18\x01 \x01(\tR\vreservation\"Z\n" +
 	"\fStartRequest\x12 \n" +
 	"\vreservation\x18\x01 \x01(\tR\vreservation\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\tR\x03ids\"F\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x16\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\"F\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
 	"\x04keep\x18\x02 \x03(\fR\x04keep\x12\x12\n" +

@@ -24,6 +24,8 @@ import (
 const (
 	// fanOut bounds the hosts that one call talks to at once.
 	fanOut = 512
+	// sharedAbove is the number of groups from which one fork's hosts read through each other.
+	sharedAbove = 8
 	// reserveTimeout is short, as any other host will do instead of a silent one.
 	reserveTimeout = 3 * time.Second
 	cleanUpTimeout = 30 * time.Second
@@ -213,7 +215,7 @@ func (g *Gateway) start(ctx context.Context, groups []*group, timing *api.Timing
 	var slowest *api.Timing
 	err := eachGroup(groups, func(group *group) error {
 		return group.peer.do(ctx, func(ctx context.Context, p *peer) error {
-			res, err := p.host.Start(ctx, &api.StartRequest{Reservation: group.reservation, Ids: idsOf(group.children)})
+			res, err := p.host.Start(ctx, &api.StartRequest{Reservation: group.reservation, Ids: idsOf(group.children), Shared: len(groups) >= sharedAbove})
 			for _, outcome := range res.GetOutcomes() {
 				mu.Lock()
 				if total(outcome.Timing) > total(slowest) {

@@ -47,6 +47,11 @@ func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutco
 	defer h.room.release(req.Reservation)
 	ctx = phase.Begin(ctx)
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
+		if req.Shared && len(boxes) > 0 && boxes[0].record != nil {
+			packs := boxes[0].record.Root.Packs
+			h.chunks.Share(packs)
+			_ = h.files.Share(ctx, packs) // it only spares the store
+		}
 		return h.eachTimed(ctx, boxes, h.ensureLocked), nil
 	})
 }

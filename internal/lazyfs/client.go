@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/forkyard/forkyard/internal/cache"
+	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -197,6 +198,11 @@ func (c *Client) Evict(ctx context.Context, e cache.Eviction, blobs ...snapshot.
 	c.detaching.Lock()
 	c.detaching.Unlock() //nolint:staticcheck // only waits for those under way
 	return c.call(ctx, "Control.Evict", which, &struct{}{})
+}
+
+// Share calls the server's cache.Cache.Share.
+func (c *Client) Share(ctx context.Context, packs []pack.ID) error {
+	return c.call(ctx, "Control.Share", packs, &struct{}{})
 }
 
 // Needed returns the server's cache.Cache.Needed.

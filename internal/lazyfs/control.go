@@ -5,6 +5,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/cache"
 	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/snapshot"
 )
 
@@ -87,6 +88,11 @@ func (c *controller) Evict(e Eviction, _ *struct{}) error {
 		}
 	}
 	return c.chunks.Evict(e.Eviction)
+}
+
+func (c *controller) Share(packs []pack.ID, _ *struct{}) error {
+	c.chunks.Share(packs)
+	return nil
 }
 
 func (c *controller) Needed(_ struct{}, needed *cache.Sketch) error {
