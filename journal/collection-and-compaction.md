@@ -46,3 +46,15 @@ stays scattered. Once old links are deleted their packs are mostly dead, and are
 ## Limits
 Duplicates are found within windows of 8 GiB. Packs that a live sandbox holds cannot be freed, so the 1.3 bound is for what is
 paused or gone. One janitor does all the reading, and `fsck` keeps every chunk's location in memory.
+
+## At 40 and 400 real hosts
+The benchmark asks for a whole cycle every 5 s. Each one walked every snapshot, and after the preemption every paused sandbox,
+just when the resumes needed the store: at 40 hosts the store's machines were 55% busy while the rollouts were graded, and 12%
+once these three changes and the one in [scale-kernel.md](scale-kernel.md) were in.
+
+- A window is surveyed only if its unpinned packs are over a tenth of the pinned ones, or a root is scattered (9c089e3).
+- A preemption of 2,000 sandboxes or more is left alone for ten minutes, and a compaction stops when a sample of its paused
+  sandboxes has resumed, since its swaps would be refused (301f3e1).
+- `forkyard gc` deals a store of over 4 GiB out among the janitors (8add63c). Dealing out windows would have had two janitors
+  rewrite one record, as a snapshot borrows packs from older ones on its host. So records are dealt out, by the host on which
+  their oldest ancestor was taken. Duplicates between parts stay until the background compaction, which one janitor does.
