@@ -30,7 +30,7 @@ FUSE costs 71 us or more. An idle fork of bash and a 128 MiB Python heap holds 1
 16 MiB at each of ten wakes. That counted time and not page cache. After a preemption each sibling mapped a file of its own, and
 the full `weight` profile collapsed. Since 725d92a a resume copies. With 4,096 scattered pages that restore takes 38 ms, against 12 for
 mapping (`BenchmarkRestore`, load average 110). The kernel reads each page of the base before it lets us overwrite it. UFFDIO_COPY
-does not work on a private file mapping, and anonymous patches would add two mappings a run, so we only prefetch them.
+does not work on a private file mapping, and anonymous patches would add two mappings a run, so beyond 2 MiB or 512 runs we only prefetch them.
 
 ## Repeated captures
 "Dirty" means since the restore, so a sandbox that runs on would be read whole each time. Soft-dirty bits are not built into these

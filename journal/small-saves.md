@@ -1,0 +1,37 @@
+# Small saves
+
+## Problem
+A snapshot after 256 scattered writes must be acknowledged in 50 ms. On the rig of [cold-start.md](cold-start.md) it took 52: capture 11
+(stopped for 4.4), choosing and compressing 11, one put 25, etcd 3. It stores 2.1 MB, twice what we had reckoned: the benchmark's
+buffer does not start on a page, so each write dirties two.
+
+## Options
+Single runs of 15 samples on the quiet rig, p50 in ms.
+
+| | Acknowledged | A put |
+|---|---|---|
+| One pack | 52 | 25 |
+| Up to four packs, each put while the next is compressed (0e3cb8f) | 44 to 47 | 16 |
+| And the nodes in a fifth, written and read in parallel (kept, 04210db) | 37 | 14 |
+
+Only a snapshot of 1 to 4 MiB is cut so; pauses and larger saves keep full packs. The price is four more objects for each such snapshot,
+until compaction.
+
+7a7df80 against a43ca2e, alternately, 20 samples each, p50 / worst, while the machines were shared:
+
+| | Old | New |
+|---|---|---|
+| Acknowledged | 72/87, 77/94, 70/84 | 56/91, 55/101, 54/91 |
+| Stopped | 6.4/9.6, 7.5/11.4, 7.1/8.8 | 7.9/10.0, 7.1/9.3, 7.2/9.0 |
+
+So the gate is met on the quiet rig and missed on the busy one. The worst is no better: it is a fork's first snapshot, of 3.8 MB.
+
+## An unchanged sandbox
+Its snapshot stores 5 to 15 KB: the manifest, and the kernel state, whose clocks have moved. Of memory and files it stores nothing, but for
+the page in which the kernel tells a thread its processor, if that has changed. Areas too small to track used to be stored again when they
+shared a chunk with a neighbour; they are now compared (52a300a).
+
+## A parked sandbox stored its heap twice
+Now and then the end-to-end test saw a 1 MiB change store 24 to 212 MB. A snapshot had two blobs with the same pages: one that was saved
+already, and one made from its unsaved copy, as a wake leaves them. The rewriter found the first by its hash and never looked beneath it, so
+it did not find what the second shared. It now does, for a blob that may be such a base (a43ca2e). In the unit test, 256 KiB of changes stored 8.7 MB before.
