@@ -46,5 +46,6 @@ the daemon's descriptors. That leaves out the daemon's heap and the disk's super
 ## Output and retries
 A command may run 1 MiB ahead of its slowest caller, and 8 MiB behind that is kept for a retry (1 MiB in the background).
 If its caller goes, it waits a minute before it runs on and drops output. The last 64 results are kept, and hashes of the
-last 4,096 keys: a retry older than its result gets an error. One older than 4,096 later calls would run again.
+last 4,096 keys, and of all from the last ten minutes: a retry older than its result gets an error. (At first only the
+count applied, which a busy sandbox passes within one client's patience.)
 Snapshots carry unsent output whole, and at most 128 KiB of what finished commands had already sent.

@@ -24,11 +24,13 @@ import (
 type gauges map[string]int64
 
 // slack is by how much a gauge whose name ends so may have grown. Connections and
-// bounded caches come and go. A leak of one for each sandbox passes these in seconds.
+// bounded caches come and go. A leak of one for each start passes these in the short run.
 var slack = map[string]int64{
 	"descriptors": 12,
 	"goroutines":  24,
 	"heap KiB":    24 << 10,
+	// A host keeps these for reuse, as many as it has ever needed at once. The other hierarchies must be exact.
+	"cgroups memory": 32,
 	// Writers open a few lanes as they need them.
 	"etcd fy/w": 16,
 }
@@ -70,7 +72,7 @@ func atRest(t *testing.T, c *clustertest.Cluster) gauges {
 		g.addKernel(c)
 		g.addRoles(c)
 		g.addLedger(t, c)
-		if g["cgroups"] == last["cgroups"] && g["loop devices"] == last["loop devices"] {
+		if g["processes"] == last["processes"] && g["loop devices"] == last["loop devices"] {
 			return g
 		}
 		last = g
@@ -108,7 +110,7 @@ func (g gauges) addKernel(c *clustertest.Cluster) {
 		g["scratch files"] += countBelow(filepath.Join(c.Dir, "hosts", host, "run"), false)
 		for line := range strings.FieldsSeq(read("/proc/%d/cgroup", daemon)) {
 			if f := strings.Split(line, ":"); strings.HasSuffix(f[2], "/services") {
-				g["cgroups"] += countBelow(filepath.Join("/sys/fs/cgroup", f[1], filepath.Dir(f[2])), true)
+				g["cgroups "+f[1]] += countBelow(filepath.Join("/sys/fs/cgroup", f[1], filepath.Dir(f[2])), true)
 			}
 		}
 	}
