@@ -28,6 +28,16 @@ func TestRetries(t *testing.T) {
 		}
 	}
 
+	t.Run("a crashed daemon gets no children", func(t *testing.T) {
+		syscall.Kill(c.Part("host1", "daemon"), syscall.SIGKILL)
+		for incarnations := 0; incarnations < 3; time.Sleep(10 * time.Millisecond) {
+			incarnations = len(must(c.Status(ctx, true))(t).Hosts)
+		}
+		for range 8 {
+			wantOutput(t, must(c.Create(ctx, "base"))(t), "echo well", "well")
+		}
+	})
+
 	t.Run("a late pause or resume undoes nothing", func(t *testing.T) {
 		box := must(c.Create(ctx, "base"))(t)
 		batch := func(method func(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error), key string) {
@@ -82,16 +92,6 @@ func TestRetries(t *testing.T) {
 		check(t, <-drained)
 		if host := must(box.Get(ctx))(t).Host; host == "host0" {
 			t.Error("it is back on the drained host")
-		}
-	})
-
-	t.Run("a crashed daemon gets no children", func(t *testing.T) {
-		syscall.Kill(c.Part("host1", "daemon"), syscall.SIGKILL)
-		for incarnations := 0; incarnations < 3; time.Sleep(10 * time.Millisecond) {
-			incarnations = len(must(c.Status(ctx, true))(t).Hosts)
-		}
-		for range 8 {
-			wantOutput(t, must(c.Create(ctx, "base"))(t), "echo well", "well")
 		}
 	})
 }

@@ -31,6 +31,8 @@ var slack = map[string]int64{
 	"heap KiB":    24 << 10,
 	// A host keeps these for reuse, as many as it has ever needed at once. The other hierarchies must be exact.
 	"cgroups memory": 32,
+	// Each of three mounts keeps up to 16 idle readers. This is on top of the slack for goroutines.
+	"lazyfs goroutines": 24,
 	// Writers open a few lanes as they need them.
 	"etcd fy/w": 16,
 }
