@@ -19,6 +19,8 @@ type thread struct {
 	sleep  sleep
 	inVDSO bool
 	nudges int
+	// firstCPU is how long it had run when mayBeComparing first asked.
+	firstCPU time.Duration
 }
 
 // A stopper stops threads so that they cannot tell afterwards. Its user holds the gate.
@@ -159,15 +161,21 @@ func (st *stopper) settle(t *thread) {
 	t.sleep = prepareRestart(t, known, &st.clock)
 }
 
-// nudge lets a thread that has stopped inside the vDSO run on for a moment, and reports whether it did.
+// nudge lets a thread that has stopped inside the vDSO, or may be comparing files, run on for a moment, and reports
+// whether it did.
 func (st *stopper) nudge(t *thread) bool {
 	const maxNudges = 40
-	if t.inVDSO = st.leaveVDSO && inVDSO(t); !t.inVDSO || t.StopSignal != 0 || t.nudges == maxNudges {
+	t.inVDSO = st.leaveVDSO && inVDSO(t)
+	if !st.leaveVDSO || t.StopSignal != 0 || t.nudges == maxNudges || !t.inVDSO && !mayBeComparing(t) {
 		return false
 	}
 	t.nudges, t.status = t.nudges+1, ""
 	st.sandbox.gate.noteInterrupted(t.TID, false)
-	t.RunFor(time.Duration(t.nudges) * 5 * time.Microsecond)
+	if t.inVDSO {
+		t.RunFor(time.Duration(t.nudges) * 5 * time.Microsecond)
+	} else {
+		t.RunPast(comparingCalls, comparingTime)
+	}
 	st.sandbox.gate.noteInterrupted(t.TID, true)
 	return true
 }

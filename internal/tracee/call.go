@@ -141,7 +141,7 @@ func (t *Thread) syscall(ip uint64, nr int, a [6]uint64, interrupt bool) (uint64
 		if err != nil {
 			return 0, err
 		}
-		if status.StopSignal() == unix.SIGTRAP|0x80 {
+		if status.StopSignal() == callStop {
 			if stops++; stops == 1 && !entering(t.TID, nr, a) {
 				// Somebody has changed the instruction, to get a call of their own past seccomp.
 				_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(unix.SIGKILL), 0)

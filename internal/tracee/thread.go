@@ -37,9 +37,11 @@ type Thread struct {
 	state    state
 	found    unix.PtraceRegs
 	options  uintptr
-	blocked  uint64        // the mask in force
-	doorbell unix.Signal   // ends a batch
-	deferred []unix.Signal // arrived during our calls, to be sent again
+	blocked  uint64          // the mask in force
+	doorbell unix.Signal     // ends a batch
+	deferred []unix.Signal   // arrived during our calls, to be sent again
+	past     map[uint64]bool // while it is in RunPast
+	until    time.Time
 }
 
 func (tr *Tracer) track(tid int) *Thread {
@@ -111,15 +113,29 @@ func (t *Thread) Poll() (bool, error) {
 	for t.state == stopping {
 		status, ok, err := t.wait(unix.WNOHANG)
 		if !ok {
+			if err == nil && t.past != nil && time.Now().After(t.until) {
+				t.past = nil
+				_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0) // if it was killed, the next wait says so
+			}
 			return false, err
 		}
 		if event(status) == unix.PTRACE_EVENT_STOP {
+			t.past = nil
 			return true, t.settle(status)
 		}
-		// A signal came first. Let it be delivered; any stop cancels our request, so make it again.
 		t.state = stopping
+		signal := status.StopSignal()
+		if signal == callStop {
+			var regs unix.PtraceRegs
+			if signal = 0; getRegs(t.TID, &regs) == nil && t.past[regs.Orig_rax] && time.Now().Before(t.until) {
+				_ = ptrace(unix.PTRACE_SYSCALL, t.TID, 0, 0)
+				continue
+			}
+		}
+		// A signal or a call came first. Let it be delivered; any stop cancels our request, so make it again.
+		t.past = nil
 		_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0) // if it was killed, the next wait says so
-		_ = ptrace(unix.PTRACE_CONT, t.TID, 0, uintptr(status.StopSignal()))
+		_ = ptrace(unix.PTRACE_CONT, t.TID, 0, uintptr(signal))
 	}
 	if t.state == released {
 		return false, ErrGone
@@ -169,6 +185,16 @@ func (t *Thread) RunFor(d time.Duration) {
 	pause := unix.NsecToTimespec(int64(d))
 	_ = unix.Nanosleep(&pause, nil)
 	_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0)
+}
+
+// callStop is what a thread reports on its way into and out of a system call.
+const callStop = unix.SIGTRAP | 0x80
+
+// RunPast is like RunFor, but returns at once, and Poll interrupts the thread as soon as it makes a call other than these.
+func (t *Thread) RunPast(calls map[uint64]bool, d time.Duration) {
+	t.state, t.past, t.until = stopping, calls, time.Now().Add(d)
+	_ = ptrace(unix.PTRACE_SETOPTIONS, t.TID, 0, unix.PTRACE_O_TRACESYSGOOD) // if it was killed, the next wait says so
+	_ = ptrace(unix.PTRACE_SYSCALL, t.TID, 0, 0)
 }
 
 // Stopped reports whether the thread is stopped and ours.

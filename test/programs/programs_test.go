@@ -41,6 +41,7 @@ var usual = []program{
 	{"pytest", "python3-pytest"},
 	{"python", ""},
 	{"redis", "redis-tools"},
+	{"rmtree", ""},
 	{"sqlite", ""},
 	{"tmux", "tmux vim"},
 }
