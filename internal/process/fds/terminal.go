@@ -20,11 +20,12 @@ const (
 	ptySlaveMajor = 136
 )
 
-// A terminal is a pty being captured, with a description of each side if there is one.
+// A terminal is a pty being captured, with a description of its master if there is one.
 type terminal struct {
 	*Terminal
-	position      uint32 // in State.Terminals
-	master, slave *description
+	position uint32 // in State.Terminals
+	master   *description
+	hasSlave bool
 }
 
 func isTerminal(rdev uint64) bool {
@@ -49,7 +50,7 @@ func (c *Capture) captureTerminalEnd(d *description, st *unix.Stat_t) error {
 		if end.Terminal = t.position; end.Master {
 			t.master = d
 		} else {
-			t.slave = d
+			t.hasSlave = true
 		}
 		return nil
 	})
@@ -124,26 +125,28 @@ func (c *Capture) captureTerminal(t *terminal, master int) error {
 	}
 	t.Locked, t.PacketMode, t.Attributes = locked != 0, packets != 0, c.attributes(&st)
 	t.SlaveClosed = ready(master)&unix.POLLHUP != 0
-	if t.slave != nil {
-		return t.slave.borrow(func(slave int) error {
-			exclusive, err := ioctlInt(slave, unix.TIOCGEXCL)
-			t.Exclusive = exclusive != 0
-			return errors.Join(err, t.saveQueues(master, slave))
-		})
-	}
-	if !t.SlaveClosed || t.Locked {
+	if !t.hasSlave && (!t.SlaveClosed || t.Locked) {
 		// Its queues cannot be read without a slave, but an echo shows that they hold something.
 		if ready(master)&unix.POLLIN != 0 && !t.PacketMode {
 			return notNow("input to /dev/pts/%d, which nobody has open", t.Index)
 		}
 		return nil // never opened: closing it again would look like a hangup
 	}
+	if t.Locked {
+		if err := ioctl(master, unix.TIOCSPTLCK, ints(0)); err != nil {
+			return err
+		}
+		defer func() { _ = ioctl(master, unix.TIOCSPTLCK, ints(1)) }() // it has just worked
+	}
+	// A program's own description will not do: that of less is for reading only.
 	slave, err := ioctlValue(master, unix.TIOCGPTPEER, unix.O_RDWR|unix.O_NOCTTY|unix.O_CLOEXEC)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(slave)
-	return t.saveQueues(master, slave)
+	exclusive, err := ioctlInt(slave, unix.TIOCGEXCL)
+	t.Exclusive = exclusive != 0
+	return errors.Join(err, t.saveQueues(master, slave))
 }
 
 // openTerminals makes the ptys with their old numbers. The kernel hands out the lowest free one, so the gaps are

@@ -70,6 +70,18 @@ def keeps_hangups_and_packets():
     fails(errno.EIO, os.read, master, 1)
 
 
+def keeps_queues_of_a_terminal_that_is_open_one_way():
+    ends = []
+    for mode in os.O_RDONLY, os.O_WRONLY:
+        master, slave = os.openpty()
+        ends.append((master, slave, os.open(os.ttyname(slave), mode | os.O_NOCTTY)))
+        os.write(slave, b"shown")
+        os.write(master, b"typed\n")
+    yield
+    for master, slave, _ in ends:
+        same((read(slave, 6), read(master, 12)), (b"typed\n", b"showntyped\r\n"))
+
+
 def keeps_job_control():
     master, slave = os.openpty()
 
