@@ -70,6 +70,12 @@ func TestPrograms(t *testing.T) {
 		programs = slices.Concat(usual, lessUsual)
 	}
 	cluster := clustertest.Start(t, "--hosts", "2", "--host-memory", "8GiB")
+	cluster.Close()
+	// A capture that fails for a reason without a name is tried again, which would hide it.
+	var err error
+	cluster.Client, err = client.New(cluster.URL, cluster.Key, client.WithPatience(time.Minute),
+		client.WithRetryHook(func(err error) { t.Log("retrying:", err) }))
+	check(t, err)
 	installed := install(t, cluster, programs)
 	collectMeanwhile(t, cluster)
 	// Subtests run as many at once as there are cores, or as -parallel says.
