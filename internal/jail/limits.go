@@ -124,6 +124,31 @@ func (c *Cgroup) Memory() (Memory, error) {
 	return m, err
 }
 
+// MemoryTotal is Memory's Total at a fraction of the cost.
+func (c *Cgroup) MemoryTotal() uint64 {
+	if c.v2 {
+		return c.number("memory", "memory.current")
+	}
+	return c.number("memory", "memory.usage_in_bytes")
+}
+
+// Reclaim has the kernel free that much of c's page cache now. Nobody else may be changing c's limit.
+func (c *Cgroup) Reclaim(bytes uint64) error {
+	if c.v2 {
+		return c.setNumber("memory", "memory.reclaim", bytes)
+	}
+	// On v1 a lower limit is first reclaimed for and only then set, so it is in force for microseconds.
+	const file = "memory.limit_in_bytes"
+	limit := c.number("memory", file)
+	if limit == 0 {
+		return errors.New("cannot read the memory limit")
+	}
+	if err := c.setNumber("memory", file, min(limit, less(c.MemoryTotal(), bytes))); err != nil {
+		return err
+	}
+	return c.setNumber("memory", file, limit)
+}
+
 func less(a, b uint64) uint64 { return a - min(a, b) }
 
 // Usage adds threads and CPU time to Memory.

@@ -22,6 +22,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -122,6 +123,10 @@ func live(ctx context.Context, config Config, own *jail.Cgroup, name string) (er
 		return fmt.Errorf("%w: %w", errSetUp, err)
 	}
 	defer func() { err = errors.Join(err, groups.remove()) }()
+	slackCtx, endSlack := context.WithCancel(context.Background())
+	var slack sync.WaitGroup
+	slack.Go(func() { groups.keepSlack(slackCtx, config.Memory) })
+	defer func() { endSlack(); slack.Wait() }()
 
 	if err := os.MkdirAll(MountDir(config.Dir), 0o700); err != nil {
 		return err
