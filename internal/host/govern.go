@@ -3,7 +3,6 @@ package host
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -19,8 +18,6 @@ const (
 	// worthParking is the least private memory for which parking is worth its cost.
 	worthParking = 1 << 20
 	parkTimeout  = time.Minute
-	// storageStep is the grain of reservations, which makes most reports free.
-	storageStep = 64 << 20
 )
 
 // govern keeps the sandboxes under their ceiling by parking some of them.
@@ -160,27 +157,10 @@ func (h *Host) currentLoad(ctx context.Context) *api.Load {
 	return load
 }
 
-// report keeps the load fresh, and the host's storage reserved.
+// report keeps the load fresh.
 func (h *Host) report() {
-	for n := 0; h.life.Err() == nil; n++ {
-		load := h.currentLoad(h.life)
-		h.load.Store(load)
-		if n%6 == 0 {
-			h.reserveStorage(load)
-		}
+	for h.life.Err() == nil {
+		h.load.Store(h.currentLoad(h.life))
 		sleep(h.life, ledger.RenewInterval/2)
-	}
-}
-
-// reserveStorage holds room in the store for all that a pause would write (rule 7).
-func (h *Host) reserveStorage(load *api.Load) {
-	unsaved := (load.MemoryUsed/storageStep + 1) * storageStep
-	ctx, cancel := context.WithTimeout(h.life, h.self.Term)
-	defer cancel()
-	switch err := h.ledger.Reserve(ctx, h.self, unsaved, load.StoreWrittenBytes); {
-	case errors.Is(err, ledger.ErrFull):
-		h.room.setStorage(refusal("storage is short: delete snapshots or sandboxes, and run `forkyard gc`"))
-	case err == nil:
-		h.room.setStorage(nil)
 	}
 }

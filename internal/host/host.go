@@ -117,6 +117,7 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 	go h.report()
 	go h.openUploads()
 	go h.govern()
+	go h.guardStorage()
 	go h.watchCrowd()
 	slog.Info("host is ready", "name", config.Name, "incarnation", h.self.ID, "address", config.Address)
 

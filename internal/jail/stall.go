@@ -12,6 +12,7 @@ type stall struct {
 
 	mu      sync.Mutex
 	mend    func(thaw func())
+	held    bool
 	excused int
 	frozen  bool
 }
@@ -32,6 +33,9 @@ func (j *Jail) Stall(on bool) {
 // MendStalls has mend wrap each thaw, to hide the freeze from programs. It is never called for a killed jail.
 func (j *Jail) MendStalls(mend func(thaw func())) { j.changeStall(func(s *stall) { s.mend = mend }) }
 
+// Hold is Stall for a second reason. The jail runs only when neither is on.
+func (j *Jail) Hold(on bool) { j.changeStall(func(s *stall) { s.held = on }) }
+
 // Excuse lifts any stall until done is called. A frozen thread cannot be stopped by ptrace, nor die.
 func (j *Jail) Excuse() (done func()) {
 	j.changeStall(func(s *stall) { s.excused++ })
@@ -50,7 +54,7 @@ func (j *Jail) changeStall(change func(*stall)) {
 func (j *Jail) applyStallLocked() {
 	s := &j.stall
 	thaw := func() { s.frozen = j.group.Thaw() != nil }
-	switch freeze := s.wanted.Load() && s.excused == 0; {
+	switch freeze := (s.wanted.Load() || s.held) && s.excused == 0; {
 	case freeze == s.frozen:
 	case freeze:
 		s.frozen = j.group.Freeze() == nil

@@ -55,6 +55,17 @@ func OpenScratch(dir string) (*Scratch, error) {
 // Dir returns the directory, for cache.Config.ScratchDir.
 func (s *Scratch) Dir() string { return s.dir }
 
+// Bytes returns the size of all scratch packs.
+func (s *Scratch) Bytes() (total uint64) {
+	entries, _ := os.ReadDir(s.dir) // what cannot be listed cannot be written either
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			total += uint64(info.Size())
+		}
+	}
+	return total
+}
+
 // DropPages starts writing out the packs that have not changed for age, and drops
 // the pages that are written out. Younger ones may well be gone before they need to be.
 func (s *Scratch) DropPages(age time.Duration) {

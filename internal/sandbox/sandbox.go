@@ -311,6 +311,13 @@ func (s *Sandbox) DiskBytes() uint64 {
 	return 0
 }
 
+// Hold freezes the processes of a resident sandbox, or lets them go. It can still be captured and destroyed.
+func (s *Sandbox) Hold(on bool) {
+	if r := s.current(); r != nil {
+		r.jail.Hold(on)
+	}
+}
+
 // ShedFiles frees the memory that holds the larger files that the sandbox has written. It waits for the disk.
 func (s *Sandbox) ShedFiles() {
 	if d := s.currentDisk(); d != nil {
