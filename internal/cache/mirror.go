@@ -49,12 +49,14 @@ func newMirror(dir string, maxBytes int64) *mirror {
 func (m *mirror) path(id pack.ID) string { return filepath.Join(m.dir, id.FileName()) }
 
 // openFile avoids os.Open, whose attempt to poll the file costs as much as reading a page does.
-func openFile(path string) (*os.File, error) {
+// Reading ahead suits scratch packs, which are read back whole, but not the mirror: some disks read 8 MiB.
+func openFile(path string, readAhead bool) (*os.File, error) {
 	for {
 		fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		if err == nil {
-			// Neighbours in a pack are often strangers, and some disks read 8 MiB ahead.
-			_ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM)
+			if !readAhead {
+				_ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM)
+			}
 			return os.NewFile(uintptr(fd), path), nil
 		} else if err != unix.EINTR {
 			return nil, err
@@ -63,7 +65,7 @@ func openFile(path string) (*os.File, error) {
 }
 
 func readFile(path string, s span) ([]byte, error) {
-	f, err := openFile(path)
+	f, err := openFile(path, s.pack.IsScratch())
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +96,7 @@ func (m *mirror) missing(refs []pack.Ref) []pack.Ref {
 	if m.dir == "" || len(refs) == 0 {
 		return refs
 	}
-	f, err := openFile(m.path(refs[0].Pack))
+	f, err := openFile(m.path(refs[0].Pack), false)
 	if err != nil {
 		return refs
 	}
@@ -212,7 +214,7 @@ func (m *mirror) dropPages() {
 		if info, err := os.Stat(m.path(id)); err != nil || time.Since(info.ModTime()) < 2*touchEvery {
 			continue
 		}
-		if f, err := openFile(m.path(id)); err == nil {
+		if f, err := openFile(m.path(id), true); err == nil {
 			_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
 			f.Close()
 		}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 )
 
 // Restored sandboxes run from page cache. Once that is being reclaimed, commands
@@ -36,9 +36,9 @@ const (
 	seatLongest = 10 * time.Second
 )
 
-// crowd limits the commands at work on a full host, first come first served.
+// crowd limits the commands at work on a full host.
 type crowd struct {
-	seats     *semaphore.Weighted
+	seats     *seats
 	fullUntil atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
@@ -46,7 +46,7 @@ type crowd struct {
 }
 
 func newCrowd() *crowd {
-	c := &crowd{usualGap: firstGap, seats: semaphore.NewWeighted(int64(max(leastSeats, seatsPerCore*runtime.NumCPU())))}
+	c := &crowd{usualGap: firstGap, seats: newSeats(max(leastSeats, seatsPerCore*runtime.NumCPU()))}
 	c.fullUntil.Store(&time.Time{})
 	return c
 }
@@ -122,20 +122,22 @@ func (h *Host) parkLongIdle() {
 	})
 }
 
-// enter waits for a seat if the host is full. cpu reports the time that the command's sandbox has used.
-func (c *crowd) enter(ctx context.Context, cpu func() uint64) (leave func(), err error) {
+// enter waits for a seat for one of in's commands, if the host is full.
+func (c *crowd) enter(ctx context.Context, in *instance) (leave func(), err error) {
 	if !c.full() {
 		return func() {}, nil
 	}
-	if err := c.seats.Acquire(ctx, 1); err != nil {
+	release, err := c.seats.take(ctx, cmp.Or(in.began.Parent, in.began.ID))
+	if err != nil {
 		return nil, err
 	}
 	seated, leave := context.WithTimeout(ctx, seatLongest)
 	go func() {
-		defer c.seats.Release(1)
-		for last := cpu(); sleep(seated, seatIdle); {
-			now := cpu()
-			if now == last {
+		defer release()
+		for last := uint64(0); sleep(seated, seatIdle); {
+			// Waking it is the daemon's work, and shows in no sandbox's time.
+			now := in.Usage().CpuUs
+			if now == last && !in.Restoring() {
 				return
 			}
 			last = now

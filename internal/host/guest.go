@@ -73,7 +73,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		if err := g.room.awaitTurn(ctx); err != nil {
 			return err
 		}
-		leave, err := g.crowd.enter(ctx, func() uint64 { return in.Usage().CpuUs })
+		leave, err := g.crowd.enter(ctx, in)
 		if err != nil {
 			return err
 		}

@@ -168,6 +168,15 @@ func (s *Sandbox) wake(ctx context.Context) error {
 	return nil
 }
 
+// Restoring reports whether a wake is under way.
+func (s *Sandbox) Restoring() bool {
+	if !s.waking.TryAcquire(1) {
+		return true
+	}
+	s.waking.Release(1)
+	return false
+}
+
 // Parked reports whether the sandbox has no processes for now.
 func (s *Sandbox) Parked() bool { return s.current() == nil }
 
