@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -36,6 +37,15 @@ type instance struct {
 	began *ledger.Sandbox
 	// shed is how much it had written when its files were last shed.
 	shed atomic.Uint64
+	// queued counts its commands that are waiting for their turn.
+	queued atomic.Int32
+}
+
+func (in *instance) idleFor() time.Duration {
+	if in.queued.Load() > 0 {
+		return 0
+	}
+	return time.Since(in.IdleSince())
 }
 
 var errMoved = api.Errorf(api.Moved, "the sandbox is not on this host")

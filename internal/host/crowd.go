@@ -100,7 +100,7 @@ func (h *Host) shedFiles() {
 	var shedding errgroup.Group
 	shedding.SetLimit(4)
 	for _, in := range h.instances() {
-		if written := in.DiskBytes(); written > in.shed.Load()+worthRelief && time.Since(in.IdleSince()) > reliefEvery {
+		if written := in.DiskBytes(); written > in.shed.Load()+worthRelief && in.idleFor() > reliefEvery {
 			in.shed.Store(written)
 			shedding.Go(func() error { in.ShedFiles(); return nil })
 		}
@@ -114,12 +114,7 @@ func (h *Host) parkLongIdle() {
 	candidates := h.candidates(func(in *instance, idle time.Duration) bool {
 		return idle > long && in.PrivateBytes()+in.DiskBytes() > worthRelief
 	})
-	h.parkSome(candidates, math.MaxUint64, max(1, runtime.NumCPU()/8), func(in *instance, ctx context.Context) (bool, error) {
-		if time.Since(in.IdleSince()) <= long {
-			return false, nil
-		}
-		return parkIdle(in, ctx)
-	})
+	h.parkSome(candidates, math.MaxUint64, max(1, runtime.NumCPU()/8), idleOver(long))
 }
 
 // enter waits for a seat for one of in's commands, if the host is full.

@@ -57,7 +57,7 @@ type candidate struct {
 // candidates returns the resident sandboxes that pass a test, those most worth parking first.
 func (h *Host) candidates(pass func(in *instance, idle time.Duration) bool) (candidates []candidate) {
 	for _, in := range h.instances() {
-		if idle := time.Since(in.IdleSince()); !in.Parked() && pass(in, idle) {
+		if idle := in.idleFor(); !in.Parked() && pass(in, idle) {
 			if bytes := in.PrivateBytes(); bytes >= worthParking {
 				candidates = append(candidates, candidate{in, bytes, float64(bytes) * idle.Seconds()})
 			}
@@ -71,7 +71,8 @@ func (h *Host) candidates(pass func(in *instance, idle time.Duration) bool) (can
 func (h *Host) makeRoom() {
 	candidates, atOnce := h.candidates(func(*instance, time.Duration) bool { return true }), cap(h.saving)/2
 	// Going a little lower than need be keeps this from running all the time.
-	if h.parkSome(candidates, h.room.over(parkAbove*0.92), atOnce, parkIdle) > 0 {
+	if h.parkSome(candidates, h.room.over(parkAbove*0.92), atOnce, idleOver(h.crowd.longIdle()/2)) > 0 ||
+		h.parkSome(candidates, h.room.over(parkAnyAbove), atOnce, idleOver(0)) > 0 {
 		return
 	}
 	// The largest goes on, so that somebody finishes.
@@ -109,13 +110,18 @@ func (h *Host) parkSome(candidates []candidate, bytes uint64, atOnce int, park f
 	return parked
 }
 
-// parkIdle parks a sandbox if no program could notice, and has its files shed.
-func parkIdle(in *instance, ctx context.Context) (bool, error) {
-	parked, err := in.ParkIfIdle(ctx)
-	if parked {
-		in.shed.Store(0)
+// idleOver parks a sandbox that has been idle that long, if no program could notice, and has its files shed.
+func idleOver(least time.Duration) func(*instance, context.Context) (bool, error) {
+	return func(in *instance, ctx context.Context) (bool, error) {
+		if in.idleFor() <= least {
+			return false, nil
+		}
+		parked, err := in.ParkIfIdle(ctx)
+		if parked {
+			in.shed.Store(0)
+		}
+		return parked, err
 	}
-	return parked, err
 }
 
 // parkForTurn parks a sandbox that has work to do. It then queues for room to wake.

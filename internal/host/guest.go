@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -69,7 +70,10 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 	ctx = phase.Begin(ctx)
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
 		began := time.Now()
-		g.crowd.noteGap(began.Sub(in.IdleSince()))
+		g.crowd.noteGap(in.idleFor())
+		in.queued.Add(1)
+		dequeue := sync.OnceFunc(func() { in.queued.Add(-1) })
+		defer dequeue()
 		if err := g.room.awaitTurn(ctx); err != nil {
 			return err
 		}
@@ -78,6 +82,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 			return err
 		}
 		defer leave()
+		dequeue()
 		queued := time.Since(began)
 		send := g.events(ctx, in, out)
 		var exit *api.ExecEvent

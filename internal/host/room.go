@@ -18,8 +18,10 @@ import (
 // Shares of the ceiling, in memory that the kernel cannot reclaim. The rest is
 // page cache, which restored sandboxes run from.
 const (
-	// Above parkAbove, idle sandboxes are parked.
-	parkAbove = 0.60
+	// Above parkAbove, sandboxes that have been idle for a while are parked, and above parkAnyAbove
+	// any idle ones. A wake costs one command more than a cache miss costs a whole family.
+	parkAbove    = 0.60
+	parkAnyAbove = 0.72
 	// Above refuseAbove, new sandboxes are refused or queued.
 	refuseAbove = 0.75
 	// Above turnsAbove, commands and wakes wait, and busy sandboxes are parked in turn.
