@@ -46,3 +46,9 @@ every operation exact. Three things stand in the way.
   allocates, and `PR_SET_IO_FLUSHER` needs a capability that we do not assume.
 
 Pre-content events for mmap and truncate on overlayfs would make the first design nearly enough; so would a microVM, the second.
+
+## Sparse files
+Overlayfs skips holes only between the 1 MiB pieces that it copies. A 10 GiB file with 50,000 scattered pages (195 MiB)
+has data in nearly every piece, so a child's first write to it took 23 s and the next snapshot 10 s (one run, on a busy
+machine), and such a copy takes up most of the child's disk limit. We found it as an end-to-end test that took six
+minutes; our first guess, readahead over holes, was wrong. That test now scatters 500 pages over its file. Not fixed.

@@ -28,7 +28,8 @@ with open("/big", "wb") as f:
 	sums: `sha(heap), hashlib.file_digest(open("/big", "rb"), "sha256").hexdigest()`,
 }
 
-// Both have a written MiB at their start, and as many bytes as the dense heap in scattered pages.
+// Both have a written MiB at their start. The heap has as many bytes as the dense one, in
+// scattered pages. The file has 500, since a first write copies a whole MiB for each.
 var sparse = shape{
 	setUp: `
 heap = mmap.mmap(-1, 2 << 30, flags=mmap.MAP_PRIVATE)
@@ -38,16 +39,16 @@ put(heap, 0, os.urandom(1 << 20))
 for page in pages: put(heap, page << 12, os.urandom(4096))
 with open("/big", "wb") as f:
     f.write(os.urandom(1 << 20))
-    for page in pages: f.seek(page * 5 << 12); f.write(os.urandom(4096))
+    for page in pages[::100]: f.seek(page * 5 << 12); f.write(os.urandom(4096))
     f.truncate(10 << 30)
-def around(read, stride):
+def around(read, pages, stride):
     "Hashes each written page with the hole after it."
     digest = hashlib.sha256(read(0, 1 << 20))
     for page in pages: digest.update(read(page * stride << 12, 8192))
     return digest.hexdigest()
 def sums():
     with open("/big", "rb") as f:
-        return around(lambda at, n: heap[at:at+n], 1), around(lambda at, n: os.pread(f.fileno(), n, at), 5), os.path.getsize("/big")`,
+        return around(lambda at, n: heap[at:at+n], pages, 1), around(lambda at, n: os.pread(f.fileno(), n, at), pages[::100], 5), os.path.getsize("/big")`,
 	sums: `sums()`,
 }
 
@@ -75,7 +76,8 @@ func testShape(t *testing.T, s shape) {
 	}
 	sh(t, parent, scribble("parent")+"; "+ask("count()"))
 
-	// A cold child fetches about what it reads.
+	// A cold child fetches about what it reads. Cold leaves the host its base image.
+	sh(t, counting(t, c, client.Options{Host: "host1"}), ask("sha(b\"\")")+"head -c 1 /bin/sh | sha256sum")
 	check(t, c.Evict(ctx, ""))
 	before := fetched(t, c)
 	cold := must(snap.Fork(ctx, 1, client.Options{Host: "host1"}))(t)[0]
