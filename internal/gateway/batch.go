@@ -289,7 +289,10 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 	var all errgroup.Group
 	all.SetLimit(4 * fanOut)
 	all.Go(func() error {
-		callHosts(ctx, s.live, apiconnect.HostClient.Resume, req.Key, report)
+		callHosts(ctx, s.live, apiconnect.HostClient.Resume, req.Key, func(outcomes ...*api.Outcome) {
+			g.sendOnIfPaused(ctx, outcomes)
+			report(outcomes...)
+		})
 		return nil
 	})
 	deadline := time.Now().Add(req.Queue.AsDuration())
@@ -300,6 +303,17 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 		})
 	}
 	_ = all.Wait() // failures were reported
+}
+
+// sendOnIfPaused gives another round to sandboxes that their host has refused
+// because it had just paused them, as in a drain. Any host will do for those.
+func (g *Gateway) sendOnIfPaused(ctx context.Context, outcomes []*api.Outcome) {
+	refused := slices.DeleteFunc(slices.Clone(outcomes), func(o *api.Outcome) bool { return o.Failure.GetKind() != api.Refused })
+	for _, outcome := range refused {
+		if record, err := g.ledger.GetSandbox(ctx, outcome.Id); err == nil && record.Paused() {
+			outcome.Failure.Kind = api.Moved
+		}
+	}
 }
 
 // families cuts records into groups of siblings, which share memory on one host.
