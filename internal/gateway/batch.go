@@ -285,7 +285,16 @@ func (g *Gateway) destroyRound(ctx context.Context, _ *api.BatchRequest, records
 }
 
 func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox, report report) {
-	s := g.sort(ctx, records, report)
+	// What a host has given up can come back anywhere, whatever state that host is in.
+	var givenUp, others []*ledger.Sandbox
+	for _, record := range records {
+		if record.Failed != nil && !record.Destroyed {
+			givenUp = append(givenUp, record)
+		} else {
+			others = append(others, record)
+		}
+	}
+	s := g.sort(ctx, others, report)
 	var all errgroup.Group
 	all.SetLimit(4 * fanOut)
 	all.Go(func() error {
@@ -296,7 +305,7 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 		return nil
 	})
 	deadline := time.Now().Add(req.Queue.AsDuration())
-	for _, siblings := range families(slices.Concat(s.paused, s.lost)) {
+	for _, siblings := range families(slices.Concat(s.paused, s.lost, givenUp)) {
 		all.Go(func() error {
 			report(g.resumeGroup(ctx, siblings, req.Host, req.Key, true, deadline)...)
 			return nil

@@ -116,7 +116,8 @@ func (g *Gateway) candidates(w wish) (hosts []ledger.Status, err error) {
 	case len(hosts) > 0:
 		return hosts, nil
 	case named == 0 && w.host != "":
-		return nil, api.Errorf(api.NotFound, "there is no host %.80q; `forkyard status` lists them", w.host)
+		// NotFound would say that the sandbox or snapshot is gone. A fenced host leaves no trace, so it is as unknown as any.
+		return nil, invalid("there is no host %.80q, or no longer; name one that `forkyard status` lists, or none", w.host)
 	case named > 0 && able == 0:
 		return nil, mismatch
 	}

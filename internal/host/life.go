@@ -151,7 +151,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 		next := *r
 		next.Incarnation, next.Epoch, next.Running, next.Failed = h.self.ID, r.Epoch+1, r.Root.Packs, nil
 		if !r.Paused() {
-			next.Generation++ // the ledger refuses this unless its last host is fenced, or is us
+			next.Generation++ // the ledger refuses this unless it has Failed, or its last host is fenced
 		}
 		next.ResumeKey = cmp.Or(req.Key, r.ResumeKey)
 		next.RestartTTL()

@@ -27,8 +27,8 @@ const (
 // A record that is put may hold packs of Upload, and packs that any record named
 // here held when it was read. For sandboxes, moreover:
 //   - Only By can claim one, which must raise its Epoch. It must be paused, or
-//     its incarnation fenced; the latter must also raise its Generation.
-//   - While it belongs to an incarnation other than By that is not fenced, it
+//     Failed, or its incarnation fenced; the last two must also raise its Generation.
+//   - Otherwise, while it belongs to an incarnation other than By that is not fenced, it
 //     cannot be deleted, and its state and place cannot change (ErrOwned).
 //     Anybody can set Destroyed, Spec, TTL, Expires and LastKey.
 //   - A tombstone stays one, where it is.
@@ -177,7 +177,10 @@ func (c *Commit) checkSandbox(ch *change, s *Sandbox) error {
 	} else if moves && len(s.Running) == 0 {
 		s.Running = s.Root.Packs
 	}
-	if foreign && (moves || s.Epoch != was.Epoch || s.Generation != was.Generation ||
+	if moves && !s.Paused() && was.Failed != nil {
+		return nil // its host ended it before writing Failed, and must claim it too to run it again
+	}
+	if foreign && (moves || s.Epoch != was.Epoch || s.Generation != was.Generation || (s.Failed == nil) != (was.Failed == nil) ||
 		s.Root.Manifest != was.Root.Manifest || !slices.Equal(s.packs(), was.packs())) {
 		ch.requireFenced(was)
 	}

@@ -47,7 +47,8 @@ type Sandbox struct {
 	// Epoch rises whenever an incarnation claims the sandbox, and Generation
 	// whenever its state goes backwards.
 	Epoch, Generation uint64
-	// Failed says why the sandbox was lost on a host that is still live.
+	// Failed says why the sandbox was lost on a host that is still live. That host
+	// sets it once the sandbox's processes are gone, and any host may then claim it.
 	Failed *api.Failure
 	// Destroyed makes this a tombstone, until the host confirms or is fenced.
 	Destroyed bool
