@@ -25,8 +25,9 @@ const killTimeout = 30 * time.Second
 const leastServices = 512 << 20
 
 // ceilingFor leaves the host's own processes an eighth of memory, within bounds.
+// A large host keeps 2 GiB beyond the sixteenth by which the ceiling can give way.
 func ceilingFor(memory uint64) uint64 {
-	return memory - min(max(memory/8, leastServices), 4<<30, memory/2)
+	return memory - min(max(memory/8, leastServices), memory/16+2<<30, memory/2)
 }
 
 func makeGroups(own *jail.Cgroup, name string, config Config) (g *groups, err error) {
