@@ -108,6 +108,9 @@ func hold(t *testing.T, body func(*trial)) *check.Report {
 	if len(report.Violations) > 0 {
 		t.Errorf("%d violations with -seed %d", len(report.Violations), *seed)
 	}
+	if report.Limit > rig.SandboxMiB<<20 {
+		t.Errorf("a host gave its limit as %d MiB, and may use %d", report.Limit>>20, rig.SandboxMiB)
+	}
 	if after := bucketBytes(t); after > before {
 		t.Errorf("with all deleted the bucket has %d bytes; with the image alone it had %d", after, before)
 	}
@@ -158,7 +161,9 @@ func (t *trial) prepare(host *rig.Node, witnessed bool) (*load.Box, string) {
 // prove forks a snapshot, and has the child report its state.
 func (t *trial) prove(snapshot string) {
 	children, op := t.Fork(snapshot, 1, client.Options{Queue: time.Minute})
-	if op.Error == record.Refused { // the checker judges any other failure
+	switch op.Error {
+	case "", record.NotFound, record.Corrupt, record.Unavailable: // the checker never excuses these of a snapshot that is kept
+	default:
 		t.tb.Errorf("forking a snapshot: %v", op)
 	}
 	for _, b := range children {

@@ -42,6 +42,9 @@ type Violation struct {
 
 // Report is the verdict on a record.
 type Report struct {
+	// Limit is the highest memory limit that a host's use was held against. Hosts report it themselves.
+	Limit uint64
+
 	Violations []Violation
 	// Counts has the lines of the record by kind and outcome, and faults by name.
 	Counts map[string]int
@@ -132,13 +135,14 @@ func (c *checker) isGone(id string, then time.Time) bool {
 	return slices.ContainsFunc(c.removals[id], func(op record.Op) bool { return op.Error == "" && op.End.Before(then) })
 }
 
-// noSuchHost reports whether what was not found is the host that op asked for, which may well be down.
+// noSuchHost reports whether op was turned down for the host that it asked for, which may well be down.
 func noSuchHost(op record.Op) bool {
-	return op.Error == record.NotFound && op.Host != "" && strings.Contains(op.Message, strconv.Quote(op.Host))
+	return op.Error == record.Invalid && op.Host != "" && strings.Contains(op.Message, strconv.Quote(op.Host))
 }
 
 // outcome judges what one line shows by itself.
 func (c *checker) outcome(op record.Op) {
+	c.Limit = max(c.Limit, op.Limit)
 	fromSnapshot := op.Kind == record.Fork || op.Kind == record.Rollback
 	switch op.Error {
 	case "", record.Lost, record.Uncapturable:
@@ -148,7 +152,7 @@ func (c *checker) outcome(op record.Op) {
 		}
 	case record.NotFound:
 		// lifecycle judges a sandbox that is not found.
-		if fromSnapshot && !noSuchHost(op) && !c.mayBeGone(op.Snapshot, op.End) {
+		if fromSnapshot && !c.mayBeGone(op.Snapshot, op.End) {
 			c.violate(Kept, "an acknowledged snapshot was not found", c.snapshots[op.Snapshot], op)
 		}
 	case record.Unavailable:
@@ -158,12 +162,12 @@ func (c *checker) outcome(op record.Op) {
 	case record.Corrupt:
 		c.violate(Saved, "saved state could not be read", op)
 	default:
-		c.violate(Explicit, "a valid call within its sandbox's limits failed", op)
+		if !noSuchHost(op) {
+			c.violate(Explicit, "a valid call within its sandbox's limits failed", op)
+		}
 	}
 	switch {
 	case len(op.Broken) > 0:
-		// From outside, a chunk that was never stored looks like one that was deleted.
-		c.violate(Saved, "fsck found chunks missing or damaged", op)
 		c.violate(Kept, "fsck found chunks missing or damaged", op)
 	case op.Error != "":
 	case op.Exit != 0 || op.Kind == record.Hog && op.Output != "intact":

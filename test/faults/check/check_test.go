@@ -65,6 +65,11 @@ func TestCheck(t *testing.T) {
 		{"a lost generation answers", OnePlace, func(at lines) { at("resume").Answered = 1 }},
 		{"two copies overlap", OnePlace, func(at lines) { at("old copy").End = at("finish").End }},
 		{"a snapshot vanishes", Kept, func(at lines) { delete(at("census").Listed, "snap") }},
+		{"a host's absence passes for a snapshot's", Kept, func(at lines) {
+			at("refused").Error, at("refused").Host, at("refused").Message = record.NotFound, "h", `no host "h"`
+		}},
+		{"a fork on a host is invalid for no reason", Explicit, func(at lines) { at("refused").Error, at("refused").Host = record.Invalid, "h" }},
+		{"copies overlap for 0.6 s", OnePlace, func(at lines) { at("old copy").End = at("new copy").Start.Add(600 * time.Millisecond) }},
 		{"a snapshot is not found", Kept, func(at lines) { at("refused").Error = record.NotFound }},
 		{"a refusal leaves a sandbox", Explicit, func(at lines) { at("census").Listed["stray"] = "f3" }},
 		{"a retry forks twice", Explicit, func(at lines) { at("census").Listed["twin"] = "f2" }},

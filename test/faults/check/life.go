@@ -109,7 +109,6 @@ func events(ops []record.Op) (history []porcupine.Operation) {
 		}
 		changes := op.Kind == record.Step || op.Kind == record.Rollback || op.Kind == record.Destroy
 		switch {
-		case noSuchHost(op):
 		case op.Error == "" && op.Exit == 0, op.Error == record.NotFound && op.Kind != record.Rollback:
 			add(false, op.End.UnixNano())
 		case op.Error == record.Lost:

@@ -163,7 +163,7 @@ func survives(b *Box, op record.Op) bool {
 	switch op.Error {
 	case "":
 		return op.Exit == 0
-	case record.Lost, record.Refused, record.Uncapturable, record.NotFound:
+	case record.Lost, record.Refused, record.Uncapturable, record.NotFound, record.Invalid:
 		return b.Recover()
 	}
 	return false

@@ -94,6 +94,7 @@ const (
 	Unavailable  = "UNAVAILABLE"
 	Lost         = "SANDBOX_LOST"
 	NotFound     = "NOT_FOUND"
+	Invalid      = "INVALID"
 	Corrupt      = "CORRUPT"
 	OutOfMemory  = "OUT_OF_MEMORY"
 	Uncapturable = "UNCAPTURABLE"

@@ -19,7 +19,9 @@ const (
 	// ClientAddress is the bridge's own, where tests run. No partition hides it.
 	ClientAddress = "198.18.0.1"
 	// HostMiB is each host's memory: small, so that a burst can fill it.
-	HostMiB     = 1024
+	HostMiB = 1024
+	// SandboxMiB is the most that a host's sandboxes may hold: half, and the sixteenth by which that gives way.
+	SandboxMiB  = 544
 	hostDiskGiB = 4
 )
 
