@@ -18,6 +18,7 @@ const (
 	// tryTimeout is for the first try of a small request. It doubles, so that a slow store is still usable.
 	tryTimeout    = 2 * time.Second
 	maxTryTimeout = 30 * time.Second
+	slowestLife   = 30 * time.Second
 	// sizeUnit is how many bytes count for as much time as the request itself.
 	sizeUnit = 1 << 20
 
@@ -27,7 +28,8 @@ const (
 	endpointRest = 5 * time.Second
 
 	// A try is late at lateFactor times the recent mean. Each success earns a tenth of a hedge, so that hedging
-	// cannot add much to the load of a store that is slow for everybody.
+	// cannot add much to the load of a store that is slow for everybody. A large request pays the square of its
+	// size in units: its second try ends on the same disks, and a slow one would drown. A hedge that wins is free.
 	lateFactor  = 4
 	hedgeIncome = 0.1
 	maxHedges   = 64
@@ -79,6 +81,9 @@ type pace struct {
 	mu     sync.Mutex
 	mean   time.Duration
 	hedges float64
+	// slowest is the longest that a try has lately taken to succeed, as of slowestAt.
+	slowest   time.Duration
+	slowestAt time.Time
 }
 
 func newPace(floor time.Duration) *pace { return &pace{floor: floor, hedges: maxHedges} }
@@ -89,6 +94,19 @@ func (p *pace) observe(d time.Duration) {
 	// A stall is capped, or one would put off hedging just when it is needed.
 	p.mean += (min(d, 2*max(p.floor, lateFactor*p.mean)) - p.mean) / 16
 	p.hedges = min(p.hedges+hedgeIncome, maxHedges)
+	if d > p.slowest || time.Since(p.slowestAt) > slowestLife {
+		p.slowest, p.slowestAt = d, time.Now()
+	}
+}
+
+// patience is how long a try may take. Giving up on one that the store is still working on only adds another.
+func (p *pace) patience(least time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.slowestAt) > slowestLife {
+		return least
+	}
+	return min(max(least, lateFactor*p.slowest), maxTryTimeout)
 }
 
 func (p *pace) late() time.Duration {
@@ -97,13 +115,14 @@ func (p *pace) late() time.Duration {
 	return max(p.floor, lateFactor*p.mean)
 }
 
-func (p *pace) mayHedge() bool {
+// spend takes cost from the hedges, if they have it. A negative cost gives it back.
+func (p *pace) spend(cost float64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.hedges < 1 {
+	if p.hedges < cost {
 		return false
 	}
-	p.hedges--
+	p.hedges = min(p.hedges-cost, maxHedges)
 	return true
 }
 
@@ -122,6 +141,7 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 		last    *endpoint
 		lastErr error
 		units   = time.Duration(1 + size/sizeUnit)
+		cost    = min(float64(units*units), maxHedges)
 		timeout = tryTimeout
 		backoff = minBackoff
 		running = map[*attempt]bool{}
@@ -138,11 +158,15 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 			return none, ctx.Err()
 
 		case <-next.C:
-			if len(running) > 1 || len(running) == 1 && !p.mayHedge() {
+			if len(running) > 1 {
+				continue
+			}
+			if len(running) == 1 && !p.spend(cost) {
+				next.Reset(p.late() * units)
 				continue
 			}
 			last = es.pick(last)
-			a, limit := &attempt{endpoint: last, began: time.Now()}, timeout*units
+			a, limit := &attempt{endpoint: last, began: time.Now()}, p.patience(timeout)*units
 			running[a] = true
 			go func() {
 				ctx, cancel := context.WithTimeout(ctx, limit)
@@ -158,6 +182,7 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 				for other := range running {
 					if other.began.Before(a.began) {
 						es.judge(other.endpoint, false)
+						p.spend(-cost)
 					}
 				}
 				es.judge(a.endpoint, true)
