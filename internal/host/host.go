@@ -27,6 +27,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/blob"
@@ -82,6 +84,8 @@ type Host struct {
 	// These bound the sandboxes being started, those being captured in batches,
 	// and the groups being paused, so that batches leave the processors some slack.
 	working, saving, pausing chan struct{}
+	// resuming bounds the sandboxes of batches that have been claimed and not yet started.
+	resuming *semaphore.Weighted
 	// written is how much this incarnation has put in the store.
 	written atomic.Uint64
 	// load is the latest report; renewals must not wait to make one.
@@ -101,6 +105,7 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 		saving:  make(chan struct{}, 2+runtime.NumCPU()),
 		pausing: make(chan struct{}, 3+runtime.NumCPU()/8),
 	}
+	h.resuming = semaphore.NewWeighted(4 * int64(cap(h.working)))
 	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer h.die(nil)
 	if err := h.open(); err != nil {

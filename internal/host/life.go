@@ -56,6 +56,9 @@ func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutco
 	})
 }
 
+// leastSiblings is how many sandboxes make a resume a batch.
+const leastSiblings = 2
+
 // Resume implements Host. If it is refused, it has claimed nothing.
 func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
 	ctx = phase.Begin(ctx)
@@ -64,6 +67,14 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 		if h.running(id) == nil {
 			admitted[id] = true
 		}
+	}
+	// Batches claim no faster than they start. A preemption ends on all hosts at
+	// once, and its claims would keep their renewals waiting in etcd.
+	if n := int64(min(len(admitted), cap(h.working))); n >= leastSiblings {
+		if err := h.resuming.Acquire(ctx, n); err != nil {
+			return nil, err
+		}
+		defer h.resuming.Release(n)
 	}
 	if len(admitted) > 0 {
 		// Saved sandboxes come back even when storage is short: they cannot finish otherwise.
@@ -77,7 +88,7 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	}
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
 		claimed := h.claimLocked(ctx, boxes, req, admitted)
-		h.prefetchPausedLocked(claimed)
+		h.prefetchResumedLocked(claimed)
 		return h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {
 			err, tried := claimed[b]
 			if err != nil || tried && b.record.Paused() {
@@ -98,22 +109,21 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	})
 }
 
-// prefetchPausedLocked fetches the packs that many small sandboxes were paused into.
-// They will want nearly all of them, and the store is shorter of requests than of bytes.
-func (h *Host) prefetchPausedLocked(claimed map[*box]error) {
-	const leastPerPack = 4
+// prefetchResumedLocked fetches whole the packs of many small siblings, images' aside.
+// They will want most of them, and the store is shorter of requests than of bytes.
+func (h *Host) prefetchResumedLocked(claimed map[*box]error) {
 	packs := map[pack.ID]bool{}
 	for b, err := range claimed {
-		if err != nil || b.record.Saved.GetSnapshot() != "" {
+		if err != nil {
 			continue
 		}
 		for _, id := range b.record.Root.Packs {
-			if id.Upload == b.record.Root.Manifest.Pack.Upload {
+			if !id.IsShared() {
 				packs[id] = true
 			}
 		}
 	}
-	if len(packs)*leastPerPack <= len(claimed) {
+	if len(claimed) >= leastSiblings && len(packs) <= len(claimed) {
 		h.chunks.PrefetchWhole(slices.Collect(maps.Keys(packs)))
 	}
 }
