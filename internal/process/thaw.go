@@ -3,6 +3,7 @@ package process
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -12,9 +13,10 @@ import (
 )
 
 const (
-	// Attaching to a frozen thread can wait for the thaw itself, as in an exec.
-	attachTimeout = 250 * time.Millisecond
-	mendTimeout   = time.Second
+	mendTimeout = 2 * time.Second
+	// Attaching to a frozen thread can wait for the thaw itself, as in an exec. Giving up lets programs
+	// notice, so this outlasts the mending of the last thaw, which is slow on a busy machine.
+	attachTimeout = mendTimeout + time.Second
 )
 
 // Mend calls thaw, which must undo a cgroup freeze, so that programs cannot tell that there was one. The freezer
@@ -26,6 +28,11 @@ func (s *Sandbox) Mend(thaw func()) {
 	defer thaw()
 	attaching, attached := context.WithTimeout(context.Background(), attachTimeout)
 	defer attached()
+	defer func() {
+		if errors.Is(attaching.Err(), context.DeadlineExceeded) {
+			slog.Warn("a sandbox was thawed before all its threads were caught, and may notice the stall")
+		}
+	}()
 	if s.gate.enter(attaching) != nil {
 		return
 	}
