@@ -260,5 +260,5 @@ func (r *room) storageRefusal() error {
 func (r *room) load() *api.Load {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return &api.Load{MemoryLimit: sandbox.HardLimit(r.limit), MemoryUsed: r.sampled.memory, DiskFree: r.sampled.diskFree, Draining: r.draining}
+	return &api.Load{MemoryLimit: sandbox.Stretched(r.limit), MemoryUsed: r.sampled.memory, DiskFree: r.sampled.diskFree, Draining: r.draining}
 }

@@ -15,19 +15,18 @@ func (c *Cgroup) SetMemory(bytes uint64) error {
 	if c.v2 {
 		return errors.Join(c.setNumber("memory", "memory.max", bytes), c.denySwap())
 	}
-	// The setting is inherited, and the ceiling above has it on.
+	// Without the killer, a system call that reaches the limit fails. The setting is inherited.
 	return errors.Join(c.write("memory", "memory.oom_control", "0"),
 		c.setNumber("memory", "memory.limit_in_bytes", bytes), c.denySwap())
 }
 
-// SetCeiling limits c like SetMemory, but what reaches the limit waits for room
-// and is never killed.
+// SetCeiling limits c. On v2, what reaches the limit waits for room. v1 cannot make
+// a system call wait, so there it is SetMemory, and its user must stop short; see AllowOverrun.
 func (c *Cgroup) SetCeiling(bytes uint64) error {
 	if c.v2 {
 		return errors.Join(c.setNumber("memory", "memory.high", bytes), c.denySwap())
 	}
-	return errors.Join(c.write("memory", "memory.oom_control", "1"),
-		c.setNumber("memory", "memory.limit_in_bytes", bytes), c.denySwap())
+	return c.SetMemory(bytes)
 }
 
 // Ceiling returns what SetCeiling set, or a huge number.

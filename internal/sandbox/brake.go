@@ -9,11 +9,10 @@ import (
 	"time"
 )
 
-// The ceiling must stall sandboxes and never harm them. On cgroup v1 its limit
-// alone does not do that: it stalls a program's own page faults, but makes
-// system calls fail with ENOMEM or EFAULT, and ptrace cannot stop a thread that
-// it has stalled. So a brake freezes sandboxes shortly before the limit, until
-// the host has parked some. See journal/ceiling.md.
+// The ceiling must stall sandboxes and never harm them. On cgroup v1 a limit
+// cannot do that: it either kills, or makes system calls fail with ENOMEM or
+// EFAULT. So a brake freezes sandboxes until the host has parked some, and the
+// hard limit lies well above it (overrun.go). See journal/ceiling.md.
 //
 // These are shares of the ceiling, in memory that the kernel cannot reclaim.
 const (
@@ -21,9 +20,8 @@ const (
 	brakeAbove   = 0.92
 	// Below crawlBelow, a brake that brings no relief lets one sandbox run at a time.
 	crawlBelow = 0.96
-	// Above stretchAbove the limit itself gives way, to leave room for braking late and for captures.
-	stretchAbove = 0.85
-	stretch      = 1.0 / 16
+	// stretch is how far beyond the ceiling a late brake and captures are expected to go.
+	stretch = 1.0 / 16
 )
 
 const (
@@ -37,17 +35,18 @@ const (
 )
 
 type brake struct {
-	rt        *Runtime
-	limit     uint64
-	since     time.Time // zero unless braking
-	order     []*Sandbox
-	stretched bool
-	cores     int // zero for all
+	rt       *Runtime
+	limit    uint64
+	since    time.Time // zero unless braking
+	order    []*Sandbox
+	overruns uint64
+	overran  time.Time
+	cores    int // zero for all
 }
 
 // guardCeiling reads one total for the whole host, the more often the less room is left.
-func (rt *Runtime) guardCeiling(ctx context.Context) {
-	b := &brake{rt: rt, limit: rt.cfg.Ceiling.Ceiling()}
+func (rt *Runtime) guardCeiling(ctx context.Context, limit uint64) {
+	b := &brake{rt: rt, limit: limit}
 	defer b.step(0)
 	for timer := time.NewTimer(0); ; {
 		select {
@@ -58,6 +57,7 @@ func (rt *Runtime) guardCeiling(ctx context.Context) {
 		memory, _ := rt.cfg.Ceiling.Memory() // a group that is gone holds nothing
 		share := float64(memory.Private) / float64(b.limit)
 		b.step(share)
+		b.endVictims()
 		// Look again before half the room can be gone.
 		seconds := (1 - share) / 2 * float64(b.limit) / coreFillRate / float64(cmp.Or(b.cores, runtime.NumCPU()))
 		timer.Reset(max(time.Duration(min(seconds, 1)*float64(time.Second)), 2*time.Millisecond))
@@ -65,7 +65,6 @@ func (rt *Runtime) guardCeiling(ctx context.Context) {
 }
 
 func (b *brake) step(share float64) {
-	b.setStretched(share > stretchAbove || b.stretched && share > stretchAbove-stretch)
 	b.setCores(int(min((1+stretch-share)*float64(b.limit)/coreFillRate/lateness.Seconds(), float64(runtime.NumCPU()))))
 	braking := !b.since.IsZero()
 	if !braking && share <= brakeAbove {
@@ -119,18 +118,21 @@ func (b *brake) setCores(cores int) {
 	}
 }
 
-// HardLimit returns how far a ceiling can give way.
-func HardLimit(ceiling uint64) uint64 { return ceiling + uint64(stretch*float64(ceiling)) }
+// Stretched returns the most that sandboxes under a ceiling are expected to use.
+func Stretched(ceiling uint64) uint64 { return ceiling + uint64(stretch*float64(ceiling)) }
 
-func (b *brake) setStretched(on bool) {
-	if on == b.stretched {
-		return
+// slack is how far the hard limit lies above a ceiling: at most half of what the warden leaves the host's own processes.
+func slack(ceiling uint64) uint64 { return min(max(Stretched(ceiling)-ceiling, 256<<20), 2<<30) }
+
+// endVictims finds those that nobody is calling. A kill comes a little after its overrun, so it looks for a while.
+func (b *brake) endVictims() {
+	if n := b.rt.overruns.Count(); n != b.overruns {
+		b.overruns, b.overran = n, time.Now()
+		slog.Warn("the host has reached its hard limit on memory")
 	}
-	limit := b.limit
-	if b.stretched = on; on {
-		limit = HardLimit(limit)
-	}
-	if err := b.rt.cfg.Ceiling.SetCeiling(limit); err != nil {
-		slog.Warn("cannot move the ceiling", "err", err)
+	if time.Since(b.overran) < 2*time.Second {
+		for _, s := range b.rt.list() {
+			_ = s.checkOverrun() // its calls are told
+		}
 	}
 }

@@ -1,6 +1,9 @@
 package sandbox
 
 import (
+	"cmp"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -50,6 +53,46 @@ func testCeilingStalls(t *testing.T, y *yard) {
 		r := b.attach("grow")
 		equal(t, r.out()+r.stderr.String(), "True\n")
 	}
+}
+
+// With no brake at all, sandboxes reach the hard limit. Each must give the right answer or be lost, and say nothing else.
+func testOverrun(t *testing.T, y *yard) {
+	y = y.another(t, 300<<20, Config{})
+	y.stop()
+	bystander := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 32}})
+	_, err := bystander.exec(&api.ExecRequest{Script: "tail /dev/zero"})
+	wantKind(t, err, api.OutOfMemory)
+	var boxes []box
+	for range 4 {
+		b := y.create(t, nil)
+		boxes = append(boxes, b)
+		b.must(&api.ExecRequest{Target: key("grow"), Script: "read; " + growInKernel + "; echo survived", KeepStdin: true, Background: true})
+	}
+	line := &api.InputRequest{Command: "grow", Data: []byte("\n")}
+	for _, b := range boxes {
+		_ = b.Input(t.Context(), line) // a loss is told again below
+	}
+	eventually(t, "a process is killed", func() bool {
+		return slices.ContainsFunc(boxes, func(b box) bool {
+			r := b.current()
+			return r == nil || r.jail.Cgroup().OOMKills() > 0
+		})
+	})
+	lost := 0
+	for _, b := range boxes {
+		r := &result{}
+		err := cmp.Or(b.Input(t.Context(), line), b.Attach(t.Context(), &api.AttachRequest{Command: "grow"}, r.take))
+		said := r.out() + r.stderr.String()
+		if api.KindOf(err) == api.SandboxLost && strings.Contains(err.Error(), "out of memory") && strings.HasPrefix("True\n", said) {
+			lost++
+		} else if err != nil || said != "True\nsurvived\n" {
+			t.Errorf("got %q and %v", said, err)
+		}
+	}
+	if lost == 0 {
+		t.Error("no sandbox was lost with its process")
+	}
+	equal(t, bystander.sh("echo fine"), "fine\n")
 }
 
 // noticeStalls counts the calls that a bare freeze would cut short or fail.

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -181,7 +182,8 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	if p.runsOn || calledOff {
 		thaw()
 	}
-	if at.image, err = pending.Finish(); err != nil {
+	at.image, err = pending.Finish()
+	if err = cmp.Or(s.checkOverrun(), err); err != nil {
 		return nil, err
 	}
 	s.replaceHeld(&r.captured, imagePacks(at.image))

@@ -74,7 +74,7 @@ func (s *Sandbox) stream(ctx context.Context, c *command, r *reader, fromNow, fo
 	err := send(&api.ExecEvent{Event: &api.ExecEvent_Started{Started: t.attach(c, r, fromNow)}})
 	if err == nil && follow {
 		return t.follow(ctx, c, r, func(event *api.ExecEvent) error {
-			if err := s.checkDisk(); err != nil {
+			if err := cmp.Or(s.checkDisk(), s.checkOverrun()); err != nil {
 				return err
 			}
 			return send(event)

@@ -11,6 +11,7 @@ import (
 
 var limitTests = map[string]func(*testing.T, *yard){
 	"CeilingStallsAndNeverHarms": testCeilingStalls,
+	"OverrunEndsWholeSandboxes":  testOverrun,
 	"StallsGoUnnoticed":          testStallsGoUnnoticed,
 	"MemoryHogIsKilled": func(t *testing.T, y *yard) {
 		b := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 64}})

@@ -25,6 +25,7 @@ type run struct {
 	// those that its next capture builds on.
 	mapped, captured []pack.ID
 	learnt           bool // its first reads have been noted
+	kills            kills
 
 	mu          sync.Mutex
 	attachments []*lazyfs.Attachment
@@ -46,7 +47,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		return err
 	}
 	defer j.Excuse()()
-	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image)}
+	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills{overruns: s.rt.overruns.Count()}}
 	s.rt.cfg.Scratch.Hold(r.mapped)
 	// From here on Destroy finds the jail, or we find that it has been called.
 	s.mu.Lock()
@@ -83,7 +84,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	}
 	go func() {
 		<-j.Gone()
-		if s.current() == r {
+		if s.current() == r && s.checkOverrun() == nil {
 			why := "the sandbox's init was killed"
 			if j.Cgroup().OOMKills() > 0 {
 				why += ", and the sandbox had passed its own memory limit"

@@ -40,7 +40,7 @@ import (
 type Config struct {
 	// Dir holds sandboxes' unsaved files. What an earlier Runtime left there is removed.
 	Dir string
-	// Ceiling is the group that all sandboxes run beneath. Set its limit first.
+	// Ceiling is the group that all sandboxes run beneath. Set its limit, and read it, first: the Runtime raises it.
 	Ceiling *jail.Cgroup
 	// Files serves snapshots. The Runtime consumes its Failures.
 	Files   *lazyfs.Client
@@ -56,9 +56,10 @@ type Config struct {
 
 // A Runtime starts sandboxes. It is safe for concurrent use.
 type Runtime struct {
-	cfg   Config
-	jails *jail.Factory
-	disks *disk.Pool
+	cfg      Config
+	jails    *jail.Factory
+	disks    *disk.Pool
+	overruns *jail.Overruns
 	// mapsLayers is set on a kernel that cannot idmap an overlay.
 	mapsLayers bool
 	// mostMemory is what one sandbox can have when all the others are parked.
@@ -90,15 +91,20 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	if err != nil {
 		return nil, errors.Join(err, jails.Close())
 	}
+	limit := cfg.Ceiling.Ceiling()
+	overruns, err := cfg.Ceiling.AllowOverrun(slack(limit))
+	if err != nil {
+		return nil, errors.Join(err, jails.Close(), disks.Close())
+	}
 	disks.Prepare(diskBytes(withDefaults(nil)))
 	background, stop := context.WithCancel(context.Background())
-	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
-	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(cfg.Ceiling.Ceiling())), (*commands).connect
+	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
+	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect
 	if rt.mapsLayers, err = rt.mustMapLayers(ctx); err != nil {
 		return nil, errors.Join(err, rt.Close())
 	}
 	rt.work.Go(func() { rt.watchFailures(background) })
-	rt.work.Go(func() { rt.guardCeiling(background) })
+	rt.work.Go(func() { rt.guardCeiling(background, limit) })
 	return rt, nil
 }
 
@@ -122,6 +128,7 @@ func (rt *Runtime) Close() error {
 	}
 	rt.stop()
 	rt.work.Wait()
+	rt.overruns.Close()
 	return errors.Join(rt.jails.Close(), rt.disks.Close())
 }
 

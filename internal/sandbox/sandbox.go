@@ -247,7 +247,8 @@ func (s *Sandbox) call(ctx context.Context, f func(context.Context) error) error
 	defer s.beginCall()()
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
-	return s.explain(f(ctx))
+	err := f(ctx)
+	return s.explain(cmp.Or(s.checkOverrun(), err))
 }
 
 func (s *Sandbox) beginCall() (end func()) {
