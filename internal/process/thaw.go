@@ -22,7 +22,7 @@ const (
 // Mend calls thaw, which must undo a cgroup freeze, so that programs cannot tell that there was one. The freezer
 // interrupts calls as a signal does: dd would copy a short block, and a write to a pipe would end early. So each
 // thread is caught on its way out of the kernel. One that cannot be caught in time is left as the freezer left it.
-// Mend returns at the thaw, so that nothing delays the next freeze.
+// Mend returns as soon as programs run again, so that nothing delays the next freeze.
 func (s *Sandbox) Mend(thaw func()) {
 	thaw = sync.OnceFunc(thaw)
 	defer thaw()
@@ -42,8 +42,7 @@ func (s *Sandbox) Mend(thaw func()) {
 		_ = st.tracer.Do(func() error {
 			st.interruptAll(attaching)
 			thaw()
-			attached()
-			st.mendAll()
+			st.mendAll(attached)
 			return nil
 		})
 	}()
@@ -69,30 +68,44 @@ func (st *stopper) interruptAll(ctx context.Context) {
 	}
 }
 
-// mendAll lets each thread go as soon as it can, since one may be waiting for another.
-func (st *stopper) mendAll() {
+// mendAll lets no thread go, nor calls running, while another is about to stop. Mending can run calls in a thread.
+// A freeze in the middle of those would keep the gate from the next thaw, which the other threads would notice.
+// It does not hold them for one that waits in the kernel, which may be waiting for them.
+func (st *stopper) mendAll(running func()) {
 	const patience = 100 // rounds; about 10 ms
 	ctx, cancel := context.WithTimeout(context.Background(), mendTimeout)
 	defer cancel()
+	var mended []*thread
+	letGo := func() {
+		for _, t := range mended {
+			t.sleep.shorten(t.Thread)
+			st.sandbox.noteSleep(t.TID, t.sleep)
+			st.sandbox.gate.noteInterrupted(t.TID, false)
+			_ = t.Detach() // fails only if it was killed
+		}
+		mended = nil
+		running()
+	}
+	defer letGo()
 	for round := 0; ; round++ {
-		awaited := false
+		stopping := false
 		for tid, t := range st.threads {
 			stopped, err := t.Poll()
 			if stopped && err == nil {
 				st.settle(t)
 				resumeTransfers([]*thread{t})
-				t.sleep.shorten(t.Thread)
-				st.sandbox.noteSleep(tid, t.sleep)
-				st.sandbox.gate.noteInterrupted(tid, false)
-				_ = t.Detach() // fails only if it was killed
+				mended = append(mended, t)
 			}
 			if stopped || err != nil {
 				delete(st.threads, tid)
 			} else {
-				awaited = awaited || round < patience || isRunnable(tid)
+				stopping = stopping || isRunnable(tid)
 			}
 		}
-		if !awaited || tracee.Backoff(ctx, round) != nil {
+		if !stopping {
+			letGo()
+		}
+		if len(st.threads) == 0 || !stopping && round >= patience || tracee.Backoff(ctx, round) != nil {
 			return
 		}
 	}
