@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -36,14 +37,20 @@ func run(ctx context.Context, box *client.Sandbox, req *api.ExecRequest) error {
 
 const bombSize = 200
 
+// diskMargin is for the estimate of what ext4 itself takes.
+const diskMargin = 1 << 20
+
 var offenders = map[string]offender{
 	"memory hog": {&api.Limits{MemoryMb: 256}, api.OutOfMemory, func(ctx context.Context, box *client.Sandbox) error {
 		return run(ctx, box, &api.ExecRequest{Script: "tail /dev/zero"})
 	}},
 	"disk filler": {&api.Limits{MemoryMb: 128, DiskMb: 256}, api.LimitExceeded, func(ctx context.Context, box *client.Sandbox) error {
-		res, err := box.Run(ctx, "rm -f /fill /more; yes >/fill")
+		res, err := box.Run(ctx, "rm -f /fill /more; yes >/fill; stat -c %s /fill")
 		if err != nil || !bytes.Contains(res.Stderr, []byte("No space left")) {
 			return fmt.Errorf("filling the disk: %v, %v", res, err) //nolint:errorlint // its kind must not pass for the right one
+		}
+		if size, err := strconv.Atoi(string(bytes.TrimSpace(res.Stdout))); err != nil || size > 256<<20+diskMargin {
+			return fmt.Errorf("a disk of 256 MiB took %q bytes", res.Stdout)
 		}
 		// A disk that has said it is full can find a little room later.
 		return box.Upload(ctx, "/more", io.LimitReader(rand.Reader, 32<<20), 0)
