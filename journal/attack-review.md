@@ -60,7 +60,7 @@ check, 24 runs passed and met the case 3 times. My first version held the jail's
 delayed the next freeze; the second let another goroutine thaw, by when the mender had given up.
 
 With the final code the ceiling test failed once with `EFAULT`, at a load of 240: the hard limit was reached before the brake
-acted. It passed the other nine runs that had disk space. Whether the older code does the same with `/dev/zero` is not known.
+acted. It passed the other nine runs that had disk space. A late brake no longer gives a wrong answer ([ceiling](ceiling.md)).
 
 The fence's freeze is not mended: the warden thaws it, and knows nothing of threads.
 
@@ -68,6 +68,8 @@ The fence's freeze is not mended: the warden thaws it, and knows nothing of thre
 TestOffendersHarmNoNeighbour runs a memory hog, a disk filler, a fork bomb, a spinner on every core and an output flood on each
 of two hosts, beside the smoke profile. Each offender gets its error every time, and every answer is right. The disk filler's
 first check was wrong: after `ENOSPC`, one write of 8 MiB once found room. It now demands `ENOSPC`, and that 32 MiB be refused.
+A second reader found that neither version bounded what the disk had taken, so it now also checks that the file is within 1 MiB
+over the limit (it was 256.17 MiB in 74 of 74 fills). Why the 8 MiB found room is not known.
 
     go test ./test/attack -run '^$' -bench Neighbours -benchtime 1x
 

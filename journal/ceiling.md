@@ -22,17 +22,45 @@ all have stalled. The machine was shared, with a load average of 75-175 on 32 co
    what is left; the kernel enforces that whether or not the daemon runs. Usage stopped at 566-586 MiB, no charge failed,
    and the test passed 5 of 5 times. With the brake off it still fails.
 
-We chose 3. The hard limit stays as the last resort.
+We chose 3, but it was still a race, and its loser got a wrong answer: one run in ten failed with `EFAULT` at a load of 240.
+
+## When the brake is outrun
+CPU contention on four cores did not bring that back (24 of 24 passed, with 6 to 32 spinners, the daemon at nice 19, or the
+daemon alone on the busy core). Stopping the daemon for 300 ms of every 350, for 7 s, did: **4 of 4 failed** with a short read.
+
+4. **Keep the limit's errors, and detect them.** Not built. With `oom_kill_disable` a failed charge leaves no mark on its
+   sandbox: `failcnt` also counts ordinary reclaim.
+5. **The kernel's killer as the last resort, further away.** Chosen. No limit has `oom_kill_disable`, the host's outer one
+   included, so a charge succeeds or a process dies. The kernel signals an eventfd on the ceiling, then counts the kill in the
+   victim's group, then kills. Output, calls and captures check both before they answer, and such a sandbox ends as a whole with
+   `SandboxLost` (`sandbox/overrun.go`). The hard limit no longer waits for the brake to move it: it lies a sixteenth above the
+   ceiling from the start, but at least 256 MiB and at most 2 GiB. The outer limit is unchanged, and sandboxes have an
+   `oom_score_adj` of 500 so that they die there before the daemon.
+
+With the daemon stopped in the same way, the unchanged test passed 8 of 8 times, with nothing killed. OverrunEndsWholeSandboxes
+turns the brake off and checks the last resort. We first kept the ceiling's own figure in `soft_limit_in_bytes`, which Linux 7.3
+accepts and ignores.
 
 ## A wrong turn
 The test first read `/dev/zero`, and still failed under 3, with no charge having failed. Freezing looks like a signal to a
 system call, and a read of `/dev/zero` then returns what it has. For a while the test read a regular file instead. That hid a
 wrong answer, so each thaw now happens under ptrace and the calls are finished ([attack review](attack-review.md)).
 
+A second reader saw StallsGoUnnoticed fail twice, with `EINTR` from `epoll_wait`: a thaw had given up waiting for the last one to
+be mended. We guessed at a slow machine and raised the wait from 250 ms to 3 s, and it still gave up in 2 runs of 6. Mending
+can run `mmap` in a thread, and a freeze in the middle of that waits for the very thaw that waits for it. Now all threads are
+held, and the next freeze with them, until those that can stop are mended. It then never gave up in 8 runs, and logs it if it does.
+
 ## Costs and gaps
 - A thread that cannot be caught at a thaw (it is traced, or waits in the kernel for over 10 ms) can still notice the brake as it
   would SIGSTOP and SIGCONT, and any thread can notice the fence so: a short read of a device, or EINTR from `epoll_wait`. The
   host begins to park at 60%, so the brake is for emergencies.
+- Only `read`, `write`, `send` and `recv` are finished after a short count; `writev`, `sendmsg`, `sendfile` and `getrandom` are not.
+- A daemon that is starved for long enough costs sandboxes, largest first, and so do host processes that outgrow their share.
+  Until a victim is found, at the brake's next look, its other processes can still talk over the network.
+- A kill at a sandbox's own limit is taken for the host's if the host has overrun since the sandbox woke, unless it had failed a
+  command before that. The kernel signals no overrun while a sandbox is being killed for its own limit; that victim's command
+  fails with `OutOfMemory`, or goes on. Both are from reading, as is the order of the kernel's steps. No test reaches the outer limit.
 - Each sandbox is frozen by itself, so that one can be let go for a call or a capture. The fence freezes the ceiling.
 - If nothing can be parked, sandboxes take 50 ms turns up to 96%, and then wait until one is destroyed or times out.
 - On a 14 GiB ceiling with 32 cores the quota begins at about 83%. Its cost on the main job has not been measured.
