@@ -60,6 +60,24 @@ working set into each pause's pack, which stores it again every time; and handin
 Warm forks have no one cost. `perf` put a child's whole life at roughly 20 ms of CPU, with nothing of ours above a twentieth of that
 but the daemon's making and discarding of disks and its restore.
 
+## Under load
+The profiles are meant for more than 8 cores, and there little of the gain survives. `bench smoke`, alternately, 10 to 15 samples, p50 in ms:
+
+| | Old | New |
+|---|---|---|
+| Cold | 116, 124, 133 | 133, 101, 106 |
+| Parked | 48, 49, 46 | 66, 24, 84 |
+| Resident | 27, 26, 22 | 25, 20, 23 |
+| Fork of 16 | 261, 243, 401 | 140, 284, 225 |
+| Snapshot acknowledged (and its worst) | 91 (195), 102 (197), 97 (205) | 102 (316), 94 (301), 99 (304) |
+
+The worst snapshot is half as slow again in all three, and we have not found why. `bench weight --tasks 6`, with 100 samples, gave p50 / p99 of
+24/78 resident, 70/182 parked, 144/414 cold, 174/518 for a fork, 184/349 for a snapshot and 19/98 stopped. An idle fork took 1.98 MiB, and 1.84 in an
+earlier run.
+
+`bench chain` met its gate twice: depths 200 and 1,000 took 1.06 and 1.11 times as long as flat snapshots (15 samples, at 04210db), and 1.17 and 1.09 (30,
+at a43ca2e). In both runs most series had a worst resume of 0.4 to 1.1 s, which we did not trace.
+
 ## Wrong guess
 Our first "new" figure was 51 ms, and too good: the trace had no reads of the heap. Warming a file gives it a second name, and that kept
 its pages through an eviction. Evict now drops that name too. It also used to drop every closed attachment, so the cold probe chilled all

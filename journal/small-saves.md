@@ -25,6 +25,7 @@ until compaction.
 | Stopped | 6.4/9.6, 7.5/11.4, 7.1/8.8 | 7.9/10.0, 7.1/9.3, 7.2/9.0 |
 
 So the gate is met on the quiet rig and missed on the busy one. The worst is no better: it is a fork's first snapshot, of 3.8 MB.
+Beside `smoke` on the same 8 cores the median did not improve and the worst got worse ([figures](cold-start.md#under-load)).
 
 ## An unchanged sandbox
 Its snapshot stores 5 to 15 KB: the manifest, and the kernel state, whose clocks have moved. Of memory and files it stores nothing, but for
