@@ -36,3 +36,10 @@ shared a chunk with a neighbour; they are now compared (52a300a).
 Now and then the end-to-end test saw a 1 MiB change store 24 to 212 MB. A snapshot had two blobs with the same pages: one that was saved
 already, and one made from its unsaved copy, as a wake leaves them. The rewriter found the first by its hash and never looked beneath it, so
 it did not find what the second shared. It now does, for a blob that may be such a base (a43ca2e). In the unit test, 256 KiB of changes stored 8.7 MB before.
+
+## Memory stored twice after a park
+A save looks for saved copies of chunks only below those nodes of the last saved root that the new root lacks. A process
+that has been parked has two blobs, one made from the other, and a node that the older still has hid chunks that the newer
+needed: 1 MiB of change stored 3.4 to 53 MB. The first fix looked only at whole blobs, and 2 of 4 tries still stored too
+much (3.4 and 5.4 MiB), depending on where the kernel had put the heap. Now no unsaved node of such blobs hides anything,
+and 12 of 12 stay under 3 MiB (`TestParkingCostsNoStorage`).

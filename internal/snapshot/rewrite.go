@@ -175,7 +175,7 @@ func (j *rewrite) remember(l link) {
 // nodes that the new root lacks, for only below them can be the saved copies of what it has in other packs.
 func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 	seen := map[chunk.Hash]bool{} // in the new root, or already read in a known one
-	top := ours[0].Ref
+	var shared map[pack.Ref]bool // the unsaved links in overlapping blobs
 	for depth, spare := 0, spareLevels; len(ours) > 0 || len(theirs) > 0 && spare > 0; depth++ {
 		if depth > maxDepth {
 			return errTooDeep
@@ -190,7 +190,9 @@ func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 		}
 		var read []link
 		for _, l := range ours {
-			seen[l.Hash] = true
+			if !shared[l.Ref] {
+				seen[l.Hash] = true
+			}
 			_, queued := j.nodes[l.Ref]
 			if _, done := j.settled(l); l.Hash.IsNode() && !done && !queued {
 				read, j.nodes[l.Ref] = append(read, l), nil
@@ -199,11 +201,6 @@ func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 		needed := len(read)
 		if depth == 0 && needed == 0 {
 			return nil
-		}
-		if depth == 1 && j.nodes[top].manifest != nil {
-			for _, base := range j.bases(j.nodes[top].manifest) {
-				delete(seen, base)
-			}
 		}
 		for _, l := range theirs {
 			if l.Hash.IsNode() && !seen[l.Hash] {
@@ -218,6 +215,13 @@ func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 		for i, n := range nodes {
 			if i < needed {
 				j.nodes[read[i].Ref], ours = n, append(ours, n.links...)
+				if n.manifest != nil {
+					shared = j.overlapping(n.manifest)
+				} else if shared[read[i].Ref] {
+					for _, child := range n.links {
+						shared[child.Ref] = child.reaches(j.move)
+					}
+				}
 			} else if n != nil {
 				theirs = append(theirs, n.links...)
 			}
@@ -226,21 +230,20 @@ func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 	return nil
 }
 
-// bases returns the memory blobs that are saved already, but whose unsaved copies a changed blob may have been made
-// from. A process that has been parked has such a pair, and only below the saved copy are the chunks that they share.
-func (j *rewrite) bases(m *manifestBody) (hashes []chunk.Hash) {
-	var largest int64 // of those that have changed
+// overlapping returns the unsaved memory blobs of a manifest, if it has several. A process that has been parked has
+// two, one made from the other. Where the older is saved already, only below its saved copy are the chunks that the
+// newer shares with it.
+func (j *rewrite) overlapping(m *manifestBody) map[pack.Ref]bool {
+	refs := map[pack.Ref]bool{}
 	for _, b := range m.memory {
-		if _, done := j.settled(b.root); !done {
-			largest = max(largest, b.root.bytes)
+		if b.root.reaches(j.move) {
+			refs[b.root.Ref] = true
 		}
 	}
-	for _, b := range m.memory {
-		if _, done := j.settled(b.root); done && b.root.reaches(j.move) && b.root.bytes <= 2*largest {
-			hashes = append(hashes, b.root.Hash)
-		}
+	if len(refs) < 2 {
+		return nil
 	}
-	return hashes
+	return refs
 }
 
 // loadAll reads nodes, of which only the first needed must be had: the rest would merely save space.
