@@ -168,15 +168,16 @@ func (j *Janitor) collect(ctx context.Context, res *api.CollectResponse) error {
 		return fmt.Errorf("reading roots: %w", err)
 	}
 	res.StoredBytes = 0
-	deletions, ctx := errgroup.WithContext(ctx)
+	deletions, deleting := errgroup.WithContext(ctx)
 	deletions.SetLimit(storeCalls)
 	for id, info := range packs {
-		if roots.Reach(id) || ctx.Err() != nil {
+		if roots.Reach(id) || deleting.Err() != nil {
 			res.StoredBytes += uint64(info.Size)
+			delete(packs, id)
 			continue
 		}
 		deletions.Go(func() error {
-			if err := j.store.Delete(ctx, info.Name); err != nil {
+			if err := j.store.Delete(deleting, info.Name); err != nil {
 				return err
 			}
 			atomic.AddUint64(&res.DeletedPacks, 1)
@@ -184,7 +185,36 @@ func (j *Janitor) collect(ctx context.Context, res *api.CollectResponse) error {
 			return nil
 		})
 	}
-	return deletions.Wait()
+	if err := deletions.Wait(); err != nil || len(packs) == 0 {
+		return err
+	}
+	return j.removeGhosts(ctx, packs)
+}
+
+// removeGhosts deals with deleted packs that are still listed. After a storage
+// fault Ceph can keep the index entry of an object that is gone, and deleting the
+// object again leaves that entry alone. Writing it first does not.
+func (j *Janitor) removeGhosts(ctx context.Context, deleted listing) error {
+	packs, err := j.list(ctx)
+	if err != nil {
+		return err
+	}
+	for id, info := range packs {
+		if _, ghost := deleted[id]; !ghost {
+			continue
+		}
+		slog.Warn("janitor: a deleted pack is still listed", "pack", info.Name)
+		if _, err = j.store.Get(ctx, info.Name, 0, 1); errors.Is(err, blob.ErrNotFound) {
+			err = j.store.Put(ctx, info.Name, nil)
+		}
+		if err == nil {
+			err = j.store.Delete(ctx, info.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (j *Janitor) collectInBackground(ctx context.Context) error {
