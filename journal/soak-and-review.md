@@ -1,0 +1,43 @@
+# The soak, and what a second reader found
+
+## The soak
+`go test ./test/soak -v -timeout 2h -soak 20m`; CI runs 10 s. Two hosts of 2 GiB, on a shared machine of 32 cores whose
+load average was often over 100. A *life* is a parent, a snapshot and three children. Each child is parked, paused,
+moved, rolled back and snapshotted, also by callers who give up half way, and a counter in its memory is checked at each step.
+
+| Before → after 20 minutes | e5856fe, 984 lives | 78577ff, 1,041 lives |
+|---|---|---|
+| Processes, loop devices, scratch files, stored bytes | 107, 64, 0, 168,740,855: the same | 107, 64, 0, 168,740,838: the same |
+| Mounts | 46 → 46 | 50 → 50 |
+| cgroups | 520 → 520 | the same, but **memory groups 118 → 182** |
+| Descriptors, the most in any process | +2 | +2 |
+| Goroutines: daemons; lazyfs, which keeps idle readers | +2, +2; +9, +7 | +2, +2; +16, +1 |
+| Daemons' heaps after a collection, MiB | 35 → 41, 27 → 38 | 35 → 43, 28 → 40 |
+| etcd keys, but for forks' receipts (kept an hour) | 5 more lanes | 5 more lanes |
+
+**The second run fails.** By then jails' memory groups were kept for reuse. A spare that is still charged for over
+256 KiB is passed over, and none is removed until a host has 512. So they are bounded, but do not go back. The test allows
+32 more, and we have left it so. Its first form allowed none, and counted all hierarchies together.
+
+Two more runs ended after 501 and 332 lives, when other work filled the machine's disk and a resume was rightly refused.
+So no run has lasted an hour, and we have not shown that the heaps stop growing. A goroutine planted in each start
+fails the short form (111 → 152).
+
+## Small hosts
+With `--host-memory` of 256 or 512 MiB, filling a host lost all its sandboxes. Its own processes had half of that, and on
+cgroup v1 their system calls fail at the limit: the daemon died of `ENOBUFS` on the fence's socket, or stalled.
+We guessed that 512 MiB for them would do. It did not: pausing 14 sandboxes of 64 MiB took them to 645 MiB. With
+`GOMEMLIMIT` set from the host's size, the same pause peaked at 348 MiB (one run each).
+
+One sandbox that wanted more than its host's ceiling, but less than its own limit, stalled for ever. It now gets
+`OutOfMemory` at 90% of the ceiling. Refusing such a limit at `create` would have refused the default on any small host.
+
+## Retries
+- **A start either has not run, or is a loss.** `Start` returns a sandbox that failed after its programs were let go, so the
+  host records it like any other loss, and never starts the same generation twice.
+- **A start that the kernel denies three times is `Incompatible`.** Only errors known not to come from storage count: calling
+  an outage permanent would be a wrong answer, where `Unavailable` is only slow.
+- **Streams carry heartbeats.** The Python client repeats a call after 60 s of silence, and a repeated `exec` resumes its
+  sandbox. So commands in flight would have undone a preemption a minute into it.
+- **`Refused` means that nothing happened**, so a command that may have started, or a rollback that has landed, never gets it.
+- **Pauses and resumes note their key in the record**, so a late duplicate undoes no later call. Only the last of each is kept.
