@@ -112,7 +112,7 @@ func (r *run) leads() bool { return r.Shard == 0 }
 func (r *run) owns(n int) bool { return n%r.Shards == r.Shard }
 
 func (r *run) survey(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute) // a full Status lists the store
 	defer cancel()
 	status, err := r.yard.Status(ctx, false)
 	if err != nil {

@@ -1,0 +1,27 @@
+# Pausing and resuming 330,000 sandboxes
+
+## Problem
+At 40 hosts a pause took 42 s in one run and 75 s in the next, and a cold resume 81 s. The first run at 400 hosts, with twelve times the
+storage machines, took 264 s and 130 s. The gates are 60 s each.
+
+## The pause: one slow disk, and our own retries
+It began at about 2,500 sandboxes a second, and fell to 1,000 and then less. The storage machines were only 30% busy, but for one of
+the 48, from which the hypervisor was taking 38% of the time. A sixteenth of all packs had a copy there. A group of 32 sandboxes waits
+for its slowest pack, so in the end nearly every group under way was waiting for that disk. Ceph reported writes blocked for 63 s.
+
+We made it worse. Hedging was built for a silent gateway, but a second try of the same pack ends on the same disks, and the store
+finishes a write that its sender has given up. Each process had 64 hedges to spend whatever their size, and gave a pack up after 10 s.
+4,708 pauses ran out of time; those sandboxes ran on, as promised, and were paused by the client's retry.
+
+Now a hedge costs the square of its size, and is free only if it wins; and a try is not given up while others have lately succeeded
+after as long (83b9d48). With one **simulated** slow disk, 120 packs took 282 tries before and 132 after. A slow disk still sets the
+pace. The cure would be to write a late pack again under another name, which places it elsewhere; but locations are inside the nodes by then.
+
+## The resume: claims, then requests
+For the first 17 s almost nothing resumed. Some 20,000 batches claimed their records at once, and 50 renewals timed out behind them.
+Hosts now claim only four times as many as they can start at once (2dd4c83).
+
+After that it ran at 3,500 a second, with most storage machines over 80% busy, at 34,000 reads a second: ten for each sandbox. We had already
+made a batch fetch whole the packs that it was paused into (78577ff), guessing that most reads were of those. The count did not fall. So
+a batch now fetches whole all its packs but images', if they are no more than its sandboxes (2dd4c83). Large sandboxes still load lazily, and so
+do forks, whose gate is on bytes.
