@@ -143,6 +143,8 @@ var failsWhenStopped = map[int]bool{
 	unix.SYS_READ: true, unix.SYS_READV: true, unix.SYS_RECVFROM: true, unix.SYS_RECVMSG: true, unix.SYS_RECVMMSG: true,
 	unix.SYS_WRITE: true, unix.SYS_WRITEV: true, unix.SYS_SENDTO: true, unix.SYS_SENDMSG: true, unix.SYS_SENDMMSG: true,
 	unix.SYS_SENDFILE: true, unix.SYS_SPLICE: true,
+	// These wait interruptibly while another process copies their file up.
+	unix.SYS_OPEN: true, unix.SYS_OPENAT: true, unix.SYS_OPENAT2: true, unix.SYS_CREAT: true,
 }
 
 // prepareRestart arranges for the call that a stop interrupted to start again, and returns it. known is what the
