@@ -261,6 +261,7 @@ linters:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/internal/image
+            - github.com/forkyard/forkyard/internal/cache
             - github.com/forkyard/forkyard/internal/bench
         etcd:
           files: ["!**/internal/ledger/**", "!**/test/**", "!$test"]

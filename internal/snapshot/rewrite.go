@@ -175,7 +175,7 @@ func (j *rewrite) remember(l link) {
 // nodes that the new root lacks, for only below them can be the saved copies of what it has in other packs.
 func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 	seen := map[chunk.Hash]bool{} // in the new root, or already read in a known one
-	var shared map[pack.Ref]bool // the unsaved links in overlapping blobs
+	var shared map[pack.Ref]bool  // the unsaved links in overlapping blobs
 	for depth, spare := 0, spareLevels; len(ours) > 0 || len(theirs) > 0 && spare > 0; depth++ {
 		if depth > maxDepth {
 			return errTooDeep
