@@ -45,7 +45,7 @@ func openCache(ctx context.Context, config Config) (*cache.Cache, error) {
 }
 
 func followPeers(ctx context.Context, config Config, chunks *cache.Cache) {
-	dialer, members := wire.NewDialer(config.Keys), config.Ledger.NewPeers()
+	dialer, members := wire.NewPeerDialer(config.Keys), config.Ledger.NewPeers()
 	for delay := time.Second; sleep(ctx, delay); delay = min(2*delay, 8*time.Second) {
 		if members.Refresh(ctx) != nil {
 			continue // the old list will do

@@ -25,6 +25,7 @@ const (
 	pingAfter   = 2 * time.Second
 	pingTimeout = 8 * time.Second
 	dialTimeout = 5 * time.Second
+	peerIdle    = 30 * time.Second
 )
 
 // Serve answers HTTP/1.1 and HTTP/2 on listener until ctx ends.
@@ -77,13 +78,20 @@ type Dialer struct {
 }
 
 // NewDialer returns a Dialer that authenticates with keys.
-func NewDialer(keys *Keys) *Dialer {
+func NewDialer(keys *Keys) *Dialer { return newDialer(keys, 0) }
+
+// NewPeerDialer is NewDialer for one host's reads from others. It closes idle
+// connections, since pinging them all grows with the square of the hosts.
+func NewPeerDialer(keys *Keys) *Dialer { return newDialer(keys, peerIdle) }
+
+func newDialer(keys *Keys, idle time.Duration) *Dialer {
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     keys.Mutual(),
 		TLSHandshakeTimeout: pingTimeout,
 		Protocols:           new(http.Protocols),
 		DisableCompression:  true,
+		IdleConnTimeout:     idle,
 		// Else a burst of first calls opens one connection each.
 		MaxConnsPerHost: 2,
 		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
