@@ -75,6 +75,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/chunk
             - github.com/forkyard/forkyard/internal/blob
             - github.com/forkyard/forkyard/internal/pack
@@ -104,6 +105,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/chunk
             - github.com/forkyard/forkyard/internal/blob
             - github.com/forkyard/forkyard/internal/pack

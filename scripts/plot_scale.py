@@ -8,7 +8,11 @@ import matplotlib.pyplot as plt
 DOCS = Path(__file__).parent.parent / "docs"
 # Runs of one series share a colour. Only the last ran with every change.
 SERIES = {
-    "before the work on scale": ["breadth-8-baseline", "breadth-12", "breadth-40-first"],
+    "before the work on scale": [
+        "breadth-8-baseline",
+        "breadth-12",
+        "breadth-40-first",
+    ],
     "with some of it": ["breadth-40", "breadth-400-first"],
     "with all of it": ["breadth-400"],
 }
@@ -16,52 +20,97 @@ SERIES = {
 
 def role(machines, name):
     """The small rigs ran etcd and the store on the same machines."""
-    return (machines["roles"].get(name) or machines["roles"]["etcd_and_store"])["phases"]
+    return (machines["roles"].get(name) or machines["roles"]["etcd_and_store"])[
+        "phases"
+    ]
 
 
 def cores(machines, name, phase, *programs):
-    return sum(role(machines, name)[phase]["cores_by_program"][program] for program in programs)
+    return sum(
+        role(machines, name)[phase]["cores_by_program"][program] for program in programs
+    )
 
 
 def rate(report, figure):
-    return report["times"]["resume all until answered"]["count"] / report["figures"][figure] * 1000
+    return (
+        report["times"]["resume all until answered"]["count"]
+        / report["figures"][figure]
+        * 1000
+    )
 
 
 PANELS = [
     ("Group wait p99, s", None, lambda r, m: r["summary"]["group_wait_p99_ms"] / 1000),
-    ("Resident resume p99, ms", 50, lambda r, m: r["times"]["resume resident"]["p99_ms"]),
+    (
+        "Resident resume p99, ms",
+        50,
+        lambda r, m: r["times"]["resume resident"]["p99_ms"],
+    ),
     ("Cold resume p99, ms", 50, lambda r, m: r["times"]["resume cold"]["p99_ms"]),
     ("Storm, s", 3, lambda r, m: r["figures"]["storm_ms"] / 1000),
     ("Pause everything, s", 60, lambda r, m: r["figures"]["pause_all_ms"] / 1000),
     ("Resume everything, s", 60, lambda r, m: r["figures"]["resume_all_ms"] / 1000),
     ("Resumed a second", None, lambda r, m: rate(r, "resume_all_ms")),
-    ("Correct rollouts per core-hour", None, lambda r, m: r["summary"]["correct_rollouts_per_core_hour"]),
-    ("etcd: proposals a second, hold", None, lambda r, m: role(m, "etcd")["hold"]["etcd"]["proposals_s"]),
+    (
+        "Correct rollouts per core-hour",
+        None,
+        lambda r, m: r["summary"]["correct_rollouts_per_core_hour"],
+    ),
+    (
+        "etcd: proposals a second, hold",
+        None,
+        lambda r, m: role(m, "etcd")["hold"]["etcd"]["proposals_s"],
+    ),
     ("etcd: cores, hold", None, lambda r, m: cores(m, "etcd", "hold", "etcd")),
-    ("Store: MB/s sent, pause", None, lambda r, m: role(m, "store")["pause"]["sent_mb_s"]),
-    ("Store: cores, resume", None, lambda r, m: cores(m, "store", "resume", "ceph-osd", "radosgw")),
+    (
+        "Store: MB/s sent, pause",
+        None,
+        lambda r, m: role(m, "store")["pause"]["sent_mb_s"],
+    ),
+    (
+        "Store: cores, resume",
+        None,
+        lambda r, m: cores(m, "store", "resume", "ceph-osd", "radosgw"),
+    ),
 ]
 PER_HOST_PANELS = (6, 8, 9, 10, 11)  # these grow with the hosts, and get a log scale
 
 
 def load(name):
-    return [json.loads((DOCS / "reports" / f"{name}{end}.json").read_text()) for end in ("", "-machines")]
+    return [
+        json.loads((DOCS / "reports" / f"{name}{end}.json").read_text())
+        for end in ("", "-machines")
+    ]
 
 
 def main():
     plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "", "font.size": 9})
-    figure, grid = plt.subplots(4, 3, figsize=(9.5, 9.5), layout="constrained", sharex=True)
-    for i, (axes, (title, bar, value)) in enumerate(zip(grid.flat, PANELS, strict=True)):
+    figure, grid = plt.subplots(
+        4, 3, figsize=(9.5, 9.5), layout="constrained", sharex=True
+    )
+    for i, (axes, (title, bar, value)) in enumerate(
+        zip(grid.flat, PANELS, strict=True)
+    ):
         for label, names in SERIES.items():
             runs = [load(name) for name in names]
-            axes.plot([r["hosts"] for r, _ in runs], [value(r, m) for r, m in runs], "o-", label=label)
+            axes.plot(
+                [r["hosts"] for r, _ in runs],
+                [value(r, m) for r, m in runs],
+                "o-",
+                label=label,
+            )
         if bar:
             axes.axhline(bar, color="grey", linestyle="--", label="the gate")
         axes.set(title=title, xscale="log")
         axes.set(yscale="log") if i in PER_HOST_PANELS else axes.set_ylim(bottom=0)
         axes.set_xticks([8, 12, 40, 400], ["8", "12", "40", "400"])
     figure.supxlabel("Hosts, each with about 830 live sandboxes")
-    figure.legend(*grid.flat[1].get_legend_handles_labels(), loc="outside upper center", ncols=4, frameon=False)
+    figure.legend(
+        *grid.flat[1].get_legend_handles_labels(),
+        loc="outside upper center",
+        ncols=4,
+        frameon=False,
+    )
     figure.savefig(DOCS / "scale.svg", metadata={"Date": None})
 
 

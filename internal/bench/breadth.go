@@ -13,7 +13,6 @@ import (
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/bench/report"
 	"github.com/forkyard/forkyard/internal/bench/work"
-	"github.com/forkyard/forkyard/internal/cache"
 )
 
 // Breadth keeps its proportions at any number of hosts.
@@ -211,7 +210,7 @@ func (b *breadth) storm(ctx context.Context) error {
 			}
 		}
 	}
-	var needed cache.Sketch
+	var needed api.Sketch
 	reads := func() float64 {
 		if !b.leads() {
 			return 0

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/cache"
 	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/snapshot"
@@ -206,8 +207,8 @@ func (c *Client) Share(ctx context.Context, packs []pack.ID) error {
 }
 
 // Needed returns the server's cache.Cache.Needed.
-func (c *Client) Needed(ctx context.Context) (cache.Sketch, error) {
-	needed := new(cache.Sketch)
+func (c *Client) Needed(ctx context.Context) (api.Sketch, error) {
+	needed := new(api.Sketch)
 	if err := c.call(ctx, "Control.Needed", struct{}{}, needed); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package lazyfs
 import (
 	"context"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/cache"
 	"github.com/forkyard/forkyard/internal/chunk"
 	"github.com/forkyard/forkyard/internal/pack"
@@ -95,7 +96,7 @@ func (c *controller) Share(packs []pack.ID, _ *struct{}) error {
 	return nil
 }
 
-func (c *controller) Needed(_ struct{}, needed *cache.Sketch) error {
+func (c *controller) Needed(_ struct{}, needed *api.Sketch) error {
 	*needed = c.chunks.Needed()
 	return nil
 }

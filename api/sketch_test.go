@@ -1,24 +1,22 @@
-package cache
+package api
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"testing"
-
-	"github.com/forkyard/forkyard/internal/chunk"
-	"github.com/forkyard/forkyard/internal/pack"
 )
 
 func TestSketchCountsSharedChunksOnce(t *testing.T) {
 	var a, b Sketch
 	want := 0.0
 	for i := range 60_000 {
-		ref := pack.Ref{Hash: chunk.Sum(fmt.Append(nil, i)), Location: pack.Location{Length: uint32(2000 + i%7*9000)}}
-		want += float64(ref.Length)
+		hash, length := sha256.Sum256(fmt.Append(nil, i)), uint32(2000+i%7*9000)
+		want += float64(length)
 		if i < 40_000 {
-			a.add(ref)
+			a.Add(hash, length)
 		}
 		if i >= 20_000 {
-			b.add(ref)
+			b.Add(hash, length)
 		}
 	}
 	a.Merge(b)
