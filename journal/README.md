@@ -1,0 +1,54 @@
+# Journal
+
+One file for each key decision, written when it was made: the problem and how we knew, the options with their numbers,
+the choice, and the wrong guesses. An entry is not brought up to date when the code moves on; [docs/](../docs) is.
+Most early figures come from a machine that was shared and very busy, and say so. The prototypes are in commit e86b9c4.
+
+**Start here**
+- [The baseline](baseline.md)
+- [The runtime: native processes](runtime.md)
+- [Engines: Ceph behind plain S3, and etcd](engines.md)
+- [How the benchmark knows the right answer, and what it counts](benchmark.md)
+
+**Snapshots and storage**
+- [The snapshot format](snapshot-format.md)
+- [Memory chunk size and shape](chunk-shape.md)
+- [Small saves](small-saves.md)
+- [Storm control](storm-control.md)
+- [Images are applied in memory, layer by layer](image-import.md)
+
+**Disks**
+- [The sandbox's disk](disk.md)
+- [Inode numbers across a fork](inode-numbers.md)
+- [Large files: a missed gate](large-files.md)
+- [Idmapping a disk on Linux 6.18](older-kernels.md)
+
+**Processes**
+- [An init of 500 bytes, which runs tables of system calls](init-and-spawning.md)
+- [Restored memory, and the cure](memory-mapping.md)
+- [Descriptors: one shared table, and no kernel state that programs cannot see](descriptors.md)
+- [Which hosts can take a snapshot](machine-classes.md)
+- [An outside judge: CRIU's ZDTM suite](zdtm.md)
+- [Real programs on the running cluster](programs.md)
+
+**Isolation**
+- [A ceiling that stalls, on cgroup v1](ceiling.md)
+- [Egress through a relay, with no device and no rule on the host](egress.md)
+- [Attack review](attack-review.md)
+
+**The protocol**
+- [Committing to etcd](commit-protocol.md)
+- [Fencing a host](fencing.md)
+- [A host's three processes, and what a crash of one costs](host-processes.md)
+- [The path of a fork, and of a call](fork-path.md)
+- [Collection and compaction](collection-and-compaction.md)
+- [The soak, and what a second reader found](soak-and-review.md)
+
+**Speed and scale**
+- [Cold starts: a missed gate](cold-start.md)
+- [Placement and routing with many gateways](placement.md)
+- [Pausing and resuming 330,000 sandboxes](preemption.md)
+- [Thousands of sandboxes on one kernel](scale-kernel.md)
+
+**Adoption**
+- [An E2B layer with no state and no agent](e2b-layer.md)
