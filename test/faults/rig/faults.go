@@ -120,7 +120,11 @@ func fillDisk(r *Rig, n *Node) func() {
 // damageCache changes a byte in every 16 KiB of every cached pack.
 func damageCache(r *Rig, n *Node) func() {
 	cache := filepath.Join(r.disk(n), "data", "cache")
+	// A host that has just got a new disk has no cache until it first reads something.
 	_, err := os.Stat(cache)
+	for deadline := time.Now().Add(3 * time.Minute); err != nil && time.Now().Before(deadline); _, err = os.Stat(cache) {
+		time.Sleep(100 * time.Millisecond)
+	}
 	must(err)
 	_ = filepath.WalkDir(cache, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
