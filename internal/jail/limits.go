@@ -5,8 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"strconv"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // SetMemory limits c to that many bytes, page cache and kernel memory included.
@@ -133,26 +131,21 @@ func (c *Cgroup) MemoryTotal() uint64 {
 	return c.number("memory", "memory.usage_in_bytes")
 }
 
-// Reclaim has the kernel free that much of c's page cache now, on that many
-// threads. Nobody else may be changing c's limit.
-func (c *Cgroup) Reclaim(bytes uint64, threads int) error {
-	reclaim := func() error { return c.setNumber("memory", "memory.reclaim", bytes/uint64(threads)) }
-	if !c.v2 {
-		// A lower limit is first reclaimed for and only then set, so it is in force for microseconds.
-		const file = "memory.limit_in_bytes"
-		limit, lower := c.number("memory", file), less(c.MemoryTotal(), bytes)
-		if limit == 0 {
-			return errors.New("cannot read the memory limit")
-		}
-		reclaim = func() error {
-			return errors.Join(c.setNumber("memory", file, min(limit, lower)), c.setNumber("memory", file, limit))
-		}
+// Reclaim has the kernel free that much of c's page cache now. Nobody else may be changing c's limit.
+func (c *Cgroup) Reclaim(bytes uint64) error {
+	if c.v2 {
+		return c.setNumber("memory", "memory.reclaim", bytes)
 	}
-	var all errgroup.Group
-	for range threads {
-		all.Go(reclaim)
+	// On v1 a lower limit is first reclaimed for and only then set, so it is in force for microseconds.
+	const file = "memory.limit_in_bytes"
+	limit := c.number("memory", file)
+	if limit == 0 {
+		return errors.New("cannot read the memory limit")
 	}
-	return all.Wait()
+	if err := c.setNumber("memory", file, min(limit, less(c.MemoryTotal(), bytes))); err != nil {
+		return err
+	}
+	return c.setNumber("memory", file, limit)
 }
 
 func less(a, b uint64) uint64 { return a - min(a, b) }

@@ -177,7 +177,7 @@ func (fs *filesystem) dropLocked(a *attachment) (pins []string) {
 		}
 		for _, n := range l.files {
 			n.sources = slices.DeleteFunc(n.sources, func(s source) bool { return s.listing == l })
-			if len(n.sources) == 0 && n.stream != nil && !n.stream.warmed.IsZero() {
+			if len(n.sources) == 0 && n.stream != nil && n.stream.warmed {
 				pins = append(pins, pinPrefix+strconv.FormatUint(n.id, 10))
 			}
 			fs.reapLocked(n)

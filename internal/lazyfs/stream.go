@@ -3,7 +3,6 @@ package lazyfs
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/snapshot"
@@ -28,7 +27,7 @@ type stream struct {
 
 	// These outlast a run.
 	scattered int64 // bytes read outside runs
-	warmed    time.Time
+	warmed    bool
 	recent    []int64 // the latest regions to be missed, or their complements once fetched
 }
 
@@ -85,12 +84,12 @@ func (fs *filesystem) noteRead(n *node, e *snapshot.Entry, r snapshot.Range) {
 	}
 	if n.stream == nil || n.stream.length < streamAfter {
 		fs.noteReadLocked(n, e.Name, r)
+		if n.stream != nil {
+			fs.noteScatterLocked(n, data, r.Length)
+		}
 		if n.stream != nil && fs.volume == memoryVolume {
 			ahead = n.stream.cluster(r.Offset + r.Length/2)
 		}
-	}
-	if s := n.stream; s != nil && (s.length < streamAfter || !s.warmed.IsZero()) {
-		fs.noteScatterLocked(n, data, r.Length)
 	}
 	if r.Offset == 0 && data.Size() <= smallFile {
 		fs.noteScanLocked(n)

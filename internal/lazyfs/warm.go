@@ -26,8 +26,6 @@ const (
 	leastScattered = 8 << 20
 	leastWarmed    = 32 << 10
 	warmShare      = 16
-	// It is warmed again if it is evicted, and then any miss counts. What the client reads is cheap to reclaim.
-	warmAgainAfter = 3 * time.Second
 	// A directory is warmed after scanAfter misses of its files in order, and its siblings after a second such scan.
 	scanAfter      = 4
 	scanAgainAfter = 30 * time.Second
@@ -51,13 +49,10 @@ type scan struct {
 // noteScatterLocked counts a miss that is not part of a run.
 func (fs *filesystem) noteScatterLocked(n *node, data snapshot.Blob, length int64) {
 	s := n.stream
-	if time.Since(s.warmed) < warmAgainAfter {
-		return // these are the warming's own reads
-	}
-	if s.scattered += length; s.scattered < max(leastScattered, data.DataBytes()/warmShare) {
+	if s.scattered += length; s.warmed || s.scattered < max(leastScattered, data.DataBytes()/warmShare) {
 		return
 	}
-	s.warmed, s.scattered = time.Now(), 0
+	s.warmed = true
 	name := path.Join(volumes[fs.volume].name, pinPrefix+strconv.FormatUint(n.id, 10))
 	go fs.ahead(func(ctx context.Context) ([]pack.Ref, error) {
 		ranges, err := data.DataRanges(ctx, fs.chunks, 0, data.Size())

@@ -2,7 +2,6 @@ package warden
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/jail"
@@ -48,15 +47,13 @@ func (g *groups) reclaim(bytes uint64) bool {
 		memory, _ := group.Memory() // a group that is gone holds nothing
 		return memory.Total - memory.Private
 	}
-	// The kernel frees 32 pages at a time, and one thread cannot keep up with a large host.
-	threads := max(1, runtime.NumCPU()/5)
 	own, others := cache(g.services), cache(g.sandboxes)
 	switch {
 	case own >= others/2 && own > leastCache+bytes:
-		return g.services.Reclaim(bytes, threads) == nil
+		return g.services.Reclaim(bytes) == nil
 	case others > leastCache+bytes:
 		// Not the sandboxes' group itself: the daemon's brake moves that one's limit.
-		return g.whole.Reclaim(bytes, threads) == nil
+		return g.whole.Reclaim(bytes) == nil
 	}
 	return false
 }
