@@ -51,4 +51,6 @@ Pre-content events for mmap and truncate on overlayfs would make the first desig
 Overlayfs skips holes only between the 1 MiB pieces that it copies. A 10 GiB file with 50,000 scattered pages (195 MiB)
 has data in nearly every piece, so a child's first write to it took 23 s and the next snapshot 10 s (one run, on a busy
 machine), and such a copy takes up most of the child's disk limit. We found it as an end-to-end test that took six
-minutes; our first guess, readahead over holes, was wrong. That test now scatters 500 pages over its file. Not fixed.
+minutes; our first guess, readahead over holes, was wrong. Not fixed. That test now scatters 500 pages over its file,
+which is less coverage than before; `-file-pages 50000` runs it as it was (it passed, in 351 s). It also lets the host
+read the base image before it counts a cold child's fetches, which is how the main job defines cold.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
+
+var filePages = flag.Int("file-pages", 500, "pages scattered over the sparse file; 50000 takes minutes and tens of GiB of disk")
 
 // A shape is a big process beside a big file.
 type shape struct {
@@ -29,17 +32,18 @@ with open("/big", "wb") as f:
 }
 
 // Both have a written MiB at their start. The heap has as many bytes as the dense one, in
-// scattered pages. The file has 500, since a first write copies a whole MiB for each.
+// scattered pages. The file has fewer, since a first write copies a whole MiB for each.
 var sparse = shape{
 	setUp: `
 heap = mmap.mmap(-1, 2 << 30, flags=mmap.MAP_PRIVATE)
 import array # unlike a list, reading one writes no reference counts
 pages = array.array("q", sorted(random.sample(range(256, 1 << 19), 50000)))
+file_pages = pages[::len(pages) // FILE_PAGES]
 put(heap, 0, os.urandom(1 << 20))
 for page in pages: put(heap, page << 12, os.urandom(4096))
 with open("/big", "wb") as f:
     f.write(os.urandom(1 << 20))
-    for page in pages[::100]: f.seek(page * 5 << 12); f.write(os.urandom(4096))
+    for page in file_pages: f.seek(page * 5 << 12); f.write(os.urandom(4096))
     f.truncate(10 << 30)
 def around(read, pages, stride):
     "Hashes each written page with the hole after it."
@@ -48,7 +52,7 @@ def around(read, pages, stride):
     return digest.hexdigest()
 def sums():
     with open("/big", "rb") as f:
-        return around(lambda at, n: heap[at:at+n], pages, 1), around(lambda at, n: os.pread(f.fileno(), n, at), pages[::100], 5), os.path.getsize("/big")`,
+        return around(lambda at, n: heap[at:at+n], pages, 1), around(lambda at, n: os.pread(f.fileno(), n, at), file_pages, 5), os.path.getsize("/big")`,
 	sums: `sums()`,
 }
 
@@ -65,7 +69,7 @@ func testShape(t *testing.T, s shape) {
 	ctx := t.Context()
 	c := clustertest.Start(t, "--hosts", "3", "--host-memory", "3GiB")
 	parent := must(c.Create(ctx, "base", client.Options{Host: "host0", Labels: map[string]string{"run": "r1"}}))(t)
-	serve(t, parent, s.setUp)
+	serve(t, parent, fmt.Sprint("FILE_PAGES = ", *filePages, s.setUp))
 	wantOutput(t, parent, ask("count()"), "1")
 	captured := sh(t, parent, ask(s.sums))
 	private := must(parent.Get(ctx))(t).Usage.PrivateBytes
