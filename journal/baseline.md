@@ -5,7 +5,7 @@
 about ten minutes earlier, at 769f27c, but that could not restore a snapshot that caught an accepted TCP connection.)
 
 These are single runs on one 32-core VM that **was shared** with builds and other tests, at load averages of 100 to 300, with
-a directory as the store. So they show what works, more than how fast. docs/performance.md has the same commit on a quiet machine.
+a directory as the store. So they show what works, more than how fast. It has not been run on a quiet machine: the one that we had runs Linux 6.18, on which this commit cannot start a sandbox.
 
 | | `weight --tasks 12`, seed 1670984133 |
 |---|---|
