@@ -138,8 +138,11 @@ func (r *run) pauseAll(ctx context.Context) error {
 // and returns when all have answered.
 func (r *run) resumeAll(ctx context.Context) {
 	p, hosts := r.preemption, r.hosts
-	if status, err := r.status(ctx, true); err == nil && len(liveHosts(status)) > 0 {
-		hosts = liveHosts(status)
+	if status, err := r.status(ctx, true); err == nil {
+		// One that is late with a renewal still counts, or the next would be sent two hosts' sandboxes.
+		if present := hostsIn(status, "live", "silent"); len(present) > 0 {
+			hosts = present
+		}
 	}
 	after := func(host string) string {
 		i, found := slices.BinarySearch(hosts, host)

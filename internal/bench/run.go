@@ -118,7 +118,7 @@ func (r *run) survey(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("cannot reach the cluster: %w", err)
 	}
-	if r.hosts = liveHosts(status); len(r.hosts) == 0 {
+	if r.hosts = hostsIn(status, "live"); len(r.hosts) == 0 {
 		return errors.New("the cluster has no live host")
 	}
 	if _, err := client.Call(ctx, r.yard, r.yard.Yard.GetImage, &api.GetRequest{Id: baseImage}); err != nil {
@@ -128,14 +128,14 @@ func (r *run) survey(ctx context.Context) error {
 	return nil
 }
 
-func liveHosts(status *api.StatusResponse) (names []string) {
+func hostsIn(status *api.StatusResponse, states ...string) (names []string) {
 	for _, host := range status.Hosts {
-		if host.State == "live" {
+		if slices.Contains(states, host.State) {
 			names = append(names, host.Name)
 		}
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }
 
 // background runs loops until stop is called, which waits for them.
