@@ -32,3 +32,7 @@ stale view place 2,000 tasks on 400 hosts that hold 200 to 300 sandboxes each. T
 ## Evicting one sandbox
 The cold probe evicts its sandbox three times a second. Every host read two records for that, and dropped all its idle mounts and
 decoded nodes. The gateway now reads once, and a host that has none of the packs does nothing.
+
+## At 400 real hosts
+With 64, preparing a task took 30 s at p99, where it had taken 48. But the group wait at p99 went from 3.94 s to 7.31 s in that run, which had other
+changes too. We cannot rule this one out as the cause. [docs/scale.md](../docs/scale.md) has both runs.

@@ -25,3 +25,17 @@ After that it ran at 3,500 a second, with most storage machines over 80% busy, a
 made a batch fetch whole the packs that it was paused into (78577ff), guessing that most reads were of those. The count did not fall. So
 a batch now fetches whole all its packs but images', if they are no more than its sandboxes (2dd4c83). Large sandboxes still load lazily, and so
 do forks, whose gate is on bytes.
+
+## The second run at 400 hosts (2dd4c83)
+We also took the slow disk out of Ceph, so **this does not tell the fix to retries from the better store.** The pause took 101 s, with 95% done
+after 64 s; at the end one machine was still 95% busy while most were idle. No pause and no renewal failed.
+
+The resume had 189,000 running after 45 s, where the first run had 127,000 after 51 s. It made 6.8 reads a sandbox, still far more than we
+expected, of 580 KB in all. Then it stuck at 319,000. The benchmark sends each host's sandboxes to the next host, and 32 hosts had
+been sent more than the 1,250 for which they have descriptors. They refused, as they should. We infer that drivers left out hosts that looked silent
+at that moment, so that some got double shares; we did not log the list. After 216 s we resumed the rest by hand, on any host. **So that run has no
+valid time for the resume.** The driver now counts silent hosts too, which has not been run at this size.
+
+## Idle connections
+With nothing running, the first run's 400 hosts used 27 cores, and their network another 10. Each host had about 170 connections to others, from
+reading the image, and pinged each every 2 s. They are now closed after 30 s. We have not measured what that saves.

@@ -6,15 +6,14 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 DOCS = Path(__file__).parent.parent / "docs"
-# Runs of one series share a colour. Only the last ran with every change.
+# Runs of one series share a colour. The second run at 400 hosts is not whole, and is left out.
 SERIES = {
     "before the work on scale": [
         "breadth-8-baseline",
         "breadth-12",
         "breadth-40-first",
     ],
-    "with some of it": ["breadth-40", "breadth-400-first"],
-    "with all of it": ["breadth-400"],
+    "with most of it": ["breadth-40", "breadth-400-first"],
 }
 
 
