@@ -45,8 +45,8 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [The soak, and what a second reader found](soak-and-review.md)
 
 **Speed and scale**
-- [A full host: not solved](full-host.md)
 - [Cold starts: a missed gate](cold-start.md)
+- [A full host: not solved](full-host.md)
 - [Placement and routing with many gateways](placement.md)
 - [Pausing and resuming 330,000 sandboxes](preemption.md)
 - [Thousands of sandboxes on one kernel](scale-kernel.md)

@@ -188,19 +188,24 @@ func TestDamageIsNamed(t *testing.T) {
 	old := packs()
 	snap := must(box.Snapshot(ctx))(t)
 	check(t, box.Destroy(ctx))
-	var path string
+	// A small snapshot goes up as several packs at once.
+	whole := map[string][]byte{}
 	for name, isPack := range packs() {
 		if isPack && !old[name] {
-			path = name
+			whole[name] = must(os.ReadFile(name))(t)
 		}
 	}
-	whole := must(os.ReadFile(path))(t)
 
-	// Data comes first in a pack, and the manifest last.
-	for what, at := range map[string]int{"chunk": len(whole) / 2, "manifest": len(whole) - 5} {
-		damaged := bytes.Clone(whole)
-		damaged[at] ^= 1
-		check(t, os.WriteFile(path, damaged, 0o600))
+	// Data comes first in a pack, and the manifest last in one of them.
+	for what, at := range map[string]func(size int) int{
+		"chunk":    func(size int) int { return size / 2 },
+		"manifest": func(size int) int { return size - 5 },
+	} {
+		for path, data := range whole {
+			damaged := bytes.Clone(data)
+			damaged[at(len(data))] ^= 1
+			check(t, os.WriteFile(path, damaged, 0o600))
+		}
 		check(t, c.Evict(ctx, ""))
 		children, err := snap.Fork(ctx, 1)
 		if err == nil {
@@ -212,7 +217,9 @@ func TestDamageIsNamed(t *testing.T) {
 			t.Errorf("fsck misses a damaged %s", what)
 		}
 	}
-	check(t, os.WriteFile(path, whole, 0o600))
+	for path, data := range whole {
+		check(t, os.WriteFile(path, data, 0o600))
+	}
 	wantOutput(t, must(snap.Fork(ctx, 1))(t)[0], "sha256sum </data", sum)
 }
 
