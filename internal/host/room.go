@@ -158,7 +158,8 @@ func (r *room) reserve(ctx context.Context, count int, queue time.Duration, need
 		coming := r.reservedLocked() + count
 		switch used := r.usedLocked(); {
 		case r.draining:
-			return refusal("the host is being drained")
+			// Nothing is short: a retry will find another host.
+			return api.Errorf(api.Unavailable, "the host is being drained")
 		case needsStorage && r.storage != nil:
 			return r.storage
 		case used+bytes > r.share(refuseAbove):

@@ -67,7 +67,7 @@ func TestLostOnALiveHostComesBackAnywhere(t *testing.T) {
 	must(c.Resume(ctx, client.Batch{Sandboxes: boxes[:1], Host: "host1"}))(t)
 	wantRecovered(boxes[0])
 
-	// A draining host refuses, as a full one does. The drain itself fails to pause what is lost.
+	// A draining host takes nothing, like a full one. The drain itself fails to pause what is lost.
 	c.Drain(ctx, client.Batch{Host: "host0"})
 	check(t, boxes[1].Resume(ctx))
 	wantRecovered(boxes[1])
