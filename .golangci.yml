@@ -35,8 +35,8 @@ linters:
           deny: *upwards
           allow:
             - github.com/forkyard/forkyard/api
-            - github.com/forkyard/forkyard/internal/wire
             - github.com/forkyard/forkyard/client
+            - github.com/forkyard/forkyard/internal/wire
         wire:
           files: ["**/internal/wire/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -44,186 +44,138 @@ linters:
           allow:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
-        phase:
-          files: ["**/internal/phase/**", "!$test", "!**/*test/*.go"]
-          list-mode: lax
-          deny: *upwards
-          allow:
-            - github.com/forkyard/forkyard/api
-        budget:
-          files: ["**/internal/budget/**", "!$test", "!**/*test/*.go"]
-          list-mode: lax
-          deny: *upwards
         pagecache:
-          files: ["**/internal/pagecache/**", "!$test"]
+          files: ["**/internal/store/pagecache/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
         chunk:
-          files: ["**/internal/chunk/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/store/chunk/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
-          allow:
-            - github.com/forkyard/forkyard/internal/chunk
         blob:
-          files: ["**/internal/blob/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/store/blob/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
-            - github.com/forkyard/forkyard/internal/pagecache
-            - github.com/forkyard/forkyard/internal/blob
+            - github.com/forkyard/forkyard/internal/store/pagecache
+            - github.com/forkyard/forkyard/internal/store/blob
         pack:
-          files: ["**/internal/pack/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/store/pack/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
-            - github.com/forkyard/forkyard/internal/pagecache
-            - github.com/forkyard/forkyard/internal/chunk
-            - github.com/forkyard/forkyard/internal/blob
-            - github.com/forkyard/forkyard/internal/pack
+            - github.com/forkyard/forkyard/internal/store/pagecache
+            - github.com/forkyard/forkyard/internal/store/chunk
+            - github.com/forkyard/forkyard/internal/store/blob
         cache:
-          files: ["**/internal/cache/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/store/cache/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
-            - github.com/forkyard/forkyard/internal/pagecache
             - github.com/forkyard/forkyard/api
-            - github.com/forkyard/forkyard/internal/chunk
-            - github.com/forkyard/forkyard/internal/blob
-            - github.com/forkyard/forkyard/internal/pack
-            - github.com/forkyard/forkyard/internal/cache
+            - github.com/forkyard/forkyard/internal/store/pagecache
+            - github.com/forkyard/forkyard/internal/store/chunk
+            - github.com/forkyard/forkyard/internal/store/blob
+            - github.com/forkyard/forkyard/internal/store/pack
         snapshot:
-          files: ["**/internal/snapshot/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/store/snapshot/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
-            - github.com/forkyard/forkyard/internal/chunk
-            - github.com/forkyard/forkyard/internal/blob
-            - github.com/forkyard/forkyard/internal/pack
-            - github.com/forkyard/forkyard/internal/cache
-            - github.com/forkyard/forkyard/internal/snapshot
+            - github.com/forkyard/forkyard/internal/store
         ledger:
           files: ["**/internal/ledger/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
             - github.com/forkyard/forkyard/api
-            - github.com/forkyard/forkyard/internal/chunk
-            - github.com/forkyard/forkyard/internal/pack
-            - github.com/forkyard/forkyard/internal/snapshot
+            - github.com/forkyard/forkyard/internal/store/chunk
+            - github.com/forkyard/forkyard/internal/store/pack
+            - github.com/forkyard/forkyard/internal/store/snapshot
             - github.com/forkyard/forkyard/internal/ledger
-        lazyfs:
-          files: ["**/internal/lazyfs/**", "!$test", "!**/*test/*.go"]
-          list-mode: lax
-          deny: *upwards
-          allow:
-            - github.com/forkyard/forkyard/internal/pagecache
-            - github.com/forkyard/forkyard/api
-            - github.com/forkyard/forkyard/internal/chunk
-            - github.com/forkyard/forkyard/internal/blob
-            - github.com/forkyard/forkyard/internal/pack
-            - github.com/forkyard/forkyard/internal/cache
-            - github.com/forkyard/forkyard/internal/snapshot
-            - github.com/forkyard/forkyard/internal/lazyfs
-        disk:
-          files: ["**/internal/disk/**", "!$test", "!**/*test/*.go"]
-          list-mode: lax
-          deny: *upwards
-          allow:
-            - github.com/forkyard/forkyard/internal/pagecache
-            - github.com/forkyard/forkyard/internal/budget
-            - github.com/forkyard/forkyard/internal/chunk
-            - github.com/forkyard/forkyard/internal/blob
-            - github.com/forkyard/forkyard/internal/pack
-            - github.com/forkyard/forkyard/internal/cache
-            - github.com/forkyard/forkyard/internal/snapshot
-            - github.com/forkyard/forkyard/internal/lazyfs
-            - github.com/forkyard/forkyard/internal/disk
-        tracee:
-          files: ["**/internal/tracee/**", "!$test", "!**/*test/*.go"]
-          list-mode: lax
-          deny: *upwards
-          allow:
-            - github.com/forkyard/forkyard/internal/tracee
-        jail:
-          files: ["**/internal/jail/**", "!$test", "!**/*test/*.go"]
-          list-mode: lax
-          deny: *upwards
-          allow:
-            - github.com/forkyard/forkyard/internal/tracee
-            - github.com/forkyard/forkyard/internal/sockopt
-            - github.com/forkyard/forkyard/internal/jail
-        process:
-          files: ["**/internal/process/**", "!$test", "!**/*test/*.go"]
-          list-mode: lax
-          deny: *upwards
-          allow:
-            - github.com/forkyard/forkyard/internal/budget
-            - github.com/forkyard/forkyard/internal/phase
-            - github.com/forkyard/forkyard/internal/chunk
-            - github.com/forkyard/forkyard/internal/pack
-            - github.com/forkyard/forkyard/internal/snapshot
-            - github.com/forkyard/forkyard/internal/tracee
-            - github.com/forkyard/forkyard/internal/sockopt
-            - github.com/forkyard/forkyard/internal/process
         image:
           files: ["**/internal/image/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
             - github.com/forkyard/forkyard/api
-            - github.com/forkyard/forkyard/internal/chunk
-            - github.com/forkyard/forkyard/internal/pack
-            - github.com/forkyard/forkyard/internal/snapshot
+            - github.com/forkyard/forkyard/internal/store/chunk
+            - github.com/forkyard/forkyard/internal/store/pack
+            - github.com/forkyard/forkyard/internal/store/snapshot
             - github.com/forkyard/forkyard/internal/image
-        sandbox:
-          files: ["**/internal/sandbox/**", "!$test", "!**/*test/*.go"]
+        leaves:
+          files: ["**/internal/sandbox/{budget,cgroup,egress,sockopt,tracee}/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: *upwards
+        jail:
+          files: ["**/internal/sandbox/jail/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
-            - github.com/forkyard/forkyard/internal/pagecache
-            - github.com/forkyard/forkyard/internal/budget
-            - github.com/forkyard/forkyard/internal/phase
+            - github.com/forkyard/forkyard/internal/sandbox/cgroup
+            - github.com/forkyard/forkyard/internal/sandbox/egress
+            - github.com/forkyard/forkyard/internal/sandbox/sockopt
+            - github.com/forkyard/forkyard/internal/sandbox/tracee
+            - github.com/forkyard/forkyard/internal/sandbox/jail
+        lazyfs:
+          files: ["**/internal/sandbox/lazyfs/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: *upwards
+          allow:
             - github.com/forkyard/forkyard/api
-            - github.com/forkyard/forkyard/internal/chunk
-            - github.com/forkyard/forkyard/internal/blob
-            - github.com/forkyard/forkyard/internal/pack
-            - github.com/forkyard/forkyard/internal/cache
-            - github.com/forkyard/forkyard/internal/snapshot
-            - github.com/forkyard/forkyard/internal/lazyfs
-            - github.com/forkyard/forkyard/internal/disk
-            - github.com/forkyard/forkyard/internal/tracee
-            - github.com/forkyard/forkyard/internal/jail
-            - github.com/forkyard/forkyard/internal/process
+            - github.com/forkyard/forkyard/internal/store
+            - github.com/forkyard/forkyard/internal/sandbox/lazyfs
+        disk:
+          files: ["**/internal/sandbox/disk/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/internal/store
+            - github.com/forkyard/forkyard/internal/sandbox/budget
+            - github.com/forkyard/forkyard/internal/sandbox/lazyfs
+        process:
+          files: ["**/internal/sandbox/process/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/internal/wire/phase
+            - github.com/forkyard/forkyard/internal/store/chunk
+            - github.com/forkyard/forkyard/internal/store/pack
+            - github.com/forkyard/forkyard/internal/store/snapshot
+            - github.com/forkyard/forkyard/internal/sandbox/budget
+            - github.com/forkyard/forkyard/internal/sandbox/sockopt
+            - github.com/forkyard/forkyard/internal/sandbox/tracee
+            - github.com/forkyard/forkyard/internal/sandbox/process
+        sandbox:
+          files: ["**/internal/sandbox/*.go", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/internal/wire/phase
+            - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/sandbox
         warden:
-          files: ["**/internal/warden/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/host/warden/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
-            - github.com/forkyard/forkyard/internal/lazyfs
-            - github.com/forkyard/forkyard/internal/jail
-            - github.com/forkyard/forkyard/internal/warden
+            - github.com/forkyard/forkyard/internal/sandbox/cgroup
+            - github.com/forkyard/forkyard/internal/sandbox/jail
+            - github.com/forkyard/forkyard/internal/sandbox/lazyfs
         host:
-          files: ["**/internal/host/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/host/*.go", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
-            - github.com/forkyard/forkyard/internal/phase
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
-            - github.com/forkyard/forkyard/internal/chunk
-            - github.com/forkyard/forkyard/internal/blob
-            - github.com/forkyard/forkyard/internal/pack
-            - github.com/forkyard/forkyard/internal/cache
-            - github.com/forkyard/forkyard/internal/snapshot
+            - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/ledger
-            - github.com/forkyard/forkyard/internal/lazyfs
-            - github.com/forkyard/forkyard/internal/jail
             - github.com/forkyard/forkyard/internal/image
             - github.com/forkyard/forkyard/internal/sandbox
-            - github.com/forkyard/forkyard/internal/warden
             - github.com/forkyard/forkyard/internal/host
         janitor:
           files: ["**/internal/janitor/**", "!$test", "!**/*test/*.go"]
@@ -232,11 +184,7 @@ linters:
           allow:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
-            - github.com/forkyard/forkyard/internal/chunk
-            - github.com/forkyard/forkyard/internal/blob
-            - github.com/forkyard/forkyard/internal/pack
-            - github.com/forkyard/forkyard/internal/cache
-            - github.com/forkyard/forkyard/internal/snapshot
+            - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/ledger
             - github.com/forkyard/forkyard/internal/janitor
         gateway:
@@ -244,21 +192,16 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
-            - github.com/forkyard/forkyard/internal/phase
-            - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/internal/wire
-            - github.com/forkyard/forkyard/internal/chunk
-            - github.com/forkyard/forkyard/internal/blob
-            - github.com/forkyard/forkyard/internal/pack
-            - github.com/forkyard/forkyard/internal/cache
-            - github.com/forkyard/forkyard/internal/snapshot
+            - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/ledger
             - github.com/forkyard/forkyard/internal/image
-            - github.com/forkyard/forkyard/internal/sandbox
+            - github.com/forkyard/forkyard/internal/sandbox$
             - github.com/forkyard/forkyard/internal/gateway
         e2b:
-          files: ["**/internal/gateway/e2b/**", "!$test"]
+          files: ["**/internal/gateway/e2b/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
@@ -282,7 +225,7 @@ linters:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/internal/image
-            - github.com/forkyard/forkyard/internal/cache
+            - github.com/forkyard/forkyard/internal/store/cache
             - github.com/forkyard/forkyard/internal/bench
         etcd:
           files: ["!**/internal/ledger/**", "!**/test/**", "!$test"]
@@ -290,7 +233,7 @@ linters:
             - pkg: go.etcd.io
               desc: every etcd record and transaction belongs to ledger
         unsafe:
-          files: ["!**/internal/{process,tracee,jail,disk,lazyfs,warden}/**", "!$test"]
+          files: ["!**/internal/sandbox/*/**", "!**/internal/host/warden/**", "!$test"]
           deny:
             - pkg: unsafe
               desc: unsafe code stays in the packages that talk to the kernel

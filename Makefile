@@ -46,7 +46,7 @@ faults: build
 faults-slow: build
 	@scripts/install.sh debian $(FAULT_PACKAGES)
 	go test -tags ceph,slow -count=1 -v -timeout 60m ./test/faults -run 'ClocksJump|SecondFault|DeepChain|Planted|TwelveHours'
-	go test -tags ceph -count=1 -timeout 30m ./internal/blob/...
+	go test -tags ceph -count=1 -timeout 30m ./internal/store/blob/...
 
 # Real programs, forked, parked and paused over 10,000 times.
 torture: build

@@ -21,15 +21,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api/apiconnect"
-	"github.com/forkyard/forkyard/internal/blob"
 	"github.com/forkyard/forkyard/internal/gateway"
 	"github.com/forkyard/forkyard/internal/host"
-	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/janitor"
-	"github.com/forkyard/forkyard/internal/lazyfs"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/local"
-	"github.com/forkyard/forkyard/internal/warden"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/wire"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/phase"
+	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
 // A batch keeps no state of its own. Each sandbox's record says how far it has

@@ -12,7 +12,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 const loadTimeout = 5 * time.Second

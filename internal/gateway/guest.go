@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/phase"
+	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
 // guest forwards the Guest service to each sandbox's host.

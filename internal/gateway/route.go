@@ -8,7 +8,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/phase"
+	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
 // A peer is one incarnation of a host.

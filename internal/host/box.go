@@ -12,8 +12,8 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/phase"
 	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
 // A box is this host's slot for one sandbox id. It exists while the sandbox is

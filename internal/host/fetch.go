@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 const (

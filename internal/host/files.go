@@ -13,12 +13,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/cache"
 	"github.com/forkyard/forkyard/internal/image"
-	"github.com/forkyard/forkyard/internal/lazyfs"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/store/cache"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"github.com/forkyard/forkyard/internal/wire"
 )
 

@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/phase"
 	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
 // guest implements the Guest service. It touches neither etcd nor the store for

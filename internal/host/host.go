@@ -32,15 +32,15 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
-	"github.com/forkyard/forkyard/internal/blob"
-	"github.com/forkyard/forkyard/internal/cache"
-	"github.com/forkyard/forkyard/internal/chunk"
-	"github.com/forkyard/forkyard/internal/lazyfs"
+	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/pack"
 	"github.com/forkyard/forkyard/internal/sandbox"
-	"github.com/forkyard/forkyard/internal/snapshot"
-	"github.com/forkyard/forkyard/internal/warden"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/cache"
+	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"github.com/forkyard/forkyard/internal/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/chunk"
+	"github.com/forkyard/forkyard/internal/store/chunk"
 )
 
 // A failure that cannot be encoded spoils the reply for a whole batch, and in a record it ends the host.

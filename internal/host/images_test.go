@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/blob"
-	"github.com/forkyard/forkyard/internal/cache"
 	"github.com/forkyard/forkyard/internal/image"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/cache"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 func TestTheNewestImagesAreFetchedAheadOfNeed(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // A save goes at the pace of the slowest disk that has a copy of one of its packs, and

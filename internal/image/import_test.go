@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/snapshot"
-	"github.com/forkyard/forkyard/internal/snapshot/snapshottest"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+	"github.com/forkyard/forkyard/internal/store/snapshot/snapshottest"
 )
 
 type entry struct {

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // Linux's own limits, and one on depth that keeps recursion over a tree shallow.

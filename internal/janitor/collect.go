@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/blob"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
 // markPrefix starts the name of an empty object, which ends in the count of the

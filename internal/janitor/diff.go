@@ -12,9 +12,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/chunk"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // diffBatch is how many changes one message has.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/forkyard/forkyard/internal/blob"
-	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // haunted lists the first pack that is deleted until that name is written again, as Ceph can.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"testing"
 
-	"github.com/forkyard/forkyard/internal/blob"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
+	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
 // overtaken has something happen in the middle of one listing of the marks. That

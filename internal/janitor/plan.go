@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/forkyard/forkyard/internal/chunk"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 const (

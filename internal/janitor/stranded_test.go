@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/blob"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
+	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
 // farSide is a store that stops answering once it is cut off.

@@ -10,7 +10,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
-	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // A member that renews every RenewInterval with DefaultTerm rides out an etcd

@@ -7,7 +7,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
-	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // Roots is everything that holds packs, at one revision.

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
-	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // The first letters of its id put a sandbox or snapshot on a shelf. Whatever

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
-	"github.com/forkyard/forkyard/internal/pack"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 func uploadKey(owner IncarnationID, id pack.UploadID) string {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/cache"
+	"github.com/forkyard/forkyard/internal/store/cache"
 )
 
 //go:embed testdata/inherited.py

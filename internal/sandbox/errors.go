@@ -8,13 +8,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/blob"
-	"github.com/forkyard/forkyard/internal/budget"
-	"github.com/forkyard/forkyard/internal/chunk"
-	"github.com/forkyard/forkyard/internal/disk"
-	"github.com/forkyard/forkyard/internal/jail"
-	"github.com/forkyard/forkyard/internal/process"
-	"github.com/forkyard/forkyard/internal/tracee"
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
+	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/chunk"
 )
 
 // ErrClosed ends the calls to a destroyed sandbox. It may live on elsewhere.

@@ -17,7 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
 const (

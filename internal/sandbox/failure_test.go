@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
 var failureTests = map[string]func(*testing.T, *yard){

@@ -1,6 +1,6 @@
 package sandbox
 
-import "github.com/forkyard/forkyard/internal/snapshot"
+import "github.com/forkyard/forkyard/internal/store/snapshot"
 
 // Each fork or resume starts an empty upper layer, where deleting an inherited file frees nothing and changing one
 // copies it. So what a sandbox has inherited cannot simply count against its limit: a program that keeps within the

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
 // This is how the command table takes part in a capture, and moves from one jail to the next.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/image"
-	"github.com/forkyard/forkyard/internal/jail/jailtest"
-	"github.com/forkyard/forkyard/internal/lazyfs/lazyfstest"
-	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/lazyfstest"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 func TestMain(m *testing.M) {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
 // Most sandboxes compute in short bursts that a trainer waits for. An equal share for one that computes

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
 // cpuSetting returns the first word of whichever of those files the sandbox's group has.

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"os"
 
-	"github.com/forkyard/forkyard/internal/disk"
-	"github.com/forkyard/forkyard/internal/jail"
-	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // mapLayersVariable makes a newer kernel behave as an older one, for tests.

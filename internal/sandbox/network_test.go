@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/jail/jailtest"
+	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
 )
 
 var networkTests = map[string]func(*testing.T, *yard){

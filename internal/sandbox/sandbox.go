@@ -14,13 +14,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/budget"
-	"github.com/forkyard/forkyard/internal/disk"
-	"github.com/forkyard/forkyard/internal/jail"
-	"github.com/forkyard/forkyard/internal/pack"
-	"github.com/forkyard/forkyard/internal/phase"
-	"github.com/forkyard/forkyard/internal/process"
-	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
+	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
 const (

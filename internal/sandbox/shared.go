@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/lazyfs"
-	"github.com/forkyard/forkyard/internal/pagecache"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
 // leastDropped is the least page cache for which a family's memory is dropped.

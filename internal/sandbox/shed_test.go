@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/cache"
+	"github.com/forkyard/forkyard/internal/store/cache"
 )
 
 //go:embed testdata/churn.c

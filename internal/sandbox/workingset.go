@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/lazyfs"
-	"github.com/forkyard/forkyard/internal/pagecache"
-	"github.com/forkyard/forkyard/internal/phase"
-	"github.com/forkyard/forkyard/internal/process"
-	"github.com/forkyard/forkyard/internal/snapshot"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
 // A cold start waits for the store once for each page fault, one after another.

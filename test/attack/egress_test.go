@@ -12,7 +12,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/image"
-	"github.com/forkyard/forkyard/internal/jail/jailtest"
+	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/blob"
 	"github.com/forkyard/forkyard/internal/image"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/test/faults/check"
 	"github.com/forkyard/forkyard/test/faults/load"
 	"github.com/forkyard/forkyard/test/faults/record"

@@ -99,20 +99,20 @@ var plants = []struct {
 	patches  []patch
 }{
 	{"acknowledging before upload", check.Saved, func(t *trial) { t.originDestroyed(false) }, []patch{
-		{"internal/pack/uploader.go", `"sync"`, `"sync"; "time"`},
-		{"internal/pack/uploader.go", "if err := u.store.Put(u.ctx, id.String(), data); err != nil {",
+		{"internal/store/pack/uploader.go", `"sync"`, `"sync"; "time"`},
+		{"internal/store/pack/uploader.go", "if err := u.store.Put(u.ctx, id.String(), data); err != nil {",
 			"time.AfterFunc(time.Second, func() { u.store.Put(context.Background(), id.String(), data) }); if err := error(nil); err != nil {"},
 	}},
 	{"a shared writable page", check.Isolated, (*trial).siblingsWrite, []patch{
-		{"internal/process/memory.go", `"fmt"`, `"fmt"; "sync"`},
-		{"internal/process/memory.go", "func (r *restorer) mapArea(", sharedPages},
-		{"internal/process/memory.go", "files[use.number], r.blobFiles[use.number] = file.fd, file", `
+		{"internal/sandbox/process/memory.go", `"fmt"`, `"fmt"; "sync"`},
+		{"internal/sandbox/process/memory.go", "func (r *restorer) mapArea(", sharedPages},
+		{"internal/sandbox/process/memory.go", "files[use.number], r.blobFiles[use.number] = file.fd, file", `
 			if x.Selection == nil {
 				unix.Close(file.fd)
 				file.fd, _ = r.openPlanted(file.path, x.Blob, l.base.union(l.own))
 			}
 			files[use.number], r.blobFiles[use.number] = file.fd, file`},
-		{"internal/process/memory.go", `.Label("memory file")`, `
+		{"internal/sandbox/process/memory.go", `.Label("memory file")`, `
 			if run.Size() >= 4<<20 {
 				middle := (run.Start + run.Size()/2) &^ (pageSize - 1)
 				b.Call(unix.SYS_MMAP, middle, 32*pageSize, prot, unix.MAP_FIXED|unix.MAP_SHARED, r.blobFDs[memory.Own], middle)

@@ -18,7 +18,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/lazyfs"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 )
 
 const (

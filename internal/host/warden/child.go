@@ -1,0 +1,58 @@
+package warden
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+)
+
+const (
+	ceilingVariable = "FORKYARD_CEILING_CGROUP"
+	wholeVariable   = "FORKYARD_HOST_CGROUP"
+	firstInherited  = 3
+)
+
+// Daemon is what the warden hands to the daemon.
+type Daemon struct {
+	// Control is the daemon's connection to lazyfs.
+	Control  *os.File
+	Fence    *Fence
+	Listener net.Listener
+	// Ceiling holds the sandboxes, and Whole the entire host.
+	Ceiling, Whole *jail.Cgroup
+}
+
+// InheritDaemon takes over what the warden handed to this process.
+func InheritDaemon() (*Daemon, error) {
+	files := inherit(3)
+	defer files[2].Close()
+	d := &Daemon{Control: files[0]}
+	var errs [4]error
+	d.Ceiling, errs[0] = jail.OpenCgroup(os.Getenv(ceilingVariable))
+	d.Whole, errs[1] = jail.OpenCgroup(os.Getenv(wholeVariable))
+	d.Listener, errs[2] = net.FileListener(files[2])
+	if err := errors.Join(errs[:]...); err != nil {
+		return nil, fmt.Errorf("only `forkyard host` can start a daemon: %w", err)
+	}
+	d.Fence, errs[3] = newFence(files[1])
+	return d, errs[3]
+}
+
+// InheritFiles returns lazyfs's connection to the daemon, and its n FUSE devices.
+func InheritFiles(n int) (control *os.File, devices []*os.File) {
+	files := inherit(1 + n)
+	return files[0], files[1:]
+}
+
+func inherit(n int) (files []*os.File) {
+	for fd := firstInherited; fd < firstInherited+n; fd++ {
+		unix.CloseOnExec(fd)
+		files = append(files, os.NewFile(uintptr(fd), "inherited"))
+	}
+	return files
+}

@@ -1,0 +1,200 @@
+package warden
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+)
+
+// Grace is the longest that sandboxes can outlive a deadline. Whoever takes
+// over must wait for longer than this beyond the term.
+const Grace = 1500 * time.Millisecond
+
+// An Instant is a reading of CLOCK_BOOTTIME. Nobody can set that clock, and it
+// runs on while the machine sleeps.
+type Instant time.Duration
+
+// Now reads the clock.
+func Now() Instant {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // cannot fail for this clock
+	return Instant(now.Nano())
+}
+
+// pulse is no deadline, but says that the daemon and lazyfs are at work.
+const pulse Instant = -1
+
+// The daemon sends deadlines and pulses. The warden answers with the deadline at
+// which it froze the sandboxes. Each message is one Instant.
+func send(conn *os.File, at Instant) error {
+	_, err := conn.Write(binary.LittleEndian.AppendUint64(nil, uint64(at)))
+	return err
+}
+
+func receive(conn *os.File) (Instant, error) {
+	var message [8]byte
+	_, err := conn.Read(message[:])
+	return Instant(binary.LittleEndian.Uint64(message[:])), err
+}
+
+// tick bounds each wait, since Go's timers stand still while the machine sleeps.
+const tick = 100 * time.Millisecond
+
+// enforce keeps sandboxes frozen whenever the daemon's last deadline has passed.
+// Once there has been a pulse, it gives up when there is none for wedgedAfter.
+func enforce(daemon *os.File, sandboxes *jail.Cgroup, wedgedAfter time.Duration) error {
+	// Silence counts only while we listen: not while the machine sleeps, or we are stopped too.
+	var silence time.Duration
+	pulsing := false
+	var deadline Instant // zero until the first: there are no sandboxes before that
+	frozen := false
+	for {
+		wait := tick
+		if left := time.Duration(deadline - Now()); left > 0 {
+			wait = min(wait, left)
+		}
+		if err := daemon.SetReadDeadline(time.Now().Add(wait)); err != nil {
+			return err
+		}
+		next, err := receive(daemon)
+		renewed := err == nil && next != pulse
+		switch {
+		case renewed:
+			deadline = next
+		case err == nil:
+			silence, pulsing = 0, true
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			return fmt.Errorf("fence: %w", err)
+		case pulsing:
+			if silence += wait; silence > wedgedAfter {
+				return fmt.Errorf("the daemon or lazyfs has been wedged for %v", wedgedAfter)
+			}
+		}
+		expired := deadline != 0 && Now() >= deadline
+		switch {
+		case expired && (!frozen || renewed):
+			slog.Warn("the host's term has run out: freezing its sandboxes")
+			if err = sandboxes.Freeze(); err == nil {
+				err = send(daemon, deadline)
+			}
+		case !expired && frozen:
+			slog.Info("the host's term is renewed: thawing its sandboxes")
+			err = sandboxes.Thaw()
+		default:
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("fence: %w", err)
+		}
+		frozen = expired
+	}
+}
+
+// Fence is the daemon's end of the fence.
+//
+// Each deadline also arms a kernel timer that kills the daemon Grace later. Only
+// a new deadline, or the warden's word that the sandboxes are frozen, calls it
+// off. So the fence holds even if both processes are stopped.
+type Fence struct {
+	warden   *os.File
+	deadline atomic.Int64
+
+	mu       sync.Mutex
+	timer    killTimer
+	extended chan struct{} // closed and replaced by Extend
+}
+
+func newFence(warden *os.File) (*Fence, error) {
+	timer, err := newKillTimer()
+	if err != nil {
+		return nil, err
+	}
+	f := &Fence{warden: warden, timer: timer, extended: make(chan struct{})}
+	go f.listen()
+	return f, nil
+}
+
+func (f *Fence) listen() {
+	for {
+		frozenAt, err := receive(f.warden)
+		if err != nil {
+			return // the warden is gone, and its death signal is on its way
+		}
+		f.mu.Lock()
+		if int64(frozenAt) == f.deadline.Load() {
+			_ = f.timer.set(0) // if this fails we die, which is safe
+		}
+		f.mu.Unlock()
+	}
+}
+
+// Extend lets sandboxes run for term beyond sent, the moment at which a renewal
+// that has now succeeded was sent.
+func (f *Fence) Extend(sent Instant, term time.Duration) error {
+	deadline := sent + Instant(term)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if deadline <= max(Now(), Instant(f.deadline.Load())) {
+		return nil
+	}
+	if err := f.timer.set(deadline + Instant(Grace)); err != nil {
+		return err
+	}
+	f.deadline.Store(int64(deadline))
+	close(f.extended)
+	f.extended = make(chan struct{})
+	// A warden that has been stopped for so long that its socket is full holds us
+	// here until the timer fires.
+	err := send(f.warden, deadline)
+	if errors.Is(err, unix.ENOBUFS) || errors.Is(err, unix.ENOMEM) {
+		return nil // the warden keeps to an earlier deadline until the next one gets through
+	}
+	return err
+}
+
+// PulseInterval is how often a daemon should call Pulse.
+const PulseInterval = 2 * time.Second
+
+// Pulse tells the warden that neither of its children is wedged, whether or not etcd answers.
+func (f *Fence) Pulse() {
+	_ = send(f.warden, pulse) // the next may get through
+}
+
+// Open reports whether the host may run sandboxes and answer for them.
+func (f *Fence) Open() bool { return Now() < Instant(f.deadline.Load()) }
+
+// Check is Open as an error.
+func (f *Fence) Check() error {
+	if !f.Open() {
+		return errors.New("the host's term has run out")
+	}
+	return nil
+}
+
+// Wait returns once the fence is open, or ctx has ended.
+func (f *Fence) Wait(ctx context.Context) error {
+	for !f.Open() {
+		f.mu.Lock()
+		extended := f.extended
+		f.mu.Unlock()
+		if f.Open() {
+			break
+		}
+		select {
+		case <-extended:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

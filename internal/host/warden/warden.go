@@ -1,0 +1,258 @@
+// Package warden is the first of a host's three processes. It starts the other
+// two, the daemon and lazyfs, and enforces the fence of rule 5.
+//
+// Invariants:
+//   - Sandboxes run only until the last deadline that the daemon has sent. The
+//     warden freezes them then, and alone thaws them.
+//   - If the warden is itself stopped at the deadline, the kernel kills the
+//     daemon Grace later (see Fence), and every sandbox dies with its daemon.
+//   - The warden holds /dev/fuse, so a crash of lazyfs makes programs wait. They
+//     are killed before the mount is aborted, and never see an error from it.
+//   - When either child dies or is wedged, nothing of that life is kept: the next
+//     daemon is a new incarnation, and its sandboxes' clients are told of the loss.
+package warden
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+)
+
+// Config describes one host.
+type Config struct {
+	// Dir is the host's own directory. One warden at a time may use it.
+	Dir string
+	// Memory limits the whole host: its processes, sandboxes and page cache.
+	Memory uint64
+	// Processes limits the sandboxes' threads.
+	Processes uint64
+	// Listener is the daemon's port. It outlives any one daemon.
+	Listener *os.File
+	// Daemon and Files are the arguments that make this program each child.
+	Daemon, Files []string
+	// WedgedAfter is how long the daemon or lazyfs may make no progress before both are replaced.
+	WedgedAfter time.Duration
+	// Quit, once closed, stops the host without saving anything.
+	Quit <-chan struct{}
+}
+
+// DefaultWedgedAfter is long, since replacing a host that is merely slow loses its sandboxes.
+const DefaultWedgedAfter = time.Minute
+
+// stopTimeout is how long a daemon may take to pause its sandboxes to storage.
+const stopTimeout = 10 * time.Minute
+
+// Run keeps a host running until ctx ends. It then lets the daemon save its
+// sandboxes, and leaves no process, mount or cgroup.
+func Run(ctx context.Context, config Config) (err error) {
+	// The mount namespace and the children's death signal belong to this thread.
+	runtime.LockOSThread()
+	jail.Hasten()
+	if err := privateMounts(); err != nil {
+		return err
+	}
+	lock, err := lockDir(config.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	own, err := jail.OwnCgroup()
+	if err != nil {
+		return err
+	}
+	// The name is fixed so that whatever a killed warden left behind is found.
+	name := fmt.Sprintf("forkyard-%.6x", sha256.Sum256([]byte(config.Dir)))
+	for {
+		started := time.Now()
+		err := live(ctx, config, own, name)
+		if ctx.Err() != nil || errors.Is(err, errSetUp) || errors.Is(err, errQuit) {
+			return err
+		}
+		slog.Warn("starting the host afresh", "why", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Second - time.Since(started)):
+		}
+	}
+}
+
+var (
+	// errSetUp marks a failure that starting again would only repeat.
+	errSetUp = errors.New("cannot set the host up (try `forkyard doctor`)")
+	errQuit  = errors.New("told to quit without saving")
+)
+
+func privateMounts() error {
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return fmt.Errorf("%w: new mount namespace: %w", errSetUp, err)
+	}
+	return unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "")
+}
+
+func lockDir(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("another host is using %s: %w", dir, err), lock.Close())
+	}
+	return lock, nil
+}
+
+// MountDir is where a host's snapshots appear as files.
+func MountDir(dir string) string { return filepath.Join(dir, "mnt") }
+
+// live runs one incarnation, from nothing to nothing.
+func live(ctx context.Context, config Config, own *jail.Cgroup, name string) (err error) {
+	groups, err := makeGroups(own, name, config)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errSetUp, err)
+	}
+	defer func() { err = errors.Join(err, groups.remove()) }()
+	slackCtx, endSlack := context.WithCancel(context.Background())
+	var slack sync.WaitGroup
+	slack.Go(func() { groups.keepSlack(slackCtx, config.Memory) })
+	defer func() { endSlack(); slack.Wait() }()
+
+	if err := os.MkdirAll(MountDir(config.Dir), 0o700); err != nil {
+		return err
+	}
+	devices, err := lazyfs.Mount(MountDir(config.Dir))
+	if err != nil {
+		return fmt.Errorf("%w: %w", errSetUp, err)
+	}
+	defer func() {
+		// All at once: a daemon that saw its sandboxes die would report them lost while
+		// the rest of this life was still there. A task waiting for FUSE outlives SIGKILL
+		// until the mount is aborted.
+		_ = kill(groups.whole, 200*time.Millisecond)
+		err = errors.Join(err, lazyfs.Unmount(MountDir(config.Dir), devices))
+	}()
+
+	fence, daemonFence, err := socketPair(unix.SOCK_SEQPACKET)
+	if err != nil {
+		return err
+	}
+	defer fence.Close()
+	defer daemonFence.Close()
+	control, daemonControl, err := socketPair(unix.SOCK_STREAM)
+	if err != nil {
+		return err
+	}
+	defer control.Close()
+	defer daemonControl.Close()
+
+	daemonEnded, otherEnded := make(chan error, 1), make(chan error, 2)
+	files, err := spawn("lazyfs", config.Files, groups, groups.heap/2, otherEnded, append([]*os.File{control}, devices...))
+	if err != nil {
+		return err
+	}
+	daemon, err := spawn("daemon", config.Daemon, groups, groups.heap, daemonEnded, []*os.File{daemonControl, daemonFence, config.Listener})
+	if err != nil {
+		return err
+	}
+	go func() { otherEnded <- enforce(fence, groups.sandboxes, max(config.WedgedAfter, 2*PulseInterval)) }()
+
+	var overdue <-chan time.Time
+	look, ending := time.NewTicker(lookEvery), false
+	defer look.Stop()
+	for stop := ctx.Done(); ; {
+		select {
+		case <-look.C:
+			was := ending
+			if ending = isEnding(files.Pid); was && ending {
+				return errors.New("lazyfs has been stopped, and is stuck in its own mount")
+			}
+		case <-stop:
+			_ = daemon.Signal(unix.SIGTERM) // it may have just died
+			stop, overdue = nil, time.After(stopTimeout)
+		case err := <-daemonEnded:
+			return err
+		case err := <-otherEnded:
+			return errors.Join(errors.New("lazyfs or the fence has stopped"), err)
+		case <-overdue:
+			return errors.New("the daemon did not stop in time")
+		case <-config.Quit:
+			return errQuit
+		}
+	}
+}
+
+// lookEvery is how often to look for a lazyfs that cannot finish dying (see lazyfs.Abort), which Wait never reports.
+const lookEvery = 500 * time.Millisecond
+
+// isEnding reports whether a process has been killed or has begun to exit.
+func isEnding(pid int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // Wait reports one that is gone
+	for line := range strings.Lines(string(status)) {
+		switch name, value, _ := strings.Cut(strings.TrimSpace(line), ":\t"); name {
+		case "State":
+			if strings.HasPrefix(value, "Z") {
+				return true
+			}
+		case "SigPnd", "ShdPnd":
+			if pending, _ := strconv.ParseUint(value, 16, 64); pending&(1<<(unix.SIGKILL-1)) != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func socketPair(kind int) (a, b *os.File, err error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, kind|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	return os.NewFile(uintptr(fds[0]), "socket"), os.NewFile(uintptr(fds[1]), "socket"), nil
+}
+
+// spawn starts this program again with args, and reports its end.
+func spawn(name string, args []string, groups *groups, heap uint64, ended chan<- error, files []*os.File) (*os.Process, error) {
+	cmd := exec.Command("/proc/self/exe", args...)
+	cmd.Args[0] = os.Args[0]
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, files
+	cmd.Env = append([]string{fmt.Sprint("GOMEMLIMIT=", heap)}, os.Environ()...) // an operator's wins
+	cmd.Env = append(cmd.Env, ceilingVariable+"="+groups.sandboxes.Name(), wholeVariable+"="+groups.whole.Name())
+	cmd.SysProcAttr = &syscall.SysProcAttr{
+		Pdeathsig:  unix.SIGKILL,
+		Cloneflags: unix.CLONE_NEWNS, // its mounts go with it
+		Setpgid:    true,             // Ctrl-C is for the warden, which stops things in order
+	}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	go func() {
+		err := cmd.Wait()
+		if err != nil {
+			err = fmt.Errorf("%s: %w", name, err)
+		}
+		ended <- err
+	}()
+	if err := groups.services.Add(cmd.Process.Pid); err != nil {
+		return nil, errors.Join(err, cmd.Process.Kill())
+	}
+	return cmd.Process, nil
+}

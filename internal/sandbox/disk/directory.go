@@ -1,0 +1,290 @@
+package disk
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// dirState is a directory of the upper layer, as captured.
+type dirState struct {
+	stamp    stamp
+	entry    snapshot.Entry // without a name
+	lower    lowerDir
+	children []child // by name
+}
+
+// A child with neither file nor dir is a whiteout.
+type child struct {
+	name string
+	file *fileState
+	dir  *dirState
+}
+
+func (ch child) entry() *snapshot.Entry {
+	switch {
+	case ch.file != nil:
+		return &ch.file.entry
+	case ch.dir != nil:
+		return &ch.dir.entry
+	}
+	return nil
+}
+
+// lowerDir is the directory of the lower tree that shows through an upper one. The zero value is none.
+type lowerDir struct {
+	path string
+	tree snapshot.Tree
+}
+
+// A frame is a directory being scanned. Every open is of one name relative to a
+// frame and follows no link, so nothing in the layer can lead outside it.
+type frame struct {
+	depth  int
+	upper  int
+	merged func() (int, error) // the same directory in the overlay, opened on first use
+	lower  lowerDir
+}
+
+const dirFlags = unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O_CLOEXEC
+
+// scanDir captures the directory name in parent. It returns old if nothing in or beneath it has changed.
+func (c *capture) scanDir(parent *frame, name string, st *unix.Stat_t, old *dirState) (*dirState, error) {
+	f := &frame{depth: parent.depth + 1}
+	if f.depth > MaxDepth {
+		return nil, ErrTooDeep
+	}
+	if f.depth == shallowDepth {
+		c.pool.deep.Lock()
+		defer c.pool.deep.Unlock()
+	}
+	var err error
+	if f.upper, err = unix.Openat(parent.upper, name, unix.O_RDONLY|dirFlags, 0); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	defer closeFD(f.upper)
+	defer c.openMergedLazily(f, parent, name)()
+
+	var d *dirState
+	same := old != nil && old.stamp.matches(st)
+	if same {
+		d = old
+	} else if d, err = c.listDir(parent, f, name, st, old); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	f.lower = d.lower
+	children, err := c.scanChildren(f, d.children)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.spend(metadataOf(children)); err != nil {
+		return nil, err
+	}
+	relink := c.reindexed && c.relink[d.lower.path]
+	if same && !relink && slices.Equal(children, old.children) {
+		return old, nil
+	}
+	next := &dirState{stamp: d.stamp, entry: d.entry, lower: d.lower, children: children}
+	if old != nil && !relink && old.lower.path == d.lower.path && slices.EqualFunc(children, old.children, sameEntry) {
+		next.entry.Dir, next.entry.Nlink = old.entry.Dir, old.entry.Nlink
+		return next, nil
+	}
+	next.entry.Dir, next.entry.Nlink, err = c.merge(d.lower, children)
+	return next, err
+}
+
+func metadataOf(children []child) (bytes int) {
+	for _, ch := range children {
+		bytes += bytesPerName + len(ch.name)
+		if e := ch.entry(); e != nil {
+			bytes += len(e.Link)
+			for key, value := range e.Xattrs {
+				bytes += len(key) + len(value)
+			}
+		}
+	}
+	return bytes
+}
+
+// sameEntry compares locations too: a layer may keep only chunks that its tree reaches, since only those are held.
+func sameEntry(a, b child) bool {
+	x, y := a.entry(), b.entry()
+	if a.name != b.name || x == y || x == nil || y == nil {
+		return a.name == b.name && x == y
+	}
+	return x.Equal(*y) && x.Dir.Ref() == y.Dir.Ref() && bytes.Equal(x.Data.Marshal(), y.Data.Marshal())
+}
+
+// openMergedLazily sets f.merged, and returns what undoes it.
+func (c *capture) openMergedLazily(f, parent *frame, name string) (done func()) {
+	opened := -1
+	f.merged = sync.OnceValues(func() (int, error) {
+		if f.depth == 0 {
+			return c.overlay, nil
+		}
+		above, err := parent.merged()
+		if err == nil {
+			opened, err = unix.Openat(above, name, unix.O_PATH|dirFlags, 0)
+		}
+		return opened, err
+	})
+	return func() {
+		if opened >= 0 {
+			closeFD(opened)
+		}
+	}
+}
+
+// listDir reads a directory's own attributes and names. Its children are as old had them.
+func (c *capture) listDir(parent, f *frame, name string, st *unix.Stat_t, old *dirState) (*dirState, error) {
+	d := &dirState{stamp: stampOf(st), entry: entryOf(st)}
+	d.entry.Ino = c.numbers.of(st.Ino)
+	var m marks
+	var err error
+	if d.entry.Xattrs, m, err = readXattrs(f.upper, ""); err != nil {
+		return nil, err
+	}
+	if f.depth == 0 {
+		d.lower = lowerDir{"/", c.tree}
+	} else if !m.opaque {
+		below, at, err := c.below(parent.lower, name, m)
+		if err != nil {
+			return nil, err
+		}
+		if below.Mode&unix.S_IFMT == unix.S_IFDIR {
+			d.lower, d.entry.Ino = lowerDir{at, below.Dir}, below.Ino
+		}
+	}
+	names, err := readNames(f.upper)
+	if err != nil {
+		return nil, err
+	}
+	d.children = make([]child, len(names))
+	for i, name := range names {
+		d.children[i].name = name
+		if old != nil {
+			if j, ok := findChild(old.children, name); ok {
+				d.children[i] = old.children[j]
+			}
+		}
+	}
+	return d, nil
+}
+
+func findChild(children []child, name string) (int, bool) {
+	return slices.BinarySearchFunc(children, name, func(ch child, name string) int { return strings.Compare(ch.name, name) })
+}
+
+// readNames returns a directory's names, sorted.
+func readNames(dir int) ([]string, error) {
+	var names []string
+	buf := make([]byte, 8<<10)
+	for {
+		n, err := unix.ReadDirent(dir, buf)
+		if err != nil || n == 0 {
+			slices.Sort(names)
+			return names, err
+		}
+		if _, _, names = unix.ParseDirent(buf[:n], -1, names); len(names) > maxMetadata/bytesPerName {
+			return nil, ErrTooManyNames
+		}
+	}
+}
+
+// below returns what overlayfs finds beneath name, and its path in the lower tree. The entry is zero if there is nothing.
+func (c *capture) below(parent lowerDir, name string, m marks) (snapshot.Entry, string, error) {
+	if strings.HasPrefix(m.redirect, "/") {
+		parent = lowerDir{"/", c.tree}
+	}
+	if m.redirect != "" {
+		name = m.redirect
+	}
+	e, err := snapshot.Lookup(c.ctx, c.pool.config.Chunks, parent.tree, name)
+	if err == fs.ErrNotExist { // not errors.Is: a missing pack file would match too
+		return snapshot.Entry{}, "", nil
+	}
+	return e, path.Join(parent.path, name), err
+}
+
+// scanChildren returns the present state of each of old.
+func (c *capture) scanChildren(f *frame, old []child) ([]child, error) {
+	children := make([]child, len(old))
+	var group sync.WaitGroup
+	var st unix.Stat_t
+	for i, was := range old {
+		if c.ctx.Err() != nil {
+			break
+		}
+		if err := unix.Fstatat(f.upper, was.name, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+			c.fail(fmt.Errorf("%s: %w", was.name, err))
+			break
+		}
+		now := &children[i]
+		now.name = was.name
+		kind := st.Mode & unix.S_IFMT
+		switch {
+		case kind == unix.S_IFCHR && st.Rdev == 0:
+		case kind != unix.S_IFDIR && !trackedByInode(&st) && was.file != nil && was.file.stamp.matches(&st):
+			now.file = was.file
+		default:
+			st := st
+			task := func() (err error) {
+				if kind == unix.S_IFDIR {
+					now.dir, err = c.scanDir(f, was.name, &st, was.dir)
+				} else {
+					now.file, err = c.scanFile(f, was.name, &st, was.file)
+				}
+				return err
+			}
+			if f.depth < shallowDepth {
+				c.spawn(&group, task)
+			} else {
+				c.check(task())
+			}
+		}
+	}
+	return children, c.wait(&group)
+}
+
+// merge stores the directory that children make of lower, and returns its link count too.
+func (c *capture) merge(lower lowerDir, children []child) (snapshot.Tree, uint32, error) {
+	below, err := snapshot.ReadDir(c.ctx, c.pool.config.Chunks, lower.tree)
+	if err != nil {
+		return snapshot.Tree{}, 0, err
+	}
+	entries := make([]snapshot.Entry, 0, len(below)+len(children))
+	for _, e := range below {
+		if _, hidden := findChild(children, e.Name); hidden {
+			continue
+		}
+		if err := c.applyIndex(lower.path, &e); err != nil {
+			return snapshot.Tree{}, 0, err
+		}
+		entries = append(entries, e)
+	}
+	for _, ch := range children {
+		if e := ch.entry(); e != nil {
+			entries = append(entries, *e)
+			entries[len(entries)-1].Name = ch.name
+		}
+	}
+	links := uint32(2)
+	for i := range entries {
+		if entries[i].Mode&unix.S_IFMT == unix.S_IFDIR {
+			links++
+		}
+	}
+	if len(children) == 0 && !c.relink[lower.path] {
+		return lower.tree, links, nil
+	}
+	tree, err := snapshot.WriteDir(c.ctx, c.sink, entries)
+	return tree, links, err
+}

@@ -1,0 +1,258 @@
+package disk_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+func random(n int) string {
+	b := make([]byte, n)
+	rand.Read(b)
+	return string(b)
+}
+
+func TestFullDisk(t *testing.T) {
+	h := newHost(t)
+	h.size = 32 << 20
+	b := h.attach(snapshot.Tree{})
+	if err := os.WriteFile(b.path("f"), []byte(random(40<<20)), 0o644); !errors.Is(err, unix.ENOSPC) {
+		t.Fatalf("got %v", err)
+	}
+	if used := b.Used(); used < h.size || used > h.size+h.size/20 {
+		t.Errorf("full at %d bytes of %d", used, h.size)
+	}
+	b.fork()
+}
+
+func TestFullHost(t *testing.T) {
+	h, dir := newHost(t), t.TempDir()
+	check(unix.Mount("tmpfs", dir, "tmpfs", 0, "size=8m"))
+	defer unix.Unmount(dir, unix.MNT_DETACH)
+	h.pool = must(disk.NewPool(disk.Config{Dir: dir, Files: h.Files, Chunks: h.Chunks, Warm: 1}))
+	t.Cleanup(func() { check(h.pool.Close()) })
+	b := h.attach(snapshot.Tree{})
+	b.write("f", random(16<<20))
+	check(b.Err())
+	// Nothing else makes a volatile overlay write back at once.
+	f := must(os.Open(b.path("f")))
+	defer f.Close()
+	check(unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
+	for deadline := time.Now().Add(time.Minute); b.Err() == nil && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if _, err := b.Capture(t.Context(), h.Sink); !errors.Is(err, disk.ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAFileSystemErrorIsDamage(t *testing.T) {
+	b := newHost(t).attach(snapshot.Tree{})
+	check(b.Err())
+	check(b.Break())
+	if err := b.Err(); !errors.Is(err, disk.ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestOnlyChangesAreStored(t *testing.T) {
+	h := newHost(t)
+	parent := h.attach(snapshot.Tree{})
+	parent.write("a/b/large", random(8<<20))
+	parent.write("a/small", "x")
+	parent.capture()
+	tree, stored := parent.capture()
+	if stored != 0 {
+		t.Errorf("capturing again stored %d bytes", stored)
+	}
+	child := parent.fork()
+	if same, stored := child.capture(); stored != 0 || same.Hash() != tree.Hash() {
+		t.Errorf("an untouched child stored %d bytes, or differs", stored)
+	}
+	for _, b := range []*box{parent, child} {
+		check(os.Rename(b.path("a/b/large"), b.path("a/moved")))
+		f := must(os.OpenFile(b.path("a/moved"), os.O_WRONLY, 0))
+		must(f.WriteAt([]byte(random(4096)), 5<<20))
+		check(f.Close())
+		if _, stored := b.capture(); stored > 32<<10 {
+			t.Errorf("moving a file and changing a page stored %d bytes", stored)
+		}
+		b.fork()
+	}
+}
+
+func TestStoresThroughAMapping(t *testing.T) {
+	b := newHost(t).attach(snapshot.Tree{})
+	b.write("f", strings.Repeat("-", 8192))
+	f := must(os.OpenFile(b.path("f"), os.O_RDWR, 0))
+	mapped := must(unix.Mmap(int(f.Fd()), 0, 8192, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
+	check(f.Close())
+	for i := range byte(4) {
+		mapped[0] = i // after the first, these leave ctime alone
+		if i == 3 {
+			check(unix.Munmap(mapped))
+		}
+		time.Sleep(15 * time.Millisecond) // so that the ctime is old enough to be believed
+		b.fork()
+	}
+}
+
+func TestChangesWithinOneTick(t *testing.T) {
+	h := newHost(t)
+	b := h.attach(snapshot.Tree{})
+	for range 300 {
+		text, got := random(8), make([]byte, 8)
+		b.write("f", text)
+		tree, _ := b.capture()
+		must(must(snapshot.Lookup(t.Context(), h.Chunks, tree, "f")).Data.ReadAt(t.Context(), h.Chunks, got, 0))
+		if string(got) != text {
+			t.Fatal("a change was missed")
+		}
+	}
+}
+
+func TestSparseFile(t *testing.T) {
+	b := newHost(t).attach(snapshot.Tree{})
+	for generation := range int64(3) {
+		f := must(os.OpenFile(b.path("f"), os.O_CREATE|os.O_WRONLY, 0o644))
+		must(f.WriteAt([]byte("data"), (3-generation)<<37))
+		check(f.Close())
+		tree, _ := b.capture()
+		if tree.DataBytes() > 3*snapshot.PageSize || b.Used() > 8<<20 {
+			t.Fatalf("the tree has %d bytes, and the disk %d", tree.DataBytes(), b.Used())
+		}
+		b = b.host.attach(tree)
+	}
+	f := must(os.Open(b.path("f")))
+	defer f.Close()
+	for i := range int64(3) {
+		got := make([]byte, 4)
+		if must(f.ReadAt(got, (i+1)<<37)); string(got) != "data" {
+			t.Errorf("got %q", got)
+		}
+	}
+}
+
+func TestInodeNumbersNeverCollide(t *testing.T) {
+	h := newHost(t)
+	// The first needs more inodes than a disk of this size has, and the second more than any.
+	for _, ino := range []uint64{3_000_000, 1 << 40} {
+		entries := []snapshot.Entry{{Name: "high", Mode: unix.S_IFREG, Ino: ino, Nlink: 1}}
+		for i := range uint64(100) {
+			entries = append(entries, snapshot.Entry{Name: string(rune('一' + i)), Mode: unix.S_IFREG, Ino: i + 1, Nlink: 1})
+		}
+		b := h.attach(must(snapshot.WriteDir(t.Context(), h.Sink, entries)))
+		for _, name := range []string{"a", "b", "c"} {
+			b.write(name, name)
+			if ino < 1<<32 {
+				b = b.fork()
+			} else {
+				tree, _ := b.capture()
+				b = h.attach(tree)
+				b.list()
+			}
+		}
+	}
+}
+
+func TestDeepDirectories(t *testing.T) {
+	b := newHost(t).attach(snapshot.Tree{})
+	dir := must(unix.Open(b.path(""), unix.O_PATH|unix.O_CLOEXEC, 0))
+	defer func() { check(unix.Close(dir)) }()
+	for range disk.MaxDepth {
+		check(unix.Mkdirat(dir, "long name", 0o755))
+		next := must(unix.Openat(dir, "long name", unix.O_PATH|unix.O_CLOEXEC, 0))
+		check(unix.Close(dir))
+		dir = next
+	}
+	check(unix.Mkdirat(dir, "last", 0o755))
+	if _, err := b.Capture(t.Context(), b.host.Sink); !errors.Is(err, disk.ErrTooDeep) {
+		t.Fatalf("got %v", err)
+	}
+	check(unix.Unlinkat(dir, "last", unix.AT_REMOVEDIR))
+	b.capture()
+}
+
+func TestImagesCannotCommandTheOverlay(t *testing.T) {
+	h := newHost(t)
+	file := snapshot.Entry{Name: "f", Mode: unix.S_IFREG | 0o644, Ino: 20, Nlink: 1, Data: must(snapshot.WriteBlob(t.Context(), h.Sink, strings.NewReader("own")))}
+	file.Xattrs = map[string][]byte{"trusted.overlay.metacopy": nil, "trusted.overlay.redirect": []byte("/etc/shadow")}
+	b := h.attach(must(snapshot.WriteDir(t.Context(), h.Sink, []snapshot.Entry{file})))
+	if got := must(os.ReadFile(b.path("f"))); string(got) != "own" {
+		t.Errorf("got %q", got)
+	}
+}
+
+// Overlayfs finds a copied file's original by handle, which may lead to no name
+// at all, or to one in another tree.
+func TestCopiesSurviveReclaim(t *testing.T) {
+	first := newHost(t).attach(snapshot.Tree{})
+	first.write("dir/f", "old")
+	b := first.fork()
+	first.write("other", "")
+	relative := first.fork()
+	b.write("dir/f", "new")
+	want := b.list()
+	for _, nameIt := range []func(){
+		func() {},
+		func() { relative.list() },
+		func() { relative.list(); relative.close(); time.Sleep(50 * time.Millisecond) },
+	} {
+		b.dropInodes()
+		nameIt()
+		compare(t, want, b.list())
+		compare(t, want, b.list())
+	}
+}
+
+// Opening a FIFO waits for a writer, and none can reach the upper layer's.
+func TestShedOutlastsADirectoryThatBecomesAFIFO(t *testing.T) {
+	b := newHost(t).attach(snapshot.Tree{})
+	check(os.Mkdir(b.path("a"), 0o755), unix.Mkfifo(b.path("b"), 0o644))
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for range 2000 {
+			b.Shed(t.Context())
+		}
+	}()
+	for deadline := time.After(time.Minute); ; {
+		select {
+		case <-done:
+			return
+		case <-deadline:
+			t.Fatal("Shed is stuck")
+		default:
+			check(unix.Renameat2(unix.AT_FDCWD, b.path("a"), unix.AT_FDCWD, b.path("b"), unix.RENAME_EXCHANGE))
+		}
+	}
+}
+
+func TestShedWritesLargeFilesOut(t *testing.T) {
+	b := newHost(t).attach(snapshot.Tree{})
+	b.write("a/b/large", random(4<<20))
+	if b.Shed(t.Context()); b.Footprint().Dirty > 0 {
+		t.Errorf("%+v", b.Footprint())
+	}
+}
+
+func TestAHeavyWriterGetsAShortQueue(t *testing.T) {
+	b := newHost(t).attach(snapshot.Tree{})
+	was := string(must(b.QueueLength()))
+	b.write("large", random(66<<20))
+	b.Shed(t.Context())
+	if b.Pace(); string(must(b.QueueLength())) != "4\n" {
+		t.Errorf("the queue has length %q", must(b.QueueLength()))
+	}
+	if b.RestoreQueue(); string(must(b.QueueLength())) != was {
+		t.Errorf("the queue has length %q, and had %q", must(b.QueueLength()), was)
+	}
+}

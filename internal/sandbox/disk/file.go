@@ -1,0 +1,168 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// pieceSize is how much of a file one task reads.
+const pieceSize = 16 * snapshot.SlotSize
+
+var pieces = sync.Pool{New: func() any { return new([pieceSize]byte) }}
+
+// fileState is anything in the upper layer but a directory, as captured.
+type fileState struct {
+	stamp  stamp
+	entry  snapshot.Entry // without a name
+	handle handle         // of a regular file
+}
+
+// origin finds what a file's marks refer to. It sets e's Ino and Nlink as the
+// sandbox sees them, and returns the contents of the file beneath, if any.
+type origin func(e *snapshot.Entry, m marks) (snapshot.Blob, error)
+
+// scanFile captures the file name in f, which was old.
+func (c *capture) scanFile(f *frame, name string, st *unix.Stat_t, old *fileState) (*fileState, error) {
+	return c.once(st, old, func(old *fileState) (*fileState, error) {
+		return c.readFile(f.upper, name, st, old, func(e *snapshot.Entry, m marks) (snapshot.Blob, error) {
+			if m.copied {
+				merged, err := f.merged()
+				if err != nil {
+					return snapshot.Blob{}, err
+				}
+				var seen unix.Stat_t
+				if err := unix.Fstatat(merged, name, &seen, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+					return snapshot.Blob{}, err
+				}
+				if seen.Ino != st.Ino || seen.Ino <= c.numbers.taken {
+					e.Ino = seen.Ino
+				}
+				e.Nlink = uint32(seen.Nlink)
+			}
+			// For a file that is not a metacopy this is a guess, which serves to share chunks.
+			below, _, err := c.below(f.lower, name, m)
+			return below.Data, err
+		})
+	})
+}
+
+func (c *capture) readFile(dir int, name string, st *unix.Stat_t, old *fileState, find origin) (_ *fileState, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%s: %w", name, err)
+		}
+	}()
+	e := entryOf(st)
+	e.Ino = c.numbers.of(st.Ino)
+	if st.Mode&unix.S_IFMT != unix.S_IFREG {
+		// Opening a device or a FIFO would act on it.
+		var m marks
+		if e.Xattrs, m, err = readXattrs(dir, name); err != nil {
+			return nil, err
+		}
+		if st.Mode&unix.S_IFMT == unix.S_IFLNK {
+			buf := make([]byte, unix.PathMax)
+			n, err := unix.Readlinkat(dir, name, buf)
+			if err != nil {
+				return nil, err
+			}
+			e.Link = string(buf[:n])
+		}
+		_, err = find(&e, m)
+		return &fileState{stamp: stampOf(st), entry: e}, err
+	}
+
+	fd, err := unix.Openat(dir, name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer closeFD(fd)
+	var m marks
+	if e.Xattrs, m, err = readXattrs(fd, ""); err != nil {
+		return nil, err
+	}
+	if e.Data, err = find(&e, m); err != nil {
+		return nil, err
+	}
+	if m.metacopy {
+		if e.Data.Size() != st.Size {
+			return nil, errors.New("its contents are not in the lower tree")
+		}
+		return &fileState{stamp: stampOf(st), entry: e}, nil
+	}
+	if old != nil {
+		e.Data = old.entry.Data
+	}
+	if e.Data, err = c.readContents(fd, st.Size, e.Data); err != nil {
+		return nil, err
+	}
+	state := &fileState{entry: e, handle: handleOf(fd, st)}
+	if !mayChangeUnseen(fd) {
+		state.stamp = stampOf(st)
+	}
+	return state, nil
+}
+
+// mayChangeUnseen reports whether a file could be written with no change to its
+// ctime. A store through a shared mapping updates ctime only when it faults, and
+// a page takes stores without faulting only while it is dirty and the file is
+// open for writing.
+func mayChangeUnseen(fd int) bool {
+	// A read lease is refused exactly when there is a writer.
+	if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK); err == nil {
+		// Closing would not do: a process being spawned may hold a copy of fd.
+		_, err = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK)
+		return err != nil
+	}
+	var pages unix.Cachestat_t
+	return unix.Cachestat(uint(fd), &unix.CachestatRange{}, &pages, 0) != nil || pages.Dirty+pages.Writeback > 0
+}
+
+// readContents stores a file, sharing what it can with base.
+func (c *capture) readContents(fd int, size int64, base snapshot.Blob) (snapshot.Blob, error) {
+	editor := snapshot.Edit(c.pool.config.Chunks, c.sink, base)
+	if err := editor.Truncate(c.ctx, size); err != nil {
+		return snapshot.Blob{}, err
+	}
+	// A small file is stored in whole slots, which equal files elsewhere share.
+	// In a large one, only the pages that differ are.
+	write := editor.Update
+	copyPiece := func(off, n int64) error {
+		buf := pieces.Get().(*[pieceSize]byte)
+		defer pieces.Put(buf)
+		if got, err := unix.Pread(fd, buf[:n], off); err != nil {
+			return err
+		} else if int64(got) != n {
+			return errChanged
+		}
+		return write(c.ctx, off, buf[:n])
+	}
+	if size <= pieceSize {
+		write = editor.Write
+		if err := copyPiece(0, size); err != nil {
+			return snapshot.Blob{}, err
+		}
+		return editor.Finish(c.ctx)
+	}
+
+	var group sync.WaitGroup
+	var done int64
+	c.check(dataRanges(fd, size, snapshot.SlotSize, func(start, end int64) error {
+		err := editor.Zero(c.ctx, done, start-done)
+		for off := start; off < end && c.ctx.Err() == nil; off += pieceSize {
+			c.spawn(&group, func() error { return copyPiece(off, min(pieceSize, end-off)) })
+		}
+		done = end
+		return errors.Join(err, c.ctx.Err())
+	}))
+	c.check(editor.Zero(c.ctx, done, size-done))
+	if err := c.wait(&group); err != nil {
+		return snapshot.Blob{}, err
+	}
+	return editor.Finish(c.ctx)
+}

@@ -1,0 +1,200 @@
+package disk
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// The bounds on a disk's size.
+const (
+	MinSize int64 = 1 << 20
+	MaxSize int64 = 4 << 40
+)
+
+const (
+	defaultWarm = 32
+	// maxStocks is how many sizes are kept ready. A cluster seldom uses more than one.
+	maxStocks = 4
+)
+
+// Config says where a Pool keeps and finds things.
+type Config struct {
+	// Dir holds the upper layers, as sparse files without names.
+	Dir    string
+	Files  *lazyfs.Client
+	Chunks snapshot.Reader
+	// Scratch lets each disk hold the packs of its last capture, which the next one builds on.
+	// If it is nil, the caller must.
+	Scratch *pack.Scratch
+	// Warm is the most upper layers of one size to keep ready. Zero means 32.
+	Warm int
+}
+
+// Pool makes disks. It keeps empty upper layers ready, since each takes milliseconds.
+type Pool struct {
+	config     Config
+	workers    chan struct{} // goroutines that captures may add to their own
+	deep       sync.Mutex    // held while scanning below shallowDepth, to bound open descriptors
+	discarding chan struct{} // unmounts under way, each of which takes a thread
+	background sync.WaitGroup
+	reads      *readLog
+
+	mu     sync.Mutex
+	stocks []*stock // least recently used first
+	closed bool
+}
+
+// A stock is the ready upper layers of one shape.
+type stock struct {
+	shape    shape
+	template func() (*template, error)
+	ready    []*upper
+	filling  int // goroutines
+	want     int // grows with use, so that an odd size costs little
+}
+
+// NewPool returns an empty pool. It fills as sizes are asked for.
+func NewPool(config Config) (*Pool, error) {
+	if config.Warm == 0 {
+		config.Warm = defaultWarm
+	}
+	if _, err := mkfsPath(); err != nil {
+		return nil, fmt.Errorf("disk: %w", err)
+	}
+	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
+		return nil, fmt.Errorf("disk: %w", err)
+	}
+	return &Pool{
+		config:     config,
+		reads:      newReadLog(),
+		workers:    make(chan struct{}, runtime.GOMAXPROCS(0)),
+		discarding: make(chan struct{}, 8),
+	}, nil
+}
+
+// Prepare fills the pool, in the background, for disks of a size.
+func (p *Pool) Prepare(size int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.closed {
+		s := p.stockLocked(shapeFor(size, 0))
+		s.want = p.config.Warm
+		p.refillLocked(s)
+	}
+}
+
+// Close empties the pool, and waits for closed disks to be unmounted.
+func (p *Pool) Close() error {
+	p.mu.Lock()
+	p.closed = true
+	for _, s := range p.stocks {
+		p.emptyLocked(s)
+	}
+	p.stocks = nil
+	p.mu.Unlock()
+	p.background.Wait()
+	p.reads.close()
+	return nil
+}
+
+func (p *Pool) take(sh shape) (*upper, error) {
+	p.mu.Lock()
+	if p.closed {
+		p.mu.Unlock()
+		return nil, ErrClosed
+	}
+	s := p.stockLocked(sh)
+	var u *upper
+	if n := len(s.ready); n > 0 {
+		u, s.ready = s.ready[n-1], s.ready[:n-1]
+	}
+	s.want = min(s.want+2, p.config.Warm)
+	p.refillLocked(s)
+	p.mu.Unlock()
+	if u != nil {
+		return u, nil
+	}
+	return p.make(s)
+}
+
+func (p *Pool) make(s *stock) (*upper, error) {
+	t, err := s.template()
+	if err != nil {
+		// The next try gets a new stock, and runs mkfs again.
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.stocks = slices.DeleteFunc(p.stocks, func(other *stock) bool { return other == s })
+		return nil, err
+	}
+	u, err := newUpper(p.config.Dir, t)
+	if err == nil {
+		p.reads.watch(u)
+	}
+	return u, err
+}
+
+func (p *Pool) stockLocked(sh shape) *stock {
+	var s *stock
+	if i := slices.IndexFunc(p.stocks, func(s *stock) bool { return s.shape == sh }); i >= 0 {
+		s = p.stocks[i]
+		p.stocks = slices.Delete(p.stocks, i, i+1)
+	} else {
+		s = &stock{shape: sh, template: sync.OnceValues(func() (*template, error) { return format(p.config.Dir, sh) })}
+	}
+	if len(p.stocks) == maxStocks {
+		p.emptyLocked(p.stocks[0])
+		p.stocks = slices.Delete(p.stocks, 0, 1)
+	}
+	p.stocks = append(p.stocks, s)
+	return s
+}
+
+func (p *Pool) emptyLocked(s *stock) {
+	for _, u := range s.ready {
+		p.discard(u, -1)
+	}
+	s.ready, s.want = nil, 0
+}
+
+func (p *Pool) refillLocked(s *stock) {
+	for len(s.ready)+s.filling < s.want && s.filling < min(4, runtime.GOMAXPROCS(0)) {
+		s.filling++
+		p.background.Go(func() {
+			u, err := p.make(s)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			s.filling--
+			switch {
+			case err != nil:
+				slog.Warn("disk: cannot fill the pool", "err", err)
+			case s.want == 0:
+				p.discard(u, -1)
+			default:
+				s.ready = append(s.ready, u)
+				p.refillLocked(s)
+			}
+		})
+	}
+}
+
+// discard unmounts u in the background, and the overlay on it unless that is -1.
+func (p *Pool) discard(u *upper, overlay int) {
+	p.background.Go(func() {
+		p.discarding <- struct{}{}
+		defer func() { <-p.discarding }()
+		if overlay >= 0 {
+			closeFD(overlay)
+		}
+		if err := u.close(); err != nil {
+			slog.Warn("disk: cannot discard an upper layer", "err", err)
+		}
+	})
+}

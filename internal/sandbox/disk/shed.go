@@ -1,0 +1,79 @@
+package disk
+
+import (
+	"context"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/pagecache"
+)
+
+const (
+	// shedEntries bounds the search for files worth shedding, and shedFile is the smallest such.
+	shedEntries = 10000
+	shedFile    = 256 << 10
+)
+
+// Shed writes out what the sandbox has written, and drops its larger files from
+// the page cache. The kernel would do so only when somebody is waiting for the
+// memory, and on cgroup v1 it does not slow a writer whose host is full.
+func (d *Disk) Shed(ctx context.Context) {
+	d.mu.RLock()
+	if d.upper == nil {
+		d.mu.RUnlock()
+		return
+	}
+	root, err := unix.Openat(d.upper.mount, upperDir, unix.O_RDONLY|dirFlags, 0)
+	d.mu.RUnlock()
+	if err == nil { // this is only advice
+		shedDir(ctx, root, 0, new(shedEntries))
+	}
+}
+
+// shedDir closes fd. The sandbox runs meanwhile, so any name may have become a link or a FIFO, and a directory may be huge.
+func shedDir(ctx context.Context, fd, depth int, left *int) {
+	dir := os.NewFile(uintptr(fd), "upper")
+	defer dir.Close()
+	if *left <= 0 || depth == shallowDepth {
+		return
+	}
+	names, _ := dir.Readdirnames(*left)
+	*left -= len(names)
+	for _, name := range names {
+		if ctx.Err() != nil {
+			return
+		}
+		var st unix.Stat_t
+		if unix.Fstatat(fd, name, &st, unix.AT_SYMLINK_NOFOLLOW) != nil {
+			continue
+		}
+		switch kind := st.Mode & unix.S_IFMT; {
+		case kind == unix.S_IFDIR:
+			if below, err := unix.Openat(fd, name, unix.O_RDONLY|dirFlags, 0); err == nil {
+				shedDir(ctx, below, depth+1, left)
+			}
+		case kind == unix.S_IFREG && st.Size >= shedFile:
+			if file, err := unix.Openat(fd, name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
+				if pagecache.FlushUntil(file, ctx.Done()); ctx.Err() == nil {
+					_ = unix.Fadvise(file, 0, 0, unix.FADV_DONTNEED)
+				}
+				closeFD(file)
+			}
+		}
+	}
+}
+
+// ShedNames frees the kernel's records of the files that the sandbox has looked at and is not using, about a
+// kilobyte each. Reconfiguring a file system does that, even if nothing changes.
+func (d *Disk) ShedNames() {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.upper == nil {
+		return
+	}
+	if fd, err := unix.Fspick(d.overlay, "", unix.FSPICK_EMPTY_PATH|unix.FSPICK_CLOEXEC); err == nil {
+		_ = unix.FsconfigReconfigure(fd) // this is only advice
+		closeFD(fd)
+	}
+}

@@ -1,0 +1,103 @@
+package jail_test
+
+import (
+	"io"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
+)
+
+func TestMain(m *testing.M) {
+	jailtest.Isolate()
+	m.Run()
+}
+
+func egress(allow string) jail.Egress {
+	return jail.Egress{
+		Allow:     []netip.Prefix{netip.MustParsePrefix(allow)},
+		Deny:      func(a netip.Addr) bool { return a.String() == jailtest.PrivateAddr },
+		Resolvers: []netip.AddrPort{netip.MustParseAddrPort(jailtest.ServerAddr + ":53")},
+	}
+}
+
+func TestEgress(t *testing.T) {
+	received := jailtest.StartOutside(t)
+	ceiling := jailtest.Ceiling(t, 1<<30)
+	factory, err := jail.NewFactory(t.Context(), jail.Config{Parent: ceiling})
+	check(t, err)
+	t.Cleanup(func() { check(t, factory.Close()) })
+	j := jailtest.StartOn(t, factory, jailtest.NewDisk(t), jail.Options{})
+	sh(t, j, "rm -f /etc/resolv.conf; echo nameserver "+jail.Resolver.String()+" >/etc/resolv.conf")
+	reaches := func(host, port string) bool {
+		out, status := j.Run(t, "timeout 20 bash -c 'exec 3<>/dev/tcp/"+host+"/"+port+"'")
+		if status.ExitStatus() > 1 {
+			t.Fatalf("connecting to %s neither worked nor failed: %s", host, out)
+		}
+		return status == 0
+	}
+	equal(t, reaches(jailtest.ServerAddr, "7"), false)
+
+	check(t, j.SetEgress(egress("0.0.0.0/0")))
+	equal(t, sh(t, j, `python3 -c '
+import os, socket, threading
+data = os.urandom(20 << 20)
+s = socket.create_connection(("echo.test", 7))
+threading.Thread(target=lambda: (s.sendall(data), s.shutdown(socket.SHUT_WR))).start()
+print(s.getpeername()[0], s.makefile("rb").read() == data)'`), jailtest.ServerAddr+" True\n")
+	equal(t, reaches(jailtest.ServerAddr, "8"), false)
+	for _, addr := range []string{jailtest.HostAddr, jailtest.PrivateAddr, jailtest.LinkLocalAddr, "127.0.0.1", "0.0.0.0", "::ffff:" + jailtest.HostAddr, "::1"} {
+		if reaches(addr, "7") {
+			t.Errorf("the jail reached %s", addr)
+		}
+	}
+	eventually(t, "no connection is counted", func() bool { return j.Connections() == 0 })
+
+	// A frozen jail's kernel still holds bytes to send. They must wait.
+	sh(t, j, "exec 3<>/dev/tcp/"+jailtest.ServerAddr+"/7; (cat /dev/zero >&3 & cat <&3 >/dev/null; wait; touch /cut) >/dev/null 2>&1 &")
+	before := received.Load()
+	eventually(t, "bytes flow", func() bool { return received.Load() > before+1<<20 })
+	check(t, ceiling.Freeze())
+	eventually(t, "bytes stop", func() bool {
+		before = received.Load()
+		time.Sleep(200 * time.Millisecond)
+		return received.Load() == before
+	})
+	check(t, ceiling.Thaw())
+	eventually(t, "bytes flow again", func() bool { return received.Load() > before })
+
+	check(t, j.SetEgress(egress("203.0.113.0/24")))
+	sh(t, j, "until [ -e /cut ]; do sleep 0.01; done")
+	equal(t, reaches(jailtest.ServerAddr, "7"), false)
+	check(t, j.SetEgress(jail.Egress{}))
+	equal(t, reaches("echo.test", "7"), false)
+	check(t, j.SetEgress(egress(jailtest.ServerAddr+"/32")))
+	equal(t, reaches("echo.test", "7"), true)
+}
+
+func TestDial(t *testing.T) {
+	j := jailtest.Start(t)
+	if _, err := j.Dial(t.Context(), 80); err == nil {
+		t.Fatal("connected to nothing")
+	}
+	sh(t, j, `python3 -c '
+import os, socket
+s = socket.create_server(("::1", 80), family=socket.AF_INET6)
+if os.fork() == 0:
+    os.closerange(0, 3)
+    c = s.accept()[0]
+    c.sendall(c.makefile("rb").read().upper())'`)
+	conn, err := j.Dial(t.Context(), 80)
+	check(t, err)
+	equal(t, j.Connections(), 1)
+	_, err = conn.Write([]byte("hello"))
+	check(t, err)
+	check(t, conn.(interface{ CloseWrite() error }).CloseWrite())
+	answer, err := io.ReadAll(conn)
+	check(t, err)
+	equal(t, string(answer), "HELLO")
+	check(t, conn.Close())
+	equal(t, j.Connections(), 0)
+}

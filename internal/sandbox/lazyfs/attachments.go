@@ -1,0 +1,222 @@
+package lazyfs
+
+import (
+	"container/list"
+	"slices"
+	"strconv"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// keptClosed is how many closed attachments of each volume keep their dentries,
+// and so their page cache, in case they are attached again.
+var keptClosed = [volumeCount]int{memoryVolume: 4096, filesVolume: 256, xattrVolume: 64}
+
+// An attachment is a name in a volume's root. It is open while it has users.
+type attachment struct {
+	target Target
+	name   string
+	users  int
+	closed *list.Element // set while users is zero
+	top    *listing      // has the one entry that name shows
+	// below are its shared layers, which count it as a user while it is open.
+	// They close after it, so they are also dropped after it.
+	below    []*attachment
+	listings map[*listing]*directory // with one directory that has shown each
+	touched  workingSet
+	expected snapshot.FileSet // never changed, only replaced
+	large    []*node          // the large files that were its alone when they were read
+	packs    []pack.ID        // that it reaches
+}
+
+// attach counts a user of target, and returns the names of its layers from the top down.
+func (fs *filesystem) attach(target Target) ([]string, error) {
+	fs.mu.Lock()
+	if a := fs.byTarget[target]; a != nil {
+		defer fs.mu.Unlock()
+		return fs.openLocked(a), nil
+	}
+	fs.mu.Unlock()
+
+	top, err := madeUp(""), error(nil)
+	if fs.volume == memoryVolume {
+		top.Mode = unix.S_IFREG | 0o444
+		err = top.Data.Unmarshal([]byte(target.Value))
+	} else {
+		err = top.Dir.Unmarshal([]byte(target.Value))
+	}
+	if err != nil {
+		return nil, err
+	}
+	selection, err := snapshot.ParseSelection([]byte(target.Selection))
+	if err != nil {
+		return nil, err
+	}
+	var views []view
+	packs := slices.Concat(top.Data.Packs(), top.Dir.Packs())
+	if target.Layered {
+		views = fs.cut(top.Dir)
+	}
+
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	a := fs.byTarget[target]
+	if a == nil && views == nil {
+		a = fs.addLocked(target, top, nil, packs)
+		a.top.selection = selection
+	} else if a == nil {
+		a = fs.addLocked(target, top, views[ownLayer].listing, packs)
+		for _, v := range views[ownLayer+1:] {
+			shared := Target{Volume: fs.volume, Value: v.key}
+			if fs.byTarget[shared] == nil {
+				fs.addLocked(shared, madeUp(""), v.listing, v.listing.packs())
+			}
+			a.below = append(a.below, fs.byTarget[shared])
+		}
+	}
+	return fs.openLocked(a), nil
+}
+
+// addLocked makes an attachment that shows top, with the contents of a view if there is one.
+func (fs *filesystem) addLocked(target Target, top snapshot.Entry, contents *listing, packs []pack.ID) *attachment {
+	fs.lastID++
+	top.Name = strconv.FormatUint(fs.lastID, 10)
+	a := &attachment{
+		target:   target,
+		packs:    packs,
+		name:     top.Name,
+		top:      &listing{fixed: []snapshot.Entry{top}, madeUp: map[string]*listing{top.Name: contents}},
+		listings: make(map[*listing]*directory),
+	}
+	a.own(a.top, nil)
+	fs.byTarget[target], fs.byName[a.name] = a, a
+	return a
+}
+
+func (fs *filesystem) openLocked(a *attachment) (names []string) {
+	if a.users++; a.users == 1 {
+		if a.closed != nil {
+			fs.closed.Remove(a.closed)
+			a.closed = nil
+		}
+		for _, layer := range a.below {
+			fs.openLocked(layer)
+		}
+	}
+	names = append(names, a.name)
+	for _, layer := range a.below {
+		names = append(names, layer.name)
+	}
+	return names
+}
+
+func (fs *filesystem) detach(target Target) {
+	fs.mu.Lock()
+	a := fs.byTarget[target]
+	fs.closeLocked(a)
+	var names []string
+	if a.users == 0 && target.Selection != "" { // the next run will have changed other pages
+		names = fs.dropLocked(a)
+	}
+	fs.mu.Unlock()
+	fs.forgetNames(names)
+	fs.trim()
+}
+
+func (fs *filesystem) closeLocked(a *attachment) {
+	if a.users--; a.users == 0 {
+		a.closed = fs.closed.PushBack(a)
+		for _, layer := range a.below {
+			fs.closeLocked(layer)
+		}
+	}
+}
+
+// trim drops all but the newest of the closed attachments.
+func (fs *filesystem) trim() {
+	fs.drop(func(*attachment) (goes, more bool) {
+		over := fs.closed.Len() > keptClosed[fs.volume]
+		return over, over
+	})
+}
+
+// evict drops the closed attachments that reach a chosen pack, or that show one of the
+// blobs: equal blobs are one inode wherever they are stored.
+func (fs *filesystem) evict(chosen func(pack.ID) bool, blobs []chunk.Hash) {
+	fs.drop(func(a *attachment) (goes, more bool) {
+		named := fs.volume == memoryVolume && slices.Contains(blobs, a.top.fixed[0].Data.Hash())
+		return named || slices.ContainsFunc(a.packs, chosen), true
+	})
+}
+
+// drop asks about the closed attachments, oldest first and with fs.mu held, and drops those that go.
+func (fs *filesystem) drop(ask func(*attachment) (goes, more bool)) {
+	var names []string
+	fs.mu.Lock()
+	for at := fs.closed.Front(); at != nil; {
+		a := at.Value.(*attachment)
+		goes, more := ask(a)
+		if at = at.Next(); goes {
+			names = append(names, fs.dropLocked(a)...)
+		}
+		if !more {
+			break
+		}
+	}
+	fs.mu.Unlock()
+	fs.forgetNames(names)
+}
+
+func (fs *filesystem) forgetNames(names []string) {
+	for _, name := range names {
+		// This fails only if the kernel has dropped the name by itself.
+		fs.kernel.EntryNotify(fuse.FUSE_ROOT_ID, name)
+	}
+}
+
+// dropLocked returns the names in the root that would keep the files of a, which is closed, in the page cache.
+func (fs *filesystem) dropLocked(a *attachment) (names []string) {
+	fs.closed.Remove(a.closed)
+	names = append(names, a.name)
+	delete(fs.byTarget, a.target)
+	delete(fs.byName, a.name)
+	for l := range a.listings {
+		l.owners = slices.DeleteFunc(l.owners, func(o *attachment) bool { return o == a })
+		if len(l.owners) > 0 {
+			continue
+		}
+		if fs.shared[l.tree.Ref()] == l {
+			delete(fs.shared, l.tree.Ref())
+		}
+		for _, n := range l.files {
+			n.sources = slices.DeleteFunc(n.sources, func(s source) bool { return s.listing == l })
+			if len(n.sources) == 0 && n.named {
+				names = append(names, pinPrefix+strconv.FormatUint(n.id, 10))
+			}
+			fs.reapLocked(n)
+		}
+	}
+	a.listings = nil
+	return names
+}
+
+// own notes that a has l, which it shows as d.
+func (a *attachment) own(l *listing, d *directory) {
+	if _, ok := a.listings[l]; !ok {
+		a.listings[l] = d
+		l.owners = append(l.owners, a)
+	}
+}
+
+// learners returns a and those of its layers whose reads are worth recording. Every host has the system layer.
+func (a *attachment) learners() []*attachment {
+	if a.below == nil {
+		return []*attachment{a}
+	}
+	return []*attachment{a, a.below[localLayer-1]}
+}

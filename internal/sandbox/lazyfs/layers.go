@@ -1,0 +1,107 @@
+package lazyfs
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// Each tree has dentries of its own, so a tree that differs from the last in one
+// file would pay again for every lookup in /usr. So a root file system is cut into
+// disjoint layers by how seldom they change, for overlayfs to put together again.
+// A layer is attached once for all the trees that have it.
+const (
+	ownLayer    = iota // the rest
+	localLayer         // /etc, /opt and /usr/local: the same in a task's rollouts
+	systemLayer        // the rest of /usr: the same in an image's tasks
+	layerCount
+
+	// Cutting is only an optimization, so it is given up on for an odd tree or a slow store.
+	maxCutEntries = 256
+	cutTimeout    = time.Second
+)
+
+// A view is a directory that the server makes up.
+type view struct {
+	key     string // equal for equal contents in equal places
+	listing *listing
+}
+
+// cut returns tree's layers, its own first, or nothing if it is to be shown whole.
+func (fs *filesystem) cut(tree snapshot.Tree) []view {
+	ctx, cancel := context.WithTimeout(fs.ctx, cutTimeout)
+	defer cancel()
+	root, err := fs.readDir(ctx, tree)
+	at := slices.IndexFunc(root, func(e snapshot.Entry) bool { return e.Name == "usr" && isDir(&e) })
+	if err != nil || at < 0 || len(root) > maxCutEntries {
+		return nil
+	}
+	usr, err := fs.readDir(ctx, root[at].Dir)
+	if err != nil || len(usr) > maxCutEntries {
+		return nil
+	}
+
+	var tops, usrs [layerCount]listing
+	var keys [layerCount][]byte
+	deal := func(to *[layerCount]listing, layer int, e snapshot.Entry) {
+		if !isDir(&e) {
+			layer = ownLayer
+		}
+		to[layer].fixed = append(to[layer].fixed, e)
+		for _, part := range [][]byte{[]byte(e.Name), e.Dir.WithSelf(e).Marshal()} {
+			keys[layer] = append(binary.AppendUvarint(keys[layer], uint64(len(part))), part...)
+		}
+	}
+	for _, e := range root {
+		switch e.Name {
+		case "etc", "opt":
+			deal(&tops, localLayer, e)
+		case "usr":
+			deal(&tops, ownLayer, e) // overlayfs shows the attributes of the top one
+			deal(&tops, localLayer, madeUp(e.Name))
+			deal(&tops, systemLayer, madeUp(e.Name))
+		default:
+			deal(&tops, ownLayer, e)
+		}
+	}
+	for _, e := range usr {
+		if e.Name == "local" {
+			deal(&usrs, localLayer, e)
+		} else {
+			deal(&usrs, systemLayer, e)
+		}
+	}
+	views := make([]view, layerCount)
+	for layer := range views {
+		key := chunk.Sum(append(keys[layer], byte(layer)))
+		views[layer] = view{string(key[:]), &listing{fixed: tops[layer].fixed, madeUp: map[string]*listing{"usr": {fixed: usrs[layer].fixed}}}}
+	}
+	return views
+}
+
+// packs returns those that a made-up directory reaches.
+func (l *listing) packs() (ids []pack.ID) {
+	for _, e := range l.fixed {
+		if below := l.madeUp[e.Name]; below != nil {
+			ids = append(ids, below.packs()...)
+		} else {
+			ids = slices.Concat(ids, e.Dir.Packs(), e.Data.Packs())
+		}
+	}
+	return ids
+}
+
+// madeUp returns the entry of a directory that is in no snapshot.
+func madeUp(name string) snapshot.Entry {
+	epoch := time.Unix(0, 0)
+	return snapshot.Entry{Name: name, Mode: unix.S_IFDIR | 0o755, Nlink: 1, Atime: epoch, Mtime: epoch, Ctime: epoch}
+}
+
+func isDir(e *snapshot.Entry) bool { return e.Mode&unix.S_IFMT == unix.S_IFDIR }

@@ -1,0 +1,280 @@
+package lazyfs
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// The methods here implement fuse.RawFileSystem. What is left out answers
+// ENOSYS, which the kernel remembers.
+
+// Open is refused so that the kernel opens files by itself, and keeps their pages.
+func (fs *filesystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
+	return fuse.ENOSYS
+}
+
+func (fs *filesystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
+
+func (fs *filesystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	*out = fuse.StatfsOut{Bsize: snapshot.PageSize, Frsize: snapshot.PageSize, NameLen: unix.NAME_MAX}
+	return fuse.OK
+}
+
+func (fs *filesystem) Lookup(_ <-chan struct{}, req *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	fs.lookups.Add(1)
+	switch {
+	case req.NodeId == fuse.FUSE_ROOT_ID:
+		if id, err := strconv.ParseUint(strings.TrimPrefix(name, pinPrefix), 10, 64); err == nil && strings.HasPrefix(name, pinPrefix) {
+			return fs.lookupFile(*req, id, out)
+		}
+		return fs.lookupAttachment(name, out)
+	case name == ".": // a file handle is being opened
+		fs.pin(req.NodeId)
+		return fs.lookupFile(*req, req.NodeId, out)
+	case len(name) > unix.NAME_MAX:
+		return fuse.Status(unix.ENAMETOOLONG)
+	}
+	status := fs.serveDir(req, func(n *node, entries []snapshot.Entry) {
+		out.EntryValid = forever // with no node id, this is a cached "no"
+		if !n.dir.searched {
+			n.dir.searched = true
+			n.dir.noteSearchLocked(name)
+		}
+		if i, ok := findEntry(entries, name); ok {
+			fillEntry(out, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(i)}, &entries[i]), &entries[i])
+			fs.noteLookupLocked(n.dir)
+		}
+	})
+	if status == fuse.Status(unix.ESTALE) {
+		// A handle may lead to any name of a shared file, even in a closed tree, and the kernel then checks that name.
+		return fs.lookupFile(*req, fs.shown(req.NodeId, name), out)
+	}
+	return status
+}
+
+// lookupFile answers a lookup with the file that has the node id.
+func (fs *filesystem) lookupFile(req fuse.InHeader, id uint64, out *fuse.EntryOut) fuse.Status {
+	req.NodeId = id
+	return fs.serve(&req, func(_ context.Context, n *node, e *snapshot.Entry) error {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		n.lookups++
+		fillEntry(out, n, e)
+		return nil
+	})
+}
+
+// shown returns the node id of a file that has been shown in a directory, or zero.
+func (fs *filesystem) shown(dir uint64, name string) uint64 {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if n := fs.nodes[dir]; n != nil && n.dir != nil && n.dir.listing != nil {
+		if file := n.dir.listing.files[name]; file != nil {
+			return file.id
+		}
+	}
+	return 0
+}
+
+func (fs *filesystem) lookupAttachment(name string, out *fuse.EntryOut) fuse.Status {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	a := fs.byName[name]
+	if a == nil {
+		return fuse.ENOENT
+	}
+	top := &a.top.fixed[0]
+	fillEntry(out, fs.showLocked(a, fuse.FUSE_ROOT_ID, source{a.top, 0}, top), top)
+	return fuse.OK
+}
+
+var errClosed = errors.New("attachment is closed")
+
+// serveDir calls use, with fs.mu held, on the entries of the directory that req is about.
+func (fs *filesystem) serveDir(req *fuse.InHeader, use func(*node, []snapshot.Entry)) fuse.Status {
+	return fs.serve(req, func(ctx context.Context, n *node, e *snapshot.Entry) (err error) {
+		var entries []snapshot.Entry
+		if n.dir.madeUp != nil {
+			entries = n.dir.madeUp.fixed
+		} else if entries, err = fs.readDir(ctx, e.Dir); err != nil {
+			return err
+		}
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		if n.dir.owner.users == 0 {
+			return errClosed
+		}
+		fs.bindLocked(n.dir, e.Dir)
+		n.dir.size = len(entries)
+		use(n, entries)
+		return nil
+	})
+}
+
+func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	fs.listings.Add(1)
+	if in.NodeId == fuse.FUSE_ROOT_ID {
+		return fuse.OK
+	}
+	dots := []string{".", ".."}
+	return fs.serveDir(&in.InHeader, func(n *node, entries []snapshot.Entry) {
+		for at := in.Offset; at < uint64(len(dots)+len(entries)); at++ {
+			if at < uint64(len(dots)) {
+				if out.AddDirLookupEntry(fuse.DirEntry{Name: dots[at], Mode: unix.S_IFDIR, Ino: n.id}) == nil {
+					return
+				}
+				continue
+			}
+			i := int(at) - len(dots)
+			e := &entries[i]
+			slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: e.Ino})
+			if slot == nil {
+				return
+			}
+			fillEntry(slot, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(i)}, e), e)
+		}
+		n.dir.whole = true
+	})
+}
+
+func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	out.AttrValid = forever
+	if in.NodeId == fuse.FUSE_ROOT_ID {
+		out.Attr = fuse.Attr{Ino: fuse.FUSE_ROOT_ID, Mode: unix.S_IFDIR | 0o700, Nlink: 2}
+		return fuse.OK
+	}
+	return fs.serve(&in.InHeader, func(_ context.Context, n *node, e *snapshot.Entry) error {
+		fillAttr(&out.Attr, n, e)
+		return nil
+	})
+}
+
+func (fs *filesystem) Readlink(_ <-chan struct{}, req *fuse.InHeader) (target []byte, status fuse.Status) {
+	status = fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
+		target = []byte(e.Link)
+		return nil
+	})
+	return target, status
+}
+
+func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	buf = buf[:in.Size]
+	var length int
+	status := fs.serve(&in.InHeader, func(ctx context.Context, n *node, e *snapshot.Entry) (err error) {
+		data := n.data(e)
+		// The client reads memory only to warm what has been fetched, which says nothing of the program.
+		if fs.volume != memoryVolume || !fs.isClient(in.Pid) {
+			fs.noteRead(in.Pid, n, e, snapshot.Range{Offset: int64(in.Offset), Length: int64(in.Size)})
+		}
+		if data.Size() >= leastShed {
+			fs.noteServed(n, data.DataBytes(), int64(in.Size))
+		}
+		if length = len(buf); fs.readPiece(n, data, buf, int64(in.Offset)) {
+			return nil
+		}
+		length, err = data.ReadAt(ctx, fs.reader(data), buf, int64(in.Offset))
+		// A short answer would make the kernel fill in zeros, so only the file's true end may give one.
+		if errors.Is(err, io.EOF) && int64(in.Offset)+int64(length) >= data.Size() {
+			return nil
+		}
+		return err
+	})
+	if !status.Ok() {
+		return nil, status // go-fuse would take any result for a success
+	}
+	fs.reads.Add(1)
+	fs.readBytes.Add(int64(length))
+	return fuse.ReadResultData(buf[:length]), fuse.OK
+}
+
+func (fs *filesystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	if in.Offset == 0 && in.Whence == unix.SEEK_DATA && copiesContents(in.Pid) {
+		if status := fs.beginCopy(&in.InHeader); !status.Ok() {
+			return status
+		}
+	}
+	var found bool
+	status := fs.serve(&in.InHeader, func(ctx context.Context, _ *node, e *snapshot.Entry) (err error) {
+		at, size := int64(in.Offset), e.Data.Size()
+		switch {
+		case at < 0 || at >= size:
+		case in.Whence == unix.SEEK_DATA:
+			at, err = e.Data.NextData(ctx, fs.chunks, at)
+			found = at < size
+		default:
+			at, err = e.Data.NextHole(ctx, fs.chunks, at)
+			found = true
+		}
+		out.Offset = uint64(at)
+		return err
+	})
+	if status.Ok() && !found {
+		return fuse.Status(unix.ENXIO)
+	}
+	return status
+}
+
+func (fs *filesystem) GetXAttr(_ <-chan struct{}, req *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+	if fs.volume != xattrVolume {
+		return 0, fuse.ENOSYS
+	}
+	if hiddenXattr(name) {
+		return 0, fuse.ENODATA
+	}
+	xattrs, status := fs.xattrs(req)
+	if !status.Ok() {
+		return 0, status
+	}
+	value, ok := xattrs[name]
+	if !ok {
+		return 0, fuse.ENODATA
+	}
+	return copyOut(dest, value)
+}
+
+func (fs *filesystem) ListXAttr(_ <-chan struct{}, req *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+	if copiesContents(req.Pid) {
+		if status := fs.announceCopyUp(req); !status.Ok() {
+			return 0, status
+		}
+	}
+	xattrs, status := fs.xattrs(req)
+	if !status.Ok() {
+		return 0, status
+	}
+	var names []byte
+	for _, name := range slices.Sorted(maps.Keys(xattrs)) {
+		if !hiddenXattr(name) {
+			names = append(append(names, name...), 0)
+		}
+	}
+	return copyOut(dest, names)
+}
+
+func (fs *filesystem) xattrs(req *fuse.InHeader) (xattrs map[string][]byte, status fuse.Status) {
+	if fs.volume != xattrVolume || req.NodeId == fuse.FUSE_ROOT_ID {
+		return nil, fuse.OK
+	}
+	status = fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
+		xattrs = e.Xattrs
+		return nil
+	})
+	return xattrs, status
+}
+
+func copyOut(dest, value []byte) (uint32, fuse.Status) {
+	if len(value) > len(dest) {
+		return uint32(len(value)), fuse.ERANGE
+	}
+	return uint32(copy(dest, value)), fuse.OK
+}

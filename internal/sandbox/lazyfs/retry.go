@@ -1,0 +1,164 @@
+package lazyfs
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+const (
+	// patience is how long a reader waits for the store before it is reported.
+	// The price of giving up is a sandbox's unsaved work.
+	patience = 3 * time.Minute
+	// A damaged or missing chunk is not waited for, beyond a few tries.
+	permanentPatience = 300 * time.Millisecond
+	// tryTimeout bounds how long a killed reader lingers.
+	tryTimeout = 15 * time.Second
+)
+
+// serve calls use with the entry of the node that req is about, through each
+// open attachment in turn, until one call succeeds.
+//
+// It answers with an error only if no program can see it: no open attachment
+// has the node, or the requester is dying, or is the client. Others waiting for
+// the same page then send requests of their own.
+func (fs *filesystem) serve(req *fuse.InHeader, use func(context.Context, *node, *snapshot.Entry) error) fuse.Status {
+	var failingSince, reported time.Time
+	for pause := 10 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+		var failure error
+		permanent := true
+		// One source is nearly always enough, and a popular file has many.
+		limit := 1
+		if !failingSince.IsZero() {
+			limit = -1
+		}
+		n, sources := fs.openSources(req.NodeId, limit)
+		if len(sources) == 0 {
+			return fuse.Status(unix.ESTALE)
+		}
+		for _, src := range sources {
+			if failure = fs.try(n, src, use); failure == nil {
+				return fuse.OK
+			}
+			fs.retries.Add(1)
+			permanent = permanent && (errors.Is(failure, chunk.ErrCorrupt) || errors.Is(failure, blob.ErrNotFound))
+			if dying(req.Pid) {
+				return fuse.EIO
+			}
+		}
+		if failingSince.IsZero() {
+			failingSince = time.Now()
+			continue
+		}
+		if waited := time.Since(failingSince); waited > patience || permanent && waited > permanentPatience {
+			if fs.isClient(req.Pid) {
+				return fuse.EIO
+			}
+			if time.Since(reported) >= time.Second {
+				reported = time.Now()
+				fs.report(n, Stuck{PID: int(req.Pid), Message: failure.Error(), Permanent: permanent})
+			}
+		}
+		time.Sleep(pause)
+	}
+}
+
+func (fs *filesystem) try(n *node, src source, use func(context.Context, *node, *snapshot.Entry) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), tryTimeout)
+	defer cancel()
+	entries := src.listing.fixed
+	if entries == nil {
+		var err error
+		if entries, err = fs.readDir(ctx, src.listing.tree); err != nil {
+			return err
+		}
+	}
+	return use(ctx, n, &entries[src.index])
+}
+
+// readDir returns a directory's entries in the order of their names. They must not be changed.
+func (fs *filesystem) readDir(ctx context.Context, tree snapshot.Tree) ([]snapshot.Entry, error) {
+	if entries, ok := fs.decoded.GetIfPresent(tree.Ref()); ok {
+		return entries, nil
+	}
+	entries, err := snapshot.ReadDir(ctx, fs.chunks, tree)
+	if err == nil {
+		fs.decoded.Set(tree.Ref(), entries)
+	}
+	return entries, err
+}
+
+// openSources returns a node and up to limit of the sources that may be read,
+// newest first.
+func (fs *filesystem) openSources(id uint64, limit int) (*node, []source) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	n := fs.nodes[id]
+	if n == nil || n.dir != nil && n.dir.owner.users == 0 {
+		return nil, nil
+	}
+	var open []source
+	for _, src := range slices.Backward(n.sources) {
+		if src.listing.open() {
+			if open = append(open, src); len(open) == limit {
+				break
+			}
+		}
+	}
+	return n, open
+}
+
+func (fs *filesystem) report(n *node, stuck Stuck) {
+	fs.mu.Lock()
+	for _, src := range n.sources {
+		for _, a := range src.listing.owners {
+			if a.users > 0 && (n.dir == nil || n.dir.owner == a) {
+				stuck.Names = append(stuck.Names, path.Join(volumes[fs.volume].name, a.name))
+			}
+		}
+	}
+	fs.mu.Unlock()
+	fs.offer(Errand{Stuck: &stuck})
+}
+
+func (s *server) isClient(thread uint32) bool {
+	return unix.Access(fmt.Sprintf("/proc/%d/task/%d", s.clientID.Load(), thread), unix.F_OK) == nil
+}
+
+// dying reports whether a thread will never run its program again.
+func dying(thread uint32) bool {
+	if thread == 0 { // outside our pid namespace
+		return false
+	}
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+	if err != nil {
+		return errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH)
+	}
+	for line := range bytes.Lines(status) {
+		name, value, _ := bytes.Cut(bytes.TrimSpace(line), []byte(":\t"))
+		switch string(name) {
+		case "State":
+			if bytes.HasPrefix(value, []byte("Z")) || bytes.HasPrefix(value, []byte("X")) {
+				return true
+			}
+		case "SigPnd", "ShdPnd":
+			if pending, _ := strconv.ParseUint(string(value), 16, 64); pending&(1<<(unix.SIGKILL-1)) != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}

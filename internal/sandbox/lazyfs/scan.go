@@ -1,0 +1,73 @@
+package lazyfs
+
+import (
+	"context"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// A directory is warmed after scanAfter misses of its files in order. A second such scan, by the same thread or within
+// scanGap, beneath the same directory and at most scanReach levels down, has all that is beneath that directory warmed.
+const (
+	scanAfter, scanReach = 4, 3
+	scanGap              = 5 * time.Second
+)
+
+// scan follows the misses in and beneath a directory.
+type scan struct {
+	last, length int32
+	// branch is the subdirectory beneath which there was last a scan.
+	branch   *directory
+	branchAt moment
+	thread   uint32
+	filling  bool
+}
+
+// noteScanLocked counts a thread's miss of the file at index in d.
+func (fs *filesystem) noteScanLocked(d *directory, index int32, thread uint32, evicted bool) {
+	s := &d.scan
+	if step := index - s.last; step == 1 || step == 2 {
+		s.length++
+	} else {
+		s.length = 1
+	}
+	if s.last = index; s.length != scanAfter {
+		return
+	}
+	all := func(*snapshot.Entry) bool { return true }
+	fs.startFill(evicted, func(f *fill) { f.add(d.owner, d.path(), all) }, func() { s.length = 0 })
+	// What lies at the top of a file system has nothing in common.
+	for level, branch := 0, d; level < scanReach && branch.up != nil && branch.up.up != nil; level, branch = level+1, branch.up {
+		above := &branch.up.scan
+		second := above.branch != branch && above.branch != nil && (above.thread == thread || above.branchAt.within(scanGap))
+		above.branch, above.branchAt, above.thread = branch, now(), thread
+		if second && !above.filling {
+			above.filling = true
+			fs.startFill(evicted, func(f *fill) { f.addBelow(d.owner, branch.up.path(), branch.name, all) }, func() { above.filling = false })
+		}
+		if above.filling {
+			return
+		}
+	}
+}
+
+// addBelow adds all directories beneath dir, in order from the one called first, and reports whether there is room for more.
+func (f *fill) addBelow(a *attachment, dir, first string, wanted func(*snapshot.Entry) bool) bool {
+	ctx, cancel := context.WithTimeout(f.ctx, tryTimeout)
+	entries, _ := f.resolve(ctx, a, dir)
+	cancel()
+	from, _ := findEntry(entries, first)
+	for _, part := range [][]snapshot.Entry{entries[from:], entries[:from]} {
+		if slices.ContainsFunc(part, func(e snapshot.Entry) bool {
+			// A directory has a link from each one in it, if its file system counts them.
+			below, leaf := path.Join(dir, e.Name), e.Nlink == 2
+			return e.Dir.DataBytes() > 0 && (!f.add(a, below, wanted) || !leaf && !f.addBelow(a, below, "", wanted))
+		}) {
+			return false
+		}
+	}
+	return true
+}

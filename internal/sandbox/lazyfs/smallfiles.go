@@ -1,0 +1,185 @@
+package lazyfs
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// A program reads small files one after another, and waits for the server and the disk at each. So once its misses show
+// which it will want, those are put into the page cache a directory at a time, and many directories at once. Either it is
+// reading a tree in order (scan.go), or it has begun on the files that its sandbox usually reads (usual.go).
+const (
+	smallFile = 1 << 20
+	// A fill takes at most fillBytes, from at most fillDirs directories, of which it works on fillWidth at a time.
+	fillBytes, fillDirs, fillWidth = 64 << 20, 2048, 8
+)
+
+// IsSmall reports whether e is a file that may be warmed together with others.
+func IsSmall(e *snapshot.Entry) bool { return e.Data.DataBytes() > 0 && e.Data.Size() <= smallFile }
+
+// A moment is a time in a word. Zero is never.
+type moment time.Duration
+
+var started = time.Now()
+
+func now() moment { return moment(time.Since(started)) + 1 }
+
+func (m moment) within(d time.Duration) bool { return m != 0 && time.Duration(now()-m) < d }
+
+// noteSmallLocked learns from a thread's miss at the start of a small file.
+func (fs *filesystem) noteSmallLocked(n *node, thread uint32) {
+	d, index := n.openName()
+	if d == nil || n.filled.within(warmAgainAfter) { // it is on its way
+		return
+	}
+	evicted := n.filled != 0
+	fs.noteUsualLocked(d, n, thread, evicted)
+	fs.noteScanLocked(d, index, thread, evicted)
+	n.filled, n.usual = now(), true
+}
+
+// openName returns a stored directory of an open attachment that has n, and where. Relatives share the file, and any of
+// their names for it will do.
+func (n *node) openName() (*directory, int32) {
+	for _, src := range slices.Backward(n.sources) {
+		for _, a := range src.listing.owners {
+			if d := a.listings[src.listing]; a.users > 0 && d != nil && src.listing.fixed == nil {
+				return d, src.index
+			}
+		}
+	}
+	return nil, 0
+}
+
+// A fill warms small files. Errors only leave them cold.
+type fill struct {
+	*filesystem
+	// evicted says that the kernel has lost some of what it was given, so that only recent gifts count.
+	evicted   bool
+	awaitRoom func()
+	width     chan struct{}
+	dirs      sync.WaitGroup
+
+	bytesLeft, dirsLeft int64 // guarded by mu
+}
+
+// startFill calls plan in the background, and then done, with fs.mu held, once all that it has added is warm.
+func (fs *filesystem) startFill(evicted bool, plan func(*fill), done func()) {
+	f := &fill{
+		filesystem: fs, evicted: evicted, width: make(chan struct{}, fillWidth), bytesLeft: fillBytes, dirsLeft: fillDirs,
+		awaitRoom: sync.OnceFunc(func() { fs.await(Errand{Warm: &Warming{}}) }),
+	}
+	go f.awaitRoom()
+	go func() {
+		plan(f)
+		f.dirs.Wait()
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		done()
+	}()
+}
+
+// add starts to list a directory of a's and to warm its wanted files, and reports whether there is room for more.
+func (f *fill) add(a *attachment, dir string, wanted func(*snapshot.Entry) bool) bool {
+	f.width <- struct{}{}
+	f.mu.Lock()
+	more := f.dirsLeft > 0 && f.bytesLeft > 0 && a.users > 0
+	f.mu.Unlock()
+	f.dirs.Go(func() {
+		defer func() { <-f.width }()
+		if more {
+			f.warmDir(a, dir, wanted)
+		}
+	})
+	return more
+}
+
+// resolve returns the entries of the directory at a path, and its tree unless it is made up. It follows no links.
+func (f *fill) resolve(ctx context.Context, a *attachment, dir string) (entries []snapshot.Entry, tree snapshot.Tree) {
+	l := a.top
+	entries = l.fixed
+	for name := range strings.SplitSeq(strings.TrimSuffix(a.name+"/"+dir, "/"), "/") {
+		i, ok := findEntry(entries, name)
+		if !ok || !isDir(&entries[i]) {
+			return nil, snapshot.Tree{}
+		}
+		if l != nil {
+			l = l.madeUp[name]
+		}
+		if l != nil {
+			entries = l.fixed
+		} else {
+			tree = entries[i].Dir
+			entries, _ = f.readDir(ctx, tree)
+		}
+	}
+	return entries, tree
+}
+
+func (f *fill) warmDir(a *attachment, dir string, wanted func(*snapshot.Entry) bool) {
+	ctx, cancel := context.WithTimeout(f.ctx, tryTimeout)
+	defer cancel()
+	entries, tree := f.resolve(ctx, a, dir)
+	if tree.IsEmpty() {
+		return
+	}
+	var files []*snapshot.Entry
+	for i := range entries {
+		if e := &entries[i]; IsSmall(e) && wanted(e) {
+			files = append(files, e)
+		}
+	}
+	f.mu.Lock()
+	f.dirsLeft--
+	d := a.listings[f.shared[tree.Ref()]]
+	listed := d != nil && d.whole
+	f.mu.Unlock()
+	// The kernel takes pages only for files that it has looked up.
+	list := sync.OnceFunc(func() { f.await(Errand{List: path.Join(volumes[f.volume].name, a.name, dir)}) })
+	if files != nil && !listed {
+		list()
+	}
+	for ids, blobs := f.claim(tree, &files); ids != nil; ids, blobs = f.claim(tree, &files) {
+		f.warmBlobs(ctx, ids, blobs, list)
+	}
+}
+
+// claim takes from files the next piece of those that are cold, and that nobody else is warming.
+func (f *fill) claim(tree snapshot.Tree, files *[]*snapshot.Entry) (ids []uint64, blobs []snapshot.Blob) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l := f.shared[tree.Ref()]
+	if l == nil || !l.open() {
+		return nil, nil
+	}
+	for room := int64(warmPiece); len(*files) > 0 && (*files)[0].Data.Size() <= room && f.bytesLeft > 0; *files = (*files)[1:] {
+		e := (*files)[0]
+		if n := l.files[e.Name]; n != nil && (n.filled == 0 || f.evicted && !n.filled.within(warmAgainAfter)) {
+			n.filled, n.usual = now(), true
+			size := max(e.Data.Size(), snapshot.PageSize)
+			ids, blobs, room, f.bytesLeft = append(ids, n.id), append(blobs, e.Data), room-size, f.bytesLeft-size
+		}
+	}
+	return ids, blobs
+}
+
+func (f *fill) warmBlobs(ctx context.Context, ids []uint64, blobs []snapshot.Blob, list func()) {
+	f.fileSlots <- struct{}{}
+	defer func() { <-f.fileSlots }()
+	buf := pieceBuffers.Get().(*[warmPiece]byte)
+	defer pieceBuffers.Put(buf)
+	contents, _ := snapshot.ReadAll(ctx, f.chunks, blobs, buf[:])
+	f.awaitRoom()
+	for i, data := range contents {
+		if !f.store(ids[i], 0, data) { // the answer that shows it may still be on its way
+			list()
+			f.store(ids[i], 0, data)
+		}
+	}
+}

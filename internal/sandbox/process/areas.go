@@ -1,0 +1,289 @@
+package process
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+	"golang.org/x/sys/unix"
+)
+
+// The bits of Area.flags. They are stored: only ever append.
+const (
+	growsDown = 1 << iota
+	noReserve
+	accounted
+	droppable
+	wipeOnFork
+	dontFork
+	dontDump
+	hugePages
+	noHugePages
+	sequential
+	random
+	locked
+	lockedOnFault
+
+	// A blob cannot stand in for such an area, so its contents are always copied.
+	mustBeAnonymous = growsDown | wipeOnFork | locked
+)
+
+// areaFlags gives, for each VmFlag that is kept, its bit and the advice that sets it, if any does.
+var areaFlags = []struct {
+	name   string
+	bit    uint32
+	advice int
+}{
+	{"gd", growsDown, 0}, {"nr", noReserve, 0}, {"ac", accounted, 0}, {"dp", droppable, 0}, {"lo", locked, 0}, {"lf", lockedOnFault, 0},
+	{"wf", wipeOnFork, unix.MADV_WIPEONFORK}, {"dc", dontFork, unix.MADV_DONTFORK}, {"dd", dontDump, unix.MADV_DONTDUMP},
+	{"hg", hugePages, unix.MADV_HUGEPAGE}, {"nh", noHugePages, unix.MADV_NOHUGEPAGE},
+	{"sr", sequential, unix.MADV_SEQUENTIAL}, {"rr", random, unix.MADV_RANDOM},
+}
+
+// impliedFlags follow from an area's protection and file, or are our own doing.
+const impliedFlags = "rd wr ex sh mr mw me ms sd uw"
+
+// parseFlags returns a mapping's flags, or the name of one that we do not know how to restore.
+func parseFlags(m *tracee.Mapping) (flags uint32, unknown string) {
+next:
+	for name := range strings.FieldsSeq(m.Flags) {
+		for _, flag := range areaFlags {
+			if flag.name == name {
+				flags |= flag.bit
+				continue next
+			}
+		}
+		if !strings.Contains(impliedFlags, name) {
+			unknown = name
+		}
+	}
+	return flags, unknown
+}
+
+// setFlags appends the calls for the flags that mmap cannot set.
+func setFlags(call func(nr int, args ...uint64), area span, flags uint32) {
+	for _, flag := range areaFlags {
+		if flags&flag.bit != 0 && flag.advice != 0 && flags&droppable == 0 {
+			call(unix.SYS_MADVISE, area.Start, area.Size(), uint64(flag.advice))
+		}
+	}
+	if flags&lockedOnFault != 0 {
+		call(unix.SYS_MLOCK2, area.Start, area.Size(), 1) // MLOCK_ONFAULT
+	} else if flags&locked != 0 {
+		call(unix.SYS_MLOCK, area.Start, area.Size())
+	}
+}
+
+func isAnonymous(m *tracee.Mapping) bool { return m.Inode == 0 && m.Dev == 0 && !m.Shared }
+
+// An addressSpace is a process's memory in the course of a capture.
+type addressSpace struct {
+	pid     int
+	threads []*thread
+	process *state.Process
+	out     *state.Memory
+	maps    []tracee.Mapping
+	private []stretch // those that may have pages of their own
+	// mapped says what each of the sandbox's blobs backs.
+	mapped map[fileID]pages
+	// reread is copied out each time: the vDSO, and whatever a race with the cure has moved away from its offset.
+	reread    pages
+	tracker   *tracker
+	content   *content
+	databases map[fileID]int32 // see openDatabases
+	followed  map[fileID]int32 // see followedFiles
+	// untracked are the pages that are read again only because their areas are too small to track.
+	untracked pages
+}
+
+// saveAreas records the layout of a process. Mappings of blobs count as the memory that they stand for,
+// and the pieces of what was once one area become one again.
+func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.Process) (*addressSpace, error) {
+	status := p.threads[0].status
+	out.Memory = &state.Memory{}
+	space := &addressSpace{pid: p.pid, threads: p.threads, process: out, out: out.Memory, maps: maps, mapped: map[fileID]pages{}, tracker: c.sandbox.trackerOf(p.id)}
+	programs := map[fileID]bool{}
+	for _, m := range maps {
+		if m.Prot&unix.PROT_EXEC != 0 {
+			programs[fileID{m.Dev, m.Inode}] = true
+		}
+	}
+	var last *state.Area
+	headers, headed := map[uint64]uint32{}, map[uint32]bool{} // see segment
+	var spelt, unknown string
+	var spelling uint32
+	area, tracking := new(state.Area), space.tracker.active()
+	for m := range c.sandbox.piecesOf(maps) {
+		id := fileID{m.Dev, m.Inode}
+		area.Reset()
+		area.Start, area.End, area.Protection = m.Start, m.End, uint32(m.Prot)
+		if m.Flags != spelt { // thousands in a row are alike
+			spelling, unknown = parseFlags(m)
+			spelt = m.Flags
+		}
+		flags := spelling
+		blob, ours := c.sandbox.files[id]
+		switch {
+		case isKernelArea(m):
+			if area.Kernel, flags = m.Path, 0; m.Path == vdsoName {
+				space.reread = space.reread.add(m.Range)
+			}
+		case unknown != "":
+			return nil, uncapturable(status, "its mapping %s at %#x has the flag %q", m.Path, m.Start, unknown)
+		case m.Key != 0 && m.Prot != unix.PROT_EXEC: // the kernel uses a key for execute-only memory
+			return nil, uncapturable(status, "it uses memory protection keys")
+		case m.End > tracee.UserTop:
+			return nil, uncapturable(status, "it has memory above 47 bits")
+		case m.Has("uw") && !tracking:
+			return nil, uncapturable(status, "it uses userfaultfd")
+		case ours && showsOwnAddresses(m, blob):
+			space.mapped[id] = space.mapped[id].add(m.Range)
+			if seg := c.sandbox.segmentOf(*m); seg != nil {
+				area.File, area.Offset, area.Segment = headers[seg.header], seg.offset+m.Start-seg.Start, true
+				if area.File == 0 {
+					return nil, uncapturable(status, "it has unmapped the start of a library, and kept its data at %#x", m.Start)
+				}
+			}
+		case ours:
+			space.reread = space.reread.add(m.Range)
+		case !isAnonymous(m):
+			file, err := c.files.Mapping(p.pid, m)
+			if err != nil {
+				return nil, err
+			}
+			area.File, area.Offset, area.Shared = file, m.Offset, m.Shared
+			area.Segment = !m.Shared && programs[id] && m.Offset != 0 && headed[file]
+			if isHeader(m) {
+				headers[m.Start], headed[file] = file, true
+			}
+		}
+		area.Flags = flags
+		joined := extend(last, area)
+		// The kernel may drop droppable memory at any time, and its one user keeps random state there.
+		if !m.Shared && area.Kernel == "" && flags&droppable == 0 {
+			space.addToStretches(m, joined)
+		}
+		if !joined {
+			last, area = area, new(state.Area)
+			out.Memory.Areas = append(out.Memory.Areas, last)
+		}
+	}
+	space.private = slices.DeleteFunc(space.private, func(s stretch) bool { return s.written == nil })
+	return space, nil
+}
+
+// showsOwnAddresses reports whether a mapping of x shows each of the blob's bytes at its offset in the blob.
+func showsOwnAddresses(m *tracee.Mapping, x snapshot.Excerpt) bool {
+	source := x.Source(int64(m.Offset))
+	return uint64(source.Offset) == m.Start && uint64(source.Length) >= m.Size()
+}
+
+// extend joins two areas if they are alike, and either anonymous or pieces of a segment.
+func extend(last, next *state.Area) bool {
+	const accounting = noReserve | accounted
+	if last == nil || last.End != next.Start || last.Protection != next.Protection || (last.Flags^next.Flags)&^accounting != 0 ||
+		last.File != next.File || last.Kernel != "" || next.Kernel != "" {
+		return false
+	}
+	if last.File != 0 && (!last.Segment || !next.Segment || last.Flags != next.Flags || next.Offset-last.Offset != next.Start-last.Start) {
+		return false
+	}
+	if last.End = next.End; last.Flags != next.Flags {
+		last.Flags = last.Flags&^accounting | noReserve
+	}
+	return true
+}
+
+func askLandmarks(q *question, pid int, out *state.Memory) {
+	brk := q.Call(unix.SYS_BRK, 0)
+	q.then(func() error {
+		stat, err := tracee.ReadStat(pid)
+		if err != nil {
+			return err
+		}
+		// Code, data, the heap's start and end, the stack, arguments and environment.
+		for _, field := range []int{26, 27, 45, 46, 47, 0, 28, 48, 49, 50, 51} {
+			value := brk.Result()
+			if field != 0 {
+				value = uint64(stat.Field(field))
+			}
+			out.Landmarks = append(out.Landmarks, value)
+		}
+		auxv, err := tracee.ReadFile(pid, "auxv")
+		out.Auxv = []byte(auxv)
+		return err
+	})
+}
+
+func setLandmarks(b *tracee.Batch, in *state.Memory, exe int) {
+	words := append(slices.Clone(in.Landmarks), 0, uint64(len(in.Auxv))|uint64(exe)<<32)
+	arg := b.Words(words...).Point(8*landmarks, b.Bytes(in.Auxv))
+	b.Call(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, arg, 8*len(words)).Label("executable and memory layout")
+}
+
+// maxChanges bounds the list of a process's changed runs. With more, it does not pay to keep its base.
+const maxChanges = 1 << 15
+
+// saveContents copies out the pages that have changed since the last capture, and describes the rest.
+func (c *capture) saveContents(space, parent *addressSpace) error {
+	if err := c.ctx.Err(); err != nil {
+		return err
+	}
+	previous, trusted := c.sandbox.takeBaseline(space.tracker)
+	private, dirty, err := space.scan(trusted, c.options.RunsOn)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(space.findRecords(private), space.findFollowed(private)); err != nil {
+		return err
+	}
+	private, dirty = private.union(space.reread), dirty.union(space.reread)
+	// A page that it did not have before has been written, so there is no need to compare.
+	if previous != nil {
+		space.untracked = space.untracked.intersect(previous.written)
+	}
+
+	next := &content{held: private, written: private, equal: map[fileID]pages{}}
+	var baseID fileID
+	for id, mapped := range space.mapped {
+		next.held, next.equal[id] = next.held.union(mapped), mapped.minus(private)
+		if c.sandbox.files[id].Selection == nil && next.equal[id].bytes() > next.equal[baseID].bytes() {
+			baseID = id
+		}
+	}
+	// A base costs storage for all that it holds, so keep it only while a good part of that is in use.
+	var base *snapshot.Blob
+	changed, inherited := next.held, pages(nil)
+	if file, ok := c.sandbox.files[baseID]; ok && 4*next.equal[baseID].bytes() >= uint64(file.DataBytes()) {
+		if fewer := next.held.minus(next.equal[baseID]); len(fewer) <= maxChanges {
+			base, changed, inherited = &file.Blob, fewer, space.mapped[baseID].bridged(fewer)
+		}
+	}
+	var segments pages
+	for _, seg := range c.sandbox.segments[baseID] {
+		segments = segments.union(pages{seg.span})
+	}
+	for _, area := range space.out.Areas {
+		limits := span{Start: area.Start, End: area.End}
+		runs := changed.within(limits)
+		if area.File == 0 && base == nil && len(runs) > maxChanges/8 {
+			runs = runs.coarse(pageSize, maxChanges/8) // the gaps are zeros in the blob too
+		}
+		if area.Kernel == "" {
+			area.Changed = runs.encode(area.Start)
+		}
+		if area.Segment {
+			area.Inherited = inherited.within(limits).encode(area.Start)
+		} else if area.File == 0 { // a relative may still have a segment where this process has unmapped it
+			area.Inherited = inherited.within(limits).minus(segments).encode(area.Start)
+		}
+	}
+	space.content = next
+	if previous == nil && parent != nil {
+		previous = parent.content // a child that has not called exec is much like its parent
+	}
+	return c.store.add(space, previous, base, dirty)
+}

@@ -1,0 +1,376 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
+	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
+	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// CaptureOptions says where a capture goes.
+type CaptureOptions struct {
+	// Reader must be able to read what Sink is given, the last capture, and the Image that was restored.
+	Reader snapshot.Reader
+	Sink   pack.Sink
+	// External holds the caller's ends of pipes and its pty masters, by ids that Restore gives back.
+	External map[uint64]*os.File
+	// FailedReads, if set, counts the host's failures to read inherited files.
+	FailedReads func(context.Context) (int64, error)
+	// RunsOn says that the sandbox will be thawed, so that it pays to track its writes for the next capture.
+	RunsOn bool
+	// Hasty has it store pages that may not have changed, rather than read the old ones to compare.
+	Hasty bool
+	// Ends says that the sandbox stays frozen until Finish, and is then killed if Pending.Consumed, whatever else fails.
+	Ends bool
+}
+
+// Pending is a capture that no longer needs the sandbox to be frozen.
+type Pending struct {
+	// NextTimer is how long the sandbox would have done nothing, or Never. It is zero unless Idle said yes and no
+	// thread has run since.
+	NextTimer time.Duration
+	// Consumed says that Finish has taken something from the processes, so that they must not run again.
+	Consumed bool
+
+	capture *capture
+	blobs   []snapshot.Blob
+}
+
+type capture struct {
+	*Frozen
+	ctx         context.Context
+	options     CaptureOptions
+	state       *state.State
+	files       *fds.Capture
+	store       *store
+	clocks      offsets
+	init        tracee.Fields // its status
+	initNumbers procNumbers
+}
+
+// Capture copies the sandbox's state out. The caller should Thaw or Kill it, and must then Finish the result
+// before the next capture. ctx must last until then.
+func (f *Frozen) Capture(ctx context.Context, options CaptureOptions) (*Pending, error) {
+	c := &capture{Frozen: f, ctx: ctx, options: options, state: &state.State{Version: stateVersion}}
+	c.store = newStore(ctx, f.sandbox, options)
+	pending := &Pending{capture: c}
+	err := f.tracer.Do(func() (err error) {
+		if pending.blobs, err = c.run(); err == nil {
+			pending.NextTimer = c.nextTimer()
+		}
+		return err
+	})
+	if err != nil {
+		c.store.abandon()
+		return nil, c.explain(err)
+	}
+	return pending, nil
+}
+
+// Finish hashes and stores the memory that was copied out.
+func (p *Pending) Finish() (*Image, error) {
+	c := p.capture
+	blobs, err := c.store.finish(p.blobs)
+	if err == nil && c.files.Consumes() {
+		err = c.explain(c.tracer.Do(func() (err error) {
+			p.Consumed, err = c.files.Consume()
+			return err
+		}))
+	}
+	if err != nil {
+		return nil, err
+	}
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(c.state)
+	if err != nil {
+		return nil, err
+	}
+	c.store.commit(c.state.Files)
+	return &Image{State: data, Memory: blobs, Needs: c.state.Needs}, nil
+}
+
+func (c *capture) explain(err error) error {
+	if refusal := (*fds.Error)(nil); errors.As(err, &refusal) {
+		named := &UncapturableError{PID: refusal.PID, What: refusal.What, Transient: refusal.Transient, UnlessEnded: refusal.UnlessEnded}
+		for _, p := range c.state.Processes {
+			if int(p.Pid) == refusal.PID {
+				named.Command = string(p.Threads[0].Name)
+			}
+		}
+		return named
+	}
+	if errors.Is(err, tracee.ErrGone) {
+		return &UncapturableError{What: fmt.Sprintf("a process died meanwhile: %v", err), Transient: true}
+	}
+	return err
+}
+
+func (c *capture) run() (blobs []snapshot.Blob, err error) {
+	s := c.sandbox
+	if c.clocks, err = s.readOffsets(); err != nil {
+		return nil, err
+	}
+	if c.init, err = tracee.ReadFields(s.init, "status"); err != nil {
+		return nil, err
+	}
+	if c.initNumbers, err = readProcNumbers(s.init); err != nil {
+		return nil, err
+	}
+	if err := c.refuseSharing(); err != nil {
+		return nil, err
+	}
+	if err := c.refuseWalkers(); err != nil {
+		return nil, err
+	}
+	if err := c.refuseClockReaders(); err != nil {
+		return nil, err
+	}
+	smaps := c.startSmaps()
+	live := fds.Sandbox{InitPID: s.init, External: c.options.External, Empties: s.empties, Run: c.runIn, Ends: c.options.Ends}
+	live.FailedReads = c.options.FailedReads
+	s.mu.Lock()
+	live.Previous = s.lastFiles
+	s.mu.Unlock()
+	saved := map[*frozenProcess]*state.Process{}
+	for _, p := range c.processes {
+		if saved[p], err = c.saveKin(p, saved[p.parent]); err != nil {
+			return nil, err
+		}
+		c.state.Processes = append(c.state.Processes, saved[p])
+		if p.threads != nil {
+			live.Processes = append(live.Processes, fds.Process{HostPID: p.pid, PID: int(saved[p].Pid)})
+		}
+	}
+	if len(live.Processes) > 0 {
+		var all tie
+		for _, t := range c.threads {
+			all = tie{all.vdso || t.tie.vdso, all.vendor || t.tie.vendor}
+		}
+		c.state.Vdso, c.state.Needs = hostVDSO(), all.needs()
+	}
+	steps, err := planTree(c.state.Processes)
+	if err != nil {
+		return nil, err
+	}
+	c.files = fds.NewCapture(c.ctx, live, c.options.Reader, c.options.Sink)
+	defer func() { err = errors.Join(err, c.files.Close()) }()
+	if err := c.files.Begin(); err != nil {
+		return nil, err
+	}
+	// Whatever may be refused comes before memory, which costs the most.
+	spaces := map[*frozenProcess]*addressSpace{}
+	for _, p := range c.processes {
+		if p.threads == nil {
+			continue
+		}
+		if spaces[p], err = c.saveProcess(p, smaps[p], saved[p]); err != nil {
+			return nil, fmt.Errorf("process %d: %w", saved[p].Pid, err)
+		}
+		if saved[p].LeaderExited {
+			if err := addDeadLeader(p, saved[p]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err := c.saveBearers(saved, steps); err != nil {
+		return nil, err
+	}
+	if c.state.LastPid == 0 {
+		if err := c.askInitForLastPID(); err != nil {
+			return nil, err
+		}
+	}
+	if c.state.Files, blobs, err = c.files.Finish(); err != nil {
+		return nil, err
+	}
+	c.state.FileBlobs = uint32(len(blobs))
+	libraries := map[uint32][]byte{}
+	tables := c.state.Files.Tables // one for each live process, in order
+	for _, p := range c.processes {
+		if p.threads == nil {
+			continue
+		}
+		spaces[p].databases = openDatabases(p.threads[0].TID, tables[0], c.state.Files.Files)
+		spaces[p].followed = followedFiles(p.threads[0].TID, tables[0])
+		tables = tables[1:]
+		spaces[p].findLibraries(libraries)
+		if err := c.saveContents(spaces[p], spaces[p.parent]); err != nil {
+			return nil, fmt.Errorf("memory of process %d: %w", saved[p].Pid, err)
+		}
+	}
+	// A process that was killed meanwhile may have been read as empty.
+	for _, t := range c.threads {
+		if _, err := t.Poll(); err != nil {
+			return nil, err
+		}
+	}
+	return blobs, c.ctx.Err()
+}
+
+// refuseSharing checks that threads share all that a clone of ours will, and that processes share nothing.
+func (c *capture) refuseSharing() error {
+	for kind, name := range map[int]string{sameMemory: "address space", sameDescriptors: "descriptor table", sameDirectories: "working directory"} {
+		var leaders []*thread
+		for _, p := range c.processes {
+			for i, t := range p.threads {
+				if i == 0 {
+					leaders = append(leaders, t)
+				} else if kind != sameMemory && compareKernel(p.pid, t.TID, kind) != 0 {
+					return uncapturable(t.status, "a thread has its own %s", name)
+				}
+			}
+		}
+		order := func(a, b *thread) int { return compareKernel(a.TID, b.TID, kind) }
+		slices.SortFunc(leaders, order)
+		for i := 1; i < len(leaders); i++ {
+			if order(leaders[i-1], leaders[i]) == 0 {
+				return transient(leaders[i].status, "it shares its "+name+" with another process")
+			}
+		}
+	}
+	return nil
+}
+
+// startSmaps reads the mappings of every process in the background, as that walks all their page tables.
+func (c *capture) startSmaps() map[*frozenProcess]func() ([]tracee.Mapping, error) {
+	const readers = 3
+	results := map[*frozenProcess]func() ([]tracee.Mapping, error){}
+	queue := make(chan func() ([]tracee.Mapping, error), len(c.processes))
+	defer close(queue)
+	var total atomic.Int64
+	for _, p := range c.processes {
+		results[p] = sync.OnceValues(func() ([]tracee.Mapping, error) { return readSmaps(c.ctx, p, &total) })
+		queue <- results[p]
+	}
+	for range min(readers, len(queue)) {
+		go func() {
+			for read := range queue {
+				_, _ = read()
+			}
+		}()
+	}
+	return results
+}
+
+// readSmaps adds the size of a process's smaps to total. A mapping costs a sandbox far less than its text costs us.
+func readSmaps(ctx context.Context, p *frozenProcess, total *atomic.Int64) (maps []tracee.Mapping, err error) {
+	const mostText, textOfEach = 256 << 20, 800
+	if p.threads == nil {
+		return nil, nil
+	}
+	if total.Load() <= mostText {
+		maps, err = tracee.ReadSmapsWithin(p.pid, func(bytes int) error { return budget.Spend(ctx, bytes) })
+	}
+	for i := range maps {
+		total.Add(int64(textOfEach + len(maps[i].Path)))
+	}
+	if errors.Is(err, unix.EFBIG) {
+		total.Add(mostText + 1)
+	}
+	if total.Load() > mostText {
+		return nil, uncapturable(p.threads[0].status, "the sandbox has too many mappings")
+	}
+	return maps, err
+}
+
+// A question is a Batch that reads state, and what to do with the answers.
+type question struct {
+	tracee.Batch
+	answers []func() error
+}
+
+func (q *question) then(answer func() error) { q.answers = append(q.answers, answer) }
+
+func (q *question) ask(t *thread, scratch *tracee.Scratch) error {
+	if err := scratch.Run(t.Thread, &q.Batch); err != nil {
+		return err
+	}
+	for _, answer := range q.answers {
+		if err := answer(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runIn runs a batch in a process that has been saved.
+func (c *capture) runIn(pid int, b *tracee.Batch) error {
+	t := c.threads[pid].Thread
+	maps, err := tracee.ReadMaps(pid)
+	if err != nil {
+		return err
+	}
+	scratch, err := tracee.Install(t, maps)
+	if err != nil {
+		return err
+	}
+	return errors.Join(scratch.Run(t, b), scratch.Remove(t))
+}
+
+// saveProcess saves all of a live process but its descriptors and the contents of its memory.
+func (c *capture) saveProcess(p *frozenProcess, smaps func() ([]tracee.Mapping, error), out *state.Process) (space *addressSpace, err error) {
+	if err := c.ctx.Err(); err != nil {
+		return nil, err
+	}
+	leader := p.threads[0]
+	maps, err := smaps()
+	if err != nil {
+		return nil, err
+	}
+	if space, err = c.saveAreas(p, maps, out); err != nil {
+		return nil, err
+	}
+	ids := []*fds.ID{&out.Exe, &out.Cwd, &out.Root}
+	for i, name := range []string{"exe", "cwd", "root"} {
+		if *ids[i], err = c.files.Link(p.pid, name); err != nil {
+			return nil, err
+		}
+	}
+	for i, t := range p.threads {
+		if err := c.saveThread(t, out.Threads[i]); err != nil {
+			return nil, err
+		}
+	}
+	scratch, err := tracee.Install(leader.Thread, maps)
+	if refusal := (*tracee.CallError)(nil); errors.As(err, &refusal) {
+		return nil, uncapturable(leader.status, "its limits leave no room for a page of ours (%v)", refusal.Errno)
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, scratch.Remove(leader.Thread)) }()
+	if c.options.RunsOn {
+		if err := space.startTracking(leader.Thread, scratch); err != nil {
+			return nil, err
+		}
+	}
+	for i, t := range p.threads[1:] {
+		q := new(question)
+		c.askThread(q, t, out.Threads[1+i])
+		if err := q.ask(t, scratch); err != nil {
+			return nil, err
+		}
+	}
+	q := new(question)
+	c.askThread(q, leader, out.Threads[0])
+	askActions(q, out)
+	askLandmarks(q, p.pid, out.Memory)
+	c.askAttributes(q, leader, scratch, out)
+	c.askStops(q, out)
+	if c.state.LastPid == 0 {
+		c.askLastPID(q)
+	}
+	return space, c.saveTimersAndSignals(q, p, scratch, out)
+}

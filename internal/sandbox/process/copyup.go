@@ -1,0 +1,220 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// ServeCopyUp deals with a thread that is copying the file with that inode number up, and waits for answer.
+//
+// A description that was opened before a copy-up reads the new bytes, but maps the old ones for good. So if anybody
+// has the file open or mapped, we call the copy off, stop the sandbox, make the thread's call for it, and give the
+// readers new descriptions (see reopen). If they cannot be stopped, as under a debugger, and one has a shared
+// mapping, the call fails with ETXTBSY.
+//
+// This is no security check. A program that outruns it can see only its own old file.
+func ServeCopyUp(tid int, ino, size uint64, answer func(unix.Errno)) {
+	namespace, _ := namespaceOf(tid)
+	found, ok := sandboxes.Load(namespace)
+	if !ok || found.(*Sandbox).ownCalls.Load() {
+		answer(0)
+		return
+	}
+	s := found.(*Sandbox)
+	held := s.holdOn(ino)
+	if held == notHeld && !s.keepsRetrying(ino) && !mayTick(tid, size) {
+		answer(0)
+		return
+	}
+	done, ok := s.enterUnstalled(tid, func() { answer(unix.EINTR) }) // the call restarts; see copiesUp
+	if !ok {
+		return
+	}
+	defer done()
+	f := &Frozen{stopper: newStopper(s)}
+	defer f.Thaw()
+	_ = f.tracer.Do(func() error {
+		t, err := f.interrupt(tid)
+		if err != nil {
+			answer(held.refusal())
+			return nil
+		}
+		answer(unix.EINTR)
+		if err := f.copyUp(t, ino, held); err != nil && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, errUnsettled) {
+			slog.Warn("cannot show a file's readers its new contents", "thread", tid, "error", err)
+		}
+		return nil
+	})
+}
+
+// keepsRetrying counts the times that we hear of a file. Any signal makes a copy start afresh, so one that takes longer
+// than a timer's period would never end, but for being made by us, with signals blocked.
+func (s *Sandbox) keepsRetrying(ino uint64) bool {
+	const mostTimes, mostFiles = 4, 256
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.copies == nil || len(s.copies) == mostFiles {
+		s.copies = map[uint64]int{}
+	}
+	s.copies[ino]++
+	return s.copies[ino] > mostTimes
+}
+
+// mayTick reports whether a copy is to be made by us from the start, as its thread handles a timer's signal. Without
+// SA_RESTART, which /proc does not show, a tick would fail the call. The whole sandbox waits, so the file must be small.
+func mayTick(tid int, size uint64) bool {
+	const largest, timers = 16 << 20, 1<<(unix.SIGALRM-1) | 1<<(unix.SIGVTALRM-1) | 1<<(unix.SIGPROF-1)
+	status, _ := tracee.ReadFields(tid, "status") // empty if it was killed
+	return size <= largest && status.Uint("SigCgt", 16)&^status.Uint("SigBlk", 16)&timers != 0
+}
+
+// copyUp makes the call of a thread that is on its way back from it. If it gives up early, the thread makes the
+// call again and we hear of it again.
+func (f *Frozen) copyUp(t *thread, ino uint64, held hold) error {
+	ctx, cancel := context.WithTimeout(context.Background(), freezeTimeout)
+	defer cancel()
+	if err := f.await(ctx, []*thread{t}); err != nil {
+		return err
+	}
+	unstopped := f.stopAll(ctx)
+	if c := callIn(&t.Regs); copiesUp[c.nr] && (t.Regs.Rax == restartAlways || t.Regs.Rax == restartSys) {
+		if held != notHeld && isHostsTrouble(unstopped) {
+			return nil
+		}
+		var result uint64
+		var err error
+		if unstopped != nil && held == heldMapped {
+			err = &tracee.CallError{Errno: held.refusal()}
+		} else {
+			f.sandbox.ownCalls.Store(true)
+			result, err = t.Syscall(c.ip-2, c.nr, c.args[:]...)
+			f.sandbox.ownCalls.Store(false)
+		}
+		if failed := (*tracee.CallError)(nil); errors.As(err, &failed) {
+			result = ^uint64(failed.Errno) + 1
+		} else if err != nil {
+			return err
+		}
+		t.Regs.Rax, t.sleep = result, sleep{}
+	}
+	if unstopped != nil {
+		return nil
+	}
+	return f.reopen(ino)
+}
+
+// isHostsTrouble reports whether threads did not stop because they wait for storage or memory. That passes, and
+// must fail no program's call.
+func isHostsTrouble(unstopped error) bool {
+	return unstopped != nil && !errors.As(unstopped, new(*UncapturableError))
+}
+
+// CopiedUp is ServeCopyUp for a file that the caller has itself opened for writing, and not yet written.
+func (s *Sandbox) CopiedUp(ctx context.Context, ino uint64) error {
+	held := s.holdOn(ino)
+	if held == notHeld {
+		return nil
+	}
+	f, err := s.freeze(ctx, false)
+	switch {
+	case isHostsTrouble(err):
+		return err
+	case err != nil && held == heldMapped:
+		return held.refusal()
+	case err != nil:
+		return nil
+	}
+	defer f.Thaw()
+	return f.tracer.Do(func() error { return f.reopen(ino) })
+}
+
+// A hold is the most that any process has of a file, for reading only.
+type hold int
+
+const (
+	notHeld hold = iota
+	heldOpen
+	heldMapped
+)
+
+// refusal is what a writer is told if the readers cannot be stopped.
+func (h hold) refusal() unix.Errno {
+	if h == heldMapped {
+		return unix.ETXTBSY
+	}
+	return 0
+}
+
+// holdOn runs at every copy-up, so it goes through the sandbox's own /proc, which lists its processes in one call.
+func (s *Sandbox) holdOn(ino uint64) (most hold) {
+	s.scanning.Lock()
+	defer s.scanning.Unlock()
+	pids, _ := tracee.ListNumbers(s.init, "root/proc") // if init is gone, so are they
+	for _, pid := range pids {
+		if pid == 1 {
+			continue
+		}
+		dir := tracee.Path(s.init, "root/proc/"+strconv.Itoa(pid))
+		if len(sharedReadOnly(dir, ino)) > 0 {
+			return heldMapped
+		}
+		isReader := func(fd int) bool { return isReadOnly(dir + "/fd/" + strconv.Itoa(fd)) }
+		if most == notHeld && slices.ContainsFunc(descriptorsOf(dir, ino), isReader) {
+			most = heldOpen
+		}
+	}
+	return most
+}
+
+// descriptorsOf returns the descriptors of a file of the disk, in the process with that directory of /proc.
+func descriptorsOf(dir string, ino uint64) (numbers []int) {
+	fd, err := unix.Open(dir+"/fd", unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil // it has exited
+	}
+	table := os.NewFile(uintptr(fd), "fd")
+	defer table.Close()
+	names, _ := table.Readdirnames(0)
+	for _, name := range names {
+		var st unix.Stat_t
+		if unix.Fstatat(fd, name, &st, 0) == nil && st.Ino == ino && st.Mode&unix.S_IFMT == unix.S_IFREG && isOnDisk(dir+"/fd/"+name) {
+			number, _ := strconv.Atoi(name)
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// sharedReadOnly is descriptorsOf for shared mappings through descriptions that cannot write.
+func sharedReadOnly(dir string, ino uint64) (found []tracee.Mapping) {
+	maps, err := unix.Open(dir+"/maps", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil // it has exited
+	}
+	defer unix.Close(maps)
+	for m, err := queryShared(maps, 0); err == nil; m, err = queryShared(maps, m.End) {
+		if link := dir + "/" + m.MapFile(); m.Inode == ino && isReadOnly(link) && isOnDisk(link) {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+// isReadOnly goes by the mode of a link in /proc, which says how its file was opened.
+func isReadOnly(link string) bool {
+	var st unix.Stat_t
+	return unix.Lstat(link, &st) == nil && st.Mode&(unix.S_IRUSR|unix.S_IWUSR) == unix.S_IRUSR
+}
+
+func isOnDisk(link string) bool {
+	var fs unix.Statfs_t
+	return unix.Statfs(link, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC
+}

@@ -1,0 +1,193 @@
+package fds
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+var lockKinds = map[string]Lock_Kind{"POSIX": Lock_POSIX, "OFDLCK": Lock_OFD, "FLOCK": Lock_FLOCK, "LEASE": Lock_LEASE}
+
+// captureLocks records the locks that one descriptor shows. Those that belong to the description, and not to the
+// process, are kept only for its first descriptor. Waiters need nothing: their calls restart.
+func (c *Capture) captureLocks(table *Table, hostPID, number int, info tracee.Fields, first bool) error {
+	for _, line := range info.All("lock") {
+		words := strings.Fields(line)
+		lock, err := parseLock(number, words)
+		if err != nil {
+			return err
+		}
+		if lock.Kind != Lock_POSIX && !first {
+			continue
+		}
+		var st unix.Stat_t
+		if lock.Kind != Lock_POSIX {
+			if err := unix.Stat(tracee.Path(hostPID, "fd/"+strconv.Itoa(number)), &st); err != nil {
+				return err
+			}
+			if c.locked[inode{st.Dev, st.Ino}]++; lock.Kind == Lock_LEASE {
+				lock.FileOwner, _ = c.ids.inner(st.Uid, st.Gid)
+			}
+		}
+		// These show only what is to be left of them. A descriptor that can write cannot have had a read lease.
+		if words[2] == "BREAKING" && words[3] == "READ" {
+			lock.Write, lock.BrokenBy = true, new(uint32(unix.O_RDONLY))
+		} else if words[2] == "BREAKING" {
+			lock.Write, lock.BrokenBy = info.Uint("flags", 8)&unix.O_ACCMODE != unix.O_RDONLY, new(uint32(unix.O_WRONLY))
+		}
+		if lock.Kind == Lock_LEASE && lock.Write {
+			c.leased[inode{st.Dev, st.Ino}] = true
+		}
+		table.Locks = append(table.Locks, lock)
+	}
+	return nil
+}
+
+// refuseLeased must come before a mapped or unlinked file is opened, by a link in /proc. That would break a write
+// lease, and a restore could not take one while it has the file open for mapping.
+func (c *Capture) refuseLeased(via, name string) error {
+	var st unix.Stat_t
+	if len(c.leased) > 0 && unix.Stat(via, &st) == nil && c.leased[inode{st.Dev, st.Ino}] {
+		return notNow("a write lease on %s, which is mapped or unlinked", name)
+	}
+	return nil
+}
+
+// refuseHiddenLocks looks for locks of descriptions that only a mapping keeps open. Nothing says which mapping. Only
+// files in memory can have them: a mapping of a file on an overlay holds the file beneath, and not the description.
+func (c *Capture) refuseHiddenLocks() error {
+	for key, file := range c.mapped {
+		var fs unix.Statfs_t
+		if unix.Statfs(file.via, &fs) != nil || fs.Type != unix.TMPFS_MAGIC || c.locked[key.inode] == 0 && !isLocked(file.via) {
+			continue
+		}
+		count, err := countLocks(key.inode)
+		if err != nil {
+			return err
+		}
+		if count > c.locked[key.inode] {
+			return notNow("a lock on %s that only a mapping holds", key.path)
+		}
+	}
+	return nil
+}
+
+// countLocks counts the locks that descriptions hold on a file. The machine's list comes a page at a time, and skips
+// an entry when anybody unlocks between two pages. So this is the most that several readings show.
+func countLocks(file inode) (most int, err error) {
+	const readings = 3
+	name := fmt.Sprintf(" %02x:%02x:%d ", unix.Major(file.dev), unix.Minor(file.dev), file.ino)
+	for range readings {
+		list, err := os.Open("/proc/locks")
+		if err != nil {
+			return 0, err
+		}
+		count, lines := 0, bufio.NewScanner(list)
+		for lines.Buffer(make([]byte, 64<<10), 0); lines.Scan(); {
+			if line := lines.Text(); strings.Contains(line, name) && !strings.Contains(line, "POSIX") && !strings.Contains(line, "->") {
+				count++
+			}
+		}
+		if err := errors.Join(lines.Err(), list.Close()); err != nil {
+			return 0, err
+		}
+		most = max(most, count)
+	}
+	return most, nil
+}
+
+// isLocked saves reading the machine's list of locks, which is slow.
+func isLocked(path string) bool {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return errors.Is(err, unix.EWOULDBLOCK)
+	}
+	defer unix.Close(fd)
+	defer func() { _ = unix.Flock(fd, unix.LOCK_UN) }() // a child of ours may be sharing the description
+	span := unix.Flock_t{Type: unix.F_WRLCK}
+	return unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &span) != nil || span.Type != unix.F_UNLCK || unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) != nil
+}
+
+// parseLock reads the likes of "1: POSIX ADVISORY WRITE 1234 fe:00:5678 0 EOF".
+func parseLock(number int, words []string) (*Lock, error) {
+	if len(words) != 8 {
+		return nil, refuse("the lock %q", strings.Join(words, " "))
+	}
+	kind, known := lockKinds[words[1]]
+	if !known {
+		return nil, refuse("a lock of kind %s", words[1])
+	}
+	lock := &Lock{Kind: kind, Number: int32(number), Write: words[3] == "WRITE"}
+	lock.Start, _ = strconv.ParseInt(words[6], 10, 64)
+	if last, err := strconv.ParseInt(words[7], 10, 64); err == nil { // else EOF
+		lock.Length = last - lock.Start + 1
+	}
+	return lock, nil
+}
+
+// ReadLocks returns the locks in a descriptor's fdinfo, but not its lease.
+func ReadLocks(number int, info tracee.Fields) (locks []*Lock, err error) {
+	for _, line := range info.All("lock") {
+		lock, err := parseLock(number, strings.Fields(line))
+		if err != nil {
+			return nil, err
+		}
+		if lock.Kind != Lock_LEASE {
+			locks = append(locks, lock)
+		}
+	}
+	return locks, nil
+}
+
+// TakeLocks appends the calls that take locks.
+func TakeLocks(b *tracee.Batch, locks []*Lock) {
+	for _, lock := range locks {
+		mode, operation := uint64(unix.F_RDLCK), unix.LOCK_SH
+		if lock.Write {
+			mode, operation = unix.F_WRLCK, unix.LOCK_EX
+		}
+		var call *tracee.Call
+		switch span := b.Words(mode, uint64(lock.Start), uint64(lock.Length), 0); lock.Kind {
+		case Lock_POSIX:
+			call = b.Call(unix.SYS_FCNTL, lock.Number, unix.F_SETLK, span)
+		case Lock_OFD:
+			call = b.Call(unix.SYS_FCNTL, lock.Number, unix.F_OFD_SETLK, span)
+		case Lock_FLOCK:
+			call = b.Call(unix.SYS_FLOCK, lock.Number, operation|unix.LOCK_NB)
+		default:
+			b.Call(unix.SYS_SETFSUID, lock.FileOwner)
+			call = b.Call(unix.SYS_FCNTL, lock.Number, unix.F_SETLEASE, mode)
+			b.Call(unix.SYS_SETFSUID, 0)
+		}
+		call.Label("taking a lock")
+	}
+}
+
+// breakLeases starts breaking again, with the whole time to give in. It comes before setOwners, so that the holder
+// is not told twice.
+func (r *Restorer) breakLeases() {
+	for _, table := range r.state.Tables {
+		for _, lock := range table.Locks {
+			if lock.BrokenBy == nil {
+				continue
+			}
+			at := slices.IndexFunc(table.Descriptors, func(d *Descriptor) bool { return d.Number == lock.Number })
+			if at < 0 {
+				r.fail(fmt.Errorf("%w: a lease without a descriptor", ErrInvalid))
+				return
+			}
+			slot := r.FD(table.Descriptors[at].File)
+			r.in(1)
+			r.call(unix.SYS_FCNTL, slot, unix.F_SETOWN, 0)
+			r.reopen(slot, lock.GetBrokenBy()).MayFail() // with EWOULDBLOCK
+		}
+	}
+}

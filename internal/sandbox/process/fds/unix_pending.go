@@ -1,0 +1,107 @@
+package fds
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// What was sent on a Unix connection can be read only by accepting it, and a Unix socket cannot connect again. So that
+// is the last thing that a capture does, and only to processes that are about to be killed.
+
+func (c *Capture) linkPending(s *unixSocket, byInode map[uint32]*unixSocket) error {
+	// Nothing shows how much a client that has closed had sent.
+	const ofClosedClient = 1 << 20
+	unread := 0
+	for _, inode := range s.pendingInodes {
+		client := byInode[inode]
+		if client == nil {
+			s.Pending, unread = append(s.Pending, 0), unread+ofClosedClient
+			continue
+		}
+		client.Phase, s.Pending, unread = UnixSocket_PENDING, append(s.Pending, client.id), unread+client.unsent
+		// Who connected is not shown until then either, but it is most likely the process that holds it.
+		const effective = 1
+		status, err := tracee.ReadFields(client.pid, "status")
+		if err != nil {
+			return err
+		}
+		client.OwnCredentials = c.credentials(&unix.Ucred{Pid: int32(client.pid),
+			Uid: uint32(status.Uints("Uid", 10)[effective]), Gid: uint32(status.Uints("Gid", 10)[effective])})
+		for _, group := range status.Uints("Groups", 10) {
+			c.addGroup(client.OwnCredentials, uint32(group))
+		}
+	}
+	switch {
+	case unread == 0:
+		return nil
+	case s.info.Uint("scm_fds", 10) > 0 || s.file.Holder == 0 || c.spend(unread) != nil:
+		return notNow("descriptors, or too much data, on Unix connections that have not been accepted")
+	case !c.sandbox.Ends:
+		return &Error{What: "data on a Unix connection that has not been accepted", Transient: true, UnlessEnded: true}
+	}
+	c.unaccepted = append(c.unaccepted, s)
+	return nil
+}
+
+// Consumes reports whether the State is incomplete until Consume.
+func (c *Capture) Consumes() bool { return len(c.unaccepted) > 0 }
+
+// Consume completes the State with what cannot be put back, so the processes must never run again. It may follow Close.
+// taken says whether anything was lost to them, even after a failure.
+func (c *Capture) Consume() (taken bool, err error) {
+	c.ctx, c.spent = context.WithoutCancel(c.ctx), math.MinInt32 // it has been paid for
+	for _, s := range c.unaccepted {
+		var b tracee.Batch
+		b.Call(unix.SYS_CLOSE, b.Call(unix.SYS_DUP, s.fd))
+		if err := c.sandbox.Run(s.pid, &b); err != nil {
+			return false, s.blame(notNow("a Unix connection that its listener has no room to accept"))
+		}
+	}
+	for _, s := range c.unaccepted {
+		for range s.Pending {
+			var b tracee.Batch
+			accept := b.Call(unix.SYS_ACCEPT4, s.fd, nil, nil, unix.SOCK_NONBLOCK)
+			if err := c.sandbox.Run(s.pid, &b); err != nil {
+				return taken, s.blame(err)
+			}
+			taken = true
+			early := &unixSocket{UnixSocket: &UnixSocket{Type: s.Type}, description: &description{pid: s.pid, fd: int(accept.Result())}}
+			err := early.borrow(func(fd int) error {
+				early.PeerName = sunPath(sockname(unix.SYS_GETPEERNAME, fd))
+				return cmp.Or(c.capturePeer(early, fd), c.captureUnixQueue(early, fd))
+			})
+			b = tracee.Batch{}
+			b.Call(unix.SYS_CLOSE, early.fd)
+			if err := cmp.Or(err, c.sandbox.Run(s.pid, &b)); err != nil {
+				return taken, err
+			}
+			s.Unaccepted = append(s.Unaccepted, early.UnixSocket)
+		}
+	}
+	return taken, nil
+}
+
+// dialPending makes the connections that wait for a listener, in their order.
+func (u *unixRestore) dialPending(slot int, s *UnixSocket) {
+	for i, id := range s.Pending {
+		if len(s.Unaccepted) == 0 {
+			u.dial(u.FD(id), slot, s.Name, u.file(id).GetUnix().OwnCredentials)
+			continue
+		}
+		client, early := u.FD(id), s.Unaccepted[i]
+		if id == 0 {
+			if client = u.hold(u.socket(unix.AF_UNIX, s.Type, 0)); early.PeerName != nil {
+				u.bindName(client, early.PeerName, nil)
+			}
+		}
+		u.dial(client, slot, s.Name, early.PeerCredentials)
+		if u.send(client, nil, early.Queue); id == 0 {
+			u.discard(client)
+		}
+	}
+}

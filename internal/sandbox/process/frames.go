@@ -1,0 +1,100 @@
+package process
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// A tie is what of this machine a thread needs for the moment, beyond the processor's features.
+type tie struct {
+	vdso   bool // it is in the middle of the vDSO, where no proxy could take over, or will return there
+	vendor bool // it is in a signal handler, whose frame holds vector registers as this vendor lays them out
+}
+
+// tieOf also returns the registers that the thread has, or had, in the vDSO, unless it will start its reading afresh.
+func tieOf(t *thread) (found tie, inVDSO string) {
+	// A handler's signal is blocked while it runs.
+	handling := t.Mask & t.status.Uint("SigCgt", 16)
+	if t.sleep.interrupted && handling == 0 { // the vDSO makes no calls that block
+		return found, ""
+	}
+	maps, err := tracee.Open(t.TID, "maps", unix.O_RDONLY)
+	if err != nil {
+		return found, ""
+	}
+	defer unix.Close(maps)
+	if !t.sleep.interrupted && mappingName(maps, t.Regs.Rip) == vdsoName {
+		if found.vdso = true; !followsCounter(t.TID, t.Regs.Rip) {
+			inVDSO = fmt.Sprint(t.Regs)
+		}
+	}
+	sp := t.Regs.Rsp &^ 7
+	if area, err := queryMapping(maps, sp); handling != 0 && err == nil && area.Start <= sp {
+		const deepestHandler = 32 << 10
+		stack := make([]byte, min(area.End-sp, deepestHandler))
+		_ = tracee.ReadMemory(t.TID, sp, stack) // what cannot be read holds no frame
+		for _, registers := range interruptedAt(stack, sp, handling) {
+			ip := le.Uint64(registers[len(registers)-8:])
+			if found.vendor = true; mappingName(maps, ip) != vdsoName {
+				continue
+			}
+			if found.vdso = true; !followsCounter(t.TID, ip) {
+				inVDSO = string(registers)
+			}
+		}
+	}
+	return found, inVDSO
+}
+
+// followsCounter reports whether ip is just after rdtscp or rdtsc, where most interruptions of the vDSO fall. It has yet to
+// check there that the kernel's timekeeping has not moved on, and so starts again after a restore.
+func followsCounter(tid int, ip uint64) bool {
+	var text [3]byte
+	return tracee.ReadMemory(tid, ip-3, text[:]) == nil && (text == [3]byte{0x0f, 0x01, 0xf9} || text[1] == 0x0f && text[2] == 0x31)
+}
+
+// A clockReading is a thread's registers in the middle of the vDSO, and how many captures in a row have found them so.
+type clockReading struct {
+	registers string
+	found     int
+}
+
+// refuseClockReaders has a capture try again while a thread is in the middle of the vDSO, or in a handler that will return
+// there. It may hold this host's time and be about to add the sandbox's offset, which a restore changes. One that job
+// control has stopped, or that stays at the same point, is not going to leave, and is captured as it is.
+func (c *capture) refuseClockReaders() (err error) {
+	const mostTries = 25
+	readings := map[int]clockReading{}
+	for tid, t := range c.threads {
+		if t.inVDSO == "" || t.StopSignal != 0 {
+			continue
+		}
+		reading := c.sandbox.readings[tid]
+		if reading.registers != t.inVDSO {
+			reading = clockReading{registers: t.inVDSO}
+		}
+		reading.found++
+		if readings[tid] = reading; reading.found <= mostTries {
+			err = transient(t.status, "it is in the middle of reading a clock")
+		}
+	}
+	c.sandbox.readings = readings
+	return err
+}
+
+// interruptedAt returns the registers, ending with the instruction pointer, to which the signal frames in a stack return.
+// It may take the remains of a frame for one, but only while a signal of handling is blocked that was not then.
+func interruptedAt(stack []byte, addr, handling uint64) (frames [][]byte) {
+	// Offsets in struct ucontext, and the flags that the kernel gives a 64-bit one.
+	const link, registers, ip, segment, vectors, mask, size, flags = 8, 40, 168, 184, 224, 296, 304, 7
+	for ; len(stack) >= size; stack, addr = stack[8:], addr+8 {
+		if le.Uint64(stack) == flags && le.Uint64(stack[link:]) == 0 && le.Uint16(stack[segment:]) == longMode &&
+			le.Uint64(stack[vectors:])-addr < 1024 && handling&^le.Uint64(stack[mask:]) != 0 {
+			frames = append(frames, stack[registers:ip+8])
+		}
+	}
+	return frames
+}

@@ -1,0 +1,139 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// freezeTimeout bounds the wait for a thread that is stuck in the kernel, such as the parent of a vfork.
+	freezeTimeout = 10 * time.Second
+	// longestFreeze bounds the waits for all processes together. Each needs a processor to stop, one after
+	// another, so on a crowded machine they add up though none is stuck.
+	longestFreeze = 3 * freezeTimeout
+)
+
+// Frozen is a sandbox with every thread but init stopped. It must end in Thaw or Kill.
+type Frozen struct {
+	*stopper
+	processes []*frozenProcess // parents first
+	end       sync.Once
+}
+
+type frozenProcess struct {
+	id      int
+	pid     int            // of a thread that lives, for /proc
+	parent  *frozenProcess // nil under init
+	bearer  *thread        // of the parent
+	threads []*thread      // none for a zombie
+}
+
+// Freeze stops the sandbox. Init must not start commands meanwhile. If it fails, the sandbox runs on.
+func (s *Sandbox) Freeze(ctx context.Context) (*Frozen, error) { return s.freeze(ctx, true) }
+
+func (s *Sandbox) freeze(ctx context.Context, toMove bool) (*Frozen, error) {
+	entering, cancel := context.WithTimeout(ctx, freezeTimeout)
+	defer cancel()
+	if err := s.gate.enter(entering); errors.Is(err, context.Canceled) {
+		return nil, err
+	} else if err != nil {
+		return nil, &UncapturableError{PID: 1, Command: "init", What: "a process took too long to copy an inherited file, or to move or discard its memory"}
+	}
+	f := &Frozen{stopper: newStopper(s)}
+	f.toMove = toMove
+	if err := f.tracer.Do(func() error { return f.stopAll(ctx) }); err != nil {
+		f.Thaw()
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.sleeps, func(tid int, _ sleep) bool { return f.threads[tid] == nil })
+	return f, nil
+}
+
+// stopAll walks the tree until two walks agree. By then nothing runs that could change it.
+func (f *Frozen) stopAll(ctx context.Context) error {
+	same := func(a, b *frozenProcess) bool { return a.pid == b.pid && slices.Equal(a.threads, b.threads) }
+	ctx, cancel := context.WithTimeout(ctx, longestFreeze)
+	defer cancel()
+	settling, cancel := context.WithTimeout(ctx, freezeTimeout)
+	defer cancel()
+	for round := 0; ; round++ {
+		found, err := f.walk(ctx)
+		if err != nil && !errors.Is(err, errUnsettled) {
+			return err
+		}
+		if err == nil && f.processes != nil && slices.EqualFunc(found, f.processes, same) {
+			for _, p := range found {
+				resumeTransfers(p.threads)
+			}
+			f.processes = found
+			return nil
+		}
+		f.processes = found
+		if err := tracee.Backoff(settling, round); errors.Is(err, context.Canceled) {
+			return err
+		} else if err != nil {
+			return &UncapturableError{PID: 1, Command: "init", What: "its processes did not come to rest in time"}
+		}
+	}
+}
+
+// walk stops parents before their children, since the parent of a vfork cannot stop until its child has gone on.
+func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
+	found := []*frozenProcess{}
+	visit := func(parent *frozenProcess, tid int) error {
+		children, err := childrenOf(tid)
+		if err != nil && parent != nil {
+			return errUnsettled
+		}
+		for _, pid := range children {
+			one, cancel := context.WithTimeout(ctx, freezeTimeout)
+			threads, err := f.stopClearOfComparing(one, pid)
+			if cancel(); err != nil {
+				return err
+			}
+			if parent != nil || threads != nil { // init reaps its own
+				p := &frozenProcess{pid, pid, parent, f.threads[tid], threads}
+				if found = append(found, p); threads != nil {
+					p.pid = threads[0].TID
+				}
+			}
+		}
+		return err
+	}
+	if err := visit(nil, f.sandbox.init); err != nil {
+		return nil, err
+	}
+	for i := 0; i < len(found); i++ {
+		for _, t := range found[i].threads {
+			if err := visit(found[i], t.TID); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return found, nil
+}
+
+// Thaw lets the sandbox run on. After Thaw or Kill, both do nothing.
+func (f *Frozen) Thaw() { f.end.Do(f.resume) }
+
+// Kill ends the frozen processes without letting them run again. Init stays.
+func (f *Frozen) Kill() {
+	f.end.Do(func() {
+		// All are signalled before any is let go, so none sees another die.
+		for _, p := range f.processes {
+			if len(p.threads) > 0 && p.threads[0].Stopped() { // being traced, it still has its id
+				_ = unix.Kill(p.pid, unix.SIGKILL)
+			}
+		}
+		f.sandbox.gate.leave(f.tracer.Close)
+	})
+}

@@ -1,0 +1,174 @@
+package process
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"golang.org/x/sys/unix"
+)
+
+// Never is the time until the next timer of a sandbox that has none.
+const Never = time.Duration(math.MaxInt64)
+
+// Idle reports, without stopping anything, whether every thread is blocked, and how long until the first of their
+// timeouts. It cannot see timers: Pending.NextTimer, from a capture that follows, has the last word.
+func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
+	s.mu.Lock()
+	s.quiet = nil
+	s.mu.Unlock()
+	clocks, err := s.readOffsets()
+	if err != nil {
+		return false, 0, err
+	}
+	pids, err := childrenOf(s.init)
+	if err != nil {
+		return false, 0, err
+	}
+	next = Never
+	quiet := map[int]uint64{}
+	var clock schedClock
+	for i := 0; i < len(pids); i++ {
+		tids, err := tracee.ListNumbers(pids[i], "task")
+		if err != nil {
+			return false, 0, nil //nolint:nilerr // it has just exited
+		}
+		for _, tid := range tids {
+			status, statusErr := tracee.ReadFields(tid, "status")
+			children, childrenErr := childrenOf(tid)
+			if errors.Join(statusErr, childrenErr) != nil {
+				return false, 0, nil //nolint:nilerr // it has just exited
+			}
+			pids = append(pids, children...)
+			quiet[tid] = status.Uint("voluntary_ctxt_switches", 10)
+			switch status.Get("State")[0] {
+			case 'Z', 'T':
+			case 'S':
+				next = min(next, s.untilWake(tid, clocks, &clock))
+			default:
+				next = 0
+			}
+			if next <= 0 {
+				return false, 0, nil
+			}
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.quiet = quiet
+	return true, next, nil
+}
+
+// untilWake returns how long a sleeping thread will stay so if nobody wakes it, or zero if that is unknown.
+func (s *Sandbox) untilWake(tid int, clocks offsets, clock *schedClock) time.Duration {
+	o := observe(tid)
+	if !o.blocked {
+		return 0
+	}
+	sl := sleep{call: o.call, interrupted: true}
+	if sl.nr == unix.SYS_RESTART_SYSCALL {
+		s.mu.Lock()
+		known := s.sleeps[tid]
+		s.mu.Unlock()
+		if known.standsFor(o.call) {
+			return known.untilWake(tid, clocks)
+		}
+		sl.nr = guessRestarted(tid, o.call, o.wchan)
+	}
+	if limit, timed := sl.relative(); timed {
+		whole, ok := readTime(tid, sl.args[limit.arg], limit.unit)
+		since, known := clock.asleepSince(o)
+		if !ok || !known {
+			return 0
+		}
+		sl.deadline = since + whole
+	}
+	return sl.untilWake(tid, clocks)
+}
+
+// untilWake returns how long the sleep lasts if nobody ends it. That is zero for a call that may have done part of
+// its work, such as a write.
+func (s sleep) untilWake(tid int, clocks offsets) time.Duration {
+	until := func(clock int32, addr uint64) time.Duration {
+		when, ok := readTime(tid, addr, time.Nanosecond)
+		if !ok || isCPUClock(clock) {
+			return 0
+		}
+		return clocks.until(clock, when)
+	}
+	if _, timed := s.relative(); timed {
+		return time.Duration(s.left())
+	}
+	switch s.nr {
+	case unix.SYS_CLOCK_NANOSLEEP:
+		return until(int32(s.args[0]), s.args[2])
+	case unix.SYS_FUTEX:
+		switch operation := s.args[1] & futexOperation; {
+		case s.args[3] == 0:
+			return Never
+		case operation == futexWaitBits && s.args[1]&futexRealtime != 0:
+			return until(unix.CLOCK_REALTIME, s.args[3])
+		case operation == futexWaitBits:
+			return until(unix.CLOCK_MONOTONIC, s.args[3])
+		}
+	case unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
+		if !hasReceiveTimeout(tid, int(int32(s.args[0]))) {
+			return Never
+		}
+	case unix.SYS_PAUSE, unix.SYS_RT_SIGSUSPEND, unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_FLOCK, unix.SYS_FCNTL,
+		unix.SYS_MSGRCV, unix.SYS_SEMOP, unix.SYS_OPEN, unix.SYS_OPENAT:
+		return Never
+	default:
+		if _, ok := timeouts[s.nr]; ok {
+			return Never
+		}
+	}
+	return 0
+}
+
+func hasReceiveTimeout(tid, number int) bool {
+	if link, _ := tracee.Readlink(tid, "fd/"+strconv.Itoa(number)); len(link) < 7 || link[:7] != "socket:" {
+		return false
+	}
+	fd, err := tracee.BorrowFD(tid, number)
+	if err != nil {
+		return true
+	}
+	defer unix.Close(fd)
+	limit, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO)
+	return err != nil || limit.Nano() != 0
+}
+
+// nextTimer returns how long the captured sandbox would have done nothing, if left alone.
+func (c *capture) nextTimer() time.Duration {
+	c.sandbox.mu.Lock()
+	quiet := c.sandbox.quiet
+	c.sandbox.mu.Unlock()
+	next := Never
+	for _, t := range c.threads {
+		// A thread that has run since Idle may have given work to one that we had stopped already.
+		switches, seen := quiet[t.TID]
+		switch {
+		case t.StopSignal != 0:
+		case !seen || !t.sleep.interrupted || t.status.Uint("voluntary_ctxt_switches", 10) != switches+1:
+			return 0
+		default:
+			next = min(next, t.sleep.untilWake(t.TID, c.clocks))
+		}
+	}
+	for _, p := range c.state.Processes {
+		for _, timer := range p.Timers {
+			if timer.DeadlineNs != 0 && !isCPUClock(timer.Clock) {
+				next = min(next, c.clocks.untilTimer(timer))
+			}
+		}
+	}
+	for _, file := range c.state.Files.GetFiles() {
+		if timer := file.GetTimerfd(); timer.GetDeadlineNs() != 0 {
+			next = min(next, c.clocks.until(timer.Clock, timer.DeadlineNs))
+		}
+	}
+	return max(next, 0)
+}

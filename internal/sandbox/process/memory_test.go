@@ -1,0 +1,236 @@
+package process
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// startServer runs bash, which passes each line of input to a Python process with a heap of that many MiB.
+func (w *world) startServer(mib int) *box {
+	b := w.start(fmt.Sprintf(`(python3 server.py %d &)
+		while read -r line; do exec 3<>/dev/tcp/127.0.0.1/7000; echo "$line" >&3; read -r answer <&3; exec 3<&-; echo "$answer"; done`, mib))
+	b.expect("ready")
+	return b
+}
+
+// sum adds up a field of smaps_rollup over the sandbox's processes.
+func (b *box) sum(field string) (bytes uint64) {
+	pids, err := childrenOf(b.init)
+	check(b, err)
+	for _, pid := range pids {
+		rollup, err := tracee.ReadFields(pid, "smaps_rollup")
+		check(b, err)
+		bytes += rollup.Uint(field, 10) << 10
+	}
+	return bytes
+}
+
+func TestForksShareMemoryAndSeeOnlyTheirOwnWrites(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	parent := w.startServer(128)
+	want := parent.ask("sum")
+	s := parent.capture(true)
+	parent.ask("dirty 100")
+	first, second := w.fork(s), w.fork(s)
+	first.ask("dirty 100")
+	if got := second.ask("sum"); got != want {
+		t.Errorf("a child has %s, not %s", got, want)
+	}
+	if first.ask("sum") == want || parent.ask("sum") == want {
+		t.Error("writes were lost")
+	}
+	private := second.sum("Anonymous")
+	if t.Log("private bytes:", private); private > 3<<19 {
+		t.Errorf("an idle fork holds %d bytes of its own", private)
+	}
+}
+
+// However scattered their writes, siblings that are paused and resumed still map one file.
+func TestResumedSiblingsShareTheirParentsMemory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.startServer(64).capture(true)
+	for _, occasion := range []Occasion{Resuming, Waking} {
+		child := w.fork(s)
+		child.ask("dirty 5000")
+		want := child.ask("sum")
+		child = child.move(occasion).move(occasion)
+		if child.ask("sum") != want {
+			t.Error("the heap changed")
+		}
+		sibling := w.fork(s)
+		sibling.ask("sum")
+		if own := child.sum("Private_Clean") + child.sum("Private_Dirty"); own > 40<<20 {
+			t.Errorf("on occasion %d it shares too little: %d bytes are its own", occasion, own)
+		}
+	}
+}
+
+// Each amount of writing takes another way through planMemory.
+func TestGenerations(t *testing.T) {
+	t.Parallel()
+	b := newWorld(t).startServer(32)
+	for _, occasion := range []Occasion{Forking, Resuming, Waking} {
+		for _, count := range []int{0, 1, 200, 200, 1500, 6000, 10} {
+			b.ask(fmt.Sprint("dirty ", count))
+			want := b.ask("sum")
+			if b = b.move(occasion); b.ask("sum") != want {
+				t.Fatalf("the heap changed, after %d writes (occasion %d)", count, occasion)
+			}
+		}
+	}
+}
+
+func TestRepeatedCapturesOfARunningSandbox(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	b := w.startServer(32)
+	for round := range 8 {
+		if round == 5 {
+			b = b.move(Forking)
+		}
+		b.ask("dirty 1000")
+		want := b.ask("sum")
+		child := w.fork(b.capture(true))
+		if child.ask("sum") != want {
+			t.Fatalf("the heap is wrong in round %d", round)
+		}
+		child.destroy()
+	}
+}
+
+// Shedding must free what was written, and mix with captures of every kind.
+func TestShedding(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	b := w.startServer(64)
+	for round := range 9 {
+		b.ask("dirty 1500")
+		want, before := b.ask("sum"), b.sum("Anonymous")
+		b.shed()
+		if after := b.sum("Anonymous"); round%3 == 0 && before-after < 2<<20 {
+			t.Errorf("round %d: it had %d bytes, and still has %d", round, before, after)
+		}
+		if b.ask("sum") != want {
+			t.Fatalf("round %d: the heap changed", round)
+		}
+		b.ask("dirty 300")
+		want = b.ask("sum")
+		child := w.fork(b.capture(true))
+		if child.ask("sum") != want {
+			t.Fatalf("round %d: a child's heap is wrong", round)
+		}
+		if child.destroy(); round%3 == 2 {
+			b = b.move(Occasion(round / 3))
+		}
+	}
+}
+
+// Pages that lie between shed ones are in mappings of a few pages each, and must be tracked all the same.
+func TestWritesAreTrackedAmongShedPages(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	b := w.startServer(64).move(Forking)
+	for round := range 6 {
+		if round%3 == 0 {
+			b.ask("dirty 3000")
+			b.shed()
+		}
+		b.ask("dirty 1000")
+		want := b.ask("sum")
+		frozen, err := b.Freeze(b.Context())
+		check(t, err)
+		for _, p := range frozen.processes {
+			maps, err := tracee.ReadSmaps(p.pid)
+			check(t, err)
+			if all := len(maps); all > 1000 && round%3 > 0 {
+				if left := len(slices.DeleteFunc(maps, func(m tracee.Mapping) bool { return m.Has("uw") })); left > all/10 {
+					t.Errorf("round %d: %d mappings of %d are not tracked", round, left, all)
+				}
+			}
+		}
+		frozen.Thaw()
+		child := w.fork(b.capture(true))
+		if child.ask("sum") != want {
+			t.Fatalf("round %d: a child's heap is wrong", round)
+		}
+		child.destroy()
+	}
+}
+
+// However much a sandbox has scattered over its base, it comes back holding little.
+func TestScatteredChangesAreNotCopied(t *testing.T) {
+	t.Parallel()
+	b := newWorld(t).startServer(64).move(Forking)
+	b.ask("dirty 5000")
+	want := b.ask("sum")
+	for _, occasion := range []Occasion{Forking, Resuming, Waking} {
+		if b = b.move(occasion); b.ask("sum") != want {
+			t.Fatalf("the heap changed on occasion %d", occasion)
+		}
+		if own := b.sum("Anonymous"); own > 6<<20 {
+			t.Errorf("on occasion %d it holds %d bytes", occasion, own)
+		}
+	}
+}
+
+func BenchmarkCapture(bench *testing.B) {
+	b := newWorld(bench).startServer(128)
+	bench.Log("first capture stopped for", b.capture(true).stopped)
+	var stopped time.Duration
+	for bench.Loop() {
+		b.ask("dirty 256")
+		stopped += b.capture(true).stopped
+	}
+	bench.ReportMetric(stopped.Seconds()*1000/float64(bench.N), "stopped-ms/op")
+}
+
+func BenchmarkRestore(bench *testing.B) {
+	for _, occasion := range []Occasion{Forking, Resuming, Waking} {
+		for _, changed := range []int{0, 256, 4096} {
+			bench.Run(fmt.Sprintf("occasion=%d/changed=%d", occasion, changed), func(bench *testing.B) {
+				w := newWorld(bench)
+				parent := w.startServer(128).move(Forking)
+				parent.ask(fmt.Sprint("dirty ", changed))
+				s := parent.capture(true)
+				w.fork(s).ask("hello") // a sibling keeps the files attached
+				var restore, answer time.Duration
+				for bench.Loop() {
+					b := w.emptyFor(s)
+					began := time.Now()
+					check(bench, b.tryRestore(s, occasion))
+					restore += time.Since(began)
+					b.ask("hello")
+					answer += time.Since(began)
+					b.destroy()
+				}
+				bench.ReportMetric(restore.Seconds()*1000/float64(bench.N), "restore-ms/op")
+				bench.ReportMetric(answer.Seconds()*1000/float64(bench.N), "answer-ms/op")
+			})
+		}
+	}
+}
+
+// In these cases the memory is shed wherever they say "ready", and stays where it is.
+func TestProgramsDoNotNoticeShedding(t *testing.T) {
+	t.Parallel()
+	for _, program := range []string{"shed.c", "memory.c"} {
+		t.Run(program, func(t *testing.T) {
+			t.Parallel()
+			eachCase(t, program, func(t *testing.T, b *box) {
+				line, _ := b.line(time.Minute)
+				for ; line == "ready"; line = b.ask("") {
+					b.shed()
+				}
+				if line != "ok" {
+					t.Error(line)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,156 @@
+package process
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// A span is a range of addresses, in whole pages.
+type span = tracee.Range
+
+// pages is a set of addresses: spans in order, none empty and no two touching. Operations leave their operands alone.
+type pages []span
+
+// add appends a span that starts no earlier than the last.
+func (p pages) add(s span) pages {
+	switch last := len(p) - 1; {
+	case s.Start >= s.End:
+	case last >= 0 && s.Start <= p[last].End:
+		p[last].End = max(p[last].End, s.End)
+	default:
+		p = append(p, s)
+	}
+	return p
+}
+
+func (p pages) bytes() (n uint64) {
+	for _, s := range p {
+		n += s.Size()
+	}
+	return n
+}
+
+// addAll is add for a set.
+func (p pages) addAll(q pages) pages {
+	for _, s := range q {
+		p = p.add(s)
+	}
+	return p
+}
+
+// union also takes spans that overlap, or are out of order.
+func (p pages) union(q pages) (out pages) {
+	if order := func(a, b span) int { return cmp.Compare(a.Start, b.Start) }; !slices.IsSortedFunc(p, order) || !slices.IsSortedFunc(q, order) {
+		p, q = slices.Concat(p, q), nil
+		slices.SortFunc(p, order)
+	}
+	for len(p) > 0 && len(q) > 0 {
+		if q[0].Start < p[0].Start {
+			p, q = q, p
+		}
+		out, p = out.add(p[0]), p[1:]
+	}
+	return out.addAll(p).addAll(q)
+}
+
+func (p pages) intersect(q pages) pages { return p.minus(p.minus(q)) }
+
+func (p pages) minus(q pages) (out pages) {
+	for _, s := range p {
+		for len(q) > 0 && q[0].Start < s.End {
+			out = out.add(span{Start: s.Start, End: q[0].Start})
+			s.Start = max(s.Start, q[0].End)
+			if q[0].End > s.End {
+				break
+			}
+			q = q[1:]
+		}
+		out = out.add(s)
+	}
+	return out
+}
+
+func (p pages) within(limit span) (out pages) {
+	for i := sort.Search(len(p), func(i int) bool { return p[i].End > limit.Start }); i < len(p) && p[i].Start < limit.End; i++ {
+		out = append(out, span{Start: max(p[i].Start, limit.Start), End: min(p[i].End, limit.End)})
+	}
+	return out
+}
+
+// bridged fills the gaps between spans that lie wholly in filler.
+func (p pages) bridged(filler pages) (out pages) {
+	for _, s := range p {
+		if len(out) > 0 {
+			if gap := (span{Start: out[len(out)-1].End, End: s.Start}); filler.within(gap).bytes() == gap.Size() {
+				s.Start = gap.Start
+			}
+		}
+		out = out.add(s)
+	}
+	return out
+}
+
+// coarse fills the gaps of up to gap bytes, and wider ones as needed to leave at most limit spans.
+func (p pages) coarse(gap uint64, limit int) pages {
+	for {
+		var out pages
+		for _, s := range p {
+			if len(out) > 0 && s.Start-out[len(out)-1].End <= gap {
+				s.Start = out[len(out)-1].End
+			}
+			out = out.add(s)
+		}
+		if len(out) <= limit {
+			return out
+		}
+		p, gap = out, 2*gap
+	}
+}
+
+// encode returns alternating counts of the pages outside and inside the set, from start on.
+func (p pages) encode(start uint64) (counts []uint64) {
+	for _, s := range p {
+		counts = append(counts, (s.Start-start)/pageSize, s.Size()/pageSize)
+		start = s.End
+	}
+	return counts
+}
+
+func decodePages(counts []uint64, area span) (out pages, err error) {
+	at := area.Start
+	for i, count := range counts {
+		if count > (area.End-at)/pageSize {
+			return nil, corrupt("pages outside the area at %#x", area.Start)
+		}
+		if at += count * pageSize; i%2 == 1 {
+			out = out.add(span{Start: at - count*pageSize, End: at})
+		}
+	}
+	return out, nil
+}
+
+// batches splits the set into parts of at most size bytes and count spans.
+func (p pages) batches(size uint64, count int) iter.Seq[pages] {
+	return func(yield func(pages) bool) {
+		part, room := pages(nil), size
+		for _, s := range p {
+			for s.Start < s.End {
+				n := min(room, s.Size())
+				part = append(part, span{Start: s.Start, End: s.Start + n})
+				if s.Start, room = s.Start+n, room-n; room == 0 || len(part) == count {
+					if !yield(part) {
+						return
+					}
+					part, room = nil, size
+				}
+			}
+		}
+		if part != nil {
+			yield(part)
+		}
+	}
+}

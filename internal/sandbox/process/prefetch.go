@@ -1,0 +1,139 @@
+package process
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// A sandbox that has never been restored has no working set, and one that ran on a warm host has learnt little. So
+// we guess as well: a runtime's own objects lie in small areas or at the ends of large ones, and compress well.
+const (
+	guessEdge   = 4 << 20
+	guessPiece  = 256 << 10
+	guessPieces = 256      // looked at, in each blob
+	guessBudget = 2 << 20  // stored bytes
+	guessMemory = 16 << 20 // that may be put into the page cache, for all blobs
+)
+
+// Prefetch fetches all at once the pages that a restore will copy, those of the base that the kernel reads before it
+// lets us overwrite them, and those of the working set that will be mapped, known or guessed. It returns the
+// guesses that are worth a place in the page cache. It is only advice.
+func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occasion Occasion, workingSet []snapshot.Hint) (guesses []snapshot.Hint, err error) {
+	if len(image.State) == 0 {
+		return nil, nil
+	}
+	saved, err := decode(image, ^uint64(0))
+	if err != nil {
+		return nil, err
+	}
+	layouts, err := planMemory(saved, occasion)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	room := guessMemory / guessPiece
+	var parts errgroup.Group
+	parts.SetLimit(16)
+	fetch := func(p *state.Process, number uint32, mapped, copied pages) {
+		if number == 0 || int(number) > len(image.Memory) || mapped == nil && copied == nil {
+			return
+		}
+		parts.Go(func() error {
+			blob := image.Memory[number-1]
+			guessed := snapshot.Bargains(ctx, chunks, blob, edges(p, mapped).ranges(), guessBudget/int64(len(saved.Processes)))
+			mu.Lock()
+			kept := guessed[:min(len(guessed), room)]
+			guesses, room = append(guesses, snapshot.Hint{Memory: int(number) - 1, Ranges: kept}), room-len(kept)
+			mu.Unlock()
+			hints := []snapshot.Hint{{Ranges: guessed}, {Ranges: hotPages(workingSet, number, mapped).union(copied).ranges()}}
+			return snapshot.Prefetch(ctx, chunks, &snapshot.Manifest{Memory: []snapshot.Blob{blob}}, hints)
+		})
+	}
+	for _, p := range saved.Processes {
+		l := layouts[p.Pid]
+		written := l.copied.union(libraryPages(p.Memory))
+		fetch(p, p.GetMemory().GetOwn(), l.own.union(l.packed), l.copied.union(written.minus(l.base)))
+		fetch(p, p.GetMemory().GetBase(), l.base, written.intersect(l.base))
+	}
+	err = parts.Wait()
+	return guesses, err
+}
+
+// edges returns, in pieces, the part of mapped that lies near either end of one of p's areas.
+func edges(p *state.Process, mapped pages) (pieces pages) {
+	var middles pages
+	for _, area := range p.Memory.Areas {
+		if area.End-area.Start > 2*guessEdge {
+			middles = middles.add(span{Start: area.Start + guessEdge, End: area.End - guessEdge})
+		}
+	}
+	for _, run := range mapped.minus(middles) {
+		for at := run.Start; at < run.End && len(pieces) < guessPieces; at += guessPiece {
+			pieces = append(pieces, span{Start: at, End: min(at+guessPiece, run.End)})
+		}
+	}
+	return pieces
+}
+
+func (p pages) ranges() (out []snapshot.Range) {
+	for _, run := range p {
+		out = append(out, snapshot.Range{Offset: int64(run.Start), Length: int64(run.Size())})
+	}
+	return out
+}
+
+// hotPages returns the part of mapped that the working set names in a blob, which is given by its number in the state.
+func hotPages(workingSet []snapshot.Hint, blob uint32, mapped pages) pages {
+	var hot pages
+	for _, h := range workingSet {
+		if h.Path == "" && h.Memory == int(blob)-1 {
+			var more pages
+			for _, r := range h.Ranges {
+				more = more.add(span{Start: uint64(r.Offset), End: uint64(r.End())})
+			}
+			hot = hot.union(more)
+		}
+	}
+	return hot.intersect(mapped)
+}
+
+// warm has the kernel read the working set, known and guessed, into the page cache, all at once. The programs would fault it in a piece
+// at a time. It does not wait for the reads.
+func (r *restorer) warm(guesses []snapshot.Hint) {
+	const step = 128 << 10 // the most that the kernel reads for one piece of advice
+	hot, hints := map[uint32]pages{}, slices.Concat(r.options.WorkingSet, guesses)
+	for _, p := range r.state.Processes {
+		l, base, own := r.layouts[p.Pid], p.GetMemory().GetBase(), p.GetMemory().GetOwn()
+		hot[base] = hot[base].union(hotPages(hints, base, l.base))
+		hot[own] = hot[own].union(hotPages(hints, own, l.own))
+	}
+	for blob, runs := range hot {
+		if len(runs) == 0 {
+			continue
+		}
+		if fd, err := unix.Open(r.blobFiles[blob].path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+			for _, run := range runs {
+				for at := run.Start; at < run.End; at += step {
+					_ = unix.Fadvise(fd, int64(at), int64(min(step, run.End-at)), unix.FADV_WILLNEED)
+				}
+			}
+			_ = unix.Close(fd)
+		}
+	}
+}
+
+// warmBases names the bases that have been written all over, and so will be again.
+func (r *restorer) warmBases() {
+	const reach = 1 << 20 // of each changed run
+	for _, p := range r.state.Processes {
+		if l := r.layouts[p.Pid]; r.options.Warm != nil && l.base != nil && uint64(len(l.packed))*reach >= l.base.bytes() {
+			r.options.Warm(r.blobFiles[p.Memory.Base].path)
+		}
+	}
+}

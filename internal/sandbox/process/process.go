@@ -1,0 +1,162 @@
+// Package process captures and restores everything that runs under a sandbox's init.
+// docs/process-state.md lists what that covers.
+//
+// Invariants:
+//
+//   - State is captured exactly, or the capture fails with an *UncapturableError. However a capture ends, a thaw
+//     lets the programs carry on as if nothing had happened, unless the caller has promised not to (CaptureOptions.Ends).
+//   - Programs and images are hostile. A restored thread holds no capability outside init's bounding set and none
+//     of init's descriptors, and none runs until that is true of all.
+//   - Memory that was anonymous comes back as private mappings of blobs, whose offsets are its addresses, or of files
+//     that pack parts of a blob together. The few calls that could tell the difference make it anonymous again first
+//     (see ServeCure).
+//   - One party at a time stops a sandbox's threads: a freeze, a restore, a cure, a copy-up or Mend (see gate).
+//
+// Init is pid 1 of the sandbox. It is single-threaded, holds every capability in the sandbox's user namespace, and
+// is never captured. Restored processes are cloned from it.
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	stateVersion = 1
+	pageSize     = tracee.PageSize
+)
+
+// An Image is a sandbox's processes. The zero Image has none.
+type Image struct {
+	State  []byte
+	Memory []snapshot.Blob
+	// Needs is the least Class of host that can restore it. It is empty if any can.
+	Needs string
+}
+
+// ErrCorrupt reports an Image that no capture could have made.
+var ErrCorrupt = errors.New("corrupt process state")
+
+func corrupt(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...))
+}
+
+// An UncapturableError names state that a capture cannot save.
+type UncapturableError struct {
+	PID     int // inside the sandbox
+	Command string
+	What    string
+	// Transient says that the state usually passes by itself: thaw, wait a moment and try again.
+	Transient bool
+	// UnlessEnded says that a capture with CaptureOptions.Ends would succeed.
+	UnlessEnded bool
+
+	untilExit int // the process, on the host, that the state will last as long as
+}
+
+// UntilExit reports whether the state will last as long as the process does.
+func (e *UncapturableError) UntilExit() bool { return e.untilExit != 0 }
+
+// AwaitExit returns when that process has ended, or after a time at most.
+func (e *UncapturableError) AwaitExit(ctx context.Context, atMost time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, atMost)
+	defer cancel()
+	fd, err := unix.PidfdOpen(e.untilExit, unix.PIDFD_NONBLOCK)
+	if err != nil {
+		return // it has been reaped
+	}
+	process := os.NewFile(uintptr(fd), "pidfd")
+	defer process.Close()
+	defer context.AfterFunc(ctx, func() { _ = process.SetReadDeadline(time.Now()) })()
+	if raw, err := process.SyscallConn(); err == nil {
+		_ = raw.Read(func(uintptr) bool { // fails when ctx ends
+			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			return n > 0
+		})
+	}
+}
+
+func (e *UncapturableError) Error() string {
+	return fmt.Sprintf("process %d (%s) cannot be captured: %s", e.PID, e.Command, e.What)
+}
+
+func uncapturable(status tracee.Fields, format string, args ...any) *UncapturableError {
+	return &UncapturableError{PID: int(status.Uint("NStgid", 10)), Command: status.Get("Name"), What: fmt.Sprintf(format, args...)}
+}
+
+func transient(status tracee.Fields, what string) *UncapturableError {
+	err := uncapturable(status, "%s", what)
+	err.Transient = true
+	return err
+}
+
+// A Sandbox is the processes under one init, and what we remember about them between calls.
+type Sandbox struct {
+	init      int
+	namespace uint64 // inode of the pid namespace
+	gate      gate
+	// ownCalls is set while the threads that run are making calls for us, which may copy files up.
+	ownCalls atomic.Bool
+	freezer  atomic.Pointer[Freezer]
+	scanning sync.Mutex // keeps holdOn to one processor, however many threads copy
+
+	mu        sync.Mutex
+	files     map[fileID]snapshot.Excerpt // the blobs that are mapped; replaced, never changed
+	segments  map[fileID][]segment        // where those stand for files; not changed after Restore
+	trackers  map[int]*tracker            // by process
+	sleeps    map[int]sleep               // by thread: the calls that restart_syscall stands for
+	quiet     map[int]uint64              // by thread: how often it had blocked when Idle last said yes
+	copies    map[uint64]int              // by inode number: see keepsRetrying
+	lastFiles *fds.State
+	empties   map[uint64]bool      // for fds, under the gate
+	readings  map[int]clockReading // by thread, under the gate
+	closed    bool
+}
+
+type fileID struct{ dev, inode uint64 }
+
+// sandboxes finds the Sandbox of a pid namespace, for the cure.
+var sandboxes sync.Map
+
+func namespaceOf(pid int) (uint64, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(tracee.Path(pid, "ns/pid"), &stat); err != nil {
+		return 0, fmt.Errorf("pid namespace of %d: %w", pid, err)
+	}
+	return stat.Ino, nil
+}
+
+// Open returns the Sandbox under an init. Open each init once, and Close it when it has died.
+func Open(initPID int) (*Sandbox, error) {
+	namespace, err := namespaceOf(initPID)
+	if err != nil {
+		return nil, err
+	}
+	s := &Sandbox{init: initPID, namespace: namespace, empties: map[uint64]bool{},
+		segments: map[fileID][]segment{}, trackers: map[int]*tracker{}, sleeps: map[int]sleep{}}
+	s.gate.changed.L = &s.gate.mu
+	sandboxes.Store(namespace, s)
+	return s, nil
+}
+
+// Close frees what the Sandbox holds. Its processes must be dead, since the cure no longer knows them.
+func (s *Sandbox) Close() {
+	sandboxes.CompareAndDelete(s.namespace, s) // the number may have been reused already
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	for _, t := range s.trackers {
+		t.close()
+	}
+	clear(s.trackers)
+}

@@ -1,0 +1,410 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
+	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+	"github.com/forkyard/forkyard/internal/wire/phase"
+)
+
+// RestoreOptions says where an Image's memory is to be found.
+type RestoreOptions struct {
+	Reader snapshot.Reader
+	Attach Attach
+	// Warm, if set, is given the attached files that the programs are likely to want all of.
+	Warm     func(path string)
+	Occasion Occasion
+	// OpenMark, as the sixth argument of an open, spares it the round trip to ServeCopyUp.
+	OpenMark uint64
+	// WorkingSet is read into the page cache once Fetched, if set, has waited for Prefetch. The programs wait for
+	// that, or each of their faults would ask the store again for what is on its way.
+	WorkingSet []snapshot.Hint
+	Fetched    func() (guesses []snapshot.Hint)
+}
+
+// Attach returns the path of a file that holds an excerpt, and must last as long as the sandbox. Sandboxes share
+// the memory that they map from one file.
+type Attach func(context.Context, snapshot.Excerpt) (string, error)
+
+// An Occasion says who else may use an Image's memory, which decides between mapping and copying its changes.
+type Occasion int
+
+const (
+	// Forking expects siblings, who will share a file of the Image's own.
+	Forking Occasion = iota
+	// Resuming expects none. Its changes are laid over the file that it shares with the siblings it once had.
+	Resuming
+	// Waking is Resuming from this host's disk, where copying a page costs less than a fault would.
+	Waking
+)
+
+type restorer struct {
+	sandbox *Sandbox
+	ctx     context.Context
+	options RestoreOptions
+	state   *state.State
+	blobs   []snapshot.Blob
+	clocks  offsets
+
+	init       tracee.Fields    // its status
+	initKernel []tracee.Mapping // its vDSO and the like
+	limits     []uint64         // its hard limits
+	layouts    map[int32]*layout
+	blobFDs    map[uint32]int // in init's table
+	blobFiles  map[uint32]blobFile
+	files      *fds.Restorer
+	numbers    map[uint32][]byte // of libraries, by description
+	tasks      map[int32]*task   // by pid
+	bearers    map[int32]*tracee.Thread
+	keeper     *task // of init's descriptor table, if there are bearers
+}
+
+// A task is a process that is being rebuilt. Its calls are queued, and run when their effect is needed.
+type task struct {
+	threads []*tracee.Thread
+	scratch tracee.Scratch
+	batch   *tracee.Batch
+}
+
+func (t *task) flush() error {
+	batch := t.batch
+	t.batch = new(tracee.Batch)
+	return t.scratch.Run(t.threads[0], batch)
+}
+
+func (t *task) forFiles() fds.Task { return fds.Task{Thread: t.threads[0], Scratch: &t.scratch} }
+
+// Restore starts an Image's processes under an init that has had no children, and returns the caller's ends of
+// their streams (see CaptureOptions.External). Timers and sleeps follow the clocks of init's time namespace.
+// After a failure the sandbox must be destroyed.
+func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOptions) (external map[uint64]*os.File, err error) {
+	if len(image.State) == 0 {
+		return map[uint64]*os.File{}, nil
+	}
+	r := &restorer{sandbox: s, ctx: ctx, options: options, blobs: image.Memory, tasks: map[int32]*task{},
+		bearers: map[int32]*tracee.Thread{}, numbers: map[uint32][]byte{}}
+	if r.init, err = tracee.ReadFields(s.init, "status"); err != nil {
+		return nil, err
+	}
+	if r.clocks, err = s.readOffsets(); err != nil {
+		return nil, err
+	}
+	if r.state, err = decode(image, r.init.Uint("CapBnd", 16)); err != nil {
+		return nil, err
+	}
+	steps, err := planTree(r.state.Processes)
+	if err != nil {
+		return nil, corrupt("%v", err)
+	}
+	if r.layouts, err = planMemory(r.state, options.Occasion); err != nil {
+		return nil, err
+	}
+	if err := s.gate.enter(ctx); err != nil {
+		return nil, err
+	}
+	tracer := tracee.NewTracer()
+	defer s.gate.leave(tracer.Close) // which starts the programs
+	s.ownCalls.Store(true)
+	defer s.ownCalls.Store(false)
+	err = tracer.Do(func() error {
+		external, err = r.run(tracer, steps)
+		if err != nil {
+			// Some may still be privileged, or known only to the kernel. All die with init.
+			_ = unix.Kill(s.init, unix.SIGKILL)
+			r.killAll()
+		}
+		return err
+	})
+	if err != nil {
+		for _, file := range external {
+			_ = file.Close()
+		}
+		if errors.Is(err, fds.ErrInvalid) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		return nil, fmt.Errorf("restoring processes: %w", err)
+	}
+	return external, nil
+}
+
+func (r *restorer) killAll() {
+	for _, t := range r.tasks {
+		if t.threads[0].Stopped() {
+			_ = unix.Kill(t.threads[0].TID, unix.SIGKILL)
+		}
+	}
+}
+
+func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File, error) {
+	if err := r.prepareInit(tracer); err != nil {
+		return nil, fmt.Errorf("init: %w", err)
+	}
+	warmed := make(chan struct{})
+	go func() {
+		defer close(warmed)
+		if r.options.Fetched != nil {
+			r.warm(r.options.Fetched())
+		}
+	}()
+	init := r.tasks[initPID]
+	r.files = fds.NewRestorer(r.ctx, r.state.Files, r.blobs[:r.state.FileBlobs], r.options.Reader, r.sandbox.init)
+	r.files.OpenMark = r.options.OpenMark
+	if err := r.files.Begin(init.forFiles()); err != nil {
+		return nil, err
+	}
+	// Leaders that are dead stand in for a little longer, as a socket may remember them.
+	last := len(steps)
+	for last > 0 && steps[last-1].kind == reap {
+		last--
+	}
+	if err := r.buildTree(steps[:last]); err != nil {
+		return nil, err
+	}
+	if err := r.files.Open(func(pid int) fds.Task {
+		if t := r.tasks[int32(pid)]; t != nil {
+			return t.forFiles()
+		}
+		return fds.Task{}
+	}); err != nil {
+		return nil, err
+	}
+	if err := r.buildTree(steps[last:]); err != nil {
+		return nil, err
+	}
+	if err := r.each(r.endOrStop); err != nil {
+		return nil, err
+	}
+	if err := r.leaveTableToKeeper(); err != nil {
+		return nil, err
+	}
+	if err := r.each(r.loadProcess); err != nil {
+		return nil, err
+	}
+	external, err := r.files.Finish()
+	if err != nil {
+		return nil, err
+	}
+	if err := r.each(r.finishProcess); err != nil {
+		return external, err
+	}
+	for _, fd := range r.blobFDs {
+		init.batch.Call(unix.SYS_CLOSE, fd)
+	}
+	if err := errors.Join(init.flush(), init.scratch.Remove(init.threads[0]), r.ctx.Err()); err != nil {
+		return external, err
+	}
+	r.remember()
+	r.warmBases()
+	defer phase.Enter(r.ctx, phase.Fetch)()
+	<-warmed
+	return external, nil
+}
+
+// each calls stage for the processes that are still alive.
+func (r *restorer) each(stage func(*state.Process, *task) error) error {
+	for _, p := range r.state.Processes {
+		if t := r.tasks[p.Pid]; t != nil {
+			if err := errors.Join(stage(p, t), r.ctx.Err()); err != nil {
+				return fmt.Errorf("process %d: %w", p.Pid, err)
+			}
+		}
+	}
+	return nil
+}
+
+// prepareInit stops init and gives it the files that its clones will map.
+func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
+	files, err := r.openBlobs()
+	defer func() {
+		for _, fd := range files {
+			_ = unix.Close(fd)
+		}
+	}()
+	if err != nil {
+		return err
+	}
+	// The sandbox's own copy of this file is read-only.
+	lastPID, err := unix.Open(lastPIDFile, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("%s: %w", lastPIDFile, err)
+	}
+	files[0] = lastPID
+
+	ctx, cancel := context.WithTimeout(r.ctx, freezeTimeout)
+	defer cancel()
+	thread, err := tracer.Seize(ctx, r.sandbox.init)
+	if err != nil {
+		return err
+	}
+	maps, err := tracee.ReadMaps(thread.TID)
+	if err != nil {
+		return err
+	}
+	var avoid []span
+	for _, p := range r.state.Processes {
+		for _, area := range p.GetMemory().GetAreas() {
+			avoid = append(avoid, span{Start: area.Start, End: area.End})
+		}
+	}
+	scratch, err := tracee.Install(thread, maps, avoid...)
+	if err != nil {
+		return err
+	}
+	r.initKernel = slices.DeleteFunc(maps, func(m tracee.Mapping) bool { return !isKernelArea(&m) })
+	init := &task{[]*tracee.Thread{thread}, *scratch, new(tracee.Batch)}
+	r.tasks[initPID] = init
+	var limits []tracee.Buffer
+	for resource := range resources {
+		limits = append(limits, init.batch.Out(16))
+		init.batch.Call(unix.SYS_GETRLIMIT, resource, limits[resource])
+	}
+	if r.blobFDs, err = init.receive(files); err != nil {
+		return err
+	}
+	for _, limit := range limits {
+		r.limits = append(r.limits, limit.Word(1))
+	}
+	// Clones that choose their pids leave this alone.
+	text := strconv.Itoa(int(r.state.LastPid))
+	init.batch.Call(unix.SYS_WRITE, r.blobFDs[0], text, len(text)).MayFail() // pid_max may be lower here
+	return thread.TraceChildren()
+}
+
+// receive passes descriptors of ours to the task, and returns its numbers for them.
+func (t *task) receive(files map[uint32]int) (map[uint32]int, error) {
+	ends := t.batch.Out(8)
+	t.batch.Call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK, 0, ends)
+	if err := t.flush(); err != nil {
+		return nil, err
+	}
+	in, out := int(le.Uint32(ends.Bytes())), int(le.Uint32(ends.Bytes()[4:]))
+	socket, err := tracee.BorrowFD(t.threads[0].TID, out)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(socket)
+	var keys []uint32
+	for key := range files {
+		keys = append(keys, key)
+	}
+	numbers := map[uint32]int{}
+	const perMessage = 250
+	for part := range slices.Chunk(keys, perMessage) {
+		var ours []int
+		for _, key := range part {
+			ours = append(ours, files[key])
+		}
+		rights := unix.UnixRights(ours...)
+		if err := unix.Sendmsg(socket, nil, rights, nil, 0); err != nil {
+			return nil, fmt.Errorf("passing descriptors: %w", err)
+		}
+		control := t.batch.Out(len(rights))
+		t.batch.Call(unix.SYS_RECVMSG, in, t.batch.Words(0, 0, 0, 0, 0, uint64(len(rights)), 0).Point(32, control), 0)
+		if err := t.flush(); err != nil {
+			return nil, err
+		}
+		if control.Word(0) != uint64(unix.CmsgLen(4*len(part))) {
+			return nil, fmt.Errorf("passing descriptors: %w", unix.EMFILE)
+		}
+		for i, key := range part {
+			numbers[key] = int(le.Uint32(control.Bytes()[unix.CmsgLen(4*i):]))
+		}
+	}
+	t.batch.Call(unix.SYS_CLOSE, in)
+	t.batch.Call(unix.SYS_CLOSE, out)
+	return numbers, nil
+}
+
+// loadProcess gives a process its memory, descriptors and threads.
+func (r *restorer) loadProcess(p *state.Process, t *task) error {
+	if err := r.loadMemory(p, t); err != nil {
+		return err
+	}
+	b := t.batch
+	setLandmarks(b, p.Memory, r.files.FD(p.Exe))
+	setLoginUID(b, p)
+	if !r.isInitRoot(p.Root) {
+		b.Call(unix.SYS_FCHDIR, r.files.FD(p.Root))
+		b.Call(unix.SYS_CHROOT, ".").Label("root directory")
+	}
+	b.Call(unix.SYS_FCHDIR, r.files.FD(p.Cwd)).Label("working directory")
+	b.Call(unix.SYS_UMASK, p.Umask)
+	if t != r.keeper {
+		b.Call(unix.SYS_UNSHARE, unix.CLONE_FILES)
+	}
+	r.files.Place(b, int(p.Pid))
+	setSettings(b, memorySettings, p.Settings)
+	clones := map[int32]*tracee.Call{}
+	for _, thread := range p.Threads[1:] {
+		if r.bearers[thread.Tid] == nil {
+			clones[thread.Tid] = clone(b, threadFlags, 0, thread.Tid)
+		}
+	}
+	if err := t.flush(); err != nil {
+		return err
+	}
+	for _, thread := range p.Threads[1:] {
+		if call := clones[thread.Tid]; call != nil {
+			t.threads = append(t.threads, call.Child())
+		} else {
+			t.threads = append(t.threads, r.bearers[thread.Tid])
+		}
+	}
+	tid := t.threads[0].TID
+	return errors.Join(renumberDatabases(tid, p.Memory), r.renumberLibraries(tid, p.Memory), setOOMScore(tid, p))
+}
+
+func (r *restorer) isInitRoot(id fds.ID) bool {
+	files := r.state.Files.GetFiles()
+	return id > 0 && int(id) <= len(files) && string(files[id-1].GetPath().GetName()) == "/"
+}
+
+// finishProcess has every thread set itself up and give up init's privileges. The leader goes last.
+func (r *restorer) finishProcess(p *state.Process, t *task) error {
+	for i, thread := range slices.Backward(t.threads) {
+		in, b := p.Threads[i], new(tracee.Batch)
+		thread.AvoidSignals(signalSet(in.Pending, p.Pending))
+		if i == len(t.threads)-1 {
+			// Actions come before signals, since ignoring one discards it.
+			dropSignal(b, unix.SIGCHLD)
+			setActions(b, p, r.init)
+		}
+		setThread(b, p.Pid, in)
+		if i == 0 {
+			for _, info := range p.Pending {
+				b.Call(unix.SYS_RT_SIGQUEUEINFO, p.Pid, signalOf(info), info).Label("pending signal")
+			}
+			for _, timer := range p.Timers {
+				setTimer(b, timer, r.clocks)
+			}
+			setLimits(b, p, r.limits)
+		}
+		setCredentials(b, in.Credentials, r.init)
+		setSettings(b, threadSettings, in.Settings)
+		if i == 0 {
+			setSettings(b, processSettings, p.Settings)
+		}
+		if err := t.scratch.Run(thread, b); err != nil {
+			return fmt.Errorf("thread %d: %w", in.Tid, err)
+		}
+		if err := r.loadRegisters(thread, &t.scratch, in); err != nil {
+			return err
+		}
+	}
+	if p.LeaderExited {
+		if _, err := t.threads[0].Syscall(t.scratch.SyscallAddr(), unix.SYS_EXIT, 0); !errors.Is(err, tracee.ErrGone) {
+			return errors.Join(err, errors.New("its first thread did not exit"))
+		}
+	}
+	return t.scratch.Remove(t.threads[len(t.threads)-1])
+}

@@ -1,0 +1,231 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"golang.org/x/sys/unix"
+)
+
+// A thread is one that a stopper has interrupted.
+type thread struct {
+	*tracee.Thread
+	before observation   // just before the interruption
+	at     int64         // when it was interrupted
+	status tracee.Fields // once it has stopped
+	sleep  sleep
+	tie    tie
+	nudges int
+	inVDSO string // see tieOf
+	// starved counts the nudges that have not moved it in the vDSO, as when it got no processor.
+	starved int
+	look    look
+}
+
+// A stopper stops threads so that they cannot tell afterwards. Its user holds the gate.
+type stopper struct {
+	sandbox *Sandbox
+	tracer  *tracee.Tracer
+	threads map[int]*thread
+	clock   schedClock
+	// toMove asks that threads stop where a restore could carry on: not comparing files, and if it can be helped with no tie.
+	toMove bool
+}
+
+func newStopper(s *Sandbox) *stopper {
+	return &stopper{sandbox: s, tracer: tracee.NewTracer(), threads: map[int]*thread{}}
+}
+
+// errUnsettled says that threads came or went, so that the caller must look again.
+var errUnsettled = errors.New("threads are changing")
+
+// stopProcess stops the live threads of a process and returns them, leader first.
+func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) {
+	for {
+		tids, err := tracee.ListNumbers(pid, "task")
+		if err != nil {
+			return nil, errors.Join(errUnsettled, err)
+		}
+		var threads []*thread
+		settled := true
+		for _, tid := range tids {
+			t := st.threads[tid]
+			if t == nil {
+				if t, err = st.interrupt(tid); err != nil {
+					if err = st.explain(pid, tid, err); err != nil {
+						return nil, err
+					}
+					continue
+				}
+				settled = false
+			}
+			if threads = append(threads, t); tid == pid {
+				threads[0], threads[len(threads)-1] = t, threads[0]
+			}
+		}
+		if err := st.await(ctx, threads); err != nil {
+			return nil, err
+		}
+		if settled {
+			return threads, nil
+		}
+	}
+}
+
+func (st *stopper) interrupt(tid int) (*thread, error) {
+	before := observe(tid)
+	traced, err := st.tracer.Interrupt(tid)
+	if err != nil {
+		return nil, err
+	}
+	st.sandbox.gate.noteInterrupted(tid, true)
+	t := &thread{Thread: traced, before: before, at: monotonic()}
+	st.threads[tid] = t
+	return t, nil
+}
+
+// explain says why a thread could not be interrupted. It returns nil for a leader that has exited.
+func (st *stopper) explain(pid, tid int, err error) error {
+	status, statusErr := tracee.ReadFields(tid, "status")
+	tracer := int(status.Uint("TracerPid", 10))
+	switch dead := isDead(status); {
+	case statusErr != nil, errors.Is(err, tracee.ErrGone), dead && tid != pid:
+		return errUnsettled
+	case tracer == unix.Gettid(): // a thread of ours took over the leader's id
+		return transient(status, "it is in the middle of an exec")
+	case tracer != 0 && unix.Tgkill(unix.Getpid(), tracer, 0) == nil: // an earlier tracer of ours is ending
+		return errUnsettled
+	case tracer != 0:
+		return transient(status, "it is being traced with ptrace") // strace and gdb -batch are soon done
+	case dead:
+		return nil
+	}
+	return transient(status, err.Error())
+}
+
+func isDead(status tracee.Fields) bool {
+	state := status.Get("State")
+	return state == "" || state[0] == 'Z' || state[0] == 'X'
+}
+
+// await waits until the threads have stopped. It keeps polling those that have, as an exec kills its siblings
+// and waits for them.
+func (st *stopper) await(ctx context.Context, threads []*thread) error {
+	const patience = 200 // rounds; about 30 ms
+	for round := 0; ; round++ {
+		var slow *thread
+		var gone bool
+		for _, t := range threads {
+			switch stopped, err := t.Poll(); {
+			case errors.Is(err, tracee.ErrGone):
+				delete(st.threads, t.TID)
+				gone = true
+			case err != nil:
+				return err
+			case !stopped:
+				slow = t
+			case t.status == "":
+				if st.settle(t); st.nudge(t) {
+					slow = t
+				}
+			}
+		}
+		if gone {
+			return errUnsettled
+		}
+		if slow == nil {
+			return nil
+		}
+		if err := tracee.Backoff(ctx, round); err != nil || round == patience {
+			status, _ := tracee.ReadFields(slow.TID, "status")
+			switch wchan, _ := tracee.ReadFile(slow.TID, "wchan"); {
+			case errors.Is(err, context.Canceled):
+				return err
+			case isDead(status):
+				return transient(status, "its main thread is exiting")
+			case err != nil && waitsForChild(slow.TID):
+				return uncapturable(status, "it did not stop in time, as the child of its vfork is blocked")
+			case err != nil: // for storage, memory or a processor: the host's trouble, which passes
+				return fmt.Errorf("%s did not stop in time, waiting in %s: %w", status.Get("Name"), wchan, err)
+			}
+		}
+	}
+}
+
+// waitsForChild reports whether a thread is the parent of a vfork whose child waits for another program.
+func waitsForChild(tid int) bool {
+	children, _ := childrenOf(tid)
+	o := observe(tid)
+	return o.blocked && slices.Contains([]int{unix.SYS_VFORK, unix.SYS_CLONE, unix.SYS_CLONE3}, o.call.nr) &&
+		slices.ContainsFunc(children, func(child int) bool {
+			stat, err := tracee.ReadStat(child)
+			return err == nil && stat.State != 'D' && stat.State != 'R' && compareKernel(tid, child, sameMemory) == 0
+		})
+}
+
+// settle works out how a thread that has just stopped is to carry on.
+func (st *stopper) settle(t *thread) {
+	t.status, _ = tracee.ReadFields(t.TID, "status") // empty if it was killed, which the next poll finds
+	t.AvoidSignals(t.status.Uint("SigPnd", 16) | t.status.Uint("ShdPnd", 16))
+	st.sandbox.mu.Lock()
+	known := st.sandbox.sleeps[t.TID]
+	st.sandbox.mu.Unlock()
+	t.sleep = prepareRestart(t, known, &st.clock)
+	t.look.taken = false
+}
+
+// nudge lets a thread that has stopped with a tie run on for a moment, and reports whether it did.
+func (st *stopper) nudge(t *thread) bool {
+	const maxNudges = 40
+	if !st.toMove {
+		return false
+	}
+	was := t.inVDSO
+	if t.tie, t.inVDSO = tieOf(t); t.tie == (tie{}) || t.sleep.interrupted || t.StopSignal != 0 || t.nudges >= maxNudges {
+		return false
+	}
+	if t.inVDSO != "" && t.inVDSO == was {
+		t.starved++
+	}
+	t.status = ""
+	t.nudges++
+	st.sandbox.gate.noteInterrupted(t.TID, false)
+	t.RunFor(time.Duration(t.nudges) * 5 * time.Microsecond << min(t.starved, 5))
+	st.sandbox.gate.noteInterrupted(t.TID, true)
+	return true
+}
+
+// resume lets every thread carry on, and gives up the gate.
+func (st *stopper) resume() {
+	s := st.sandbox
+	s.gate.leave(func() {
+		_ = st.tracer.Do(func() error {
+			for _, t := range st.threads {
+				if stopped, _ := t.Poll(); stopped && t.status == "" {
+					st.settle(t)
+				}
+				if t.Stopped() {
+					t.sleep.shorten(t.Thread)
+					s.noteSleep(t.TID, t.sleep)
+				}
+			}
+			return nil
+		})
+		st.tracer.Close()
+	})
+}
+
+// childrenOf lists the children of one thread.
+func childrenOf(tid int) ([]int, error) {
+	text, err := tracee.ReadFile(tid, "task/"+strconv.Itoa(tid)+"/children")
+	var pids []int
+	for _, pid := range tracee.Fields("children:"+text).Uints("children", 10) {
+		pids = append(pids, int(pid))
+	}
+	return pids, err
+}

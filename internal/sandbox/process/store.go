@@ -1,0 +1,234 @@
+package process
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+const (
+	bufferSize = 1 << 20
+	// A capture holds this much of a sandbox's memory at most, and all captures together that much.
+	maxBuffered      = 32 * bufferSize
+	maxAllBuffered   = 256 * bufferSize
+	maxBufferedHasty = 4 * bufferSize
+	maxIovecs        = 1024
+)
+
+var (
+	buffers     = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+	allBuffered = semaphore.NewWeighted(maxAllBuffered)
+)
+
+// A store turns copied pages into blobs. It puts off hashing until the sandbox has been thawed, unless its buffers
+// fill up first.
+type store struct {
+	sandbox *Sandbox
+	options CaptureOptions
+	ctx     context.Context
+	cancel  context.CancelFunc
+	group   *errgroup.Group
+
+	buffered   *semaphore.Weighted
+	scattering sync.Mutex
+	started    chan struct{}
+	start      func()
+	spaces     []*addressSpace
+	bases      []*snapshot.Blob // by space
+}
+
+func newStore(ctx context.Context, sandbox *Sandbox, options CaptureOptions) *store {
+	s := &store{sandbox: sandbox, options: options, buffered: semaphore.NewWeighted(maxBuffered), started: make(chan struct{})}
+	ctx, s.cancel = context.WithCancel(ctx)
+	s.group, s.ctx = errgroup.WithContext(ctx)
+	s.start = sync.OnceFunc(func() { close(s.started) })
+	if options.Hasty { // it stays frozen throughout
+		s.buffered = semaphore.NewWeighted(maxBufferedHasty)
+	}
+	return s
+}
+
+// reserve waits for room to buffer size bytes.
+func (s *store) reserve(size int64) error {
+	for i, room := range []*semaphore.Weighted{s.buffered, allBuffered} {
+		if room.TryAcquire(size) {
+			continue
+		}
+		s.start()
+		if room.Acquire(s.ctx, size) != nil {
+			s.buffered.Release(int64(i) * size)
+			return context.Cause(s.ctx)
+		}
+	}
+	return nil
+}
+
+// add copies the dirty pages out of a process, and arranges for space.content.blob to be made from previous.
+func (s *store) add(space *addressSpace, previous *content, base *snapshot.Blob, dirty pages) error {
+	s.spaces, s.bases = append(s.spaces, space), append(s.bases, base)
+	next := space.content
+	next.ready = make(chan struct{})
+	editor := sync.OnceValues(func() (*snapshot.BlobEditor, error) {
+		<-s.started
+		return s.edit(previous, next)
+	})
+	var writes sync.WaitGroup
+	defer s.group.Go(func() error {
+		defer close(next.ready)
+		writes.Wait()
+		e, err := editor()
+		if err == nil {
+			next.blob, err = e.Finish(s.ctx)
+		}
+		return err
+	})
+	for part := range dirty.batches(bufferSize, maxIovecs) {
+		size := int64(part.bytes())
+		if err := s.reserve(size); err != nil {
+			return err
+		}
+		data, free := borrowBuffer(size)
+		release := func() {
+			free()
+			s.buffered.Release(size)
+			allBuffered.Release(size)
+		}
+		if err := movePages(space.pid, part, data, false); err != nil {
+			release()
+			return err
+		}
+		writes.Add(1)
+		s.group.Go(func() error {
+			defer writes.Done()
+			defer release()
+			e, err := editor()
+			if err != nil {
+				return err
+			}
+			return s.write(e, part, space.untracked, data, previous != nil && !s.options.Hasty, s.options.Hasty || len(dirty) > overlayBudget)
+		})
+	}
+	return nil
+}
+
+func borrowBuffer(size int64) (data []byte, free func()) {
+	if size < bufferSize/8 {
+		return make([]byte, size), func() {}
+	}
+	buf := buffers.Get().(*[bufferSize]byte)
+	return buf[:size], func() { buffers.Put(buf) }
+}
+
+// edit starts the next blob from the previous one, with everything but the dirty pages in place.
+func (s *store) edit(previous, next *content) (*snapshot.BlobEditor, error) {
+	if previous == nil {
+		previous = &content{}
+	} else if previous.ready != nil {
+		<-previous.ready
+	}
+	if err := s.ctx.Err(); err != nil {
+		return nil, err
+	}
+	e := snapshot.Edit(s.options.Reader, s.options.Sink, previous.blob)
+	if err := e.Truncate(s.ctx, tracee.UserTop); err != nil {
+		return nil, err
+	}
+	for _, run := range previous.held.minus(next.held) {
+		if err := e.Zero(s.ctx, int64(run.Start), int64(run.Size())); err != nil {
+			return nil, err
+		}
+	}
+	for id, equal := range next.equal {
+		for _, run := range equal.minus(previous.equal[id]) {
+			if err := e.Copy(s.ctx, s.sandbox.files[id].Blob, int64(run.Start), int64(run.Size())); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return e, nil
+}
+
+// write stores a batch. It compares the pages that may be unchanged if it edits, and gathers the other short runs if asked.
+func (s *store) write(e *snapshot.BlobEditor, where, untracked pages, data []byte, edits, gathers bool) error {
+	// Scattered pages are read back in order, so two batches of them must not be mixed on the disk.
+	if len(data)/len(where) < snapshot.SlotSize {
+		s.scattering.Lock()
+		defer s.scattering.Unlock()
+	}
+	// Comparing costs a read of the old chunk, which only a long run is likely to repay, or one that may not have been written.
+	doubtful := func(run span) bool { return edits && (run.Size() >= snapshot.SlotSize || untracked.within(run) != nil) }
+	for len(where) > 0 {
+		n := 0
+		for gathers && n < len(where) && where[n].Size() < snapshot.SlotSize && !doubtful(where[n]) {
+			n++
+		}
+		runs := where[:max(n, 1)]
+		var err error
+		switch part := data[:runs.bytes()]; {
+		case n > 0:
+			err = e.Gather(s.ctx, runs.ranges(), part)
+		case doubtful(runs[0]):
+			err = e.Update(s.ctx, int64(runs[0].Start), part)
+		default:
+			err = e.Write(s.ctx, int64(runs[0].Start), part)
+		}
+		if err != nil {
+			return err
+		}
+		where, data = where[len(runs):], data[runs.bytes():]
+	}
+	return nil
+}
+
+func (s *store) abandon() {
+	s.cancel()
+	s.start()
+	_ = s.group.Wait()
+}
+
+// finish returns blobs with those of all address spaces added, and tells each space where its own are.
+func (s *store) finish(blobs []snapshot.Blob) ([]snapshot.Blob, error) {
+	defer s.cancel()
+	s.start()
+	if err := s.group.Wait(); err != nil {
+		return nil, err
+	}
+	index := func(blob snapshot.Blob) uint32 {
+		i := slices.IndexFunc(blobs, func(b snapshot.Blob) bool { return b.Hash() == blob.Hash() })
+		if i < 0 {
+			i, blobs = len(blobs), append(blobs, blob)
+		}
+		return uint32(i + 1)
+	}
+	for i, space := range s.spaces {
+		if space.out.Own = index(space.content.blob); s.bases[i] != nil {
+			space.out.Base = index(*s.bases[i])
+		}
+	}
+	return blobs, nil
+}
+
+// commit makes this capture the one that the next builds on, and forgets the processes that are gone.
+func (s *store) commit(files *fds.State) {
+	sandbox := s.sandbox
+	sandbox.mu.Lock()
+	defer sandbox.mu.Unlock()
+	live := map[*tracker]bool{}
+	for _, space := range s.spaces {
+		space.tracker.last, space.tracker.protected, live[space.tracker] = space.content, true, true
+	}
+	for pid, t := range sandbox.trackers {
+		if !live[t] {
+			t.close()
+			delete(sandbox.trackers, pid)
+		}
+	}
+	sandbox.lastFiles = files.Watches()
+}

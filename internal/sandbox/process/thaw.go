@@ -1,0 +1,187 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+const (
+	mendTimeout = 2 * time.Second
+	// Attaching to a frozen thread can wait for the thaw itself, as in an exec. Giving up lets programs
+	// notice, so this outlasts the mending of the last thaw, which is slow on a busy machine.
+	attachTimeout = mendTimeout + time.Second
+)
+
+// Mend calls thaw, which must undo a cgroup freeze, so that programs cannot tell that there was one. The freezer
+// interrupts calls as a signal does: dd would copy a short block, and a write to a pipe would end early. So each
+// thread is caught on its way out of the kernel. One that cannot be caught in time is left as the freezer left it.
+// Mend returns as soon as programs run again, so that nothing delays the next freeze.
+func (s *Sandbox) Mend(thaw func()) {
+	thaw = sync.OnceFunc(thaw)
+	defer thaw()
+	attaching, attached := context.WithTimeout(context.Background(), attachTimeout)
+	defer attached()
+	defer func() {
+		if errors.Is(attaching.Err(), context.DeadlineExceeded) {
+			slog.Warn("a sandbox was thawed before all its threads were caught, and may notice the stall")
+		}
+	}()
+	if s.gate.enter(attaching) != nil {
+		return
+	}
+	go func() {
+		st := newStopper(s)
+		defer st.resume()
+		_ = st.tracer.Do(func() error {
+			st.interruptAll(attaching)
+			thaw()
+			st.mendAll(attached)
+			return nil
+		})
+	}()
+	<-attaching.Done()
+}
+
+// A Freezer stalls a sandbox, and thaws it through Mend. Neither method may wait for a thaw.
+type Freezer interface {
+	PutOffStall() (done func(), ok bool)
+	Frozen() bool
+}
+
+// SetFreezer names what to keep away while we run calls in a program. Call it before any program runs.
+func (s *Sandbox) SetFreezer(f Freezer) { s.freezer.Store(&f) }
+
+// enterUnstalled is gate.enterFor, but waits out any stall and keeps the next away until done. A holder of the
+// gate whose threads are frozen would keep Mend from the thaw that it waits for.
+func (s *Sandbox) enterUnstalled(tid int, giveWay func()) (done func(), ok bool) {
+	for s.gate.enterFor(tid, giveWay) {
+		s.mu.Lock()
+		freezer, closed := s.freezer.Load(), s.closed
+		s.mu.Unlock()
+		if freezer == nil || closed {
+			return func() {}, true
+		}
+		if done, ok := (*freezer).PutOffStall(); ok {
+			return done, true
+		}
+		s.gate.leave(func() {})
+		time.Sleep(2 * time.Millisecond)
+	}
+	return nil, false
+}
+
+// keepThawed is for the holder of the gate. It keeps the next stall away until done, unless that has begun.
+func (s *Sandbox) keepThawed(ctx context.Context) (done func(), ok bool) {
+	freezer := s.freezer.Load()
+	if freezer == nil {
+		return func() {}, true
+	}
+	for round := 0; ; round++ {
+		if done, ok := (*freezer).PutOffStall(); ok || (*freezer).Frozen() || tracee.Backoff(ctx, round) != nil {
+			return done, ok
+		}
+	}
+}
+
+// interruptAll passes over the threads that are gone or traced.
+func (st *stopper) interruptAll(ctx context.Context) {
+	pids, _ := childrenOf(st.sandbox.init)
+	for i := 0; i < len(pids); i++ {
+		tids, _ := tracee.ListNumbers(pids[i], "task")
+		for _, tid := range tids {
+			children, _ := childrenOf(tid)
+			pids = append(pids, children...)
+			for round := 0; ctx.Err() == nil; round++ { // the last tracer may still be ending
+				_, err := st.interrupt(tid)
+				if !errors.Is(err, unix.EPERM) || !errors.Is(st.explain(pids[i], tid, err), errUnsettled) {
+					break
+				}
+				_ = tracee.Backoff(ctx, round)
+			}
+		}
+	}
+}
+
+// mendAll lets no thread go, nor calls running, while another is about to stop. Mending can run calls in a thread.
+// A freeze in the middle of those would keep the gate from the next thaw, which the other threads would notice.
+// It does not hold them for one that waits in the kernel, which may be waiting for them.
+func (st *stopper) mendAll(running func()) {
+	const patience = 100 // rounds; about 10 ms
+	ctx, cancel := context.WithTimeout(context.Background(), mendTimeout)
+	defer cancel()
+	var mended []*thread
+	var late bool // running has been called, so a freeze may come at any time
+	letGo := func() {
+		for _, t := range mended {
+			t.sleep.shorten(t.Thread)
+			st.sandbox.noteSleep(t.TID, t.sleep)
+			st.sandbox.gate.noteInterrupted(t.TID, false)
+			_ = t.Detach() // fails only if it was killed
+		}
+		mended, late = nil, true
+		running()
+	}
+	defer letGo()
+	for round := 0; ; round++ {
+		stopping := false
+		for tid, t := range st.threads {
+			stopped, err := t.Poll()
+			if stopped && err == nil {
+				done, thawed := func() {}, true
+				if late {
+					done, thawed = st.sandbox.keepThawed(ctx)
+				}
+				if !thawed {
+					return // it runs no instruction before the next thaw, which mends it
+				}
+				st.settle(t)
+				resumeTransfers([]*thread{t})
+				go done() // it can wait for the next thaw, which waits for the gate
+				mended = append(mended, t)
+			}
+			if stopped || err != nil {
+				delete(st.threads, tid)
+			} else {
+				stopping = stopping || isRunnable(tid)
+			}
+		}
+		if !stopping {
+			letGo()
+		}
+		if len(st.threads) == 0 || !stopping && round >= patience && !st.worthWaiting() || tracee.Backoff(ctx, round) != nil {
+			return
+		}
+	}
+}
+
+// worthWaiting reports whether a thread that has yet to stop would notice if it were left: it waits, as for a page,
+// inside a call that the freeze has cut short. Once there is another freeze, that is for the next thaw.
+func (st *stopper) worthWaiting() bool {
+	if freezer := st.sandbox.freezer.Load(); freezer != nil && (*freezer).Frozen() {
+		return false
+	}
+	for tid := range st.threads {
+		// One look must decide: a thread that takes fault after fault runs between any two.
+		text, _ := tracee.ReadFile(tid, "syscall")
+		first, _, _ := strings.Cut(strings.TrimSpace(text), " ")
+		if nr, err := strconv.Atoi(first); first == "running" || err == nil && (failsWhenStopped[nr] || nr == unix.SYS_GETRANDOM || nr == unix.SYS_COPY_FILE_RANGE) {
+			return true
+		}
+	}
+	return false
+}
+
+// isRunnable tells a thread that is about to stop, or just has, from one that waits for a file system or for memory.
+func isRunnable(tid int) bool {
+	stat, err := tracee.ReadStat(tid)
+	return err == nil && (stat.State == 'R' || stat.State == 't')
+}

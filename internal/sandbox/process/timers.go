@@ -1,0 +1,194 @@
+package process
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	notifySignal   = 0
+	notifyNone     = 1
+	notifyThreadID = 4
+	sigeventSize   = 64
+)
+
+var intervalClocks = [...]int32{
+	unix.ITIMER_REAL: unix.CLOCK_MONOTONIC, unix.ITIMER_VIRTUAL: unix.CLOCK_PROCESS_CPUTIME_ID, unix.ITIMER_PROF: unix.CLOCK_PROCESS_CPUTIME_ID,
+}
+
+// saveTimersAndSignals saves both as of one moment. Timers run on while a process is frozen, and one that expired
+// between the two readings would fire twice. It asks q of the leader on the way.
+func (c *capture) saveTimersAndSignals(q *question, p *frozenProcess, scratch *tracee.Scratch, out *state.Process) error {
+	timers, err := listTimers(p)
+	if err != nil {
+		return err
+	}
+	for again := 3; again > 0; again-- {
+		began := time.Now()
+		soonest := Never
+		for _, timer := range timers {
+			c.askTimer(q, timer, &soonest)
+		}
+		if err := q.ask(p.threads[0], scratch); err != nil {
+			return err
+		}
+		if out.Pending, err = pendingSignals(p.threads[0], true); err != nil {
+			return err
+		}
+		for i, t := range p.threads {
+			if out.Threads[i].Pending, err = pendingSignals(t, false); err != nil {
+				return err
+			}
+		}
+		if soonest > time.Since(began) {
+			break
+		}
+		q = new(question)
+	}
+	out.Timers = slices.DeleteFunc(timers, func(t *state.Timer) bool { return !t.Posix && t.DeadlineNs == 0 })
+	return nil
+}
+
+func listTimers(p *frozenProcess) (timers []*state.Timer, err error) {
+	for which, clock := range intervalClocks {
+		timers = append(timers, &state.Timer{Id: int32(which), Clock: clock})
+	}
+	text, err := tracee.ReadFile(p.pid, "timers")
+	if err != nil {
+		return nil, err
+	}
+	entries := strings.NewReader(strings.NewReplacer("/", " ", ".", " ").Replace(text))
+	for entries.Len() > 0 {
+		timer := &state.Timer{Posix: true}
+		var how, whom string
+		var target int
+		if _, err := fmt.Fscanf(entries, "ID: %d\nsignal: %d %x\nnotify: %s %s %d\nClockID: %d\n",
+			&timer.Id, &timer.Signal, &timer.Value, &how, &whom, &target, &timer.Clock); err != nil {
+			return nil, fmt.Errorf("reading timers: %w", err)
+		}
+		timer.Notify = map[string]int32{"signal": notifySignal, "none": notifyNone, "thread": 2}[how]
+		if whom == "tid" {
+			i := slices.IndexFunc(p.threads, func(t *thread) bool { return t.TID == target })
+			if timer.Notify = notifyNone; i >= 0 { // a thread that is gone hears nothing
+				timer.Notify, timer.Tid = notifyThreadID, int32(p.threads[i].status.Uint("NSpid", 10))
+			}
+		}
+		timers = append(timers, timer)
+	}
+	return timers, nil
+}
+
+func timerCalls(timer *state.Timer) (get int, unit time.Duration) {
+	if timer.Posix {
+		return unix.SYS_TIMER_GETTIME, time.Nanosecond
+	}
+	return unix.SYS_GETITIMER, time.Microsecond
+}
+
+func (c *capture) askTimer(q *question, timer *state.Timer, soonest *time.Duration) {
+	get, unit := timerCalls(timer)
+	times := q.Out(32)
+	// The readings on either side tell, to a microsecond, when it ends.
+	var before, after tracee.Buffer
+	if timer.Clock == unix.CLOCK_REALTIME {
+		before, after = q.Out(16), q.Out(16)
+		q.Call(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, before)
+	}
+	if q.Call(get, timer.Id, times).Label("timer"); timer.Clock == unix.CLOCK_REALTIME {
+		q.Call(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, after)
+	}
+	q.then(func() error {
+		timer.IntervalNs = decodeTime(times.Word(0), times.Word(1), unit)
+		left := decodeTime(times.Word(2), times.Word(3), unit)
+		if left == 0 && !timer.Posix {
+			left = timer.IntervalNs // ITIMER_REAL is rearmed only when its signal is taken
+		}
+		if timer.DeadlineNs = left; left != 0 && !isCPUClock(timer.Clock) {
+			timer.DeadlineNs += monotonic() + c.clocks.monotonic
+			*soonest = min(*soonest, time.Duration(left))
+		}
+		if timer.Wall = false; left != 0 && timer.Clock == unix.CLOCK_REALTIME {
+			at := func(now tracee.Buffer) int64 { return decodeTime(now.Word(0), now.Word(1), unit) + left }
+			if deadline, ok := findWallTimer(at(before), at(after)); ok {
+				timer.Wall, timer.DeadlineNs = true, deadline
+			}
+		}
+		return nil
+	})
+}
+
+// findWallTimer returns the deadline of a POSIX timer that is set for a time on the wall clock, between two bounds.
+// Nothing but the machine's list of timers tells it from one that was set for a length of time: that is queued on
+// the monotonic clock.
+func findWallTimer(earliest, latest int64) (deadline int64, ok bool) {
+	const slack = 2000 // for reading two clocks
+	ahead := readClock(unix.CLOCK_REALTIME) - monotonic()
+	for range 2 { // the list skips entries as it changes
+		list, err := os.Open("/proc/timer_list")
+		if err != nil {
+			return 0, false
+		}
+		defer list.Close()
+		for lines, posix := bufio.NewScanner(list), false; lines.Scan(); posix = strings.Contains(lines.Text(), "posix_timer_fn") {
+			if !posix {
+				continue
+			}
+			_, _ = fmt.Sscanf(lines.Text(), " # expires at %d", &deadline)
+			if earliest <= deadline && deadline <= latest {
+				return deadline, true
+			} else if earliest-slack <= deadline+ahead && deadline+ahead <= latest+slack {
+				return 0, false
+			}
+		}
+	}
+	return 0, false
+}
+
+// untilTimer returns how long it is until a timer of real time ends.
+func (o offsets) untilTimer(timer *state.Timer) time.Duration {
+	if timer.Wall {
+		return o.until(unix.CLOCK_REALTIME, timer.DeadlineNs)
+	}
+	return o.until(unix.CLOCK_MONOTONIC, timer.DeadlineNs)
+}
+
+// ownClock reports whether a clock is the CPU time of whichever thread uses it.
+func ownClock(clock int32) bool { return clock < 0 && ^clock>>3 == 0 && clock&4 != 0 }
+
+// setTimer appends the calls that make a timer. Its target thread must exist.
+func setTimer(b *tracee.Batch, timer *state.Timer, clocks offsets) {
+	left, flags := timer.DeadlineNs, 0
+	if timer.Wall {
+		flags = unix.TIMER_ABSTIME
+	} else if left != 0 && !isCPUClock(timer.Clock) {
+		left = max(int64(clocks.untilTimer(timer)), 1)
+	}
+	_, unit := timerCalls(timer)
+	times := append(encodeTime(timer.IntervalNs, unit), encodeTime(left, unit)...)
+	if !timer.Posix {
+		b.Call(unix.SYS_SETITIMER, timer.Id, times, nil).Label("interval timer")
+		return
+	}
+	event := make([]byte, sigeventSize)
+	le.PutUint64(event, timer.Value)
+	for i, field := range []int32{timer.Signal, timer.Notify, timer.Tid} {
+		le.PutUint32(event[8+4*i:], uint32(field))
+	}
+	clock := timer.Clock
+	if ownClock(clock) && timer.Tid != 0 {
+		clock = ^timer.Tid<<3 | clock&7 // we are not that thread, and it is nearly always the one to be told
+	}
+	const restoreIDs = 77 // PR_TIMER_CREATE_RESTORE_IDS
+	b.Call(unix.SYS_PRCTL, restoreIDs, 1).Label("choosing a timer's id")
+	b.Call(unix.SYS_TIMER_CREATE, clock, event, b.Words(uint64(timer.Id))).Label("timer")
+	b.Call(unix.SYS_PRCTL, restoreIDs, 0)
+	b.Call(unix.SYS_TIMER_SETTIME, timer.Id, flags, times, nil).Label("timer")
+}

@@ -1,0 +1,227 @@
+package cache
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
+)
+
+// diskGap is what one read of the disk may skip: a request costs as much as that many bytes do.
+const diskGap = 32 << 10
+
+// A reader of fewChunks or less has probably had only parts of them, and will be back for the rest.
+const fewChunks = 3
+
+// buffers keep bulk reads from making garbage, which would double the heap of whoever serves them.
+// Most reads are small, and many wait at once.
+var buffers, smallBuffers sync.Pool
+
+const smallBuffer = 128 << 10
+
+func borrow(size int64) (buf []byte, free func()) {
+	pool, room := &buffers, pagecache.Room(maxRequest)
+	if size <= smallBuffer {
+		pool, room = &smallBuffers, smallBuffer
+	}
+	kept, ok := pool.Get().(*[]byte)
+	if !ok {
+		kept = new(make([]byte, room))
+	}
+	return (*kept)[:size], func() { pool.Put(kept) }
+}
+
+// Each gives use the chunk of each ref, in any order and only for the length of the call. It makes few reads. The
+// chunks are taken to be on their way into memory elsewhere, so what comes from disk leaves nothing in the page cache.
+func (c *Cache) Each(ctx context.Context, refs []pack.Ref, use func(i int, data []byte)) error {
+	b := &bulk{Cache: c, refs: refs, use: use, done: make([]bool, len(refs))}
+	if missing := b.readLocal(); len(missing) > 1 && c.Load(ctx, missing) == nil { // a failure shows below
+		b.readLocal()
+	}
+	return b.readRest(ctx)
+}
+
+// Passing is a Cache for a reader who will want each chunk once, and nobody else at all.
+type Passing struct{ *Cache }
+
+// Each is Cache.Each, but what it fetches does not go to disk.
+func (p Passing) Each(ctx context.Context, refs []pack.Ref, use func(i int, data []byte)) error {
+	b := &bulk{Cache: p.Cache, refs: refs, use: use, done: make([]bool, len(refs))}
+	if b.readLocal() == nil {
+		return nil
+	}
+	var flights []*flight
+	wanted := b.pending()
+	for rest := wanted; len(rest) > 0; {
+		var same []pack.Ref
+		for id := refs[rest[0]].Pack; len(rest) > 0 && refs[rest[0]].Pack == id; rest = rest[1:] {
+			if ref := refs[rest[0]]; !id.IsScratch() {
+				ref.Lead = 0
+				same = append(same, ref)
+			}
+		}
+		for _, s := range coalesce(slices.Compact(same)) {
+			f := p.start(s, s, passing)
+			f.promote()
+			flights = append(flights, f)
+		}
+	}
+	room, free := borrow(0)
+	defer free()
+	for _, f := range flights {
+		if f.wait(ctx) != nil {
+			break // which shows below
+		}
+		var last pack.Ref
+		var data []byte
+		for _, i := range wanted {
+			at := recordOf(refs[i])
+			if b.done[i] || at.pack != f.pack || at.from < f.from || f.to < at.to {
+				continue
+			}
+			if refs[i] != last {
+				last = refs[i]
+				b.needed.add(last)
+				data, _ = chunk.DecodeInto(room, last.Hash, f.part(at)) // what is damaged is read again below
+			}
+			if data != nil {
+				b.give(i, data)
+			}
+		}
+	}
+	return b.readRest(ctx)
+}
+
+// readRest gives out, one by one, the chunks that have not been.
+func (b *bulk) readRest(ctx context.Context) error {
+	for i, ref := range b.refs {
+		if !b.done[i] {
+			data, err := b.Get(ctx, ref)
+			if err != nil {
+				return err
+			}
+			b.use(i, data)
+		}
+	}
+	return nil
+}
+
+// pending returns, in the order of their locations, the chunks that are still to be given and can be read in bulk.
+func (b *bulk) pending() (wanted []int) {
+	for i, ref := range b.refs {
+		if !b.done[i] && checkRef(ref) == nil && ref.Length <= maxRequest {
+			wanted = append(wanted, i)
+		}
+	}
+	slices.SortFunc(wanted, func(i, j int) int {
+		return cmp.Or(b.refs[i].Pack.Compare(b.refs[j].Pack), cmp.Compare(b.refs[i].Offset, b.refs[j].Offset))
+	})
+	return wanted
+}
+
+// A bulk is one call of Each.
+type bulk struct {
+	*Cache
+	refs []pack.Ref
+	use  func(int, []byte)
+	done []bool
+}
+
+func (b *bulk) give(i int, data []byte) {
+	b.done[i] = true
+	b.use(i, data)
+}
+
+// readLocal gives out the chunks that are at hand, and returns the others' refs.
+func (b *bulk) readLocal() (missing []pack.Ref) {
+	for i, ref := range b.refs {
+		if b.done[i] {
+			continue
+		}
+		if e, ok := b.memory.GetIfPresent(key{Ref: ref}); ok {
+			b.memoryHits.Add(1)
+			b.give(i, e.data)
+		}
+	}
+	wanted := slices.DeleteFunc(b.pending(), func(i int) bool { return b.flights.find(recordOf(b.refs[i])) != nil })
+	for len(wanted) > 0 {
+		n := 1
+		for n < len(wanted) && b.refs[wanted[n]].Pack == b.refs[wanted[0]].Pack {
+			n++
+		}
+		b.readPack(wanted[:n])
+		wanted = wanted[n:]
+	}
+	for i, ref := range b.refs {
+		if !b.done[i] {
+			missing = append(missing, ref)
+		}
+	}
+	return missing
+}
+
+// readPack gives out those of the wanted chunks that the disk has whole. They are in one pack, and in order.
+func (b *bulk) readPack(wanted []int) {
+	id, dir := b.refs[wanted[0]].Pack, b.mirror.dir
+	if id.IsScratch() {
+		dir = b.scratchDir
+	}
+	if dir == "" {
+		return
+	}
+	f, err := pagecache.Open(filepath.Join(dir, id.FileName()))
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	if !id.IsScratch() {
+		b.mirror.touch(id)
+	}
+	room, freeRoom := borrow(0)
+	defer freeRoom()
+	for len(wanted) > 0 {
+		s, n := recordOf(b.refs[wanted[0]]), 1
+		for ; n < len(wanted); n++ {
+			next := recordOf(b.refs[wanted[n]])
+			if next.from > s.to+diskGap || next.to-s.from > maxRequest {
+				break
+			}
+			s.to = max(s.to, next.to)
+		}
+		buf, free := borrow(pagecache.Room(s.size()))
+		records, _ := pagecache.ReadOnce(f, buf, s.from, s.size()) // what is missing is read again, and reported then
+		var data []byte
+		for k, i := range wanted[:n] {
+			if at := recordOf(b.refs[i]); at.to-s.from > int64(len(records)) {
+				data = nil
+			} else if k == 0 || b.refs[i] != b.refs[wanted[k-1]] {
+				data = b.unpack(b.refs[i], records[at.from-s.from:at.to-s.from], room)
+			}
+			if data != nil {
+				b.give(i, data)
+			}
+		}
+		free()
+		wanted = wanted[n:]
+	}
+}
+
+// unpack returns the chunk in bytes from the disk, or nil. It may use room.
+func (b *bulk) unpack(ref pack.Ref, record, room []byte) []byte {
+	data, err := chunk.DecodeInto(room, ref.Hash, record)
+	if err != nil || ref.Pack.IsScratch() {
+		return data
+	}
+	b.needed.add(ref)
+	b.diskHits.Add(1)
+	if len(b.refs) <= fewChunks {
+		b.memory.Set(key{Ref: ref}, entry{data: bytes.Clone(data), weight: len(data)})
+	}
+	return data
+}

@@ -1,0 +1,173 @@
+package cache
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/forkyard/forkyard/internal/store/pack"
+)
+
+// span is the bytes [from, to) of a pack.
+type span struct {
+	pack     pack.ID
+	from, to int64
+}
+
+func (s span) size() int64 { return s.to - s.from }
+
+func recordOf(ref pack.Ref) span {
+	return span{ref.Pack, int64(ref.Offset), int64(ref.Offset) + int64(ref.Length)}
+}
+
+func withLead(ref pack.Ref) span {
+	s := recordOf(ref)
+	s.from -= int64(ref.Lead)
+	return s
+}
+
+type source int
+
+const (
+	anySource source = iota
+	storeOnly
+	passing // from the store, and not kept
+)
+
+// flight is one fetch, shared by all who want its bytes. It outlives the caller that started it.
+type flight struct {
+	span
+	promote func()          // says that somebody is waiting for it
+	urgent  <-chan struct{} // closed by promote
+	done    chan struct{}   // closed once the fields below are set
+
+	data      []byte // short if the pack is
+	fromPeers bool
+	err       error
+}
+
+func (f *flight) wait(ctx context.Context) error {
+	select {
+	case <-f.done:
+		return f.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// part returns as much of s, which lies inside the flight, as was fetched.
+func (f *flight) part(s span) []byte {
+	n := int64(len(f.data))
+	return f.data[min(s.from-f.from, n):min(s.to-f.from, n)]
+}
+
+// flights holds the fetches under way, and the latest finished ones whose bytes could not go to disk.
+type flights struct {
+	maxHeld int64
+
+	mu        sync.Mutex
+	byPack    map[pack.ID][]*flight
+	held      []*flight // oldest first
+	heldBytes int64
+}
+
+func (fs *flights) find(s span) *flight {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.findLocked(s)
+}
+
+func (fs *flights) findLocked(s span) *flight {
+	for _, f := range fs.byPack[s.pack] {
+		if f.from <= s.from && s.to <= f.to {
+			return f
+		}
+	}
+	return nil
+}
+
+func (fs *flights) remove(f *flight) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	fs.removeLocked(f)
+}
+
+func (fs *flights) removeLocked(f *flight) {
+	if fs.byPack[f.pack] = slices.DeleteFunc(fs.byPack[f.pack], func(g *flight) bool { return g == f }); len(fs.byPack[f.pack]) == 0 {
+		delete(fs.byPack, f.pack)
+	}
+}
+
+// hold keeps a finished flight findable for a while.
+func (fs *flights) hold(f *flight) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	fs.held, fs.heldBytes = append(fs.held, f), fs.heldBytes+f.size()+entryOverhead
+	for fs.heldBytes > fs.maxHeld && len(fs.held) > 1 {
+		oldest := fs.held[0]
+		fs.held[0] = nil
+		fs.held, fs.heldBytes = fs.held[1:], fs.heldBytes-oldest.size()-entryOverhead
+		fs.removeLocked(oldest)
+	}
+}
+
+// drop makes some packs' flights unfindable. Whoever waits for one still gets it.
+func (fs *flights) drop(goes func(pack.ID) bool) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for id := range fs.byPack {
+		if goes(id) {
+			delete(fs.byPack, id)
+		}
+	}
+}
+
+// start returns a flight that covers need, starting one for want if there is none.
+func (c *Cache) start(need, want span, from source) *flight {
+	c.flights.mu.Lock()
+	defer c.flights.mu.Unlock()
+	f := c.flights.findLocked(need)
+	if f == nil {
+		f = c.startLocked(want, from)
+	}
+	return f
+}
+
+// startLocked starts a flight, as a prefetch until it is promoted. The caller holds flights.mu.
+func (c *Cache) startLocked(s span, from source) *flight {
+	urgent := make(chan struct{})
+	f := &flight{span: s, urgent: urgent, promote: sync.OnceFunc(func() { close(urgent) }), done: make(chan struct{})}
+	c.flights.byPack[s.pack] = append(c.flights.byPack[s.pack], f)
+	go c.fly(f, from)
+	return f
+}
+
+func (c *Cache) fly(f *flight, from source) {
+	// Prefetches queue here, and so can never take all the store's slots, nor stand in line before a demand.
+	select {
+	case c.prefetchSlots <- struct{}{}:
+		defer func() { <-c.prefetchSlots }()
+	case <-f.urgent:
+	}
+	if from == anySource {
+		f.data, f.fromPeers = c.readPeers(f.span)
+	}
+	if !f.fromPeers {
+		f.data, f.err = c.readStore(f.span)
+	}
+	if f.err != nil || from == passing || c.mirror.write(f.pack, f.from, f.data) {
+		c.flights.remove(f)
+	} else {
+		c.flights.hold(f)
+	}
+	close(f.done)
+}
+
+// readStore has no deadline of its own: the store bounds its tries, and each waiter has a context.
+func (c *Cache) readStore(s span) ([]byte, error) {
+	c.storeSlots <- struct{}{}
+	defer func() { <-c.storeSlots }()
+	data, err := c.store.Get(context.Background(), s.pack.String(), s.from, s.size())
+	c.count(func(s *Stats) { s.StoreReads, s.StoreReadBytes = s.StoreReads+1, s.StoreReadBytes+int64(len(data)) })
+	return data, err
+}

@@ -1,0 +1,221 @@
+package cache
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
+)
+
+const (
+	// trimSteps is how many times the directory is measured while it fills.
+	trimSteps = 16
+	// spareBytes of the disk are left to scratch packs and sandboxes, whose data cannot be fetched again.
+	spareBytes = 2 << 30
+	// touchEvery is how often the use of a pack is noted on disk.
+	touchEvery = time.Second
+	diskPage   = 4 << 10
+	bulkWrite  = 512 << 10
+)
+
+// mirror keeps a sparse copy of each pack, with fetched bytes at their own offsets. It needs no index, locks or
+// syncs: a hole, a torn write and a file that has just gone all fail the reader's hash, and are fetched again.
+// No file is kept open, so whichever process removes one frees its space.
+type mirror struct {
+	dir      string
+	maxBytes int64
+	sweeper  pagecache.Sweeper
+
+	mu        sync.Mutex
+	written   int64 // since the last trim began
+	trimming  bool
+	touched   map[pack.ID]bool
+	touchedAt time.Time
+	warnedAt  time.Time
+}
+
+func newMirror(dir string, maxBytes int64) *mirror {
+	// Counting it as full has the first write measure what earlier processes left.
+	return &mirror{dir: dir, maxBytes: maxBytes, written: maxBytes}
+}
+
+func (m *mirror) path(id pack.ID) string { return filepath.Join(m.dir, id.FileName()) }
+
+func readFile(path string, s span) ([]byte, error) {
+	f, err := pagecache.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data := make([]byte, s.size())
+	if _, err = f.ReadAt(data, s.from); err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	return data, err
+}
+
+// read returns what the mirror has at s, or nil.
+func (m *mirror) read(s span) []byte {
+	if m.dir == "" {
+		return nil
+	}
+	data, err := readFile(m.path(s.pack), s)
+	if err != nil {
+		return nil
+	}
+	m.touch(s.pack)
+	return data
+}
+
+// missing returns those of refs, all in one pack and in order, that seem not to be here. No record starts with a
+// zero, and no fetch ends inside one. It reads only near holes.
+func (m *mirror) missing(refs []pack.Ref) []pack.Ref {
+	if m.dir == "" || len(refs) == 0 {
+		return refs
+	}
+	f, err := pagecache.Open(m.path(refs[0].Pack))
+	if err != nil {
+		return refs
+	}
+	defer f.Close()
+	m.touch(refs[0].Pack)
+	var first [1]byte
+	var data span // a run with no hole
+	return slices.DeleteFunc(refs, func(ref pack.Ref) bool {
+		s := recordOf(ref)
+		if s.from < data.from || s.from >= data.to {
+			data.from = s.from
+			data.to, _ = unix.Seek(int(f.Fd()), s.from, unix.SEEK_HOLE)
+		} else if s.from > data.from+diskPage && s.to+diskPage < data.to {
+			return true
+		}
+		if s.to > data.to {
+			return false
+		}
+		_, err := f.ReadAt(first[:], int64(ref.Offset))
+		return err == nil && first[0] != 0
+	})
+}
+
+func (m *mirror) touch(id pack.ID) {
+	now := time.Now()
+	m.mu.Lock()
+	if now.Sub(m.touchedAt) > touchEvery {
+		m.touched, m.touchedAt = map[pack.ID]bool{}, now
+	}
+	recent := m.touched[id]
+	m.touched[id] = true
+	m.mu.Unlock()
+	if !recent {
+		_ = os.Chtimes(m.path(id), now, now) // at worst it is evicted early
+	}
+}
+
+// write reports whether it kept data.
+func (m *mirror) write(id pack.ID, off int64, data []byte) bool {
+	if m.dir == "" {
+		return false
+	}
+	f, err := os.OpenFile(m.path(id), os.O_WRONLY|os.O_CREATE, 0o600)
+	if errors.Is(err, fs.ErrNotExist) && os.MkdirAll(m.dir, 0o700) == nil {
+		f, err = os.OpenFile(m.path(id), os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	if err == nil {
+		if _, err = f.WriteAt(data, off); len(data) >= bulkWrite {
+			// Only what is written out can be dropped, and a host may fetch gigabytes in seconds.
+			_ = unix.SyncFileRange(int(f.Fd()), off, int64(len(data)), unix.SYNC_FILE_RANGE_WRITE)
+		}
+		err = errors.Join(err, f.Close())
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.written += int64(len(data) + os.Getpagesize())
+	if err != nil && time.Since(m.warnedAt) > time.Minute {
+		m.warnedAt, m.written = time.Now(), m.maxBytes
+		slog.Warn("cannot write to the chunk cache; reads will be slower", "error", err)
+	}
+	if m.dueLocked() && !m.trimming {
+		m.trimming = true
+		go m.trimWhileDue()
+	}
+	return err == nil
+}
+
+func (m *mirror) dueLocked() bool { return m.written > min(m.maxBytes/trimSteps, spareBytes/2) }
+
+func (m *mirror) trimWhileDue() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for m.dueLocked() {
+		m.written = 0
+		m.mu.Unlock()
+		m.trim(0)
+		m.mu.Lock()
+	}
+	m.trimming = false
+}
+
+// trim removes the least recently used packs, leaving room for two processes to write until their next trim.
+// It removes at least the given bytes, if it has them.
+func (m *mirror) trim(atLeast int64) {
+	ids, _ := m.list() // what cannot be listed cannot be removed
+	var files []fs.FileInfo
+	var used int64
+	for _, id := range ids {
+		if info, err := os.Stat(m.path(id)); err == nil {
+			files, used = append(files, info), used+diskBytes(info)
+		}
+	}
+	limit := min(m.maxBytes-2*m.maxBytes/trimSteps, used-atLeast)
+	var disk unix.Statfs_t
+	if unix.Statfs(m.dir, &disk) == nil {
+		free, size := int64(disk.Bavail)*disk.Bsize, int64(disk.Blocks)*disk.Bsize
+		limit = min(limit, used+free-min(spareBytes, size/4))
+	}
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+	for ; used > limit && len(files) > 0; files = files[1:] {
+		_ = os.Remove(filepath.Join(m.dir, files[0].Name())) // another process may have been first
+		used -= diskBytes(files[0])
+	}
+}
+
+func diskBytes(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Blocks * 512 }
+
+// list leaves out scratch packs, so that they are safe even if given the same directory.
+func (m *mirror) list() ([]pack.ID, error) {
+	entries, err := os.ReadDir(m.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var ids []pack.ID
+	for _, e := range entries {
+		if id, err := pack.Parse(pack.Prefix + e.Name()); err == nil && !id.IsScratch() {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+func (m *mirror) evict(goes func(pack.ID) bool) error {
+	ids, err := m.list()
+	for _, id := range ids {
+		if !goes(id) {
+			continue
+		}
+		if e := os.Remove(m.path(id)); e != nil && !errors.Is(e, fs.ErrNotExist) {
+			err = e
+		}
+	}
+	return err
+}

@@ -1,0 +1,124 @@
+package cache
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/forkyard/forkyard/internal/store/pack"
+)
+
+const (
+	// maxRequest is where a run of chunks is cut, so that its parts load in parallel. Beyond it size costs more
+	// than the request does.
+	maxRequest = 1 << 20
+	// A request bridges any gap of up to freeGap, and larger ones while they stay under one part in wasteShare of
+	// the bytes that are wanted.
+	freeGap    = 4 << 10
+	wasteShare = 3
+)
+
+// Prefetch brings chunks into the cache in few requests, which give way to readers who are waiting. It returns when
+// they have arrived. They are checked when they are read.
+func (c *Cache) Prefetch(ctx context.Context, refs []pack.Ref) error {
+	return waitAll(ctx, c.fetch(refs))
+}
+
+// Load is Prefetch for a reader who is waiting.
+func (c *Cache) Load(ctx context.Context, refs []pack.Ref) error {
+	flights := c.fetch(refs)
+	for _, f := range flights {
+		f.promote()
+	}
+	return waitAll(ctx, flights)
+}
+
+// PrefetchWhole starts to fetch packs in one request each, but for those of which some part is at hand or on its way.
+func (c *Cache) PrefetchWhole(ids []pack.ID) {
+	for _, id := range ids {
+		if c.mirror.dir == "" || c.Mirrored(id) {
+			continue
+		}
+		c.flights.mu.Lock()
+		if len(c.flights.byPack[id]) == 0 {
+			c.startLocked(span{id, 0, pack.Size}, anySource)
+		}
+		c.flights.mu.Unlock()
+	}
+}
+
+func waitAll(ctx context.Context, flights []*flight) error {
+	for i, f := range flights {
+		if err := f.wait(ctx); err != nil {
+			return err
+		}
+		flights[i] = nil // so that a large prefetch is never all in memory
+	}
+	return nil
+}
+
+// fetch returns flights for those of refs that are not at hand.
+func (c *Cache) fetch(refs []pack.Ref) []*flight {
+	var wanted []pack.Ref
+	for _, ref := range refs {
+		if ref.Pack.IsScratch() || checkRef(ref) != nil {
+			continue
+		}
+		if _, ok := c.memory.GetEntryQuietly(key{ref, ref.Hash.IsNode()}); !ok {
+			wanted = append(wanted, ref)
+		}
+	}
+	slices.SortFunc(wanted, func(a, b pack.Ref) int {
+		return cmp.Or(a.Pack.Compare(b.Pack), cmp.Compare(a.Offset-a.Lead, b.Offset-b.Lead))
+	})
+	wanted = slices.Compact(wanted)
+	var flights []*flight
+	for len(wanted) > 0 {
+		n := 1
+		for n < len(wanted) && wanted[n].Pack == wanted[0].Pack {
+			n++
+		}
+		// As in read: first the flights, then the mirror, and the flights again while starting new ones.
+		c.flights.mu.Lock()
+		missing := c.joinLocked(wanted[:n], &flights)
+		c.flights.mu.Unlock()
+		missing = c.mirror.missing(missing)
+		c.flights.mu.Lock()
+		for _, s := range coalesce(c.joinLocked(missing, &flights)) {
+			flights = append(flights, c.startLocked(s, anySource))
+		}
+		c.flights.mu.Unlock()
+		wanted = wanted[n:]
+	}
+	return flights
+}
+
+// joinLocked adds to joined the flights that cover any of refs, and returns the other refs.
+func (c *Cache) joinLocked(refs []pack.Ref, joined *[]*flight) []pack.Ref {
+	return slices.DeleteFunc(refs, func(ref pack.Ref) bool {
+		f := c.flights.findLocked(recordOf(ref))
+		if n := len(*joined); f != nil && (n == 0 || (*joined)[n-1] != f) {
+			*joined = append(*joined, f)
+		}
+		return f != nil
+	})
+}
+
+// coalesce plans the requests for refs, which are in one pack and in order.
+func coalesce(refs []pack.Ref) []span {
+	var spans []span
+	var waste int64 // in the last span
+	for _, ref := range refs {
+		s := withLead(ref)
+		if len(spans) > 0 {
+			last := &spans[len(spans)-1]
+			gap, size := max(s.from-last.to, 0), max(s.to, last.to)-last.from
+			if s.from < last.to || size <= maxRequest && (gap <= freeGap || (waste+gap)*(wasteShare+1) <= size) {
+				last.to, waste = last.from+size, waste+gap
+				continue
+			}
+		}
+		spans, waste = append(spans, s), 0
+	}
+	return spans
+}

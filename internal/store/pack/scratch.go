@@ -1,0 +1,271 @@
+package pack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
+)
+
+const (
+	// scratchPackSize bounds what one surviving chunk can keep on disk.
+	scratchPackSize = 64 << 20
+	// A writer may use one more file at a time for each laneBytes that it has written, up to scratchLanes.
+	scratchLanes = 8
+	laneBytes    = 2 << 20
+	// checkBytes is how much a writer writes between looks at the disk.
+	checkBytes = 1 << 20
+)
+
+// Scratch is a directory of scratch packs. It counts each pack's users, and removes the file when none is left.
+type Scratch struct {
+	dir     string
+	spare   atomic.Uint64
+	sweeper pagecache.Sweeper
+
+	mu    sync.Mutex
+	users map[ID]int
+}
+
+// OpenScratch makes dir if need be, and removes the packs left in it, whose users died with the last process.
+func OpenScratch(dir string) (*Scratch, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range entries {
+		if id, err := Parse(Prefix + e.Name()); err == nil && id.IsScratch() {
+			if err := os.Remove(filepath.Join(dir, e.Name())); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &Scratch{dir: dir, users: map[ID]int{}}, nil
+}
+
+// Dir returns the directory, for cache.Config.ScratchDir.
+func (s *Scratch) Dir() string { return s.dir }
+
+// Spare makes writers fail with ENOSPC once the disk has less than that free.
+func (s *Scratch) Spare(bytes uint64) { s.spare.Store(bytes) }
+
+func (s *Scratch) checkSpare() error {
+	var disk unix.Statfs_t
+	if spare := s.spare.Load(); spare > 0 && unix.Statfs(s.dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < spare {
+		return fmt.Errorf("the host's disk is short: %w", unix.ENOSPC)
+	}
+	return nil
+}
+
+// Bytes returns the size of all scratch packs.
+func (s *Scratch) Bytes() (total uint64) {
+	entries, _ := os.ReadDir(s.dir) // what cannot be listed cannot be written either
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			total += uint64(info.Size())
+		}
+	}
+	return total
+}
+
+// DropPages starts writing out the packs that have not changed for age, and drops
+// the pages that are written out. Younger ones may well be gone before they need to be.
+func (s *Scratch) DropPages(age time.Duration) { s.sweeper.Sweep(s.dir, age) }
+
+// WriteOut moves scratch packs from memory to disk, and waits for that.
+func (s *Scratch) WriteOut(ids []ID) {
+	for _, id := range ids {
+		if id.IsScratch() {
+			pagecache.WriteOut(s.path(id))
+		}
+	}
+}
+
+// Hold adds a user to each scratch pack in ids. Somebody, such as its writer, must be holding it already.
+func (s *Scratch) Hold(ids []ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range ids {
+		if id.IsScratch() {
+			s.users[id]++
+		}
+	}
+}
+
+// Release undoes one Hold.
+func (s *Scratch) Release(ids []ID) {
+	var unused []ID
+	s.mu.Lock()
+	for _, id := range ids {
+		if n := s.users[id]; n > 1 {
+			s.users[id]--
+		} else if n == 1 {
+			delete(s.users, id)
+			unused = append(unused, id)
+		}
+	}
+	s.mu.Unlock()
+	for _, id := range unused {
+		if err := os.Remove(s.path(id)); err != nil {
+			slog.Warn("cannot remove a scratch pack", "error", err)
+		}
+	}
+}
+
+func (s *Scratch) path(id ID) string { return filepath.Join(s.dir, id.FileName()) }
+
+// ScratchWriter is a Sink whose chunks can be read as soon as Add returns. It holds the packs that it makes until
+// Close, so Hold the packs of what it wrote before that.
+//
+// Lock order: a lane's mu, mu, Scratch.mu.
+type ScratchWriter struct {
+	scratch *Scratch
+	upload  UploadID
+	effort  chunk.Effort
+	lanes   [scratchLanes]lane
+	bytes   atomic.Int64
+
+	mu    sync.Mutex
+	packs []ID
+	err   error
+}
+
+// lane is a pack being written. The kernel takes writes to one file in turn, and those who wait there spin, so a
+// large capture writes several files and waits in Go.
+type lane struct {
+	mu   sync.Mutex
+	file *os.File
+	id   ID
+	size uint32
+}
+
+// Compress has the writer compress, which suits chunks that will go to disk. Call it before any Add.
+func (w *ScratchWriter) Compress() { w.effort = chunk.Quick }
+
+var records = sync.Pool{New: func() any { return new([]byte) }}
+
+// NewWriter returns a writer. It makes no file until it is given a chunk.
+func (s *Scratch) NewWriter() *ScratchWriter {
+	return &ScratchWriter{scratch: s, upload: NewUploadID()}
+}
+
+// Add implements Sink.
+func (w *ScratchWriter) Add(_ context.Context, _ chunk.Hash, data []byte) (Location, error) {
+	if err := checkSize(data); err != nil {
+		return Location{}, err
+	}
+	record := records.Get().(*[]byte)
+	defer records.Put(record)
+	*record = chunk.EncodeInto(*record, data, w.effort)
+	data = *record
+	l := w.lockLane()
+	defer l.mu.Unlock()
+	if l.file == nil || int(l.size)+len(data) > scratchPackSize {
+		if err := w.nextPack(l); err != nil {
+			return Location{}, err
+		}
+	}
+	if at := int(l.size); at == 0 || at/checkBytes != (at+len(data))/checkBytes {
+		if err := w.note(w.scratch.checkSpare()); err != nil {
+			return Location{}, err
+		}
+	}
+	_, err := l.file.Write(data)
+	if err := w.note(err); err != nil {
+		return Location{}, err
+	}
+	loc := Location{Pack: l.id, Offset: l.size, Length: uint32(len(data))}
+	l.size += loc.Length
+	w.bytes.Add(int64(len(data)))
+	return loc, nil
+}
+
+func (w *ScratchWriter) lockLane() *lane {
+	open := min(1+int(w.bytes.Load()/laneBytes), scratchLanes)
+	for i := range open {
+		if w.lanes[i].mu.TryLock() {
+			return &w.lanes[i]
+		}
+	}
+	l := &w.lanes[rand.N(open)]
+	l.mu.Lock()
+	return l
+}
+
+// nextPack gives a locked lane a new file.
+func (w *ScratchWriter) nextPack(l *lane) error {
+	if err := w.note(l.close()); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	id := ID{w.upload, scratchBit | uint32(len(w.packs))}
+	w.packs = append(w.packs, id)
+	w.scratch.Hold([]ID{id})
+	w.mu.Unlock()
+	var err error
+	l.file, err = os.OpenFile(w.scratch.path(id), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	l.id, l.size = id, 0
+	return w.note(err)
+}
+
+func (l *lane) close() (err error) {
+	if l.file != nil {
+		err, l.file = l.file.Close(), nil
+	}
+	return err
+}
+
+// note returns the writer's first failure, which may be err.
+func (w *ScratchWriter) note(err error) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err == nil && err != nil {
+		w.err = fmt.Errorf("write scratch pack: %w", err)
+	}
+	return w.err
+}
+
+// Bytes returns how much has been written.
+func (w *ScratchWriter) Bytes() int64 { return w.bytes.Load() }
+
+// Flush closes the open files, and fails if any write has. A later Add starts a new pack.
+func (w *ScratchWriter) Flush() (err error) {
+	for i := range w.lanes {
+		l := &w.lanes[i]
+		l.mu.Lock()
+		err = w.note(l.close())
+		l.mu.Unlock()
+	}
+	return err
+}
+
+// Close flushes, and gives up the writer's hold: packs that nobody else holds are removed. No Add may be
+// running. It may be called again.
+func (w *ScratchWriter) Close() error {
+	err := w.Flush()
+	w.mu.Lock()
+	packs := w.packs
+	w.packs, w.err = nil, errClosed
+	w.mu.Unlock()
+	w.scratch.Release(packs)
+	if errors.Is(err, errClosed) {
+		return nil
+	}
+	return err
+}
+
+var errClosed = errors.New("scratch writer is closed")

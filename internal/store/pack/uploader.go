@@ -1,0 +1,179 @@
+package pack
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/chunk"
+)
+
+const (
+	// header starts every stored pack; its last byte is the version of the format.
+	header = "FYPACK\x00\x01"
+	// Size is where a pack is cut. Ceph keeps an object of up to 4 MiB in one piece and frees it at once.
+	Size = 4 << 20
+	// maxPuts bounds an uploader's packs in flight, and so its memory.
+	maxPuts = 8
+)
+
+// Uploader is a Sink that compresses chunks into the packs of one upload, and puts each in the store when it is full.
+// After one failure every call fails: the upload is then of no use.
+type Uploader struct {
+	store  blob.Store
+	upload UploadID
+	keep   func(ID, []byte)
+	kind   uint32 // bits of ID.Seq
+	// Packs hold many callers' chunks, so puts run under the uploader's own context.
+	ctx  context.Context
+	fail context.CancelCauseFunc
+
+	turn    chan struct{} // a lock that a caller can give up waiting for; guards the fields below, and comes before mu
+	records [][]byte      // of the open pack
+	size    int           // of those records
+	puts    []chan struct{}
+
+	mu    sync.Mutex
+	packs []ID
+	bytes int64
+}
+
+// NewUploader returns an uploader for an upload that is open in the ledger. keep, if not nil, is given each pack.
+func NewUploader(store blob.Store, upload UploadID, keep func(ID, []byte)) *Uploader {
+	u := &Uploader{store: store, upload: upload, keep: keep, turn: make(chan struct{}, 1)}
+	u.ctx, u.fail = context.WithCancelCause(context.Background())
+	return u
+}
+
+// NewSharedUploader is NewUploader for what many hosts will want, such as an image. Caches read its packs through peers.
+func NewSharedUploader(store blob.Store, upload UploadID, keep func(ID, []byte)) *Uploader {
+	u := NewUploader(store, upload, keep)
+	u.kind = sharedBit
+	return u
+}
+
+// Add implements Sink.
+func (u *Uploader) Add(ctx context.Context, _ chunk.Hash, data []byte) (Location, error) {
+	if err := checkSize(data); err != nil {
+		return Location{}, err
+	}
+	return u.AddRecord(ctx, chunk.Encode(data))
+}
+
+// AddRecord takes over a result of chunk.Encode. It lets a caller compress in parallel and still choose the order.
+func (u *Uploader) AddRecord(ctx context.Context, record []byte) (Location, error) {
+	if err := u.lock(ctx); err != nil {
+		return Location{}, err
+	}
+	defer u.unlock()
+	if len(header)+u.size+len(record) > Size {
+		if err := u.sealLocked(ctx); err != nil {
+			return Location{}, err
+		}
+	}
+	loc := Location{Pack: u.openPackLocked(), Offset: uint32(len(header) + u.size), Length: uint32(len(record))}
+	u.records = append(u.records, record)
+	u.size += len(record)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if len(u.records) == 1 {
+		u.packs = append(u.packs, loc.Pack)
+		u.bytes += int64(len(header))
+	}
+	u.bytes += int64(len(record))
+	return loc, nil
+}
+
+func (u *Uploader) openPackLocked() ID { return ID{u.upload, u.kind | uint32(len(u.puts))} }
+
+// sealLocked starts to put the open pack, once there is room for another put.
+func (u *Uploader) sealLocked(ctx context.Context) error {
+	if len(u.records) == 0 {
+		return nil
+	}
+	if n := len(u.puts); n >= maxPuts {
+		if err := u.await(ctx, u.puts[n-maxPuts]); err != nil {
+			return err
+		}
+	}
+	id, records, done := u.openPackLocked(), u.records, make(chan struct{})
+	u.records, u.size, u.puts = nil, 0, append(u.puts, done)
+	go func() {
+		defer close(done)
+		data := slices.Concat(append([][]byte{[]byte(header)}, records...)...)
+		var kept sync.WaitGroup
+		defer kept.Wait()
+		if u.keep != nil {
+			kept.Go(func() { u.keep(id, data) })
+		}
+		if err := u.store.Put(u.ctx, id.String(), data); err != nil {
+			u.fail(fmt.Errorf("upload %s: %w", id, err))
+		}
+	}()
+	return nil
+}
+
+// Cut starts to put the open pack, however small it is.
+func (u *Uploader) Cut(ctx context.Context) error {
+	if err := u.lock(ctx); err != nil {
+		return err
+	}
+	defer u.unlock()
+	return u.sealLocked(ctx)
+}
+
+// Flush returns once every chunk added before it is in the store. More may be added, during and after.
+func (u *Uploader) Flush(ctx context.Context) error {
+	if err := u.lock(ctx); err != nil {
+		return err
+	}
+	err := u.sealLocked(ctx)
+	puts := u.puts
+	u.unlock()
+	for i := 0; i < len(puts) && err == nil; i++ {
+		err = u.await(ctx, puts[i])
+	}
+	return err
+}
+
+// Abort stops the puts of an upload that has been given up. The collector removes those that got through.
+func (u *Uploader) Abort() { u.fail(nil) }
+
+// Bytes returns the size of the packs so far, the open one included.
+func (u *Uploader) Bytes() int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.bytes
+}
+
+// Packs returns the packs so far, the open one included.
+func (u *Uploader) Packs() []ID {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.Clone(u.packs)
+}
+
+func (u *Uploader) await(ctx context.Context, put <-chan struct{}) error {
+	select {
+	case <-put:
+		return context.Cause(u.ctx)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (u *Uploader) lock(ctx context.Context) error {
+	if err := context.Cause(u.ctx); err != nil {
+		return err
+	}
+	select {
+	case u.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (u *Uploader) unlock() { <-u.turn }

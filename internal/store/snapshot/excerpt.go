@@ -1,0 +1,196 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sort"
+
+	"github.com/forkyard/forkyard/internal/store/pack"
+)
+
+// A Selection picks ranges out of a blob, and lays them end to end. The nil Selection picks everything.
+type Selection struct {
+	from []int64 // where each range starts in the blob
+	at   []int64 // where it starts once picked, and last their total
+}
+
+// Select returns the Selection of ranges, which must be in order and not overlap.
+func Select(ranges []Range) *Selection {
+	s := &Selection{from: make([]int64, 0, len(ranges)), at: make([]int64, 1, len(ranges)+1)}
+	for i, r := range ranges {
+		if i > 0 && ranges[i-1].End() == r.Offset {
+			s.at[len(s.from)] += r.Length
+		} else {
+			s.from, s.at = append(s.from, r.Offset), append(s.at, s.at[len(s.from)]+r.Length)
+		}
+	}
+	return s
+}
+
+// Marshal returns s for another process. It is empty if s is nil.
+func (s *Selection) Marshal() (data []byte) {
+	if s == nil {
+		return nil
+	}
+	data = binary.AppendUvarint(data, uint64(len(s.from)))
+	var end int64
+	for i, from := range s.from {
+		length := s.at[i+1] - s.at[i]
+		data, end = appendUints(data, uint64(from-end), uint64(length)), from+length
+	}
+	return data
+}
+
+// ParseSelection undoes Marshal.
+func ParseSelection(data []byte) (*Selection, error) {
+	if len(data) == 0 {
+		return nil, nil //nolint:nilnil // the nil Selection is one
+	}
+	d := &decoder{rest: data}
+	var ranges []Range
+	var end int64
+	for i := d.count(2); i > 0; i-- {
+		r := Range{Offset: end + int64(d.uint(MaxBlobSize)), Length: int64(d.uint(MaxBlobSize))}
+		ranges, end = append(ranges, r), r.End()
+	}
+	return Select(ranges), d.finish()
+}
+
+// An Excerpt is what a Selection picks from a Blob.
+type Excerpt struct {
+	Blob      Blob
+	Selection *Selection
+}
+
+// Size returns the excerpt's length, holes included.
+func (x Excerpt) Size() int64 {
+	if s := x.Selection; s != nil {
+		return s.at[len(s.from)]
+	}
+	return x.Blob.size
+}
+
+// DataBytes returns at least the excerpt's length without its holes.
+func (x Excerpt) DataBytes() int64 { return min(x.Size(), x.Blob.DataBytes()) }
+
+// Source returns the longest run of the blob that the excerpt has at off.
+func (x Excerpt) Source(off int64) Range {
+	s := x.Selection
+	switch {
+	case off < 0 || off >= x.Size():
+		return Range{}
+	case s == nil:
+		return Range{off, x.Blob.size - off}
+	}
+	i := sort.Search(len(s.from), func(i int) bool { return s.at[i+1] > off })
+	return Range{s.from[i] + off - s.at[i], s.at[i+1] - off}
+}
+
+// scan is Blob.scan, with the excerpt's offsets. fn may not stop it.
+func (x Excerpt) scan(ctx context.Context, r Reader, from, to int64, fn func(extent) error) error {
+	for from, to = max(from, 0), min(to, x.Size()); from < to; {
+		source := x.Source(from)
+		if source.Offset+min(source.Length, to-from) > x.Blob.size {
+			return corrupt("a blob of %d bytes has nothing at %d", x.Blob.size, source.End())
+		}
+		n, shift := min(source.Length, to-from), from-source.Offset
+		err := x.Blob.scan(ctx, r, source.Offset, source.Offset+n, func(e extent) error {
+			e.from, e.to = e.from+shift, e.to+shift
+			return fn(e)
+		})
+		if from += n; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadAt is like io.ReaderAt: it returns io.EOF if the excerpt ends before p is full. Holes read as zeros.
+func (x Excerpt) ReadAt(ctx context.Context, r Reader, p []byte, off int64) (int, error) {
+	if off < 0 {
+		return 0, fmt.Errorf("cannot read a blob at %d", off)
+	}
+	n := min(int64(len(p)), max(x.Size()-off, 0))
+	var g gather
+	if err := g.add(ctx, r, x, p[:n], off); err != nil {
+		return 0, err
+	}
+	if err := g.read(ctx, r); err != nil {
+		return 0, err
+	}
+	if n < int64(len(p)) {
+		return int(n), io.EOF
+	}
+	return int(n), nil
+}
+
+// ReadAll reads small blobs whole, in few requests, into parts of room, which must hold them all.
+func ReadAll(ctx context.Context, r Reader, blobs []Blob, room []byte) ([][]byte, error) {
+	var g gather
+	contents := make([][]byte, len(blobs))
+	for i, b := range blobs {
+		contents[i], room = room[:b.size], room[b.size:]
+		if err := g.add(ctx, r, Excerpt{Blob: b}, contents[i], 0); err != nil {
+			return nil, err
+		}
+	}
+	if err := g.read(ctx, r); err != nil {
+		return nil, err
+	}
+	return contents, nil
+}
+
+// A gather reads many extents at once, each to a place of its own.
+type gather struct {
+	extents []extent
+	places  [][]byte
+}
+
+// add plans to fill p from off. It fills in the holes at once.
+func (g *gather) add(ctx context.Context, r Reader, x Excerpt, p []byte, off int64) error {
+	var filled int64
+	err := x.scan(ctx, r, off, off+int64(len(p)), func(e extent) error {
+		clear(p[filled : e.from-off])
+		g.extents, g.places, filled = append(g.extents, e), append(g.places, p[e.from-off:e.to-off]), e.to-off
+		return nil
+	})
+	clear(p[filled:])
+	return err
+}
+
+func (g *gather) read(ctx context.Context, r Reader) error {
+	refs := make([]pack.Ref, len(g.extents))
+	for i, e := range g.extents {
+		refs[i] = e.chunk.Ref
+	}
+	var misfit error
+	err := each(ctx, r, refs, func(i int, data []byte) {
+		data, err := g.extents[i].cut(data)
+		misfit = cmp.Or(misfit, err)
+		copy(g.places[i], data)
+	})
+	return cmp.Or(err, misfit)
+}
+
+// DataRanges returns the parts of the n bytes at off that are not holes. It reads no data.
+func (x Excerpt) DataRanges(ctx context.Context, r Reader, off, n int64) ([]Range, error) {
+	var ranges []Range
+	err := x.scan(ctx, r, off, off+min(n, MaxBlobSize), func(e extent) error {
+		ranges = appendRange(ranges, Range{e.from, e.to - e.from})
+		return nil
+	})
+	return ranges, err
+}
+
+// Refs returns the chunks that hold the n bytes at off, for prefetching. A chunk may appear more than once.
+func (x Excerpt) Refs(ctx context.Context, r Reader, off, n int64) ([]pack.Ref, error) {
+	var refs []pack.Ref
+	err := x.scan(ctx, r, off, off+min(n, MaxBlobSize), func(e extent) error {
+		refs = append(refs, e.chunk.Ref)
+		return nil
+	})
+	return refs, err
+}
