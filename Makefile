@@ -20,13 +20,17 @@ TEST_PACKAGES += python3-pytest python3-ipykernel python3-numpy $(if $(shell com
 TORTURE_PACKAGES := $(TEST_PACKAGES) cargo gdb inotify-tools jupyter-notebook openssh-client screen strace
 FAULT_PACKAGES := $(TEST_PACKAGES) nftables iproute2
 
-.PHONY: build test test-go test-python demo faults torture model lint generate clean run-deps test-deps
+.PHONY: build quick test test-go test-python demo faults torture model lint generate clean run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
 
 demo: run-deps build
 	@scripts/demo.sh
+
+# The packages beneath internal/sandbox make namespaces and mounts, and those under test/ start clusters. The rest need no root.
+quick: lint
+	go test $$(go list ./... | grep -vE '/test/|/internal/sandbox|/internal/host/warden') ./internal/sandbox/budget ./internal/sandbox/egress
 
 test: lint test-go test-python
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox"
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 )
 
 // Shares of the ceiling, in memory that the kernel cannot reclaim. The rest is
@@ -51,7 +51,7 @@ const (
 
 // room decides admission (rule 7), from what the kernel measures.
 type room struct {
-	ceiling      *jail.Cgroup
+	ceiling      *cgroup.Group
 	disk         *space
 	limit        uint64
 	maxThreads   uint64
@@ -88,7 +88,7 @@ type reservation struct {
 	expires time.Time
 }
 
-func newRoom(ceiling *jail.Cgroup, disk *space) *room {
+func newRoom(ceiling *cgroup.Group, disk *space) *room {
 	var files unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // cannot fail for this resource
 	r := &room{

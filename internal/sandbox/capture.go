@@ -164,7 +164,7 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 		}
 		switch waited := time.Since(began); {
 		// On a busy host a few tries take all the time, while the programs hardly get to run.
-		case passing.UnlessEnded && p.runsOn && (ran > parkPatience || waited >= transientPatience && !p.optional) && r.jail.Connections() == 0:
+		case passing.UnlessEnded && p.runsOn && (ran > parkPatience || waited >= transientPatience && !p.optional) && r.jail.Network().Connections() == 0:
 			return s.captureByParking(ctx, p)
 		case !passing.UntilExit() && (waited < transientPatience || ran < transientPatience/2 && waited < exitPatience && !p.optional):
 			select {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
@@ -25,9 +26,9 @@ func (s *Sandbox) Dial(ctx context.Context, port uint32) (conn net.Conn, err err
 			return err
 		}
 		// Not under the gate: a program that does not accept can make this wait.
-		if conn, err = j.Dial(ctx, uint16(port)); errors.Is(err, unix.ECONNREFUSED) {
+		if conn, err = j.Network().Dial(ctx, uint16(port)); errors.Is(err, unix.ECONNREFUSED) {
 			return api.Errorf(api.NotFound, "nothing listens on port %d of the sandbox", port)
-		} else if errors.Is(err, jail.ErrTooManyConnections) {
+		} else if errors.Is(err, egress.ErrTooManyConnections) {
 			return api.Errorf(api.LimitExceeded, "%v", err)
 		}
 		return err
@@ -63,7 +64,7 @@ func (r *run) setNetwork(network *api.Network) error {
 	if err != nil {
 		return err
 	}
-	return r.jail.SetEgress(jail.Egress{Allow: allow, Deny: r.rt.denies})
+	return r.jail.Network().SetPolicy(egress.Policy{Allow: allow, Deny: r.rt.denies})
 }
 
 // SetDeny names what egress must not reach beside Config.Deny, such as the

@@ -41,7 +41,7 @@ func (s *Sandbox) ParkIfIdle(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	defer s.gate.Release(wholeGate)
-	if r := s.current(); r == nil || s.life.Err() != nil || r.jail.Connections() > 0 && !s.spec.GetStillBetweenCalls() {
+	if r := s.current(); r == nil || s.life.Err() != nil || r.jail.Network().Connections() > 0 && !s.spec.GetStillBetweenCalls() {
 		return false, nil
 	}
 	ctx, finish := s.untilCalled(ctx)
@@ -61,7 +61,7 @@ func (s *Sandbox) ShedMemory(ctx context.Context) (packs []pack.ID, tried bool, 
 	}
 	defer s.gate.Release(wholeGate)
 	r := s.current()
-	if r == nil || s.life.Err() != nil || r.jail.Connections() > 0 { // a failure would reset those
+	if r == nil || s.life.Err() != nil || r.jail.Network().Connections() > 0 { // a failure would reset those
 		return nil, false, nil
 	}
 	if idle, _, err := r.processes.Idle(); err != nil || !idle {

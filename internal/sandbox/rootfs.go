@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
@@ -207,7 +208,7 @@ func (root rootFS) furnish(workdir string) error {
 	for _, file := range [][2]string{
 		{"/etc/hostname", jail.Hostname + "\n"},
 		{"/etc/hosts", "127.0.0.1\tlocalhost " + jail.Hostname + "\n::1\tlocalhost ip6-localhost ip6-loopback\n"},
-		{"/etc/resolv.conf", "nameserver " + jail.Resolver.String() + "\n"},
+		{"/etc/resolv.conf", "nameserver " + egress.Resolver.String() + "\n"},
 	} {
 		// It may be a link into a /run that does not exist.
 		_ = root.inParent(file[0], func(dir int, base string) error { return unix.Unlinkat(dir, base, 0) })

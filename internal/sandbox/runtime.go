@@ -31,6 +31,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
@@ -45,9 +46,9 @@ type Config struct {
 	// Dir holds sandboxes' unsaved files, which have no names.
 	Dir string
 	// Ceiling is the group that all sandboxes run beneath. Set its limit, and read it, first: the Runtime raises it.
-	Ceiling *jail.Cgroup
+	Ceiling *cgroup.Group
 	// Whole, if set, is the host's group. Its CPU weight rises while calls wait beside hogs.
-	Whole *jail.Cgroup
+	Whole *cgroup.Group
 	// Files serves snapshots. The Runtime consumes its Failures.
 	Files   *lazyfs.Client
 	Chunks  *cache.Cache
@@ -72,7 +73,7 @@ type Runtime struct {
 	cfg      Config
 	jails    *jail.Factory
 	disks    *disk.Pool
-	overruns *jail.Overruns
+	overruns *cgroup.Overruns
 	budget   *budget.Pool
 	hogs     hogs
 	// largeStart has sandboxes with much kernel state start one at a time: all of it passes through our memory.

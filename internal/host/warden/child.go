@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 )
 
 const (
@@ -24,7 +24,7 @@ type Daemon struct {
 	Fence    *Fence
 	Listener net.Listener
 	// Ceiling holds the sandboxes, and Whole the entire host.
-	Ceiling, Whole *jail.Cgroup
+	Ceiling, Whole *cgroup.Group
 }
 
 // InheritDaemon takes over what the warden handed to this process.
@@ -33,8 +33,8 @@ func InheritDaemon() (*Daemon, error) {
 	defer files[2].Close()
 	d := &Daemon{Control: files[0]}
 	var errs [4]error
-	d.Ceiling, errs[0] = jail.OpenCgroup(os.Getenv(ceilingVariable))
-	d.Whole, errs[1] = jail.OpenCgroup(os.Getenv(wholeVariable))
+	d.Ceiling, errs[0] = cgroup.Open(os.Getenv(ceilingVariable))
+	d.Whole, errs[1] = cgroup.Open(os.Getenv(wholeVariable))
 	d.Listener, errs[2] = net.FileListener(files[2])
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, fmt.Errorf("only `forkyard host` can start a daemon: %w", err)

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 )
 
 // Grace is the longest that sandboxes can outlive a deadline. Whoever takes
@@ -52,7 +52,7 @@ const tick = 100 * time.Millisecond
 
 // enforce keeps sandboxes frozen whenever the daemon's last deadline has passed.
 // Once there has been a pulse, it gives up when there is none for wedgedAfter.
-func enforce(daemon *os.File, sandboxes *jail.Cgroup, wedgedAfter time.Duration) error {
+func enforce(daemon *os.File, sandboxes *cgroup.Group, wedgedAfter time.Duration) error {
 	// Silence counts only while we listen: not while the machine sleeps, or we are stopped too.
 	var silence time.Duration
 	pulsing := false

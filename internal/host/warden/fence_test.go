@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 )
 
 const (
@@ -42,7 +42,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 }
 
 func TestFreezesAtTheDeadlineAndThawsOnRenewal(t *testing.T) {
-	own, err := jail.OwnCgroup()
+	own, err := cgroup.Own()
 	if err != nil {
 		t.Fatal(err)
 	}

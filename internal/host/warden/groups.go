@@ -6,14 +6,14 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 )
 
 // groups are a host's cgroups. The host's own processes stand outside the
 // sandboxes' ceiling, so that they can still act when it is reached (rule 7).
 type groups struct {
-	whole, services, sandboxes *jail.Cgroup
+	whole, services, sandboxes *cgroup.Group
 	// heap is where the daemon should collect garbage rather than grow. At the
 	// host's limit its system calls fail. Only small hosts come near this.
 	heap uint64
@@ -31,7 +31,7 @@ func ceilingFor(memory uint64) uint64 {
 	return memory - min(max(memory/8, leastServices), memory/16+2<<30, memory/2)
 }
 
-func makeGroups(own *jail.Cgroup, name string, config Config) (g *groups, err error) {
+func makeGroups(own *cgroup.Group, name string, config Config) (g *groups, err error) {
 	g = &groups{}
 	open := func() (err error) {
 		if g.whole, err = own.Child(name); err == nil {
@@ -80,7 +80,7 @@ func (g *groups) remove() error {
 	return errors.Join(kill(g.whole, killTimeout), g.whole.Remove())
 }
 
-func kill(group *jail.Cgroup, timeout time.Duration) error {
+func kill(group *cgroup.Group, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	return group.Kill(ctx)

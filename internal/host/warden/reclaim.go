@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 )
 
 // When a host reaches its limit, whoever wants a page reclaims 32 of them, and
@@ -61,12 +61,12 @@ func (g *groups) keepSlack(ctx context.Context, limit uint64) {
 	}
 }
 
-func cacheOf(group *jail.Cgroup) uint64 {
+func cacheOf(group *cgroup.Group) uint64 {
 	memory := memoryOf(group)
 	return memory.Total - memory.Private
 }
 
-func memoryOf(group *jail.Cgroup) jail.Memory {
+func memoryOf(group *cgroup.Group) cgroup.Memory {
 	memory, _ := group.Memory() // a group that is gone holds nothing
 	return memory
 }

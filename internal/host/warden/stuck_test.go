@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 )
 
@@ -46,7 +46,7 @@ func TestAServerThatIsStuckInItsOwnMountIsNoticedAndRemoved(t *testing.T) {
 	}
 	runtime.LockOSThread() // for good, with its mounts
 	check(privateMounts())
-	own, err := jail.OwnCgroup()
+	own, err := cgroup.Own()
 	check(err)
 	dir := t.TempDir()
 	g, err := makeGroups(own, fmt.Sprint("forkyard-stuck-", os.Getpid()), Config{Memory: 1 << 30, Processes: 100})

@@ -30,6 +30,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 )
@@ -73,7 +74,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer lock.Close()
 
-	own, err := jail.OwnCgroup()
+	own, err := cgroup.Own()
 	if err != nil {
 		return err
 	}
@@ -125,7 +126,7 @@ func lockDir(dir string) (*os.File, error) {
 func MountDir(dir string) string { return filepath.Join(dir, "mnt") }
 
 // live runs one incarnation, from nothing to nothing.
-func live(ctx context.Context, config Config, own *jail.Cgroup, name string) (err error) {
+func live(ctx context.Context, config Config, own *cgroup.Group, name string) (err error) {
 	groups, err := makeGroups(own, name, config)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errSetUp, err)

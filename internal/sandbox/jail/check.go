@@ -11,6 +11,10 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
+
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
 // A Finding is one thing that jails need.
@@ -39,14 +43,14 @@ func finding(name string, err error, advice string) Finding {
 }
 
 func inspect() []Finding {
-	_, cgroups := OwnCgroup()
+	_, cgroups := cgroup.Own()
 	return []Finding{
 		finding("root", checkPrivileges(), "run as root, or in a privileged container"),
 		finding("kernel version", checkKernel(), "install a newer kernel"),
 		finding("namespaces", checkNamespaces(), "enable them in the kernel, or raise the limit under /proc/sys/user"),
 		finding("seccomp", checkListed("/proc/sys/kernel/seccomp/actions_avail", "user_notif"), "the kernel needs CONFIG_SECCOMP_FILTER"),
 		finding("checkpoint and restore", exists("/proc/sys/kernel/ns_last_pid"), "the kernel needs CONFIG_CHECKPOINT_RESTORE"),
-		finding("cgroups", cgroups, "mount cgroup v2, or v1 with "+strings.Join(controllers, ", ")),
+		finding("cgroups", cgroups, "mount cgroup v2, or v1 with "+strings.Join(cgroup.Controllers, ", ")),
 	}
 }
 
@@ -68,7 +72,7 @@ func Diagnose(ctx context.Context) []Finding {
 	if Check() != nil {
 		return findings
 	}
-	group, err := OwnCgroup()
+	group, err := cgroup.Own()
 	if err == nil {
 		group, err = group.Child("forkyard-check-" + rand.Text()[:10])
 	}
@@ -81,12 +85,12 @@ func Diagnose(ctx context.Context) []Finding {
 	if err != nil {
 		return findings
 	}
-	egress, err := tryJail(ctx, group)
+	egressErr, err := tryJail(ctx, group)
 	findings = append(findings, finding("a real jail", err, "a security module or an outer container may forbid it"))
 	if err != nil {
 		return findings
 	}
-	last := finding("egress", egress, "the kernel needs nf_tables with queue, reject and tproxy")
+	last := finding("egress", egressErr, "the kernel needs nf_tables with queue, reject and tproxy")
 	last.Optional = true
 	return append(findings, last)
 }
@@ -160,7 +164,7 @@ func checkListed(path, word string) error {
 }
 
 // tryJail starts a jail on an empty disk, and opens its egress.
-func tryJail(ctx context.Context, group *Cgroup) (egress, err error) {
+func tryJail(ctx context.Context, group *cgroup.Group) (egressErr, err error) {
 	f, err := NewFactory(ctx, Config{Parent: group})
 	if err != nil {
 		return nil, err
@@ -176,5 +180,5 @@ func tryJail(ctx context.Context, group *Cgroup) (egress, err error) {
 		return nil, err
 	}
 	defer j.Close()
-	return j.SetEgress(Egress{Allow: []netip.Prefix{netip.PrefixFrom(loopback, 32)}}), nil
+	return j.Network().SetPolicy(egress.Policy{Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}}), nil
 }

@@ -7,21 +7,27 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
+
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
 // Config configures a Factory.
 type Config struct {
-	// Parent is the group whose children jails are; see Cgroup.Memory for why
+	// Parent is the group whose children jails are; see cgroup.Group.Memory for why
 	// nothing lies between. A new Factory kills and removes all that it has.
-	Parent *Cgroup
+	Parent *cgroup.Group
 	// Pool is how many jails are kept ready.
 	Pool int
 	// Notify is given the seccomp listener of all jails, and must serve and
@@ -31,18 +37,18 @@ type Config struct {
 
 // A Factory makes jails. It is safe for concurrent use.
 type Factory struct {
-	group     *Cgroup
+	group     *cgroup.Group
 	ids       *idAllocator
 	key       uint64
 	zygote    *control
 	zygotePID int
 	serial    atomic.Uint64
 	cost      atomic.Uint64
-	spares    spares
+	spares    cgroup.Spares
 	quotas    quotas
 	starting  sync.Map // by first id
 	// connections counts those of all jails with the outside.
-	connections atomic.Int32
+	connections egress.Limit
 
 	ready   chan *Jail
 	wanted  chan struct{} // one token for each jail that the pool lacks
@@ -50,18 +56,26 @@ type Factory struct {
 	fillers sync.WaitGroup
 }
 
+// victimScore has the kernel, at the host's limit, kill in a jail rather than among the host's own processes.
+// It is above this process's own score, which the zygote has too: a supervisor may have raised that.
+var victimScore = sync.OnceValue(func() string {
+	text, _ := os.ReadFile("/proc/self/oom_score_adj") // or else it counts as the usual zero
+	own, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	return strconv.Itoa(min(max(own, 0)+500, 1000))
+})
+
 // poolFillers is low so that refilling takes little from the sandboxes just started.
 const poolFillers = 2
 
 // NewFactory starts the zygote and begins to fill the pool.
 func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
-	if err := cfg.Parent.clear(ctx); err != nil {
+	if err := cfg.Parent.Clear(ctx); err != nil {
 		return nil, err
 	}
 	var key [8]byte
 	_, _ = rand.Read(key[:]) // never fails
 	f := &Factory{group: cfg.Parent, key: le.Uint64(key[:]), ready: make(chan *Jail, cfg.Pool), wanted: make(chan struct{}, cfg.Pool)}
-	f.quotas.wanted = map[*Cgroup]float64{}
+	f.quotas.wanted = map[*cgroup.Group]float64{}
 	// No group has the name of one that an earlier Factory made, and whose jail may still be closing.
 	f.serial.Store(uint64(time.Now().UnixMicro()))
 	background, stop := context.WithCancel(context.Background())
@@ -86,7 +100,7 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	for range poolFillers {
 		f.fillers.Go(func() { f.fill(background) })
 	}
-	f.fillers.Go(func() { f.spares.trim(background) })
+	f.fillers.Go(func() { f.spares.Trim(background) })
 	return f, nil
 }
 
@@ -216,6 +230,7 @@ func (f *Factory) take(ctx context.Context) (*Jail, error) {
 func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) {
 	j := &Jail{factory: f, ids: f.ids}
 	j.life, j.end = context.WithCancel(context.Background())
+	j.network = egress.NewNetwork(j.life, egress.Config{Enter: j.inNetwork, Fenced: f.group.Frozen, Limit: &f.connections})
 	if owner != nil {
 		j.ids, j.firstID = owner.ids, owner.firstID
 		j.ids.share(j.firstID)
@@ -227,7 +242,7 @@ func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) 
 			go j.Close()
 		}
 	}()
-	if j.group, err = f.newGroup(); err != nil {
+	if j.group, err = f.spares.Child(f.group, strconv.FormatUint(f.serial.Add(1), 10)); err != nil {
 		return nil, err
 	}
 	if err := f.forkInit(ctx, j); err != nil {
@@ -306,11 +321,11 @@ func (f *Factory) forkInit(ctx context.Context, j *Jail) (err error) {
 	defer func() { closeAll(t.files...) }()
 	socket := t.pass(theirs)
 	flags, group := unix.CLONE_NEWUSER|unix.CLONE_NEWPID, 0
-	if j.group.v2 {
-		dir, err := unix.Open(j.group.dirs["memory"], unix.O_PATH|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return fmt.Errorf("open cgroup: %w", err)
-		}
+	dir, err := j.group.OpenForClone()
+	if err != nil {
+		return err
+	}
+	if dir >= 0 {
 		flags, group = flags|unix.CLONE_INTO_CGROUP, t.pass(dir)
 	}
 	// The namespace's owner is charged for inotify instances, pending signals
@@ -329,17 +344,14 @@ func (f *Factory) forkInit(ctx context.Context, j *Jail) (err error) {
 
 // joinV1 has init move itself into group. Moving another process takes a lock
 // that waits for an RCU grace period, some 25 ms; moving oneself does not.
-func (t *table) joinV1(group *Cgroup) error {
-	if group.v2 {
-		return nil
+func (t *table) joinV1(group *cgroup.Group) error {
+	files, err := group.OpenTasks()
+	if err != nil {
+		return err
 	}
-	for _, dir := range group.distinct() {
-		tasks, err := unix.Open(dir+"/tasks", unix.O_WRONLY|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return fmt.Errorf("open %s/tasks: %w", dir, err)
-		}
+	for _, tasks := range files {
 		fd := t.pass(tasks)
-		t.call("join "+dir, unix.SYS_WRITE, fd, "0", 1)
+		t.call("join cgroup", unix.SYS_WRITE, fd, "0", 1)
 		t.call("close tasks", unix.SYS_CLOSE, fd)
 	}
 	return nil
@@ -359,7 +371,7 @@ func (f *Factory) Close() error {
 		pooled.Go((<-f.ready).Close)
 	}
 	pooled.Wait()
-	if err := f.group.clear(ctx); err != nil {
+	if err := f.group.Clear(ctx); err != nil {
 		return err
 	}
 	if f.zygotePID != 0 {

@@ -9,10 +9,13 @@ import (
 	"os"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
+
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
 // Hostname is what every jail calls itself.
@@ -68,18 +71,17 @@ type Jail struct {
 	factory *Factory
 	ids     *idAllocator
 	firstID int
-	group   *Cgroup
+	group   *cgroup.Group
 	control *control
 	pid     int
 	pidfd   *os.File
 	stall   stall
-	relay   *relay // nil without egress
+	network *egress.Network
 
-	connections atomic.Int32
-	life        context.Context // ends when the jail is killed
-	end         context.CancelFunc
-	killed      sync.Once
-	closed      sync.Once
+	life   context.Context // ends when the jail is killed
+	end    context.CancelFunc
+	killed sync.Once
+	closed sync.Once
 }
 
 // Start returns a jail in which only init runs.
@@ -155,7 +157,7 @@ func (j *Jail) PID() int { return j.pid }
 func (j *Jail) FirstID() int { return j.firstID }
 
 // Cgroup returns the group that holds the jail and nothing else.
-func (j *Jail) Cgroup() *Cgroup { return j.group }
+func (j *Jail) Cgroup() *cgroup.Group { return j.group }
 
 // Gone is closed once init has exited or the jail is killed.
 func (j *Jail) Gone() <-chan struct{} { return j.control.gone }
@@ -179,7 +181,7 @@ func (j *Jail) kill() {
 	j.control.mu.Unlock()
 	j.changeStall(func(s *stall) { s.mend, s.excused, s.spared = nil, s.excused+1, s.spared+1 }) // for good
 	// Init's exit would kill the rest too, but only once init is scheduled.
-	if _, err := j.group.signalKill(); err != nil {
+	if _, err := j.group.SignalKill(); err != nil {
 		slog.Error("cannot kill a jail's group", "init", j.pid, "err", err)
 	}
 	j.control.close()
@@ -215,5 +217,5 @@ func (j *Jail) free() error {
 			return err
 		}
 	}
-	return j.factory.freeGroup(j.group)
+	return j.factory.spares.Release(j.group)
 }

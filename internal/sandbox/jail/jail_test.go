@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
 )
@@ -149,7 +150,7 @@ func TestSpawnSaysWhichStepFailed(t *testing.T) {
 	equal(t, sh(t, j, "echo fine"), "fine\n")
 }
 
-func groupsBeneath(t *testing.T, group *jail.Cgroup) (all []string) {
+func groupsBeneath(t *testing.T, group *cgroup.Group) (all []string) {
 	var dirs map[string]string
 	check(t, json.Unmarshal([]byte(group.Name()), &dirs))
 	for _, dir := range dirs {

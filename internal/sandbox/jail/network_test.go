@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
 )
@@ -15,8 +16,8 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func egress(allow string) jail.Egress {
-	return jail.Egress{
+func policyFor(allow string) egress.Policy {
+	return egress.Policy{
 		Allow:     []netip.Prefix{netip.MustParsePrefix(allow)},
 		Deny:      func(a netip.Addr) bool { return a.String() == jailtest.PrivateAddr },
 		Resolvers: []netip.AddrPort{netip.MustParseAddrPort(jailtest.ServerAddr + ":53")},
@@ -30,7 +31,7 @@ func TestEgress(t *testing.T) {
 	check(t, err)
 	t.Cleanup(func() { check(t, factory.Close()) })
 	j := jailtest.StartOn(t, factory, jailtest.NewDisk(t), jail.Options{})
-	sh(t, j, "rm -f /etc/resolv.conf; echo nameserver "+jail.Resolver.String()+" >/etc/resolv.conf")
+	sh(t, j, "rm -f /etc/resolv.conf; echo nameserver "+egress.Resolver.String()+" >/etc/resolv.conf")
 	reaches := func(host, port string) bool {
 		out, status := j.Run(t, "timeout 20 bash -c 'exec 3<>/dev/tcp/"+host+"/"+port+"'")
 		if status.ExitStatus() > 1 {
@@ -40,7 +41,7 @@ func TestEgress(t *testing.T) {
 	}
 	equal(t, reaches(jailtest.ServerAddr, "7"), false)
 
-	check(t, j.SetEgress(egress("0.0.0.0/0")))
+	check(t, j.Network().SetPolicy(policyFor("0.0.0.0/0")))
 	equal(t, sh(t, j, `python3 -c '
 import os, socket, threading
 data = os.urandom(20 << 20)
@@ -53,7 +54,7 @@ print(s.getpeername()[0], s.makefile("rb").read() == data)'`), jailtest.ServerAd
 			t.Errorf("the jail reached %s", addr)
 		}
 	}
-	eventually(t, "no connection is counted", func() bool { return j.Connections() == 0 })
+	eventually(t, "no connection is counted", func() bool { return j.Network().Connections() == 0 })
 
 	// A frozen jail's kernel still holds bytes to send. They must wait.
 	sh(t, j, "exec 3<>/dev/tcp/"+jailtest.ServerAddr+"/7; (cat /dev/zero >&3 & cat <&3 >/dev/null; wait; touch /cut) >/dev/null 2>&1 &")
@@ -68,18 +69,18 @@ print(s.getpeername()[0], s.makefile("rb").read() == data)'`), jailtest.ServerAd
 	check(t, ceiling.Thaw())
 	eventually(t, "bytes flow again", func() bool { return received.Load() > before })
 
-	check(t, j.SetEgress(egress("203.0.113.0/24")))
+	check(t, j.Network().SetPolicy(policyFor("203.0.113.0/24")))
 	sh(t, j, "until [ -e /cut ]; do sleep 0.01; done")
 	equal(t, reaches(jailtest.ServerAddr, "7"), false)
-	check(t, j.SetEgress(jail.Egress{}))
+	check(t, j.Network().SetPolicy(egress.Policy{}))
 	equal(t, reaches("echo.test", "7"), false)
-	check(t, j.SetEgress(egress(jailtest.ServerAddr+"/32")))
+	check(t, j.Network().SetPolicy(policyFor(jailtest.ServerAddr+"/32")))
 	equal(t, reaches("echo.test", "7"), true)
 }
 
 func TestDial(t *testing.T) {
 	j := jailtest.Start(t)
-	if _, err := j.Dial(t.Context(), 80); err == nil {
+	if _, err := j.Network().Dial(t.Context(), 80); err == nil {
 		t.Fatal("connected to nothing")
 	}
 	sh(t, j, `python3 -c '
@@ -89,9 +90,9 @@ if os.fork() == 0:
     os.closerange(0, 3)
     c = s.accept()[0]
     c.sendall(c.makefile("rb").read().upper())'`)
-	conn, err := j.Dial(t.Context(), 80)
+	conn, err := j.Network().Dial(t.Context(), 80)
 	check(t, err)
-	equal(t, j.Connections(), 1)
+	equal(t, j.Network().Connections(), 1)
 	_, err = conn.Write([]byte("hello"))
 	check(t, err)
 	check(t, conn.(interface{ CloseWrite() error }).CloseWrite())
@@ -99,5 +100,5 @@ if os.fork() == 0:
 	check(t, err)
 	equal(t, string(answer), "HELLO")
 	check(t, conn.Close())
-	equal(t, j.Connections(), 0)
+	equal(t, j.Network().Connections(), 0)
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 )
 
 // A Rank says how much CPU time a jail gets. See journal/hogs.md.
@@ -53,7 +55,7 @@ func (j *Jail) applyRankLocked() {
 	case rank == Bomb:
 		cores = bombCores
 	}
-	if s.applied = rank; errors.Join(j.group.setCPUIdle(rank != Usual, weight), j.factory.quotas.set(j.group, cores)) != nil {
+	if s.applied = rank; errors.Join(j.group.SetCPUIdle(rank != Usual, weight), j.factory.quotas.set(j.group, cores)) != nil {
 		s.applied = unsettled
 	}
 }
@@ -64,11 +66,11 @@ const unsettled Rank = -1
 // quotas keeps each jail's quota within that of all jails: cgroup v1 refuses any change, to either, that would not.
 type quotas struct {
 	mu     sync.Mutex
-	all    float64             // zero for no limit
-	wanted map[*Cgroup]float64 // by the jails that have one
+	all    float64                   // zero for no limit
+	wanted map[*cgroup.Group]float64 // by the jails that have one
 }
 
-func (q *quotas) set(group *Cgroup, cores float64) error {
+func (q *quotas) set(group *cgroup.Group, cores float64) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.wanted[group] = cores; cores == 0 {

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
@@ -29,9 +30,9 @@ func check(t testing.TB, err error) {
 }
 
 // Ceiling returns a group of that many bytes, which is emptied and removed when the test ends.
-func Ceiling(t testing.TB, bytes uint64) *jail.Cgroup {
+func Ceiling(t testing.TB, bytes uint64) *cgroup.Group {
 	t.Helper()
-	own, err := jail.OwnCgroup()
+	own, err := cgroup.Own()
 	check(t, err)
 	group, err := own.Child("forkyard-test-" + rand.Text()[:10])
 	check(t, err)

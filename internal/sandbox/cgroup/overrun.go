@@ -1,23 +1,13 @@
-package jail
+package cgroup
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
-	"strconv"
-	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
 )
-
-// victimScore has the kernel, at the host's limit, kill in a jail rather than among the host's own processes.
-// It is above this process's own score, which the zygote has too: a supervisor may have raised that.
-var victimScore = sync.OnceValue(func() string {
-	text, _ := os.ReadFile("/proc/self/oom_score_adj") // or else it counts as the usual zero
-	own, _ := strconv.Atoi(strings.TrimSpace(string(text)))
-	return strconv.Itoa(min(max(own, 0)+500, 1000))
-})
 
 // Overruns counts the times that the kernel has set out to kill at a ceiling's hard limit, or at one above it.
 // A jail's own limit does not count. The count rises before the victim dies. It is safe for concurrent use.
@@ -28,7 +18,7 @@ type Overruns struct {
 }
 
 // AllowOverrun puts the hard limit of a ceiling that many bytes above it. On v1, Ceiling then returns the sum.
-func (c *Cgroup) AllowOverrun(bytes uint64) (*Overruns, error) {
+func (c *Group) AllowOverrun(bytes uint64) (*Overruns, error) {
 	if c.v2 {
 		return &Overruns{event: -1}, nil
 	}
@@ -55,7 +45,7 @@ func (o *Overruns) Count() uint64 {
 	defer o.mu.Unlock()
 	var more [8]byte
 	if _, err := unix.Read(o.event, more[:]); err == nil {
-		o.count += le.Uint64(more[:])
+		o.count += binary.NativeEndian.Uint64(more[:])
 	}
 	return o.count
 }

@@ -1,4 +1,4 @@
-package jail
+package egress
 
 import (
 	"encoding/binary"

@@ -1,4 +1,12 @@
-package jail
+// Package cgroup makes, limits, freezes, measures and removes control groups, on cgroup v1 and v2.
+//
+// Invariants:
+//   - Every group is made beneath the one that this process was started in.
+//   - A Group holds no descriptor, so it can be named to another process and costs nothing to keep.
+//   - Reading a counter of a group that has been removed gives zero, not an error.
+//
+// No lock of this package is held while another is taken.
+package cgroup
 
 import (
 	"context"
@@ -17,22 +25,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// controllers are the cgroup v1 controllers that every group is made in.
-var controllers = []string{"memory", "pids", "cpu", "cpuacct", "freezer"}
+// Controllers are the cgroup v1 controllers that every group is made in.
+var Controllers = []string{"memory", "pids", "cpu", "cpuacct", "freezer"}
 
 // selfLeaf is where processes move on cgroup v2, which lets a group have
 // either processes or controllers for its children.
 const selfLeaf = "forkyard-self"
 
-// A Cgroup is one control group, in every hierarchy that matters. It holds no
+// A Group is one control group, in every hierarchy that matters. It holds no
 // descriptors and is safe for concurrent use.
-type Cgroup struct {
+type Group struct {
 	v2   bool
 	dirs map[string]string // by controller; on v2 they are all the same
 }
 
-// OwnCgroup returns the group that this process was started in.
-func OwnCgroup() (*Cgroup, error) {
+// Own returns the group that this process was started in.
+func Own() (*Group, error) {
 	own, err := os.ReadFile("/proc/self/cgroup")
 	if err != nil {
 		return nil, err
@@ -41,10 +49,10 @@ func OwnCgroup() (*Cgroup, error) {
 	if err != nil {
 		return nil, err
 	}
-	return findCgroup(string(own), string(mounts))
+	return find(string(own), string(mounts))
 }
 
-func findCgroup(own, mountinfo string) (*Cgroup, error) {
+func find(own, mountinfo string) (*Group, error) {
 	paths := map[string]string{} // by controller, and "" for v2
 	for line := range strings.Lines(own) {
 		if f := strings.SplitN(strings.TrimSpace(line), ":", 3); len(f) == 3 {
@@ -70,8 +78,8 @@ func findCgroup(own, mountinfo string) (*Cgroup, error) {
 			}
 		}
 	}
-	c := &Cgroup{v2: dirs["memory"] == "", dirs: map[string]string{}}
-	for _, name := range controllers {
+	c := &Group{v2: dirs["memory"] == "", dirs: map[string]string{}}
+	for _, name := range Controllers {
 		c.dirs[name] = dirs[name]
 		if c.v2 {
 			c.dirs[name] = strings.TrimSuffix(dirs[""], "/"+selfLeaf)
@@ -83,9 +91,9 @@ func findCgroup(own, mountinfo string) (*Cgroup, error) {
 	return c, nil
 }
 
-// OpenCgroup returns the existing group with the given Name.
-func OpenCgroup(name string) (*Cgroup, error) {
-	c := &Cgroup{}
+// Open returns the existing group with the given Name.
+func Open(name string) (*Group, error) {
+	c := &Group{}
 	if err := json.Unmarshal([]byte(name), &c.dirs); err != nil {
 		return nil, fmt.Errorf("cgroup name %q: %w", name, err)
 	}
@@ -97,14 +105,14 @@ func OpenCgroup(name string) (*Cgroup, error) {
 	return c, nil
 }
 
-// Name identifies c to OpenCgroup in any process of this machine.
-func (c *Cgroup) Name() string {
+// Name identifies c to Open in any process of this machine.
+func (c *Group) Name() string {
 	name, _ := json.Marshal(c.dirs) // a map of strings always encodes
 	return string(name)
 }
 
 // Child returns the group of that name beneath c, and makes it if need be.
-func (c *Cgroup) Child(name string) (*Cgroup, error) {
+func (c *Group) Child(name string) (*Group, error) {
 	if c.v2 {
 		if err := c.delegate(); err != nil {
 			return nil, err
@@ -119,18 +127,18 @@ func (c *Cgroup) Child(name string) (*Cgroup, error) {
 	return child, nil
 }
 
-func (c *Cgroup) at(name string) *Cgroup {
-	child := &Cgroup{v2: c.v2, dirs: make(map[string]string, len(c.dirs))}
+func (c *Group) at(name string) *Group {
+	child := &Group{v2: c.v2, dirs: make(map[string]string, len(c.dirs))}
 	for controller, dir := range c.dirs {
 		child.dirs[controller] = filepath.Join(dir, name)
 	}
 	return child
 }
 
-func (c *Cgroup) distinct() []string { return slices.Compact(slices.Sorted(maps.Values(c.dirs))) }
+func (c *Group) distinct() []string { return slices.Compact(slices.Sorted(maps.Values(c.dirs))) }
 
 // delegate hands c's v2 controllers down to its children.
-func (c *Cgroup) delegate() error {
+func (c *Group) delegate() error {
 	const want = "+memory +pids +cpu"
 	err := c.write("memory", "cgroup.subtree_control", want)
 	if !errors.Is(err, unix.EBUSY) {
@@ -153,7 +161,7 @@ func (c *Cgroup) delegate() error {
 }
 
 // Add moves a process into c. It can take 25 ms, so sandboxes join by themselves.
-func (c *Cgroup) Add(pid int) error {
+func (c *Group) Add(pid int) error {
 	for _, dir := range c.distinct() {
 		if err := writeFile(dir+"/cgroup.procs", strconv.Itoa(pid)); err != nil {
 			return err
@@ -164,12 +172,12 @@ func (c *Cgroup) Add(pid int) error {
 
 // Freeze stops everything beneath c. It does not wait: a task that is in the
 // kernel may finish its call, but runs no further instruction of its own.
-func (c *Cgroup) Freeze() error { return c.setFrozen("1", "FROZEN") }
+func (c *Group) Freeze() error { return c.setFrozen("1", "FROZEN") }
 
 // Thaw undoes Freeze. Groups beneath c that were frozen themselves stay so.
-func (c *Cgroup) Thaw() error { return c.setFrozen("0", "THAWED") }
+func (c *Group) Thaw() error { return c.setFrozen("0", "THAWED") }
 
-func (c *Cgroup) setFrozen(v2, v1 string) error {
+func (c *Group) setFrozen(v2, v1 string) error {
 	if c.v2 {
 		return c.write("freezer", "cgroup.freeze", v2)
 	}
@@ -178,7 +186,7 @@ func (c *Cgroup) setFrozen(v2, v1 string) error {
 
 // Frozen reports whether c, or a group above it, has been told to freeze.
 // On v2 that shows only once every task has stopped, unless c itself was told.
-func (c *Cgroup) Frozen() bool {
+func (c *Group) Frozen() bool {
 	if c.v2 {
 		own, _ := c.read("freezer", "cgroup.freeze")
 		events, _ := c.read("freezer", "cgroup.events")
@@ -190,9 +198,9 @@ func (c *Cgroup) Frozen() bool {
 
 // Kill kills everything beneath c, frozen or not, and waits until it is gone.
 // Nothing that was frozen runs again. It leaves c thawed.
-func (c *Cgroup) Kill(ctx context.Context) error {
+func (c *Group) Kill(ctx context.Context) error {
 	for delay := time.Millisecond; ; delay = min(2*delay, 50*time.Millisecond) {
-		left, err := c.signalKill()
+		left, err := c.SignalKill()
 		if left == 0 || err != nil {
 			return err
 		}
@@ -205,7 +213,7 @@ func (c *Cgroup) Kill(ctx context.Context) error {
 }
 
 // PIDs lists the processes in c itself.
-func (c *Cgroup) PIDs() (pids []int) {
+func (c *Group) PIDs() (pids []int) {
 	procs, _ := c.read("freezer", "cgroup.procs") // the group may be gone
 	for word := range strings.FieldsSeq(procs) {
 		if pid, _ := strconv.Atoi(word); pid > 0 {
@@ -215,8 +223,8 @@ func (c *Cgroup) PIDs() (pids []int) {
 	return pids
 }
 
-// signalKill sends SIGKILL to everything beneath c, and says to how many processes.
-func (c *Cgroup) signalKill() (killed int, err error) {
+// SignalKill sends SIGKILL to everything beneath c, and says to how many processes.
+func (c *Group) SignalKill() (killed int, err error) {
 	// Freezing first keeps pids from being reused, forks from outrunning us, and
 	// any process from seeing another die.
 	if err := c.Freeze(); errors.Is(err, fs.ErrNotExist) {
@@ -238,13 +246,13 @@ func (c *Cgroup) signalKill() (killed int, err error) {
 	return killed, nil
 }
 
-// clear kills and removes the groups beneath c. It does not thaw c.
-func (c *Cgroup) clear(ctx context.Context) error {
+// Clear kills and removes the groups beneath c. It does not thaw c.
+func (c *Group) Clear(ctx context.Context) error {
 	names := map[string]bool{} // a crash can leave a group in some hierarchies only
 	for _, dir := range c.distinct() {
 		for _, name := range subdirs(dir) {
 			names[name] = true
-			_, _ = c.at(name).signalKill() // Kill tries again, and reports
+			_, _ = c.at(name).SignalKill() // Kill tries again, and reports
 		}
 	}
 	for name := range names {
@@ -259,8 +267,8 @@ func (c *Cgroup) clear(ctx context.Context) error {
 }
 
 // descendants lists the groups beneath c, children first, and c itself last.
-func (c *Cgroup) descendants() []*Cgroup {
-	var all []*Cgroup
+func (c *Group) descendants() []*Group {
+	var all []*Group
 	for _, name := range subdirs(c.dirs["freezer"]) {
 		all = append(all, c.at(name).descendants()...)
 	}
@@ -269,7 +277,7 @@ func (c *Cgroup) descendants() []*Cgroup {
 
 // Remove deletes c and the groups beneath it, which must hold no live process.
 // A group that is already gone is no error.
-func (c *Cgroup) Remove() error {
+func (c *Group) Remove() error {
 	var errs []error
 	for _, dir := range c.distinct() {
 		errs = append(errs, removeGroup(dir))
@@ -306,12 +314,12 @@ func subdirs(dir string) (names []string) {
 	return names
 }
 
-func (c *Cgroup) write(controller, file, value string) error {
+func (c *Group) write(controller, file, value string) error {
 	return writeFile(c.dirs[controller]+"/"+file, value)
 }
 
 // read and writeFile avoid package os, which would register each file with the poller.
-func (c *Cgroup) read(controller, file string) (string, error) {
+func (c *Group) read(controller, file string) (string, error) {
 	path := c.dirs[controller] + "/" + file
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -361,4 +369,34 @@ func closeAll(fds ...int) {
 	for _, fd := range fds {
 		_ = unix.Close(fd) // nothing is buffered in these
 	}
+}
+
+// OpenForClone returns a descriptor for clone3's CLONE_INTO_CGROUP, which the caller closes.
+// It returns -1 on v1, where a process joins through OpenTasks instead.
+func (c *Group) OpenForClone() (int, error) {
+	if !c.v2 {
+		return -1, nil
+	}
+	dir, err := unix.Open(c.dirs["memory"], unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return -1, fmt.Errorf("open cgroup: %w", err)
+	}
+	return dir, nil
+}
+
+// OpenTasks returns the files to which a thread writes "0" to join c, which the caller closes. On v2 there are none.
+func (c *Group) OpenTasks() ([]int, error) {
+	if c.v2 {
+		return nil, nil
+	}
+	var files []int
+	for _, dir := range c.distinct() {
+		tasks, err := unix.Open(dir+"/tasks", unix.O_WRONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			closeAll(files...)
+			return nil, fmt.Errorf("open %s/tasks: %w", dir, err)
+		}
+		files = append(files, tasks)
+	}
+	return files, nil
 }

@@ -1,4 +1,4 @@
-package jail
+package cgroup
 
 import (
 	"cmp"
@@ -10,7 +10,7 @@ import (
 
 // SetMemory limits c to that many bytes, page cache and kernel memory included.
 // The kernel kills a process of a group that cannot keep to it.
-func (c *Cgroup) SetMemory(bytes uint64) error {
+func (c *Group) SetMemory(bytes uint64) error {
 	if c.v2 {
 		return errors.Join(c.setNumber("memory", "memory.max", bytes), c.denySwap())
 	}
@@ -21,7 +21,7 @@ func (c *Cgroup) SetMemory(bytes uint64) error {
 
 // SetCeiling limits c. On v2, what reaches the limit waits for room. v1 cannot make
 // a system call wait, so there it is SetMemory, and its user must stop short; see AllowOverrun.
-func (c *Cgroup) SetCeiling(bytes uint64) error {
+func (c *Group) SetCeiling(bytes uint64) error {
 	if c.v2 {
 		return errors.Join(c.setNumber("memory", "memory.high", bytes), c.denySwap())
 	}
@@ -29,7 +29,7 @@ func (c *Cgroup) SetCeiling(bytes uint64) error {
 }
 
 // Ceiling returns what SetCeiling set, or a huge number.
-func (c *Cgroup) Ceiling() uint64 {
+func (c *Group) Ceiling() uint64 {
 	file := "memory.limit_in_bytes"
 	if c.v2 {
 		file = "memory.high"
@@ -40,7 +40,7 @@ func (c *Cgroup) Ceiling() uint64 {
 	return 1 << 62
 }
 
-func (c *Cgroup) denySwap() error {
+func (c *Group) denySwap() error {
 	file := "memory.swappiness"
 	if c.v2 {
 		file = "memory.swap.max"
@@ -52,13 +52,13 @@ func (c *Cgroup) denySwap() error {
 }
 
 // SetProcesses limits the number of threads beneath c.
-func (c *Cgroup) SetProcesses(n uint64) error { return c.setNumber("pids", "pids.max", n) }
+func (c *Group) SetProcesses(n uint64) error { return c.setNumber("pids", "pids.max", n) }
 
 // MaxProcesses returns what SetProcesses set, or a huge number.
-func (c *Cgroup) MaxProcesses() uint64 { return cmp.Or(c.number("pids", "pids.max"), 1<<22) }
+func (c *Group) MaxProcesses() uint64 { return cmp.Or(c.number("pids", "pids.max"), 1<<22) }
 
 // SetCPUWeight sets c's share of a busy machine. The usual weight is 100.
-func (c *Cgroup) SetCPUWeight(weight uint64) error {
+func (c *Group) SetCPUWeight(weight uint64) error {
 	weight = min(max(weight, 1), 10000)
 	if c.v2 {
 		return c.setNumber("cpu", "cpu.weight", weight)
@@ -66,9 +66,9 @@ func (c *Cgroup) SetCPUWeight(weight uint64) error {
 	return c.setNumber("cpu", "cpu.shares", weight*1024/100)
 }
 
-// setCPUIdle makes c give way at once to its siblings, or gives it weight again. A low weight does less:
+// SetCPUIdle makes c give way at once to its siblings, or gives it weight again. A low weight does less:
 // the scheduler would not take c's cores for idle ones when it places a thread that wakes.
-func (c *Cgroup) setCPUIdle(idle bool, weight uint64) error {
+func (c *Group) SetCPUIdle(idle bool, weight uint64) error {
 	if idle {
 		if err := c.write("cpu", "cpu.idle", "1"); !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -80,7 +80,7 @@ func (c *Cgroup) setCPUIdle(idle bool, weight uint64) error {
 }
 
 // SetCPULimit lets c use at most that many cores' time. Zero lifts the limit.
-func (c *Cgroup) SetCPULimit(cores float64) error {
+func (c *Group) SetCPULimit(cores float64) error {
 	period := 10_000.0 // microseconds
 	if cores != 0 {
 		period = max(period, math.Ceil(1001/cores)) // a quota is at least a millisecond
@@ -123,7 +123,7 @@ type Usage struct {
 // parent just short of enough. Any other child's changes then tip it over, so
 // the figure is fresh for a group with many children, and not for its parent.
 // What the exact total has beyond the sum is recent, and counted as private.
-func (c *Cgroup) Memory() (Memory, error) {
+func (c *Group) Memory() (Memory, error) {
 	stat, err := c.read("memory", "memory.stat")
 	var m Memory
 	var droppable uint64
@@ -141,7 +141,7 @@ func (c *Cgroup) Memory() (Memory, error) {
 }
 
 // MemoryTotal is Memory's Total at a fraction of the cost.
-func (c *Cgroup) MemoryTotal() uint64 {
+func (c *Group) MemoryTotal() uint64 {
 	if c.v2 {
 		return c.number("memory", "memory.current")
 	}
@@ -149,7 +149,7 @@ func (c *Cgroup) MemoryTotal() uint64 {
 }
 
 // Reclaim has the kernel free that much of c's page cache now. Nobody else may be changing c's limit.
-func (c *Cgroup) Reclaim(bytes uint64) error {
+func (c *Group) Reclaim(bytes uint64) error {
 	if c.v2 {
 		return c.setNumber("memory", "memory.reclaim", bytes)
 	}
@@ -168,22 +168,22 @@ func (c *Cgroup) Reclaim(bytes uint64) error {
 func less(a, b uint64) uint64 { return a - min(a, b) }
 
 // Usage adds threads and CPU time to Memory.
-func (c *Cgroup) Usage() (Usage, error) {
+func (c *Group) Usage() (Usage, error) {
 	memory, err := c.Memory()
 	return Usage{memory, c.Threads(), c.CPUMicros()}, err
 }
 
 // Threads counts the threads beneath c.
-func (c *Cgroup) Threads() uint64 { return c.number("pids", "pids.current") }
+func (c *Group) Threads() uint64 { return c.number("pids", "pids.current") }
 
 // RefusedForks counts the times that c's own limit on threads has made a fork fail.
-func (c *Cgroup) RefusedForks() uint64 {
+func (c *Group) RefusedForks() uint64 {
 	text, _ := c.read("pids", "pids.events") // a removed group has none
 	return field(text, "max")
 }
 
 // CPUMicros returns the CPU time used beneath c.
-func (c *Cgroup) CPUMicros() uint64 {
+func (c *Group) CPUMicros() uint64 {
 	if c.v2 {
 		stat, _ := c.read("cpu", "cpu.stat") // a removed group has used none
 		return field(stat, "usage_usec")
@@ -192,7 +192,7 @@ func (c *Cgroup) CPUMicros() uint64 {
 }
 
 // OOMKills counts the processes of c that were killed for want of memory.
-func (c *Cgroup) OOMKills() uint64 {
+func (c *Group) OOMKills() uint64 {
 	file := "memory.oom_control"
 	if c.v2 {
 		file = "memory.events"
@@ -201,12 +201,12 @@ func (c *Cgroup) OOMKills() uint64 {
 	return field(text, "oom_kill")
 }
 
-func (c *Cgroup) number(controller, file string) uint64 {
+func (c *Group) number(controller, file string) uint64 {
 	text, _ := c.read(controller, file) // a removed group counts nothing
 	n, _ := strconv.ParseUint(text, 10, 64)
 	return n
 }
 
-func (c *Cgroup) setNumber(controller, file string, n uint64) error {
+func (c *Group) setNumber(controller, file string, n uint64) error {
 	return c.write(controller, file, strconv.FormatUint(n, 10))
 }

@@ -1,10 +1,9 @@
-package jail
+package cgroup
 
 import (
 	"context"
 	"errors"
 	"maps"
-	"strconv"
 	"sync"
 	"time"
 )
@@ -19,36 +18,35 @@ const maxSpares = 512
 // Once no jail has been made for spareLife, spares are removed, one in each trimEvery.
 const spareLife, trimEvery = time.Minute, 100 * time.Millisecond
 
-// spares are the memory groups of closed jails, kept for new ones.
+// Spares are the memory groups of closed jails, kept for new ones. The zero value is ready for use.
 //
 // Removing a memory group visits every superblock of the machine under the lock
 // that all cgroup changes take. Each sandbox has several, so among thousands one
 // removal stalls every fork for tens of milliseconds (journal/scale-kernel.md).
 // This is done on v1 only: on v2 the group also carries the last jail's CPU time.
-type spares struct {
+type Spares struct {
 	mu    sync.Mutex
 	dirs  []string // oldest first, since the kernel frees namespaces late
 	taken time.Time
 }
 
-// newGroup makes a jail's group.
-func (f *Factory) newGroup() (*Cgroup, error) {
-	name := strconv.FormatUint(f.serial.Add(1), 10)
-	spare := f.spares.take()
+// Child makes a group beneath parent, with a spare memory group if there is one.
+func (s *Spares) Child(parent *Group, name string) (*Group, error) {
+	spare := s.take()
 	if spare == "" {
-		return f.group.Child(name)
+		return parent.Child(name)
 	}
-	group, err := f.group.without("memory").Child(name)
+	group, err := parent.without("memory").Child(name)
 	if err != nil {
-		f.spares.put(spare)
+		s.put(spare)
 		return nil, err
 	}
 	group.dirs["memory"] = spare
 	return group, nil
 }
 
-// freeGroup disposes of a group that holds no process.
-func (f *Factory) freeGroup(group *Cgroup) error {
+// Release disposes of a group that holds no process.
+func (s *Spares) Release(group *Group) error {
 	rest := group.without("memory")
 	// Not on v2, nor where memory is mounted with another controller. And a count of kills cannot be reset.
 	if len(rest.distinct()) == len(group.distinct()) || group.OOMKills() > 0 {
@@ -58,17 +56,17 @@ func (f *Factory) freeGroup(group *Cgroup) error {
 	if err := errors.Join(rest.Remove(), group.write("memory", "memory.limit_in_bytes", "-1")); err != nil {
 		return group.Remove()
 	}
-	f.spares.put(group.dirs["memory"])
+	s.put(group.dirs["memory"])
 	return nil
 }
 
-func (c *Cgroup) without(controller string) *Cgroup {
-	rest := &Cgroup{v2: c.v2, dirs: maps.Clone(c.dirs)}
+func (c *Group) without(controller string) *Group {
+	rest := &Group{v2: c.v2, dirs: maps.Clone(c.dirs)}
 	delete(rest.dirs, controller)
 	return rest
 }
 
-func (s *spares) put(dir string) {
+func (s *Spares) put(dir string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dirs = append(s.dirs, dir)
@@ -76,7 +74,7 @@ func (s *spares) put(dir string) {
 
 // take returns a directory, or "". One that is still charged for much goes to
 // the back, and is removed if there are many such.
-func (s *spares) take() string {
+func (s *Spares) take() string {
 	for range 4 {
 		s.mu.Lock()
 		if s.taken = time.Now(); len(s.dirs) == 0 {
@@ -87,7 +85,7 @@ func (s *spares) take() string {
 		s.dirs = s.dirs[1:]
 		crowded := len(s.dirs) > maxSpares
 		s.mu.Unlock()
-		group := &Cgroup{dirs: map[string]string{"memory": dir}}
+		group := &Group{dirs: map[string]string{"memory": dir}}
 		if memory, err := group.Memory(); err == nil && memory.Private <= maxLeftover {
 			return dir
 		}
@@ -95,13 +93,13 @@ func (s *spares) take() string {
 			s.put(dir)
 			continue
 		}
-		go func() { _ = group.Remove() }() // or else the factory's Close does
+		go func() { _ = group.Remove() }() // or else clearing the parent does
 	}
 	return ""
 }
 
-// trim removes spares while nobody would be stalled by that.
-func (s *spares) trim(ctx context.Context) {
+// Trim removes spares while nobody would be stalled by that.
+func (s *Spares) Trim(ctx context.Context) {
 	for delay := spareLife; ; {
 		select {
 		case <-time.After(delay):
@@ -115,7 +113,7 @@ func (s *spares) trim(ctx context.Context) {
 		}
 		s.mu.Unlock()
 		if dir != "" {
-			_ = removeGroup(dir) // or else the factory's Close does
+			_ = removeGroup(dir) // or else clearing the parent does
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package jail
+package egress
 
 import (
 	"context"
@@ -17,18 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A jail has no network device but loopback, and no packet ever leaves it. With
-// egress, the daemon makes each TCP connection on its behalf:
-//
-//  1. The program's SYN is held in a queue (intercept.go).
-//  2. The relay checks the address and connects to it from the host.
-//  3. If that fails the SYN is refused. Otherwise it is steered to the relay's
-//     listener, which answers under the remote address.
-//  4. The relay copies bytes.
-//
-// So connect succeeds only if it would have without a relay. DNS is served at
-// Resolver. Other UDP, ICMP and IPv6 do not get out.
-
 var (
 	// Resolver is where a jail with egress finds DNS.
 	Resolver = netip.MustParseAddr("127.0.0.11")
@@ -45,9 +33,9 @@ const (
 	fencePoll      = 100 * time.Millisecond
 )
 
-// Egress says what a jail may reach outside. This machine's own addresses, and
+// Policy says what a jail may reach outside. This machine's own addresses, and
 // link-local and multicast ones, are never reached.
-type Egress struct {
+type Policy struct {
 	// Allow is empty for no egress at all.
 	Allow []netip.Prefix
 	// Deny, if set, overrules Allow. It is asked at each connection.
@@ -56,7 +44,7 @@ type Egress struct {
 	Resolvers []netip.AddrPort
 }
 
-func (e *Egress) permits(addr netip.Addr) bool {
+func (e *Policy) permits(addr netip.Addr) bool {
 	if !addr.IsGlobalUnicast() || slices.Contains(metadataServers, addr) || e.Deny != nil && e.Deny(addr) ||
 		!slices.ContainsFunc(e.Allow, func(p netip.Prefix) bool { return p.Contains(addr) }) {
 		return false
@@ -65,17 +53,17 @@ func (e *Egress) permits(addr netip.Addr) bool {
 	return err == nil && len(routes) > 0 && routes[0].Type == unix.RTN_UNICAST
 }
 
-// SetEgress replaces what the jail may reach, and resets the connections that
+// SetPolicy replaces what the jail may reach, and resets the connections that
 // it may no longer have. Calls must not overlap.
-func (j *Jail) SetEgress(e Egress) (err error) {
-	switch r := j.relay; {
+func (n *Network) SetPolicy(e Policy) (err error) {
+	switch r := n.relay; {
 	case r == nil && len(e.Allow) == 0:
 	case r == nil:
-		j.relay, err = startRelay(j, &e)
+		n.relay, err = startRelay(n, &e)
 	case len(e.Allow) == 0:
-		j.relay = nil
+		n.relay = nil
 		r.close()
-		err = j.inNetwork(stopIntercepting)
+		err = n.config.Enter(stopIntercepting)
 	default:
 		r.policy.Store(&e)
 		r.mu.Lock()
@@ -90,11 +78,11 @@ func (j *Jail) SetEgress(e Egress) (err error) {
 }
 
 type relay struct {
-	jail   *Jail
-	policy atomic.Pointer[Egress]
-	life   context.Context
-	close  func()
-	queue  *synQueue
+	network *Network
+	policy  atomic.Pointer[Policy]
+	life    context.Context
+	close   func()
+	queue   *synQueue
 
 	mu    sync.Mutex
 	flows map[ends]*flow
@@ -109,9 +97,9 @@ type flow struct {
 	inner     chan net.Conn // receives the jail's side
 }
 
-func startRelay(j *Jail, e *Egress) (*relay, error) {
-	life, cancel := context.WithCancel(j.life)
-	r := &relay{jail: j, life: life, flows: map[ends]*flow{}}
+func startRelay(n *Network, e *Policy) (*relay, error) {
+	life, cancel := context.WithCancel(n.life)
+	r := &relay{network: n, life: life, flows: map[ends]*flow{}}
 	r.policy.Store(e)
 	var (
 		sockets             []io.Closer
@@ -124,7 +112,7 @@ func startRelay(j *Jail, e *Egress) (*relay, error) {
 		}
 		return err
 	}
-	err := j.inNetwork(func() error {
+	err := n.config.Enter(func() error {
 		var errs [4]error
 		config := net.ListenConfig{KeepAlive: -1, Control: transparent}
 		config.SetMultipathTCP(false)
@@ -186,7 +174,7 @@ func (r *relay) decide(e ends, answer func(fate)) {
 		}
 		return
 	}
-	uncount, err := r.jail.countConnection()
+	uncount, err := r.network.countConnection()
 	if err != nil {
 		answer(refuse)
 		return
@@ -256,7 +244,7 @@ func (r *relay) dial(ctx context.Context, network string, to netip.AddrPort) (ne
 
 // awaitThaw holds traffic back while the host is fenced: the sandbox may by now run elsewhere.
 func (r *relay) awaitThaw(ctx context.Context) error {
-	for r.jail.factory.group.Frozen() && ctx.Err() == nil {
+	for r.network.config.Fenced() && ctx.Err() == nil {
 		time.Sleep(fencePoll)
 	}
 	return ctx.Err()

@@ -1,16 +1,16 @@
-package jail
+package egress
 
 import "testing"
 
 func TestGreedyJailsLeaveConnectionsForOthers(t *testing.T) {
-	f := &Factory{}
+	config := Config{Limit: &Limit{}}
 	for range 2 * maxHostConnections / maxJailConnections {
-		greedy := &Jail{factory: f}
+		greedy := NewNetwork(t.Context(), config)
 		for range maxJailConnections {
 			_, _ = greedy.countConnection() // most of the later ones are refused
 		}
 	}
-	if _, err := (&Jail{factory: f}).countConnection(); err != nil {
+	if _, err := NewNetwork(t.Context(), config).countConnection(); err != nil {
 		t.Fatal(err)
 	}
 }

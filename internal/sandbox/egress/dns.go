@@ -1,4 +1,4 @@
-package jail
+package egress
 
 import (
 	"context"
@@ -42,7 +42,7 @@ func (r *relay) resolveUDP(inner net.PacketConn) {
 		if err != nil {
 			continue
 		}
-		uncount, err := r.jail.countConnection()
+		uncount, err := r.network.countConnection()
 		if err != nil {
 			continue
 		}
@@ -76,7 +76,7 @@ func (r *relay) ask(server netip.AddrPort, query []byte) ([]byte, error) {
 }
 
 func (r *relay) resolveTCP(inner net.Conn) {
-	uncount, err := r.jail.countConnection()
+	uncount, err := r.network.countConnection()
 	if err != nil {
 		reset(inner)
 		return
