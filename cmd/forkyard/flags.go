@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/wire"
 )
@@ -45,10 +46,15 @@ func (s *size) Set(text string) error {
 	return err
 }
 
-func machineMemory() size {
+// availableMemory is the machine's, or the limit of this process's cgroup if that is lower.
+func availableMemory() size {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // cannot fail
-	return size(info.Totalram * uint64(info.Unit))
+	memory := info.Totalram * uint64(info.Unit)
+	if own, err := cgroup.Own(); err == nil { // jail.Check reports an error
+		memory = min(memory, own.MemoryLimit())
+	}
+	return size(memory)
 }
 
 func machineThreads() uint64 {

@@ -150,7 +150,7 @@ func hostCommand() *cobra.Command {
 	flags := cmd.Flags()
 	f.addMember(flags, "127.0.0.1:7781")
 	flags.StringVar(&f.dir, "dir", "/var/lib/forkyard", "its caches and parked sandboxes; nothing there needs to outlive it")
-	flags.Var(&f.memory, "memory", "the most that it may use in all (default: 15/16 of the machine's); below 1GiB, sandboxes get half and its own processes 512MiB")
+	flags.Var(&f.memory, "memory", "the most that it may use in all (default: 15/16 of the machine's, or of its cgroup's limit); below 1GiB, sandboxes get half and its own processes 512MiB")
 	flags.Var(&f.cache, "cache", "the most that cached chunks may take of the disk")
 	flags.Uint64Var(&f.processes, "processes", 0, "the most threads in all its sandboxes (default: 7/8 of the machine's limit)")
 	flags.StringSliceVar(&f.deny, "deny", nil, "CIDR ranges that sandboxes never reach, beside the roles, --etcd and --store")
@@ -172,8 +172,11 @@ func (f *hostFlags) runWarden(ctx context.Context) error {
 	if config.Listener, err = listener.File(); err != nil {
 		return err
 	}
-	if config.Memory == 0 {
-		config.Memory = uint64(machineMemory()) / 16 * 15
+	if available := uint64(availableMemory()); config.Memory == 0 || config.Memory > available {
+		if config.Memory != 0 {
+			slog.Warn("--memory is more than the machine or this cgroup allows, so the host takes less", "allowed_mib", available>>20)
+		}
+		config.Memory = available / 16 * 15
 	}
 	if config.Processes == 0 {
 		config.Processes = machineThreads() / 8 * 7

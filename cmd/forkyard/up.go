@@ -37,7 +37,7 @@ storage; start again with the same DIR to have them back.`,
 				return err
 			}
 			if memory == 0 {
-				memory = min(8<<30, machineMemory()*7/8/size(config.Hosts))
+				memory = min(8<<30, availableMemory()*7/8/size(config.Hosts))
 			}
 			threads := machineThreads() * 7 / 8 / uint64(min(config.Hosts, 2)) // hosts are seldom all full
 			config.HostFlags = []string{"--memory", memory.String(), "--processes", strconv.FormatUint(threads, 10), "--wedged-after", wedgedAfter.String()}

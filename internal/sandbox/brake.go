@@ -36,13 +36,11 @@ const (
 )
 
 type brake struct {
-	rt       *Runtime
-	limit    uint64
-	since    time.Time // zero unless braking
-	order    []*Sandbox
-	overruns uint64
-	overran  time.Time
-	cores    float64 // zero for all
+	rt    *Runtime
+	limit uint64
+	since time.Time // zero unless braking
+	order []*Sandbox
+	cores float64 // zero for all
 }
 
 // guardCeiling reads one total for the whole host, the more often the less room is left.
@@ -58,7 +56,6 @@ func (rt *Runtime) guardCeiling(ctx context.Context, limit uint64) {
 		memory, _ := rt.cfg.Ceiling.Memory() // a group that is gone holds nothing
 		share := float64(memory.Private) / float64(b.limit)
 		b.step(share)
-		b.endVictims()
 		// Look again before half the room can be gone.
 		seconds := (1 - share) / 2 * float64(b.limit) / coreFillRate / cmp.Or(b.cores, float64(runtime.NumCPU()))
 		timer.Reset(max(time.Duration(min(seconds, 1)*float64(time.Second)), 2*time.Millisecond))
@@ -130,16 +127,3 @@ func Stretched(ceiling uint64) uint64 { return ceiling + uint64(stretch*float64(
 
 // slack is how far the hard limit lies above a ceiling: at most half of what the warden leaves the host's own processes.
 func slack(ceiling uint64) uint64 { return min(max(Stretched(ceiling)-ceiling, 256<<20), 2<<30) }
-
-// endVictims finds those that nobody is calling. A kill comes a little after its overrun, so it looks for a while.
-func (b *brake) endVictims() {
-	if n := b.rt.overruns.Count(); n != b.overruns {
-		b.overruns, b.overran = n, time.Now()
-		slog.Warn("the host has reached its hard limit on memory")
-	}
-	if time.Since(b.overran) < 2*time.Second {
-		for _, s := range b.rt.list() {
-			_ = s.checkOverrun() // its calls are told
-		}
-	}
-}

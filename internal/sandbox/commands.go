@@ -309,7 +309,6 @@ func (t *commands) endLocked(c *command, status unix.WaitStatus) {
 	}
 	if c.Failure == nil && c.Exit.Code != 0 && t.jail.Cgroup().OOMKills() > c.oomKills {
 		c.Failure = t.sandbox.outOfMemory()
-		t.sandbox.excuseKills()
 	}
 	if c.timeout != nil {
 		c.timeout.Stop()

@@ -77,7 +77,10 @@ func newYard(t testing.TB) *yard {
 
 // another returns a second host's Runtime, which reads the same storage.
 func (y *yard) another(t testing.TB, ceiling uint64, cfg Config) *yard {
-	cfg.Dir, cfg.Ceiling = cmp.Or(cfg.Dir, t.TempDir()), jailtest.Ceiling(t, ceiling)
+	cfg.Dir = cmp.Or(cfg.Dir, t.TempDir())
+	if cfg.Ceiling == nil {
+		cfg.Ceiling = jailtest.Ceiling(t, ceiling)
+	}
 	cfg.Files, cfg.Chunks, cfg.Scratch = y.env.Files, y.env.Chunks, y.env.Scratch
 	rt, err := NewRuntime(t.Context(), cfg)
 	check(t, err)

@@ -12,6 +12,8 @@ import (
 var limitTests = map[string]func(*testing.T, *yard){
 	"CeilingStallsAndNeverHarms": testCeilingStalls,
 	"OverrunEndsWholeSandboxes":  testOverrun,
+	"OverfillInOneCall":          testOverfillInOneCall,
+	"OuterLimitIsALoss":          testOuterLimitIsALoss,
 	"StallsGoUnnoticed":          testStallsGoUnnoticed,
 	"StallsAmidDiscards":         testStallsAmidDiscards,
 	"HogsGiveWay":                testHogsGiveWay,

@@ -1,37 +1,61 @@
 package sandbox
 
 import (
-	"sync/atomic"
+	"context"
+	"log/slog"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 )
 
-// If the brake is so late that the hard limit is reached, the kernel kills a process. Its sandbox must then end as
-// a whole (rule 6): a shell that has lost a child would go on to a wrong answer. The kernel counts the overrun, then
-// the kill, and only then sends the signal, so whatever is checked after it was made cannot have been affected.
+// The kernel kills a process at the ceiling's hard limit, at any limit above it, and when the machine is out of memory.
+// Its sandbox must then end as a whole (rule 6): a shell that has lost a child would go on to a wrong answer.
 
-// kills tells a run's deaths at its own limit from those at the host's.
-type kills struct {
-	overruns uint64        // the host's count when the run began
-	own      atomic.Uint64 // as last seen before that count rose
-}
-
-// excuseKills notes the deaths so far as the sandbox's own doing, if they cannot be the host's.
-func (s *Sandbox) excuseKills() {
-	if r := s.current(); r != nil {
-		if killed := r.jail.Cgroup().OOMKills(); s.rt.overruns.Count() == r.kills.overruns {
-			r.kills.own.Store(killed)
-		}
-	}
-}
-
-// checkOverrun ends a sandbox that may have lost a process to the host's hard limit.
+// checkOverrun ends a sandbox that has lost a process for want of memory, unless that was at its own limit.
 // Call it between making a result and giving it out.
 func (s *Sandbox) checkOverrun() error {
 	r := s.current()
-	if r == nil || s.rt.overruns.Count() == r.kills.overruns || r.jail.Cgroup().OOMKills() <= r.kills.own.Load() {
+	if r == nil || !r.kills.FromOutside() {
 		return nil
 	}
 	s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as its host ran out of memory and killed one of its processes"))
 	return s.Err()
+}
+
+const killsInterval = 250 * time.Millisecond
+
+// watchKills ends the victims that nobody is calling. It visits sandboxes only while the machine is killing.
+func (rt *Runtime) watchKills(ctx context.Context) {
+	// The machine counts a kill before the victim's group does, and a dying process can still overrun its limit.
+	const lookFor = 2 * time.Second
+	overruns := rt.overruns.Count()
+	kills := cgroup.MachineKills()
+	var lastKill time.Time
+	ticker := time.NewTicker(killsInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if n := rt.overruns.Count(); n != overruns {
+			overruns = n
+			slog.Warn("the host has reached its hard limit on memory, or one above it")
+		}
+		if n := cgroup.MachineKills(); n != kills {
+			kills = n
+			lastKill = time.Now()
+		}
+		if time.Since(lastKill) > lookFor {
+			continue
+		}
+		for _, s := range rt.list() {
+			_ = s.checkOverrun() // its calls are told
+			if r := s.current(); r != nil {
+				r.kills.Observe()
+			}
+		}
+	}
 }

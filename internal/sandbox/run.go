@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
@@ -27,7 +28,7 @@ type run struct {
 	mapped, captured []pack.ID
 	learnt           bool // its first reads have been noted
 	shed             bool // so it has written much since it was last saved
-	kills            kills
+	kills            *cgroup.Kills
 
 	mu          sync.Mutex
 	attachments []*lazyfs.Attachment
@@ -50,8 +51,13 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	if err != nil {
 		return err
 	}
+	kills, err := j.Cgroup().WatchKills(s.rt.overruns)
+	if err != nil {
+		j.Close()
+		return err
+	}
 	defer j.Excuse()()
-	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills{overruns: s.rt.overruns.Count()}}
+	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills}
 	s.rt.cfg.Scratch.Hold(r.mapped)
 	// From here on Destroy finds the jail, or we find that it has been called.
 	s.mu.Lock()
@@ -147,6 +153,7 @@ func (s *Sandbox) retire(r *run) {
 
 func (r *run) close() {
 	r.jail.Close()
+	r.kills.Close()
 	if r.processes != nil {
 		r.processes.Close()
 	}

@@ -127,6 +127,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.hogs.changed = make(chan struct{}, 1)
 	rt.work.Go(func() { rt.weighHogs(background) })
 	rt.work.Go(func() { rt.watchFailures(background) })
+	rt.work.Go(func() { rt.watchKills(background) })
 	rt.work.Go(func() { rt.guardCeiling(background, limit) })
 	return rt, nil
 }

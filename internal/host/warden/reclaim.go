@@ -46,7 +46,7 @@ func (g *groups) keepSlack(ctx context.Context, limit uint64) {
 		wait := 5*time.Millisecond + time.Duration(float64(left-min(left, own))/fillRate*float64(time.Second))
 		switch next := max(want, min(allowed, own)-min(step, own)); {
 		case want+step < allowed || want > allowed+step:
-			if g.services.SetCeiling(next) == nil {
+			if g.services.SetCacheLimit(next) == nil {
 				if allowed = next; next > want {
 					wait = 0
 				}

@@ -1,11 +1,12 @@
 // Package cgroup makes, limits, freezes, measures and removes control groups, on cgroup v1 and v2.
 //
 // Invariants:
-//   - Every group is made beneath the one that this process was started in.
+//   - Every group is made beneath Own, and so stays within the limits that this process was started under.
+//   - A Group behaves the same on both versions. No other package knows which one is in use.
 //   - A Group holds no descriptor, so it can be named to another process and costs nothing to keep.
 //   - Reading a counter of a group that has been removed gives zero, not an error.
 //
-// No lock of this package is held while another is taken.
+// Lock order: Kills.mu, Overruns.mu, Group.mu. Spares.mu is never held with another.
 package cgroup
 
 import (
@@ -20,6 +21,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,67 +31,35 @@ import (
 // Controllers are the cgroup v1 controllers that every group is made in.
 var Controllers = []string{"memory", "pids", "cpu", "cpuacct", "freezer"}
 
-// selfLeaf is where processes move on cgroup v2, which lets a group have
-// either processes or controllers for its children.
-const selfLeaf = "forkyard-self"
-
 // A Group is one control group, in every hierarchy that matters. It holds no
 // descriptors and is safe for concurrent use.
 type Group struct {
-	v2   bool
-	dirs map[string]string // by controller; on v2 they are all the same
+	v2     bool
+	dirs   map[string]string // by controller; on v2 they are all the same
+	parent *Group            // nil unless it was made by Child
+	// inherited is what a reused group had counted for its earlier users.
+	inherited counters
+	// delegated is set once c's children have its v2 controllers.
+	delegated atomic.Bool
+
+	// released is set when the directories pass to another Group. To this one they are then gone.
+	mu       sync.RWMutex
+	released bool
 }
 
-// Own returns the group that this process was started in.
-func Own() (*Group, error) {
-	own, err := os.ReadFile("/proc/self/cgroup")
-	if err != nil {
-		return nil, err
-	}
-	mounts, err := os.ReadFile("/proc/self/mountinfo")
-	if err != nil {
-		return nil, err
-	}
-	return find(string(own), string(mounts))
+// counters are the counts that the kernel cannot reset.
+type counters struct {
+	cpuMicros    uint64
+	refusedForks uint64
 }
 
-func find(own, mountinfo string) (*Group, error) {
-	paths := map[string]string{} // by controller, and "" for v2
-	for line := range strings.Lines(own) {
-		if f := strings.SplitN(strings.TrimSpace(line), ":", 3); len(f) == 3 {
-			for name := range strings.SplitSeq(f[1], ",") {
-				paths[name] = f[2]
-			}
-		}
-	}
-	dirs := map[string]string{}
-	for line := range strings.Lines(mountinfo) {
-		before, after, _ := strings.Cut(line, " - ")
-		mount, super := strings.Fields(before), strings.Fields(after)
-		if len(mount) < 5 || len(super) < 3 || !strings.HasPrefix(super[0], "cgroup") {
-			continue
-		}
-		names := strings.Split(super[2], ",")
-		if super[0] == "cgroup2" {
-			names = []string{""}
-		}
-		for _, name := range names {
-			if rest, ok := strings.CutPrefix(paths[name], mount[3]); ok {
-				dirs[name] = filepath.Join(mount[4], rest)
-			}
-		}
-	}
-	c := &Group{v2: dirs["memory"] == "", dirs: map[string]string{}}
+// unified returns the v2 group in dir.
+func unified(dir string) *Group {
+	c := &Group{v2: true, dirs: map[string]string{}}
 	for _, name := range Controllers {
-		c.dirs[name] = dirs[name]
-		if c.v2 {
-			c.dirs[name] = strings.TrimSuffix(dirs[""], "/"+selfLeaf)
-		}
-		if c.dirs[name] == "" {
-			return nil, fmt.Errorf("cgroup controller %s is not mounted", name)
-		}
+		c.dirs[name] = dir
 	}
-	return c, nil
+	return c
 }
 
 // Open returns the existing group with the given Name.
@@ -113,10 +84,8 @@ func (c *Group) Name() string {
 
 // Child returns the group of that name beneath c, and makes it if need be.
 func (c *Group) Child(name string) (*Group, error) {
-	if c.v2 {
-		if err := c.delegate(); err != nil {
-			return nil, err
-		}
+	if err := c.delegate(); err != nil {
+		return nil, err
 	}
 	child := c.at(name)
 	for _, dir := range child.distinct() {
@@ -128,7 +97,7 @@ func (c *Group) Child(name string) (*Group, error) {
 }
 
 func (c *Group) at(name string) *Group {
-	child := &Group{v2: c.v2, dirs: make(map[string]string, len(c.dirs))}
+	child := &Group{v2: c.v2, parent: c, dirs: make(map[string]string, len(c.dirs))}
 	for controller, dir := range c.dirs {
 		child.dirs[controller] = filepath.Join(dir, name)
 	}
@@ -137,27 +106,17 @@ func (c *Group) at(name string) *Group {
 
 func (c *Group) distinct() []string { return slices.Compact(slices.Sorted(maps.Values(c.dirs))) }
 
-// delegate hands c's v2 controllers down to its children.
+// delegate hands c's v2 controllers down to its children. It fails with EBUSY if c holds a process.
+// The write takes the lock of all cgroup changes, so it is made only once.
 func (c *Group) delegate() error {
-	const want = "+memory +pids +cpu"
-	err := c.write("memory", "cgroup.subtree_control", want)
-	if !errors.Is(err, unix.EBUSY) {
+	if !c.v2 || c.delegated.Load() {
+		return nil
+	}
+	if err := c.write("memory", "cgroup.subtree_control", "+memory +pids +cpu"); err != nil {
 		return err
 	}
-	leaf := c.at(selfLeaf)
-	if err := os.MkdirAll(leaf.dirs["memory"], 0o755); err != nil {
-		return err
-	}
-	procs, err := c.read("memory", "cgroup.procs")
-	if err != nil {
-		return err
-	}
-	for pid := range strings.FieldsSeq(procs) {
-		if err := leaf.write("memory", "cgroup.procs", pid); err != nil && !errors.Is(err, unix.ESRCH) {
-			return err
-		}
-	}
-	return c.write("memory", "cgroup.subtree_control", want)
+	c.delegated.Store(true)
+	return nil
 }
 
 // Add moves a process into c. It can take 25 ms, so sandboxes join by themselves.
@@ -185,15 +144,19 @@ func (c *Group) setFrozen(v2, v1 string) error {
 }
 
 // Frozen reports whether c, or a group above it, has been told to freeze.
-// On v2 that shows only once every task has stopped, unless c itself was told.
 func (c *Group) Frozen() bool {
-	if c.v2 {
-		own, _ := c.read("freezer", "cgroup.freeze")
-		events, _ := c.read("freezer", "cgroup.events")
-		return own == "1" || field(events, "frozen") == 1
+	if !c.v2 {
+		state, _ := c.read("freezer", "freezer.state")
+		return state != "THAWED"
 	}
-	state, _ := c.read("freezer", "freezer.state")
-	return state != "THAWED"
+	// cgroup.events shows a freeze only once every task has stopped, so ask the groups that may have been told.
+	for g := c; g != nil; g = g.parent {
+		if told, _ := g.read("freezer", "cgroup.freeze"); told == "1" {
+			return true
+		}
+	}
+	events, err := c.read("freezer", "cgroup.events")
+	return err != nil || field(events, "frozen") == 1
 }
 
 // Kill kills everything beneath c, frozen or not, and waits until it is gone.
@@ -315,12 +278,23 @@ func subdirs(dir string) (names []string) {
 }
 
 func (c *Group) write(controller, file, value string) error {
-	return writeFile(c.dirs[controller]+"/"+file, value)
+	path := c.dirs[controller] + "/" + file
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.released {
+		return &fs.PathError{Op: "open", Path: path, Err: unix.ENOENT}
+	}
+	return writeFile(path, value)
 }
 
 // read and writeFile avoid package os, which would register each file with the poller.
 func (c *Group) read(controller, file string) (string, error) {
 	path := c.dirs[controller] + "/" + file
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.released {
+		return "", &fs.PathError{Op: "open", Path: path, Err: unix.ENOENT}
+	}
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return "", &fs.PathError{Op: "open", Path: path, Err: err}

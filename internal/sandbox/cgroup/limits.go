@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"path/filepath"
 	"strconv"
 )
 
@@ -19,25 +20,53 @@ func (c *Group) SetMemory(bytes uint64) error {
 		c.setNumber("memory", "memory.limit_in_bytes", bytes), c.denySwap())
 }
 
-// SetCeiling limits c. On v2, what reaches the limit waits for room. v1 cannot make
-// a system call wait, so there it is SetMemory, and its user must stop short; see AllowOverrun.
-func (c *Group) SetCeiling(bytes uint64) error {
+// SetCeiling is SetMemory for a group whose user keeps it short of the limit; see AllowOverrun.
+//
+// It is a hard limit on v2 too. memory.high would hold a thread inside its system call, where it can be neither
+// frozen nor captured, and would let the group grow without bound meanwhile (journal/cgroup-v2.md).
+func (c *Group) SetCeiling(bytes uint64) error { return c.SetMemory(bytes) }
+
+// SetCacheLimit has the kernel keep c within that many bytes by dropping its page cache.
+// Lowering it never kills a process, as lowering v2's hard limit would.
+func (c *Group) SetCacheLimit(bytes uint64) error {
 	if c.v2 {
-		return errors.Join(c.setNumber("memory", "memory.high", bytes), c.denySwap())
+		return c.setNumber("memory", "memory.high", bytes)
 	}
 	return c.SetMemory(bytes)
 }
 
-// Ceiling returns what SetCeiling set, or a huge number.
+// unlimited is more memory than any machine has.
+const unlimited = 1 << 62
+
+// Ceiling returns c's hard limit on memory, or a huge number.
 func (c *Group) Ceiling() uint64 {
 	file := "memory.limit_in_bytes"
 	if c.v2 {
-		file = "memory.high"
+		file = "memory.max"
 	}
-	if n := c.number("memory", file); n > 0 {
-		return n
+	return cmp.Or(c.number("memory", file), unlimited)
+}
+
+// MemoryLimit returns the lowest limit on memory of c and the groups above it, or a huge number.
+// On v2 it cannot see beyond the root of a cgroup namespace.
+func (c *Group) MemoryLimit() uint64 {
+	if !c.v2 {
+		stat, _ := c.read("memory", "memory.stat") // a removed group has no limit
+		return cmp.Or(field(stat, "hierarchical_memory_limit"), unlimited)
 	}
-	return 1 << 62
+	limit := uint64(unlimited)
+	for _, g := range c.ancestry() {
+		limit = min(limit, g.Ceiling(), cmp.Or(g.number("memory", "memory.high"), unlimited))
+	}
+	return limit
+}
+
+// ancestry lists a v2 group and all that can be seen above it.
+func (c *Group) ancestry() (groups []*Group) {
+	for dir := c.dirs["memory"]; exists(dir + "/cgroup.controllers"); dir = filepath.Dir(dir) {
+		groups = append(groups, unified(dir))
+	}
+	return groups
 }
 
 func (c *Group) denySwap() error {
@@ -179,14 +208,14 @@ func (c *Group) Threads() uint64 { return c.number("pids", "pids.current") }
 // RefusedForks counts the times that c's own limit on threads has made a fork fail.
 func (c *Group) RefusedForks() uint64 {
 	text, _ := c.read("pids", "pids.events") // a removed group has none
-	return field(text, "max")
+	return less(field(text, "max"), c.inherited.refusedForks)
 }
 
 // CPUMicros returns the CPU time used beneath c.
 func (c *Group) CPUMicros() uint64 {
 	if c.v2 {
 		stat, _ := c.read("cpu", "cpu.stat") // a removed group has used none
-		return field(stat, "usage_usec")
+		return less(field(stat, "usage_usec"), c.inherited.cpuMicros)
 	}
 	return c.number("cpuacct", "cpuacct.usage") / 1000
 }
