@@ -44,6 +44,10 @@ linters:
           allow:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
+        cpuclass:
+          files: ["**/internal/cpuclass/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
         pagecache:
           files: ["**/internal/store/pagecache/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -146,6 +150,7 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/sockopt
             - github.com/forkyard/forkyard/internal/sandbox/tracee
             - github.com/forkyard/forkyard/internal/sandbox/process
+            - github.com/forkyard/forkyard/internal/cpuclass
         sandbox:
           files: ["**/internal/sandbox/*.go", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -177,6 +182,7 @@ linters:
             - github.com/forkyard/forkyard/internal/image
             - github.com/forkyard/forkyard/internal/sandbox
             - github.com/forkyard/forkyard/internal/host
+            - github.com/forkyard/forkyard/internal/cpuclass
         janitor:
           files: ["**/internal/janitor/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -198,7 +204,7 @@ linters:
             - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/ledger
             - github.com/forkyard/forkyard/internal/image
-            - github.com/forkyard/forkyard/internal/sandbox$
+            - github.com/forkyard/forkyard/internal/cpuclass
             - github.com/forkyard/forkyard/internal/gateway
         e2b:
           files: ["**/internal/gateway/e2b/**", "!$test", "!**/*test/*.go"]

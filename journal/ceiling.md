@@ -1,5 +1,7 @@
 # A ceiling that stalls, on cgroup v1
 
+*What this entry says of cgroup v2, and of how kills are told apart, is overturned by [cgroup-v2.md](cgroup-v2.md).*
+
 ## Problem
 Siblings grow together. Rule 7 says that the host's ceiling then stalls them and kills none, and a stalled sandbox must
 still be capturable, since parking is how room is made. cgroup v2 has `memory.high` for this. The machines that we have use v1.

@@ -25,6 +25,17 @@ processor uses (`class.go` lists them), since sse4a alone would keep every AMD s
 recent Xeon. The other way is refused where the Xeon has waitpkg, avx512_fp16 or rtm. XSAVE areas are stored by component, as the
 vendors put AVX-512 at different offsets. Both are covered by unit tests only.
 
+## More registers are not harmless
+We had assumed that a processor with more features can run whatever one with fewer can. It cannot. glibc's loader works out at start-up how much
+stack it needs to save registers while it binds a symbol, and later saves whatever the present processor has. In an outside check a Python server
+that was paused on AVX2 and resumed on AVX-512 died of SIGSEGV in `ld-linux` at its first request, 3 times of 3.
+
+1. **Rewrite the loader's word at a restore.** It worked in that check, and keeps a fleet in one class. But it needs to know one program's
+   data, version by version, and writes to memory that we promise to restore byte for byte. It would also miss signal stacks sized by `AT_MINSIGSTKSZ`.
+2. **Refuse the move.** Chosen, as CRIU does. A fleet splits into an AVX2 and an AVX-512 part for snapshots with processes.
+
+The register sets are those that the loader saves: AVX, MPX, AVX-512 and APX. MPX is recorded only for this purpose, so a snapshot can still leave a processor that has it.
+
 ## Signal frames
 A running handler's frame holds an address that may be in the old vDSO, and vector registers in the old layout, where no conversion
 reaches them. A program that was nearly always in a handler, called from a loop of `clock_gettime`, died at a move. Capture now looks

@@ -101,7 +101,9 @@ func (y *yard) serve(handler http.Handler) string {
 	return listener.Addr().String()
 }
 
-func (y *yard) addHost(name string, load *api.Load) *clerk {
+func (y *yard) addHost(name string, load *api.Load) *clerk { return y.addHostOfClass(name, "", load) }
+
+func (y *yard) addHostOfClass(name, class string, load *api.Load) *clerk {
 	c := &clerk{Ledger: y.ledger}
 	_, handler := apiconnect.NewHostHandler(c, wire.HandlerOptions(ledger.FailureOf))
 	address := y.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -111,7 +113,7 @@ func (y *yard) addHost(name string, load *api.Load) *clerk {
 		}
 		handler.ServeHTTP(w, r)
 	}))
-	c.self = must(y.ledger.Register(y.t.Context(), ledger.Member{Name: name, Role: ledger.Host, Address: address, Cores: 1024}))
+	c.self = must(y.ledger.Register(y.t.Context(), ledger.Member{Name: name, Role: ledger.Host, Address: address, Cores: 1024, Class: class}))
 	_ = y.ledger.Renew(y.t.Context(), c.self, load) // so that its load is there on return
 	go y.ledger.KeepRenewing(y.t.Context(), c.self, func() (*api.Load, func(error)) { return load, func(error) {} })
 	y.hosts[name] = c

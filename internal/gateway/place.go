@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/cpuclass"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -78,7 +78,7 @@ func (g *Gateway) candidates(w wish) (hosts []ledger.Status, err error) {
 		named++
 		verdict, ok := verdicts[s.Class]
 		if !ok {
-			verdict = sandbox.Compatible(w.needs, s.Class)
+			verdict = cpuclass.Compatible(w.needs, s.Class)
 			verdicts[s.Class] = verdict
 		}
 		if verdict != nil {
@@ -97,7 +97,7 @@ func (g *Gateway) candidates(w wish) (hosts []ledger.Status, err error) {
 		// NotFound would say that the sandbox or snapshot is gone. A fenced host leaves no trace, so it is as unknown as any.
 		return nil, invalid("there is no host %.80q, or no longer; name one that `forkyard status` lists, or none", w.host)
 	case named > 0 && able == 0:
-		return nil, mismatch
+		return nil, api.Errorf(api.Incompatible, "%v", mismatch)
 	}
 	return nil, api.Errorf(api.Unavailable, "no host is taking sandboxes now")
 }

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/cpuclass"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"github.com/forkyard/forkyard/internal/wire/phase"
@@ -174,7 +174,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 			results[b] = errMoved
 			continue
 		}
-		if err := sandbox.Compatible(r.Needs, h.self.Class); err != nil {
+		if err := h.checkClass(r.Needs); err != nil {
 			results[b] = err
 			continue
 		}
@@ -315,7 +315,7 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 			if err != nil {
 				return ledger.Commit{}, err
 			}
-			if err := sandbox.Compatible(snap.Needs, h.self.Class); err != nil {
+			if err := h.checkClass(snap.Needs); err != nil {
 				return ledger.Commit{}, err
 			}
 			next.Root, next.Running, next.Needs, next.Line = snap.Root, snap.Root.Packs, snap.Needs, snap.ID
@@ -368,4 +368,12 @@ func (h *Host) Drain(ctx context.Context, _ *api.Empty) (*api.HostBatch, error) 
 	}
 	ids, err := h.ledger.OwnedBy(ctx, h.self.ID)
 	return &api.HostBatch{Ids: ids}, err
+}
+
+// checkClass says why this host cannot run a snapshot with those needs, or returns nil.
+func (h *Host) checkClass(needs string) error {
+	if err := cpuclass.Compatible(needs, h.self.Class); err != nil {
+		return api.Errorf(api.Incompatible, "%v", err)
+	}
+	return nil
 }

@@ -137,14 +137,11 @@ func (rt *Runtime) Alone(ctx context.Context) (_ context.Context, done func(), e
 	return rt.budget.Alone(ctx)
 }
 
-// Class describes this machine's CPU and kernel, for Compatible.
+// Class describes this machine's CPU and kernel, for cpuclass.Compatible.
 func (rt *Runtime) Class() string { return process.Class() }
 
 // Slowness is the CPU time, in microseconds, of one fixed step of a start.
 func (rt *Runtime) Slowness() uint64 { return rt.jails.Cost() }
-
-// Compatible says why a host of that class cannot run a Capture with those Needs, or returns nil.
-func Compatible(needs, class string) error { return classify(process.Compatible(needs, class)) }
 
 // Close destroys every sandbox, and waits until nothing of them is left.
 func (rt *Runtime) Close() error {

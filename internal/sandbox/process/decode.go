@@ -3,10 +3,12 @@ package process
 import (
 	"fmt"
 
-	"github.com/forkyard/forkyard/internal/sandbox/process/state"
-	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/internal/cpuclass"
+	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 const (
@@ -22,12 +24,12 @@ func decode(image *Image, capabilities uint64) (*state.State, error) {
 		return nil, corrupt("%v", err)
 	}
 	if s.Version > stateVersion {
-		return nil, &IncompatibleError{fmt.Sprintf("a newer Forkyard, for process state of version %d", s.Version)}
+		return nil, &IncompatibleError{What: fmt.Sprintf("a newer Forkyard, for process state of version %d", s.Version)}
 	}
 	if s.Version == 0 || s.Files == nil || int(s.FileBlobs) > len(image.Memory) {
 		return nil, corrupt("malformed header")
 	}
-	if err := Compatible(s.Needs, Class()); err != nil {
+	if err := cpuclass.Compatible(s.Needs, Class()); err != nil {
 		return nil, err
 	}
 	alive, ids := map[int32]bool{initPID: true}, map[int32]bool{}

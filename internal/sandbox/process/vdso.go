@@ -125,7 +125,7 @@ func (r *restorer) proxyVDSO(memory *state.Memory, i int, t *task, target uint64
 	}
 	if string(magic) != thunkMagic { // there is no proxy yet
 		if i == 0 || memory.Areas[i-1].Kernel == "" || memory.Areas[i-1].End != old.Start || old.End-old.Start > 1<<20 {
-			return &IncompatibleError{"the kernel that it was taken under, as a process has rearranged its vDSO"}
+			return &IncompatibleError{What: "the kernel that it was taken under, as a process has rearranged its vDSO"}
 		}
 		at, image = old.Start-pageSize, append(image, make([]byte, old.End-old.Start)...)
 		if _, err := own.ReadAt(r.ctx, r.options.Reader, image[pageSize:], int64(old.Start)); err != nil {

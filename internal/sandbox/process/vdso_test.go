@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"github.com/forkyard/forkyard/internal/cpuclass"
 )
 
 func TestMovesBetweenKernelsLeaveOneProxy(t *testing.T) {
@@ -37,14 +39,14 @@ print("ready", flush=True); input(); signal.raise_signal(10)`)
 		tie  tie
 		next string
 	}{{tie{}, "handling"}, {tie{vendor: true}, "ready"}, {tie{}, "fine"}} {
-		if got := b.capture(true).Needs; got != step.tie.needs() || Compatible(got, Class()) != nil {
+		if got := b.capture(true).Needs; got != step.tie.needs() || cpuclass.Compatible(got, Class()) != nil {
 			t.Errorf("before %q it needs %s", step.next, got)
 		}
 		if got := b.ask(""); got != step.next {
 			t.Fatal(got)
 		}
 	}
-	if err := Compatible(tie{vendor: true}.needs(), tie{}.needs()); err == nil || !strings.Contains(err.Error(), signalFrames) {
+	if err := cpuclass.Compatible(tie{vendor: true}.needs(), tie{}.needs()); err == nil || !strings.Contains(err.Error(), "signal_frames") {
 		t.Errorf("on another vendor's processor: %v", err)
 	}
 }

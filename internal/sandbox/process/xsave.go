@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/forkyard/forkyard/internal/cpuclass"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 )
 
@@ -22,10 +23,10 @@ type xsaveLayout struct {
 }
 
 var hostXSave = sync.OnceValue(func() xsaveLayout {
-	supported, size, _, _ := cpuid(0xd, 0)
+	supported, size, _, _ := cpuclass.CPUID(0xd, 0)
 	layout := xsaveLayout{int(size), map[uint32]struct{ offset, size uint32 }{}}
 	for i := uint32(2); i < 32; i++ {
-		if n, offset, _, _ := cpuid(0xd, i); supported>>i&1 != 0 && offset+n <= size {
+		if n, offset, _, _ := cpuclass.CPUID(0xd, i); supported>>i&1 != 0 && offset+n <= size {
 			layout.components[i] = struct{ offset, size uint32 }{offset, n}
 		}
 	}
@@ -54,7 +55,7 @@ func (l xsaveLayout) pack(v *state.Vectors) ([]byte, error) {
 	for i, data := range v.Components {
 		c, ok := l.components[i]
 		if !ok || len(data) != int(c.size) {
-			return nil, &IncompatibleError{fmt.Sprintf("a processor with XSAVE component %d of %d bytes", i, len(data))}
+			return nil, &IncompatibleError{What: fmt.Sprintf("a processor with XSAVE component %d of %d bytes", i, len(data))}
 		}
 		copy(area[c.offset:], data)
 		inUse |= 1 << i

@@ -3,26 +3,8 @@ package process
 import (
 	"bytes"
 	"errors"
-	"strings"
 	"testing"
 )
-
-func TestCompatible(t *testing.T) {
-	for _, c := range []struct{ needs, class, missing string }{
-		{"", "a-0", ""},
-		{Class(), Class(), ""},
-		{"a-5", "a-f", ""},
-		{"-5", "b-f", ""},
-		{"a-f", "a-5", "pclmulqdq fma"},
-		{"a-1", "b-1", "vDSO a"},
-		{"nonsense", Class(), "unknown class"},
-	} {
-		err := Compatible(c.needs, c.class)
-		if (err == nil) != (c.missing == "") || err != nil && (!errors.As(err, new(*IncompatibleError)) || !strings.Contains(err.Error(), c.missing)) {
-			t.Errorf("%q on %q: got %v", c.needs, c.class, err)
-		}
-	}
-}
 
 // Intel leaves room for MPX before the AVX-512 state, and AMD does not.
 func TestVectorsMoveBetweenLayouts(t *testing.T) {

@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+func TestPlacementAvoidsAProcessorWithMoreRegisters(t *testing.T) {
+	const avx2, avx512 = "-1ffff", "-9ffff" // the second has bit 19 too
+	y := newYard(t)
+	y.addHostOfClass("older", avx2, nil)
+	y.addHostOfClass("newer", avx512, nil)
+	for len(y.gateway.members.List()) < len(y.hosts) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	snap := y.save(&ledger.Snapshot{ID: "s", Spec: &api.Spec{}, Needs: avx2})
+	for range 20 {
+		if host := y.record(must(snap.Fork(t.Context(), 1, client.Options{}))[0]).Incarnation; host != y.hosts["older"].self.ID {
+			t.Fatalf("it was placed on %s", host)
+		}
+	}
+	_, err := snap.Fork(t.Context(), 1, client.Options{Host: "newer"})
+	if api.KindOf(err) != api.Incompatible || !strings.Contains(err.Error(), "without avx512f") {
+		t.Errorf("on the newer processor: %v", err)
+	}
+}
