@@ -29,6 +29,7 @@ const (
 	Incompatible    = Failure_INCOMPATIBLE
 	AlreadyExists   = Failure_ALREADY_EXISTS
 	Moved           = Failure_MOVED
+	Interrupted     = Failure_INTERRUPTED
 )
 
 var codes = map[Failure_Kind]connect.Code{
@@ -46,6 +47,7 @@ var codes = map[Failure_Kind]connect.Code{
 	Incompatible:    connect.CodeFailedPrecondition,
 	AlreadyExists:   connect.CodeAlreadyExists,
 	Moved:           connect.CodeUnavailable,
+	Interrupted:     connect.CodeAborted,
 }
 
 // Errorf returns an error of the given kind that keeps its kind on the wire.

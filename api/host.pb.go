@@ -321,7 +321,9 @@ type HostBatch struct {
 	Recover bool                 `protobuf:"varint,2,opt,name=recover,proto3" json:"recover,omitempty"`
 	Queue   *durationpb.Duration `protobuf:"bytes,3,opt,name=queue,proto3" json:"queue,omitempty"`
 	// For Pause and Resume. A sandbox that this key has paused or resumed is left as it is.
-	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// For Pause: as in BatchRequest.
+	Hold          bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +384,13 @@ func (x *HostBatch) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *HostBatch) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
 }
 
 type HostOutcomes struct {
@@ -450,12 +459,13 @@ const file_api_host_proto_rawDesc = "" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
 	"\x04keep\x18\x02 \x03(\fR\x04keep\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\"z\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"\x8e\x01\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
 	"\x05queue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\"F\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
+	"\x04hold\x18\x14 \x01(\bR\x04hold\"F\n" +
 	"\fHostOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x9c\a\n" +
 	"\x04Host\x12D\n" +

@@ -57,6 +57,9 @@ const (
 	Failure_ALREADY_EXISTS Failure_Kind = 13
 	// Between roles only: the sandbox is not on this host.
 	Failure_MOVED Failure_Kind = 14
+	// A fault of ours held the command up while its clocks ran. It has ended,
+	// and `exit` says how. Do not score it, whatever its exit code.
+	Failure_INTERRUPTED Failure_Kind = 15
 )
 
 // Enum value maps for Failure_Kind.
@@ -77,6 +80,7 @@ var (
 		12: "INCOMPATIBLE",
 		13: "ALREADY_EXISTS",
 		14: "MOVED",
+		15: "INTERRUPTED",
 	}
 	Failure_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -94,6 +98,7 @@ var (
 		"INCOMPATIBLE":     12,
 		"ALREADY_EXISTS":   13,
 		"MOVED":            14,
+		"INTERRUPTED":      15,
 	}
 )
 
@@ -272,7 +277,11 @@ type Failure struct {
 	Message    string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	RetryAfter *durationpb.Duration   `protobuf:"bytes,3,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	// With SANDBOX_LOST: the acknowledged state that Resume returns to.
-	Saved         *Saved `protobuf:"bytes,4,opt,name=saved,proto3" json:"saved,omitempty"`
+	Saved *Saved `protobuf:"bytes,4,opt,name=saved,proto3" json:"saved,omitempty"`
+	// With the failure of a command that has ended: how it did.
+	Exit *Exit `protobuf:"bytes,20,opt,name=exit,proto3" json:"exit,omitempty"`
+	// With INTERRUPTED: the failure that the command would have had otherwise, if any.
+	Otherwise     *Failure `protobuf:"bytes,21,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +340,20 @@ func (x *Failure) GetRetryAfter() *durationpb.Duration {
 func (x *Failure) GetSaved() *Saved {
 	if x != nil {
 		return x.Saved
+	}
+	return nil
+}
+
+func (x *Failure) GetExit() *Exit {
+	if x != nil {
+		return x.Exit
+	}
+	return nil
+}
+
+func (x *Failure) GetOtherwise() *Failure {
+	if x != nil {
+		return x.Otherwise
 	}
 	return nil
 }
@@ -741,7 +764,9 @@ type Sandbox struct {
 	Created *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=created,proto3" json:"created,omitempty"`
 	Expires *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=expires,proto3" json:"expires,omitempty"`
 	// Only GetSandbox fills this in.
-	Usage         *Usage `protobuf:"bytes,11,opt,name=usage,proto3" json:"usage,omitempty"`
+	Usage *Usage `protobuf:"bytes,11,opt,name=usage,proto3" json:"usage,omitempty"`
+	// It was paused with `hold`, and has not been resumed.
+	OnHold        bool `protobuf:"varint,20,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +876,13 @@ func (x *Sandbox) GetUsage() *Usage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *Sandbox) GetOnHold() bool {
+	if x != nil {
+		return x.OnHold
+	}
+	return false
 }
 
 type Usage struct {
@@ -1731,7 +1763,9 @@ type BatchRequest struct {
 	// For Resume: if `host` refuses or is gone, any other will do.
 	OrElsewhere bool `protobuf:"varint,6,opt,name=or_elsewhere,json=orElsewhere,proto3" json:"or_elsewhere,omitempty"`
 	// For Resume: hosts that will not do, unless named by `host`.
-	Avoid         []string `protobuf:"bytes,7,rep,name=avoid,proto3" json:"avoid,omitempty"`
+	Avoid []string `protobuf:"bytes,7,rep,name=avoid,proto3" json:"avoid,omitempty"`
+	// For Pause: only Resume ends the pause. Calls that would resume a sandbox wait for that.
+	Hold          bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1813,6 +1847,13 @@ func (x *BatchRequest) GetAvoid() []string {
 		return x.Avoid
 	}
 	return nil
+}
+
+func (x *BatchRequest) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
 }
 
 // Progress reports each sandbox of a batch once. One failure stops no other.
@@ -3192,7 +3233,8 @@ type ExecRequest struct {
 	Stdin   []byte            `protobuf:"bytes,7,opt,name=stdin,proto3" json:"stdin,omitempty"`
 	// Leave stdin open for Input.
 	KeepStdin bool `protobuf:"varint,8,opt,name=keep_stdin,json=keepStdin,proto3" json:"keep_stdin,omitempty"`
-	// The command's process group is killed after this long. Zero means never.
+	// The command's process group is killed after this long, not counting the time
+	// that it loses through no fault of its own (see Stalled). Zero means never.
 	Timeout *durationpb.Duration `protobuf:"bytes,9,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// End the stream after Started. The command can be attached to.
 	Background bool    `protobuf:"varint,10,opt,name=background,proto3" json:"background,omitempty"`
@@ -3592,10 +3634,13 @@ func (x *Started) GetGeneration() uint64 {
 type Exit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 128 plus the signal's number, if a signal ended it.
-	Code          int32     `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
-	Signal        int32     `protobuf:"varint,2,opt,name=signal,proto3" json:"signal,omitempty"`
-	Snapshot      *Snapshot `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Timing        *Timing   `protobuf:"bytes,4,opt,name=timing,proto3" json:"timing,omitempty"`
+	Code     int32     `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Signal   int32     `protobuf:"varint,2,opt,name=signal,proto3" json:"signal,omitempty"`
+	Snapshot *Snapshot `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Timing   *Timing   `protobuf:"bytes,4,opt,name=timing,proto3" json:"timing,omitempty"`
+	Stalled  *Stalled  `protobuf:"bytes,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// How many of the sandbox's processes were killed at its memory limit while the command ran.
+	OomKills      uint32 `protobuf:"varint,21,opt,name=oom_kills,json=oomKills,proto3" json:"oom_kills,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3658,6 +3703,129 @@ func (x *Exit) GetTiming() *Timing {
 	return nil
 }
 
+func (x *Exit) GetStalled() *Stalled {
+	if x != nil {
+		return x.Stalled
+	}
+	return nil
+}
+
+func (x *Exit) GetOomKills() uint32 {
+	if x != nil {
+		return x.OomKills
+	}
+	return 0
+}
+
+// Stalled is the time that a command lost, by cause, in microseconds. No instant
+// counts twice. Its timeout stood still for all but own_us.
+type Stalled struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its host could not reach etcd, and froze its sandboxes.
+	FenceUs int64 `protobuf:"varint,1,opt,name=fence_us,json=fenceUs,proto3" json:"fence_us,omitempty"`
+	// Its sandbox waited for a store that did not answer.
+	StoreUs int64 `protobuf:"varint,2,opt,name=store_us,json=storeUs,proto3" json:"store_us,omitempty"`
+	// Its host stood still, or held its sandbox for what others did.
+	HostUs int64 `protobuf:"varint,3,opt,name=host_us,json=hostUs,proto3" json:"host_us,omitempty"`
+	// It waited for its turn.
+	QueueUs int64 `protobuf:"varint,4,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
+	// Its sandbox was being captured, or was paused.
+	PauseUs int64 `protobuf:"varint,5,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
+	// Its sandbox was held for what it did itself.
+	OwnUs int64 `protobuf:"varint,6,opt,name=own_us,json=ownUs,proto3" json:"own_us,omitempty"`
+	// The first three held it up for over a second at a stretch, and why.
+	Interrupted   bool   `protobuf:"varint,7,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	Reason        string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stalled) Reset() {
+	*x = Stalled{}
+	mi := &file_api_yard_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stalled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stalled) ProtoMessage() {}
+
+func (x *Stalled) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
+func (*Stalled) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Stalled) GetFenceUs() int64 {
+	if x != nil {
+		return x.FenceUs
+	}
+	return 0
+}
+
+func (x *Stalled) GetStoreUs() int64 {
+	if x != nil {
+		return x.StoreUs
+	}
+	return 0
+}
+
+func (x *Stalled) GetHostUs() int64 {
+	if x != nil {
+		return x.HostUs
+	}
+	return 0
+}
+
+func (x *Stalled) GetQueueUs() int64 {
+	if x != nil {
+		return x.QueueUs
+	}
+	return 0
+}
+
+func (x *Stalled) GetPauseUs() int64 {
+	if x != nil {
+		return x.PauseUs
+	}
+	return 0
+}
+
+func (x *Stalled) GetOwnUs() int64 {
+	if x != nil {
+		return x.OwnUs
+	}
+	return 0
+}
+
+func (x *Stalled) GetInterrupted() bool {
+	if x != nil {
+		return x.Interrupted
+	}
+	return false
+}
+
+func (x *Stalled) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type AttachRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Target       *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -3674,7 +3842,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3854,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3867,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -3756,7 +3924,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +3936,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +3949,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -3823,7 +3991,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +4003,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +4016,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -3883,7 +4051,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3895,7 +4063,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3908,7 +4076,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -3947,7 +4115,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4127,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4140,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -4035,7 +4203,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4215,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +4228,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -4090,7 +4258,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4270,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4283,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -4156,7 +4324,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4168,7 +4336,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4181,7 +4349,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -4218,7 +4386,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4230,7 +4398,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4243,7 +4411,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -4313,7 +4481,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4325,7 +4493,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4338,7 +4506,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -4373,7 +4541,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4553,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4566,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -4440,7 +4608,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4452,7 +4620,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4465,7 +4633,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *FileInfo) GetName() string {
@@ -4534,7 +4702,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4546,7 +4714,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4559,7 +4727,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -4586,7 +4754,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4598,7 +4766,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4611,7 +4779,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -4640,7 +4808,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4652,7 +4820,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4665,7 +4833,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -4699,7 +4867,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4711,7 +4879,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4724,7 +4892,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -4739,13 +4907,15 @@ var File_api_yard_proto protoreflect.FileDescriptor
 const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/yard.proto\x12\vforkyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xc4\x03\n" +
+	"\x05Empty\"\xb0\x04\n" +
 	"\aFailure\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.forkyard.v1.Failure.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
 	"\vretry_after\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"retryAfter\x12(\n" +
-	"\x05saved\x18\x04 \x01(\v2\x12.forkyard.v1.SavedR\x05saved\"\x89\x02\n" +
+	"\x05saved\x18\x04 \x01(\v2\x12.forkyard.v1.SavedR\x05saved\x12%\n" +
+	"\x04exit\x18\x14 \x01(\v2\x11.forkyard.v1.ExitR\x04exit\x122\n" +
+	"\totherwise\x18\x15 \x01(\v2\x14.forkyard.v1.FailureR\totherwise\"\x9a\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\x0f\n" +
@@ -4762,7 +4932,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x0eLIMIT_EXCEEDED\x10\v\x12\x10\n" +
 	"\fINCOMPATIBLE\x10\f\x12\x12\n" +
 	"\x0eALREADY_EXISTS\x10\r\x12\t\n" +
-	"\x05MOVED\x10\x0e\"g\n" +
+	"\x05MOVED\x10\x0e\x12\x0f\n" +
+	"\vINTERRUPTED\x10\x0f\"g\n" +
 	"\x05Saved\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12*\n" +
@@ -4801,7 +4972,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x16\n" +
 	"\x14_still_between_callsB\x12\n" +
-	"\x10_pause_on_expiry\"\xb3\x04\n" +
+	"\x10_pause_on_expiry\"\xcc\x04\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.forkyard.v1.Sandbox.StateR\x05state\x12\x1e\n" +
@@ -4816,7 +4987,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\acreated\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x124\n" +
 	"\aexpires\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12(\n" +
-	"\x05usage\x18\v \x01(\v2\x12.forkyard.v1.UsageR\x05usage\x1a9\n" +
+	"\x05usage\x18\v \x01(\v2\x12.forkyard.v1.UsageR\x05usage\x12\x17\n" +
+	"\aon_hold\x18\x14 \x01(\bR\x06onHold\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
@@ -4901,7 +5073,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rUpdateRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12+\n" +
 	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12.\n" +
-	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\"\xaa\x02\n" +
+	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\"\xbe\x02\n" +
 	"\fBatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12=\n" +
@@ -4909,7 +5081,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12/\n" +
 	"\x05queue\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12!\n" +
 	"\for_elsewhere\x18\x06 \x01(\bR\vorElsewhere\x12\x14\n" +
-	"\x05avoid\x18\a \x03(\tR\x05avoid\x1a9\n" +
+	"\x05avoid\x18\a \x03(\tR\x05avoid\x12\x12\n" +
+	"\x04hold\x18\x14 \x01(\bR\x04hold\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
@@ -5066,12 +5239,23 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\x92\x01\n" +
+	"generation\"\xdf\x01\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
 	"\bsnapshot\x18\x03 \x01(\v2\x15.forkyard.v1.SnapshotR\bsnapshot\x12+\n" +
-	"\x06timing\x18\x04 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\"\xd1\x01\n" +
+	"\x06timing\x18\x04 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\x12.\n" +
+	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12\x1b\n" +
+	"\toom_kills\x18\x15 \x01(\rR\boomKills\"\xdf\x01\n" +
+	"\aStalled\x12\x19\n" +
+	"\bfence_us\x18\x01 \x01(\x03R\afenceUs\x12\x19\n" +
+	"\bstore_us\x18\x02 \x01(\x03R\astoreUs\x12\x17\n" +
+	"\ahost_us\x18\x03 \x01(\x03R\x06hostUs\x12\x19\n" +
+	"\bqueue_us\x18\x04 \x01(\x03R\aqueueUs\x12\x19\n" +
+	"\bpause_us\x18\x05 \x01(\x03R\apauseUs\x12\x15\n" +
+	"\x06own_us\x18\x06 \x01(\x03R\x05ownUs\x12 \n" +
+	"\vinterrupted\x18\a \x01(\bR\vinterrupted\x12\x16\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\"\xd1\x01\n" +
 	"\rAttachRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12#\n" +
@@ -5223,7 +5407,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),             // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),            // 1: forkyard.v1.Sandbox.State
@@ -5275,193 +5459,197 @@ var file_api_yard_proto_goTypes = []any{
 	(*ExecEvent)(nil),             // 47: forkyard.v1.ExecEvent
 	(*Started)(nil),               // 48: forkyard.v1.Started
 	(*Exit)(nil),                  // 49: forkyard.v1.Exit
-	(*AttachRequest)(nil),         // 50: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),          // 51: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),         // 52: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),         // 53: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),           // 54: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),  // 55: forkyard.v1.ListCommandsResponse
-	(*ReadFileRequest)(nil),       // 56: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),      // 57: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),      // 58: forkyard.v1.WriteFileRequest
-	(*PathRequest)(nil),           // 59: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),           // 60: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),              // 61: forkyard.v1.FileInfo
-	(*StatResponse)(nil),          // 62: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),       // 63: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),           // 64: forkyard.v1.DialRequest
-	(*DialResponse)(nil),          // 65: forkyard.v1.DialResponse
-	nil,                           // 66: forkyard.v1.Spec.EnvEntry
-	nil,                           // 67: forkyard.v1.Sandbox.LabelsEntry
-	nil,                           // 68: forkyard.v1.Snapshot.LabelsEntry
-	nil,                           // 69: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                           // 70: forkyard.v1.ListRequest.LabelsEntry
-	nil,                           // 71: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                           // 72: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                           // 73: forkyard.v1.ExecRequest.EnvEntry
-	nil,                           // 74: forkyard.v1.CommandInfo.EnvEntry
-	nil,                           // 75: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                           // 76: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),   // 77: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 78: google.protobuf.Timestamp
+	(*Stalled)(nil),               // 50: forkyard.v1.Stalled
+	(*AttachRequest)(nil),         // 51: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),          // 52: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),         // 53: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),         // 54: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),           // 55: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),  // 56: forkyard.v1.ListCommandsResponse
+	(*ReadFileRequest)(nil),       // 57: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),      // 58: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),      // 59: forkyard.v1.WriteFileRequest
+	(*PathRequest)(nil),           // 60: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),           // 61: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),              // 62: forkyard.v1.FileInfo
+	(*StatResponse)(nil),          // 63: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),       // 64: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),           // 65: forkyard.v1.DialRequest
+	(*DialResponse)(nil),          // 66: forkyard.v1.DialResponse
+	nil,                           // 67: forkyard.v1.Spec.EnvEntry
+	nil,                           // 68: forkyard.v1.Sandbox.LabelsEntry
+	nil,                           // 69: forkyard.v1.Snapshot.LabelsEntry
+	nil,                           // 70: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                           // 71: forkyard.v1.ListRequest.LabelsEntry
+	nil,                           // 72: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                           // 73: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                           // 74: forkyard.v1.ExecRequest.EnvEntry
+	nil,                           // 75: forkyard.v1.CommandInfo.EnvEntry
+	nil,                           // 76: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                           // 77: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),   // 78: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 79: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	77,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	78,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	5,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
-	78,  // 3: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
-	7,   // 4: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
-	8,   // 5: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	66,  // 6: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
-	1,   // 7: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
-	9,   // 8: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	67,  // 9: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
-	5,   // 10: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	78,  // 11: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	78,  // 12: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
-	11,  // 13: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	9,   // 14: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	68,  // 15: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	78,  // 16: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	78,  // 17: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
-	6,   // 18: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
-	9,   // 19: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	78,  // 20: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	9,   // 21: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	69,  // 22: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	77,  // 23: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	77,  // 24: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	10,  // 25: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	6,   // 26: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	70,  // 27: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	10,  // 28: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	12,  // 29: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	14,  // 30: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	77,  // 31: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	8,   // 32: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	71,  // 33: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	77,  // 34: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	25,  // 35: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	4,   // 36: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	6,   // 37: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	14,  // 38: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	72,  // 39: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	77,  // 40: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	14,  // 41: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	30,  // 42: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 43: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	9,   // 44: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	13,  // 45: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	36,  // 46: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	37,  // 47: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	14,  // 48: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	73,  // 49: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	77,  // 50: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	46,  // 51: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	48,  // 52: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	49,  // 53: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	12,  // 54: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	6,   // 55: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	14,  // 56: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	14,  // 57: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	14,  // 58: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	14,  // 59: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	46,  // 60: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	74,  // 61: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	54,  // 62: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	14,  // 63: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	14,  // 64: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	75,  // 65: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	14,  // 66: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	14,  // 67: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	78,  // 68: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	76,  // 69: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	61,  // 70: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	61,  // 71: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	14,  // 72: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	16,  // 73: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	17,  // 74: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	15,  // 75: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	19,  // 76: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	22,  // 77: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	23,  // 78: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	23,  // 79: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	23,  // 80: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	23,  // 81: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	26,  // 82: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	27,  // 83: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	15,  // 84: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	19,  // 85: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	15,  // 86: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	28,  // 87: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	31,  // 88: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	32,  // 89: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	15,  // 90: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	3,   // 91: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.Empty
-	15,  // 92: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	34,  // 93: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	38,  // 94: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	39,  // 95: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	40,  // 96: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	42,  // 97: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	45,  // 98: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	50,  // 99: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	51,  // 100: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	52,  // 101: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	53,  // 102: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	14,  // 103: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	56,  // 104: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	58,  // 105: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	59,  // 106: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	59,  // 107: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	59,  // 108: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	59,  // 109: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	60,  // 110: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	64,  // 111: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	18,  // 112: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	3,   // 113: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	10,  // 114: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	20,  // 115: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	10,  // 116: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	24,  // 117: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	24,  // 118: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	24,  // 119: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	24,  // 120: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	12,  // 121: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	10,  // 122: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	12,  // 123: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	21,  // 124: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	3,   // 125: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	29,  // 126: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	13,  // 127: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	13,  // 128: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	13,  // 129: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	33,  // 130: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	3,   // 131: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	35,  // 132: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	3,   // 133: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	24,  // 134: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	41,  // 135: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	43,  // 136: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	47,  // 137: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	47,  // 138: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	44,  // 139: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	44,  // 140: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	44,  // 141: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	55,  // 142: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	57,  // 143: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	44,  // 144: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	62,  // 145: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	63,  // 146: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	44,  // 147: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	44,  // 148: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	44,  // 149: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	65,  // 150: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	112, // [112:151] is the sub-list for method output_type
-	73,  // [73:112] is the sub-list for method input_type
-	73,  // [73:73] is the sub-list for extension type_name
-	73,  // [73:73] is the sub-list for extension extendee
-	0,   // [0:73] is the sub-list for field type_name
+	49,  // 3: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	4,   // 4: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
+	79,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	7,   // 6: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
+	8,   // 7: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
+	67,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	1,   // 9: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
+	9,   // 10: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	68,  // 11: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	5,   // 12: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	79,  // 13: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	79,  // 14: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	11,  // 15: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
+	9,   // 16: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	69,  // 17: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	79,  // 18: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	79,  // 19: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	6,   // 20: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
+	9,   // 21: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
+	79,  // 22: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	9,   // 23: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	70,  // 24: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	78,  // 25: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	78,  // 26: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	10,  // 27: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	6,   // 28: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	71,  // 29: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	10,  // 30: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	12,  // 31: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	14,  // 32: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	78,  // 33: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	8,   // 34: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	72,  // 35: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	78,  // 36: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	25,  // 37: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	4,   // 38: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	6,   // 39: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	14,  // 40: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	73,  // 41: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	78,  // 42: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	14,  // 43: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	30,  // 44: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 45: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	9,   // 46: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	13,  // 47: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	36,  // 48: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	37,  // 49: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	14,  // 50: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	74,  // 51: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	78,  // 52: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	46,  // 53: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	48,  // 54: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	49,  // 55: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	12,  // 56: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	6,   // 57: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	50,  // 58: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	14,  // 59: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	14,  // 60: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	14,  // 61: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	14,  // 62: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	46,  // 63: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	75,  // 64: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	55,  // 65: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	14,  // 66: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	14,  // 67: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	76,  // 68: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	14,  // 69: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	14,  // 70: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	79,  // 71: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	77,  // 72: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	62,  // 73: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	62,  // 74: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	14,  // 75: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	16,  // 76: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	17,  // 77: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	15,  // 78: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	19,  // 79: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	22,  // 80: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	23,  // 81: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	23,  // 82: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	23,  // 83: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	23,  // 84: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	26,  // 85: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	27,  // 86: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	15,  // 87: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	19,  // 88: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	15,  // 89: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	28,  // 90: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	31,  // 91: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	32,  // 92: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	15,  // 93: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	3,   // 94: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.Empty
+	15,  // 95: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	34,  // 96: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	38,  // 97: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	39,  // 98: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	40,  // 99: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	42,  // 100: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	45,  // 101: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	51,  // 102: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	52,  // 103: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	53,  // 104: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	54,  // 105: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	14,  // 106: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	57,  // 107: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	59,  // 108: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	60,  // 109: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	60,  // 110: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	60,  // 111: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	60,  // 112: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	61,  // 113: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	65,  // 114: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	18,  // 115: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	3,   // 116: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	10,  // 117: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	20,  // 118: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	10,  // 119: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	24,  // 120: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	24,  // 121: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	24,  // 122: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	24,  // 123: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	12,  // 124: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	10,  // 125: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	12,  // 126: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	21,  // 127: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	3,   // 128: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	29,  // 129: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	13,  // 130: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	13,  // 131: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	13,  // 132: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	33,  // 133: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	3,   // 134: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	35,  // 135: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	3,   // 136: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	24,  // 137: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	41,  // 138: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	43,  // 139: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	47,  // 140: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	47,  // 141: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	44,  // 142: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	44,  // 143: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	44,  // 144: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	56,  // 145: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	58,  // 146: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	44,  // 147: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	63,  // 148: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	64,  // 149: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	44,  // 150: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	44,  // 151: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	44,  // 152: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	66,  // 153: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	115, // [115:154] is the sub-list for method output_type
+	76,  // [76:115] is the sub-list for method input_type
+	76,  // [76:76] is the sub-list for extension type_name
+	76,  // [76:76] is the sub-list for extension extendee
+	0,   // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -5486,7 +5674,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   74,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -42,6 +42,8 @@ type Client struct {
 	patience     time.Duration
 	onRetry      func(error)
 	interceptors []connect.Interceptor
+
+	acceptsInterrupted bool
 	// abandoning counts the forks that are being undone.
 	abandoning atomic.Int32
 }
@@ -57,6 +59,10 @@ func WithPatience(d time.Duration) Option { return func(c *Client) { c.patience 
 
 // WithRetryHook calls f with each error that is about to be retried.
 func WithRetryHook(f func(error)) Option { return func(c *Client) { c.onRetry = f } }
+
+// AcceptInterrupted is for callers that score nothing. A command that was interrupted
+// then ends as any other, and only its Exit.Stalled says so.
+func AcceptInterrupted() Option { return func(c *Client) { c.acceptsInterrupted = true } }
 
 // WithInterceptor passes every try of every call through i, say to trace or record it.
 func WithInterceptor(i connect.Interceptor) Option {

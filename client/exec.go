@@ -18,7 +18,8 @@ type Result struct {
 	Command        string
 	PID            uint32
 	Stdout, Stderr []byte
-	// Exit is nil for a command left in the background.
+	// Exit is nil for a command left in the background. It is also set beside the error of
+	// one that has ended: api.Interrupted, api.CommandTimeout and the like.
 	Exit *api.Exit
 }
 
@@ -38,6 +39,7 @@ func (s *Sandbox) Run(ctx context.Context, script string) (*Result, error) {
 // once, though the stream be cut or the sandbox paused and moved meanwhile.
 // It fills in the target, but keeps a key that is given there: calling again with
 // that key finds the same command. The result holds what came before any error.
+// If a fault of the cluster held the command up, the error is api.Interrupted and the result is whole.
 // Cancelling ctx leaves the command running.
 func (s *Sandbox) Exec(ctx context.Context, req *api.ExecRequest, out Output) (*Result, error) {
 	target := s.Target()
@@ -125,6 +127,12 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 		return err
 	})
 	result.Stdout, result.Stderr = stdout.kept.Bytes(), stderr.kept.Bytes()
+	if exit := api.FailureOf(err).GetExit(); exit != nil {
+		result.Exit = exit
+	}
+	if s.client.acceptsInterrupted {
+		err = api.Uninterrupted(err)
+	}
 	return result, err
 }
 

@@ -231,6 +231,10 @@ func (r *run) callAs(ctx context.Context, box *client.Sandbox, call work.Call, k
 	result, err := patiently(ctx, r, func(ctx context.Context) (*client.Result, error) {
 		return box.Exec(ctx, &api.ExecRequest{Target: &api.Target{Key: key}, Script: call.Script, Stdin: call.Stdin}, client.Output{})
 	})
+	if api.KindOf(err) == api.Interrupted { // its answer must be right all the same
+		r.report.Count(report.Interrupted, 1)
+		err = api.Uninterrupted(err)
+	}
 	if err == nil {
 		r.report.Count(report.Checked, 1)
 		err = call.Check(int(result.Exit.Code), result.Stdout, result.Stderr)

@@ -44,6 +44,7 @@ var advice = map[api.Failure_Kind]string{
 	api.Unavailable:     "Check FORKYARD_URL and `forkyard status`, then try again.",
 	api.SandboxLost:     "`forkyard resume ID` returns it to its last acknowledged state.",
 	api.CommandTimeout:  "Raise --timeout, or leave the command running with --detach.",
+	api.Interrupted:     "That was a fault of the cluster, not of the command. Do not rely on timeouts that it reported.",
 	api.OutOfMemory:     "Create or fork the sandbox with more --memory.",
 	api.Uncapturable:    "The sandbox runs on unharmed. End that process, and try again.",
 	api.Corrupt:         "`forkyard fsck` lists what is damaged.",
@@ -89,6 +90,8 @@ type session struct {
 	in       io.Reader
 	out, err io.Writer
 	json     bool
+	// exit is how the last command that was run through the session ended.
+	exit *api.Exit
 }
 
 // runsPrograms annotates commands that pass on a program's exit status. Their

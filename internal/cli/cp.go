@@ -120,6 +120,7 @@ func (c *copier) uploadLink(ctx context.Context, local, remote string) error {
 		return err
 	}
 	result, err := c.box.Exec(ctx, &api.ExecRequest{Argv: []string{"ln", "-sfn", "--", target, remote}, User: "0"}, client.Output{})
+	err = api.Uninterrupted(err)
 	if err == nil && result.Exit.Code != 0 {
 		err = fmt.Errorf("linking %s: %q", remote, result.Stderr)
 	}

@@ -33,7 +33,8 @@ func execCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "exec ID -- COMMAND [ARG...]", Short: "Run a command in a sandbox",
 		Long: "Run a command in a sandbox. One argument is a bash script, and several are run as they are.\n" +
-			"A pipe or file on stdin is passed on. The exit status is the command's, or 125 if Forkyard failed.",
+			"A pipe or file on stdin is passed on. The exit status is the command's, or 125 if Forkyard failed\n" +
+			"or a fault of the cluster interrupted the command.",
 		Example: "  forkyard exec $box -- python3 -V\n  forkyard exec $box -- 'cd /task && pytest -q | tail'",
 		Args:    cobra.MinimumNArgs(2), ValidArgsFunction: complete(sandboxIDs), Annotations: passesStatus,
 	}
@@ -42,7 +43,7 @@ func execCommand() *cobra.Command {
 	timeout := cmd.Flags().Duration("timeout", 0, "kill it after this long")
 	tty := cmd.Flags().BoolP("tty", "t", false, "give it a terminal")
 	noStdin := cmd.Flags().BoolP("no-stdin", "n", false, "leave stdin unread")
-	asJSON := cmd.Flags().Bool("json", false, "print exit_code, stdout and stderr as JSON when it ends")
+	asJSON := cmd.Flags().Bool("json", false, "print exit_code, stdout, stderr and the time lost as JSON when it ends")
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
 		s.json = *asJSON
 		if req.Argv = args[1:]; len(args) == 2 {
@@ -63,13 +64,19 @@ func execCommand() *cobra.Command {
 			return s.interact(ctx, s.Sandbox(args[0]), req, *tty)
 		}
 		var stdout, stderr strings.Builder
-		quiet := &session{Client: s.Client, in: s.in, out: &stdout, err: &stderr}
+		quiet := &session{Client: s.Client, in: s.in, out: &stdout, err: &stderr, json: true}
 		err := quiet.interact(ctx, s.Sandbox(args[0]), req, *tty)
 		status, ran := errors.AsType[exitStatus](err)
-		if err != nil && !ran {
+		interrupted := api.KindOf(err) == api.Interrupted
+		if interrupted {
+			status = exitStatus(quiet.exit.GetCode())
+		} else if err != nil && !ran {
 			return err
 		}
-		return cmp.Or(s.print(map[string]any{"exit_code": status, "stdout": stdout.String(), "stderr": stderr.String()}), err)
+		return cmp.Or(s.print(map[string]any{
+			"exit_code": status, "stdout": stdout.String(), "stderr": stderr.String(),
+			"stalled": quiet.exit.GetStalled().Total().Seconds(), "interrupted": interrupted, "oom_kills": quiet.exit.GetOomKills(),
+		}), err)
 	})
 }
 
@@ -78,11 +85,15 @@ func attachCommand() *cobra.Command {
 		Use: "attach ID COMMAND", Short: "Print a detached command's output, and wait for it to end",
 		Args: cobra.ExactArgs(2), ValidArgsFunction: complete(sandboxIDs), Annotations: passesStatus,
 	}, func(ctx context.Context, s *session, args []string) error {
-		return statusOf(s.Sandbox(args[0]).Attach(ctx, args[1], client.Output{Stdout: s.out, Stderr: s.err}))
+		return s.statusOf(s.Sandbox(args[0]).Attach(ctx, args[1], client.Output{Stdout: s.out, Stderr: s.err}))
 	})
 }
 
-func statusOf(result *client.Result, err error) error {
+func (s *session) statusOf(result *client.Result, err error) error {
+	s.exit = result.Exit
+	if kills := result.Exit.GetOomKills(); kills > 0 && err == nil && !s.json {
+		s.remark("Meanwhile the sandbox reached its memory limit, and %d of its processes were killed.", kills)
+	}
 	if err == nil && result.Exit.GetCode() != 0 {
 		return exitStatus(result.Exit.Code)
 	}
@@ -202,7 +213,7 @@ func (s *session) interact(ctx context.Context, box *client.Sandbox, req *api.Ex
 	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
-	return statusOf(result, err)
+	return s.statusOf(result, err)
 }
 
 func (s *session) window() *api.Window {

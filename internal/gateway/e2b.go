@@ -26,7 +26,7 @@ func (g *Gateway) startE2B(ctx context.Context, keys []string) error {
 	if len(keys) > 0 {
 		key = keys[0]
 	}
-	self, err := client.New("http://"+listener.Addr().String(), key, client.WithPatience(selfPatience))
+	self, err := client.New("http://"+listener.Addr().String(), key, client.WithPatience(selfPatience), client.AcceptInterrupted())
 	if err != nil {
 		listener.Close()
 		return err

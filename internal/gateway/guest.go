@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -41,7 +42,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 	if req.Target != nil && req.Target.Key == "" {
 		req.Target.Key = newKey() // so that we can follow the command if its sandbox moves
 	}
-	f := follower{target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset, begun: req.Begun}
+	f := follower{target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset, begun: req.Begun, starts: true}
 	return g.follow(ctx, &f, out, func(ctx context.Context, p *peer) (*events, error) { return p.guest.Exec(ctx, req) })
 }
 
@@ -51,6 +52,9 @@ func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.
 }
 
 type events = connect.ServerStreamForClient[api.ExecEvent]
+
+// leastQueued is the shortest wait before a command's start that is reported as lost time.
+const leastQueued = 10 * time.Millisecond
 
 // follow passes on a command's events from whichever host has its sandbox.
 func (g guest) follow(ctx context.Context, f *follower, out *connect.ServerStream[api.ExecEvent], open func(context.Context, *peer) (*events, error)) error {
@@ -62,12 +66,21 @@ func (g guest) follow(ctx context.Context, f *follower, out *connect.ServerStrea
 		if err != nil {
 			return err
 		}
-		return relay(p, stream, func(event *api.ExecEvent) error {
+		// A command that was running already has lost nothing by this try's wait.
+		starts := f.starts && !f.begun
+		complete := func(exit *api.Exit) {
+			exit.Timing = phase.Report(ctx, exit.Timing)
+			if starts && exit.Stalled != nil && exit.Timing.QueueUs >= leastQueued.Microseconds() {
+				exit.Stalled.QueueUs += exit.Timing.QueueUs
+			}
+		}
+		err = relay(p, stream, func(event *api.ExecEvent) error {
 			if exit := event.GetExit(); exit != nil {
-				exit.Timing = phase.Report(ctx, exit.Timing)
+				complete(exit)
 			}
 			return f.send(event)
 		})
+		return api.AmendExit(err, complete)
 	})
 	if failure := api.FailureOf(err); f.begun && failure.GetKind() == api.Refused {
 		// A refusal says that nothing has happened, and invites a second run.
@@ -85,6 +98,8 @@ type follower struct {
 	stdout, stderr *uint64
 	// started says that this stream has had Started, and begun that it or an earlier try has.
 	started, begun bool
+	// starts says that the request starts the command, unless an earlier try has.
+	starts bool
 }
 
 func (f *follower) send(event *api.ExecEvent) error {

@@ -62,6 +62,10 @@ func (h *Host) events(ctx context.Context, in *instance, out *connect.ServerStre
 		if err := h.mayAnswer(ctx); err != nil {
 			return err
 		}
+		// An interruption takes the place of Exit, so that no client can see the one and miss the other.
+		if err := api.Verdict(event.GetExit(), nil); err != nil {
+			return err
+		}
 		return out.Send(event)
 	}
 }
@@ -101,7 +105,10 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 			return nil
 		})
 		if exit == nil {
-			return err
+			return api.AmendExit(err, func(end *api.Exit) {
+				end.Timing = phase.Report(ctx, end.Timing)
+				end.Timing.QueueUs += queued.Microseconds()
+			})
 		}
 		end := exit.GetExit()
 		end.Timing = phase.Report(ctx, end.Timing)

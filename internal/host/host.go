@@ -136,6 +136,7 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 	h.given.Fence.Pulse()
 	go h.renew()
 	go h.pulse()
+	go h.reportStalls()
 	go h.report()
 	go h.busy.watch(h.life)
 	go h.openUploads()

@@ -13,6 +13,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -84,6 +85,8 @@ func (s *Sandbox) Stop(ctx context.Context) (*Capture, error) {
 		return nil, err
 	}
 	s.stopped = true
+	// If the save succeeds nobody sees this, as clocks carry on from the capture. If it fails, they have run meanwhile.
+	s.endStop = s.stalls.Begin(stall.Store, "its sandbox was waiting for storage to acknowledge a pause")
 	s.setAlarmLocked(process.Never)
 	return c, nil
 }
@@ -94,6 +97,7 @@ func (s *Sandbox) Continue() {
 	defer s.mu.Unlock()
 	if s.stopped {
 		s.stopped = false
+		s.endStop()
 		s.gate.Release(wholeGate)
 		s.setAlarmLocked(0)
 	}
@@ -202,6 +206,8 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	began := time.Now()
 	excused := sync.OnceFunc(r.jail.Excuse())
 	defer excused()
+	ranOn := s.stalls.Begin(stall.Pause, "its sandbox is being captured")
+	defer ranOn()
 	s.commands.hold()
 	frozen, err := r.processes.Freeze(ctx)
 	if err != nil {
@@ -214,6 +220,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	thaw := func() {
 		ending.Do(func() {
 			frozen.Thaw()
+			ranOn()
 			excused()
 			at.stopped = time.Since(began)
 			s.commands.release()

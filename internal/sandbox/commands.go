@@ -12,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 )
 
@@ -71,6 +72,7 @@ type command struct {
 	awaited  time.Time // until when output is kept for a caller that has gone
 	oomKills uint64    // the jail's count when the command began in it
 	timeout  *time.Timer
+	account  *stall.Account // nil until it is served, and once it has ended
 }
 
 func newCommand(state *CommandState) *command {
@@ -221,16 +223,15 @@ func (t *commands) serveLocked(c *command) {
 		}
 	}
 	t.feedLocked(c)
+	if c.Exit == nil && c.account == nil {
+		c.account = t.sandbox.stalls.Open(lostOf(c.Stalled))
+	}
 	switch {
 	case c.Exit != nil:
 	case c.Failure != nil:
 		go t.kill(c)
 	case c.DeadlineNs != 0 && c.timeout == nil:
-		c.timeout = time.AfterFunc(time.Duration(c.DeadlineNs-t.now()), func() {
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			t.condemnLocked(c, api.CommandTimeout, "the command was killed after "+time.Duration(c.DeadlineNs-c.StartedNs).String())
-		})
+		t.watchDeadlineLocked(c)
 	}
 }
 
@@ -307,11 +308,12 @@ func (t *commands) endLocked(c *command, status unix.WaitStatus) {
 		c.Exit.Signal = int32(status.Signal())
 		c.Exit.Code = 128 + c.Exit.Signal
 	}
-	if c.Failure == nil && c.Exit.Code != 0 && t.jail.Cgroup().OOMKills() > c.oomKills {
+	c.Exit.Stalled = c.stalled()
+	c.stopTiming()
+	c.Exit.OomKills = t.killsDuring(c)
+	// With any other code the victim was some other process, or the command got over its death.
+	if c.Failure == nil && c.Exit.OomKills > 0 && c.Exit.Code == killedCode {
 		c.Failure = t.sandbox.outOfMemory()
-	}
-	if c.timeout != nil {
-		c.timeout.Stop()
 	}
 	c.Info = &api.CommandInfo{Command: c.Info.Command, Pid: c.Info.Pid, Pty: c.Info.Pty}
 	c.closeInput()
@@ -320,6 +322,22 @@ func (t *commands) endLocked(c *command, status unix.WaitStatus) {
 	}
 	t.tidyLocked()
 	t.notifyLocked()
+}
+
+// killedCode is the exit code of a process that was killed, and of a shell that passes that on.
+const killedCode = 128 + int32(unix.SIGKILL)
+
+// kills counts the processes of the present jail that were killed for memory. The caller holds mu.
+func (t *commands) kills() uint64 {
+	if t.jail == nil {
+		return 0
+	}
+	return t.jail.Cgroup().OOMKills()
+}
+
+// killsDuring counts those since c began, in any jail. The caller holds mu.
+func (t *commands) killsDuring(c *command) uint32 {
+	return c.EarlierOomKills + uint32(max(t.kills(), c.oomKills)-c.oomKills)
 }
 
 // tidyLocked forgets old results, and looks again later if fresh ones are large.

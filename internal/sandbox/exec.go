@@ -117,7 +117,9 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) error {
 	if timeout := int64(req.Timeout.AsDuration()); timeout > 0 && timeout < math.MaxInt64-c.StartedNs {
 		c.DeadlineNs = c.StartedNs + timeout
 	}
-	c.oomKills = r.jail.Cgroup().OOMKills()
+	s.commands.mu.Lock()
+	c.oomKills = s.commands.kills()
+	s.commands.mu.Unlock()
 	var theirs []int
 	defer func() { closeAll(theirs...) }()
 	if req.Pty != nil {

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -38,6 +39,11 @@ func (t *commands) save() *CommandTable {
 	budget := keptSentOutput
 	for _, c := range slices.Backward(t.list) {
 		state := proto.CloneOf(c.CommandState)
+		if c.Exit == nil {
+			state.Stalled = c.stalled()
+			state.EarlierOomKills = t.killsDuring(c)
+			saved.SavedAtUnixNs = time.Now().UnixNano()
+		}
 		for _, o := range []*OutputState{state.Stdout, state.Stderr} {
 			replay := savedReplay
 			if c.Exit != nil {
@@ -113,6 +119,11 @@ func (t *commands) connect(j *jail.Jail, streams map[uint64]*os.File) (err error
 func (t *commands) disconnect() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	for _, c := range t.list {
+		if c.Exit == nil {
+			c.EarlierOomKills = t.killsDuring(c)
+		}
+	}
 	t.jail, t.held, t.deferred = nil, true, nil
 	t.disconnects++
 	for _, c := range t.list {
@@ -122,8 +133,8 @@ func (t *commands) disconnect() {
 			closeFile(c.outputs[i].file)
 			c.outputs[i].file = nil
 		}
-		if c.timeout != nil && t.sandbox.life.Err() != nil {
-			c.timeout.Stop()
+		if t.sandbox.life.Err() != nil {
+			c.stopTiming()
 		}
 	}
 	t.notifyLocked()

@@ -196,7 +196,7 @@ func (b box) parkWhenIdle() {
 
 func TestSandbox(t *testing.T) {
 	y := newYard(t)
-	for _, tests := range []map[string]func(*testing.T, *yard){execTests, fileTests, captureTests, copyUpTests, limitTests, failureTests, networkTests} {
+	for _, tests := range []map[string]func(*testing.T, *yard){execTests, deadlineTests, fileTests, captureTests, copyUpTests, limitTests, failureTests, networkTests} {
 		for name, test := range tests {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

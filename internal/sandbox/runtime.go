@@ -36,6 +36,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -75,6 +76,7 @@ type Runtime struct {
 	disks    *disk.Pool
 	overruns *cgroup.Overruns
 	budget   *budget.Pool
+	stalls   *stall.Tracker
 	hogs     hogs
 	// largeStart has sandboxes with much kernel state start one at a time: all of it passes through our memory.
 	largeStart *semaphore.Weighted
@@ -119,6 +121,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	disks.Prepare(diskBytes(withDefaults(nil)))
 	background, stop := context.WithCancel(context.Background())
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
+	rt.stalls = stall.NewTracker()
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect
 	if rt.mapsLayers, err = rt.mustMapLayers(ctx); err != nil {
@@ -128,6 +131,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.work.Go(func() { rt.weighHogs(background) })
 	rt.work.Go(func() { rt.watchFailures(background) })
 	rt.work.Go(func() { rt.watchKills(background) })
+	rt.work.Go(func() { rt.watchOutages(background) })
 	rt.work.Go(func() { rt.guardCeiling(background, limit) })
 	return rt, nil
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,6 +19,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"github.com/forkyard/forkyard/internal/wire/phase"
@@ -52,7 +54,11 @@ type Sandbox struct {
 	origin   []pack.ID
 	offsets  jail.Clocks // from the host's clocks to the sandbox's
 	commands *commands
+	stalls   *stall.Meter
 	cpu      cpuAccount
+
+	// mayAwaitOutage is set while it is too early to say whether a thread waits for an outage (outage.go).
+	mayAwaitOutage atomic.Bool
 
 	// life ends, with the reason, when the sandbox fails or is destroyed.
 	life   context.Context
@@ -75,6 +81,8 @@ type Sandbox struct {
 	run     *run // nil when parked; changes under the whole gate too
 	network *api.Network
 	stopped bool // Stop holds the whole gate
+	// endStop ends the hold that Stop began.
+	endStop func()
 	started bool // it has been resident
 	// chores are under way, and give way to a call.
 	chores    []*chore
@@ -126,6 +134,10 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	}
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
 	s.life, s.finish = context.WithCancelCause(context.Background())
+	s.stalls = rt.stalls.NewMeter()
+	if !opts.Child {
+		chargePause(state.Commands)
+	}
 	own := opts.ID != "" && opts.ID == state.Commands.GetOwner()
 	s.commands = newCommands(s, state.Commands, opts.Child && !own)
 	s.gate.TryAcquire(wholeGate)
@@ -410,6 +422,7 @@ func (s *Sandbox) Usage() *api.Usage {
 	r, d := s.run, s.disk
 	usage := &api.Usage{Parked: r == nil, CpuUs: s.cpuMicros}
 	s.mu.Unlock()
+	usage.Held = s.stalls.Reason()
 	if d != nil {
 		usage.DiskBytes = uint64(d.Used())
 	}

@@ -190,8 +190,10 @@ type CommandTable struct {
 	// The sandbox that was given the keys.
 	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	// How many of the keys it had at that time on its monotonic clock.
-	OldKeys       uint64 `protobuf:"varint,5,opt,name=old_keys,json=oldKeys,proto3" json:"old_keys,omitempty"`
-	AgedAtNs      int64  `protobuf:"varint,6,opt,name=aged_at_ns,json=agedAtNs,proto3" json:"aged_at_ns,omitempty"`
+	OldKeys  uint64 `protobuf:"varint,5,opt,name=old_keys,json=oldKeys,proto3" json:"old_keys,omitempty"`
+	AgedAtNs int64  `protobuf:"varint,6,opt,name=aged_at_ns,json=agedAtNs,proto3" json:"aged_at_ns,omitempty"`
+	// The wall clock at the capture, if a command was running. It only serves to report how long a pause was.
+	SavedAtUnixNs int64 `protobuf:"varint,20,opt,name=saved_at_unix_ns,json=savedAtUnixNs,proto3" json:"saved_at_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *CommandTable) GetAgedAtNs() int64 {
 	return 0
 }
 
+func (x *CommandTable) GetSavedAtUnixNs() int64 {
+	if x != nil {
+		return x.SavedAtUnixNs
+	}
+	return 0
+}
+
 type CommandState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Info  *api.CommandInfo       `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
@@ -285,7 +294,12 @@ type CommandState struct {
 	// Set once it has ended.
 	Exit *api.Exit `protobuf:"bytes,11,opt,name=exit,proto3" json:"exit,omitempty"`
 	// Why it was, or is about to be, killed.
-	Failure       *api.Failure `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure *api.Failure `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"`
+	// While it runs: what it had lost, and how many processes had been killed for memory, before its present jail or host.
+	Stalled         *api.Stalled `protobuf:"bytes,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	EarlierOomKills uint32       `protobuf:"varint,21,opt,name=earlier_oom_kills,json=earlierOomKills,proto3" json:"earlier_oom_kills,omitempty"`
+	// The part of stalled for which the sandbox's own clock stood still, so that its deadline need not move.
+	PausedNs      int64 `protobuf:"varint,22,opt,name=paused_ns,json=pausedNs,proto3" json:"paused_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +416,27 @@ func (x *CommandState) GetFailure() *api.Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *CommandState) GetStalled() *api.Stalled {
+	if x != nil {
+		return x.Stalled
+	}
+	return nil
+}
+
+func (x *CommandState) GetEarlierOomKills() uint32 {
+	if x != nil {
+		return x.EarlierOomKills
+	}
+	return 0
+}
+
+func (x *CommandState) GetPausedNs() int64 {
+	if x != nil {
+		return x.PausedNs
+	}
+	return 0
 }
 
 type OutputState struct {
@@ -555,7 +590,7 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x1f\n" +
 	"\vfirst_bytes\x18\x02 \x01(\x03R\n" +
 	"firstBytes\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xce\x01\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xf7\x01\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
@@ -564,7 +599,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x19\n" +
 	"\bold_keys\x18\x05 \x01(\x04R\aoldKeys\x12\x1c\n" +
 	"\n" +
-	"aged_at_ns\x18\x06 \x01(\x03R\bagedAtNs\"\xe5\x03\n" +
+	"aged_at_ns\x18\x06 \x01(\x03R\bagedAtNs\x12'\n" +
+	"\x10saved_at_unix_ns\x18\x14 \x01(\x03R\rsavedAtUnixNs\"\xde\x04\n" +
 	"\fCommandState\x12,\n" +
 	"\x04info\x18\x01 \x01(\v2\x18.forkyard.v1.CommandInfoR\x04info\x12\x14\n" +
 	"\x05keyed\x18\x02 \x01(\bR\x05keyed\x12\x1e\n" +
@@ -583,7 +619,10 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05stdin\x18\n" +
 	" \x01(\v2\x1c.forkyard.sandbox.InputStateR\x05stdin\x12%\n" +
 	"\x04exit\x18\v \x01(\v2\x11.forkyard.v1.ExitR\x04exit\x12.\n" +
-	"\afailure\x18\f \x01(\v2\x14.forkyard.v1.FailureR\afailure\"c\n" +
+	"\afailure\x18\f \x01(\v2\x14.forkyard.v1.FailureR\afailure\x12.\n" +
+	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12*\n" +
+	"\x11earlier_oom_kills\x18\x15 \x01(\rR\x0fearlierOomKills\x12\x1b\n" +
+	"\tpaused_ns\x18\x16 \x01(\x03R\bpausedNs\"c\n" +
 	"\vOutputState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
@@ -618,22 +657,24 @@ var file_internal_sandbox_state_proto_goTypes = []any{
 	(*api.CommandInfo)(nil), // 6: forkyard.v1.CommandInfo
 	(*api.Exit)(nil),        // 7: forkyard.v1.Exit
 	(*api.Failure)(nil),     // 8: forkyard.v1.Failure
+	(*api.Stalled)(nil),     // 9: forkyard.v1.Stalled
 }
 var file_internal_sandbox_state_proto_depIdxs = []int32{
-	2, // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
-	1, // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
-	3, // 2: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
-	6, // 3: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
-	4, // 4: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
-	4, // 5: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
-	5, // 6: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
-	7, // 7: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
-	8, // 8: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
+	1,  // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
+	3,  // 2: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
+	6,  // 3: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
+	4,  // 4: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
+	4,  // 5: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
+	5,  // 6: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
+	7,  // 7: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
+	8,  // 8: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
+	9,  // 9: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_state_proto_init() }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
 )
@@ -265,10 +266,10 @@ func (c *command) next(r *reader, first int) (*api.ExecEvent, int, error) {
 	if c.Exit == nil {
 		return nil, 0, nil
 	}
+	exit := proto.CloneOf(c.Exit)
 	if c.Failure != nil {
-		return nil, 0, c.Failure.Err()
+		return nil, 0, api.Verdict(exit, c.Failure)
 	}
-	exit := &api.Exit{Code: c.Exit.Code, Signal: c.Exit.Signal, Timing: &api.Timing{RunUs: c.Exit.Timing.GetRunUs()}}
 	return &api.ExecEvent{Event: &api.ExecEvent_Exit{Exit: exit}}, 0, nil
 }
 

@@ -123,7 +123,7 @@ func (c *Cluster) Start() {
 		case <-time.After(20 * time.Millisecond):
 		}
 	}
-	if c.Client, err = client.New(c.URL, c.Key, client.WithPatience(time.Minute)); err != nil {
+	if c.Client, err = client.New(c.URL, c.Key, client.WithPatience(time.Minute), client.AcceptInterrupted()); err != nil {
 		c.t.Fatal(err)
 	}
 }

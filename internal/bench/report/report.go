@@ -52,6 +52,7 @@ const (
 	Wrong       = "wrong_answers"
 	Errors      = "other_errors"
 	Checked     = "answers_checked"
+	Interrupted = "interrupted_commands"
 	Retries     = "retries"
 	Collections = "collections"
 	CPUSeconds  = "host_cpu_seconds"
@@ -97,7 +98,7 @@ type Report struct {
 
 // New returns an empty report.
 func New(profile string) *Report {
-	return &Report{Profile: profile, Counts: map[string]Number{Correct: 0, Failed: 0, Wrong: 0, Errors: 0},
+	return &Report{Profile: profile, Counts: map[string]Number{Correct: 0, Failed: 0, Wrong: 0, Errors: 0, Interrupted: 0},
 		Figures: map[string]Number{}, Times: map[string]*Histogram{}}
 }
 

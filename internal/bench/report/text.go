@@ -40,8 +40,8 @@ func (r *Report) String() string {
 	if read, ok := r.Figures[StormReadBytes]; ok {
 		line("Storm\t%s read from storage", read.in("bytes"))
 	}
-	line("Answers\t%.0f checked, %.0f wrong; %.0f calls retried, %.0f garbage collections",
-		r.Counts[Checked], r.Counts[Wrong], r.Counts[Retries], r.Counts[Collections])
+	line("Answers\t%.0f checked, %.0f wrong, %.0f interrupted; %.0f calls retried, %.0f garbage collections",
+		r.Counts[Checked], r.Counts[Wrong], r.Counts[Interrupted], r.Counts[Retries], r.Counts[Collections])
 
 	line("\nTime\tsamples\tp50\tp99\tmax")
 	for _, name := range slices.Sorted(maps.Keys(r.Times)) {

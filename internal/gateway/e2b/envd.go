@@ -170,6 +170,8 @@ func (g *guest) rpcError(ctx context.Context, err error) error {
 	switch failure.Kind {
 	case api.OutOfMemory, api.LimitExceeded:
 		code = connect.CodeAborted // the SDKs would call ours a rate limit
+	case api.Interrupted:
+		code = connect.CodeAborted // the SDKs raise neither a command's failure nor a timeout for this
 	}
 	return connect.NewError(code, errors.New(failure.Message))
 }

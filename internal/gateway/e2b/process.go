@@ -1,6 +1,7 @@
 package e2b
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"syscall"
@@ -95,7 +96,8 @@ func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) 
 		exec.Timeout = durationpb.New(max(time.Until(deadline), time.Millisecond))
 	}
 	result, err := g.box.Exec(ctx, exec, outputTo(e, req.Pty != nil))
-	if err != nil {
+	// Our client accepts interruptions, for the sake of our own commands. The caller's may be scored.
+	if err = cmp.Or(api.Verdict(result.Exit, nil), err); err != nil {
 		return err
 	}
 	return sendExit(e, result.Exit)

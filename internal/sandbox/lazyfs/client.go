@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -266,3 +267,12 @@ func (c *Client) call(ctx context.Context, method string, args, reply any) error
 
 // Failures reports reads that cannot be served. It is closed when the server is gone.
 func (c *Client) Failures() <-chan Failure { return c.failures }
+
+// StoreSilence returns the server's cache.Cache.StoreSilence.
+func (c *Client) StoreSilence(ctx context.Context) (time.Duration, error) {
+	silence := new(time.Duration)
+	if err := c.call(ctx, "Control.StoreSilence", struct{}{}, silence); err != nil {
+		return 0, err
+	}
+	return *silence, nil
+}

@@ -2,6 +2,7 @@ package lazyfs
 
 import (
 	"context"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/store/cache"
@@ -113,6 +114,11 @@ func (c *controller) Share(packs []pack.ID, _ *struct{}) error {
 
 func (c *controller) Needed(_ struct{}, needed *api.Sketch) error {
 	*needed = c.chunks.Needed()
+	return nil
+}
+
+func (c *controller) StoreSilence(_ struct{}, silence *time.Duration) error {
+	*silence = c.chunks.StoreSilence()
 	return nil
 }
 

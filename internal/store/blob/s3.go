@@ -166,7 +166,7 @@ func (s *s3Store) Get(ctx context.Context, name string, off, n int64) ([]byte, e
 			return nil, errors.New("the reply is not the range that was asked for")
 		}
 		data := make([]byte, min(info.Size, limit))
-		_, err = io.ReadFull(body, data)
+		_, err = io.ReadFull(watchedReader{ctx, body}, data)
 		return data, err
 	})
 	if errorCode(err) == minio.NoSuchKey {

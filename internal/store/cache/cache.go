@@ -68,6 +68,7 @@ type Cache struct {
 	memory     *otter.Cache[key, entry]
 	mirror     *mirror
 	flights    flights
+	storeReads storeReads
 	peers      peers
 	needed     needed
 

@@ -167,7 +167,9 @@ func (c *Cache) fly(f *flight, from source) {
 func (c *Cache) readStore(s span) ([]byte, error) {
 	c.storeSlots <- struct{}{}
 	defer func() { <-c.storeSlots }()
-	data, err := c.store.Get(context.Background(), s.pack.String(), s.from, s.size())
+	progress := c.storeReads.begin()
+	data, err := c.store.Get(progress.Watch(context.Background()), s.pack.String(), s.from, s.size())
+	c.storeReads.end(progress, err)
 	c.count(func(s *Stats) { s.StoreReads, s.StoreReadBytes = s.StoreReads+1, s.StoreReadBytes+int64(len(data)) })
 	return data, err
 }

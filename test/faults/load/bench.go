@@ -215,8 +215,9 @@ func (s *tappedStream) Receive(message any) error {
 	case *api.ExecEvent:
 		x.Answered, x.stdout = cmp.Or(m.GetStarted().GetGeneration(), x.Answered), append(x.stdout, m.GetStdout()...)
 		if err != nil || m.GetExit() != nil {
-			x.Exit, x.Output, s.x = m.GetExit().GetCode(), fmt.Sprintf("%.200s (%d bytes, %.8x)", x.stdout, len(x.stdout), sha256.Sum256(x.stdout)), nil
-			s.tap.end(x, err)
+			exit := cmp.Or(m.GetExit(), api.FailureOf(err).GetExit())
+			x.Exit, x.Output, s.x = exit.GetCode(), fmt.Sprintf("%.200s (%d bytes, %.8x)", x.stdout, len(x.stdout), sha256.Sum256(x.stdout)), nil
+			s.tap.end(x, noteStall(&x.Op, exit, err))
 		}
 	}
 	return err

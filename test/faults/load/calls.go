@@ -181,9 +181,16 @@ func (b *Box) exec(kind record.Kind, token, script string, stdin []byte) record.
 		return insist(ctx, func() error {
 			result, err := b.handle(op).Exec(ctx, req, client.Output{Started: func(s *api.Started) { op.Answered = s.Generation }})
 			op.Output, op.Exit = strings.TrimSpace(string(result.Stdout)+string(result.Stderr)), result.Exit.GetCode()
-			return err
+			return noteStall(op, result.Exit, err)
 		})
 	})
+}
+
+// noteStall records what a command lost, and returns the error that it has apart from an interruption.
+func noteStall(op *record.Op, exit *api.Exit, err error) error {
+	op.Interrupted = api.KindOf(err) == api.Interrupted
+	op.Stalled = exit.GetStalled().Total()
+	return api.Uninterrupted(err)
 }
 
 func (b *Box) ask(kind record.Kind, token string) record.Op {

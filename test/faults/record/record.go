@@ -87,6 +87,10 @@ type Op struct {
 	Hosts    map[string]string `json:"hosts,omitempty"` // of a fork's children, by id
 	Exit     int32             `json:"exit,omitempty"`
 	Output   string            `json:"output,omitempty"`
+	// Interrupted says that a command was. The other fields have what it gave, which is judged like any answer.
+	Interrupted bool `json:"interrupted,omitempty"`
+	// Stalled is the time that a command is said to have lost.
+	Stalled time.Duration `json:"stalled,omitempty"`
 	// Timing is where a resume's time went, for whoever looks into a slow one.
 	Timing string `json:"timing,omitempty"`
 	// Listed maps the ids in a census to their tokens.

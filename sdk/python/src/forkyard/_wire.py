@@ -29,6 +29,7 @@ _KINDS: dict[str, type[errors.ForkyardError]] = {
     "LIMIT_EXCEEDED": errors.LimitExceeded,
     "INCOMPATIBLE": errors.Incompatible,
     "ALREADY_EXISTS": errors.AlreadyExists,
+    "INTERRUPTED": errors.Interrupted,
     "MOVED": errors.Unavailable,
 }
 # For errors that carry no Failure. Any other such error leaves the outcome unknown.
@@ -83,11 +84,13 @@ def _convert(hint: Any, value: Any) -> Any:
 
 def failure(message: Message) -> errors.ForkyardError:
     """Converts a Failure."""
-    return _KINDS.get(message.get("kind", ""), errors.ForkyardError)(
+    error = _KINDS.get(message.get("kind", ""), errors.ForkyardError)(
         message.get("message", ""),
         retry_after=float(message.get("retryAfter", "0s")[:-1]),
         saved=decode(Saved, message["saved"]) if "saved" in message else None,
     )
+    error._exit = message.get("exit")
+    return error
 
 
 def error(message: Message) -> errors.ForkyardError:

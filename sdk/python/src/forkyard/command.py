@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Literal
 
 from . import _wire
 from ._wire import Message
-from .errors import ForkyardError, Refused, Unavailable
+from .errors import ForkyardError, Interrupted, Refused, Unavailable
 from .types import Output, Result
 
 if TYPE_CHECKING:
@@ -73,12 +73,18 @@ class AsyncCommand:
             error.stdout, error.stderr = (self._output[stream].decode(errors="replace") for stream in _STREAMS)
             raise
         assert self._exit is not None
+        return self._result(self._exit)
+
+    def _result(self, exit: Message) -> Result:
+        stalled = exit.get("stalled", {})
         return Result(
-            exit_code=self._exit.get("code", 0),
+            exit_code=exit.get("code", 0),
             stdout_bytes=bytes(self._output["stdout"]),
             stderr_bytes=bytes(self._output["stderr"]),
-            signal=self._exit.get("signal", 0),
-            snapshot=self._exit.get("snapshot", {}).get("id"),
+            signal=exit.get("signal", 0),
+            snapshot=exit.get("snapshot", {}).get("id"),
+            stalled_by={name[:-2]: int(us) / 1e6 for name, us in stalled.items() if name.endswith("Us")},
+            oom_kills=exit.get("oomKills", 0),
         )
 
     async def _follow(self, method: str, request: Message) -> AsyncGenerator[Output, None]:
@@ -118,3 +124,10 @@ class AsyncCommand:
                 if not repeated:
                     raise
                 await attempts.failed(Unavailable(f"an earlier try may have started the command, and now {error}"))
+            except ForkyardError as error:
+                if error._exit is not None:
+                    result = self._result(error._exit)
+                    error.stalled = result.stalled
+                    if isinstance(error, Interrupted):
+                        error.result = result
+                raise

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
-from .types import Saved
+from typing import Any
+
+from .types import Result, Saved
 
 
 class ForkyardError(Exception):
@@ -19,6 +21,9 @@ class ForkyardError(Exception):
         #: From a command, what it wrote before the error.
         self.stdout = ""
         self.stderr = ""
+        #: From a command that has ended, the seconds that it lost, as in `Result`.
+        self.stalled = 0.0
+        self._exit: dict[str, Any] | None = None
 
 
 class Refused(ForkyardError):
@@ -41,8 +46,15 @@ class CommandTimeout(ForkyardError):
     """The command ran past its timeout, and was killed."""
 
 
+class Interrupted(ForkyardError):
+    """A fault of the cluster held the command up while its clocks ran. Do not score it, whatever its exit code."""
+
+    #: What the command gave.
+    result: Result
+
+
 class OutOfMemory(ForkyardError):
-    """The sandbox passed its own memory limit."""
+    """The command was killed, as the sandbox passed its own memory limit."""
 
 
 class LimitExceeded(ForkyardError):

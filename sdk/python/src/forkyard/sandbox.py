@@ -67,8 +67,9 @@ class AsyncSandbox:
     ) -> Result:
         """Runs a bash script, or an argument list, exactly once. What it starts in the background outlives it.
 
-        Past `timeout` seconds it is killed, and CommandTimeout is raised. Cancelling the call leaves it running.
-        With `snapshot`, one is taken when it ends.
+        Past `timeout` seconds it is killed, and CommandTimeout is raised. Faults of the cluster, queueing and pauses
+        do not count. If a fault held it up for over a second, Interrupted is raised when it ends.
+        Cancelling the call leaves it running. With `snapshot`, one is taken when it ends.
         """
         request = _command(command, timeout, stdin, env, cwd, user, maxOutput=max_output, snapshot=snapshot)
         return await AsyncCommand(self, new_key())._finish("Exec", request, on_stdout, on_stderr)

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Literal
 
@@ -70,6 +70,8 @@ class SandboxInfo:
     expires: datetime | None
     #: Lists leave this out.
     usage: Usage | None
+    #: It was paused with `hold=True`, and has not been resumed.
+    on_hold: bool
 
 
 @dataclass(frozen=True)
@@ -193,6 +195,16 @@ class Result:
     signal: int = 0
     #: The id of the snapshot that `exec(snapshot=True)` took.
     snapshot: str | None = None
+    #: The seconds that it lost, by cause: "fence", "store", "host", "queue", "pause" or "own". Its timeout stood
+    #: still for all but "own", which is when the sandbox was held for what it did itself.
+    stalled_by: dict[str, float] = field(default_factory=dict, compare=False)
+    #: How many of the sandbox's processes were killed at its memory limit meanwhile.
+    oom_kills: int = 0
+
+    @property
+    def stalled(self) -> float:
+        """The seconds that it lost in all."""
+        return sum(self.stalled_by.values(), 0.0)
 
     @property
     def stdout(self) -> str:

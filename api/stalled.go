@@ -1,0 +1,46 @@
+package api
+
+import (
+	"fmt"
+	"time"
+)
+
+// Total returns all the time that the command lost. s may be nil.
+func (s *Stalled) Total() time.Duration {
+	us := s.GetFenceUs() + s.GetStoreUs() + s.GetHostUs() + s.GetQueueUs() + s.GetPauseUs() + s.GetOwnUs()
+	return time.Duration(us) * time.Microsecond
+}
+
+// Verdict returns the error for a command that ended with exit, and was killed
+// for failure unless that is nil. An interruption outranks any failure, since it may have caused it.
+func Verdict(exit *Exit, failure *Failure) error {
+	if stalled := exit.GetStalled(); stalled.GetInterrupted() {
+		lost := time.Duration(stalled.FenceUs+stalled.StoreUs+stalled.HostUs) * time.Microsecond
+		message := fmt.Sprintf("the command was interrupted: it lost %v, as %s; it then ended with exit code %d",
+			lost.Round(time.Millisecond), stalled.Reason, exit.Code)
+		return (&Failure{Kind: Interrupted, Message: message, Exit: exit, Otherwise: failure}).Err()
+	}
+	if failure == nil {
+		return nil
+	}
+	return (&Failure{Kind: failure.Kind, Message: failure.Message, Exit: exit}).Err()
+}
+
+// Uninterrupted returns the error that an interrupted command would have had otherwise, which is usually nil.
+// It returns any other error as it is.
+func Uninterrupted(err error) error {
+	if failure := FailureOf(err); failure.GetKind() == Interrupted {
+		return failure.Otherwise.Err()
+	}
+	return err
+}
+
+// AmendExit returns err with its Exit edited, if it has one.
+func AmendExit(err error, edit func(*Exit)) error {
+	failure := FailureOf(err)
+	if failure.GetExit() == nil {
+		return err
+	}
+	edit(failure.Exit)
+	return failure.Err()
+}

@@ -1,0 +1,26 @@
+package host
+
+import (
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+)
+
+// reportStalls tells running commands of the time that they lose to the fence,
+// and to a daemon or a machine that stands still (rule 9).
+func (h *Host) reportStalls() {
+	stalls := h.runtime.Stalls()
+	var reopened func() // nil while the fence is open
+	for lastOpen := time.Now(); sleep(h.life, stall.BeatInterval); {
+		stalls.Beat()
+		switch open := h.given.Fence.Open(); {
+		case !open && reopened == nil:
+			reopened = stalls.BeginAt(lastOpen, stall.Fence, "its host could not reach etcd, and froze its sandboxes")
+		case open && reopened != nil:
+			reopened()
+			reopened = nil
+		case open:
+			lastOpen = time.Now()
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package sandbox
+
+import (
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+)
+
+// This is rule 9 for one command: its deadline, and the time that it has lost.
+
+// deadlineRecheck is the least time between two looks at a deadline that is standing still.
+const deadlineRecheck = 20 * time.Millisecond
+
+// Stalls is where to report that the sandbox is held up.
+func (s *Sandbox) Stalls() *stall.Meter { return s.stalls }
+
+// Stalls is where to report that all sandboxes are held up.
+func (rt *Runtime) Stalls() *stall.Tracker { return rt.stalls }
+
+// watchDeadlineLocked has a running command killed once it has had all of its time.
+func (t *commands) watchDeadlineLocked(c *command) {
+	left := time.Duration(c.DeadlineNs-t.now()) + c.account.Lost().Excused() - time.Duration(c.PausedNs)
+	if left <= 0 && !t.sandbox.mayAwaitOutage.Load() {
+		t.condemnLocked(c, api.CommandTimeout, "the command was killed after "+time.Duration(c.DeadlineNs-c.StartedNs).String())
+		return
+	}
+	c.timeout = time.AfterFunc(max(left, deadlineRecheck), func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if c.account != nil {
+			t.watchDeadlineLocked(c)
+		}
+	})
+}
+
+// stopTiming is for a command that has ended, or whose sandbox has.
+func (c *command) stopTiming() {
+	if c.timeout != nil {
+		c.timeout.Stop()
+	}
+	if c.account != nil {
+		c.account.Close()
+		c.account = nil
+	}
+}
+
+// stalled returns what a running command has lost so far.
+func (c *command) stalled() *api.Stalled {
+	lost := lostOf(c.Stalled)
+	if c.account != nil {
+		lost = c.account.Lost()
+	}
+	stalled := &api.Stalled{Interrupted: lost.Interruption != "", Reason: lost.Interruption}
+	for cause, us := range causeFields(stalled) {
+		*us = lost.By[cause].Microseconds()
+	}
+	return stalled
+}
+
+func lostOf(stalled *api.Stalled) stall.Lost {
+	lost := stall.Lost{Interruption: stalled.GetReason()}
+	if stalled != nil {
+		for cause, us := range causeFields(stalled) {
+			lost.By[cause] = time.Duration(*us) * time.Microsecond
+		}
+	}
+	return lost
+}
+
+func causeFields(s *api.Stalled) []*int64 {
+	return []*int64{
+		stall.Fence: &s.FenceUs, stall.Store: &s.StoreUs, stall.Own: &s.OwnUs,
+		stall.Host: &s.HostUs, stall.Pause: &s.PauseUs, stall.Queue: &s.QueueUs,
+	}
+}
+
+// chargePause adds the time since a pause captured the table to what its running commands have lost.
+func chargePause(table *CommandTable) {
+	// Two hosts' clocks are compared, so this is for the report only. No deadline depends on it.
+	paused := max(0, time.Since(time.Unix(0, table.GetSavedAtUnixNs()))).Truncate(time.Microsecond)
+	for _, c := range table.GetCommands() {
+		if c.Exit == nil && c.Stalled != nil {
+			c.Stalled.PauseUs += paused.Microseconds()
+			c.PausedNs += int64(paused)
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package sandbox
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+)
+
+// When the store or lazyfs does not answer, only the sandboxes that need them are held up. Their requests
+// do not say which those are: siblings that want the same page send one request, and the others wait
+// for it inside the kernel. So for as long as an outage lasts, and only then, we look at their threads.
+//
+// A sandbox cannot bring about the first half, a read that gets no byte for a second. So neither
+// heavy loading nor a thread that blocks on purpose passes for a fault.
+
+const (
+	outageInterval = 100 * time.Millisecond
+	// suspectAfter is the silence at which we begin to look, so as to know by stall.Tolerated who has waited throughout.
+	suspectAfter = 300 * time.Millisecond
+)
+
+// An outage is a request that has had no answer so far. The zero value is none.
+type outage struct {
+	since  time.Time
+	cause  stall.Cause
+	reason string
+}
+
+// An outageWait is one sandbox's wait during an outage.
+type outageWait struct {
+	since time.Time
+	// end is nil until the wait has been reported.
+	end func()
+}
+
+// watchOutages reports the sandboxes that wait for the store or for lazyfs while those do not answer (rule 9).
+func (rt *Runtime) watchOutages(ctx context.Context) {
+	probe := &filesProbe{rt: rt}
+	waits := map[*Sandbox]*outageWait{}
+	var lastLook time.Time
+	ticker := time.NewTicker(outageInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		current := probe.outage(ctx)
+		waiting := map[*Sandbox]*outageWait{}
+		if !current.since.IsZero() {
+			for _, s := range rt.list() {
+				if !s.stalls.Charging() || !s.awaitsHost() {
+					continue
+				}
+				w := waits[s]
+				if w == nil {
+					w = &outageWait{since: later(lastLook, current.since)}
+				}
+				w.update(s, current)
+				waiting[s] = w
+			}
+			lastLook = time.Now()
+		}
+		for s, w := range waits {
+			if waiting[s] == nil {
+				w.finish(s)
+			}
+		}
+		waits = waiting
+	}
+}
+
+func (w *outageWait) update(s *Sandbox, current outage) {
+	since := later(w.since, current.since)
+	if w.end == nil && time.Since(since) > stall.Tolerated {
+		w.end = s.stalls.BeginAt(since, current.cause, current.reason)
+	}
+	s.mayAwaitOutage.Store(w.end == nil && time.Since(w.since) < 2*stall.Tolerated)
+}
+
+func (w *outageWait) finish(s *Sandbox) {
+	if w.end != nil {
+		w.end()
+	}
+	s.mayAwaitOutage.Store(false)
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// A filesProbe asks lazyfs about the store, one question at a time, and so also notices if lazyfs itself is silent.
+type filesProbe struct {
+	rt      *Runtime
+	asked   time.Time
+	answers chan time.Duration // nil unless a question is open
+}
+
+// outage returns the outage that has lasted longest, if any has for suspectAfter.
+func (p *filesProbe) outage(ctx context.Context) outage {
+	if p.answers == nil {
+		answers := make(chan time.Duration, 1)
+		p.asked = time.Now()
+		p.answers = answers
+		go func() {
+			silence, _ := p.rt.cfg.Files.StoreSilence(ctx) // if lazyfs is gone, so is the host
+			answers <- silence
+		}()
+	}
+	silence := p.rt.cfg.Chunks.StoreSilence()
+	select {
+	case theirs := <-p.answers:
+		p.answers = nil
+		silence = max(silence, theirs)
+	case <-time.After(time.Until(p.asked.Add(suspectAfter))):
+		return outage{p.asked, stall.Host, "its host's file server did not answer"}
+	}
+	if silence < suspectAfter {
+		return outage{}
+	}
+	return outage{time.Now().Add(-silence), stall.Store, "the store did not answer"}
+}
+
+// awaitsHost reports whether the sandbox is being restored, or has a thread that may be waiting for its data.
+func (s *Sandbox) awaitsHost() bool {
+	if s.Restoring() {
+		return true
+	}
+	r := s.current()
+	if r == nil {
+		return false
+	}
+	return slices.ContainsFunc(r.jail.Cgroup().ThreadIDs(), func(thread int) bool {
+		// Unlike stat, these two take no lock that a waiting thread may hold. A thread that has ended has neither.
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+		function, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", thread))
+		return awaitsData(status, function)
+	})
+}
+
+// awaitsData judges a thread by its status and by the kernel function in which it sleeps.
+func awaitsData(status, function []byte) bool {
+	sleepsIn := func(names ...string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return bytes.Contains(function, []byte(name)) })
+	}
+	switch {
+	case bytes.Contains(status, []byte("\nState:\tD")): // as for a page that somebody else has asked for
+		return !sleepsIn("vfork", "kernel_clone", "refrigerator")
+	case bytes.Contains(status, []byte("\nState:\tt")): // as in a capture
+		return true
+	default:
+		return sleepsIn("fuse", "request_wait_answer", "userfault", "seccomp")
+	}
+}

@@ -1,0 +1,77 @@
+"""A host that stands still under a command, as each kind of client sees it (rule 9)."""
+
+import asyncio
+import contextlib
+import json
+import os
+import signal
+from pathlib import Path
+
+import e2b
+import pytest
+from conftest import BINARY
+
+import forkyard
+
+# It outlasts the stall without a clock, and then fails for a reason of its own.
+SCRIPT = "touch /started; until [ -e /go ]; do sleep 0.02; done; echo done; exit 3"
+
+
+def daemon_of(cluster, host):
+    warden = (cluster / f"{host}.pid").read_text().strip()
+    for children in Path(f"/proc/{warden}/task").glob("*/children"):
+        for pid in children.read_text().split():
+            if Path(f"/proc/{pid}/cmdline").read_bytes().endswith(b"--part\0daemon\0"):
+                return int(pid)
+    raise AssertionError(f"{host} has no daemon")
+
+
+async def stall(cluster, box):
+    """Stops the daemon under SCRIPT for two seconds, which is well within its term."""
+    daemon = daemon_of(cluster, (await box.info()).host)
+    while True:
+        with contextlib.suppress(forkyard.NotFound):
+            await box.stat("/started")
+            break
+    os.kill(daemon, signal.SIGSTOP)
+    try:
+        await asyncio.sleep(2)
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+    await box.write("/go", "")
+
+
+async def test_stalled_host_interrupts_and_stops_the_deadline(cluster, box):
+    command = asyncio.create_task(box.exec(SCRIPT, timeout=1.9))
+    await stall(cluster, box)
+    with pytest.raises(forkyard.Interrupted, match="stood still") as caught:
+        await command
+    result = caught.value.result
+    assert (result.exit_code, result.stdout) == (3, "done\n")
+    assert result.stalled >= result.stalled_by["host"] > 1.9
+
+
+async def test_command_line_reports_an_interruption(cluster, box):
+    pipe = asyncio.subprocess.PIPE
+    cli = await asyncio.create_subprocess_exec(BINARY, "exec", "-n", "--json", box.id, "--", SCRIPT, stdout=pipe)
+    await stall(cluster, box)
+    reply = json.loads((await cli.communicate())[0])
+    assert (cli.returncode, reply["interrupted"], reply["exit_code"], reply["stdout"]) == (125, True, 3, "done\n")
+    assert reply["stalled"] > 1.9
+
+
+async def test_e2b_raises_neither_an_exit_nor_a_timeout(cluster, yard):
+    async with await e2b.AsyncSandbox.create() as theirs:
+        command = asyncio.create_task(theirs.commands.run(SCRIPT, user="root"))
+        await stall(cluster, yard.sandbox(theirs.sandbox_id))
+        with pytest.raises(e2b.SandboxException, match="was interrupted") as caught:
+            await command
+    assert not isinstance(caught.value, (e2b.CommandExitException, e2b.TimeoutException))
+
+
+async def test_command_keeps_its_exit_code_when_another_process_is_killed(yard, labels):
+    box = await yard.create("base", memory_mb=64, labels=labels)
+    result = await box.exec("tail /dev/zero & wait; exit 3")
+    assert (result.exit_code, result.oom_kills) == (3, 1)
+    with pytest.raises(forkyard.OutOfMemory):
+        await box.exec("tail /dev/zero")
