@@ -173,10 +173,8 @@ func (t *tree) addMountPoints() error {
 			}
 		}
 	}
-	if dev := t.root.children["dev"].inode; !dev.children["shm"].inode.isDir() {
-		delete(dev.children, "shm") // a jail makes it
-	}
-	return nil
+	// Container engines mount a new /dev/shm that anybody may write to, whatever the image has there.
+	return t.put(t.root.children["dev"].inode, "shm", newDir(0o1777))
 }
 
 // write numbers the inodes in the order of their paths, so that equal images get equal digests, and stores the tree.
