@@ -29,7 +29,7 @@ func TestSandboxes(t *testing.T) {
 	}
 	run("empty datagram seen before", testEmptyDatagramSeenBefore)
 	run("outside connection", testOutsideConnection)
-	for script, cycles := range map[string]int{"streams.py": *cycles, "connects.py": 8 * *cycles} {
+	for script, cycles := range map[string]int{"streams.py": *cycles, "requests.py": *cycles, "connects.py": 8 * *cycles} {
 		run("busy "+script, func(t *testing.T, b box) { testBusy(t, b, script, cycles) })
 	}
 	t.Run("full disk", func(t *testing.T) {

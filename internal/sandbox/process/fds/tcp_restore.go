@@ -185,9 +185,11 @@ func (r *Restorer) join(a, b *tcpEnd, way route) (err error) {
 
 func (e *tcpEnd) received() int { return len(e.unread) - int(e.InTransit) }
 
-// window is what the end offers at first: enough for what it had received.
+// window is what the end offers at first: enough for what it had received. While the sender has more, the window
+// is left shut behind that, so that the backlog stays with the sender. The next read opens it, so an end with nothing
+// to read must not begin shut: the stream would wait three seconds for the sender's probe.
 func (e *tcpEnd) window() int {
-	if e.InTransit > 0 {
+	if e.InTransit > 0 && e.received() > 0 {
 		return e.received()
 	}
 	return e.received() + 32<<10
