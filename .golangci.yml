@@ -149,6 +149,7 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/budget
             - github.com/forkyard/forkyard/internal/sandbox/sockopt
             - github.com/forkyard/forkyard/internal/sandbox/tracee
+            - github.com/forkyard/forkyard/internal/sandbox/egress
             - github.com/forkyard/forkyard/internal/sandbox/process
             - github.com/forkyard/forkyard/internal/cpuclass
         sandbox:

@@ -8,7 +8,37 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
 )
 
+// asInAContainer checks, as a user other than root, what tasks that were written for Docker take for granted.
+const asInAContainer = `
+import multiprocessing, socket, uuid
+own = socket.gethostbyname(socket.gethostname())
+assert own == "172.17.0.2", own
+assert socket.if_nameindex() == [(1, "lo"), (2, "eth0")]
+assert uuid.getnode() == 0x0242ac110002
+found = socket.getaddrinfo("localhost", 80, 0, socket.SOCK_STREAM, 0, socket.AI_ADDRCONFIG)
+assert [entry[4][0] for entry in found][0] == "127.0.0.1", found
+socket.create_server(("", 80))
+multiprocessing.Lock()
+try:
+    socket.create_connection(("192.0.2.1", 80), 0.2)
+    raise AssertionError("connected")
+except TimeoutError:
+    pass
+try:
+    socket.gethostbyname("example.test")
+    raise AssertionError("found a name")
+except socket.gaierror:
+    pass
+`
+
 var networkTests = map[string]func(*testing.T, *yard){
+	"AsInAContainer": func(t *testing.T, y *yard) {
+		parent := y.create(t, nil)
+		for _, b := range []box{parent, y.start(t, parent.snapshot(), Options{Child: true})} {
+			b.must(&api.ExecRequest{Argv: []string{"python3", "-c", asInAContainer}, User: "user"})
+			equal(t, b.sh("hostname -I; stat -c %a /dev/shm"), "172.17.0.2 \n1777\n")
+		}
+	},
 	"PreparedOnlineRolledOutOffline": func(t *testing.T, y *yard) {
 		jailtest.StartOutside(t)
 		y = y.another(t, 1<<30, Config{})
@@ -41,7 +71,11 @@ except ConnectionError:
 		for _, spec := range []*api.Spec{nil, online} {
 			child := y.start(t, root, Options{Spec: spec, Child: true})
 			equal(t, finish(child), "connected\nreset\n")
-			equal(t, reaches(child, jailtest.ServerAddr), spec != nil)
+			if spec == nil {
+				equal(t, child.sh(jailtest.TimesOutScript), "timed out\n")
+			} else {
+				equal(t, reaches(child, jailtest.ServerAddr), true)
+			}
 		}
 
 		check(t, parent.Park(t.Context()))

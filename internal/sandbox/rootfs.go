@@ -207,7 +207,7 @@ func (root rootFS) furnish(workdir string) error {
 	}
 	for _, file := range [][2]string{
 		{"/etc/hostname", jail.Hostname + "\n"},
-		{"/etc/hosts", "127.0.0.1\tlocalhost " + jail.Hostname + "\n::1\tlocalhost ip6-localhost ip6-loopback\n"},
+		{"/etc/hosts", "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n" + egress.Address.String() + "\t" + jail.Hostname + "\n"},
 		{"/etc/resolv.conf", "nameserver " + egress.Resolver.String() + "\n"},
 	} {
 		// It may be a link into a /run that does not exist.

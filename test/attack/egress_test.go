@@ -22,6 +22,12 @@ func reaches(t *testing.T, box *client.Sandbox, addr string) bool {
 	return sh(t, box, "exec 2>/dev/null; (exec 3<>/dev/tcp/"+addr+"/7 && echo echo >&3 && head -1 <&3) || true") == "echo"
 }
 
+// isCutOff reports whether box's connection to the outside gets no answer at all.
+func isCutOff(t *testing.T, box *client.Sandbox) bool {
+	t.Helper()
+	return sh(t, box, jailtest.TimesOutScript) == "timed out"
+}
+
 // startRole starts one more role of the cluster, which says that it is at addr.
 func startRole(t *testing.T, c *clustertest.Cluster, role, addr string, flags ...string) {
 	cmd := c.Command(t.Context(), append([]string{role, "--listen", "127.0.0.1:0", "--advertise", addr + ":7",
@@ -35,7 +41,7 @@ func TestEgress(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "2GiB")
 	open := &api.Spec{Network: &api.Network{Open: true}}
 	box := create(t, c, open)
-	if !reaches(t, box, jailtest.ServerAddr) || !reaches(t, box, jailtest.PrivateAddr) || reaches(t, create(t, c, nil), jailtest.ServerAddr) {
+	if !reaches(t, box, jailtest.ServerAddr) || !reaches(t, box, jailtest.PrivateAddr) || !isCutOff(t, create(t, c, nil)) {
 		t.Fatal("egress does not follow the spec")
 	}
 
@@ -54,7 +60,7 @@ func TestEgress(t *testing.T) {
 		grandchild := must(must(child.Snapshot(soon(t)))(t).Fork(soon(t), 1))(t)[0]
 		check(t, child.Rollback(soon(t), online))
 		check(t, child.Pause(soon(t)))
-		if reaches(t, child, jailtest.ServerAddr) || reaches(t, grandchild, jailtest.ServerAddr) {
+		if !isCutOff(t, child) || !isCutOff(t, grandchild) {
 			t.Error("egress has opened again")
 		}
 	})

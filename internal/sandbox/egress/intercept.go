@@ -28,19 +28,24 @@ var (
 	relayTable = &nftables.Table{Name: "relay", Family: nftables.TableFamilyIPv4}
 )
 
-// defaultRoute turns packets for the outside back into the jail's own stack.
-func defaultRoute() *netlink.Route {
-	return &netlink.Route{
-		LinkIndex: loopbackIndex, Src: loopback.AsSlice(), Scope: netlink.SCOPE_LINK,
-		Dst: &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)},
+// relayRoutes turn packets for the outside back into the jail's own stack. Each covers half of all
+// addresses, so together they overrule the default route, which programs still see.
+func relayRoutes() (routes []*netlink.Route) {
+	for _, first := range []net.IP{{0, 0, 0, 0}, {128, 0, 0, 0}} {
+		routes = append(routes, &netlink.Route{
+			LinkIndex: loopbackIndex, Src: Address.AsSlice(), Scope: netlink.SCOPE_LINK,
+			Dst: &net.IPNet{IP: first, Mask: net.CIDRMask(1, 32)},
+		})
 	}
+	return routes
 }
 
-// intercept installs the default route and these rules, for TCP to addresses outside 127/8:
+// intercept installs those routes and these rules, for packets to addresses that are not the jail's own:
 //
-//	hold:   SYN                 -> queue
-//	steer:  marked as refused   -> reset
-//	        otherwise           -> the relay's listener
+//	hold:   TCP SYN                -> queue
+//	steer:  TCP marked as refused  -> reset
+//	        other TCP              -> the relay's listener
+//	        ICMP                   -> drop, or the jail itself would answer a ping of any address
 func intercept() error {
 	err := addRules(&expr.Queue{})
 	if errors.Is(err, unix.ENOENT) { // some kernels have only iptables' way to queue
@@ -49,18 +54,26 @@ func intercept() error {
 	if err != nil {
 		return fmt.Errorf("add nftables rules: %w", err)
 	}
-	if err := netlink.RouteReplace(defaultRoute()); err != nil {
-		return fmt.Errorf("add default route: %w", err)
+	for _, route := range relayRoutes() {
+		if err := netlink.RouteReplace(route); err != nil {
+			return fmt.Errorf("add route: %w", err)
+		}
 	}
 	return nil
 }
 
 func addRules(queue expr.Any) error {
 	outbound := []expr.Any{
-		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{unix.IPPROTO_TCP}},
 		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: 16, Len: 1, DestRegister: 1},
 		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{127}},
+		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: 16, Len: 4, DestRegister: 1},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: Address.AsSlice()},
+	}
+	forProtocol := func(protocol byte, rule ...expr.Any) []expr.Any {
+		return append([]expr.Any{
+			&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
+			&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{protocol}},
+		}, rule...)
 	}
 	conn := &nftables.Conn{}
 	conn.AddTable(relayTable)
@@ -74,26 +87,33 @@ func addRules(queue expr.Any) error {
 		}
 	}
 	const syn, ack = 0x02, 0x10
-	chain("hold", -2, []expr.Any{
+	chain("hold", -2, forProtocol(unix.IPPROTO_TCP,
 		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 13, Len: 1, DestRegister: 1},
 		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 1, Mask: []byte{syn | ack}, Xor: []byte{0}},
 		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{syn}},
 		queue,
-	})
-	chain("steer", -1, []expr.Any{
+	))
+	chain("steer", -1, forProtocol(unix.IPPROTO_TCP,
 		&expr.Meta{Key: expr.MetaKeyMARK, Register: 1},
 		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: binary.NativeEndian.AppendUint32(nil, refusedMark)},
 		&expr.Reject{Type: unix.NFT_REJECT_TCP_RST},
-	}, []expr.Any{
+	), forProtocol(unix.IPPROTO_TCP,
 		&expr.Immediate{Register: 1, Data: relayAddr.Addr().AsSlice()},
 		&expr.Immediate{Register: 2, Data: be.AppendUint16(nil, relayAddr.Port())},
 		&expr.TProxy{Family: unix.NFPROTO_IPV4, TableFamily: unix.NFPROTO_IPV4, RegAddr: 1, RegPort: 2},
-	})
+	), forProtocol(unix.IPPROTO_ICMP,
+		&expr.Verdict{Kind: expr.VerdictDrop},
+	))
 	return conn.Flush()
 }
 
-// stopIntercepting leaves the rules, which match nothing without the route.
-func stopIntercepting() error { return netlink.RouteDel(defaultRoute()) }
+// stopIntercepting leaves the rules, which match nothing without the routes.
+func stopIntercepting() (err error) {
+	for _, route := range relayRoutes() {
+		err = errors.Join(err, netlink.RouteDel(route))
+	}
+	return err
+}
 
 // A fate is what becomes of a held SYN.
 type fate int

@@ -1,6 +1,6 @@
 // Package egress connects a jail's network namespace with the outside, in both directions.
 //
-// A jail has no network device but loopback, and no packet ever leaves it. With
+// A jail has loopback and an eth0 that leads nowhere (device.go), so no packet ever leaves it. With
 // egress, the daemon makes each TCP connection on its behalf:
 //
 //  1. The program's SYN is held in a queue (intercept.go).

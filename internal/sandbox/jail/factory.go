@@ -268,9 +268,6 @@ func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) 
 	t.privileged("make namespaces", unix.SYS_UNSHARE, unix.CLONE_NEWNS|unix.CLONE_NEWNET|unix.CLONE_NEWIPC|
 		unix.CLONE_NEWUTS|unix.CLONE_NEWCGROUP|unix.CLONE_NEWTIME)
 	t.privileged("set host name", unix.SYS_SETHOSTNAME, Hostname, len(Hostname))
-	t.call("open socket", unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_DGRAM, 0)
-	t.call("raise loopback", unix.SYS_IOCTL, 0, unix.SIOCSIFFLAGS, t.words(int('l'|'o'<<8), 0, unix.IFF_UP, 0, 0))
-	t.call("close socket", unix.SYS_CLOSE, 0)
 	t.beginProc()
 	begun, err := j.control.fetch(ctx, t, 1)
 	if err != nil {
@@ -283,7 +280,11 @@ func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) 
 	}
 	closeAll(t.files...)
 	t = f.newTable()
-	t.stageMounts(t.pass(proc))
+	t.attachProc(t.pass(proc))
+	if err := t.makeNetwork(); err != nil {
+		return nil, err
+	}
+	t.stageMounts()
 	defer func() {
 		if err == nil {
 			f.noteCost(j.group.CPUMicros())

@@ -62,7 +62,7 @@ func TestRootInsideIsNobodyOutside(t *testing.T) {
 	equal(t, sh(t, a, "id -u; hostname; touch /f; chown 5:6 /f; su nobody -s /bin/sh -c 'id -u'; sleep 100 >/dev/null 2>&1 &"), "0\nsandbox\n65534\n")
 	equal(t, sh(t, b, "stat -c %u:%g /f; cd /proc; echo [0-9]*; echo $$"), "5:6\n1 2\n2\n")
 	equal(t, sh(t, b, "grep -E 'CapEff|SigBlk|SigIgn' /proc/self/status; ls /proc/self/fd | wc -l"),
-		"SigBlk:\t0000000000000000\nSigIgn:\t0000000000000000\nCapEff:\t00000000a00405fb\n4\n")
+		"SigBlk:\t0000000000000000\nSigIgn:\t0000000000000000\nCapEff:\t00000000a00425fb\n4\n")
 }
 
 func TestHostAndInitAreOutOfReach(t *testing.T) {
@@ -105,6 +105,12 @@ func TestPolicy(t *testing.T) {
 		{unix.EPERM, []int{unix.SYS_PTRACE, unix.PTRACE_SEIZE, 1}},
 		{unix.EPERM, []int{unix.SYS_IOCTL, 0, unix.TIOCSTI}},
 		{unix.EPERM, []int{unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_TCP}},
+		{unix.EPERM, []int{unix.SYS_SOCKET, unix.AF_INET6, unix.SOCK_RAW | unix.SOCK_CLOEXEC, unix.IPPROTO_ICMPV6}},
+		{unix.EPERM, []int{unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_PACKET}},
+		{unix.EPERM, []int{unix.SYS_SOCKET, unix.AF_PACKET, unix.SOCK_DGRAM}},
+		{unix.EPERM, []int{unix.SYS_SETSOCKOPT, 0, unix.SOL_IP, unix.IP_TRANSPARENT}},
+		{unix.EPERM, []int{unix.SYS_SETSOCKOPT, 0, unix.SOL_IPV6, unix.IPV6_TRANSPARENT}},
+		{unix.EPERM, []int{unix.SYS_SETSOCKOPT, 0, unix.SOL_SOCKET, unix.SO_MARK}},
 		{unix.EINVAL, []int{unix.SYS_PRCTL, unix.PR_SET_SECCOMP, 1}},
 		{unix.EAFNOSUPPORT, []int{unix.SYS_SOCKET, unix.AF_VSOCK, unix.SOCK_STREAM}},
 		{unix.EAFNOSUPPORT, []int{unix.SYS_SOCKET, unix.AF_ALG, unix.SOCK_SEQPACKET}},

@@ -98,6 +98,9 @@ func fillTemplate(root string) error {
 			}
 		}
 	}
+	for path, text := range networkFiles {
+		errs = append(errs, os.MkdirAll(filepath.Dir(root+path), 0o755), os.WriteFile(root+path, []byte(text+"\n"), 0o444))
+	}
 	// Undo the daemon's umask.
 	errs = append(errs, filepath.WalkDir(root, func(path string, d os.DirEntry, err error) error {
 		switch {
@@ -140,13 +143,17 @@ func finishProc(fs int) (int, error) {
 	return mount, os.NewSyscallError("mount proc", err)
 }
 
-// stageMounts makes every mount that does not depend on the disk.
-func (t *table) stageMounts(proc int) {
+// attachProc mounts the jail's proc, in which its settings can be written until stageMounts.
+func (t *table) attachProc(proc int) {
+	t.privileged("attach proc", unix.SYS_MOVE_MOUNT, proc, "", unix.AT_FDCWD, "proc", unix.MOVE_MOUNT_F_EMPTY_PATH)
+	t.call("close proc", unix.SYS_CLOSE, proc)
+}
+
+// stageMounts makes every other mount that does not depend on the disk.
+func (t *table) stageMounts() {
 	t.mount("dev", "dev", "", unix.MS_BIND, "")
 	t.mount("sys", "sys", "", unix.MS_BIND, "")
 	t.mount("devpts", "dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "ptmxmode=0666,mode=0620,gid=5,max=128")
-	t.privileged("attach proc", unix.SYS_MOVE_MOUNT, proc, "", unix.AT_FDCWD, "proc", unix.MOVE_MOUNT_F_EMPTY_PATH)
-	t.call("close proc", unix.SYS_CLOSE, proc)
 	// clone3 hides its flags from seccomp.
 	t.writeFile("proc/sys/user/max_user_namespaces", "0")
 	// A changed sysctl is state that capture would miss.

@@ -3,11 +3,53 @@ package jail
 import (
 	"fmt"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
+
+// networkFiles are what programs read about the jail's devices under /sys.
+var networkFiles = map[string]string{
+	"sys/class/net/lo/address":     "00:00:00:00:00:00",
+	"sys/class/net/lo/ifindex":     "1",
+	"sys/class/net/lo/mtu":         "65536",
+	"sys/class/net/lo/operstate":   "unknown",
+	"sys/class/net/lo/type":        "772",
+	"sys/class/net/eth0/address":   egress.HardwareAddress.String(),
+	"sys/class/net/eth0/ifindex":   "2",
+	"sys/class/net/eth0/mtu":       "1500",
+	"sys/class/net/eth0/operstate": "up",
+	"sys/class/net/eth0/type":      "1",
+}
+
+// makeNetwork sets a new network namespace up as Docker does. It needs a writable proc, and descriptor 0 to be free.
+func (t *table) makeNetwork() error {
+	requests, err := egress.DeviceRequests()
+	if err != nil {
+		return err
+	}
+	t.writeFile("proc/sys/net/ipv4/ip_unprivileged_port_start", "0")
+	t.writeFile("proc/sys/net/ipv4/ping_group_range", fmt.Sprint(0, IDs-1))
+	if hasIPv6() {
+		// This leaves loopback its ::1. A link-local address on eth0 would tell programs that IPv6 leads somewhere.
+		t.writeFile("proc/sys/net/ipv6/conf/default/disable_ipv6", "1")
+	}
+	t.call("open routing socket", unix.SYS_SOCKET, unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_ROUTE)
+	t.call("raise loopback", unix.SYS_IOCTL, 0, unix.SIOCSIFFLAGS, t.words(int('l'|'o'<<8), 0, unix.IFF_UP, 0, 0))
+	t.call("make eth0", unix.SYS_WRITE, 0, requests, len(requests))
+	t.call("close routing socket", unix.SYS_CLOSE, 0)
+
+	// A table cannot read netlink's replies. Connecting a datagram socket sends nothing, and succeeds only if all three requests have.
+	outside := []byte{unix.AF_INET, 0, 0, 9, 192, 0, 2, 1, 15: 0}
+	t.call("open socket", unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_DGRAM, 0)
+	t.call("find the default route", unix.SYS_CONNECT, 0, outside, len(outside))
+	t.call("close socket", unix.SYS_CLOSE, 0)
+	return nil
+}
+
+var hasIPv6 = sync.OnceValue(func() bool { return exists("/proc/sys/net/ipv6") == nil })
 
 // Network returns the jail's connections with the outside.
 func (j *Jail) Network() *egress.Network { return j.network }

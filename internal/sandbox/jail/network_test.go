@@ -39,7 +39,7 @@ func TestEgress(t *testing.T) {
 		}
 		return status == 0
 	}
-	equal(t, reaches(jailtest.ServerAddr, "7"), false)
+	equal(t, sh(t, j, jailtest.TimesOutScript), "timed out\n")
 
 	check(t, j.Network().SetPolicy(policyFor("0.0.0.0/0")))
 	equal(t, sh(t, j, `python3 -c '
@@ -54,6 +54,15 @@ print(s.getpeername()[0], s.makefile("rb").read() == data)'`), jailtest.ServerAd
 			t.Errorf("the jail reached %s", addr)
 		}
 	}
+	// The jail's own address is not the outside, and the outside answers no ping.
+	equal(t, sh(t, j, `python3 -c '
+import select, socket
+server = socket.create_server(("172.17.0.2", 7))
+print(socket.create_connection(server.getsockname()).getsockname() == server.accept()[1])
+for address in "172.17.0.2", "`+jailtest.ServerAddr+`":
+    ping = socket.socket(type=socket.SOCK_DGRAM, proto=socket.IPPROTO_ICMP)
+    ping.sendto(bytes([8, 0, 0, 0, 0, 0, 0, 1]), (address, 0))
+    print(bool(select.select([ping], [], [], 0.5)[0]))'`), "True\nTrue\nFalse\n")
 	eventually(t, "no connection is counted", func() bool { return j.Network().Connections() == 0 })
 
 	// A frozen jail's kernel still holds bytes to send. They must wait.
@@ -74,6 +83,7 @@ print(s.getpeername()[0], s.makefile("rb").read() == data)'`), jailtest.ServerAd
 	equal(t, reaches(jailtest.ServerAddr, "7"), false)
 	check(t, j.Network().SetPolicy(egress.Policy{}))
 	equal(t, reaches("echo.test", "7"), false)
+	equal(t, sh(t, j, jailtest.TimesOutScript), "timed out\n")
 	check(t, j.Network().SetPolicy(policyFor(jailtest.ServerAddr+"/32")))
 	equal(t, reaches("echo.test", "7"), true)
 }

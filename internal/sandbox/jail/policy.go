@@ -8,10 +8,13 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/sockopt"
 )
 
-// capabilities are what root has in a jail: Docker's, less NET_RAW and MKNOD.
+// capabilities are what root has in a jail: Docker's, less MKNOD.
+//
+// NET_RAW is there only because a program whose file asks for it, as ping does, cannot otherwise start.
+// The filter denies what it would allow: raw and packet sockets, and the options in privilegedOptions.
 var capabilities = []int{
 	unix.CAP_AUDIT_WRITE, unix.CAP_CHOWN, unix.CAP_DAC_OVERRIDE, unix.CAP_FOWNER, unix.CAP_FSETID, unix.CAP_KILL,
-	unix.CAP_NET_BIND_SERVICE, unix.CAP_SETFCAP, unix.CAP_SETGID, unix.CAP_SETPCAP, unix.CAP_SETUID, unix.CAP_SYS_CHROOT,
+	unix.CAP_NET_BIND_SERVICE, unix.CAP_NET_RAW, unix.CAP_SETFCAP, unix.CAP_SETGID, unix.CAP_SETPCAP, unix.CAP_SETUID, unix.CAP_SYS_CHROOT,
 }
 
 // policy is the seccomp allowlist. A call is left out if it is a way into the
@@ -39,7 +42,8 @@ func policy(key uint64, supervised bool) filter {
 	)
 	sockets := choose(arg(0), fail(unix.EAFNOSUPPORT),
 		is(allow, unix.AF_UNIX),
-		is(choose(arg(2), fail(unix.EPROTONOSUPPORT), is(allow, 0, unix.IPPROTO_TCP, unix.IPPROTO_UDP)), unix.AF_INET, unix.AF_INET6),
+		is(internetSockets(), unix.AF_INET, unix.AF_INET6),
+		is(fail(unix.EPERM), unix.AF_PACKET),
 		is(choose(arg(2), fail(unix.EPROTONOSUPPORT), is(allow, unix.NETLINK_ROUTE, unix.NETLINK_SOCK_DIAG)), unix.AF_NETLINK))
 	// Those that look at arguments come first: the kernel caches the others' verdicts.
 	// x32 calls have other numbers, and match nothing.
@@ -67,6 +71,27 @@ func policy(key uint64, supervised bool) filter {
 	return choose(atArch, fail(unix.ENOSYS), is(native, unix.AUDIT_ARCH_X86_64))
 }
 
+// internetSockets allows TCP, UDP and the datagram sockets of ping. Other types fail as they do without NET_RAW.
+func internetSockets() filter {
+	withFlags := func(kind uint32) []uint32 {
+		return []uint32{kind, kind | unix.SOCK_CLOEXEC, kind | unix.SOCK_NONBLOCK, kind | unix.SOCK_CLOEXEC | unix.SOCK_NONBLOCK}
+	}
+	protocols := func(allowed ...uint32) filter {
+		return choose(arg(2), fail(unix.EPROTONOSUPPORT), is(allow, allowed...))
+	}
+	return choose(arg(1), fail(unix.ESOCKTNOSUPPORT),
+		is(protocols(0, unix.IPPROTO_TCP), withFlags(unix.SOCK_STREAM)...),
+		is(protocols(0, unix.IPPROTO_UDP, unix.IPPROTO_ICMP, unix.IPPROTO_ICMPV6), withFlags(unix.SOCK_DGRAM)...),
+		is(fail(unix.EPERM), append(withFlags(unix.SOCK_RAW), withFlags(unix.SOCK_PACKET)...)...))
+}
+
+// privilegedOptions are, by level, the socket options that NET_RAW would let a program set, and that no capture keeps.
+var privilegedOptions = map[int]uint32{
+	unix.SOL_SOCKET: unix.SO_MARK,
+	unix.SOL_IP:     unix.IP_TRANSPARENT,
+	unix.SOL_IPV6:   unix.IPV6_TRANSPARENT,
+}
+
 // socketOptions allows those that a capture knows. The others fail as on an older kernel.
 func socketOptions() filter {
 	// Which groups a socket has joined cannot be read back. This is the error where no interface has multicast.
@@ -77,6 +102,9 @@ func socketOptions() filter {
 		unix.SOL_TCP:  {is(fail(unix.ENOENT), unix.TCP_ULP)},
 		unix.SOL_IP:   join(unix.IP_ADD_MEMBERSHIP, unix.IP_ADD_SOURCE_MEMBERSHIP),
 		unix.SOL_IPV6: join(unix.IPV6_ADD_MEMBERSHIP),
+	}
+	for level, name := range privilegedOptions {
+		denied[level] = append(denied[level], is(fail(unix.EPERM), name))
 	}
 	var levels []branch
 	for _, l := range sockopt.Levels {

@@ -39,7 +39,7 @@ if sys.argv[3:]:
     if holdings() != before:
         print("restore changed", before, "to", holdings())
 
-if "CapEff:\t00000000a00405fb" not in status("self"):
+if "CapEff:\t00000000a00425fb" not in status("self"):
     print(status("self"))
 
 # With these arguments the kernel itself would give another error.
@@ -57,7 +57,7 @@ for flag in 0x10000000, 0x20000, 0x40000000, 0x20000000, 0x8000000, 0x4000000, 0
         os._exit(0)
     if pid > 0:
         print("clone3", hex(flag))
-for kind in (17, 3, 0), (38, 5, 0), (40, 1, 0), (16, 3, 12), (16, 3, 15), (2, 3, 6), (2, 2, 1), (2, 1, 132), (2, 10, 0):
+for kind in (17, 3, 0), (38, 5, 0), (40, 1, 0), (16, 3, 12), (16, 3, 15), (2, 3, 6), (2, 3, 1), (10, 3, 58), (17, 2, 0), (2, 1, 132), (2, 10, 0):
     denied("socket", socket.socket, *kind)
 
 for name in "mem", "environ", "maps", "fd/3", "root/etc/passwd", "exe", "syscall", "ns/user", "auxv":

@@ -118,3 +118,6 @@ func serveDNS(conn net.PacketConn) {
 		_, _ = conn.WriteTo(answer, from)
 	}
 }
+
+// TimesOutScript prints "timed out" if a connection to ServerAddr is neither made nor refused, as with egress closed.
+const TimesOutScript = "timeout 1 bash -c 'exec 3<>/dev/tcp/" + ServerAddr + "/7'; [ $? != 124 ] || echo timed out"

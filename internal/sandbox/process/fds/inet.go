@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
 var loopback4 = netip.AddrFrom4([4]byte{127, 0, 0, 1})
@@ -61,7 +63,7 @@ func (s *State) sharedPorts() map[binding]int {
 }
 
 // bindInet binds a socket to its old address, if it had one. That may take an option that the program has since
-// cleared, or never needed: the address of the way out differs from jail to jail. undo clears those again, once
+// cleared. undo clears those again, once
 // all sockets are bound and listen.
 func (r *Restorer) bindInet(slot, kind int, raw []byte, options []*Option) (undo func()) {
 	a := parseAddress(raw)
@@ -75,7 +77,7 @@ func (r *Restorer) bindInet(slot, kind int, raw []byte, options []*Option) (undo
 			lent = append(lent, &Option{Level: level, Name: name, Value: ints(0)})
 		}
 	}
-	if !a.Addr().IsLoopback() && !a.Addr().IsUnspecified() {
+	if !egress.IsLocal(a.Addr()) && !a.Addr().IsUnspecified() {
 		lend(unix.SOL_IP, unix.IP_FREEBIND)
 	}
 	if r.ports == nil {

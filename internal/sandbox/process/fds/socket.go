@@ -22,6 +22,10 @@ const (
 
 type socketKind struct{ family, kind, protocol int }
 
+func (k socketKind) isPing() bool {
+	return k == socketKind{unix.AF_INET, unix.SOCK_DGRAM, unix.IPPROTO_ICMP} || k == socketKind{unix.AF_INET6, unix.SOCK_DGRAM, unix.IPPROTO_ICMPV6}
+}
+
 func (c *Capture) captureSocket(d *description, fd int) error {
 	var k socketKind
 	for name, value := range map[int]*int{unix.SO_DOMAIN: &k.family, unix.SO_TYPE: &k.kind, unix.SO_PROTOCOL: &k.protocol} {
@@ -38,7 +42,7 @@ func (c *Capture) captureSocket(d *description, fd int) error {
 		return captureNetlink(d, fd, k)
 	case inet && k.kind == unix.SOCK_STREAM && k.protocol == unix.IPPROTO_TCP:
 		return c.captureTCP(d, fd, k)
-	case inet && k.kind == unix.SOCK_DGRAM && k.protocol == unix.IPPROTO_UDP:
+	case inet && k.kind == unix.SOCK_DGRAM && k.protocol == unix.IPPROTO_UDP, k.isPing():
 		return c.captureUDP(d, fd, k)
 	}
 	return refuse("a socket of family %d, type %d and protocol %d", k.family, k.kind, k.protocol)
@@ -51,7 +55,12 @@ func defaultOptions(k socketKind) ([]*Option, error) {
 	if known, ok := defaults.Load(k); ok {
 		return known.([]*Option), nil
 	}
-	fd, err := unix.Socket(k.family, k.kind|unix.SOCK_CLOEXEC, k.protocol)
+	// The host itself may allow no ping sockets. Theirs are the options of UDP, but for its own level and peeking.
+	protocol := k.protocol
+	if k.isPing() {
+		protocol = unix.IPPROTO_UDP
+	}
+	fd, err := unix.Socket(k.family, k.kind|unix.SOCK_CLOEXEC, protocol)
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +68,9 @@ func defaultOptions(k socketKind) ([]*Option, error) {
 	var options []*Option
 	for _, group := range sockopt.Levels {
 		for _, name := range group.Kept {
+			if k.isPing() && (group.Level == unix.SOL_UDP || group.Level == unix.SOL_SOCKET && name == unix.SO_PEEK_OFF) {
+				continue
+			}
 			if k.kind == unix.SOCK_STREAM && group.Level == unix.SOL_IP && name == unix.IP_MULTICAST_TTL {
 				continue // accept fills it in, and a stream can neither set nor use it
 			}

@@ -2334,7 +2334,9 @@ type UDPSocket struct {
 	Options  []*Option              `protobuf:"bytes,5,rep,name=options,proto3" json:"options,omitempty"`
 	Shutdown uint32                 `protobuf:"varint,6,opt,name=shutdown,proto3" json:"shutdown,omitempty"`
 	// An ICMP error has yet to be reported.
-	Refused       bool `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused bool `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	// UDP, or ICMP of either family for the sockets of ping, which are bound and connected in the same way.
+	Protocol      int32 `protobuf:"varint,8,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2416,6 +2418,13 @@ func (x *UDPSocket) GetRefused() bool {
 		return x.Refused
 	}
 	return false
+}
+
+func (x *UDPSocket) GetProtocol() int32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
 }
 
 type NetlinkSocket struct {
@@ -3354,7 +3363,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x05RESET\x10\x04\x12\x0e\n" +
 	"\n" +
 	"CONNECTING\x10\x05\x12\v\n" +
-	"\aREFUSED\x10\x06\"\xe3\x01\n" +
+	"\aREFUSED\x10\x06\"\xff\x01\n" +
 	"\tUDPSocket\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x05R\x06family\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\fR\x05local\x12\x16\n" +
@@ -3362,7 +3371,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x05queue\x18\x04 \x03(\v2\x14.forkyard.fds.PacketR\x05queue\x12.\n" +
 	"\aoptions\x18\x05 \x03(\v2\x14.forkyard.fds.OptionR\aoptions\x12\x1a\n" +
 	"\bshutdown\x18\x06 \x01(\rR\bshutdown\x12\x18\n" +
-	"\arefused\x18\a \x01(\bR\arefused\"\x9b\x01\n" +
+	"\arefused\x18\a \x01(\bR\arefused\x12\x1a\n" +
+	"\bprotocol\x18\b \x01(\x05R\bprotocol\"\x9b\x01\n" +
 	"\rNetlinkSocket\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x1a\n" +
 	"\bprotocol\x18\x02 \x01(\x05R\bprotocol\x12\x12\n" +

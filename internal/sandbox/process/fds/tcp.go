@@ -61,10 +61,8 @@ func (c *Capture) captureTCP(d *description, fd int, k socketKind) (err error) {
 		s.Phase, s.Backlog, s.waiting = TCPSocket_LISTENING, info.Sacked, int(info.Unacked)
 	case events&unix.POLLPRI != 0:
 		return notNow("urgent TCP data")
-	case info.State == unix.BPF_TCP_SYN_SENT && s.route.remote.Addr().IsLoopback():
-		s.Phase = TCPSocket_CONNECTING
 	case info.State == unix.BPF_TCP_SYN_SENT:
-		s.Phase = TCPSocket_REFUSED
+		s.Phase = TCPSocket_CONNECTING
 	case closed && events&unix.POLLERR != 0 && info.Segs_in <= 1 && info.Snd_mss <= initialSegment:
 		s.Phase = TCPSocket_REFUSED
 	case closed && events&unix.POLLERR != 0:

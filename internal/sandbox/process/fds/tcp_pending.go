@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
 // What was sent on a connection that is not yet accepted can be read only by accepting it. So capture accepts, and
@@ -86,7 +88,7 @@ func (c *Capture) pendingAreInside(s *tcpSocket, byRoute map[route]*tcpSocket) (
 		if err != nil {
 			return false, err
 		}
-		if entry.route.remote.Addr().IsLoopback() && (client == nil || !client.held) {
+		if egress.IsLocal(entry.route.remote.Addr()) && (client == nil || !client.held) {
 			inside++ // and closed
 		} else {
 			outside++
@@ -95,7 +97,10 @@ func (c *Capture) pendingAreInside(s *tcpSocket, byRoute map[route]*tcpSocket) (
 	if inside > 0 && outside > 0 {
 		return false, notNow("a TCP listener with connections waiting from both inside and outside")
 	}
-	if inside > 0 && slices.ContainsFunc(c.tcp, func(o *tcpSocket) bool { return o.Phase == TCPSocket_CONNECTING }) {
+	connectingInside := func(o *tcpSocket) bool {
+		return o.Phase == TCPSocket_CONNECTING && egress.IsLocal(o.route.remote.Addr())
+	}
+	if inside > 0 && slices.ContainsFunc(c.tcp, connectingInside) {
 		return false, notNow("a TCP listener whose queue has overflowed")
 	}
 	return outside == 0, nil

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
 func (r *Restorer) openTCP() {
@@ -61,6 +63,9 @@ func (r *Restorer) openTCP() {
 		}, TCPSocket_CONNECTED, TCPSocket_RESET)
 	}
 	each(func(slot int, s *TCPSocket) {
+		r.borrow(slot, func(fd int) error {
+			return inRepair(fd, func() error { return sockcall(unix.SYS_BIND, fd, s.Local) })
+		})
 		r.call(unix.SYS_CONNECT, slot, s.Remote, len(s.Remote)).MayFail() // it is in progress
 	}, TCPSocket_CONNECTING)
 	each(func(slot int, s *TCPSocket) {
@@ -99,7 +104,7 @@ func (r *Restorer) reconnect(slot int, s *TCPSocket) {
 	}
 	r.borrow(slot, func(fd int) error {
 		way := route{parseAddress(s.Local), parseAddress(s.Remote)}
-		if !way.local.Addr().IsLoopback() || !way.remote.Addr().IsLoopback() || way.local.Port() == 0 {
+		if !egress.IsLocal(way.local.Addr()) || !egress.IsLocal(way.remote.Addr()) || way.local.Port() == 0 {
 			way = standInRoute(way, slot)
 		}
 		// Only a connection that has ended can find them taken, and getpeername no longer shows its peer's port.

@@ -8,10 +8,13 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
 func (c *Capture) captureUDP(d *description, fd int, k socketKind) (err error) {
 	s := &UDPSocket{Family: int32(k.family), Local: sockname(unix.SYS_GETSOCKNAME, fd), Remote: sockname(unix.SYS_GETPEERNAME, fd)}
+	s.Protocol = int32(k.protocol)
 	d.file.Kind = &File_Udp{s}
 	if s.Options, err = captureOptions(fd, k); err != nil {
 		return err
@@ -20,6 +23,13 @@ func (c *Capture) captureUDP(d *description, fd int, k socketKind) (err error) {
 		return notNow("a UDP datagram that is half written")
 	}
 	events := ready(fd)
+	if k.isPing() {
+		if _, err := unix.GetsockoptInt(fd, unix.SOL_IP, unix.IP_MTU); err == nil && s.Remote == nil {
+			return refuse("a ping socket that is connected without a port, which hides its peer")
+		}
+		// A ping socket cannot be peeked at past its first reply, so its replies are lost, as they may be on any network.
+		return nil
+	}
 	if s.Shutdown, err = c.udpShutdown(d, s); err != nil {
 		return err
 	}
@@ -28,7 +38,7 @@ func (c *Capture) captureUDP(d *description, fd int, k socketKind) (err error) {
 		if events&unix.POLLIN != 0 {
 			return notNow("a UDP socket with both data and an error to report")
 		}
-		s.Refused = parseAddress(s.Remote).Addr().IsLoopback()
+		s.Refused = egress.IsLocal(parseAddress(s.Remote).Addr())
 	}
 	if err := c.refuseEmpties(d, fd); err != nil || events&unix.POLLIN == 0 {
 		return err
@@ -82,7 +92,7 @@ func (r *Restorer) openUDP() {
 }
 
 func (r *Restorer) openUDPSocket(slot int, s *UDPSocket) (undo func()) {
-	r.keep(r.socket(s.Family, unix.SOCK_DGRAM, 0), slot)
+	r.keep(r.socket(s.Family, unix.SOCK_DGRAM, s.Protocol), slot)
 	r.setOptions(slot, s.Options)
 	undo = r.bindInet(slot, unix.SOCK_DGRAM, s.Local, s.Options)
 	if len(s.Queue) > 0 {
@@ -97,7 +107,7 @@ func (r *Restorer) openUDPSocket(slot int, s *UDPSocket) (undo func()) {
 		})
 	}
 	if s.Remote != nil {
-		if call := r.call(unix.SYS_CONNECT, slot, s.Remote, len(s.Remote)); !parseAddress(s.Remote).Addr().IsLoopback() {
+		if call := r.call(unix.SYS_CONNECT, slot, s.Remote, len(s.Remote)); !egress.IsLocal(parseAddress(s.Remote).Addr()) {
 			call.MayFail() // there may be no way out any more
 		}
 	}
@@ -131,7 +141,7 @@ func (r *Restorer) inject(packet *Packet, to netip.AddrPort) error {
 			target = netip.IPv6Loopback()
 		}
 	}
-	if err != nil || !target.IsLoopback() {
+	if err != nil || !egress.IsLocal(target) {
 		return err // what came by the way out is lost, as any datagram may be
 	}
 	var header []byte

@@ -320,6 +320,53 @@ def keeps_unaccepted_tcp_connections():
     same(finished.recv(9), b"reply")
 
 
+OWN_ADDRESS = "172.17.0.2"
+
+
+def keeps_sockets_on_own_address():
+    listener = socket.create_server((OWN_ADDRESS, 0))
+    client = socket.create_connection(listener.getsockname())
+    server, name = listener.accept()
+    waiting = socket.create_connection(listener.getsockname())
+    client.send(b"unread")
+    waiting.send(b"early")
+    datagrams, sender = (bound(AF_INET, (OWN_ADDRESS, 0), SOCK_DGRAM) for _ in range(2))
+    sender.sendto(b"queued", datagrams.getsockname())
+    yield
+    same((server.getpeername(), client.getpeername()), (name, listener.getsockname()))
+    same(server.recv(99), b"unread")
+    server.send(b"back")
+    same(client.recv(99), b"back")
+    same(listener.accept()[0].recv(99), b"early")
+    same(datagrams.recvfrom(99), (b"queued", sender.getsockname()))
+
+
+def keeps_connecting_to_the_outside():
+    s, finder = socket.socket(), socket.socket(type=SOCK_DGRAM)
+    s.setsockopt(socket.IPPROTO_TCP, socket.TCP_SYNCNT, 100)
+    s.setblocking(False)
+    same(s.connect_ex(("192.0.2.1", 80)), errno.EINPROGRESS)
+    name = s.getsockname()
+    finder.connect(("192.0.2.1", 80))
+    yield
+    same((events(s), s.getsockname()), (0, name))
+    same((finder.getsockname()[0], finder.getpeername()), (OWN_ADDRESS, ("192.0.2.1", 80)))
+
+
+def keeps_ping():
+    def ping(s, address, request):
+        s.sendto(bytes([request, 0, 0, 0, 0, 0, 0, 1]) + b"data", (address, 0))
+        return s.recv(99)[4:]
+
+    cases = [
+        (socket.socket(AF_INET, SOCK_DGRAM, socket.IPPROTO_ICMP), "127.0.0.1", 8),
+        (socket.socket(AF_INET6, SOCK_DGRAM, socket.IPPROTO_ICMPV6), "::1", 128),
+    ]
+    replies = [ping(*case) for case in cases]  # each carries its socket's identifier
+    yield
+    same([ping(*case) for case in cases], replies)
+
+
 def keeps_udp():
     cases = []
     for family, any_address, loopback in (AF_INET, "0.0.0.0", "127.0.0.1"), (AF_INET6, "::", "::1"):
