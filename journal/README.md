@@ -21,6 +21,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 **Disks**
 - [The sandbox's disk](disk.md)
 - [The host's own disk, and the daemon's memory](host-disk.md)
+- [Compacting scratch](scratch-compaction.md)
 - [Inode numbers across a fork](inode-numbers.md)
 - [Device numbers: no general cure](device-numbers.md)
 - [What a program can see of a copy-up](copy-up.md)

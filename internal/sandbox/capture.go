@@ -141,6 +141,9 @@ func (s *Sandbox) capture(ctx context.Context, p purpose) (*Capture, error) {
 		err = short
 	}
 	s.disk.Retain(func(bytes int64) bool { return s.rt.budget.TryKeep(&s.keptFiles, bytes) })
+	if err == nil && !p.leaves {
+		s.compactScratch()
+	}
 	return c, err
 }
 
@@ -240,7 +243,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	}
 	pending, err := frozen.Capture(ctx, process.CaptureOptions{
 		Reader: s.rt.cfg.Chunks, Sink: sink, External: s.commands.streams(), RunsOn: p.runsOn, Ends: !p.runsOn && !p.optional,
-		Hasty: p.sheds || r.shed && !p.runsOn, FailedReads: s.rt.failedReads,
+		Hasty: p.sheds || r.shed && !p.runsOn, FailedReads: s.rt.failedReads, Unshared: s.wrote,
 	})
 	files.Wait()
 	if err != nil {
@@ -270,6 +273,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 		return nil, err
 	}
 	s.replaceHeld(&r.captured, imagePacks(at.image))
+	r.capturedBytes = memoryBytes(at.image)
 	s.learn(ctx, r)
 	if filesErr != nil {
 		return nil, filesErr

@@ -16,6 +16,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"OuterLimitIsALoss":          testOuterLimitIsALoss,
 	"StallsGoUnnoticed":          testStallsGoUnnoticed,
 	"StallsAmidDiscards":         testStallsAmidDiscards,
+	"ScratchStaysWithinItsBound": testScratchIsCompacted,
 	"HogsGiveWay":                testHogsGiveWay,
 	"MemoryHogIsKilled": func(t *testing.T, y *yard) {
 		b := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 64}})

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -29,6 +30,9 @@ type run struct {
 	learnt           bool // its first reads have been noted
 	shed             bool // so it has written much since it was last saved
 	kills            *cgroup.Kills
+	// capturedBytes is the size of the memory in its last capture. sparse says that it holds far more scratch than that.
+	capturedBytes uint64
+	sparse        atomic.Bool
 
 	mu          sync.Mutex
 	attachments []*lazyfs.Attachment
@@ -176,6 +180,14 @@ func imagePacks(image *process.Image) (packs []pack.ID) {
 		}
 	}
 	return packs
+}
+
+// memoryBytes counts a process's base and its own blob, which has all that is in use of the base, as two.
+func memoryBytes(image *process.Image) (bytes uint64) {
+	for _, b := range image.Memory {
+		bytes += uint64(b.DataBytes())
+	}
+	return bytes
 }
 
 func closeAll(fds ...int) {

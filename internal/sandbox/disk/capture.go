@@ -118,6 +118,13 @@ func (d *Disk) Retain(keep func(bytes int64) bool) {
 	}
 }
 
+// Retained returns the packs that the disk holds for its last capture.
+func (d *Disk) Retained() []pack.ID {
+	d.capturing.Lock()
+	defer d.capturing.Unlock()
+	return d.last.packs
+}
+
 // remember makes next the last capture. d.capturing must be held.
 func (d *Disk) remember(next *layer) {
 	if scratch := d.pool.config.Scratch; scratch != nil {

@@ -254,10 +254,9 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 			baseID = id
 		}
 	}
-	// A base costs storage for all that it holds, so keep it only while a good part of that is in use.
 	var base *snapshot.Blob
 	changed, inherited := next.held, pages(nil)
-	if file, ok := c.sandbox.files[baseID]; ok && 4*next.equal[baseID].bytes() >= uint64(file.DataBytes()) {
+	if file, ok := c.sandbox.files[baseID]; ok && c.worthKeeping(file.Blob, next.equal[baseID].bytes()) {
 		if fewer := next.held.minus(next.equal[baseID]); len(fewer) <= maxChanges {
 			base, changed, inherited = &file.Blob, fewer, space.mapped[baseID].bridged(fewer)
 		}
@@ -286,4 +285,13 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 		previous = parent.content // a child that has not called exec is much like its parent
 	}
 	return c.store.add(space, previous, base, dirty)
+}
+
+// worthKeeping reports whether enough of a base is in use to pay for all the room that it takes. That is
+// a quarter of one that relatives share, and more of one that is this sandbox's alone.
+func (c *capture) worthKeeping(base snapshot.Blob, used uint64) bool {
+	if unshared := c.store.options.Unshared; unshared != nil && slices.ContainsFunc(base.Packs(), unshared) {
+		return 4*used >= 3*uint64(base.DataBytes())
+	}
+	return 4*used >= uint64(base.DataBytes())
 }

@@ -36,6 +36,8 @@ type CaptureOptions struct {
 	Hasty bool
 	// Ends says that the sandbox stays frozen until Finish, and is then killed if Pending.Consumed, whatever else fails.
 	Ends bool
+	// Unshared, if set, reports whether a pack is kept for this sandbox alone.
+	Unshared func(pack.ID) bool
 }
 
 // Pending is a capture that no longer needs the sandbox to be frozen.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type Scratch struct {
 
 	mu    sync.Mutex
 	users map[ID]int
+	sizes map[ID]uint64 // of the packs whose files are closed
+	total uint64        // of sizes
 }
 
 // OpenScratch makes dir if need be, and removes the packs left in it, whose users died with the last process.
@@ -54,7 +57,7 @@ func OpenScratch(dir string) (*Scratch, error) {
 			}
 		}
 	}
-	return &Scratch{dir: dir, users: map[ID]int{}}, nil
+	return &Scratch{dir: dir, users: map[ID]int{}, sizes: map[ID]uint64{}}, nil
 }
 
 // Dir returns the directory, for cache.Config.ScratchDir.
@@ -71,15 +74,22 @@ func (s *Scratch) checkSpare() error {
 	return nil
 }
 
-// Bytes returns the size of all scratch packs.
-func (s *Scratch) Bytes() (total uint64) {
-	entries, _ := os.ReadDir(s.dir) // what cannot be listed cannot be written either
-	for _, e := range entries {
-		if info, err := e.Info(); err == nil {
-			total += uint64(info.Size())
-		}
+// Bytes returns the size of all scratch packs, but for those that are still being written.
+func (s *Scratch) Bytes() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.total
+}
+
+// Size is Bytes for the scratch packs among ids. Repeats count once.
+func (s *Scratch) Size(ids []ID) (bytes uint64) {
+	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), ID.Compare))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range ids {
+		bytes += s.sizes[id]
 	}
-	return total
+	return bytes
 }
 
 // DropPages starts writing out the packs that have not changed for age, and drops
@@ -114,7 +124,9 @@ func (s *Scratch) Release(ids []ID) {
 		if n := s.users[id]; n > 1 {
 			s.users[id]--
 		} else if n == 1 {
+			s.total -= s.sizes[id]
 			delete(s.users, id)
+			delete(s.sizes, id)
 			unused = append(unused, id)
 		}
 	}
@@ -208,7 +220,7 @@ func (w *ScratchWriter) lockLane() *lane {
 
 // nextPack gives a locked lane a new file.
 func (w *ScratchWriter) nextPack(l *lane) error {
-	if err := w.note(l.close()); err != nil {
+	if err := w.note(w.closePack(l)); err != nil {
 		return err
 	}
 	w.mu.Lock()
@@ -222,10 +234,18 @@ func (w *ScratchWriter) nextPack(l *lane) error {
 	return w.note(err)
 }
 
-func (l *lane) close() (err error) {
-	if l.file != nil {
-		err, l.file = l.file.Close(), nil
+// closePack closes the file of a locked lane, if it has one.
+func (w *ScratchWriter) closePack(l *lane) error {
+	if l.file == nil {
+		return nil
 	}
+	err := l.file.Close()
+	l.file = nil
+	s := w.scratch
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sizes[l.id] = uint64(l.size)
+	s.total += uint64(l.size)
 	return err
 }
 
@@ -247,7 +267,7 @@ func (w *ScratchWriter) Flush() (err error) {
 	for i := range w.lanes {
 		l := &w.lanes[i]
 		l.mu.Lock()
-		err = w.note(l.close())
+		err = w.note(w.closePack(l))
 		l.mu.Unlock()
 	}
 	return err
