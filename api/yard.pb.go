@@ -894,7 +894,9 @@ type Usage struct {
 	Threads      uint32 `protobuf:"varint,4,opt,name=threads,proto3" json:"threads,omitempty"`
 	CpuUs        uint64 `protobuf:"varint,5,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
 	// Why its host has stopped it from growing for now, if it has.
-	Held          string `protobuf:"bytes,6,opt,name=held,proto3" json:"held,omitempty"`
+	Held string `protobuf:"bytes,6,opt,name=held,proto3" json:"held,omitempty"`
+	// As in the Outcome of its last resume, which a call may have caused.
+	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +971,13 @@ func (x *Usage) GetHeld() string {
 		return x.Held
 	}
 	return ""
+}
+
+func (x *Usage) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type Snapshot struct {
@@ -1918,7 +1927,9 @@ type Outcome struct {
 	Host       string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	Failure    *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Of a resume.
-	Timing        *Timing `protobuf:"bytes,5,opt,name=timing,proto3" json:"timing,omitempty"`
+	Timing *Timing `protobuf:"bytes,5,opt,name=timing,proto3" json:"timing,omitempty"`
+	// Of a resume: what the pause could not keep as it was. A program may behave differently for it.
+	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1984,6 +1995,13 @@ func (x *Outcome) GetFailure() *Failure {
 func (x *Outcome) GetTiming() *Timing {
 	if x != nil {
 		return x.Timing
+	}
+	return nil
+}
+
+func (x *Outcome) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -4997,7 +5015,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04LIVE\x10\x01\x12\n" +
 	"\n" +
 	"\x06PAUSED\x10\x02\x12\b\n" +
-	"\x04LOST\x10\x03\"\xa8\x01\n" +
+	"\x04LOST\x10\x03\"\xc4\x01\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\bR\x06parked\x12#\n" +
 	"\rprivate_bytes\x18\x02 \x01(\x04R\fprivateBytes\x12\x1d\n" +
@@ -5005,7 +5023,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\x12\x18\n" +
 	"\athreads\x18\x04 \x01(\rR\athreads\x12\x15\n" +
 	"\x06cpu_us\x18\x05 \x01(\x04R\x05cpuUs\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\tR\x04held\"\xdc\x03\n" +
+	"\x04held\x18\x06 \x01(\tR\x04held\x12\x1a\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"\xdc\x03\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x18\n" +
@@ -5088,7 +5107,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x120\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\"\xaa\x01\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\"\xc6\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -5096,7 +5115,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12.\n" +
 	"\afailure\x18\x04 \x01(\v2\x14.forkyard.v1.FailureR\afailure\x12+\n" +
-	"\x06timing\x18\x05 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\"\xf0\x01\n" +
+	"\x06timing\x18\x05 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\x12\x1a\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"\xf0\x01\n" +
 	"\x13TakeSnapshotRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12D\n" +
 	"\x06labels\x18\x02 \x03(\v2,.forkyard.v1.TakeSnapshotRequest.LabelsEntryR\x06labels\x12+\n" +

@@ -102,6 +102,7 @@ func (s *Sandbox) Pause(ctx context.Context) error { return s.alone(ctx, s.clien
 
 // Resume starts a paused sandbox, takes a lost one back to its last acknowledged
 // state, and leaves a live one as it is. Of the options it uses Host and Queue.
+// Client.Resume also returns warnings about what the pause could not keep.
 func (s *Sandbox) Resume(ctx context.Context, options ...Options) error {
 	return s.alone(ctx, s.client.Resume, only(options))
 }

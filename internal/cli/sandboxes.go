@@ -141,6 +141,11 @@ func (s *session) batch(ctx context.Context, call batchCall, doing, did string, 
 	}
 	outcomes, err := call(s.Client, ctx, b)
 	bar.stop()
+	for _, outcome := range outcomes {
+		for _, warning := range outcome.Warnings {
+			_, _ = fmt.Fprintf(s.err, "warning: %s: %q\n", outcome.Id, warning)
+		}
+	}
 	if err != nil && !s.json {
 		return err
 	}

@@ -309,6 +309,9 @@ func (h *Host) outcomeLocked(b *box, err error) *api.Outcome {
 		if !b.record.Paused() {
 			outcome.Host = h.config.Name
 		}
+		if in := b.live.Load(); in != nil {
+			outcome.Warnings = in.Warnings()
+		}
 	}
 	return outcome
 }

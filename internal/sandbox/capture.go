@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,7 +20,7 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// How long a capture waits out state that passes by itself, such as a vfork, and a program that must end first, such as rm -r.
+// How long a capture waits out state that passes by itself, such as a vfork: usually, and on a host so busy that programs hardly run.
 const (
 	transientPatience = 5 * time.Second
 	exitPatience      = 20 * time.Second
@@ -35,6 +37,8 @@ type Capture struct {
 	LogicalBytes uint64
 
 	release func()
+	// untranslated refuses a snapshot. A pause would otherwise lose the sandbox, so it goes ahead, and the resume warns.
+	untranslated *process.UncapturableError
 }
 
 // Release frees the capture's scratch packs. It may be called again.
@@ -60,7 +64,12 @@ func (s *Sandbox) snapshot(ctx context.Context) (*Capture, error) {
 		return nil, err
 	}
 	defer s.gate.Release(wholeGate)
-	return s.capture(ctx, purpose{files: true, runsOn: true})
+	c, err := s.capture(ctx, purpose{files: true, runsOn: true})
+	if err == nil && c.untranslated != nil {
+		c.Release()
+		return nil, c.untranslated
+	}
+	return c, err
 }
 
 // Stop captures the sandbox and leaves it parked, so that its memory is free
@@ -173,14 +182,12 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 		// On a busy host a few tries take all the time, while the programs hardly get to run.
 		case passing.UnlessEnded && p.runsOn && (ran > parkPatience || waited >= transientPatience && !p.optional) && r.jail.Network().Connections() == 0:
 			return s.captureByParking(ctx, p)
-		case !passing.UntilExit() && (waited < transientPatience || ran < transientPatience/2 && waited < exitPatience && !p.optional):
+		case waited < transientPatience || ran < transientPatience/2 && waited < exitPatience && !p.optional:
 			select {
 			case <-time.After(delay):
 				ran += delay
 			case <-ctx.Done():
 			}
-		case passing.UntilExit() && waited < exitPatience && !p.optional:
-			passing.AwaitExit(ctx, exitPatience-waited)
 		default:
 			return nil, err
 		}
@@ -206,9 +213,10 @@ func (s *Sandbox) wakeSoon() {
 
 func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purpose) (c *Capture, err error) {
 	budget.Restart(ctx)
-	began := time.Now()
 	excused := sync.OnceFunc(r.jail.Excuse())
 	defer excused()
+	r.processes.SearchCode(ctx)
+	began := time.Now()
 	ranOn := s.stalls.Begin(stall.Pause, "its sandbox is being captured")
 	defer ranOn()
 	s.commands.hold()
@@ -310,8 +318,13 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 }
 
 func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
+	var warnings []string
+	if u := at.image.Untranslated; u != nil {
+		warnings = append(warnings, strings.ToValidUTF8(fmt.Sprintf("process %d (%s) was paused although %s", u.PID, u.Command, u.What), "?"))
+	}
 	state, err := proto.MarshalOptions{Deterministic: true}.Marshal(&State{
-		Version: stateVersion, Processes: at.image.State, Needs: at.image.Needs, Commands: at.commands,
+		Warnings: warnings,
+		Version:  stateVersion, Processes: at.image.State, Needs: at.image.Needs, Commands: at.commands,
 		MonotonicNs: int64(at.clocks.Monotonic), BoottimeNs: int64(at.clocks.Boottime), Disk: s.growth.after(s.disk.Used(), at.tree),
 	})
 	if err != nil {
@@ -327,7 +340,7 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 	scratch.Hold(root.Packs)
 	return &Capture{
 		Root: root, Stopped: at.stopped, Needs: at.image.Needs, LogicalBytes: uint64(manifest.DataBytes()),
-		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }),
+		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated,
 	}, nil
 }
 

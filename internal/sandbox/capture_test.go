@@ -51,16 +51,13 @@ var captureTests = map[string]func(*testing.T, *yard){
 		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 		equal(t, b.attach("k").out(), "lived\n")
 	},
-	"WalksOfTreesAreWaitedFor": func(t *testing.T, y *yard) {
+	"WalksOfTreesCarryOn": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		b.sh("mkdir -p /t/{1,2}/a/b/c/d/e/f; mkfifo /go")
 		b.must(&api.ExecRequest{Target: key("find"), Background: true, Script: `find /t -name f -exec sh -c 'touch /in; cat /go' \; -print`})
 		b.sh("until [ -e /in ]; do sleep 0.01; done")
-		eventually(t, "parking is refused", func() bool {
-			parked, err := b.ParkIfIdle(t.Context())
-			equal(t, parked, false)
-			return api.KindOf(err) == api.Uncapturable
-		})
+		b.parkWhenIdle()
+		b = b.move(y)
 
 		// Every stop makes cat open /go again, so that must never be missing.
 		b.must(&api.ExecRequest{Background: true, Script: "sleep 0.3; ln /go /gone; touch /plain; mv /plain /go; echo -n >/gone"})

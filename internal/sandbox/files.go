@@ -155,12 +155,12 @@ func (s *Sandbox) WriteFile(ctx context.Context, req *api.WriteFileRequest) erro
 // showReaders lets programs that have mapped an inherited file see what we are about to write to it. It needs the gate.
 func (s *Sandbox) showReaders(ctx context.Context, f *os.File) error {
 	var st unix.Stat_t
-	if err := unix.Fstat(int(f.Fd()), &st); err != nil || st.Ino > s.tree.MaxIno() {
+	if err := unix.Fstat(int(f.Fd()), &st); err != nil || snapshot.TreeInode(st.Ino) > s.tree.MaxIno() {
 		return err
 	}
 	r := s.current()
 	defer r.jail.Excuse()()
-	return r.processes.CopiedUp(ctx, st.Ino)
+	return r.processes.CopiedUp(ctx, snapshot.TreeInode(st.Ino))
 }
 
 // Stat describes a file, or a link itself.

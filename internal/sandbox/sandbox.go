@@ -56,6 +56,7 @@ type Sandbox struct {
 	commands *commands
 	stalls   *stall.Meter
 	cpu      cpuAccount
+	warnings []string
 
 	// mayAwaitOutage is set while it is too early to say whether a thread waits for an outage (outage.go).
 	mayAwaitOutage atomic.Bool
@@ -133,6 +134,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 		waking: semaphore.NewWeighted(1), gate: semaphore.NewWeighted(wholeGate), idleSince: time.Now(),
 	}
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
+	s.warnings = state.Warnings
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stalls = rt.stalls.NewMeter()
 	if !opts.Child {
@@ -230,6 +232,9 @@ func withDefaults(l *api.Limits) *api.Limits {
 }
 
 func diskBytes(l *api.Limits) int64 { return min(int64(l.DiskMb<<20), disk.MaxSize) }
+
+// Warnings says what the pause that the sandbox was started from could not keep as it was.
+func (s *Sandbox) Warnings() []string { return s.warnings }
 
 // clocks reads the sandbox's clocks, which run on while it is parked.
 func (s *Sandbox) clocks() jail.Clocks { return jail.HostClocks().Add(s.offsets) }
@@ -420,7 +425,7 @@ func (s *Sandbox) currentDisk() *disk.Disk {
 func (s *Sandbox) Usage() *api.Usage {
 	s.mu.Lock()
 	r, d := s.run, s.disk
-	usage := &api.Usage{Parked: r == nil, CpuUs: s.cpuMicros}
+	usage := &api.Usage{Parked: r == nil, CpuUs: s.cpuMicros, Warnings: s.warnings}
 	s.mu.Unlock()
 	usage.Held = s.stalls.Reason()
 	if d != nil {

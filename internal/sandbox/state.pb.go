@@ -28,12 +28,14 @@ type State struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// A process.Image, less its memory.
-	Processes     []byte        `protobuf:"bytes,2,opt,name=processes,proto3" json:"processes,omitempty"`
-	Needs         string        `protobuf:"bytes,3,opt,name=needs,proto3" json:"needs,omitempty"`
-	MonotonicNs   int64         `protobuf:"varint,4,opt,name=monotonic_ns,json=monotonicNs,proto3" json:"monotonic_ns,omitempty"`
-	BoottimeNs    int64         `protobuf:"varint,5,opt,name=boottime_ns,json=boottimeNs,proto3" json:"boottime_ns,omitempty"`
-	Commands      *CommandTable `protobuf:"bytes,6,opt,name=commands,proto3" json:"commands,omitempty"`
-	Disk          *DiskGrowth   `protobuf:"bytes,7,opt,name=disk,proto3" json:"disk,omitempty"`
+	Processes   []byte        `protobuf:"bytes,2,opt,name=processes,proto3" json:"processes,omitempty"`
+	Needs       string        `protobuf:"bytes,3,opt,name=needs,proto3" json:"needs,omitempty"`
+	MonotonicNs int64         `protobuf:"varint,4,opt,name=monotonic_ns,json=monotonicNs,proto3" json:"monotonic_ns,omitempty"`
+	BoottimeNs  int64         `protobuf:"varint,5,opt,name=boottime_ns,json=boottimeNs,proto3" json:"boottime_ns,omitempty"`
+	Commands    *CommandTable `protobuf:"bytes,6,opt,name=commands,proto3" json:"commands,omitempty"`
+	Disk        *DiskGrowth   `protobuf:"bytes,7,opt,name=disk,proto3" json:"disk,omitempty"`
+	// What a pause could not keep as it was, for whoever resumes it.
+	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (x *State) GetCommands() *CommandTable {
 func (x *State) GetDisk() *DiskGrowth {
 	if x != nil {
 		return x.Disk
+	}
+	return nil
+}
+
+func (x *State) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -575,7 +584,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\x87\x02\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xa3\x02\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -584,7 +593,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\vboottime_ns\x18\x05 \x01(\x03R\n" +
 	"boottimeNs\x12:\n" +
 	"\bcommands\x18\x06 \x01(\v2\x1e.forkyard.sandbox.CommandTableR\bcommands\x120\n" +
-	"\x04disk\x18\a \x01(\v2\x1c.forkyard.sandbox.DiskGrowthR\x04disk\"Y\n" +
+	"\x04disk\x18\a \x01(\v2\x1c.forkyard.sandbox.DiskGrowthR\x04disk\x12\x1a\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"Y\n" +
 	"\n" +
 	"DiskGrowth\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x1f\n" +

@@ -6,10 +6,10 @@
 // they live as long as a descriptor does, and a crash leaks nothing.
 //
 // A child sees what its parent saw when captured: names, contents, holes,
-// owners, modes, times, link counts, extended attributes and files' inode
-// numbers. Overlayfs makes up the rest anew: st_dev, directories' inode numbers,
-// sizes and link counts, birth times, and the root's ctime. journal/disk.md lists
-// the other gaps.
+// owners, modes, times, link counts, extended attributes and the low 32 bits of
+// inode numbers (see snapshot.ShownInode). Overlayfs makes up the rest anew:
+// st_dev, directories' sizes and link counts, birth times, and the root's ctime.
+// journal/disk.md lists the other gaps.
 package disk
 
 import (
@@ -114,7 +114,7 @@ func (d *Disk) mount(users *os.File) error {
 		"redirect_dir=on", // or renaming a directory gives EXDEV
 		"index=on",        // or writing to a file breaks its hard links
 		"metacopy=on",     // or chmod and rename copy a file's contents
-		"xino=off",        // or a file's number gains a high bit when it moves below
+		"xino=on",         // or each layer has its own st_dev, and directories' numbers are made up
 		"nfs_export=off",
 	)
 	if err != nil {

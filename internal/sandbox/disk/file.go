@@ -39,8 +39,8 @@ func (c *capture) scanFile(f *frame, name string, st *unix.Stat_t, old *fileStat
 				if err := unix.Fstatat(merged, name, &seen, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 					return snapshot.Blob{}, err
 				}
-				if seen.Ino != st.Ino || seen.Ino <= c.numbers.taken {
-					e.Ino = seen.Ino
+				if seen.Ino != st.Ino { // it shows the number of its original
+					e.Ino = snapshot.TreeInode(seen.Ino)
 				}
 				e.Nlink = uint32(seen.Nlink)
 			}

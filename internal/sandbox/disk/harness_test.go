@@ -112,9 +112,13 @@ func compare(t testing.TB, want, got map[string]string) {
 func (b *box) list() map[string]string {
 	b.host.t.Helper()
 	found, names, links := map[string]string{}, map[uint64][]string{}, map[uint64]uint64{}
-	check(fs.WalkDir(os.DirFS(b.path("")), ".", func(name string, _ fs.DirEntry, err error) error {
+	check(fs.WalkDir(os.DirFS(b.path("")), ".", func(name string, entry fs.DirEntry, err error) error {
 		var st unix.Stat_t
 		path := b.path(name)
+		if err == nil && entry.IsDir() {
+			// Overlayfs changes the ctime of a new directory that it lists just after the last inherited file has left.
+			must(os.ReadDir(path))
+		}
 		check(err, unix.Lstat(path, &st))
 		if name == "." {
 			st.Ctim = unix.Timespec{}
@@ -126,8 +130,9 @@ func (b *box) list() map[string]string {
 		case unix.S_IFLNK:
 			text += " to " + must(os.Readlink(path))
 		}
+		text += fmt.Sprintf(" ino %d", snapshot.TreeInode(st.Ino))
 		if st.Mode&unix.S_IFMT != unix.S_IFDIR {
-			text += fmt.Sprintf(" ino %d nlink %d size %d rdev %d", st.Ino, st.Nlink, st.Size, st.Rdev)
+			text += fmt.Sprintf(" nlink %d size %d rdev %d", st.Nlink, st.Size, st.Rdev)
 			names[st.Ino], links[st.Ino] = append(names[st.Ino], name), st.Nlink
 		}
 		found[name] = text

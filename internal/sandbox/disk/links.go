@@ -172,7 +172,7 @@ func originOf(name string, lower int) (uint64, error) {
 	defer closeFD(fd)
 	var st unix.Stat_t
 	err = unix.Fstat(fd, &st)
-	return st.Ino, err
+	return snapshot.TreeInode(st.Ino), err
 }
 
 func (c *capture) findLinked(dir lowerDir, found map[uint64]*linkedTo) error {

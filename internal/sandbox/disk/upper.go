@@ -105,8 +105,8 @@ func (u *upper) close() error {
 }
 
 // numbering gives a file born in the upper layer its number in a tree. That is
-// the number it has now, unless a file of the lower tree may have it too: st_dev
-// tells the two apart here, but would not in a child.
+// the number it has now, unless a file of the lower tree may have it too: the high
+// bits tell the two apart here, but would not in a child.
 type numbering struct {
 	taken uint64 // the lower tree's highest
 	shift uint64 // past both that and the upper layer's

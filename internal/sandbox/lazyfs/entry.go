@@ -55,7 +55,7 @@ func fillAttr(out *fuse.Attr, n *node, e *snapshot.Entry) {
 		size = int64(len(e.Link))
 	}
 	*out = fuse.Attr{
-		Ino:       e.Ino,
+		Ino:       shownInode(n, e),
 		Size:      uint64(size),
 		Blocks:    uint64(stored+snapshot.PageSize-1) / snapshot.PageSize * (snapshot.PageSize / 512),
 		Atime:     uint64(e.Atime.Unix()),
@@ -70,9 +70,13 @@ func fillAttr(out *fuse.Attr, n *node, e *snapshot.Entry) {
 		Rdev:      uint32(e.Rdev),
 		Blksize:   snapshot.PageSize, // as the upper layer has it
 	}
+}
+
+func shownInode(n *node, e *snapshot.Entry) uint64 {
 	if e.Ino == 0 {
-		out.Ino = n.id
+		return n.id
 	}
+	return snapshot.ShownInode(e.Ino)
 }
 
 // hiddenXattr keeps an image from giving orders to overlayfs.

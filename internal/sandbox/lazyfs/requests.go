@@ -137,7 +137,7 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 			}
 			i := int(at) - len(dots)
 			e := &entries[i]
-			slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: e.Ino})
+			slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: snapshot.ShownInode(e.Ino)})
 			if slot == nil {
 				return
 			}

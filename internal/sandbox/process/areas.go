@@ -1,7 +1,6 @@
 package process
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -90,11 +89,9 @@ type addressSpace struct {
 	// mapped says what each of the sandbox's blobs backs.
 	mapped map[fileID]pages
 	// reread is copied out each time: the vDSO, and whatever a race with the cure has moved away from its offset.
-	reread    pages
-	tracker   *tracker
-	content   *content
-	databases map[fileID]int32 // see openDatabases
-	followed  map[fileID]int32 // see followedFiles
+	reread  pages
+	tracker *tracker
+	content *content
 	// untracked are the pages that are read again only because their areas are too small to track.
 	untracked pages
 }
@@ -155,7 +152,7 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.
 				return nil, err
 			}
 			area.File, area.Offset, area.Shared = file, m.Offset, m.Shared
-			area.Segment = !m.Shared && programs[id] && m.Offset != 0 && headed[file]
+			area.Segment = !m.Shared && programs[id] && m.Prot&unix.PROT_EXEC == 0 && m.Offset != 0 && headed[file]
 			if isHeader(m) {
 				headers[m.Start], headed[file] = file, true
 			}
@@ -235,9 +232,6 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 	previous, trusted := c.sandbox.takeBaseline(space.tracker)
 	private, dirty, err := space.scan(trusted, c.options.RunsOn)
 	if err != nil {
-		return err
-	}
-	if err := cmp.Or(space.findRecords(private), space.findFollowed(private)); err != nil {
 		return err
 	}
 	private, dirty = private.union(space.reread), dirty.union(space.reread)

@@ -16,6 +16,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -62,6 +63,8 @@ type capture struct {
 	clocks      offsets
 	init        tracee.Fields // its status
 	initNumbers procNumbers
+
+	untranslated *UncapturableError
 }
 
 // Capture copies the sandbox's state out. The caller should Thaw or Kill it, and must then Finish the result
@@ -101,7 +104,7 @@ func (p *Pending) Finish() (*Image, error) {
 		return nil, err
 	}
 	c.store.commit(c.state.Files)
-	return &Image{State: data, Memory: blobs, Needs: c.state.Needs}, nil
+	return &Image{State: data, Memory: blobs, Needs: c.state.Needs, Untranslated: c.untranslated}, nil
 }
 
 func (c *capture) explain(err error) error {
@@ -134,10 +137,10 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 	if err := c.refuseSharing(); err != nil {
 		return nil, err
 	}
-	if err := c.refuseWalkers(); err != nil {
+	if err := c.refuseClockReaders(); err != nil {
 		return nil, err
 	}
-	if err := c.refuseClockReaders(); err != nil {
+	if err := c.installStubs(); err != nil {
 		return nil, err
 	}
 	smaps := c.startSmaps()
@@ -199,16 +202,11 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 		return nil, err
 	}
 	c.state.FileBlobs = uint32(len(blobs))
-	libraries := map[uint32][]byte{}
-	tables := c.state.Files.Tables // one for each live process, in order
 	for _, p := range c.processes {
 		if p.threads == nil {
 			continue
 		}
-		spaces[p].databases = openDatabases(p.threads[0].TID, tables[0], c.state.Files.Files)
-		spaces[p].followed = followedFiles(p.threads[0].TID, tables[0])
-		tables = tables[1:]
-		spaces[p].findLibraries(libraries)
+		saved[p].Memory.Stubs = slices.DeleteFunc(p.stubs, func(page *stubs.Page) bool { return !isPrivateMemory(saved[p].Memory, page.Address) })
 		if err := c.saveContents(spaces[p], spaces[p.parent]); err != nil {
 			return nil, fmt.Errorf("memory of process %d: %w", saved[p].Pid, err)
 		}

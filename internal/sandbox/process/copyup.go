@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // ServeCopyUp deals with a thread that is copying the file with that inode number up, and waits for answer.
@@ -185,7 +186,7 @@ func descriptorsOf(dir string, ino uint64) (numbers []int) {
 	names, _ := table.Readdirnames(0)
 	for _, name := range names {
 		var st unix.Stat_t
-		if unix.Fstatat(fd, name, &st, 0) == nil && st.Ino == ino && st.Mode&unix.S_IFMT == unix.S_IFREG && isOnDisk(dir+"/fd/"+name) {
+		if unix.Fstatat(fd, name, &st, 0) == nil && snapshot.TreeInode(st.Ino) == ino && st.Mode&unix.S_IFMT == unix.S_IFREG && isOnDisk(dir+"/fd/"+name) {
 			number, _ := strconv.Atoi(name)
 			numbers = append(numbers, number)
 		}
@@ -201,7 +202,7 @@ func sharedReadOnly(dir string, ino uint64) (found []tracee.Mapping) {
 	}
 	defer unix.Close(maps)
 	for m, err := queryShared(maps, 0); err == nil; m, err = queryShared(maps, m.End) {
-		if link := dir + "/" + m.MapFile(); m.Inode == ino && isReadOnly(link) && isOnDisk(link) {
+		if link := dir + "/" + m.MapFile(); snapshot.TreeInode(m.Inode) == ino && isReadOnly(link) && isOnDisk(link) {
 			found = append(found, m)
 		}
 	}

@@ -26,11 +26,19 @@ func decode(image *Image, capabilities uint64) (*state.State, error) {
 	if s.Version > stateVersion {
 		return nil, &IncompatibleError{What: fmt.Sprintf("a newer Forkyard, for process state of version %d", s.Version)}
 	}
+	if s.Version == 1 {
+		return nil, &IncompatibleError{"an older Forkyard, for process state of version 1"}
+	}
 	if s.Version == 0 || s.Files == nil || int(s.FileBlobs) > len(image.Memory) {
 		return nil, corrupt("malformed header")
 	}
 	if err := cpuclass.Compatible(s.Needs, Class()); err != nil {
 		return nil, err
+	}
+	for _, file := range s.Searched {
+		if file.GetFindings() == nil || file.Findings.Validate() != nil {
+			return nil, corrupt("the call sites of inode %d", file.GetInode())
+		}
 	}
 	alive, ids := map[int32]bool{initPID: true}, map[int32]bool{}
 	for _, p := range s.Processes {
@@ -94,15 +102,9 @@ func checkLive(p *state.Process, blobs int) error {
 		}
 		end = area.End
 	}
-	for _, database := range m.Databases {
-		// Anywhere else might be the code that restores the process, which still has init's privileges.
-		if !canHoldRecord(m, database.Record) {
-			return corrupt("database record at %#x", database.Record)
-		}
-	}
-	for _, library := range m.Libraries {
-		if !canHoldRecord(m, library.Record) {
-			return corrupt("library record at %#x", library.Record)
+	for _, page := range m.Stubs {
+		if !isPrivateMemory(m, page.GetAddress()) {
+			return corrupt("stubs at %#x", page.GetAddress())
 		}
 	}
 	queues := [][][]byte{p.Pending}

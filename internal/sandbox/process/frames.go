@@ -14,11 +14,11 @@ type tie struct {
 	vendor bool // it is in a signal handler, whose frame holds vector registers as this vendor lays them out
 }
 
-// tieOf also returns the registers that the thread has, or had, in the vDSO, unless it will start its reading afresh.
+// tieOf also sets t.frames, and returns the registers that the thread has, or had, in the vDSO, unless it will start
+// its reading afresh.
 func tieOf(t *thread) (found tie, inVDSO string) {
-	// A handler's signal is blocked while it runs.
-	handling := t.Mask & t.status.Uint("SigCgt", 16)
-	if t.sleep.interrupted && handling == 0 { // the vDSO makes no calls that block
+	t.frames = nil
+	if t.sleep.interrupted && t.handling() == 0 { // the vDSO makes no calls that block
 		return found, ""
 	}
 	maps, err := tracee.Open(t.TID, "maps", unix.O_RDONLY)
@@ -31,22 +31,42 @@ func tieOf(t *thread) (found tie, inVDSO string) {
 			inVDSO = fmt.Sprint(t.Regs)
 		}
 	}
-	sp := t.Regs.Rsp &^ 7
-	if area, err := queryMapping(maps, sp); handling != 0 && err == nil && area.Start <= sp {
-		const deepestHandler = 32 << 10
-		stack := make([]byte, min(area.End-sp, deepestHandler))
-		_ = tracee.ReadMemory(t.TID, sp, stack) // what cannot be read holds no frame
-		for _, registers := range interruptedAt(stack, sp, handling) {
-			ip := le.Uint64(registers[len(registers)-8:])
-			if found.vendor = true; mappingName(maps, ip) != vdsoName {
-				continue
-			}
-			if found.vdso = true; !followsCounter(t.TID, ip) {
-				inVDSO = string(registers)
-			}
+	t.frames = t.handlerFrames(maps)
+	for _, frame := range t.frames {
+		ip := le.Uint64(frame.registers[len(frame.registers)-8:])
+		if found.vendor = true; mappingName(maps, ip) != vdsoName {
+			continue
+		}
+		if found.vdso = true; !followsCounter(t.TID, ip) {
+			inVDSO = string(frame.registers)
 		}
 	}
 	return found, inVDSO
+}
+
+// A signalFrame is where the registers lie that a running signal handler will return to.
+type signalFrame struct {
+	address   uint64
+	registers []byte // they end with the instruction pointer
+}
+
+// handling returns the signals whose handlers may be running: a handler's signal is blocked while it runs.
+func (t *thread) handling() uint64 { return t.Mask & t.status.Uint("SigCgt", 16) }
+
+// handlerFrames takes the process's open /proc/pid/maps.
+func (t *thread) handlerFrames(maps int) []signalFrame {
+	const deepestHandler = 32 << 10
+	if t.handling() == 0 {
+		return nil
+	}
+	sp := t.Regs.Rsp &^ 7
+	area, err := queryMapping(maps, sp)
+	if err != nil || area.Start > sp {
+		return nil
+	}
+	stack := make([]byte, min(area.End-sp, deepestHandler))
+	_ = tracee.ReadMemory(t.TID, sp, stack) // what cannot be read holds no frame
+	return interruptedAt(stack, sp, t.handling())
 }
 
 // followsCounter reports whether ip is just after rdtscp or rdtsc, where most interruptions of the vDSO fall. It has yet to
@@ -85,15 +105,15 @@ func (c *capture) refuseClockReaders() (err error) {
 	return err
 }
 
-// interruptedAt returns the registers, ending with the instruction pointer, to which the signal frames in a stack return.
+// interruptedAt returns the signal frames in a stack.
 // It may take the remains of a frame for one, but only while a signal of handling is blocked that was not then.
-func interruptedAt(stack []byte, addr, handling uint64) (frames [][]byte) {
+func interruptedAt(stack []byte, addr, handling uint64) (frames []signalFrame) {
 	// Offsets in struct ucontext, and the flags that the kernel gives a 64-bit one.
 	const link, registers, ip, segment, vectors, mask, size, flags = 8, 40, 168, 184, 224, 296, 304, 7
 	for ; len(stack) >= size; stack, addr = stack[8:], addr+8 {
 		if le.Uint64(stack) == flags && le.Uint64(stack[link:]) == 0 && le.Uint16(stack[segment:]) == longMode &&
 			le.Uint64(stack[vectors:])-addr < 1024 && handling&^le.Uint64(stack[mask:]) != 0 {
-			frames = append(frames, stack[registers:ip+8])
+			frames = append(frames, signalFrame{addr + registers, stack[registers : ip+8]})
 		}
 	}
 	return frames

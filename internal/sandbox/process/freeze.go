@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"golang.org/x/sys/unix"
 )
@@ -33,6 +34,7 @@ type frozenProcess struct {
 	parent  *frozenProcess // nil under init
 	bearer  *thread        // of the parent
 	threads []*thread      // none for a zombie
+	stubs   []*stubs.Page  // once a capture has installed them
 }
 
 // Freeze stops the sandbox. Init must not start commands meanwhile. If it fails, the sandbox runs on.
@@ -96,12 +98,12 @@ func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 		}
 		for _, pid := range children {
 			one, cancel := context.WithTimeout(ctx, freezeTimeout)
-			threads, err := f.stopClearOfComparing(one, pid)
+			threads, err := f.stopProcess(one, pid)
 			if cancel(); err != nil {
 				return err
 			}
 			if parent != nil || threads != nil { // init reaps its own
-				p := &frozenProcess{pid, pid, parent, f.threads[tid], threads}
+				p := &frozenProcess{id: pid, pid: pid, parent: parent, bearer: f.threads[tid], threads: threads}
 				if found = append(found, p); threads != nil {
 					p.pid = threads[0].TID
 				}

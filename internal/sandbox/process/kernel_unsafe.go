@@ -89,6 +89,12 @@ func queryShared(maps int, addr uint64) (tracee.Mapping, error) {
 	return query(maps, addr, queryIsShared)
 }
 
+// queryCode is queryMapping for executable mappings of files only.
+func queryCode(maps int, addr uint64) (tracee.Mapping, error) {
+	const executable, fileBacked = 4, 0x20
+	return query(maps, addr, executable|fileBacked)
+}
+
 const queryIsShared = 8
 
 func query(maps int, addr, only uint64) (tracee.Mapping, error) {

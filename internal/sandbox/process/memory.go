@@ -305,6 +305,6 @@ func (r *restorer) remember() {
 				last.equal[file.id] = pages{{End: tracee.UserTop}}
 			}
 		}
-		s.trackers[r.tasks[p.Pid].threads[0].TID] = &tracker{sandbox: s, last: last, databases: p.Memory.Databases}
+		s.trackers[r.tasks[p.Pid].threads[0].TID] = &tracker{sandbox: s, last: last}
 	}
 }

@@ -57,9 +57,8 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 	}
 	for _, p := range saved.Processes {
 		l := layouts[p.Pid]
-		written := l.copied.union(libraryPages(p.Memory))
-		fetch(p, p.GetMemory().GetOwn(), l.own.union(l.packed), l.copied.union(written.minus(l.base)))
-		fetch(p, p.GetMemory().GetBase(), l.base, written.intersect(l.base))
+		fetch(p, p.GetMemory().GetOwn(), l.own.union(l.packed), l.copied)
+		fetch(p, p.GetMemory().GetBase(), l.base, l.copied.intersect(l.base))
 	}
 	err = parts.Wait()
 	return guesses, err

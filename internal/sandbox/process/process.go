@@ -17,13 +17,10 @@
 package process
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
@@ -32,7 +29,7 @@ import (
 )
 
 const (
-	stateVersion = 1
+	stateVersion = 2
 	pageSize     = tracee.PageSize
 )
 
@@ -42,6 +39,9 @@ type Image struct {
 	Memory []snapshot.Blob
 	// Needs is the least Class of host that can restore it. It is empty if any can.
 	Needs string
+	// Untranslated, if set, names a process that would see files change their numbers if it were restored on another
+	// mount of the disk. It is not part of the stored state.
+	Untranslated *UncapturableError
 }
 
 // ErrCorrupt reports an Image that no capture could have made.
@@ -60,30 +60,6 @@ type UncapturableError struct {
 	Transient bool
 	// UnlessEnded says that a capture with CaptureOptions.Ends would succeed.
 	UnlessEnded bool
-
-	untilExit int // the process, on the host, that the state will last as long as
-}
-
-// UntilExit reports whether the state will last as long as the process does.
-func (e *UncapturableError) UntilExit() bool { return e.untilExit != 0 }
-
-// AwaitExit returns when that process has ended, or after a time at most.
-func (e *UncapturableError) AwaitExit(ctx context.Context, atMost time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, atMost)
-	defer cancel()
-	fd, err := unix.PidfdOpen(e.untilExit, unix.PIDFD_NONBLOCK)
-	if err != nil {
-		return // it has been reaped
-	}
-	process := os.NewFile(uintptr(fd), "pidfd")
-	defer process.Close()
-	defer context.AfterFunc(ctx, func() { _ = process.SetReadDeadline(time.Now()) })()
-	if raw, err := process.SyscallConn(); err == nil {
-		_ = raw.Read(func(uintptr) bool { // fails when ctx ends
-			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-			return n > 0
-		})
-	}
 }
 
 func (e *UncapturableError) Error() string {
@@ -109,6 +85,8 @@ type Sandbox struct {
 	ownCalls atomic.Bool
 	freezer  atomic.Pointer[Freezer]
 	scanning sync.Mutex // keeps holdOn to one processor, however many threads copy
+	disk     *Disk
+	searched searchedFiles
 
 	mu        sync.Mutex
 	files     map[fileID]snapshot.Excerpt // the blobs that are mapped; replaced, never changed

@@ -62,35 +62,6 @@ os.posix_spawn("/bin/true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 5,
 	b.capture(true)
 }
 
-func TestPythonIsRefusedWhileItMayBeComparing(t *testing.T) {
-	t.Parallel()
-	b := newWorld(t).start(`exec python3 -uc 'import os, threading
-done = []
-def compare():
-    print("ready")
-    while not done: pass
-    os.path.samestat
-busy = threading.Thread(target=compare); busy.start(); done.append(input()); busy.join(); print("fine"); input()'`)
-	b.expect("ready")
-	var refusal *UncapturableError
-	for deadline := time.Now().Add(time.Minute); refusal == nil && time.Now().Before(deadline); {
-		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-		if frozen, err := b.Freeze(ctx); err == nil { // it had not come back from printing
-			frozen.Thaw()
-		} else {
-			errors.As(err, &refusal)
-		}
-		cancel()
-	}
-	if refusal == nil || !strings.Contains(refusal.What, "samestat") {
-		t.Errorf("got %v", refusal)
-	}
-	if got := b.ask(""); got != "fine" {
-		t.Fatalf("then it said %q", got)
-	}
-	b.capture(true)
-}
-
 // A thread that waits for a page cannot stop. That is the host's trouble, and passes.
 func TestStorageOutageIsNoRefusal(t *testing.T) {
 	t.Parallel()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"github.com/forkyard/forkyard/internal/wire/phase"
@@ -63,8 +64,8 @@ type restorer struct {
 	blobFDs    map[uint32]int // in init's table
 	blobFiles  map[uint32]blobFile
 	files      *fds.Restorer
-	numbers    map[uint32][]byte // of libraries, by description
-	tasks      map[int32]*task   // by pid
+	disk       stubs.Disk
+	tasks      map[int32]*task // by pid
 	bearers    map[int32]*tracee.Thread
 	keeper     *task // of init's descriptor table, if there are bearers
 }
@@ -92,7 +93,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 		return map[uint64]*os.File{}, nil
 	}
 	r := &restorer{sandbox: s, ctx: ctx, options: options, blobs: image.Memory, tasks: map[int32]*task{},
-		bearers: map[int32]*tracee.Thread{}, numbers: map[uint32][]byte{}}
+		bearers: map[int32]*tracee.Thread{}}
 	if r.init, err = tracee.ReadFields(s.init, "status"); err != nil {
 		return nil, err
 	}
@@ -102,6 +103,10 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	if r.state, err = decode(image, r.init.Uint("CapBnd", 16)); err != nil {
 		return nil, err
 	}
+	if r.disk, err = s.mountedDisk(); err != nil {
+		return nil, err
+	}
+	s.searched.load(r.state.Searched)
 	steps, err := planTree(r.state.Processes)
 	if err != nil {
 		return nil, corrupt("%v", err)
@@ -361,7 +366,7 @@ func (r *restorer) loadProcess(p *state.Process, t *task) error {
 		}
 	}
 	tid := t.threads[0].TID
-	return errors.Join(renumberDatabases(tid, p.Memory), r.renumberLibraries(tid, p.Memory), setOOMScore(tid, p))
+	return errors.Join(r.renumber(tid, p.Memory), setOOMScore(tid, p))
 }
 
 func (r *restorer) isInitRoot(id fds.ID) bool {

@@ -46,9 +46,6 @@ func (f *Frozen) sheddable(space *addressSpace) (areas []areaLayout, all pages) 
 	for _, t := range space.process.Threads {
 		keep(t.Rseq, uint64(t.RseqSize)) // our own calls may have had the kernel write there since it was copied
 	}
-	for _, database := range space.out.Databases {
-		keep(database.Record, numbersSize) // later captures search only private pages for these
-	}
 	cold = cold.minus(kept.union(nil))
 	for id, mapped := range space.mapped {
 		if f.sandbox.files[id].Selection != nil {

@@ -21,10 +21,10 @@ type thread struct {
 	sleep  sleep
 	tie    tie
 	nudges int
-	inVDSO string // see tieOf
+	inVDSO string        // see tieOf
+	frames []signalFrame // see tieOf
 	// starved counts the nudges that have not moved it in the vDSO, as when it got no processor.
 	starved int
-	look    look
 }
 
 // A stopper stops threads so that they cannot tell afterwards. Its user holds the gate.
@@ -33,7 +33,7 @@ type stopper struct {
 	tracer  *tracee.Tracer
 	threads map[int]*thread
 	clock   schedClock
-	// toMove asks that threads stop where a restore could carry on: not comparing files, and if it can be helped with no tie.
+	// toMove asks that threads stop where a restore could carry on: with no tie, if that can be helped.
 	toMove bool
 }
 
@@ -176,7 +176,6 @@ func (st *stopper) settle(t *thread) {
 	known := st.sandbox.sleeps[t.TID]
 	st.sandbox.mu.Unlock()
 	t.sleep = prepareRestart(t, known, &st.clock)
-	t.look.taken = false
 }
 
 // nudge lets a thread that has stopped with a tie run on for a moment, and reports whether it did.

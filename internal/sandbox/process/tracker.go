@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"golang.org/x/sys/unix"
@@ -31,7 +30,6 @@ type tracker struct {
 	last    *content
 	// protected says that every protected page is as last has it.
 	protected bool
-	databases []*state.Database // as last found
 }
 
 // Small areas are read again each time: that is cheaper than a descriptor and a fault at each write.

@@ -172,3 +172,13 @@ func thunks(target uint64) []byte {
 	}
 	return page
 }
+
+// valueOf looks in pairs of words that end with a zero key.
+func valueOf(pairs []byte, key uint64) uint64 {
+	for ; len(pairs) >= 16 && le.Uint64(pairs) != 0; pairs = pairs[16:] {
+		if le.Uint64(pairs) == key {
+			return le.Uint64(pairs[8:])
+		}
+	}
+	return 0
+}

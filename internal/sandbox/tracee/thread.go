@@ -40,8 +40,6 @@ type Thread struct {
 	blocked  uint64        // the mask in force
 	doorbell unix.Signal   // ends a batch
 	deferred []unix.Signal // arrived during our calls, to be sent again
-	loose    bool          // it is in RunPast, and has not been asked to stop
-	past     map[uint64]bool
 }
 
 func (tr *Tracer) track(tid int) *Thread {
@@ -116,22 +114,12 @@ func (t *Thread) Poll() (bool, error) {
 			return false, err
 		}
 		if event(status) == unix.PTRACE_EVENT_STOP {
-			t.loose = false
 			return true, t.settle(status)
 		}
 		t.state = stopping
-		signal := status.StopSignal()
-		if signal == callStop {
-			var regs unix.PtraceRegs
-			if signal = 0; t.loose && getRegs(t.TID, &regs) == nil && t.past[regs.Orig_rax] {
-				_ = ptrace(unix.PTRACE_SYSCALL, t.TID, 0, 0)
-				continue
-			}
-		}
-		// A signal or a call came first. Let it be delivered; any stop cancels our request, so make it again.
-		t.loose = false
+		// A signal came first. Let it be delivered; any stop cancels our request, so make it again.
 		_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0) // if it was killed, the next wait says so
-		_ = ptrace(unix.PTRACE_CONT, t.TID, 0, uintptr(signal))
+		_ = ptrace(unix.PTRACE_CONT, t.TID, 0, uintptr(status.StopSignal()))
 	}
 	if t.state == released {
 		return false, ErrGone
@@ -185,27 +173,6 @@ func (t *Thread) RunFor(d time.Duration) {
 
 // callStop is what a thread reports on its way into and out of a system call.
 const callStop = unix.SIGTRAP | 0x80
-
-// RunPast lets a thread that has made no calls for us carry on from Regs, until Recall, or until Poll finds it making
-// a call other than these. If calls is nil it runs at full speed, and only Recall or a signal stops it.
-func (t *Thread) RunPast(calls map[uint64]bool) {
-	request := unix.PTRACE_SYSCALL
-	if calls == nil {
-		request = unix.PTRACE_CONT
-	}
-	t.state, t.loose, t.past = stopping, true, calls
-	_ = setRegs(t.TID, &t.Regs) // if it was killed, the next wait says so
-	_ = ptrace(unix.PTRACE_SETOPTIONS, t.TID, 0, unix.PTRACE_O_TRACESYSGOOD)
-	_ = ptrace(request, t.TID, 0, 0)
-}
-
-// Recall asks a thread to stop if it is still in RunPast. Follow it with Wait or Poll.
-func (t *Thread) Recall() {
-	if t.loose && t.state == stopping {
-		t.loose = false
-		_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0) // if it was killed, the next wait says so
-	}
-}
 
 // Stopped reports whether the thread is stopped and ours.
 func (t *Thread) Stopped() bool { return t.state == stopped }

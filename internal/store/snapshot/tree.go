@@ -209,3 +209,13 @@ func decodePages(d *decoder) []string {
 	}
 	return firsts
 }
+
+// ShownInode is the inode number that a mounted tree shows for an Entry's. An overlay sets its top bit, after which
+// a program that holds it in a double, as node does, would lose the low bits. So they are repeated higher up.
+func ShownInode(ino uint64) uint64 {
+	const repeated = 1<<29 - 1 // the overlay needs the highest bits to be clear
+	return (ino&repeated)<<32 | ino
+}
+
+// TreeInode undoes ShownInode, and whatever an overlay has added.
+func TreeInode(shown uint64) uint64 { return shown & (1<<32 - 1) }

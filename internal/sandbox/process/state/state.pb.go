@@ -8,6 +8,7 @@ package state
 
 import (
 	fds "github.com/forkyard/forkyard/internal/sandbox/process/fds"
+	stubs "github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -34,8 +35,9 @@ type State struct {
 	Processes []*Process `protobuf:"bytes,4,rep,name=processes,proto3" json:"processes,omitempty"`
 	Files     *fds.State `protobuf:"bytes,5,opt,name=files,proto3" json:"files,omitempty"`
 	// This many blobs, the first ones, belong to files.
-	FileBlobs     uint32 `protobuf:"varint,6,opt,name=file_blobs,json=fileBlobs,proto3" json:"file_blobs,omitempty"`
-	Vdso          *VDSO  `protobuf:"bytes,7,opt,name=vdso,proto3" json:"vdso,omitempty"`
+	FileBlobs     uint32          `protobuf:"varint,6,opt,name=file_blobs,json=fileBlobs,proto3" json:"file_blobs,omitempty"`
+	Vdso          *VDSO           `protobuf:"bytes,7,opt,name=vdso,proto3" json:"vdso,omitempty"`
+	Searched      []*SearchedFile `protobuf:"bytes,20,rep,name=searched,proto3" json:"searched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +117,13 @@ func (x *State) GetFileBlobs() uint32 {
 func (x *State) GetVdso() *VDSO {
 	if x != nil {
 		return x.Vdso
+	}
+	return nil
+}
+
+func (x *State) GetSearched() []*SearchedFile {
+	if x != nil {
+		return x.Searched
 	}
 	return nil
 }
@@ -924,10 +933,9 @@ type Memory struct {
 	// inherited pages, less its changed ones.
 	Base uint32 `protobuf:"varint,3,opt,name=base,proto3" json:"base,omitempty"`
 	// The start of struct prctl_mm_map.
-	Landmarks     []uint64    `protobuf:"varint,4,rep,packed,name=landmarks,proto3" json:"landmarks,omitempty"`
-	Auxv          []byte      `protobuf:"bytes,5,opt,name=auxv,proto3" json:"auxv,omitempty"`
-	Databases     []*Database `protobuf:"bytes,6,rep,name=databases,proto3" json:"databases,omitempty"`
-	Libraries     []*Library  `protobuf:"bytes,7,rep,name=libraries,proto3" json:"libraries,omitempty"`
+	Landmarks     []uint64      `protobuf:"varint,4,rep,packed,name=landmarks,proto3" json:"landmarks,omitempty"`
+	Auxv          []byte        `protobuf:"bytes,5,opt,name=auxv,proto3" json:"auxv,omitempty"`
+	Stubs         []*stubs.Page `protobuf:"bytes,20,rep,name=stubs,proto3" json:"stubs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -997,43 +1005,38 @@ func (x *Memory) GetAuxv() []byte {
 	return nil
 }
 
-func (x *Memory) GetDatabases() []*Database {
+func (x *Memory) GetStubs() []*stubs.Page {
 	if x != nil {
-		return x.Databases
+		return x.Stubs
 	}
 	return nil
 }
 
-func (x *Memory) GetLibraries() []*Library {
-	if x != nil {
-		return x.Libraries
-	}
-	return nil
-}
-
-// Library says where the dynamic loader remembers the device and inode number of a mapped file.
-type Library struct {
+// SearchedFile is a file that has been searched for call sites, by a stamp that survives a fork.
+type SearchedFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        uint64                 `protobuf:"varint,1,opt,name=record,proto3" json:"record,omitempty"`
-	File          uint32                 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
+	Inode         uint32                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	ChangedNs     int64                  `protobuf:"varint,3,opt,name=changed_ns,json=changedNs,proto3" json:"changed_ns,omitempty"`
+	Findings      *stubs.Findings        `protobuf:"bytes,4,opt,name=findings,proto3" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Library) Reset() {
-	*x = Library{}
+func (x *SearchedFile) Reset() {
+	*x = SearchedFile{}
 	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Library) String() string {
+func (x *SearchedFile) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Library) ProtoMessage() {}
+func (*SearchedFile) ProtoMessage() {}
 
-func (x *Library) ProtoReflect() protoreflect.Message {
+func (x *SearchedFile) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1045,76 +1048,37 @@ func (x *Library) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Library.ProtoReflect.Descriptor instead.
-func (*Library) Descriptor() ([]byte, []int) {
+// Deprecated: Use SearchedFile.ProtoReflect.Descriptor instead.
+func (*SearchedFile) Descriptor() ([]byte, []int) {
 	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Library) GetRecord() uint64 {
+func (x *SearchedFile) GetInode() uint32 {
 	if x != nil {
-		return x.Record
+		return x.Inode
 	}
 	return 0
 }
 
-func (x *Library) GetFile() uint32 {
+func (x *SearchedFile) GetSize() uint64 {
 	if x != nil {
-		return x.File
+		return x.Size
 	}
 	return 0
 }
 
-// Database says where SQLite, or tail, remembers the device and inode number of an open file.
-type Database struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        uint64                 `protobuf:"varint,1,opt,name=record,proto3" json:"record,omitempty"`
-	Fd            int32                  `protobuf:"varint,2,opt,name=fd,proto3" json:"fd,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Database) Reset() {
-	*x = Database{}
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Database) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Database) ProtoMessage() {}
-
-func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[10]
+func (x *SearchedFile) GetChangedNs() int64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Database.ProtoReflect.Descriptor instead.
-func (*Database) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Database) GetRecord() uint64 {
-	if x != nil {
-		return x.Record
+		return x.ChangedNs
 	}
 	return 0
 }
 
-func (x *Database) GetFd() int32 {
+func (x *SearchedFile) GetFindings() *stubs.Findings {
 	if x != nil {
-		return x.Fd
+		return x.Findings
 	}
-	return 0
+	return nil
 }
 
 type Area struct {
@@ -1139,7 +1103,7 @@ type Area struct {
 
 func (x *Area) Reset() {
 	*x = Area{}
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[11]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1115,7 @@ func (x *Area) String() string {
 func (*Area) ProtoMessage() {}
 
 func (x *Area) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[11]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1128,7 @@ func (x *Area) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Area.ProtoReflect.Descriptor instead.
 func (*Area) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Area) GetStart() uint64 {
@@ -1248,7 +1212,7 @@ var File_internal_sandbox_process_state_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/sandbox/process/state/state.proto\x12\x10forkyard.process\x1a(internal/sandbox/process/fds/state.proto\"\x81\x02\n" +
+	"*internal/sandbox/process/state/state.proto\x12\x10forkyard.process\x1a(internal/sandbox/process/fds/state.proto\x1a*internal/sandbox/process/stubs/stubs.proto\"\xbd\x02\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12\x19\n" +
@@ -1257,7 +1221,8 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x01(\v2\x13.forkyard.fds.StateR\x05files\x12\x1d\n" +
 	"\n" +
 	"file_blobs\x18\x06 \x01(\rR\tfileBlobs\x12*\n" +
-	"\x04vdso\x18\a \x01(\v2\x16.forkyard.process.VDSOR\x04vdso\"\x9f\x01\n" +
+	"\x04vdso\x18\a \x01(\v2\x16.forkyard.process.VDSOR\x04vdso\x12:\n" +
+	"\bsearched\x18\x14 \x03(\v2\x1e.forkyard.process.SearchedFileR\bsearched\"\x9f\x01\n" +
 	"\x04VDSO\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12C\n" +
 	"\tfunctions\x18\x02 \x03(\v2%.forkyard.process.VDSO.FunctionsEntryR\tfunctions\x1a<\n" +
@@ -1360,21 +1325,20 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\vinterval_ns\x18\t \x01(\x03R\n" +
 	"intervalNs\x12\x12\n" +
 	"\x04wall\x18\n" +
-	" \x01(\bR\x04wall\"\x81\x02\n" +
+	" \x01(\bR\x04wall\"\xc6\x01\n" +
 	"\x06Memory\x12,\n" +
 	"\x05areas\x18\x01 \x03(\v2\x16.forkyard.process.AreaR\x05areas\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\rR\x03own\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\rR\x04base\x12\x1c\n" +
 	"\tlandmarks\x18\x04 \x03(\x04R\tlandmarks\x12\x12\n" +
-	"\x04auxv\x18\x05 \x01(\fR\x04auxv\x128\n" +
-	"\tdatabases\x18\x06 \x03(\v2\x1a.forkyard.process.DatabaseR\tdatabases\x127\n" +
-	"\tlibraries\x18\a \x03(\v2\x19.forkyard.process.LibraryR\tlibraries\"5\n" +
-	"\aLibrary\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\x04R\x06record\x12\x12\n" +
-	"\x04file\x18\x02 \x01(\rR\x04file\"2\n" +
-	"\bDatabase\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\x04R\x06record\x12\x0e\n" +
-	"\x02fd\x18\x02 \x01(\x05R\x02fd\"\x92\x02\n" +
+	"\x04auxv\x18\x05 \x01(\fR\x04auxv\x12*\n" +
+	"\x05stubs\x18\x14 \x03(\v2\x14.forkyard.stubs.PageR\x05stubsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x8d\x01\n" +
+	"\fSearchedFile\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\rR\x05inode\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1d\n" +
+	"\n" +
+	"changed_ns\x18\x03 \x01(\x03R\tchangedNs\x124\n" +
+	"\bfindings\x18\x04 \x01(\v2\x18.forkyard.stubs.FindingsR\bfindings\"\x92\x02\n" +
 	"\x04Area\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x1e\n" +
@@ -1403,48 +1367,50 @@ func file_internal_sandbox_process_state_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_process_state_state_proto_rawDescData
 }
 
-var file_internal_sandbox_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_sandbox_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_sandbox_process_state_state_proto_goTypes = []any{
-	(*State)(nil),       // 0: forkyard.process.State
-	(*VDSO)(nil),        // 1: forkyard.process.VDSO
-	(*Process)(nil),     // 2: forkyard.process.Process
-	(*Thread)(nil),      // 3: forkyard.process.Thread
-	(*Vectors)(nil),     // 4: forkyard.process.Vectors
-	(*Credentials)(nil), // 5: forkyard.process.Credentials
-	(*Action)(nil),      // 6: forkyard.process.Action
-	(*Timer)(nil),       // 7: forkyard.process.Timer
-	(*Memory)(nil),      // 8: forkyard.process.Memory
-	(*Library)(nil),     // 9: forkyard.process.Library
-	(*Database)(nil),    // 10: forkyard.process.Database
-	(*Area)(nil),        // 11: forkyard.process.Area
-	nil,                 // 12: forkyard.process.VDSO.FunctionsEntry
-	nil,                 // 13: forkyard.process.Process.SettingsEntry
-	nil,                 // 14: forkyard.process.Thread.SettingsEntry
-	nil,                 // 15: forkyard.process.Vectors.ComponentsEntry
-	(*fds.State)(nil),   // 16: forkyard.fds.State
+	(*State)(nil),          // 0: forkyard.process.State
+	(*VDSO)(nil),           // 1: forkyard.process.VDSO
+	(*Process)(nil),        // 2: forkyard.process.Process
+	(*Thread)(nil),         // 3: forkyard.process.Thread
+	(*Vectors)(nil),        // 4: forkyard.process.Vectors
+	(*Credentials)(nil),    // 5: forkyard.process.Credentials
+	(*Action)(nil),         // 6: forkyard.process.Action
+	(*Timer)(nil),          // 7: forkyard.process.Timer
+	(*Memory)(nil),         // 8: forkyard.process.Memory
+	(*SearchedFile)(nil),   // 9: forkyard.process.SearchedFile
+	(*Area)(nil),           // 10: forkyard.process.Area
+	nil,                    // 11: forkyard.process.VDSO.FunctionsEntry
+	nil,                    // 12: forkyard.process.Process.SettingsEntry
+	nil,                    // 13: forkyard.process.Thread.SettingsEntry
+	nil,                    // 14: forkyard.process.Vectors.ComponentsEntry
+	(*fds.State)(nil),      // 15: forkyard.fds.State
+	(*stubs.Page)(nil),     // 16: forkyard.stubs.Page
+	(*stubs.Findings)(nil), // 17: forkyard.stubs.Findings
 }
 var file_internal_sandbox_process_state_state_proto_depIdxs = []int32{
 	2,  // 0: forkyard.process.State.processes:type_name -> forkyard.process.Process
-	16, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
+	15, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
 	1,  // 2: forkyard.process.State.vdso:type_name -> forkyard.process.VDSO
-	12, // 3: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
-	3,  // 4: forkyard.process.Process.threads:type_name -> forkyard.process.Thread
-	8,  // 5: forkyard.process.Process.memory:type_name -> forkyard.process.Memory
-	13, // 6: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
-	6,  // 7: forkyard.process.Process.actions:type_name -> forkyard.process.Action
-	7,  // 8: forkyard.process.Process.timers:type_name -> forkyard.process.Timer
-	4,  // 9: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
-	5,  // 10: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
-	14, // 11: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
-	15, // 12: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
-	11, // 13: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
-	10, // 14: forkyard.process.Memory.databases:type_name -> forkyard.process.Database
-	9,  // 15: forkyard.process.Memory.libraries:type_name -> forkyard.process.Library
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 3: forkyard.process.State.searched:type_name -> forkyard.process.SearchedFile
+	11, // 4: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
+	3,  // 5: forkyard.process.Process.threads:type_name -> forkyard.process.Thread
+	8,  // 6: forkyard.process.Process.memory:type_name -> forkyard.process.Memory
+	12, // 7: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
+	6,  // 8: forkyard.process.Process.actions:type_name -> forkyard.process.Action
+	7,  // 9: forkyard.process.Process.timers:type_name -> forkyard.process.Timer
+	4,  // 10: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
+	5,  // 11: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
+	13, // 12: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
+	14, // 13: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
+	10, // 14: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
+	16, // 15: forkyard.process.Memory.stubs:type_name -> forkyard.stubs.Page
+	17, // 16: forkyard.process.SearchedFile.findings:type_name -> forkyard.stubs.Findings
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_state_state_proto_init() }
@@ -1459,7 +1425,7 @@ func file_internal_sandbox_process_state_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_process_state_state_proto_rawDesc), len(file_internal_sandbox_process_state_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

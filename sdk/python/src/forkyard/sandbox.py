@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import base64
+import warnings
 from collections.abc import Mapping, Sequence
 from contextlib import aclosing
 from typing import TYPE_CHECKING, Any
@@ -171,8 +172,13 @@ class AsyncSandbox:
         await self._client.pause(ids=[self.id])
 
     async def resume(self, *, host: str | None = None, queue: float | None = None) -> None:
-        """Starts a paused sandbox, takes a lost one back to its last acknowledged state, and leaves a live one be."""
-        await self._client.resume(ids=[self.id], host=host, queue=queue)
+        """Starts a paused sandbox, takes a lost one back to its last acknowledged state, and leaves a live one be.
+
+        Whatever the pause could not keep as it was is reported as a `RuntimeWarning`.
+        """
+        for outcome in await self._client.resume(ids=[self.id], host=host, queue=queue):
+            for text in outcome.warnings:
+                warnings.warn(f"sandbox {self.id}: {text}", RuntimeWarning, stacklevel=2)
 
     async def park(self) -> None:
         """Moves its memory to its host's disk until the next call. That is not a save."""

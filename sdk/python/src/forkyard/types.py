@@ -54,6 +54,8 @@ class Usage:
     cpu_us: int
     #: Why its host has stopped it from growing for now, or empty.
     held: str
+    #: As in the `Outcome` of its last resume, which a call may have caused.
+    warnings: list[str]
 
 
 @dataclass(frozen=True)
@@ -106,6 +108,8 @@ class Outcome:
     #: Raised by each loss and rollback.
     generation: int
     host: str
+    #: Of a resume: what the pause could not keep as it was. A program may behave differently for it.
+    warnings: list[str]
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,219 @@
+package process
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// Searching a file for its sites means reading all of its code, so the findings are kept in two places:
+//
+//   - The host keeps those of inherited files by their contents, for all its sandboxes.
+//   - Each sandbox keeps its own by a stamp that survives a fork, and hands them on in its snapshots. So a child on
+//     another host reads no code that an ancestor has searched. A snapshot is hostile, so these are never shared.
+
+// searchedContents is the host's.
+var searchedContents = otter.Must(&otter.Options[chunk.Hash, *stubs.Findings]{
+	MaximumWeight: 16 << 20,
+	Weigher:       func(_ chunk.Hash, found *stubs.Findings) uint32 { return uint32(weightOf(found)) },
+})
+
+// weightOf is about how much memory findings take.
+func weightOf(found *stubs.Findings) int { return 200 + 4*proto.Size(found) }
+
+// A stamp changes whenever a file's contents do.
+type stamp struct {
+	inode   uint32
+	size    uint64
+	changed int64
+}
+
+// searchedFiles are a sandbox's. The lock is a leaf.
+type searchedFiles struct {
+	mu     sync.Mutex
+	files  map[stamp]*stubs.Findings
+	weight int
+}
+
+// maxSearchedWeight is enough for about a thousand libraries.
+const maxSearchedWeight = 256 << 10
+
+func (s *searchedFiles) get(key stamp) *stubs.Findings {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.files[key]
+}
+
+// add starts afresh when there are too many, most of which are then of programs that have ended.
+func (s *searchedFiles) add(key stamp, found *stubs.Findings) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.files == nil || s.weight > maxSearchedWeight {
+		s.files, s.weight = map[stamp]*stubs.Findings{}, 0
+	}
+	s.files[key] = found
+	s.weight += weightOf(found)
+}
+
+func (s *searchedFiles) save() (saved []*state.SearchedFile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	order := func(a, b stamp) int {
+		return cmp.Or(cmp.Compare(a.inode, b.inode), cmp.Compare(a.changed, b.changed), cmp.Compare(a.size, b.size))
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(s.files), order) {
+		saved = append(saved, &state.SearchedFile{Inode: key.inode, Size: key.size, ChangedNs: key.changed, Findings: s.files[key]})
+	}
+	return saved
+}
+
+func (s *searchedFiles) load(saved []*state.SearchedFile) {
+	for _, file := range saved {
+		if weightOf(file.Findings) <= maxSearchedWeight {
+			s.add(stamp{file.Inode, file.Size, file.ChangedNs}, file.Findings)
+		}
+	}
+}
+
+// A searcher goes through the code of a sandbox's processes once.
+type searcher struct {
+	ctx     context.Context
+	sandbox *Sandbox
+	budget  *stubs.Budget
+	seen    map[fileID]*stubs.Findings
+}
+
+func (s *Sandbox) newSearcher(ctx context.Context) *searcher {
+	return &searcher{ctx: ctx, sandbox: s, budget: stubs.NewBudget(), seen: map[fileID]*stubs.Findings{}}
+}
+
+// codeOf returns the executable mappings of files in the process with that directory of /proc.
+func (s *searcher) codeOf(dir string) (code []stubs.Code, err error) {
+	maps, err := unix.Open(dir+"maps", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("%smaps: %w: %w", dir, tracee.ErrGone, err)
+	}
+	defer unix.Close(maps)
+	s.sandbox.mu.Lock()
+	blobs := s.sandbox.files
+	s.sandbox.mu.Unlock()
+	var m tracee.Mapping
+	for {
+		if m, err = queryCode(maps, m.End); errors.Is(err, unix.ENOENT) {
+			return code, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%smaps: %w: %w", dir, tracee.ErrGone, err)
+		}
+		id := fileID{m.Dev, m.Inode}
+		if _, isMemory := blobs[id]; isMemory {
+			continue
+		}
+		if s.seen[id] == nil {
+			if s.seen[id], err = s.findingsOf(dir + m.MapFile()); err != nil {
+				return nil, err
+			}
+		}
+		next := stubs.Code{Start: m.Start, End: m.End, Offset: m.Offset, Shared: m.Shared, Findings: s.seen[id]}
+		if n := len(code); n > 0 && continues(code[n-1], next) {
+			code[n-1].End = next.End
+		} else {
+			code = append(code, next)
+		}
+	}
+}
+
+func continues(a, b stubs.Code) bool {
+	return a.Findings == b.Findings && a.End == b.Start && a.Shared == b.Shared && b.Offset-a.Offset == b.Start-a.Start
+}
+
+// findingsOf takes a link in /proc to a mapped file.
+func (s *searcher) findingsOf(link string) (*stubs.Findings, error) {
+	// The process may be running, and map another file there at any time.
+	fd, err := unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w: %w", link, tracee.ErrGone, err)
+	}
+	defer unix.Close(fd)
+	var st unix.Statx_t
+	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &st); err != nil {
+		return nil, fmt.Errorf("%s: %w", link, err)
+	}
+	if st.Mode&unix.S_IFMT != unix.S_IFREG {
+		return new(stubs.Findings), nil
+	}
+	key := stamp{uint32(st.Ino), st.Size, st.Ctime.Sec*1e9 + int64(st.Ctime.Nsec)}
+	if found := s.sandbox.searched.get(key); found != nil {
+		return found, nil
+	}
+	found, err := s.search(fmt.Sprintf("/proc/self/fd/%d", fd), &st)
+	if errors.Is(err, stubs.ErrTooMuchCode) {
+		return &stubs.Findings{Obstacle: err.Error()}, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("searching a program's code: %w", err)
+	}
+	s.sandbox.searched.add(key, found)
+	return found, nil
+}
+
+func (s *searcher) search(path string, st *unix.Statx_t) (*stubs.Findings, error) {
+	// An inherited file is read from the store. Through the mount, all its code would join the sandbox's working set.
+	if blob, ok := s.inherited(path, st); ok {
+		if found, ok := searchedContents.GetIfPresent(blob.Hash()); ok {
+			return found, nil
+		}
+		found, err := stubs.Search(s.ctx, blobReader{s, blob}, blob.Size(), s.budget)
+		if err == nil {
+			searchedContents.Set(blob.Hash(), found)
+		}
+		return found, err
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME, 0)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return &stubs.Findings{Obstacle: "it has a write lease"}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return stubs.Search(s.ctx, file, int64(st.Size), s.budget)
+}
+
+// inherited returns the contents of a file that is still in the lower layer, under its old name.
+func (s *searcher) inherited(link string, st *unix.Statx_t) (snapshot.Blob, bool) {
+	disk := s.sandbox.disk
+	path, err := os.Readlink(link)
+	if disk == nil || err != nil || st.Mask&unix.STATX_BTIME != 0 { // only the upper layer keeps birth times
+		return snapshot.Blob{}, false
+	}
+	entry := snapshot.Entry{Dir: disk.Tree}
+	for name := range strings.SplitSeq(strings.TrimPrefix(path, "/"), "/") {
+		if entry, err = snapshot.Lookup(s.ctx, disk.Reader, entry.Dir, name); err != nil {
+			return snapshot.Blob{}, false
+		}
+	}
+	return entry.Data, uint32(entry.Ino) == uint32(st.Ino) && uint64(entry.Data.Size()) == st.Size
+}
+
+type blobReader struct {
+	*searcher
+	blob snapshot.Blob
+}
+
+func (r blobReader) ReadAt(p []byte, offset int64) (int, error) {
+	return r.blob.ReadAt(r.ctx, r.sandbox.disk.Reader, p, offset)
+}

@@ -1,0 +1,220 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// This file installs the stubs that keep files' device and inode numbers the same for a process. See package stubs.
+
+// A Disk describes the lower layer of the overlay that is the sandbox's root.
+type Disk struct {
+	Tree   snapshot.Tree
+	Reader snapshot.Reader
+}
+
+// SetDisk must be called before any program runs. Without it, captures and restores must all be on one mount.
+func (s *Sandbox) SetDisk(disk Disk) { s.disk = &disk }
+
+func (s *Sandbox) mountedDisk() (stubs.Disk, error) {
+	var root unix.Stat_t
+	if err := unix.Stat(tracee.Path(s.init, "root"), &root); err != nil {
+		return stubs.Disk{}, fmt.Errorf("the sandbox's root: %w", err)
+	}
+	disk := stubs.Disk{Device: root.Dev, HighestInode: math.MaxUint32}
+	if s.disk != nil {
+		disk.HighestInode = uint32(s.disk.Tree.MaxIno())
+	}
+	return disk, nil
+}
+
+// installStubs redirects the sites of every process. It must come before their mappings and registers are read.
+func (c *capture) installStubs() error {
+	disk, err := c.sandbox.mountedDisk()
+	if err != nil {
+		return err
+	}
+	searcher := c.sandbox.newSearcher(c.ctx)
+	for _, p := range c.processes {
+		if p.threads == nil {
+			continue
+		}
+		code, err := searcher.codeOf(tracee.Path(p.pid, ""))
+		if err != nil {
+			return err
+		}
+		var obstacle *stubs.Obstacle
+		if p.stubs, obstacle, err = stubs.Redirect(&patient{frozenProcess: p}, code, disk); err != nil {
+			return fmt.Errorf("redirecting the calls of process %d: %w", p.pid, err)
+		}
+		if obstacle != nil && c.untranslated == nil {
+			c.untranslated = uncapturable(p.threads[0].status, "files would change their device and inode numbers for it, because of %.200s: %s",
+				nameOfCode(p.pid, obstacle.Code.Start), obstacle.Why)
+		}
+	}
+	c.state.Searched = c.sandbox.searched.save()
+	return nil
+}
+
+func nameOfCode(pid int, address uint64) string {
+	m, err := tracee.ReadSmapsAt(pid, address)
+	if err != nil {
+		return "a file that it has mapped"
+	}
+	return m.Path
+}
+
+// A patient is a frozen process as package stubs needs it.
+type patient struct {
+	*frozenProcess
+	// taken is its mappings in order, once a page has been needed.
+	taken []span
+}
+
+func (p *patient) ReadMemory(address uint64, data []byte) error {
+	return tracee.ReadMemory(p.pid, address, data)
+}
+
+func (p *patient) WriteMemory(address uint64, data []byte) error {
+	return tracee.WriteMemory(p.pid, address, data)
+}
+
+func (p *patient) MapPage(near, syscallAt uint64) (uint64, error) {
+	leader := p.threads[0]
+	if p.taken == nil {
+		maps, err := tracee.ReadMaps(p.pid)
+		if err != nil {
+			return 0, err
+		}
+		for _, m := range maps {
+			p.taken = append(p.taken, m.Range)
+		}
+	}
+	address, found := roomNear(p.taken, near)
+	if !found || leader.Regs.Cs != longMode {
+		return 0, stubs.ErrNoRoom
+	}
+	rseq, err := leader.Rseq()
+	if err != nil {
+		return 0, err
+	}
+	abortSequence(leader.Thread, rseq)
+	const flags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_FIXED_NOREPLACE
+	_, err = leader.Syscall(syscallAt, unix.SYS_MMAP, address, stubs.PageSize, unix.PROT_READ|unix.PROT_EXEC, flags, ^uint64(0), 0)
+	if errors.As(err, new(*tracee.CallError)) {
+		return 0, stubs.ErrNoRoom
+	} else if err != nil {
+		return 0, err
+	}
+	i := slices.IndexFunc(p.taken, func(s span) bool { return s.Start > address })
+	p.taken = slices.Insert(p.taken, i, span{Start: address, End: address + stubs.PageSize})
+	return address, nil
+}
+
+// roomNear returns the free page that is nearest to an address, among those just below a mapping. The heap grows up
+// from the bottom of a gap, so it is not in the way there. A stack grows down, so the highest gap is left alone. A
+// page is left free on either side, so that no neighbour joins it.
+func roomNear(taken []span, near uint64) (best uint64, found bool) {
+	const lowest, margin, stackRoom = stubAddr + pageSize, pageSize, 128 << 20
+	distance := uint64(stubs.Reach)
+	free := uint64(lowest)
+	for i, s := range taken {
+		address := s.Start - margin - stubs.PageSize
+		if i == len(taken)-1 || s.Start > tracee.UserTop {
+			address -= stackRoom
+		}
+		if d := max(address, near) - min(address, near); address < s.Start && address >= free+margin && d < distance {
+			best, distance, found = address, d, true
+		}
+		free = max(free, s.End)
+	}
+	return best, found
+}
+
+func (p *patient) MoveThreads(move func(uint64) uint64) error {
+	for _, t := range p.threads {
+		moveThread(t, move)
+		var returns []uint64 // where return addresses lie
+		for _, frame := range t.frames {
+			returns = append(returns, frame.address+uint64(len(frame.registers))-8)
+		}
+		if t.Regs.Rip-stubAddr < uint64(len(transferStub)) {
+			returns = append(returns, t.Regs.Rsp)
+		}
+		for _, at := range returns {
+			var word [8]byte
+			if tracee.ReadMemory(p.pid, at, word[:]) != nil {
+				continue // then it will not return
+			}
+			if to := move(le.Uint64(word[:])); to != le.Uint64(word[:]) {
+				if err := tracee.WriteMemory(p.pid, at, le.AppendUint64(nil, to)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func moveThread(t *thread, move func(uint64) uint64) {
+	const syscallLength = 2
+	r := &t.Regs
+	// The kernel would restart the call at its old instruction, where it is not translated.
+	if t.sleep.interrupted && stubs.Translates(t.sleep.nr) {
+		r.Rip, r.Rax, r.Orig_rax = r.Rip-syscallLength, uint64(t.sleep.nr), ^uint64(0)
+		t.sleep = sleep{}
+	}
+	to := move(r.Rip)
+	if t.sleep.interrupted {
+		t.sleep.ip = to
+	} else if to != r.Rip {
+		r.Orig_rax = ^uint64(0)
+	}
+	r.Rip = to
+}
+
+// renumber tells a restored process's stubs about its new disk.
+func (r *restorer) renumber(tid int, memory *state.Memory) error {
+	for _, page := range memory.Stubs {
+		if err := tracee.WriteMemory(tid, page.Address, stubs.Header(page, r.disk)); err != nil {
+			return fmt.Errorf("its stubs: %w", err)
+		}
+	}
+	return nil
+}
+
+// isPrivateMemory reports whether a page of stubs can lie at an address. Anywhere else might be the code that
+// restores the process, which still has init's privileges.
+func isPrivateMemory(memory *state.Memory, address uint64) bool {
+	i, found := slices.BinarySearchFunc(memory.Areas, address, func(area *state.Area, address uint64) int {
+		switch {
+		case area.End <= address:
+			return -1
+		case area.Start > address:
+			return 1
+		}
+		return 0
+	})
+	return found && address%pageSize == 0 && memory.Areas[i].Kernel == "" && !memory.Areas[i].Shared
+}
+
+// SearchCode searches the code that the processes have mapped, so that a capture need not do so while they are frozen.
+func (s *Sandbox) SearchCode(ctx context.Context) {
+	searcher := s.newSearcher(ctx)
+	pids, _ := tracee.ListNumbers(s.init, "root/proc") // if init is gone, so are they
+	for _, pid := range pids {
+		if pid != initPID && ctx.Err() == nil {
+			_, _ = searcher.codeOf(tracee.Path(s.init, fmt.Sprintf("root/proc/%d/", pid))) // the capture meets any error again
+		}
+	}
+}

@@ -1,0 +1,258 @@
+package stubs
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+// PageSize is the size of a Page. Each starts with a header, and holds whole stubs.
+const PageSize = 4096
+
+// The header of a page. The devices come in pairs: as stat has them, and then as statx does.
+const (
+	magic          = "fy stubs"
+	deviceNowAt    = 8
+	deviceBirthAt  = 24
+	statxVariant   = 8
+	highestInodeAt = 40
+	headerSize     = 48
+)
+
+// A Disk is the mount that holds a sandbox's files.
+type Disk struct {
+	Device uint64
+	// HighestInode is that of its lower layer. New files get higher numbers.
+	HighestInode uint32
+}
+
+// Header returns what the start of a page must hold while the process runs on a disk.
+func Header(page *Page, disk Disk) []byte {
+	header := []byte(magic)
+	for _, device := range []uint64{disk.Device, page.BirthDevice} {
+		header = le.AppendUint64(header, device)
+		header = le.AppendUint64(header, uint64(unix.Minor(device))<<32|uint64(unix.Major(device)))
+	}
+	// When the newest files have been deleted, their numbers are given to new ones.
+	return le.AppendUint64(header, uint64(min(page.HighestInode, disk.HighestInode)))
+}
+
+// An answer says where a call leaves the numbers of files.
+type answer int
+
+const (
+	statInRSI answer = iota
+	statInRDX
+	statxInR8
+	entriesInRSI
+)
+
+// An assembler builds code that is to lie at an address.
+type assembler struct {
+	address uint64
+	code    []byte
+	tooFar  bool
+}
+
+func (a *assembler) here() uint64 { return a.address + uint64(len(a.code)) }
+
+func (a *assembler) emit(code ...byte) { a.code = append(a.code, code...) }
+
+// emitRelative emits an instruction that ends with the distance to an address.
+func (a *assembler) emitRelative(target uint64, opcode ...byte) {
+	a.emit(opcode...)
+	a.code = le.AppendUint32(a.code, a.distance(a.here()+4, target))
+}
+
+func (a *assembler) distance(from, to uint64) uint32 {
+	distance := int64(to - from)
+	a.tooFar = a.tooFar || distance != int64(int32(distance))
+	return uint32(distance)
+}
+
+const (
+	jumpOpcode      = 0xe9
+	shortJump       = 0xeb
+	shortIfBelow    = 0x72
+	shortIfEqual    = 0x74
+	shortIfNotEqual = 0x75
+	shortIfNotAbove = 0x76
+	shortIfPositive = 0x79
+	shortIfNotMore  = 0x7e
+)
+
+// skip emits a short jump, which leads to wherever the result is called.
+func (a *assembler) skip(opcode byte) (land func()) {
+	a.emit(opcode, 0)
+	from := len(a.code)
+	return func() { a.code[from-1] = byte(len(a.code) - from) }
+}
+
+// emitCopy emits instructions that were at an address. Each keeps its offset, since only the last may grow.
+func (a *assembler) emitCopy(code []byte, from uint64) error {
+	for at := 0; at < len(code); {
+		in := decodeAt(code, at)
+		text, end := code[at:in.end()], from+uint64(in.end())
+		target := from + uint64(int64(in.target))
+		switch {
+		case in.flow == jumps:
+			a.emitRelative(target, jumpOpcode)
+			return nil // only padding follows
+		case conditionalJumps[in.op]:
+			condition := text[len(text)-2]
+			if len(text) > jumpLength {
+				condition = text[len(text)-jumpLength]
+			}
+			a.emitRelative(target, 0x0f, 0x80|condition&0x0f)
+		case in.relativeAt != 0:
+			a.emit(text...)
+			field := a.code[len(a.code)-len(text)+int(in.relativeAt):]
+			le.PutUint32(field, a.distance(a.here(), end+signed32(field)))
+		case in.movable, in.flow == stops:
+			a.emit(text...)
+		default:
+			return errors.New("an instruction that cannot be moved")
+		}
+		at = int(in.end())
+	}
+	return nil
+}
+
+// A stub is the code for one site, in one place.
+//
+//	       the site's instructions before the call
+//	       cmp eax, NUMBER; jne next        for each call that may need translating
+//	again: mov eax, NUMBER; syscall
+//	       translate the answer
+//	       jmp to the instruction after the call
+//	next:  jmp to the call, for any other; or, if the jump to here has replaced it,
+//	       the call and the site's instructions after it
+type stub struct {
+	code []byte
+	// movedCall is the address of the copy of the call, if the original has been replaced.
+	movedCall uint64
+	// stats are the stretches from each "again" to the end of its translation.
+	stats []extent
+}
+
+// assemble returns the stub at an address for a site whose code is at another.
+func assemble(site *Site, original, address uint64) (*stub, error) {
+	a := &assembler{address: address}
+	s := new(stub)
+	header := address &^ (PageSize - 1)
+	if err := a.emitCopy(site.Code[:site.Call], original); err != nil {
+		return nil, err
+	}
+	var returns []int // where the jumps to the instruction after the call end
+	for i, call := range translated {
+		if site.Calls&(1<<i) == 0 {
+			continue
+		}
+		a.emit(le.AppendUint32([]byte{0x3d}, call.number)...) // cmp eax, number
+		next := a.skip(shortIfNotEqual)
+		again := a.here()
+		a.emit(le.AppendUint32([]byte{0xb8}, call.number)...) // mov eax, number
+		a.emit(syscallOpcode...)
+		if call.answer == entriesInRSI {
+			a.translateEntries(header)
+		} else {
+			a.translateStat(header, call.answer)
+			s.stats = append(s.stats, extent{again, a.here()})
+		}
+		a.emit(jumpOpcode, 0, 0, 0, 0)
+		returns = append(returns, len(a.code))
+		next()
+	}
+	afterCall := original + uint64(site.Call) + syscallLength
+	if site.Replaced > site.Call {
+		s.movedCall = a.here()
+		a.emit(syscallOpcode...)
+		if err := a.emitCopy(site.Code[site.Call+syscallLength:], afterCall); err != nil {
+			return nil, err
+		}
+		a.emitRelative(original+uint64(len(site.Code)), jumpOpcode)
+		afterCall = s.movedCall + syscallLength
+	} else {
+		a.emitRelative(original+uint64(site.Call), jumpOpcode)
+	}
+	for _, end := range returns {
+		le.PutUint32(a.code[end-4:], a.distance(address+uint64(end), afterCall))
+	}
+	if a.tooFar {
+		return nil, errors.New("no room near enough to its code")
+	}
+	s.code = a.code
+	return s, nil
+}
+
+// translateStat emits this:
+//
+//	if the call succeeded:
+//	    if dev == now:        dev = birth; if low32(ino) > highest: ino = low32(ino)
+//	    else if dev == birth: dev = a number that no mount has
+//
+// A file that is newer than the stub was first seen in the upper layer, where its number is just the low half of
+// the one that it has in the lower. The last line is for another file system that has been given the disk's old number.
+func (a *assembler) translateStat(header uint64, where answer) {
+	// An operand is a REX prefix's base bit, and a ModRM byte with its displacement.
+	type operand struct {
+		rex   byte
+		modRM []byte
+	}
+	device, inode := operand{0, []byte{0x06}}, operand{0, []byte{0x46, 8}} // [rsi] and [rsi+8]
+	now, birth := header+deviceNowAt, header+deviceBirthAt
+	switch where {
+	case statInRDX:
+		device, inode = operand{0, []byte{0x02}}, operand{0, []byte{0x42, 8}}
+	case statxInR8:
+		device, inode = operand{1, []byte{0x80, 0x88, 0, 0, 0}}, operand{1, []byte{0x40, 0x20}}
+		now, birth = now+statxVariant, birth+statxVariant
+	}
+	const wide, narrow, load, store = 0x48, 0x40, 0x8b, 0x89
+	moveRCX := func(rex, opcode byte, o operand) {
+		a.emit(rex|o.rex, opcode, o.modRM[0]|1<<3)
+		a.emit(o.modRM[1:]...)
+	}
+	a.emit(0x48, 0x85, 0xc0) // test rax, rax
+	failed := a.skip(shortIfNotEqual)
+	moveRCX(wide, load, device)
+	a.emitRelative(now, 0x48, 0x3b, 0x0d) // cmp rcx, [now]
+	onDisk := a.skip(shortIfEqual)
+	a.emitRelative(birth, 0x48, 0x3b, 0x0d) // cmp rcx, [birth]
+	elsewhere := a.skip(shortIfNotEqual)
+	a.emit(0xb9, 0x00, 0xff, 0x0f, 0x00) // mov ecx, 0xfff00
+	moveRCX(wide, store, device)
+	renamed := a.skip(shortJump)
+	onDisk()
+	a.emitRelative(birth, 0x48, 0x8b, 0x0d) // mov rcx, [birth]
+	moveRCX(wide, store, device)
+	moveRCX(narrow, load, inode)
+	a.emitRelative(header+highestInodeAt, 0x3b, 0x0d) // cmp ecx, [highest]
+	older := a.skip(shortIfNotAbove)
+	moveRCX(wide, store, inode)
+	failed()
+	elsewhere()
+	renamed()
+	older()
+}
+
+// translateEntries emits the same for each entry of a listing. Only an overlay's lower layer sets a number's top bit.
+func (a *assembler) translateEntries(header uint64) {
+	a.emit(0x48, 0x85, 0xc0) // test rax, rax
+	empty := a.skip(shortIfNotMore)
+	a.emit(0x45, 0x31, 0xdb) // xor r11d, r11d
+	loop := len(a.code)
+	a.emit(0x42, 0x80, 0x7c, 0x1e, 0x07, 0x00) // cmp byte [rsi+r11+7], 0
+	upper := a.skip(shortIfPositive)
+	a.emit(0x42, 0x8b, 0x0c, 0x1e)                    // mov ecx, [rsi+r11]
+	a.emitRelative(header+highestInodeAt, 0x3b, 0x0d) // cmp ecx, [highest]
+	older := a.skip(shortIfNotAbove)
+	a.emit(0x4a, 0x89, 0x0c, 0x1e) // mov [rsi+r11], rcx
+	upper()
+	older()
+	a.emit(0x42, 0x0f, 0xb7, 0x4c, 0x1e, 0x10) // movzx ecx, word [rsi+r11+16]
+	a.emit(0x49, 0x01, 0xcb)                   // add r11, rcx
+	a.emit(0x49, 0x39, 0xc3)                   // cmp r11, rax
+	a.emit(shortIfBelow, byte(loop-len(a.code)-2))
+	empty()
+}

@@ -1,0 +1,248 @@
+package stubs
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A Process is one whose threads are all stopped. Its methods work whatever the memory's protection.
+type Process interface {
+	ReadMemory(address uint64, p []byte) error
+	WriteMemory(address uint64, p []byte) error
+	// MapPage maps a private, executable page near some code, or fails with ErrNoRoom. There is a system call
+	// instruction at syscallAt.
+	MapPage(near, syscallAt uint64) (uint64, error)
+	// MoveThreads gives every place where a thread will carry on to move, and has the thread carry on at the result.
+	MoveThreads(move func(address uint64) uint64) error
+}
+
+// ErrNoRoom says that a process has no room for a page of stubs.
+var ErrNoRoom = errors.New("there is no room for a page near its code")
+
+// Reach is how far from its code a page may lie. That leaves as much again for the data that the code refers to.
+const Reach = 1 << 30
+
+// maxProcessSites bounds the work for a process that maps a file many times.
+const maxProcessSites = 2 * maxSites
+
+// Code is an executable mapping of a file that has been searched.
+type Code struct {
+	Start, End uint64
+	Offset     uint64
+	Shared     bool
+	*Findings
+}
+
+// An Obstacle keeps some of a process's calls from being translated.
+type Obstacle struct {
+	Code Code
+	Why  string
+}
+
+// Redirect gives a stub to every site that has none, and returns all pages that the process's sites lead to. If some
+// site cannot have one, it does what it can for the others, and returns the first obstacle too.
+func Redirect(process Process, code []Code, disk Disk) ([]*Page, *Obstacle, error) {
+	r := &redirection{process: process, disk: disk, pages: map[uint64]*Page{}}
+	var obstacle *Obstacle
+	sites := 0
+	for _, c := range code {
+		why := c.Obstacle
+		for _, site := range c.sitesWithin() {
+			if sites++; sites > maxProcessSites {
+				why = fmt.Sprintf("the process has over %d system calls that may be stat", maxProcessSites)
+				break
+			}
+			err := r.plan(site, c)
+			if refusal := (*siteError)(nil); errors.As(err, &refusal) {
+				why = refusal.Error()
+			} else if err != nil {
+				return nil, nil, err
+			}
+		}
+		if why != "" && obstacle == nil {
+			obstacle = &Obstacle{c, why}
+		}
+	}
+	if err := r.apply(); err != nil {
+		return nil, nil, err
+	}
+	var pages []*Page
+	for _, page := range r.pages {
+		pages = append(pages, page)
+	}
+	slices.SortFunc(pages, func(a, b *Page) int { return cmp.Compare(a.Address, b.Address) })
+	return pages, obstacle, nil
+}
+
+func (c Code) sitesWithin() []*Site {
+	byOffset := func(site *Site, offset uint64) int { return cmp.Compare(site.Offset, offset) }
+	first, _ := slices.BinarySearchFunc(c.Sites, c.Offset, byOffset)
+	last, _ := slices.BinarySearchFunc(c.Sites, c.Offset+c.End-c.Start, byOffset)
+	return c.Sites[first:last]
+}
+
+// Validate checks Findings that come from a snapshot.
+func (f *Findings) Validate() error {
+	var end uint64
+	for _, site := range f.GetSites() {
+		size := uint64(len(site.GetCode()))
+		if size > maxSiteCode || uint64(site.GetCall())+syscallLength > size || site.Replaced < jumpLength || uint64(site.Replaced) > size ||
+			site.Offset < end || site.Offset > 1<<62 {
+			return errors.New("a malformed call site")
+		}
+		end = site.end()
+	}
+	return nil
+}
+
+// A siteError is why one site cannot be redirected.
+type siteError struct {
+	site *Site
+	why  string
+}
+
+func (e *siteError) Error() string {
+	return fmt.Sprintf("the system call at offset %#x: %s", e.site.Offset+uint64(e.site.Call), e.why)
+}
+
+type redirection struct {
+	process Process
+	disk    Disk
+	pages   map[uint64]*Page
+	// fresh are the pages that have been mapped just now, with what they are to hold.
+	fresh  []*assembler
+	placed []placement
+}
+
+// A placement is a site of the process and its stub.
+type placement struct {
+	*Site
+	*stub
+	original, address uint64
+	fresh             bool
+}
+
+// plan finds a site's stub, or makes room for one.
+func (r *redirection) plan(site *Site, c Code) error {
+	original := c.Start + site.Offset - c.Offset
+	if c.Shared {
+		return &siteError{site, "it is in a shared mapping"}
+	}
+	if original+uint64(len(site.Code)) > c.End {
+		return &siteError{site, "it lies across the end of a mapping"}
+	}
+	present := make([]byte, len(site.Code))
+	if err := r.process.ReadMemory(original, present); err != nil {
+		return err
+	}
+	if !bytes.Equal(present, site.Code) {
+		return r.recognise(site, original, present)
+	}
+	for {
+		var page *assembler
+		if n := len(r.fresh); n > 0 && max(r.fresh[n-1].address, original)-min(r.fresh[n-1].address, original) < Reach {
+			page = r.fresh[n-1]
+			s, err := assemble(site, original, page.here())
+			if err != nil {
+				return &siteError{site, err.Error()}
+			}
+			if len(page.code)+len(s.code) < PageSize {
+				r.placed = append(r.placed, placement{site, s, original, page.here(), true})
+				page.emit(s.code...)
+				return nil
+			}
+			if len(page.code) == headerSize {
+				return &siteError{site, "its stub is too large"}
+			}
+		}
+		address, err := r.process.MapPage(original, original+uint64(site.Call))
+		if errors.Is(err, ErrNoRoom) {
+			return &siteError{site, err.Error()}
+		} else if err != nil {
+			return err
+		}
+		r.pages[address] = &Page{Address: address, BirthDevice: r.disk.Device, HighestInode: r.disk.HighestInode}
+		r.fresh = append(r.fresh, &assembler{address: address, code: Header(r.pages[address], r.disk)})
+	}
+}
+
+// recognise checks that a site which differs from its file leads to a stub of ours.
+func (r *redirection) recognise(site *Site, original uint64, present []byte) error {
+	changed := &siteError{site, "its code has been changed, as by a debugger"}
+	address := original + jumpLength + signed32(present[1:])
+	if !bytes.Equal(present, patched(site, original, address)) {
+		return changed
+	}
+	start := address &^ (PageSize - 1)
+	if r.pages[start] == nil {
+		header := make([]byte, headerSize)
+		if r.process.ReadMemory(start, header) != nil || !bytes.HasPrefix(header, []byte(magic)) {
+			return changed
+		}
+		r.pages[start] = &Page{Address: start, BirthDevice: le.Uint64(header[deviceBirthAt:]), HighestInode: le.Uint32(header[highestInodeAt:])}
+	}
+	r.placed = append(r.placed, placement{Site: site, original: original, address: address})
+	return nil
+}
+
+// patched returns a site's code once it leads to a stub.
+func patched(site *Site, original, address uint64) []byte {
+	const breakpoint = 0xcc
+	a := &assembler{address: original}
+	a.emitRelative(address, jumpOpcode)
+	a.emit(bytes.Repeat([]byte{breakpoint}, int(site.Replaced)-jumpLength)...)
+	return append(a.code, site.Code[site.Replaced:]...)
+}
+
+// apply writes the stubs, moves the threads, and only then writes the jumps.
+func (r *redirection) apply() error {
+	if len(r.placed) == 0 {
+		return nil
+	}
+	for _, page := range r.fresh {
+		if err := r.process.WriteMemory(page.address, page.code); err != nil {
+			return err
+		}
+	}
+	if err := r.process.MoveThreads(r.move); err != nil {
+		return err
+	}
+	for _, p := range r.placed {
+		if !p.fresh {
+			continue
+		}
+		if err := r.process.WriteMemory(p.original, patched(p.Site, p.original, p.address)[:p.Replaced]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// move returns where a thread that would have carried on at an address must do so.
+func (r *redirection) move(address uint64) uint64 {
+	for i := range r.placed {
+		p := &r.placed[i]
+		offset := address - p.original
+		switch {
+		case p.fresh && offset < uint64(len(p.Code)) && offset <= uint64(p.Call):
+			return p.address + offset
+		case p.fresh && offset < uint64(p.Replaced):
+			return p.movedCall + offset - uint64(p.Call)
+		case !p.fresh && address > p.address && address/PageSize == p.address/PageSize:
+			// It may hold an answer about this mount, which it would translate as one about the next.
+			if p.stub == nil {
+				known, _ := assemble(p.Site, p.original, p.address) // if that fails, it is no stub of ours
+				p.stub = cmp.Or(known, new(stub))
+			}
+			for _, stat := range p.stats {
+				if stat.start <= address && address < stat.end {
+					return stat.start
+				}
+			}
+		}
+	}
+	return address
+}

@@ -1,0 +1,79 @@
+// Package stubs keeps a process's view of device and inode numbers the same across a restore.
+//
+// A restored disk is a new mount. The kernel gives it a new st_dev, and overlayfs changes the inode numbers of the
+// files that have moved from its upper layer to its lower. Programs that compare a stat from before with one from
+// after would take every file to have been replaced. So a capture redirects each system call instruction that may
+// be a stat or a getdents (a site) to a stub, which makes the call and gives back the numbers that the process had
+// when the stub was installed. Stubs live as long as the memory that remembers the numbers: fork inherits them, and
+// exec drops them. journal/stubs.md has the reasons and the measurements.
+//
+// Search finds the sites of an ELF file. Redirect installs the stubs in a stopped process. A restore then writes
+// Header at the start of each Page, and nowhere else.
+//
+// Invariants:
+//
+//   - Until the first restore a stub changes no answer, so a live process and its snapshot agree.
+//   - A stub uses no stack, and no register but the flags, rcx and r11. So it is safe on a goroutine's stack and in a
+//     signal handler.
+//   - After every step of Redirect the process is fit to run, so a capture may fail at any point.
+//   - No thread is captured between a stat and the end of its translation: it makes the call again instead.
+//   - A site that cannot be redirected is reported. It is never passed over in silence.
+//   - Files, memory and snapshots are hostile. All work on them is bounded by a Budget or a constant.
+//
+// The package holds no locks, and makes no system calls.
+package stubs
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+var le = binary.LittleEndian
+
+// A callSet is a set of indexes into translated. It is stored in snapshots.
+type callSet uint32
+
+// A translatedCall is a system call whose answer holds numbers of files.
+type translatedCall struct {
+	number uint32
+	answer answer
+}
+
+// translated lists the calls that stubs translate. Only ever append.
+var translated = []translatedCall{
+	{unix.SYS_NEWFSTATAT, statInRDX},
+	{unix.SYS_STATX, statxInR8},
+	{unix.SYS_FSTAT, statInRSI},
+	{unix.SYS_STAT, statInRSI},
+	{unix.SYS_LSTAT, statInRSI},
+	{unix.SYS_GETDENTS64, entriesInRSI},
+	{unix.SYS_GETDENTS, entriesInRSI},
+}
+
+var anyCall = callSet(1)<<len(translated) - 1
+
+func callsNumbered(number uint32) callSet {
+	for i, call := range translated {
+		if call.number == number {
+			return 1 << i
+		}
+	}
+	return 0
+}
+
+// Translates reports whether stubs translate the system call with that number.
+func Translates(number int) bool { return callsNumbered(uint32(number)) != 0 }
+
+// A Budget bounds the searching that one capture may do.
+type Budget struct {
+	Bytes        int64 // read from files
+	Instructions int64 // decoded or examined
+}
+
+// NewBudget returns several times what the largest programs need, and what takes a few seconds to use up.
+func NewBudget() *Budget { return &Budget{Bytes: 4 << 30, Instructions: 24 << 20} }
+
+// ErrTooMuchCode says that a Budget is used up.
+var ErrTooMuchCode = errors.New("there is too much code to search")
