@@ -22,8 +22,9 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [The sandbox's disk](disk.md)
 - [The host's own disk, and the daemon's memory](host-disk.md)
 - [Compacting scratch](scratch-compaction.md)
-- [Inode numbers across a fork](inode-numbers.md)
-- [Device numbers: no general cure](device-numbers.md)
+- [Inode numbers across a fork](inode-numbers.md) (its `xino=off` is overturned by [stubs.md](stubs.md))
+- [Device numbers: no general cure](device-numbers.md), overturned by
+- [Stubs at the call sites keep files' numbers](stubs.md)
 - [What a program can see of a copy-up](copy-up.md)
 - [Large files: a missed gate](large-files.md)
 - [Idmapping a disk on Linux 6.18](older-kernels.md)
@@ -36,7 +37,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Which hosts can take a snapshot](machine-classes.md)
 - [An outside judge: CRIU's ZDTM suite](zdtm.md)
 - [Real programs on the running cluster](programs.md)
-- [A Python between its two looks](comparing-python.md)
+- [A Python between its two looks](comparing-python.md) (replaced by [stubs.md](stubs.md))
 
 **Isolation**
 - [A ceiling that stalls, on cgroup v1](ceiling.md)

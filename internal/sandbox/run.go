@@ -84,7 +84,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	}
 	j.MendStalls(r.processes.Mend)
 	r.processes.SetFreezer(j)
-	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks})
+	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten})
 	var streams map[uint64]*os.File
 	if image != nil {
 		options.Reader, options.Attach, options.Warm = s.rt.cfg.Chunks, r.attach, r.warm

@@ -44,6 +44,10 @@ type stamp struct {
 	changed int64
 }
 
+func stampOf(st *unix.Statx_t) stamp { return stamp{uint32(st.Ino), st.Size, nanoseconds(st.Ctime)} }
+
+func nanoseconds(t unix.StatxTimestamp) int64 { return t.Sec*1e9 + int64(t.Nsec) }
+
 // searchedFiles are a sandbox's. The lock is a leaf.
 type searchedFiles struct {
 	mu     sync.Mutex
@@ -151,13 +155,13 @@ func (s *searcher) findingsOf(link string) (*stubs.Findings, error) {
 	}
 	defer unix.Close(fd)
 	var st unix.Statx_t
-	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &st); err != nil {
+	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, &st); err != nil {
 		return nil, fmt.Errorf("%s: %w", link, err)
 	}
 	if st.Mode&unix.S_IFMT != unix.S_IFREG {
 		return new(stubs.Findings), nil
 	}
-	key := stamp{uint32(st.Ino), st.Size, st.Ctime.Sec*1e9 + int64(st.Ctime.Nsec)}
+	key := stampOf(&st)
 	if found := s.sandbox.searched.get(key); found != nil {
 		return found, nil
 	}
@@ -171,42 +175,63 @@ func (s *searcher) findingsOf(link string) (*stubs.Findings, error) {
 	return found, nil
 }
 
-func (s *searcher) search(path string, st *unix.Statx_t) (*stubs.Findings, error) {
-	// An inherited file is read from the store. Through the mount, all its code would join the sandbox's working set.
-	if blob, ok := s.inherited(path, st); ok {
+// search avoids reading through the sandbox's mount. Its inotify watches would report that, and all of an inherited
+// file's code would join its working set.
+func (s *searcher) search(link string, st *unix.Statx_t) (*stubs.Findings, error) {
+	file, blob := s.locate(link, st)
+	if blob != nil {
 		if found, ok := searchedContents.GetIfPresent(blob.Hash()); ok {
 			return found, nil
 		}
-		found, err := stubs.Search(s.ctx, blobReader{s, blob}, blob.Size(), s.budget)
+		found, err := stubs.Search(s.ctx, blobReader{s, *blob}, blob.Size(), s.budget)
 		if err == nil {
 			searchedContents.Set(blob.Hash(), found)
 		}
 		return found, err
 	}
-	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME, 0)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		return &stubs.Findings{Obstacle: "it has a write lease"}, nil
-	} else if err != nil {
-		return nil, err
+	if file == nil {
+		var err error
+		file, err = os.OpenFile(link, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME, 0)
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return &stubs.Findings{Obstacle: "it has a write lease"}, nil
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	defer file.Close()
 	return stubs.Search(s.ctx, file, int64(st.Size), s.budget)
 }
 
-// inherited returns the contents of a file that is still in the lower layer, under its old name.
-func (s *searcher) inherited(link string, st *unix.Statx_t) (snapshot.Blob, bool) {
+// locate finds a file's contents in the upper layer or in the lower, by its path. It finds neither for one that has
+// been deleted, or that was inherited and has been renamed.
+func (s *searcher) locate(link string, st *unix.Statx_t) (*os.File, *snapshot.Blob) {
 	disk := s.sandbox.disk
 	path, err := os.Readlink(link)
-	if disk == nil || err != nil || st.Mask&unix.STATX_BTIME != 0 { // only the upper layer keeps birth times
-		return snapshot.Blob{}, false
+	if disk == nil || err != nil || st.Nlink == 0 {
+		return nil, nil
+	}
+	file, err := disk.OpenWritten(path)
+	if err == nil {
+		var upper unix.Stat_t
+		if unix.Fstat(int(file.Fd()), &upper) == nil && stampOf(st) == (stamp{uint32(st.Ino), uint64(upper.Size), upper.Ctim.Nano()}) {
+			return file, nil
+		}
+		_ = file.Close()
+	}
+	if !errors.Is(err, os.ErrNotExist) {
+		return nil, nil
 	}
 	entry := snapshot.Entry{Dir: disk.Tree}
 	for name := range strings.SplitSeq(strings.TrimPrefix(path, "/"), "/") {
 		if entry, err = snapshot.Lookup(s.ctx, disk.Reader, entry.Dir, name); err != nil {
-			return snapshot.Blob{}, false
+			return nil, nil
 		}
 	}
-	return entry.Data, uint32(entry.Ino) == uint32(st.Ino) && uint64(entry.Data.Size()) == st.Size
+	// It may have been written through another of its names.
+	if uint32(entry.Ino) != uint32(st.Ino) || uint64(entry.Data.Size()) != st.Size || entry.Mtime.UnixNano() != nanoseconds(st.Mtime) {
+		return nil, nil
+	}
+	return nil, &entry.Data
 }
 
 type blobReader struct {

@@ -1,10 +1,12 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -17,10 +19,13 @@ import (
 
 // This file installs the stubs that keep files' device and inode numbers the same for a process. See package stubs.
 
-// A Disk describes the lower layer of the overlay that is the sandbox's root.
+// A Disk describes the layers of the overlay that is the sandbox's root.
 type Disk struct {
+	// Tree is the lower layer, and Reader reads it.
 	Tree   snapshot.Tree
 	Reader snapshot.Reader
+	// OpenWritten opens a regular file of the upper layer. Its error is os.ErrNotExist unless the contents are there.
+	OpenWritten func(path string) (*os.File, error)
 }
 
 // SetDisk must be called before any program runs. Without it, captures and restores must all be on one mount.
@@ -78,7 +83,7 @@ func nameOfCode(pid int, address uint64) string {
 type patient struct {
 	*frozenProcess
 	// taken is its mappings in order, once a page has been needed.
-	taken []span
+	taken []tracee.Mapping
 }
 
 func (p *patient) ReadMemory(address uint64, data []byte) error {
@@ -92,12 +97,9 @@ func (p *patient) WriteMemory(address uint64, data []byte) error {
 func (p *patient) MapPage(near, syscallAt uint64) (uint64, error) {
 	leader := p.threads[0]
 	if p.taken == nil {
-		maps, err := tracee.ReadMaps(p.pid)
-		if err != nil {
+		var err error
+		if p.taken, err = tracee.ReadMaps(p.pid); err != nil {
 			return 0, err
-		}
-		for _, m := range maps {
-			p.taken = append(p.taken, m.Range)
 		}
 	}
 	address, found := roomNear(p.taken, near)
@@ -116,29 +118,39 @@ func (p *patient) MapPage(near, syscallAt uint64) (uint64, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	i := slices.IndexFunc(p.taken, func(s span) bool { return s.Start > address })
-	p.taken = slices.Insert(p.taken, i, span{Start: address, End: address + stubs.PageSize})
+	i, _ := slices.BinarySearchFunc(p.taken, address, func(m tracee.Mapping, address uint64) int { return cmp.Compare(m.Start, address) })
+	p.taken = slices.Insert(p.taken, i, tracee.Mapping{Range: span{Start: address, End: address + stubs.PageSize}})
 	return address, nil
 }
 
-// roomNear returns the free page that is nearest to an address, among those just below a mapping. The heap grows up
-// from the bottom of a gap, so it is not in the way there. A stack grows down, so the highest gap is left alone. A
-// page is left free on either side, so that no neighbour joins it.
-func roomNear(taken []span, near uint64) (best uint64, found bool) {
-	const lowest, margin, stackRoom = stubAddr + pageSize, pageSize, 128 << 20
-	distance := uint64(stubs.Reach)
-	free := uint64(lowest)
-	for i, s := range taken {
-		address := s.Start - margin - stubs.PageSize
-		if i == len(taken)-1 || s.Start > tracee.UserTop {
-			address -= stackRoom
+// roomNear returns a free page within reach of an address, with another on either side so that no neighbour joins it.
+// It prefers the top of a gap, since the heap grows up from the bottom of one. Only the stack grows down.
+func roomNear(taken []tracee.Mapping, near uint64) (uint64, bool) {
+	const needed = stubs.PageSize + 2*pageSize
+	var tops, bottoms []uint64
+	below := tracee.Mapping{Range: span{End: stubAddr + pageSize}}
+	for _, m := range taken {
+		if m.Start >= below.End+needed && m.Path != "[stack]" {
+			tops = append(tops, m.Start-pageSize-stubs.PageSize)
 		}
-		if d := max(address, near) - min(address, near); address < s.Start && address >= free+margin && d < distance {
-			best, distance, found = address, d, true
+		if m.Start >= below.End+needed && below.Path != "[heap]" {
+			bottoms = append(bottoms, below.End+pageSize)
 		}
-		free = max(free, s.End)
+		if m.End > below.End {
+			below = m
+		}
 	}
-	return best, found
+	distance := func(address uint64) uint64 { return max(address, near) - min(address, near) }
+	for _, choices := range [][]uint64{tops, bottoms} {
+		if len(choices) == 0 {
+			continue
+		}
+		nearest := slices.MinFunc(choices, func(a, b uint64) int { return cmp.Compare(distance(a), distance(b)) })
+		if distance(nearest) < stubs.Reach {
+			return nearest, true
+		}
+	}
+	return 0, false
 }
 
 func (p *patient) MoveThreads(move func(uint64) uint64) error {
