@@ -27,7 +27,7 @@ func decode(image *Image, capabilities uint64) (*state.State, error) {
 		return nil, &IncompatibleError{What: fmt.Sprintf("a newer Forkyard, for process state of version %d", s.Version)}
 	}
 	if s.Version == 1 {
-		return nil, &IncompatibleError{"an older Forkyard, for process state of version 1"}
+		return nil, &IncompatibleError{What: "an older Forkyard, for process state of version 1"}
 	}
 	if s.Version == 0 || s.Files == nil || int(s.FileBlobs) > len(image.Memory) {
 		return nil, corrupt("malformed header")
