@@ -596,7 +596,8 @@ func (x *Limits) GetOpenFiles() uint32 {
 type Network struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Open  bool                   `protobuf:"varint,1,opt,name=open,proto3" json:"open,omitempty"`
-	// Addresses and CIDR ranges that may be reached when not wholly open.
+	// Addresses, CIDR ranges and host names that may be reached. "*.example.org" stands for all names beneath it.
+	// Open leaves out private addresses, unless the operator allows them or they are listed here.
 	Allow         []string `protobuf:"bytes,2,rep,name=allow,proto3" json:"allow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

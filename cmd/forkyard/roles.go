@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -27,6 +26,7 @@ import (
 	"github.com/forkyard/forkyard/internal/janitor"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/local"
+	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/store/blob"
@@ -126,7 +126,7 @@ type hostFlags struct {
 	dir           string
 	memory, cache size
 	processes     uint64
-	deny          []string
+	egress        egressFlags
 	wedgedAfter   time.Duration
 	// part says which of a host's three processes this is. The warden starts the
 	// others with its own arguments.
@@ -153,7 +153,7 @@ func hostCommand() *cobra.Command {
 	flags.Var(&f.memory, "memory", "the most that it may use in all (default: 15/16 of the machine's, or of its cgroup's limit); below 1GiB, sandboxes get half and its own processes 512MiB")
 	flags.Var(&f.cache, "cache", "the most that cached chunks may take of the disk")
 	flags.Uint64Var(&f.processes, "processes", 0, "the most threads in all its sandboxes (default: 7/8 of the machine's limit)")
-	flags.StringSliceVar(&f.deny, "deny", nil, "CIDR ranges that sandboxes never reach, beside the roles, --etcd and --store")
+	f.egress.add(flags)
 	flags.DurationVar(&f.wedgedAfter, "wedged-after", warden.DefaultWedgedAfter, wedgedUsage)
 	flags.StringVar(&f.part, "part", "warden", "")
 	_ = flags.MarkHidden("part") // it was just added
@@ -161,7 +161,7 @@ func hostCommand() *cobra.Command {
 }
 
 func (f *hostFlags) runWarden(ctx context.Context) error {
-	if err := errors.Join(f.checkMember(), jail.Check()); err != nil {
+	if err := errors.Join(f.checkMember(), f.egress.apply(&sandbox.Config{}), jail.Check()); err != nil {
 		return err
 	}
 	listener, err := f.listener()
@@ -220,12 +220,8 @@ func (f *hostFlags) runChild(ctx context.Context, keys *wire.Keys) (err error) {
 		return err
 	}
 	config.Services = append(blob.Hosts(f.store), f.etcd...)
-	for _, denied := range f.deny {
-		prefix, err := netip.ParsePrefix(denied)
-		if err != nil {
-			return fmt.Errorf("--deny: %w", err)
-		}
-		config.Sandbox.Deny = append(config.Sandbox.Deny, prefix)
+	if err := f.egress.apply(&config.Sandbox); err != nil {
+		return err
 	}
 	return host.Run(ctx, config, given)
 }

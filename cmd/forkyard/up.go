@@ -14,6 +14,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/local"
+	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/wire"
 )
@@ -22,6 +23,7 @@ func upCommand() *cobra.Command {
 	var config local.Config
 	var memory, cache, capacity size
 	var wedgedAfter time.Duration
+	var egress egressFlags
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole cluster on this machine",
@@ -33,7 +35,7 @@ storage; start again with the same DIR to have them back.`,
 			if config.Hosts < 1 || config.Hosts > 1000 {
 				return errors.New("--hosts must be between 1 and 1000")
 			}
-			if err := jail.Check(); err != nil {
+			if err := errors.Join(egress.apply(&sandbox.Config{}), jail.Check()); err != nil {
 				return err
 			}
 			if memory == 0 {
@@ -41,6 +43,7 @@ storage; start again with the same DIR to have them back.`,
 			}
 			threads := machineThreads() * 7 / 8 / uint64(min(config.Hosts, 2)) // hosts are seldom all full
 			config.HostFlags = []string{"--memory", memory.String(), "--processes", strconv.FormatUint(threads, 10), "--wedged-after", wedgedAfter.String()}
+			config.HostFlags = append(config.HostFlags, egress.args()...)
 			if cache != 0 {
 				config.HostFlags = append(config.HostFlags, "--cache", cache.String())
 			}
@@ -58,6 +61,7 @@ storage; start again with the same DIR to have them back.`,
 	flags.Var(&memory, "host-memory", "each host's memory (default 8GiB, or an equal share of the machine's)")
 	flags.Var(&cache, "host-cache", "the most that each host's cached chunks may take of the disk (default 16GiB)")
 	flags.DurationVar(&wedgedAfter, "wedged-after", warden.DefaultWedgedAfter, wedgedUsage)
+	egress.add(flags)
 	flags.Var(&capacity, "capacity", capacityUsage)
 	flags.StringVar(&config.Store, "store", "", storeUsage+" (default DIR/store)")
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "etcd's URLs (default: an embedded one)")

@@ -53,7 +53,7 @@ func (f *megabytesFlag) Set(text string) error {
 	return nil
 }
 
-// networkFlag is "open", "closed" or a list of addresses and ranges.
+// networkFlag is "open", "closed" or a list of addresses, ranges and host names.
 type networkFlag struct{ to **api.Network }
 
 func (f networkFlag) Type() string   { return "EGRESS" }
@@ -68,7 +68,7 @@ func (f networkFlag) Set(text string) error {
 	return nil
 }
 
-const networkUsage = `"open", "closed", or the addresses and ranges that may be reached, separated by commas`
+const networkUsage = `"open", "closed", or the addresses, ranges and host names that may be reached, separated by commas`
 
 // startFlags adds the flags that shape new sandboxes, and returns what reads them.
 func startFlags(cmd *cobra.Command) func() client.Options {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"maps"
-	"net/netip"
 	"regexp"
 	"strings"
 	"time"
@@ -86,15 +85,10 @@ func checkDuration(name string, d *durationpb.Duration, most time.Duration) erro
 
 func checkNetwork(network *api.Network) error {
 	if len(network.GetAllow()) > 256 {
-		return invalid("at most 256 addresses can be allowed")
+		return invalid("at most 256 addresses and names can be allowed")
 	}
-	for _, allowed := range network.GetAllow() {
-		_, notPrefix := netip.ParsePrefix(allowed)
-		if _, notAddr := netip.ParseAddr(allowed); notPrefix != nil && notAddr != nil {
-			return invalid("%.80q is neither an address nor a CIDR range", allowed)
-		}
-	}
-	return nil
+	_, _, err := network.Parse()
+	return err
 }
 
 func checkSpec(spec *api.Spec) error {

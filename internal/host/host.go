@@ -101,6 +101,8 @@ type Host struct {
 	renewals atomic.Uint64
 	// storageSpent says that the store has no room reserved for more than sandboxes hold now.
 	storageSpent atomic.Bool
+	// egressProblem says why egress is closed for every sandbox, or is nil.
+	egressProblem atomic.Pointer[string]
 	// load is the latest report; renewals must not wait to make one.
 	load atomic.Pointer[api.Load]
 
@@ -179,6 +181,7 @@ func (h *Host) open() (err error) {
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
 	config.AdmitWake, config.AdmitCapture = h.room.admitWake, h.space.admitCapture
 	config.AdmitFamily, config.Whole = h.awaitFamilyRoom, h.given.Whole
+	config.Fenced = func() bool { return !h.given.Fence.Open() }
 	if h.runtime, err = sandbox.NewRuntime(h.life, config); err != nil {
 		return err
 	}

@@ -335,16 +335,20 @@ func (h *Host) Update(ctx context.Context, req *api.UpdateRequest) (*api.GuestRe
 	res := &api.GuestResponse{}
 	err := h.withRunning(ctx, req.Target, func(b *box, in *instance) error {
 		res.Generation = b.record.Generation
-		// The network changes first, so that a record never says closed while it is open.
+		// Egress narrows before the commit and widens after it, so it is never wider than the record says.
 		if req.Network != nil {
-			if err := in.SetNetwork(ctx, req.Network); err != nil {
+			if err := in.SetNetwork(ctx, req.Network.Common(b.record.Spec.GetNetwork())); err != nil {
 				return err
 			}
 		}
-		return h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
+		err := h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 			next.Update(req)
 			return ledger.Commit{}, nil
 		})
+		if err != nil || req.Network == nil {
+			return err
+		}
+		return in.SetNetwork(h.life, req.Network)
 	})
 	return res, err
 }

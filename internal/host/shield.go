@@ -2,6 +2,8 @@ package host
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -25,30 +27,33 @@ type resolved struct {
 // shieldCluster keeps sandboxes' egress away from the cluster's members, gateways, etcd and
 // the store. The first list is in force when it returns.
 func (h *Host) shieldCluster() {
-	members, names := h.config.Ledger.NewPeers(), map[string]resolved{}
+	members := h.config.Ledger.NewPeers()
+	book := addressBook{resolve: resolve, names: map[string]resolved{}}
 	var gateways []string
+	listed := false // members and gateways have been read at least once
 	update := func() {
 		ctx, cancel := context.WithTimeout(h.life, shieldEvery)
 		defer cancel()
-		_ = members.Refresh(ctx) // the old list will do
+		// After a failure the old lists will do.
+		membersErr := members.Refresh(ctx)
 		if now, err := h.config.Ledger.Gateways(ctx); err == nil {
 			gateways = now
+			listed = listed || membersErr == nil
 		}
 		addresses := slices.Concat(h.config.Services, gateways)
 		for _, m := range members.List() {
 			addresses = append(addresses, m.Address)
 		}
-		var deny []netip.Prefix
-		for _, address := range addresses {
-			name := hostOf(address)
-			if name != "" && time.Since(names[name].at) > nameLife {
-				if prefixes, err := resolve(ctx, name); err == nil {
-					names[name] = resolved{prefixes, time.Now()}
-				} else {
-					slog.Warn("cannot look up a name that egress must not reach", "name", name, "error", err)
-				}
-			}
-			deny = append(deny, names[name].prefixes...)
+		deny, err := book.prefixes(ctx, addresses)
+		if !listed {
+			err = errors.New("the cluster's members have not been read from etcd")
+		}
+		if err != nil {
+			slog.Error("egress is closed, as it might reach the cluster", "error", err)
+			deny = []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0)}
+			h.egressProblem.Store(new("egress is closed: " + err.Error()))
+		} else {
+			h.egressProblem.Store(nil)
 		}
 		h.runtime.SetDeny(deny)
 	}
@@ -58,6 +63,32 @@ func (h *Host) shieldCluster() {
 			update()
 		}
 	}()
+}
+
+// An addressBook remembers what the cluster's names have resolved to.
+type addressBook struct {
+	resolve func(ctx context.Context, name string) ([]netip.Prefix, error)
+	names   map[string]resolved
+}
+
+// prefixes returns the machines behind addresses. It fails if a name has never resolved.
+func (b addressBook) prefixes(ctx context.Context, addresses []string) (all []netip.Prefix, unknown error) {
+	for _, address := range addresses {
+		name := hostOf(address)
+		if name != "" && time.Since(b.names[name].at) > nameLife {
+			prefixes, err := b.resolve(ctx, name)
+			switch {
+			case err == nil:
+				b.names[name] = resolved{prefixes, time.Now()}
+			case b.names[name].at.IsZero():
+				unknown = fmt.Errorf("the cluster's address %s does not resolve: %w", name, err)
+			default:
+				slog.Warn("cannot look up a name that egress must not reach", "name", name, "error", err)
+			}
+		}
+		all = append(all, b.names[name].prefixes...)
+	}
+	return all, unknown
 }
 
 // hostOf returns the host of a URL or of HOST[:PORT].

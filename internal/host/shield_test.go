@@ -1,6 +1,13 @@
 package host
 
-import "testing"
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+)
 
 // A service whose host is misread is left open to sandboxes. test/attack has the rest of the shield.
 func TestHostOf(t *testing.T) {
@@ -11,5 +18,22 @@ func TestHostOf(t *testing.T) {
 		if got := hostOf(address); got != want {
 			t.Errorf("%s has host %q, want %q", address, got, want)
 		}
+	}
+}
+
+func TestUnresolvedClusterAddressIsAnError(t *testing.T) {
+	etcd := []netip.Prefix{netip.MustParsePrefix("192.0.2.1/32")}
+	lookupErr := errors.New("no answer")
+	book := addressBook{
+		resolve: func(context.Context, string) ([]netip.Prefix, error) { return etcd, lookupErr },
+		names:   map[string]resolved{},
+	}
+	addresses := []string{"https://etcd.internal:2379"}
+	if _, err := book.prefixes(t.Context(), addresses); err == nil {
+		t.Error("a name that has never resolved is passed over")
+	}
+	book.names["etcd.internal"] = resolved{etcd, time.Now().Add(-2 * nameLife)}
+	if got, err := book.prefixes(t.Context(), addresses); err != nil || !slices.Equal(got, etcd) {
+		t.Errorf("the old answer does not stand: %v, %v", got, err)
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // reportStalls tells running commands of the time that they lose to the fence,
-// and to a daemon or a machine that stands still (rule 9).
+// and to a daemon or a machine that stands still (rule 9). It also ends their connections at the fence.
 func (h *Host) reportStalls() {
 	stalls := h.runtime.Stalls()
 	var reopened func() // nil while the fence is open
@@ -16,6 +16,7 @@ func (h *Host) reportStalls() {
 		switch open := h.given.Fence.Open(); {
 		case !open && reopened == nil:
 			reopened = stalls.BeginAt(lastOpen, stall.Fence, "its host could not reach etcd, and froze its sandboxes")
+			h.runtime.ResetConnections()
 		case open && reopened != nil:
 			reopened()
 			reopened = nil

@@ -39,7 +39,7 @@ func (s *Sandbox) Dial(ctx context.Context, port uint32) (conn net.Conn, err err
 // SetNetwork changes what the sandbox may reach, and cuts the connections that
 // it may no longer have. It does not wake a parked sandbox.
 func (s *Sandbox) SetNetwork(ctx context.Context, network *api.Network) error {
-	if _, err := allowed(network); err != nil {
+	if _, _, err := network.Parse(); err != nil {
 		return err
 	}
 	return s.call(ctx, func(ctx context.Context) error {
@@ -60,11 +60,14 @@ func (s *Sandbox) SetNetwork(ctx context.Context, network *api.Network) error {
 }
 
 func (r *run) setNetwork(network *api.Network) error {
-	allow, err := allowed(network)
+	ranges, names, err := network.Parse()
 	if err != nil {
 		return err
 	}
-	return r.jail.Network().SetPolicy(egress.Policy{Allow: allow, Deny: r.rt.denies})
+	return r.jail.Network().SetPolicy(egress.Policy{
+		Allow: ranges, Names: names,
+		Deny: r.rt.denies, Private: r.rt.cfg.AllowPrivate, Services: r.rt.cfg.AllowServices,
+	})
 }
 
 // SetDeny names what egress must not reach beside Config.Deny, such as the
@@ -82,19 +85,5 @@ func (rt *Runtime) denies(addr netip.Addr) bool {
 	return slices.ContainsFunc(rt.cfg.Deny, contains) || slices.ContainsFunc(rt.deny, contains)
 }
 
-func allowed(network *api.Network) (prefixes []netip.Prefix, err error) {
-	for _, text := range network.GetAllow() {
-		prefix, err := netip.ParsePrefix(text)
-		if addr, notAddr := netip.ParseAddr(text); notAddr == nil {
-			prefix, err = addr.Prefix(addr.BitLen())
-		}
-		if err != nil {
-			return nil, api.Errorf(api.Invalid, "%q is neither an address nor a CIDR range", text)
-		}
-		prefixes = append(prefixes, prefix)
-	}
-	if network.GetOpen() {
-		return []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0)}, nil
-	}
-	return prefixes, nil
-}
+// ResetConnections resets all the sandboxes' connections with the outside, and discards what they have not sent.
+func (rt *Runtime) ResetConnections() { rt.jails.ResetConnections() }

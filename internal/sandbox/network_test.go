@@ -82,7 +82,7 @@ except ConnectionError:
 		equal(t, reaches(parent, jailtest.ServerAddr), true)
 		check(t, parent.SetNetwork(t.Context(), &api.Network{Allow: []string{"203.0.113.1"}}))
 		equal(t, reaches(parent, jailtest.ServerAddr), false)
-		wantKind(t, parent.SetNetwork(t.Context(), &api.Network{Allow: []string{"example.test"}}), api.Invalid)
+		wantKind(t, parent.SetNetwork(t.Context(), &api.Network{Allow: []string{"https://example.test"}}), api.Invalid)
 		_, err := parent.Dial(t.Context(), 80)
 		wantKind(t, err, api.NotFound)
 	},

@@ -67,6 +67,12 @@ type Config struct {
 	CaptureMemory int64
 	// Deny is what egress never reaches, beside this machine and link-local addresses.
 	Deny []netip.Prefix
+	// AllowPrivate are the private ranges that open egress may reach, and AllowServices
+	// the ports that egress may reach whatever machine they are on.
+	AllowPrivate  []netip.Prefix
+	AllowServices []netip.AddrPort
+	// Fenced, if set, reports whether the host has lost the right to run sandboxes. No byte leaves them while it has.
+	Fenced func() bool
 }
 
 // A Runtime starts sandboxes. It is safe for concurrent use.
@@ -102,6 +108,7 @@ type Runtime struct {
 func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	jails, err := jail.NewFactory(ctx, jail.Config{
 		Parent: cfg.Ceiling,
+		Fenced: cfg.Fenced,
 		Pool:   min(max(4*runtime.NumCPU(), 16), 48), // at least one group of siblings
 		Notify: func(listener int) { go process.ServeCure(listener) },
 	})

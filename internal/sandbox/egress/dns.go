@@ -16,7 +16,7 @@ const (
 	maxDNSSize = 4096
 )
 
-// resolvers returns the servers to ask, in order. Queries pass unread.
+// resolvers returns the servers to ask, in order.
 func (r *relay) resolvers() (servers []netip.AddrPort) {
 	if given := r.policy.Load().Resolvers; len(given) > 0 {
 		return given
@@ -49,14 +49,26 @@ func (r *relay) resolveUDP(inner net.PacketConn) {
 		query := slices.Clone(buf[:n])
 		go func() {
 			defer uncount()
-			for _, server := range r.resolvers() {
-				if answer, err := r.ask(server, query); err == nil {
-					_, _ = inner.WriteTo(answer, from) // the program asks again if this is lost
-					return
-				}
+			if answer := r.lookUp(query); answer != nil {
+				_, _ = inner.WriteTo(answer, from) // the program asks again if this is lost
 			}
 		}()
 	}
+}
+
+// lookUp returns the answer to a query, or nil if no server gives one.
+func (r *relay) lookUp(query []byte) []byte {
+	policy := r.policy.Load()
+	if answer, refused := refuseLookup(policy, query); refused {
+		return answer
+	}
+	for _, server := range r.resolvers() {
+		if answer, err := r.ask(server, query); err == nil {
+			r.known.learn(policy, answer)
+			return answer
+		}
+	}
+	return nil
 }
 
 func (r *relay) ask(server netip.AddrPort, query []byte) ([]byte, error) {
@@ -75,7 +87,12 @@ func (r *relay) ask(server netip.AddrPort, query []byte) ([]byte, error) {
 	return answer[:n], err
 }
 
+// resolveTCP passes queries on unread, and so only where any name may be looked up.
 func (r *relay) resolveTCP(inner net.Conn) {
+	if !r.policy.Load().allowsAnyLookup() {
+		reset(inner)
+		return
+	}
 	uncount, err := r.network.countConnection()
 	if err != nil {
 		reset(inner)

@@ -12,7 +12,7 @@
 // So connect succeeds only if it would have without a relay. DNS is served at
 // Resolver. Other UDP, ICMP and IPv6 do not get out.
 //
-// Lock order: relay.mu is the only lock, and nothing blocks while it is held.
+// Lock order: knownNames.refreshing, then relay.mu, then knownNames.mu or Host.mu.
 package egress
 
 import (
@@ -39,8 +39,38 @@ const (
 // ErrTooManyConnections means that a jail, or all together, may have no more with the outside.
 var ErrTooManyConnections = errors.New("too many connections with the outside")
 
-// A Limit counts the connections of all the jails of a host. The zero value is ready for use.
-type Limit struct{ used atomic.Int32 }
+// A Host has the connections of all its jails. The zero value is ready for use.
+type Host struct {
+	used atomic.Int32
+
+	mu     sync.Mutex
+	resets map[*context.CancelFunc]struct{}
+}
+
+// ResetConnections resets every connection that a jail has made with the outside, and discards what has not been sent.
+// A host calls it when it is fenced: the sandboxes may soon run elsewhere, and nothing of theirs may arrive after that.
+func (h *Host) ResetConnections() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for reset := range h.resets {
+		(*reset)()
+	}
+}
+
+// onReset has ResetConnections call reset, until forget is called.
+func (h *Host) onReset(reset context.CancelFunc) (forget func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.resets == nil {
+		h.resets = map[*context.CancelFunc]struct{}{}
+	}
+	h.resets[&reset] = struct{}{}
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.resets, &reset)
+	}
+}
 
 // Config says where a Network is.
 type Config struct {
@@ -48,7 +78,7 @@ type Config struct {
 	Enter func(func() error) error
 	// Fenced reports whether the host has lost the right to run its sandboxes.
 	Fenced func() bool
-	Limit  *Limit
+	Host   *Host
 }
 
 // A Network is one jail's connections with the outside. It begins with egress closed.
@@ -69,10 +99,10 @@ func (n *Network) Connections() int { return int(n.connections.Load()) }
 
 // countConnection returns what uncounts it, which may be called again.
 func (n *Network) countConnection() (func(), error) {
-	own, all := n.connections.Add(1), n.config.Limit.used.Add(1)
+	own, all := n.connections.Add(1), n.config.Host.used.Add(1)
 	uncount := sync.OnceFunc(func() {
 		n.connections.Add(-1)
-		n.config.Limit.used.Add(-1)
+		n.config.Host.used.Add(-1)
 	})
 	if own > maxJailConnections || all > maxHostConnections || own > fewConnections && all > maxHostConnections*3/4 {
 		uncount()

@@ -3,7 +3,7 @@ package egress
 import "testing"
 
 func TestGreedyJailsLeaveConnectionsForOthers(t *testing.T) {
-	config := Config{Limit: &Limit{}}
+	config := Config{Host: &Host{}}
 	for range 2 * maxHostConnections / maxJailConnections {
 		greedy := NewNetwork(t.Context(), config)
 		for range maxJailConnections {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -24,8 +23,6 @@ var (
 	loopback = netip.MustParseAddr("127.0.0.1")
 	// relayAddr is on a port that no program is likely to want.
 	relayAddr = netip.AddrPortFrom(Resolver, 1)
-	// metadataServers are those of Alibaba's cloud and Azure, which are not link-local.
-	metadataServers = []netip.Addr{netip.MustParseAddr("100.100.100.200"), netip.MustParseAddr("168.63.129.16")}
 )
 
 const (
@@ -33,34 +30,14 @@ const (
 	fencePoll      = 100 * time.Millisecond
 )
 
-// Policy says what a jail may reach outside. This machine's own addresses, and
-// link-local and multicast ones, are never reached.
-type Policy struct {
-	// Allow is empty for no egress at all.
-	Allow []netip.Prefix
-	// Deny, if set, overrules Allow. It is asked at each connection.
-	Deny func(netip.Addr) bool
-	// Resolvers answer the jail's DNS queries. If there are none, the host's do.
-	Resolvers []netip.AddrPort
-}
-
-func (e *Policy) permits(addr netip.Addr) bool {
-	if !addr.IsGlobalUnicast() || slices.Contains(metadataServers, addr) || e.Deny != nil && e.Deny(addr) ||
-		!slices.ContainsFunc(e.Allow, func(p netip.Prefix) bool { return p.Contains(addr) }) {
-		return false
-	}
-	routes, err := netlink.RouteGet(addr.AsSlice())
-	return err == nil && len(routes) > 0 && routes[0].Type == unix.RTN_UNICAST
-}
-
 // SetPolicy replaces what the jail may reach, and resets the connections that
 // it may no longer have. Calls must not overlap.
 func (n *Network) SetPolicy(e Policy) (err error) {
 	switch r := n.relay; {
-	case r == nil && len(e.Allow) == 0:
+	case r == nil && e.isClosed():
 	case r == nil:
 		n.relay, err = startRelay(n, &e)
-	case len(e.Allow) == 0:
+	case e.isClosed():
 		n.relay = nil
 		r.close()
 		err = n.config.Enter(stopIntercepting)
@@ -69,7 +46,7 @@ func (n *Network) SetPolicy(e Policy) (err error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		for ends, f := range r.flows {
-			if !e.permits(ends.to.Addr()) {
+			if !e.permits(r.describe(ends.to)) {
 				f.cut()
 			}
 		}
@@ -83,6 +60,7 @@ type relay struct {
 	life    context.Context
 	close   func()
 	queue   *synQueue
+	known   knownNames
 
 	mu    sync.Mutex
 	flows map[ends]*flow
@@ -198,9 +176,28 @@ func (r *relay) decide(e ends, answer func(fate)) {
 	}()
 }
 
+// describe gathers what the policy needs to know of an address. One that the host has no route to counts as its own.
+func (r *relay) describe(to netip.AddrPort) destination {
+	routes, err := netlink.RouteGet(to.Addr().AsSlice())
+	remote := err == nil && len(routes) > 0 && routes[0].Type == unix.RTN_UNICAST
+	return destination{AddrPort: to, names: r.known.of(to.Addr()), onThisMachine: !remote}
+}
+
+func (r *relay) permits(ctx context.Context, to netip.AddrPort) bool {
+	policy := r.policy.Load()
+	if policy.permits(r.describe(to)) {
+		return true
+	}
+	if len(policy.Names) == 0 {
+		return false
+	}
+	r.refreshNames(ctx, policy)
+	return r.policy.Load().permits(r.describe(to))
+}
+
 // carry connects a flow and copies its bytes, or reports that it cannot connect.
 func (r *relay) carry(ctx context.Context, f *flow, to netip.AddrPort, answer func(fate)) bool {
-	if !r.policy.Load().permits(to.Addr()) {
+	if !r.permits(ctx, to) {
 		return false
 	}
 	outer, err := r.dial(ctx, "tcp", to)
@@ -239,10 +236,17 @@ func (r *relay) dial(ctx context.Context, network string, to netip.AddrPort) (ne
 	if err := r.awaitThaw(ctx); err != nil {
 		return nil, err
 	}
-	return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, to.String())
+	conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, to.String())
+	if stream, ok := conn.(*net.TCPConn); ok {
+		// If the daemon dies, the kernel must not go on sending what is buffered: the sandbox may soon run elsewhere.
+		_ = stream.SetLinger(0) // fails only for a closed socket
+	}
+	return conn, err
 }
 
-// awaitThaw holds traffic back while the host is fenced: the sandbox may by now run elsewhere.
+var errFenced = errors.New("the host is fenced")
+
+// awaitThaw holds new connections back while the host is fenced: the sandbox may by now run elsewhere.
 func (r *relay) awaitThaw(ctx context.Context) error {
 	for r.network.config.Fenced() && ctx.Err() == nil {
 		time.Sleep(fencePoll)
@@ -254,6 +258,7 @@ func (r *relay) awaitThaw(ctx context.Context) error {
 func (r *relay) join(ctx context.Context, inner, outer net.Conn) {
 	ctx, broken := context.WithCancel(ctx)
 	defer broken()
+	defer r.network.config.Host.onReset(broken)()
 	keep := context.AfterFunc(ctx, func() { reset(inner); reset(outer) })
 	var both sync.WaitGroup
 	for _, way := range [][2]net.Conn{{inner, outer}, {outer, inner}} {
@@ -264,8 +269,26 @@ func (r *relay) join(ctx context.Context, inner, outer net.Conn) {
 		})
 	}
 	both.Wait()
+	awaitDelivery(ctx, outer.(*net.TCPConn))
 	if keep() {
 		_, _ = inner.Close(), outer.Close() // both have sent their last byte
+	}
+}
+
+// awaitDelivery returns once the peer has acknowledged all that was sent, or the connection has failed.
+// Closing earlier would discard the rest.
+func awaitDelivery(ctx context.Context, conn *net.TCPConn) {
+	raw, err := conn.SyscallConn()
+	for delay := time.Millisecond; err == nil && ctx.Err() == nil; delay = min(2*delay, fencePoll) {
+		closed := true
+		err = raw.Control(func(fd uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO)
+			closed = err != nil || info.State == unix.BPF_TCP_CLOSE
+		})
+		if closed {
+			return
+		}
+		time.Sleep(delay)
 	}
 }
 
@@ -273,8 +296,8 @@ func (r *relay) copy(ctx context.Context, from, to net.Conn) error {
 	buf := make([]byte, 32<<10)
 	for {
 		n, err := from.Read(buf)
-		if fenced := r.awaitThaw(ctx); fenced != nil {
-			return fenced
+		if r.network.config.Fenced() {
+			return errFenced
 		}
 		if errors.Is(err, io.EOF) {
 			return to.(*net.TCPConn).CloseWrite()

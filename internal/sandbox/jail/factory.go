@@ -28,6 +28,8 @@ type Config struct {
 	// Parent is the group whose children jails are; see cgroup.Group.Memory for why
 	// nothing lies between. A new Factory kills and removes all that it has.
 	Parent *cgroup.Group
+	// Fenced, if set, reports whether the host has lost the right to run its jails, which may not be frozen yet.
+	Fenced func() bool
 	// Pool is how many jails are kept ready.
 	Pool int
 	// Notify is given the seccomp listener of all jails, and must serve and
@@ -38,6 +40,7 @@ type Config struct {
 // A Factory makes jails. It is safe for concurrent use.
 type Factory struct {
 	group     *cgroup.Group
+	fenced    func() bool
 	ids       *idAllocator
 	key       uint64
 	zygote    *control
@@ -48,7 +51,7 @@ type Factory struct {
 	quotas    quotas
 	starting  sync.Map // by first id
 	// connections counts those of all jails with the outside.
-	connections egress.Limit
+	connections egress.Host
 
 	ready   chan *Jail
 	wanted  chan struct{} // one token for each jail that the pool lacks
@@ -74,7 +77,7 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	}
 	var key [8]byte
 	_, _ = rand.Read(key[:]) // never fails
-	f := &Factory{group: cfg.Parent, key: le.Uint64(key[:]), ready: make(chan *Jail, cfg.Pool), wanted: make(chan struct{}, cfg.Pool)}
+	f := &Factory{group: cfg.Parent, fenced: cfg.Fenced, key: le.Uint64(key[:]), ready: make(chan *Jail, cfg.Pool), wanted: make(chan struct{}, cfg.Pool)}
 	f.quotas.wanted = map[*cgroup.Group]float64{}
 	// No group has the name of one that an earlier Factory made, and whose jail may still be closing.
 	f.serial.Store(uint64(time.Now().UnixMicro()))
@@ -230,7 +233,7 @@ func (f *Factory) take(ctx context.Context) (*Jail, error) {
 func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) {
 	j := &Jail{factory: f, ids: f.ids}
 	j.life, j.end = context.WithCancel(context.Background())
-	j.network = egress.NewNetwork(j.life, egress.Config{Enter: j.inNetwork, Fenced: f.group.Frozen, Limit: &f.connections})
+	j.network = egress.NewNetwork(j.life, egress.Config{Enter: j.inNetwork, Fenced: f.isFenced, Host: &f.connections})
 	if owner != nil {
 		j.ids, j.firstID = owner.ids, owner.firstID
 		j.ids.share(j.firstID)

@@ -81,3 +81,9 @@ func (j *Jail) inNetwork(f func() error) error {
 	}()
 	return <-done
 }
+
+// isFenced reports whether nothing may leave any jail now.
+func (f *Factory) isFenced() bool { return f.fenced != nil && f.fenced() || f.group.Frozen() }
+
+// ResetConnections resets all the jails' connections with the outside.
+func (f *Factory) ResetConnections() { f.connections.ResetConnections() }

@@ -3,8 +3,12 @@ package jail_test
 import (
 	"io"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
@@ -65,19 +69,34 @@ for address in "172.17.0.2", "`+jailtest.ServerAddr+`":
     print(bool(select.select([ping], [], [], 0.5)[0]))'`), "True\nTrue\nFalse\n")
 	eventually(t, "no connection is counted", func() bool { return j.Network().Connections() == 0 })
 
-	// A frozen jail's kernel still holds bytes to send. They must wait.
-	sh(t, j, "exec 3<>/dev/tcp/"+jailtest.ServerAddr+"/7; (cat /dev/zero >&3 & cat <&3 >/dev/null; wait; touch /cut) >/dev/null 2>&1 &")
-	before := received.Load()
-	eventually(t, "bytes flow", func() bool { return received.Load() > before+1<<20 })
-	check(t, ceiling.Freeze())
-	eventually(t, "bytes stop", func() bool {
-		before = received.Load()
+	stream := func(reader string) {
+		before := received.Load()
+		sh(t, j, "rm -f /cut; exec 3<>/dev/tcp/"+jailtest.ServerAddr+"/7; ("+reader+" & cat /dev/zero >&3; touch /cut) >/dev/null 2>&1 &")
+		eventually(t, "bytes flow", func() bool { return received.Load() > before+16<<10 })
+	}
+	bytesStop := func() bool {
+		before := received.Load()
 		time.Sleep(200 * time.Millisecond)
 		return received.Load() == before
-	})
-	check(t, ceiling.Thaw())
-	eventually(t, "bytes flow again", func() bool { return received.Load() > before })
+	}
 
+	// A frozen jail's kernel still holds bytes to send. They must not get out.
+	stream("cat <&3")
+	check(t, ceiling.Freeze())
+	eventually(t, "bytes stop", bytesStop)
+	factory.ResetConnections()
+	check(t, ceiling.Thaw())
+	sh(t, j, "until [ -e /cut ]; do sleep 0.01; done")
+
+	// Nor may the bytes that the host's kernel holds, here because nobody reads the echo.
+	stream("true")
+	eventually(t, "bytes stop", bytesStop)
+	equal(t, hostHasUnsentBytes(t), true)
+	factory.ResetConnections()
+	eventually(t, "they are discarded", func() bool { return !hostHasUnsentBytes(t) })
+	sh(t, j, "until [ -e /cut ]; do sleep 0.01; done")
+
+	stream("cat <&3")
 	check(t, j.Network().SetPolicy(policyFor("203.0.113.0/24")))
 	sh(t, j, "until [ -e /cut ]; do sleep 0.01; done")
 	equal(t, reaches(jailtest.ServerAddr, "7"), false)
@@ -86,6 +105,35 @@ for address in "172.17.0.2", "`+jailtest.ServerAddr+`":
 	equal(t, sh(t, j, jailtest.TimesOutScript), "timed out\n")
 	check(t, j.Network().SetPolicy(policyFor(jailtest.ServerAddr+"/32")))
 	equal(t, reaches("echo.test", "7"), true)
+
+	// The test's resolver gives the server's address for every name.
+	byName := func(name string) {
+		check(t, j.Network().SetPolicy(egress.Policy{}))
+		policy := policyFor("0.0.0.0/0")
+		policy.Allow, policy.Names = nil, []string{name}
+		check(t, j.Network().SetPolicy(policy))
+	}
+	byName("*.echo.test")
+	equal(t, reaches("other.test", "7"), false)
+	equal(t, reaches(jailtest.ServerAddr, "7"), false)
+	equal(t, reaches("a.echo.test", "7"), true)
+	byName("echo.test")
+	equal(t, reaches(jailtest.ServerAddr, "7"), true) // as a fork would, whose parent had looked it up
+	equal(t, reaches("a.echo.test", "7"), false)
+
+	service := policyFor("0.0.0.0/0")
+	service.Services = []netip.AddrPort{netip.MustParseAddrPort(jailtest.HostAddr + ":7")}
+	check(t, j.Network().SetPolicy(service))
+	equal(t, reaches(jailtest.HostAddr, "7"), true)
+}
+
+// hostHasUnsentBytes looks at every TCP socket of the test's own namespace, closed ones included.
+func hostHasUnsentBytes(t *testing.T) bool {
+	sockets, err := netlink.SocketDiagTCP(unix.AF_INET)
+	check(t, err)
+	return slices.ContainsFunc(sockets, func(s *netlink.Socket) bool {
+		return s.ID.Destination.String() == jailtest.ServerAddr && s.WQueue > 0
+	})
 }
 
 func TestDial(t *testing.T) {

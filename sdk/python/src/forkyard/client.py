@@ -86,7 +86,8 @@ class AsyncClient:
             ttl: Seconds until it is destroyed, unless it is paused.
             memory_mb, disk_mb, processes: Ceilings, not reservations: 2,048, 10,240 and 1,024 by default.
             env, user, cwd: Defaults for its commands.
-            network: True opens egress, and a list opens those addresses and ranges. It is closed by default.
+            network: True opens egress, and a list opens those addresses, ranges and host names.
+                It is closed by default.
             still_between_calls: Let its processes stand still between calls, so that it can always be parked.
             host: Overrides placement.
             queue: Seconds to wait for room before raising Refused.
