@@ -2438,7 +2438,9 @@ type StatusRequest struct {
 	// Ask neither hosts nor a janitor; use what they last reported.
 	Quick bool `protobuf:"varint,1,opt,name=quick,proto3" json:"quick,omitempty"`
 	// List the store, however large. Otherwise one of over 4 GiB is given as the collector last saw it.
-	Measure       bool `protobuf:"varint,2,opt,name=measure,proto3" json:"measure,omitempty"`
+	Measure bool `protobuf:"varint,2,opt,name=measure,proto3" json:"measure,omitempty"`
+	// While etcd is away, answer with what the gateway knows instead of failing. The counts are then zero.
+	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2487,6 +2489,13 @@ func (x *StatusRequest) GetMeasure() bool {
 	return false
 }
 
+func (x *StatusRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 type StatusResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Cluster   string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -2500,6 +2509,11 @@ type StatusResponse struct {
 	Janitors   uint32 `protobuf:"varint,7,opt,name=janitors,proto3" json:"janitors,omitempty"`
 	// With a capacity: what hosts keep for a pause, and what they have written since the store was last measured.
 	ReservedBytes uint64 `protobuf:"varint,8,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	// "ok" or "unreachable"; the store can also be "unknown".
+	Etcd  string `protobuf:"bytes,20,opt,name=etcd,proto3" json:"etcd,omitempty"`
+	Store string `protobuf:"bytes,21,opt,name=store,proto3" json:"store,omitempty"`
+	// What an operator should look at, in sentences. A healthy cluster has none.
+	Problems      []string `protobuf:"bytes,22,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2590,11 +2604,33 @@ func (x *StatusResponse) GetReservedBytes() uint64 {
 	return 0
 }
 
+func (x *StatusResponse) GetEtcd() string {
+	if x != nil {
+		return x.Etcd
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 type HostStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Incarnation string                 `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// "live", "silent", "draining" or "dead".
+	// "live", "silent", "draining" or "dead"; "unknown" while etcd is away.
+	// A host that has died stays listed, with no incarnation, until it returns or is forgotten.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Cores uint32 `protobuf:"varint,4,opt,name=cores,proto3" json:"cores,omitempty"`
 	Cpu   string `protobuf:"bytes,5,opt,name=cpu,proto3" json:"cpu,omitempty"`
@@ -2711,7 +2747,9 @@ type Load struct {
 	// emptied, for the benchmark. Only a full Status has it.
 	Needed []float32 `protobuf:"fixed32,20,rep,packed,name=needed,proto3" json:"needed,omitempty"`
 	// All that a janitor reports: that it cannot reach the store.
-	Stranded      bool `protobuf:"varint,30,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	Stranded bool `protobuf:"varint,30,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// What is wrong with the host, such as a stall, in sentences.
+	Problems      []string `protobuf:"bytes,31,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2863,6 +2901,13 @@ func (x *Load) GetStranded() bool {
 		return x.Stranded
 	}
 	return false
+}
+
+func (x *Load) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
 }
 
 type EvictRequest struct {
@@ -5150,10 +5195,11 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"@\n" +
 	"\x12ListImagesResponse\x12*\n" +
-	"\x06images\x18\x01 \x03(\v2\x12.forkyard.v1.ImageR\x06images\"?\n" +
+	"\x06images\x18\x01 \x03(\v2\x12.forkyard.v1.ImageR\x06images\"Y\n" +
 	"\rStatusRequest\x12\x14\n" +
 	"\x05quick\x18\x01 \x01(\bR\x05quick\x12\x18\n" +
-	"\ameasure\x18\x02 \x01(\bR\ameasure\"\x9b\x02\n" +
+	"\ameasure\x18\x02 \x01(\bR\ameasure\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\xe1\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12-\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x17.forkyard.v1.HostStatusR\x05hosts\x12\x1c\n" +
@@ -5164,7 +5210,10 @@ const file_api_yard_proto_rawDesc = "" +
 	"replicated\x18\x06 \x01(\bR\n" +
 	"replicated\x12\x1a\n" +
 	"\bjanitors\x18\a \x01(\rR\bjanitors\x12%\n" +
-	"\x0ereserved_bytes\x18\b \x01(\x04R\rreservedBytes\"\xc5\x01\n" +
+	"\x0ereserved_bytes\x18\b \x01(\x04R\rreservedBytes\x12\x12\n" +
+	"\x04etcd\x18\x14 \x01(\tR\x04etcd\x12\x14\n" +
+	"\x05store\x18\x15 \x01(\tR\x05store\x12\x1a\n" +
+	"\bproblems\x18\x16 \x03(\tR\bproblems\"\xc5\x01\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
@@ -5173,7 +5222,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05cores\x18\x04 \x01(\rR\x05cores\x12\x10\n" +
 	"\x03cpu\x18\x05 \x01(\tR\x03cpu\x12%\n" +
 	"\x04load\x18\x06 \x01(\v2\x11.forkyard.v1.LoadR\x04load\x12\x1c\n" +
-	"\tanswering\x18\a \x01(\bR\tanswering\"\xa5\x04\n" +
+	"\tanswering\x18\a \x01(\bR\tanswering\"\xc1\x04\n" +
 	"\x04Load\x12\x1a\n" +
 	"\bresident\x18\x01 \x01(\rR\bresident\x12\x16\n" +
 	"\x06parked\x18\x02 \x01(\rR\x06parked\x12!\n" +
@@ -5194,7 +5243,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x0emost_sandboxes\x18\x12 \x01(\rR\rmostSandboxes\x12\x1a\n" +
 	"\bslowness\x18\x13 \x01(\x04R\bslowness\x12\x16\n" +
 	"\x06needed\x18\x14 \x03(\x02R\x06needed\x12\x1a\n" +
-	"\bstranded\x18\x1e \x01(\bR\bstrandedJ\x04\b\r\x10\x0e\"<\n" +
+	"\bstranded\x18\x1e \x01(\bR\bstranded\x12\x1a\n" +
+	"\bproblems\x18\x1f \x03(\tR\bproblemsJ\x04\b\r\x10\x0e\"<\n" +
 	"\fEvictRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"\"\n" +
@@ -5370,7 +5420,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\"\n" +
 	"\fDialResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xd3\f\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\x8e\r\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
 	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +
@@ -5396,7 +5446,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\vDeleteImage\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12A\n" +
 	"\x06Status\x12\x1a.forkyard.v1.StatusRequest\x1a\x1b.forkyard.v1.StatusResponse\x126\n" +
 	"\x05Evict\x12\x19.forkyard.v1.EvictRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +
-	"\x05Drain\x12\x19.forkyard.v1.DrainRequest\x1a\x15.forkyard.v1.Progress0\x01\x12D\n" +
+	"\x05Drain\x12\x19.forkyard.v1.DrainRequest\x1a\x15.forkyard.v1.Progress0\x01\x129\n" +
+	"\n" +
+	"ForgetHost\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12D\n" +
 	"\aCollect\x12\x1b.forkyard.v1.CollectRequest\x1a\x1c.forkyard.v1.CollectResponse\x12;\n" +
 	"\x04Fsck\x12\x18.forkyard.v1.FsckRequest\x1a\x19.forkyard.v1.FsckResponse2\xa2\a\n" +
 	"\x05Guest\x12:\n" +
@@ -5611,63 +5663,65 @@ var file_api_yard_proto_depIdxs = []int32{
 	34,  // 96: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
 	38,  // 97: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
 	39,  // 98: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	40,  // 99: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	42,  // 100: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	45,  // 101: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	51,  // 102: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	52,  // 103: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	53,  // 104: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	54,  // 105: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	14,  // 106: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	57,  // 107: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	59,  // 108: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	60,  // 109: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	60,  // 110: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	60,  // 111: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	60,  // 112: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	61,  // 113: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	65,  // 114: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	18,  // 115: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	3,   // 116: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	10,  // 117: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	20,  // 118: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	10,  // 119: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	24,  // 120: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	24,  // 121: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	24,  // 122: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	24,  // 123: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	12,  // 124: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	10,  // 125: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	12,  // 126: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	21,  // 127: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	3,   // 128: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	29,  // 129: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	13,  // 130: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	13,  // 131: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	13,  // 132: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	33,  // 133: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	3,   // 134: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	35,  // 135: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	3,   // 136: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	24,  // 137: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	41,  // 138: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	43,  // 139: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	47,  // 140: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	47,  // 141: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	44,  // 142: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	44,  // 143: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	44,  // 144: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	56,  // 145: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	58,  // 146: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	44,  // 147: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	63,  // 148: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	64,  // 149: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	44,  // 150: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	44,  // 151: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	44,  // 152: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	66,  // 153: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	115, // [115:154] is the sub-list for method output_type
-	76,  // [76:115] is the sub-list for method input_type
+	15,  // 99: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	40,  // 100: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	42,  // 101: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	45,  // 102: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	51,  // 103: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	52,  // 104: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	53,  // 105: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	54,  // 106: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	14,  // 107: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	57,  // 108: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	59,  // 109: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	60,  // 110: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	60,  // 111: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	60,  // 112: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	60,  // 113: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	61,  // 114: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	65,  // 115: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	18,  // 116: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	3,   // 117: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	10,  // 118: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	20,  // 119: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	10,  // 120: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	24,  // 121: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	24,  // 122: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	24,  // 123: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	24,  // 124: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	12,  // 125: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	10,  // 126: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	12,  // 127: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	21,  // 128: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	3,   // 129: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	29,  // 130: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	13,  // 131: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	13,  // 132: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	13,  // 133: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	33,  // 134: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	3,   // 135: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	35,  // 136: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	3,   // 137: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	24,  // 138: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	3,   // 139: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	41,  // 140: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	43,  // 141: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	47,  // 142: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	47,  // 143: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	44,  // 144: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	44,  // 145: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	44,  // 146: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	56,  // 147: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	58,  // 148: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	44,  // 149: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	63,  // 150: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	64,  // 151: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	44,  // 152: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	44,  // 153: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	44,  // 154: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	66,  // 155: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	116, // [116:156] is the sub-list for method output_type
+	76,  // [76:116] is the sub-list for method input_type
 	76,  // [76:76] is the sub-list for extension type_name
 	76,  // [76:76] is the sub-list for extension extendee
 	0,   // [0:76] is the sub-list for field type_name

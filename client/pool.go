@@ -209,7 +209,7 @@ func (g *gateway) dial() (*http.ClientConn, error) {
 		return nil, err
 	}
 	probe := &http.Request{Method: http.MethodHead, URL: new(*g.url), Header: http.Header{}}
-	probe.URL.Path += "/healthz"
+	probe.URL.Path += "/readyz"
 	res, err := conn.RoundTrip(probe.WithContext(ctx))
 	if err != nil {
 		_ = conn.Close()

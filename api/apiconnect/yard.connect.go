@@ -88,6 +88,8 @@ const (
 	YardEvictProcedure = "/forkyard.v1.Yard/Evict"
 	// YardDrainProcedure is the fully-qualified name of the Yard's Drain RPC.
 	YardDrainProcedure = "/forkyard.v1.Yard/Drain"
+	// YardForgetHostProcedure is the fully-qualified name of the Yard's ForgetHost RPC.
+	YardForgetHostProcedure = "/forkyard.v1.Yard/ForgetHost"
 	// YardCollectProcedure is the fully-qualified name of the Yard's Collect RPC.
 	YardCollectProcedure = "/forkyard.v1.Yard/Collect"
 	// YardFsckProcedure is the fully-qualified name of the Yard's Fsck RPC.
@@ -164,6 +166,8 @@ type YardClient interface {
 	// Drain pauses a host's sandboxes and stops placing new ones there. It succeeds,
 	// and does nothing, for one that has left the host meanwhile.
 	Drain(context.Context, *api.DrainRequest) (*connect.ServerStreamForClient[api.Progress], error)
+	// ForgetHost takes a host that has died, and will not come back, out of Status and the metrics.
+	ForgetHost(context.Context, *api.GetRequest) (*api.Empty, error)
 	// Collect runs one whole cycle of expiry, compaction and collection.
 	Collect(context.Context, *api.CollectRequest) (*api.CollectResponse, error)
 	Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error)
@@ -318,6 +322,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("Drain")),
 			connect.WithClientOptions(opts...),
 		),
+		forgetHost: connect.NewClient[api.GetRequest, api.Empty](
+			httpClient,
+			baseURL+YardForgetHostProcedure,
+			connect.WithSchema(yardMethods.ByName("ForgetHost")),
+			connect.WithClientOptions(opts...),
+		),
 		collect: connect.NewClient[api.CollectRequest, api.CollectResponse](
 			httpClient,
 			baseURL+YardCollectProcedure,
@@ -358,6 +368,7 @@ type yardClient struct {
 	status         *connect.Client[api.StatusRequest, api.StatusResponse]
 	evict          *connect.Client[api.EvictRequest, api.Empty]
 	drain          *connect.Client[api.DrainRequest, api.Progress]
+	forgetHost     *connect.Client[api.GetRequest, api.Empty]
 	collect        *connect.Client[api.CollectRequest, api.CollectResponse]
 	fsck           *connect.Client[api.FsckRequest, api.FsckResponse]
 }
@@ -541,6 +552,15 @@ func (c *yardClient) Drain(ctx context.Context, req *api.DrainRequest) (*connect
 	return c.drain.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// ForgetHost calls forkyard.v1.Yard.ForgetHost.
+func (c *yardClient) ForgetHost(ctx context.Context, req *api.GetRequest) (*api.Empty, error) {
+	response, err := c.forgetHost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Collect calls forkyard.v1.Yard.Collect.
 func (c *yardClient) Collect(ctx context.Context, req *api.CollectRequest) (*api.CollectResponse, error) {
 	response, err := c.collect.CallUnary(ctx, connect.NewRequest(req))
@@ -601,6 +621,8 @@ type YardHandler interface {
 	// Drain pauses a host's sandboxes and stops placing new ones there. It succeeds,
 	// and does nothing, for one that has left the host meanwhile.
 	Drain(context.Context, *api.DrainRequest, *connect.ServerStream[api.Progress]) error
+	// ForgetHost takes a host that has died, and will not come back, out of Status and the metrics.
+	ForgetHost(context.Context, *api.GetRequest) (*api.Empty, error)
 	// Collect runs one whole cycle of expiry, compaction and collection.
 	Collect(context.Context, *api.CollectRequest) (*api.CollectResponse, error)
 	Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error)
@@ -751,6 +773,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(yardMethods.ByName("Drain")),
 		connect.WithHandlerOptions(opts...),
 	)
+	yardForgetHostHandler := connect.NewUnaryHandlerSimple(
+		YardForgetHostProcedure,
+		svc.ForgetHost,
+		connect.WithSchema(yardMethods.ByName("ForgetHost")),
+		connect.WithHandlerOptions(opts...),
+	)
 	yardCollectHandler := connect.NewUnaryHandlerSimple(
 		YardCollectProcedure,
 		svc.Collect,
@@ -811,6 +839,8 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardEvictHandler.ServeHTTP(w, r)
 		case YardDrainProcedure:
 			yardDrainHandler.ServeHTTP(w, r)
+		case YardForgetHostProcedure:
+			yardForgetHostHandler.ServeHTTP(w, r)
 		case YardCollectProcedure:
 			yardCollectHandler.ServeHTTP(w, r)
 		case YardFsckProcedure:
@@ -914,6 +944,10 @@ func (UnimplementedYardHandler) Evict(context.Context, *api.EvictRequest) (*api.
 
 func (UnimplementedYardHandler) Drain(context.Context, *api.DrainRequest, *connect.ServerStream[api.Progress]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.Drain is not implemented"))
+}
+
+func (UnimplementedYardHandler) ForgetHost(context.Context, *api.GetRequest) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.ForgetHost is not implemented"))
 }
 
 func (UnimplementedYardHandler) Collect(context.Context, *api.CollectRequest) (*api.CollectResponse, error) {

@@ -99,7 +99,7 @@ func janitorCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := f.startMonitor(func() error { return reachable(config.Ledger) }); err != nil {
+		if err := f.startMonitor(j.Healthy); err != nil {
 			return err
 		}
 		mux := http.NewServeMux()
@@ -112,13 +112,6 @@ func janitorCommand() *cobra.Command {
 	f.addMember(cmd.Flags(), "127.0.0.1:7782")
 	cmd.Flags().Var(&capacity, "capacity", capacityUsage)
 	return cmd
-}
-
-func reachable(records *ledger.Ledger) error {
-	ctx, cancel := context.WithTimeout(context.Background(), ledger.DefaultTerm)
-	defer cancel()
-	_, err := records.Revision(ctx)
-	return err
 }
 
 type hostFlags struct {
@@ -216,7 +209,8 @@ func (f *hostFlags) runChild(ctx context.Context, keys *wire.Keys) (err error) {
 	if config.Ledger, config.Store, err = f.openBoth(ctx, keys); err != nil {
 		return err
 	}
-	if err := f.startMonitor(given.Fence.Check); err != nil {
+	config.Health = &host.Health{}
+	if err := f.startMonitor(config.Health.Check); err != nil {
 		return err
 	}
 	config.Services = append(blob.Hosts(f.store), f.etcd...)

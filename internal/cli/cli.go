@@ -30,7 +30,7 @@ func Commands() []*cobra.Command {
 		lsCommand(), inspectCommand(), updateCommand(), rmCommand(),
 		snapshotCommand(), forkCommand(), debugCommand(), treeCommand(), diffCommand(), rollbackCommand(),
 		pauseCommand(), resumeCommand(), parkCommand(),
-		imageCommand(), statusCommand(), gcCommand(), fsckCommand(), drainCommand(), evictCommand(),
+		imageCommand(), statusCommand(), gcCommand(), fsckCommand(), drainCommand(), forgetCommand(), evictCommand(),
 	}
 }
 

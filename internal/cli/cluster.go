@@ -17,7 +17,7 @@ func statusCommand() *cobra.Command {
 	measure := cmd.Flags().Bool("measure", false, "list the store, however large; otherwise one of over 4 GiB is as last seen")
 	cmd.MarkFlagsMutuallyExclusive("quick", "measure")
 	return define(cmd, func(ctx context.Context, s *session, _ []string) error {
-		status, err := client.Call(ctx, s.Client, s.Yard.Status, &api.StatusRequest{Quick: *quick, Measure: *measure})
+		status, err := client.Call(ctx, s.Client, s.Yard.Status, &api.StatusRequest{Quick: *quick, Measure: *measure, Partial: true})
 		if err != nil {
 			return err
 		}
@@ -29,16 +29,38 @@ func statusCommand() *cobra.Command {
 				summary += ", " + size(status.ReservedBytes) + " reserved"
 			}
 		}
-		if !status.Replicated && !*quick && status.Janitors > 0 { // only a janitor can say
+		if !status.Replicated && !*quick && status.Store == "ok" { // only a janitor can say
 			summary += " (the store is a directory: one copy)"
 		}
-		rows := [][]string{row(summary), nil, row("HOST", "STATE", "CORES", "RESIDENT", "PARKED", "MEMORY", "DISK FREE")}
+		if status.Etcd != "ok" {
+			summary = "Cluster " + status.Cluster
+		}
+		rows := [][]string{row(summary), row("etcd: " + status.Etcd + "; store: " + status.Store), nil, row("HOST", "STATE", "CORES", "RESIDENT", "PARKED", "MEMORY", "DISK FREE")}
 		for _, host := range status.Hosts {
 			load := host.Load
 			memory := size(load.GetMemoryUsed()) + " of " + size(load.GetMemoryLimit())
 			rows = append(rows, row(host.Name, host.State, host.Cores, load.GetResident(), load.GetParked(), memory, size(load.GetDiskFree())))
 		}
+		if len(status.Problems) > 0 {
+			rows = append(rows, nil)
+		}
+		for _, problem := range status.Problems {
+			rows = append(rows, row("Problem: "+problem))
+		}
 		return s.print(object(status), rows...)
+	})
+}
+
+func forgetCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "forget HOST", Short: "Take a dead host that will not come back out of the status and the metrics",
+		Args: cobra.ExactArgs(1), ValidArgsFunction: complete(hostNames),
+	}, func(ctx context.Context, s *session, args []string) error {
+		res, err := client.Call(ctx, s.Client, s.Yard.ForgetHost, &api.GetRequest{Id: args[0]})
+		if err != nil {
+			return err
+		}
+		return s.print(object(res))
 	})
 }
 

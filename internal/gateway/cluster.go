@@ -15,7 +15,10 @@ import (
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
-const loadTimeout = 5 * time.Second
+const (
+	loadTimeout    = 5 * time.Second
+	measureTimeout = 10 * time.Second
+)
 
 // hosts lists the hosts of that name, or all of them, as of now.
 func (g *Gateway) hosts(ctx context.Context, name string) ([]ledger.Status, error) {
@@ -46,53 +49,88 @@ func (g *Gateway) eachHost(ctx context.Context, hosts []ledger.Status, call func
 
 // Status implements Yard.
 func (g *Gateway) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
+	reading := ctx
+	if req.Partial {
+		var cancel context.CancelFunc
+		reading, cancel = context.WithTimeout(ctx, lostAfter)
+		defer cancel()
+	}
+	res, hosts, err := g.statusFromEtcd(reading)
+	switch {
+	case err != nil && req.Partial:
+		return g.statusWithoutEtcd(), nil
+	case err != nil:
+		return nil, err
+	case !req.Quick:
+		err = g.askForStatus(ctx, req, hosts, res)
+	}
+	res.Problems = append(problemsOf(res), res.Problems...)
+	if lost := g.Ready(); lost != nil {
+		res.Problems = append(res.Problems, api.FailureOf(lost).Message)
+	}
+	return res, err
+}
+
+// statusFromEtcd also returns the incarnations, which come first in the response's hosts and in the same order.
+func (g *Gateway) statusFromEtcd(ctx context.Context) (*api.StatusResponse, []ledger.Status, error) {
 	hosts, err := g.hosts(ctx, "")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	counts, err := g.ledger.Count(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	storage, err := g.ledger.GetStorage(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	res := &api.StatusResponse{
 		Cluster: g.ledger.ClusterID(), Sandboxes: uint64(counts.Sandboxes), Snapshots: uint64(counts.Snapshots),
 		StoredBytes: storage.Stored, ReservedBytes: storage.Reserved,
+		Etcd: reachable, Store: g.storeHealth(), Hosts: g.hostStatuses(hosts),
 	}
 	for _, s := range g.members.List() {
 		if s.Role == ledger.Janitor && g.state(s) == "live" {
 			res.Janitors++
 		}
 	}
-	for _, s := range hosts {
-		res.Hosts = append(res.Hosts, &api.HostStatus{Name: s.Name, Incarnation: string(s.ID), State: g.state(s), Cores: s.Cores, Cpu: s.Class, Load: s.Load})
-	}
-	if req.Quick {
-		return res, nil
-	}
+	return res, hosts, nil
+}
+
+// askForStatus adds to res what the hosts and a janitor say now.
+func (g *Gateway) askForStatus(ctx context.Context, req *api.StatusRequest, hosts []ledger.Status, res *api.StatusResponse) error {
 	// A host that does not answer keeps the load that it last reported.
 	_ = g.eachHost(ctx, hosts, func(ctx context.Context, i int, p *peer) error {
 		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()
 		load, err := p.host.GetLoad(ctx, &api.Empty{})
 		if err == nil {
+			load.Problems = hosts[i].Load.GetProblems() // they come only with renewals
 			res.Hosts[i].Load, res.Hosts[i].Answering = load, true
 		}
 		return err
 	})
-	// Status is most needed when something is down, so it does without a janitor too.
-	if res.Janitors == 0 && !req.Measure {
-		return res, nil
+	// Status is most needed when something is down, so it does without a janitor and the store too.
+	if !req.Measure {
+		if res.Janitors == 0 || res.Store == unreachable {
+			return nil
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, measureTimeout)
+		defer cancel()
 	}
-	if measured, err := askJanitor(ctx, g, apiconnect.JanitorClient.Measure, &api.MeasureRequest{Always: req.Measure}); err == nil {
+	measured, err := askJanitor(ctx, g, apiconnect.JanitorClient.Measure, &api.MeasureRequest{Always: req.Measure})
+	switch {
+	case err == nil:
 		res.StoredBytes, res.Replicated = measured.StoredBytes, measured.Replicated
-	} else if req.Measure {
-		return nil, err
+	case req.Measure:
+		return err
+	default:
+		res.Store = unknown
+		res.Problems = append(res.Problems, "the store could not be measured, so its size is as last seen: "+api.FailureOf(err).Message)
 	}
-	return res, nil
+	return nil
 }
 
 // Evict implements Yard.

@@ -27,9 +27,6 @@ const (
 	passOverFor = "2"
 )
 
-// Healthy fails while the gateway cannot reach etcd, or any of several hosts that can.
-func (g *Gateway) Healthy() error { return g.contact.spell.Load().check() }
-
 func (g *Gateway) watchContact(ctx context.Context) {
 	var hostHeard atomic.Pointer[time.Time]
 	heard := func() { hostHeard.Store(new(time.Now())) }
@@ -122,6 +119,9 @@ func (s *spell) run(ctx context.Context, call func(context.Context) error) error
 // WrapUnary implements connect.Interceptor.
 func (c *contact) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (res connect.AnyResponse, err error) {
+		if status, ok := req.Any().(*api.StatusRequest); ok && status.Partial {
+			return next(ctx, req) // it is how an operator learns why the gateway is out of contact
+		}
 		if err := c.spell.Load().run(ctx, func(ctx context.Context) (err error) {
 			res, err = next(ctx, req)
 			return err

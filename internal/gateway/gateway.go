@@ -94,7 +94,8 @@ func (g *Gateway) handler(more ...connect.HandlerOption) http.Handler {
 	path, handler = apiconnect.NewGuestHandler(guest{g}, options)
 	mux.Handle(path, g.guard(handler))
 	mux.Handle(console.Path, console.Handler(g, g.guard))
-	mux.Handle("/healthz", wire.Health(g.Healthy))
+	mux.HandleFunc("/healthz", g.serveHealth)
+	mux.Handle("/readyz", wire.Health(g.Ready))
 	mux.Handle("/metrics", g.guard(wire.Metrics()))
 	return g.withE2B(mux)
 }

@@ -4,7 +4,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/ledger"
 )
 
 // hostMetric is one figure of what hosts report with their renewals. A gateway
@@ -21,8 +20,11 @@ func newHostMetric[N uint32 | uint64](name, help string, kind prometheus.ValueTy
 }
 
 var (
-	hostsDesc   = prometheus.NewDesc("forkyard_hosts", "Hosts by state.", []string{"state"}, nil)
-	hostMetrics = []hostMetric{
+	hostsDesc     = prometheus.NewDesc("forkyard_hosts", "Hosts by state.", []string{"state"}, nil)
+	reachableDesc = prometheus.NewDesc("forkyard_reachable", "1 if etcd or the store is known to answer, and else 0.", []string{"service"}, nil)
+	hostMetrics   = []hostMetric{
+		newHostMetric("problems", "What is wrong with it, such as a stall; `forkyard status` says what.", prometheus.GaugeValue,
+			func(load *api.Load) uint32 { return uint32(len(load.GetProblems())) }),
 		newHostMetric("resident_sandboxes", "Sandboxes with processes.", prometheus.GaugeValue, (*api.Load).GetResident),
 		newHostMetric("parked_sandboxes", "Sandboxes parked on its disk.", prometheus.GaugeValue, (*api.Load).GetParked),
 		newHostMetric("memory_limit_bytes", "Its sandboxes' ceiling.", prometheus.GaugeValue, (*api.Load).GetMemoryLimit),
@@ -40,6 +42,7 @@ type fleet struct{ *Gateway }
 
 func (fleet) Describe(out chan<- *prometheus.Desc) {
 	out <- hostsDesc
+	out <- reachableDesc
 	for _, metric := range hostMetrics {
 		out <- metric.desc
 	}
@@ -48,11 +51,16 @@ func (fleet) Describe(out chan<- *prometheus.Desc) {
 func (f fleet) Collect(out chan<- prometheus.Metric) {
 	states := map[string]int{"live": 0, "silent": 0, "draining": 0, "dead": 0}
 	newest := map[string]*api.Load{}
-	for _, s := range f.members.List() {
-		if s.Role == ledger.Host {
-			states[f.state(s)]++
-			newest[s.Name] = s.Load
+	for _, host := range f.hostStatuses(f.lastSeenHosts()) {
+		states[host.State]++
+		newest[host.Name] = host.Load
+	}
+	for service, health := range map[string]string{"etcd": f.etcdHealth(), "store": f.storeHealth()} {
+		value := 0.0
+		if health == reachable {
+			value = 1
 		}
+		out <- prometheus.MustNewConstMetric(reachableDesc, prometheus.GaugeValue, value, service)
 	}
 	for state, count := range states {
 		out <- prometheus.MustNewConstMetric(hostsDesc, prometheus.GaugeValue, float64(count), state)

@@ -29,6 +29,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
@@ -58,6 +59,8 @@ type Config struct {
 	Store blob.Store
 	// Services are the hosts of etcd and the store, with or without ports. Egress never reaches them.
 	Services []string
+	// Health, if set, reports on the host from when it is ready.
+	Health *Health
 	// Sandbox has the settings that the daemon does not fill in itself.
 	Sandbox sandbox.Config
 }
@@ -101,8 +104,8 @@ type Host struct {
 	renewals atomic.Uint64
 	// storageSpent says that the store has no room reserved for more than sandboxes hold now.
 	storageSpent atomic.Bool
-	// egressProblem says why egress is closed for every sandbox, or is nil.
-	egressProblem atomic.Pointer[string]
+	// storeProblem says why the store cannot be reached, and egressProblem why egress is closed for every sandbox. Both are usually nil.
+	storeProblem, egressProblem atomic.Pointer[string]
 	// load is the latest report; renewals must not wait to make one.
 	load atomic.Pointer[api.Load]
 
@@ -139,6 +142,8 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 	go h.renew()
 	go h.pulse()
 	go h.reportStalls()
+	go h.probeStore()
+	go h.logProblems()
 	go h.report()
 	go h.busy.watch(h.life)
 	go h.openUploads()
@@ -149,6 +154,9 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 	go h.watchPressure()
 	if blob.Replicated(config.Store) { // a directory is as near as the cache
 		go h.warmImages()
+	}
+	if config.Health != nil {
+		config.Health.host.Store(h)
 	}
 	slog.Info("host is ready", "name", config.Name, "incarnation", h.self.ID, "address", config.Address)
 
@@ -209,7 +217,9 @@ func (h *Host) join(ctx context.Context) (err error) {
 func (h *Host) renew() {
 	h.ledger.KeepRenewing(h.life, h.self, func() (*api.Load, func(error)) {
 		sent := warden.Now()
-		return h.load.Load(), func(err error) {
+		load := proto.CloneOf(h.load.Load())
+		load.Problems = h.problems()
+		return load, func(err error) {
 			switch {
 			case err == nil:
 				if err := h.given.Fence.Extend(sent, h.self.Term); err != nil {

@@ -35,9 +35,6 @@ const (
 	historyInterval  = time.Minute
 	probeInterval    = 5 * time.Second
 
-	// strandedAfter is how long the store may leave a janitor unanswered before others take its chores.
-	strandedAfter = 10 * time.Second
-
 	// A chore that reads everything rests this many times as long as it took.
 	restFactor = 10
 	// quicklyListed is the size up to which a store is listed whenever somebody asks about it.
@@ -182,14 +179,9 @@ func (j *Janitor) renew(ctx context.Context) error {
 	return err
 }
 
-// probeStore asks for an object that never exists.
+// probeStore notes whether the store answers. If it does not, other janitors take this one's chores.
 func (j *Janitor) probeStore(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, strandedAfter)
-	defer cancel()
-	_, err := j.store.Get(ctx, "probe", 0, 1)
-	if errors.Is(err, blob.ErrNotFound) {
-		err = nil
-	}
+	err := blob.Probe(ctx, j.store)
 	j.stranded.Store(err != nil)
 	return err
 }
@@ -246,4 +238,15 @@ func (j *Janitor) Measure(ctx context.Context, req *api.MeasureRequest) (*api.Me
 		return nil, err
 	}
 	return &api.MeasureResponse{StoredBytes: storage.Stored, Replicated: blob.Replicated(j.store)}, nil
+}
+
+// Healthy fails while the janitor cannot reach etcd or the store. It never waits.
+func (j *Janitor) Healthy() error {
+	switch {
+	case j.ledger.Silence() > ledger.DefaultTerm:
+		return errors.New("the janitor cannot reach etcd")
+	case j.stranded.Load():
+		return errors.New("the janitor cannot reach the store")
+	}
+	return nil
 }

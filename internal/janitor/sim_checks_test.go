@@ -193,6 +193,11 @@ func (w *world) checkTheEnd() {
 	}
 	check(t, l.Retire(ctx, j.self.Load().ID))
 	check(t, l.Tidy(ctx, kvtest.At(time.Now().Add(2*ledger.ForkMemory))))
+	members := l.NewPeers()
+	check(t, members.Refresh(ctx))
+	for _, name := range members.Missing() {
+		check(t, l.ForgetHost(ctx, name))
+	}
 	for _, p := range must(w.etcd.Txn(ctx, kv.Txn{Then: []kv.Op{kv.Prefix("fy/")}})).Replies[0].Pairs {
 		if parts := strings.Split(p.Key, "/"); len(parts) > 2 && parts[1] != "i" && parts[1] != "w" {
 			t.Errorf("etcd still holds %s", p.Key)

@@ -41,6 +41,7 @@ const (
 	beatPrefix        = "fy/b/" // + incarnation: its load; exists while it is live
 	reservationPrefix = "fy/v/" // + incarnation
 	gatewayPrefix     = "fy/g/" // + address: when it last announced itself
+	missingPrefix     = "fy/h/" // + name: a host that has died and not come back
 	lanePrefix        = "fy/w/" // + a random name
 
 	clusterKey    = "fy/cluster"

@@ -118,6 +118,9 @@ func (l *Ledger) Register(ctx context.Context, m Member) (*Incarnation, error) {
 	ch := &change{hints: []string{rosterKey}}
 	ch.put(memberPrefix+string(inc.ID), value)
 	ch.put(beatPrefix+string(inc.ID), mustMarshal(new(api.Load)))
+	if m.Role == Host {
+		ch.delete(missingPrefix + m.Name)
+	}
 	if _, err := l.apply(ctx, ch); err != nil {
 		return nil, err
 	}
@@ -235,6 +238,13 @@ func (l *Ledger) Fence(ctx context.Context, members ...Status) error {
 	// The dead can open no more, so a fenced incarnation never has an upload.
 	if err := l.closeOrphanedUploads(ctx); err != nil {
 		return err
+	}
+	present := l.NewPeers()
+	if err := present.Refresh(ctx); err != nil {
+		return err
+	}
+	for i, s := range members {
+		noteMissing(changes[i], s, present.List())
 	}
 	return errors.Join(l.applyEach(ctx, changes)...)
 }

@@ -26,6 +26,7 @@ type view struct {
 	at          time.Time
 	list        []Status
 	index       map[IncarnationID]int
+	missing     []string
 }
 
 // WatchMembers returns a view with loads, which is refreshed twice a second
@@ -73,16 +74,17 @@ func (m *Members) Refresh(ctx context.Context) error {
 	res, err := m.ledger.retry(ctx, kv.Txn{
 		If:   []kv.Cmp{kv.Unchanged(rosterKey, old.roster)},
 		Then: beats,
-		Else: append(slices.Clone(beats), kv.Get(rosterKey), kv.Prefix(memberPrefix)),
+		Else: append(slices.Clone(beats), kv.Get(rosterKey), kv.Prefix(memberPrefix), kv.Prefix(missingPrefix).Keys()),
 	})
 	if err != nil {
 		return err
 	}
-	next := &view{rev: res.Rev, roster: old.roster, at: time.Now(), list: old.list, index: old.index}
+	next := &view{rev: res.Rev, roster: old.roster, at: time.Now(), list: old.list, index: old.index, missing: old.missing}
 	if !res.Succeeded {
 		if err := next.setRoster(res.Replies[len(beats)].One(), res.Replies[len(beats)+1].Pairs); err != nil {
 			return err
 		}
+		next.setMissing(res.Replies[len(beats)+2].Pairs)
 	}
 	m.ledger.lanes.members.Store(int64(len(next.list)))
 	if m.loads {

@@ -30,6 +30,9 @@ const (
 	peerIdle    = 30 * time.Second
 )
 
+// idleTimeout ends a connection on which no call is under way.
+const idleTimeout = 5 * time.Minute
+
 // Serve answers HTTP/1.1 and HTTP/2 on listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
 	server := &http.Server{
@@ -37,6 +40,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 		TLSConfig:         config,
 		Protocols:         new(http.Protocols),
 		ReadHeaderTimeout: time.Minute,
+		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          4096,

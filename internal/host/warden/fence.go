@@ -173,14 +173,6 @@ func (f *Fence) Pulse() {
 // Open reports whether the host may run sandboxes and answer for them.
 func (f *Fence) Open() bool { return Now() < Instant(f.deadline.Load()) }
 
-// Check is Open as an error.
-func (f *Fence) Check() error {
-	if !f.Open() {
-		return errors.New("the host's term has run out")
-	}
-	return nil
-}
-
 // Wait returns once the fence is open, or ctx has ended.
 func (f *Fence) Wait(ctx context.Context) error {
 	for !f.Open() {

@@ -148,6 +148,20 @@ func (t *Tracker) lock() time.Time {
 	return now
 }
 
+// Stalled returns the reason of a fault that has been holding some command up for longer than limit, or "".
+// Of several it returns the first in alphabetical order, so that the answer is steady.
+func (t *Tracker) Stalled(limit time.Duration) (reason string) {
+	now := t.lock()
+	defer t.mu.Unlock()
+	for a := range t.accounts {
+		h := a.meter.inForceLocked()
+		if h.cause.isFault() && a.stretch+now.Sub(a.through) > limit && (reason == "" || h.reason < reason) {
+			reason = h.reason
+		}
+	}
+	return reason
+}
+
 // A Meter takes the holds of one sandbox.
 type Meter struct{ scope }
 

@@ -170,6 +170,8 @@ class Status:
     #: Bytes in the store, before replication.
     stored_bytes: int
     replicated: bool
+    #: What an operator should look at, in sentences. A healthy cluster has none.
+    problems: list[str]
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,77 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/store/blob"
+)
+
+const (
+	probeInterval = 10 * time.Second
+	// stalledAfter is how long a fault must have held a command up before the host reports it.
+	stalledAfter = 5 * time.Second
+)
+
+// probeStore keeps storeProblem up to date, so that an outage shows even on a host that reads nothing.
+func (h *Host) probeStore() {
+	for sleep(h.life, probeInterval) {
+		if err := blob.Probe(h.life, h.config.Store); err != nil {
+			h.storeProblem.Store(new("it cannot reach the store"))
+		} else {
+			h.storeProblem.Store(nil)
+		}
+	}
+}
+
+// problems says what an operator should look at. It never waits.
+func (h *Host) problems() (all []string) {
+	if !h.given.Fence.Open() {
+		all = append(all, "it cannot reach etcd, so its sandboxes are frozen")
+	}
+	for _, problem := range []*string{h.storeProblem.Load(), h.egressProblem.Load()} {
+		if problem != nil {
+			all = append(all, *problem)
+		}
+	}
+	if reason := h.runtime.Stalls().Stalled(stalledAfter); reason != "" {
+		all = append(all, fmt.Sprintf("stalled: a command has waited for over %v, as %s", stalledAfter, reason))
+	}
+	return all
+}
+
+// Health lets /healthz be served before the host has started. The zero value is ready for use.
+type Health struct{ host atomic.Pointer[Host] }
+
+// Check returns the host's problems as an error.
+func (health *Health) Check() error {
+	h := health.host.Load()
+	if h == nil {
+		return errors.New("the host is starting, or waiting for etcd")
+	}
+	if problems := h.problems(); len(problems) > 0 {
+		return errors.New(strings.Join(problems, "\n"))
+	}
+	return nil
+}
+
+// logProblems logs the problems whenever they change.
+func (h *Host) logProblems() {
+	var last []string
+	for sleep(h.life, time.Second) {
+		now := h.problems()
+		switch {
+		case slices.Equal(now, last):
+		case len(now) == 0:
+			slog.Info("the host is healthy again")
+		default:
+			slog.Warn("the host is not healthy", "problems", now)
+		}
+		last = now
+	}
+}
