@@ -39,19 +39,24 @@ type Config struct {
 
 // A Factory makes jails. It is safe for concurrent use.
 type Factory struct {
-	group     *cgroup.Group
-	fenced    func() bool
-	ids       *idAllocator
-	key       uint64
-	zygote    *control
-	zygotePID int
-	serial    atomic.Uint64
-	cost      atomic.Uint64
-	spares    cgroup.Spares
-	quotas    quotas
-	starting  sync.Map // by first id
+	group    *cgroup.Group
+	fenced   func() bool
+	ids      *idAllocator
+	key      uint64
+	notify   func(listener int)
+	serial   atomic.Uint64
+	cost     atomic.Uint64
+	spares   cgroup.Spares
+	quotas   quotas
+	starting sync.Map // by first id
 	// connections counts those of all jails with the outside.
 	connections egress.Host
+
+	// zygoteMu guards the zygote, which is replaced if it dies.
+	zygoteMu  sync.Mutex
+	zygote    *control
+	zygotePID int
+	closed    bool
 
 	ready   chan *Jail
 	wanted  chan struct{} // one token for each jail that the pool lacks
@@ -78,6 +83,7 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	var key [8]byte
 	_, _ = rand.Read(key[:]) // never fails
 	f := &Factory{group: cfg.Parent, fenced: cfg.Fenced, key: le.Uint64(key[:]), ready: make(chan *Jail, cfg.Pool), wanted: make(chan struct{}, cfg.Pool)}
+	f.notify = cfg.Notify
 	f.quotas.wanted = map[*cgroup.Group]float64{}
 	// No group has the name of one that an earlier Factory made, and whose jail may still be closing.
 	f.serial.Store(uint64(time.Now().UnixMicro()))
@@ -91,11 +97,8 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	if f.ids, err = newIDAllocator(); err != nil {
 		return nil, err
 	}
-	if err := f.startZygote(); err != nil {
-		return nil, fmt.Errorf("start the zygote: %w", err)
-	}
-	if err := f.prepareZygote(ctx, cfg.Notify); err != nil {
-		return nil, fmt.Errorf("prepare the zygote: %w", err)
+	if _, err := f.liveZygote(ctx); err != nil {
+		return nil, err
 	}
 	for range cfg.Pool {
 		f.wanted <- struct{}{}
@@ -105,6 +108,44 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	}
 	f.fillers.Go(func() { f.spares.Trim(background) })
 	return f, nil
+}
+
+// liveZygote returns the zygote, and first starts one if there is none or it has died. Jails outlive the one that forked them.
+func (f *Factory) liveZygote(ctx context.Context) (*control, error) {
+	f.zygoteMu.Lock()
+	defer f.zygoteMu.Unlock()
+	if f.closed {
+		return nil, ErrGone
+	}
+	if f.zygote != nil {
+		select {
+		case <-f.zygote.gone:
+			slog.Warn("the zygote has died; starting another")
+			f.dismissZygoteLocked()
+		default:
+			return f.zygote, nil
+		}
+	}
+	err := f.startZygote()
+	if err == nil {
+		err = f.prepareZygote(ctx, f.notify)
+	}
+	if err != nil {
+		f.dismissZygoteLocked()
+		return nil, fmt.Errorf("start the zygote: %w", err)
+	}
+	return f.zygote, nil
+}
+
+// dismissZygoteLocked makes the zygote exit. It is reaped in the background, as it may be frozen with the jails.
+func (f *Factory) dismissZygoteLocked() {
+	if f.zygote != nil {
+		f.zygote.close()
+	}
+	if pid := f.zygotePID; pid != 0 {
+		go func() { _, _ = unix.Wait4(pid, nil, 0, nil) }() // only to reap it
+	}
+	f.zygote, f.zygotePID = nil, 0
 }
 
 func (f *Factory) startZygote() error {
@@ -338,7 +379,11 @@ func (f *Factory) forkInit(ctx context.Context, j *Jail) (err error) {
 	args := t.words(flags, 0, 0, 0, int(unix.SIGCHLD), 0, 0, 0, 0, 0, group)
 	t.fork("fork init", unix.SYS_CLONE3, args, len(args))
 	t.call("take control socket", unix.SYS_DUP3, socket, controlFD, unix.O_CLOEXEC)
-	r, err := f.zygote.run(ctx, t, nil)
+	zygote, err := f.liveZygote(ctx)
+	if err != nil {
+		return err
+	}
+	r, err := zygote.run(ctx, t, nil)
 	if err != nil {
 		return err
 	}
@@ -367,9 +412,10 @@ func (f *Factory) Close() error {
 	f.fillers.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), teardownTimeout)
 	defer cancel()
-	if f.zygote != nil {
-		f.zygote.close()
-	}
+	f.zygoteMu.Lock()
+	f.closed = true
+	f.dismissZygoteLocked()
+	f.zygoteMu.Unlock()
 	var pooled sync.WaitGroup
 	for len(f.ready) > 0 {
 		pooled.Go((<-f.ready).Close)
@@ -377,9 +423,6 @@ func (f *Factory) Close() error {
 	pooled.Wait()
 	if err := f.group.Clear(ctx); err != nil {
 		return err
-	}
-	if f.zygotePID != 0 {
-		_, _ = unix.Wait4(f.zygotePID, nil, 0, nil) // only to reap it
 	}
 	if f.ids != nil {
 		f.ids.close()

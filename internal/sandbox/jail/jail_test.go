@@ -215,3 +215,29 @@ func BenchmarkSpawnUnconfined(b *testing.B) {
 		check(b, err)
 	}
 }
+
+func TestDeadZygoteIsReplaced(t *testing.T) {
+	ceiling := jailtest.Ceiling(t, 1<<30)
+	factory, err := jail.NewFactory(t.Context(), jail.Config{Parent: ceiling})
+	check(t, err)
+	t.Cleanup(func() { check(t, factory.Close()) })
+	before := jailtest.StartOn(t, factory, jailtest.NewDisk(t), jail.Options{})
+
+	group, err := ceiling.Child("zygote")
+	check(t, err)
+	check(t, group.Kill(t.Context()))
+
+	// A start that is under way at the death may fail, and is tried again by its caller.
+	eventually(t, "a jail can be made", func() bool {
+		owner, users, err := factory.NewOwner(t.Context())
+		if err == nil {
+			users.Close()
+			owner.Close()
+		}
+		return err == nil
+	})
+	after := jailtest.StartOn(t, factory, jailtest.NewDisk(t), jail.Options{})
+	for _, j := range []*jailtest.Jail{before, after} {
+		equal(t, sh(t, j, "grep Seccomp: /proc/self/status"), "Seccomp:\t2\n")
+	}
+}
