@@ -127,7 +127,7 @@ func MountDir(dir string) string { return filepath.Join(dir, "mnt") }
 
 // live runs one incarnation, from nothing to nothing.
 func live(ctx context.Context, config Config, own *cgroup.Group, name string) (err error) {
-	groups, err := makeGroups(own, name, config)
+	groups, err := replaceGroups(own, name, config)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errSetUp, err)
 	}
