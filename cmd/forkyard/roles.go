@@ -21,6 +21,7 @@ import (
 
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/gateway"
+	"github.com/forkyard/forkyard/internal/gateway/e2b"
 	"github.com/forkyard/forkyard/internal/host"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/janitor"
@@ -36,12 +37,13 @@ import (
 func gatewayCommand() *cobra.Command {
 	var f roleFlags
 	var plain bool
+	var forE2B e2b.Options
 	cmd := f.command("gateway", "Run a gateway: the public API", func(ctx context.Context, keys *wire.Keys) (err error) {
 		listener, err := f.listener()
 		if err != nil {
 			return err
 		}
-		config := gateway.Config{Dialer: wire.NewDialer(keys)}
+		config := gateway.Config{Dialer: wire.NewDialer(keys), E2B: forE2B}
 		var public *tls.Config
 		if keys != nil {
 			if config.APIKeys = keys.APIKeys; len(keys.APIKeys) == 0 {
@@ -74,6 +76,9 @@ func gatewayCommand() *cobra.Command {
 	})
 	f.add(cmd.Flags(), local.DefaultListen)
 	cmd.Flags().BoolVar(&plain, "plain-http", false, "serve clients without TLS beyond loopback too, as behind a proxy that has it")
+	cmd.Flags().DurationVar(&forE2B.TokenLife, "e2b-token-life", e2b.DefaultTokenLife, "how long the tokens that E2B's clients get for a sandbox are valid")
+	cmd.Flags().StringVar(&forE2B.Domain, "e2b-domain", "", "the domain, with a wildcard record for the gateways, of the addresses of sandboxes' ports (default: the name that the client called)")
+	cmd.Flags().BoolVar(&forE2B.PublicPorts, "e2b-public-ports", false, "let anybody who knows a sandbox's id reach its ports, unless its creator says otherwise")
 	return cmd
 }
 

@@ -17,7 +17,7 @@ const selfPatience = 25 * time.Second
 
 // startE2B makes the E2B layer. It calls the gateway as any client does, on a
 // loopback port of its own, so it gets the same checks and the same retries.
-func (g *Gateway) startE2B(ctx context.Context, keys []string) error {
+func (g *Gateway) startE2B(ctx context.Context, keys []string, options e2b.Options) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
@@ -31,7 +31,7 @@ func (g *Gateway) startE2B(ctx context.Context, keys []string) error {
 		listener.Close()
 		return err
 	}
-	g.e2b = e2b.New(ctx, e2b.Config{Client: self, APIKeys: keys})
+	g.e2b = e2b.New(ctx, e2b.Config{Client: self, APIKeys: keys, Options: options})
 	go func() {
 		defer self.Close()
 		// It has no other gateway to turn to, so its calls wait for etcd.

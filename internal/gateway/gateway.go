@@ -21,6 +21,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/gateway/console"
+	"github.com/forkyard/forkyard/internal/gateway/e2b"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/wire"
 )
@@ -31,6 +32,7 @@ type Config struct {
 	Dialer *wire.Dialer
 	// APIKeys are the keys that callers may use. With none, everybody is let in.
 	APIKeys []string
+	E2B     e2b.Options
 }
 
 // Gateway implements the Yard service.
@@ -73,7 +75,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	for _, key := range config.APIKeys {
 		g.keys[sha256.Sum256([]byte(key))] = true // looking a hash up leaks nothing by its timing
 	}
-	if err := g.startE2B(ctx, config.APIKeys); err != nil {
+	if err := g.startE2B(ctx, config.APIKeys, config.E2B); err != nil {
 		return nil, err
 	}
 	go g.buryDead(ctx)

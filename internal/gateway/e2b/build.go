@@ -64,6 +64,8 @@ type build struct {
 
 	box  *client.Sandbox
 	spec *api.Spec // the user, directory and variables so far
+	// args are build arguments: steps see them, and the image does not.
+	args map[string]string
 	step string
 
 	mu       sync.Mutex // guards the rest
@@ -160,6 +162,11 @@ func (b *build) make(ctx context.Context) error {
 
 	// A spec is set only by a fork, and the image must carry the one that the steps made.
 	b.step = "finalize"
+	b.args = nil
+	// As with Docker, what a step left running does not reach the image. Its environment holds the build arguments.
+	if err := b.asRoot(ctx, "ending the steps' processes", "kill -KILL -1 2>/dev/null || true"); err != nil {
+		return err
+	}
 	if err := b.withSnapshot(ctx, func(snap *client.Snapshot) error {
 		b.spec.Network = &api.Network{Open: b.recipe.StartCmd != ""}
 		forks, err := snap.Fork(ctx, 1, client.Options{Spec: b.spec, TTL: buildTimeout, Queue: queueFor})
@@ -172,6 +179,11 @@ func (b *build) make(ctx context.Context) error {
 		return err
 	}
 	if err := b.boot(ctx); err != nil {
+		return err
+	}
+	// Only the start command had egress. Each user of the image chooses its own.
+	closing := &api.UpdateRequest{Target: b.box.Target(), Network: &api.Network{}}
+	if _, err := client.Call(ctx, b.yard, b.yard.Yard.Update, closing); err != nil {
 		return err
 	}
 	return b.withSnapshot(ctx, func(snap *client.Snapshot) error {

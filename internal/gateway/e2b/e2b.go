@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 
@@ -38,6 +39,17 @@ type Config struct {
 	Client *client.Client
 	// APIKeys let callers in, and sign tokens. With none, everybody is let in.
 	APIKeys []string
+	Options
+}
+
+// Options are the operator's choices.
+type Options struct {
+	// TokenLife is how long a sandbox's tokens are valid, at least. Zero means DefaultTokenLife.
+	TokenLife time.Duration
+	// Domain is what clients put after "PORT-ID." to name a sandbox's port. By default it is the name by which they called us.
+	Domain string
+	// PublicPorts lets ports be reached without a token, unless the sandbox's creator says otherwise.
+	PublicPorts bool
 }
 
 // Handler serves both of E2B's planes.
@@ -45,6 +57,8 @@ type Handler struct {
 	life          context.Context // of builds, which outlive their requests
 	yard          *client.Client
 	keys          []string
+	options       Options
+	anonymous     *anonymousChecks
 	control, envd *http.ServeMux
 	// guests caches what never changes, and the accounts, of the sandboxes lately served.
 	guests *otter.Cache[grant, *guestFacts]
@@ -54,6 +68,7 @@ type Handler struct {
 func New(ctx context.Context, config Config) *Handler {
 	h := &Handler{
 		life: ctx, yard: config.Client, keys: config.APIKeys, control: http.NewServeMux(), envd: http.NewServeMux(),
+		options: config.Options, anonymous: newAnonymousChecks(),
 		guests: otter.Must(&otter.Options[grant, *guestFacts]{MaximumSize: 20_000}),
 	}
 	for pattern, serve := range map[string]endpoint{

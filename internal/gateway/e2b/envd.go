@@ -20,7 +20,8 @@ const keepAliveEvery = 30 * time.Second
 
 // guestFacts spares most calls a read of the ledger and of /etc/passwd.
 type guestFacts struct {
-	token    string
+	// token is the last that this gateway has given out for envd, or been shown.
+	token    atomic.Pointer[string]
 	spec     *api.Spec
 	public   bool
 	accounts atomic.Pointer[accounts]
@@ -28,8 +29,8 @@ type guestFacts struct {
 
 func (h *Handler) remember(g grant, box *api.Sandbox) *guestFacts {
 	facts, _ := h.guests.SetIfAbsent(g, &guestFacts{
-		token: h.token(forEnvd, g), public: box.Labels[labelPublic] == "true",
-		spec: &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
+		public: box.Labels[labelPublic] == "true",
+		spec:   &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
 	})
 	return facts
 }
@@ -67,6 +68,10 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 	g := &guest{Handler: h, box: h.yard.SandboxAt(granted.sandbox, granted.generation)}
 	if g.guestFacts, err = h.facts(r.Context(), granted); err != nil {
 		return g.explain(r.Context(), err)
+	}
+	token := r.Header.Get("X-Access-Token")
+	if _, valid := h.checkToken(forEnvd, granted.sandbox, token); valid && token != "" {
+		g.guestFacts.token.Store(&token)
 	}
 	if g.username, _, _ = r.BasicAuth(); r.URL.Path == "/files" {
 		g.username = r.URL.Query().Get("username")

@@ -14,6 +14,18 @@ import (
 
 const trafficHeader = "E2b-Traffic-Access-Token"
 
+// isPublic reports whether a sandbox's ports need no token.
+func (h *Handler) isPublic(ctx context.Context, id string) (bool, error) {
+	anyGeneration := grant{sandbox: id}
+	if facts, known := h.guests.GetIfPresent(anyGeneration); known {
+		return facts.public, nil
+	}
+	return h.anonymous.check(ctx, func() bool {
+		facts, err := h.facts(ctx, anyGeneration)
+		return err == nil && facts.public
+	})
+}
+
 // proxy passes a request, or a WebSocket, to a port inside a sandbox.
 func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 	id, text := addressee(r)
@@ -28,7 +40,11 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		// Unlike E2B we make a port public only on request: knowing an id must grant nothing.
 		granted = grant{sandbox: id}
-		if facts, err := h.facts(r.Context(), granted); err != nil || !facts.public {
+		public, err := h.isPublic(r.Context(), id)
+		if err != nil {
+			return err
+		}
+		if !public {
 			return statusError{http.StatusForbidden, "send the sandbox's traffic access token in the header " + trafficHeader}
 		}
 	}

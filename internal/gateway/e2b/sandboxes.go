@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
+	"net/netip"
 	"runtime"
 	"slices"
 	"strconv"
@@ -48,7 +50,7 @@ func lifetime(timeout seconds) time.Duration {
 
 type networkRules struct {
 	AllowOut, DenyOut   []string
-	AllowPublicTraffic  bool
+	AllowPublicTraffic  *bool
 	AllowInternetAccess *bool `json:"allow_internet_access"`
 	Rules, EgressProxy  map[string]any
 	MaskRequestHost     string
@@ -88,7 +90,7 @@ func (h *Handler) start(ctx context.Context, template string, req *api.ForkReque
 		res, err = client.Call(ctx, h.yard, h.yard.Yard.Fork, req)
 	}
 	if api.KindOf(err) == api.NotFound {
-		err = api.Errorf(api.NotFound, "template '%s' not found", template)
+		err = api.Errorf(api.NotFound, "template '%s' not found; `forkyard image import` adds an image", template)
 	}
 	return res.GetSandboxes(), err
 }
@@ -117,9 +119,13 @@ func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
 	if err = cmp.Or(err, keepsMemory(req.AutoPauseMemory)); err != nil {
 		return err
 	}
-	template := cmp.Or(req.TemplateID, image.BaseName)
+	template, err := templateFor(req.TemplateID, req.Metadata)
+	if err != nil {
+		return err
+	}
+	public := cmp.Or(req.Network.AllowPublicTraffic, &h.options.PublicPorts)
 	labels := metadata(req.Metadata)
-	labels[labelTemplate], labels[labelPublic] = imageName(template), strconv.FormatBool(req.Network.AllowPublicTraffic)
+	labels[labelTemplate], labels[labelPublic] = imageName(template), strconv.FormatBool(*public)
 	boxes, err := h.start(r.Context(), template, &api.ForkRequest{
 		Key: keyOf(r), Count: 1, Labels: labels, Ttl: durationpb.New(lifetime(req.Timeout)),
 		Spec: &api.Spec{Env: req.EnvVars, Network: network, Limits: &api.Limits{MemoryMb: req.MemoryMB}, PauseOnExpiry: &req.AutoPause},
@@ -127,7 +133,41 @@ func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusCreated, h.describe(boxes[0]))
+	return reply(w, http.StatusCreated, h.describe(r, boxes[0]))
+}
+
+// templateFor returns what a new sandbox starts from. Some frameworks leave the template at its default and name an
+// image in the metadata, under "image" or a key that ends in "/image" or ".image". It must never be passed over.
+func templateFor(requested string, metadata map[string]string) (string, error) {
+	if requested != "" && requested != image.BaseName {
+		return requested, nil
+	}
+	var named []string
+	for key, value := range metadata {
+		namesImage := key == "image" || strings.HasSuffix(key, "/image") || strings.HasSuffix(key, ".image")
+		if namesImage && !slices.Contains(named, value) {
+			named = append(named, value)
+		}
+	}
+	switch {
+	case len(named) == 0:
+		return image.BaseName, nil
+	case len(named) > 1 || named[0] == "":
+		return "", invalid("the metadata must name one image, and names %q", named)
+	}
+	return named[0], nil
+}
+
+// domainOf returns the name by which the caller reached the gateway, less E2B's usual "api.".
+func domainOf(r *http.Request) string {
+	host, port, err := net.SplitHostPort(r.Host)
+	if err != nil {
+		return strings.TrimPrefix(r.Host, "api.")
+	}
+	if addr, err := netip.ParseAddr(host); err == nil && addr.IsLoopback() {
+		host = "localhost" // every name beneath it is loopback too
+	}
+	return net.JoinHostPort(strings.TrimPrefix(host, "api."), port)
 }
 
 func keepsMemory(memory *bool) error {
@@ -172,9 +212,13 @@ func summary(box *api.Sandbox) object {
 }
 
 // describe is a sandbox with its tokens.
-func (h *Handler) describe(box *api.Sandbox) object {
+func (h *Handler) describe(r *http.Request, box *api.Sandbox) object {
 	all, g := summary(box), grant{box.Id, box.Generation}
-	all["envdAccessToken"], all["trafficAccessToken"] = h.remember(g, box).token, h.token(forTraffic, g)
+	token := h.token(forEnvd, g)
+	h.remember(g, box).token.Store(&token)
+	all["envdAccessToken"], all["trafficAccessToken"] = token, h.token(forTraffic, g)
+	// Without a domain the SDKs would give out addresses at E2B's own service.
+	all["domain"] = cmp.Or(h.options.Domain, domainOf(r))
 	all["allowInternetAccess"] = box.Spec.GetNetwork().GetOpen()
 	all["lifecycle"] = object{"autoResume": true, "onTimeout": map[bool]string{false: "kill", true: "pause"}[box.Spec.GetPauseOnExpiry()]}
 	return all
@@ -214,7 +258,7 @@ func (h *Handler) info(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusOK, h.describe(box))
+	return reply(w, http.StatusOK, h.describe(r, box))
 }
 
 func (h *Handler) kill(w http.ResponseWriter, r *http.Request) error {
@@ -260,7 +304,7 @@ func (h *Handler) connect(w http.ResponseWriter, r *http.Request) error {
 		}
 		status, box.State, box.Generation = http.StatusCreated, api.Sandbox_LIVE, handle.Generation()
 	}
-	return reply(w, status, h.describe(box))
+	return reply(w, status, h.describe(r, box))
 }
 
 func (h *Handler) setTimeout(w http.ResponseWriter, r *http.Request) error {
@@ -330,7 +374,7 @@ func (h *Handler) fork(w http.ResponseWriter, r *http.Request) error {
 	}
 	var children []object
 	for _, child := range res.Sandboxes {
-		children = append(children, object{"sandbox": h.describe(child)})
+		children = append(children, object{"sandbox": h.describe(r, child)})
 	}
 	return reply(w, http.StatusCreated, children)
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -53,7 +54,15 @@ func (b *build) shell(script, user string) *api.ExecRequest {
 	if b.spec.Workdir == "" {
 		script = "cd 2>/dev/null\n" + script
 	}
-	return &api.ExecRequest{Script: script, User: user, Workdir: b.spec.Workdir, Env: b.spec.Env}
+	return &api.ExecRequest{Script: script, User: user, Workdir: b.spec.Workdir, Env: b.variables()}
+}
+
+// variables returns the environment of a step. ENV overrules ARG.
+func (b *build) variables() map[string]string {
+	all := map[string]string{}
+	maps.Copy(all, b.args)
+	maps.Copy(all, b.spec.Env)
+	return all
 }
 
 func (b *build) exec(ctx context.Context, what string, req *api.ExecRequest) error {
@@ -73,6 +82,7 @@ func (b *build) prepare(ctx context.Context) error {
 	if b.spec.Env == nil {
 		b.spec.Env = map[string]string{}
 	}
+	b.args = map[string]string{}
 	b.spec.User = cmp.Or(b.spec.User, defaultUser)
 	return b.asRoot(ctx, "USER", addUserScript, defaultUser)
 }
@@ -85,14 +95,18 @@ func (b *build) apply(ctx context.Context, s step) error {
 		who.home = "/root"
 	}
 	who.workdir = cmp.Or(b.spec.Workdir, who.home)
-	expand := func(text string) string { return expandVariables(text, b.spec.Env) }
+	expand := func(text string) string { return expandVariables(text, b.variables()) }
 
 	switch strings.ToUpper(s.Type) {
 	case "RUN":
 		return b.exec(ctx, "command '"+args[0]+"'", b.shell(args[0], cmp.Or(args[1], b.spec.User)))
 	case "ENV", "ARG":
+		into := b.spec.Env
+		if strings.EqualFold(s.Type, "ARG") {
+			into = b.args
+		}
 		for i := 0; i+1 < len(s.Args); i += 2 {
-			b.spec.Env[s.Args[i]] = expand(s.Args[i+1])
+			into[s.Args[i]] = expand(s.Args[i+1])
 		}
 		return nil
 	case "USER":

@@ -1,6 +1,7 @@
 package e2b
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -52,15 +53,38 @@ func (h *Handler) verify(signature string, parts ...string) bool {
 	return len(h.keys) == 0 || slices.ContainsFunc(h.keys, func(key string) bool { return same(signWith(key, parts), signature) })
 }
 
+// DefaultTokenLife outlasts a preemption over a weekend. Sandbox.connect gives a new token.
+const DefaultTokenLife = 7 * 24 * time.Hour
+
+// Tokens expire at multiples of a quarter of their life. A grant so has few valid tokens, and
+// a signed URL, which holds only a hash over its token, can be checked against each of them.
+const tokensPerLife = 4
+
+// expiries returns when the tokens that are valid now expire, as Unix times. The first is for a new token.
+func (h *Handler) expiries() (times []int64) {
+	step := max(int64(cmp.Or(h.options.TokenLife, DefaultTokenLife).Seconds())/tokensPerLife, 1)
+	now := time.Now().Unix()
+	for at := (now/step + 1 + tokensPerLife) * step; at > now; at -= step {
+		times = append(times, at)
+	}
+	return times
+}
+
 func (h *Handler) token(purpose string, g grant) string {
-	generation := strconv.FormatUint(g.generation, 10)
-	return generation + "." + h.sign(purpose, g.sandbox, generation)
+	return h.tokenUntil(h.expiries()[0], purpose, g)
+}
+
+func (h *Handler) tokenUntil(expiry int64, purpose string, g grant) string {
+	claims := fmt.Sprintf("%d-%d", g.generation, expiry)
+	return claims + "." + h.sign(purpose, g.sandbox, claims)
 }
 
 func (h *Handler) checkToken(purpose, sandbox, token string) (grant, bool) {
-	generation, signature, _ := strings.Cut(token, ".")
-	n, _ := strconv.ParseUint(generation, 10, 64)
-	return grant{sandbox, n}, h.verify(signature, purpose, sandbox, generation)
+	claims, signature, _ := strings.Cut(token, ".")
+	g := grant{sandbox: sandbox}
+	var expiry int64
+	_, _ = fmt.Sscanf(claims, "%d-%d", &g.generation, &expiry) // what cannot be read has expired
+	return g, len(h.keys) == 0 || time.Now().Unix() < expiry && h.verify(signature, purpose, sandbox, claims)
 }
 
 func unauthorized(message string) error { return statusError{http.StatusUnauthorized, message} }
@@ -72,7 +96,7 @@ func (h *Handler) authorize(r *http.Request, id string) (grant, error) {
 	}
 	query := r.URL.Query()
 	if r.URL.Path != "/files" || !query.Has("signature") {
-		return grant{}, unauthorized("the sandbox's access token is missing or wrong")
+		return grant{}, unauthorized("the sandbox's access token is missing, wrong or expired; connect to the sandbox again")
 	}
 
 	// A signed URL holds a hash over its token, not the token itself.
@@ -98,17 +122,29 @@ func (h *Handler) authorize(r *http.Request, id string) (grant, error) {
 		whole.Write([]byte(token + expiry))
 		return hmac.Equal(whole.Sum(nil), signature)
 	}
-	if id != "" {
-		if box, err := h.yard.Sandbox(id).Get(r.Context()); err == nil && matches(h.token(forEnvd, grant{id, box.Generation})) {
-			return grant{id, box.Generation}, nil
-		}
-		return grant{}, unauthorized("invalid signature")
+	var granted grant
+	signedBy := func(g grant) bool {
+		granted = g
+		return slices.ContainsFunc(h.expiries(), func(at int64) bool { return matches(h.tokenUntil(at, forEnvd, g)) })
 	}
-	// Under E2B_SANDBOX_URL it does not even name its sandbox.
-	for g, facts := range h.guests.All() {
-		if matches(facts.token) {
-			return g, nil
+	valid, err := h.anonymous.check(r.Context(), func() bool {
+		if id != "" {
+			box, err := h.yard.Sandbox(id).Get(r.Context())
+			return err == nil && signedBy(grant{id, box.Generation})
 		}
+		// Under E2B_SANDBOX_URL it does not even name its sandbox. Only the last token that each was used with is tried.
+		for g, facts := range h.guests.All() {
+			if token := facts.token.Load(); token != nil && matches(*token) {
+				return signedBy(g)
+			}
+		}
+		return false
+	})
+	switch {
+	case err != nil || valid:
+		return granted, err
+	case id != "":
+		return grant{}, unauthorized("invalid signature")
 	}
 	return grant{}, unauthorized("invalid signature, or this gateway has not served the sandbox lately: add the header E2b-Sandbox-Id")
 }

@@ -1,6 +1,7 @@
 """E2B's published SDKs, unmodified and configured by the environment alone."""
 
 import asyncio
+import json
 import os
 import socket
 import subprocess
@@ -188,13 +189,53 @@ def test_template_builds_are_merged(tmp_path):
         assert sandbox.get_info().memory_mb == 512
 
 
+def test_image_in_metadata_is_used_or_refused(labels):
+    Template.build(Template().from_base_image().run_cmd("echo task >mark"), "task-image")
+    for key in "image", "platform/image":
+        with Sandbox.create(metadata={key: "task-image", **labels}) as sandbox:
+            assert sandbox.files.read("mark") == "task\n"
+        with pytest.raises(e2b.SandboxException, match="no-such-image"):
+            Sandbox.create(metadata={key: "no-such-image", **labels})
+
+
+def control(path, body=None):
+    data = None if body is None else json.dumps(body).encode()
+    request = urllib.request.Request(os.environ["E2B_API_URL"] + path, data, {"X-API-Key": os.environ["E2B_API_KEY"]})
+    with urllib.request.urlopen(request) as response:
+        return json.loads(response.read() or "null")
+
+
+def test_templates_keep_neither_egress_nor_build_arguments():
+    # The SDKs turn ARG into ENV themselves, so this recipe is sent by hand.
+    steps = [{"type": "ARG", "args": ["TOKEN", "hush"]}, {"type": "RUN", "args": ["echo $TOKEN >seen; sleep 600 &"]}]
+    build = control("/v3/templates", {"name": "private"})["buildID"]
+    control(f"/v2/templates/private/builds/{build}", {"steps": steps, "startCmd": "sleep 1000"})
+    while (status := control(f"/templates/private/builds/{build}/status"))["status"] == "building":
+        time.sleep(0.1)
+    assert status["status"] == "ready", status
+    with Client() as yard, yard.create("private") as box:
+        assert not box.info().spec.network.open
+        script = "cat /home/user/seen; grep -ls TOKEN= /proc/[0-9]*/environ; pgrep -a sleep | cut -d' ' -f2-"
+        assert box.exec(script, user="user").stdout == "hush\nsleep 1000\n"
+
+
+def test_port_addresses_are_our_own(sandbox):
+    port = os.environ["E2B_API_URL"].rsplit(":", 1)[1]
+    assert sandbox.get_host(8000) == f"8000-{sandbox.sandbox_id}.localhost:{port}"
+
+
 @pytest.fixture
-def second_gateway(cluster):
+def gateway_flags():
+    return []
+
+
+@pytest.fixture
+def second_gateway(cluster, gateway_flags):
     pid = (cluster / "gateway.pid").read_text().strip()
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = f"127.0.0.1:{probe.getsockname()[1]}"
     argv = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
-    with subprocess.Popen([*argv, "--listen", address]) as gateway:
+    with subprocess.Popen([*argv, "--listen", address, *gateway_flags]) as gateway:
         try:
             with Client(f"http://{address}") as yard:
                 yard.status(quick=True)
@@ -210,6 +251,29 @@ def test_any_gateway_answers(second_gateway):
     # Its token comes from the first gateway, and its calls go to the second.
     with Sandbox.create("roaming", sandbox_url=second_gateway) as sandbox:
         assert sandbox.commands.run("cat mark").stdout == "built\n"
+
+
+@pytest.mark.parametrize("gateway_flags", [["--e2b-token-life", "4s"]])
+def test_tokens_expire(second_gateway):
+    with Sandbox.create(api_url=second_gateway) as sandbox:
+        with pytest.raises(e2b.AuthenticationException, match="expired"):
+            while sandbox.files.exists("/"):
+                time.sleep(0.2)
+        assert Sandbox.connect(sandbox.sandbox_id).commands.run("echo ok").stdout == "ok\n"
+
+
+def test_requests_without_a_key_cost_few_reads(second_gateway):
+    def reads():
+        metrics = fetch(second_gateway + "/metrics", **{"X-API-Key": os.environ["E2B_API_KEY"]})[1].decode()
+        counts = [line for line in metrics.splitlines() if "_count{" in line and "GetSandbox" in line]
+        return sum(float(line.split()[-1]) for line in counts)
+
+    began = time.monotonic()
+    for i in range(300):
+        target = {"E2b-Sandbox-Id": f"a{i:019}"}
+        assert fetch(second_gateway, **target, **{"E2b-Sandbox-Port": "80"})[0] in (403, 429)
+        assert fetch(second_gateway + "/files?path=a&signature=b", **target)[0] in (401, 429)
+    assert 0 < reads() <= 25 + 2 * (time.monotonic() - began)
 
 
 def test_failed_build_says_why():
