@@ -44,11 +44,13 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [cgroup v2, and whose fault a kill is](cgroup-v2.md)
 - [Hogs give way](hogs.md)
 - [Egress through a relay, with no device and no rule on the host](egress.md)
+- [An eth0 that leads nowhere](eth0.md)
 - [Attack review](attack-review.md)
 
 **The protocol**
 - [Committing to etcd](commit-protocol.md)
 - [Fencing a host](fencing.md)
+- [What a stale copy can still do](stale-copies.md)
 - [A failover beside a second fault](second-faults.md)
 - [Clocks that jump](clocks.md)
 - [A host's three processes, and what a crash of one costs](host-processes.md)

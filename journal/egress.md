@@ -28,3 +28,5 @@ target. `forkyard doctor` tries them in a real jail.
 Only IPv4 TCP and DNS get out. Every failure looks like a refused connection. Bytes are copied by the daemon, on its CPU time.
 A sandbox with egress sets up its rules at each start and wake, and costs the daemon four descriptors and two a connection.
 Bytes that were already in the host's socket buffers still drain after a fence.
+
+*Later:* they no longer do ([stale-copies.md](stale-copies.md)), and a sandbox has a device after all, though it leads nowhere ([eth0.md](eth0.md)).

@@ -1,8 +1,9 @@
+//go:build ceph
+
 package faults
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"net/http"

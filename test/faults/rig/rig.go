@@ -209,8 +209,11 @@ func (r *Rig) Command(ctx context.Context, args ...string) *exec.Cmd {
 }
 
 func (r *Rig) url() string {
-	return fmt.Sprintf("http://%s:7780,http://%s:7780", r.Gateways[0].Address, r.Gateways[1].Address)
+	return r.GatewayURL(0) + "," + r.GatewayURL(1)
 }
+
+// GatewayURL returns where one gateway listens.
+func (r *Rig) GatewayURL(i int) string { return "http://" + r.Gateways[i].Address + ":7780" }
 
 // Replace gives every gateway, janitor and host a fresh start on an empty disk.
 func (r *Rig) Replace() {
