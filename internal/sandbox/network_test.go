@@ -10,7 +10,7 @@ import (
 
 // asInAContainer checks, as a user other than root, what tasks that were written for Docker take for granted.
 const asInAContainer = `
-import multiprocessing, socket, uuid
+import multiprocessing, resource, socket, uuid
 own = socket.gethostbyname(socket.gethostname())
 assert own == "172.17.0.2", own
 assert socket.if_nameindex() == [(1, "lo"), (2, "eth0")]
@@ -19,6 +19,7 @@ found = socket.getaddrinfo("localhost", 80, 0, socket.SOCK_STREAM, 0, socket.AI_
 assert [entry[4][0] for entry in found][0] == "127.0.0.1", found
 socket.create_server(("", 80))
 multiprocessing.Lock()
+resource.setrlimit(resource.RLIMIT_NOFILE, (10000, 10000))
 try:
     socket.create_connection(("192.0.2.1", 80), 0.2)
     raise AssertionError("connected")

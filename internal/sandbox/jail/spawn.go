@@ -34,6 +34,10 @@ type Command struct {
 	OnStart func(pid int)
 }
 
+// raisableOpenFiles is how far a program may raise its own limit on descriptors, as servers do. A restore must set
+// the same limit again, so it is low enough for any host. The descriptors count towards the sandbox's memory.
+const raisableOpenFiles = 16384
+
 // NullInput, as a Command's first file, stands for the jail's /dev/null.
 const NullInput = -1
 
@@ -66,7 +70,7 @@ func (j *Jail) Spawn(ctx context.Context, c Command) (int, error) {
 		t.call("own terminal", unix.SYS_FCHOWN, 0, c.UID, -1)
 	}
 	files := min(cmp.Or(c.OpenFiles, 4096), MaxOpenFiles())
-	t.setLimit(unix.RLIMIT_NOFILE, files, files)
+	t.setLimit(unix.RLIMIT_NOFILE, files, max(files, min(raisableOpenFiles, MaxOpenFiles())))
 	t.call("umask", unix.SYS_UMASK, 0o022)
 	if c.UID != 0 || c.GID != 0 || len(c.Groups) > 0 {
 		groups, _ := binary.Append(nil, le, c.Groups) // fixed-size values always encode
