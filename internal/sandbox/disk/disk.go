@@ -2,7 +2,7 @@
 //
 // A disk is an overlay. Below is a snapshot's tree, served by lazyfs, so that
 // relatives share page cache. Above is a private ext4 on a loop device, whose
-// size is the sandbox's limit. All mounts are detached and all files unlinked:
+// size is the sandbox's limit. All mounts are detached (or see mountPoints) and all files unlinked:
 // they live as long as a descriptor does, and a crash leaks nothing.
 //
 // A child sees what its parent saw when captured: names, contents, holes,
@@ -98,7 +98,10 @@ func (d *Disk) mount(users *os.File) error {
 				return err
 			}
 			// The overlay makes its own copy. Dropping a mount waits for a grace period.
-			defer func(fd int) { go closeFD(fd) }(*mount)
+			defer func(fd int) { go d.pool.mounts.release(fd) }(*mount)
+			if err := d.pool.mounts.attach(*mount); err != nil {
+				return err
+			}
 		}
 	}
 	var layers []string
@@ -118,6 +121,9 @@ func (d *Disk) mount(users *os.File) error {
 		"nfs_export=off",
 	)
 	if err != nil {
+		return err
+	}
+	if err := d.pool.mounts.attach(d.overlay); err != nil {
 		return err
 	}
 	var st unix.Stat_t

@@ -40,6 +40,7 @@ type Config struct {
 
 // Pool makes disks. It keeps empty upper layers ready, since each takes milliseconds.
 type Pool struct {
+	mounts     mountPoints
 	config     Config
 	workers    chan struct{} // goroutines that captures may add to their own
 	deep       sync.Mutex    // held while scanning below shallowDepth, to bound open descriptors
@@ -72,7 +73,12 @@ func NewPool(config Config) (*Pool, error) {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("disk: %w", err)
 	}
+	mounts, err := newMountPoints(config.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("disk: %w", err)
+	}
 	return &Pool{
+		mounts:     mounts,
 		config:     config,
 		reads:      newReadLog(),
 		workers:    make(chan struct{}, runtime.GOMAXPROCS(0)),
@@ -102,6 +108,7 @@ func (p *Pool) Close() error {
 	p.mu.Unlock()
 	p.background.Wait()
 	p.reads.close()
+	p.mounts.close()
 	return nil
 }
 
@@ -134,7 +141,7 @@ func (p *Pool) make(s *stock) (*upper, error) {
 		p.stocks = slices.DeleteFunc(p.stocks, func(other *stock) bool { return other == s })
 		return nil, err
 	}
-	u, err := newUpper(p.config.Dir, t)
+	u, err := newUpper(p.config.Dir, p.mounts, t)
 	if err == nil {
 		p.reads.watch(u)
 	}
@@ -191,7 +198,7 @@ func (p *Pool) discard(u *upper, overlay int) {
 		p.discarding <- struct{}{}
 		defer func() { <-p.discarding }()
 		if overlay >= 0 {
-			closeFD(overlay)
+			p.mounts.release(overlay)
 		}
 		if err := u.close(); err != nil {
 			slog.Warn("disk: cannot discard an upper layer", "err", err)

@@ -22,6 +22,7 @@ const (
 // An upper is a mounted ext4 that nothing else uses.
 type upper struct {
 	mount     int
+	mounts    mountPoints
 	image     *os.File
 	device    string // such as loop7
 	inodes    uint64
@@ -29,7 +30,7 @@ type upper struct {
 	queue     queue
 }
 
-func newUpper(dir string, t *template) (_ *upper, err error) {
+func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error) {
 	image, err := t.copyTo(dir)
 	if err != nil {
 		return nil, err
@@ -51,11 +52,11 @@ func newUpper(dir string, t *template) (_ *upper, err error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &upper{mount: mount, image: image, device: device}
+	u := &upper{mount: mount, mounts: mounts, image: image, device: device}
 	// Keeping to one group's bitmaps saves memory, and no more than that if it fails.
 	_ = errors.Join(u.tune("mb_prefetch", 1), u.tune("inode_goal", 1))
 	var st unix.Statfs_t
-	err = errors.Join(unix.Mkdirat(mount, upperDir, 0o755), unix.Mkdirat(mount, workDir, 0o700), unix.Fstatfs(mount, &st))
+	err = errors.Join(mounts.attach(mount), unix.Mkdirat(mount, upperDir, 0o755), unix.Mkdirat(mount, workDir, 0o700), unix.Fstatfs(mount, &st))
 	if err != nil {
 		return nil, errors.Join(err, u.close())
 	}
@@ -101,7 +102,8 @@ func (u *upper) close() error {
 		}
 	}
 	u.queue.restore() // while the device is still ours
-	return errors.Join(err, unix.Close(u.mount), u.image.Close())
+	u.mounts.release(u.mount)
+	return errors.Join(err, u.image.Close())
 }
 
 // numbering gives a file born in the upper layer its number in a tree. That is
@@ -140,7 +142,7 @@ var (
 	leftLoops = make(chan string, 1<<14)
 )
 
-// maxMissingLoops ends a search where /dev shows no new devices.
+// maxMissingLoops ends a search where no new device can be opened.
 const maxMissingLoops = 1 << 12
 
 // attachLoop returns an open loop device for image, which detaches itself when its last user is gone.
@@ -181,7 +183,7 @@ func attachLoop(image *os.File) (fd int, device string, err error) {
 
 // configureLoop fails if the device is in use.
 func configureLoop(device string, image *os.File) (int, error) {
-	fd, err := unix.Open("/dev/"+device, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	fd, err := openBlockDevice(device)
 	if err != nil {
 		return -1, err
 	}
@@ -193,6 +195,27 @@ func configureLoop(device string, image *os.File) (int, error) {
 		return -1, err
 	}
 	return fd, nil
+}
+
+// openBlockDevice makes the device's node if there is none. A container's /dev is a copy from when it started.
+func openBlockDevice(device string) (int, error) {
+	path := "/dev/" + device
+	fd, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if !errors.Is(err, unix.ENOENT) {
+		return fd, err
+	}
+	numbers, err := os.ReadFile("/sys/block/" + device + "/dev")
+	if err != nil {
+		return -1, err
+	}
+	var major, minor uint32
+	if _, err := fmt.Sscanf(string(numbers), "%d:%d", &major, &minor); err != nil {
+		return -1, fmt.Errorf("the number of %s: %w", device, err)
+	}
+	if err := unix.Mknod(path, unix.S_IFBLK|0o600, int(unix.Mkdev(major, minor))); err != nil && !errors.Is(err, unix.EEXIST) {
+		return -1, &os.PathError{Op: "mknod", Path: path, Err: err}
+	}
+	return unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC, 0)
 }
 
 // mountDetached mounts a file system nowhere. Each option is a flag or key=value.

@@ -46,7 +46,6 @@ func inspect() []Finding {
 	_, cgroups := cgroup.Own()
 	return []Finding{
 		finding("root", checkPrivileges(), "run as root, or in a privileged container"),
-		finding("kernel version", checkKernel(), "install a newer kernel"),
 		finding("namespaces", checkNamespaces(), "enable them in the kernel, or raise the limit under /proc/sys/user"),
 		finding("seccomp", checkListed("/proc/sys/kernel/seccomp/actions_avail", "user_notif"), "the kernel needs CONFIG_SECCOMP_FILTER"),
 		finding("checkpoint and restore", exists("/proc/sys/kernel/ns_last_pid"), "the kernel needs CONFIG_CHECKPOINT_RESTORE"),
@@ -114,14 +113,6 @@ func checkPrivileges() error {
 	}
 	if err := checkListed("/proc/self/uid_map", "4294967295"); err != nil {
 		return errors.New("running in a user namespace, which has too few ids")
-	}
-	return nil
-}
-
-// checkKernel wants 6.15, the first in which a detached mount can be cloned.
-func checkKernel() error {
-	if release, version := kernel(); version < 6015 {
-		return fmt.Errorf("this is Linux %s, and 6.15 is needed", release)
 	}
 	return nil
 }

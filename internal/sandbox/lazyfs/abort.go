@@ -24,6 +24,9 @@ func Abort(pid int) error {
 			connections[strings.TrimSpace(rest)] = true
 		}
 	}
+	if len(connections) == 0 {
+		connections = mountedConnections(pid)
+	}
 	var errs []error
 	for connection := range connections {
 		if err := abort(connection); err != nil && !errors.Is(err, unix.ENOENT) {
@@ -31,6 +34,22 @@ func Abort(pid int) error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// mountedConnections names the connections of the lazyfs mounts that a process can see, by their device numbers.
+// It is for kernels before 6.16, where a device does not name its connection.
+func mountedConnections(pid int) map[string]bool {
+	connections := map[string]bool{}
+	tables, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/mountinfo", pid))
+	for _, table := range tables {
+		text, _ := os.ReadFile(table) // the thread may be gone
+		for line := range strings.Lines(string(text)) {
+			if strings.Contains(line, " - fuse.lazyfs ") {
+				connections[strings.TrimPrefix(strings.Fields(line)[2], "0:")] = true
+			}
+		}
+	}
+	return connections
 }
 
 func abort(connection string) error {

@@ -389,8 +389,8 @@ func (r *restorer) finishProcess(p *state.Process, t *task) error {
 			for _, info := range p.Pending {
 				b.Call(unix.SYS_RT_SIGQUEUEINFO, p.Pid, signalOf(info), info).Label("pending signal")
 			}
-			for _, timer := range p.Timers {
-				setTimer(b, timer, r.clocks)
+			if err := setTimers(b, p.Timers, r.clocks); err != nil {
+				return err
 			}
 			setLimits(b, p, r.limits)
 		}

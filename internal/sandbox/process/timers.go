@@ -2,10 +2,12 @@ package process
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
@@ -73,6 +75,9 @@ func listTimers(p *frozenProcess) (timers []*state.Timer, err error) {
 		if _, err := fmt.Fscanf(entries, "ID: %d\nsignal: %d %x\nnotify: %s %s %d\nClockID: %d\n",
 			&timer.Id, &timer.Signal, &timer.Value, &how, &whom, &target, &timer.Clock); err != nil {
 			return nil, fmt.Errorf("reading timers: %w", err)
+		}
+		if !restorableHere(timer) {
+			return nil, uncapturable(p.threads[0].status, "a timer with an id above %d, which needs Linux 6.15", maxCountedTimerID)
 		}
 		timer.Notify = map[string]int32{"signal": notifySignal, "none": notifyNone, "thread": 2}[how]
 		if whom == "tid" {
@@ -163,6 +168,40 @@ func (o offsets) untilTimer(timer *state.Timer) time.Duration {
 // ownClock reports whether a clock is the CPU time of whichever thread uses it.
 func ownClock(clock int32) bool { return clock < 0 && ^clock>>3 == 0 && clock&4 != 0 }
 
+// choosesTimerIDs is false before Linux 6.15, where a process's timers are numbered from zero as they are made.
+var choosesTimerIDs = sync.OnceValue(func() bool {
+	_, err := unix.PrctlRetInt(unix.PR_TIMER_CREATE_RESTORE_IDS, unix.PR_TIMER_CREATE_RESTORE_IDS_GET, 0, 0, 0)
+	return err == nil
+})
+
+// maxCountedTimerID is the highest id that such a kernel is made to count up to, with timers that are deleted at once.
+const maxCountedTimerID = 1 << 14
+
+// restorableHere reports whether this kernel can give a timer its id again.
+func restorableHere(timer *state.Timer) bool {
+	return timer.Id <= maxCountedTimerID || choosesTimerIDs()
+}
+
+// setTimers appends the calls that make a new process's timers.
+func setTimers(b *tracee.Batch, timers []*state.Timer, clocks offsets) error {
+	var next int32
+	for _, timer := range slices.SortedFunc(slices.Values(timers), func(a, b *state.Timer) int { return cmp.Compare(a.Id, b.Id) }) {
+		if !restorableHere(timer) {
+			return &IncompatibleError{What: "Linux 6.15, as a process has made very many timers"}
+		}
+		if timer.Posix && !choosesTimerIDs() {
+			unused := b.Words(0)
+			for ; next < timer.Id; next++ {
+				b.Call(unix.SYS_TIMER_CREATE, unix.CLOCK_MONOTONIC, nil, unused).Label("skipping a timer's id")
+				b.Call(unix.SYS_TIMER_DELETE, next).Label("skipping a timer's id")
+			}
+			next++
+		}
+		setTimer(b, timer, clocks)
+	}
+	return nil
+}
+
 // setTimer appends the calls that make a timer. Its target thread must exist.
 func setTimer(b *tracee.Batch, timer *state.Timer, clocks offsets) {
 	left, flags := timer.DeadlineNs, 0
@@ -186,9 +225,12 @@ func setTimer(b *tracee.Batch, timer *state.Timer, clocks offsets) {
 	if ownClock(clock) && timer.Tid != 0 {
 		clock = ^timer.Tid<<3 | clock&7 // we are not that thread, and it is nearly always the one to be told
 	}
-	const restoreIDs = 77 // PR_TIMER_CREATE_RESTORE_IDS
-	b.Call(unix.SYS_PRCTL, restoreIDs, 1).Label("choosing a timer's id")
+	if choosesTimerIDs() {
+		b.Call(unix.SYS_PRCTL, unix.PR_TIMER_CREATE_RESTORE_IDS, 1).Label("choosing a timer's id")
+	}
 	b.Call(unix.SYS_TIMER_CREATE, clock, event, b.Words(uint64(timer.Id))).Label("timer")
-	b.Call(unix.SYS_PRCTL, restoreIDs, 0)
+	if choosesTimerIDs() {
+		b.Call(unix.SYS_PRCTL, unix.PR_TIMER_CREATE_RESTORE_IDS, 0)
+	}
 	b.Call(unix.SYS_TIMER_SETTIME, timer.Id, flags, times, nil).Label("timer")
 }

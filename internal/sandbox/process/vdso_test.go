@@ -57,8 +57,9 @@ const interruptedReader = `gcc -O1 -w -o /tmp/reader -x c - <<'END'
 #include "check.h"
 #include <sys/auxv.h>
 char line[2], *last;
-void handle(int signal, siginfo_t *info, ucontext_t *at) {
-	char *ip = at->uc_mcontext.gregs[REG_RIP];
+void handle(int signal, siginfo_t *info, void *context) {
+	ucontext_t *at = context;
+	char *ip = (char *)at->uc_mcontext.gregs[REG_RIP];
 	int counter = !memcmp(ip - 3, "\x0f\x01\xf9", 3) || !memcmp(ip - 2, "\x0f\x31", 2);
 	if ((unsigned long)ip - getauxval(AT_SYSINFO_EHDR) < 2 * PAGE && counter == (*line == 'c') && (counter || ip != last))
 		last = ip, write(1, "staying\n", 8), read(0, line, 2);

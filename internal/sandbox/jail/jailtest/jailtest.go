@@ -80,12 +80,27 @@ func overlay(t testing.TB, users *os.File) int {
 		attr := &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_IDMAP, Userns_fd: uint64(users.Fd())}
 		check(t, errors.Join(unix.MountSetattr(lower, "", unix.AT_EMPTY_PATH, attr), unix.MountSetattr(upper, "", unix.AT_EMPTY_PATH, attr)))
 	}
+	attach(t, lower)
+	attach(t, upper)
 	dir := "/proc/self/fd/" + strconv.Itoa(upper)
 	fd := mount(t, "overlay", [][2]string{
 		{"lowerdir", "/proc/self/fd/" + strconv.Itoa(lower)}, {"upperdir", dir + "/upper"}, {"workdir", dir + "/work"}, {"xino", "on"},
 	})
 	t.Cleanup(func() { check(t, unix.Close(fd)) })
+	attach(t, fd)
 	return fd
+}
+
+// attach gives a detached mount a place, if the kernel cannot clone or layer it otherwise. That is so before Linux 6.15.
+func attach(t testing.TB, mount int) {
+	t.Helper()
+	if clone, err := unix.OpenTree(mount, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH); err == nil {
+		check(t, unix.Close(clone))
+		return
+	}
+	dir := t.TempDir()
+	check(t, unix.MoveMount(mount, "", unix.AT_FDCWD, dir, unix.MOVE_MOUNT_F_EMPTY_PATH))
+	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
 }
 
 func mount(t testing.TB, kind string, options [][2]string) int {

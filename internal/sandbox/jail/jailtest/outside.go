@@ -20,7 +20,7 @@ import (
 const marker = "JAIL_TEST_ISOLATED"
 
 // Isolate must be called from TestMain. It returns in a copy of the test that
-// has a network namespace with no way out.
+// has a network namespace with no way out, and mounts of its own.
 func Isolate() {
 	if os.Getenv(marker) != "" {
 		return
@@ -28,7 +28,7 @@ func Isolate() {
 	runtime.LockOSThread()
 	again := exec.Command("/proc/self/exe", os.Args[1:]...)
 	again.Env, again.Stdout, again.Stderr = append(os.Environ(), marker+"=1"), os.Stdout, os.Stderr
-	again.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET, Pdeathsig: unix.SIGKILL}
+	again.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET, Unshareflags: unix.CLONE_NEWNS, Pdeathsig: unix.SIGKILL}
 	if err := again.Run(); err != nil {
 		fmt.Println(err)
 		os.Exit(1)

@@ -298,5 +298,19 @@ static void dead_leader_case(void) {
 	pthread_exit(0);
 }
 
+// Before Linux 6.15 a timer's id cannot be chosen, only counted up to.
+static void timer_ids_case(void) {
+	timer_t early, late, gone;
+	struct itimerspec left;
+	CHECK(!timer_create(CLOCK_MONOTONIC, 0, &early));
+	for (int i = 0; i < 3000; i++)
+		CHECK(!timer_create(CLOCK_MONOTONIC, 0, &gone) && !timer_delete(gone));
+	CHECK(!timer_create(CLOCK_MONOTONIC, 0, &late) && !timer_settime(late, 0, &(struct itimerspec){.it_value = {1000}}, 0));
+	moved();
+	CHECK(!timer_gettime(late, &left) && left.it_value.tv_sec > 0);
+	CHECK(!timer_gettime(early, &left) && left.it_value.tv_sec == 0);
+	CHECK(timer_gettime(gone, &left));
+}
+
 MAIN(TEST(signals), TEST(threads), TEST(vectors), TEST(credentials), TEST(attributes), TEST(chroot), TEST(timers), TEST(zombies),
-	TEST(stopped), TEST(tree), TEST(dead_leader), TEST(wall_timers), TEST(parent_thread))
+	TEST(stopped), TEST(tree), TEST(dead_leader), TEST(wall_timers), TEST(parent_thread), TEST(timer_ids))

@@ -19,7 +19,7 @@ static int is_anonymous(void *addr) {
 // The kernel writes the processor's number there whenever the thread moves, even after the page has been copied.
 static void rseq_case(void) {
 	char *a = written(600);
-	CHECK(!syscall(SYS_rseq, (char *)__builtin_thread_pointer() + __rseq_offset, 32, RSEQ_FLAG_UNREGISTER, RSEQ_SIG));
+	CHECK(!syscall(SYS_rseq, (char *)__builtin_thread_pointer() + __rseq_offset, __rseq_size > 32 ? __rseq_size : 32, RSEQ_FLAG_UNREGISTER, RSEQ_SIG));
 	CHECK(!syscall(SYS_rseq, memset(a + 300 * PAGE, 0, 32), 32, 0, RSEQ_SIG));
 	moved();
 	CHECK(!is_anonymous(a) && is_anonymous(a + 300 * PAGE));
