@@ -517,12 +517,14 @@ func (x *Timing) GetUploadUs() int64 {
 
 // Limits are ceilings, not reservations. Zero takes the default.
 type Limits struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MemoryMb      uint64                 `protobuf:"varint,1,opt,name=memory_mb,json=memoryMb,proto3" json:"memory_mb,omitempty"`    // 2048
-	DiskMb        uint64                 `protobuf:"varint,2,opt,name=disk_mb,json=diskMb,proto3" json:"disk_mb,omitempty"`          // 10240
-	Processes     uint32                 `protobuf:"varint,3,opt,name=processes,proto3" json:"processes,omitempty"`                  // 1024, threads included
-	CpuWeight     uint32                 `protobuf:"varint,4,opt,name=cpu_weight,json=cpuWeight,proto3" json:"cpu_weight,omitempty"` // 100
-	OpenFiles     uint32                 `protobuf:"varint,5,opt,name=open_files,json=openFiles,proto3" json:"open_files,omitempty"` // 4096, which a program may raise to 16384
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	MemoryMb  uint64                 `protobuf:"varint,1,opt,name=memory_mb,json=memoryMb,proto3" json:"memory_mb,omitempty"`    // 2048
+	DiskMb    uint64                 `protobuf:"varint,2,opt,name=disk_mb,json=diskMb,proto3" json:"disk_mb,omitempty"`          // 10240
+	Processes uint32                 `protobuf:"varint,3,opt,name=processes,proto3" json:"processes,omitempty"`                  // 1024, threads included
+	CpuWeight uint32                 `protobuf:"varint,4,opt,name=cpu_weight,json=cpuWeight,proto3" json:"cpu_weight,omitempty"` // 100
+	OpenFiles uint32                 `protobuf:"varint,5,opt,name=open_files,json=openFiles,proto3" json:"open_files,omitempty"` // 4096, which a program may raise to 16384
+	// The processors that programs are shown, and size themselves by. It is no cap: idle cores are never withheld.
+	Cpus          uint32 `protobuf:"varint,6,opt,name=cpus,proto3" json:"cpus,omitempty"` // 2
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +590,13 @@ func (x *Limits) GetCpuWeight() uint32 {
 func (x *Limits) GetOpenFiles() uint32 {
 	if x != nil {
 		return x.OpenFiles
+	}
+	return 0
+}
+
+func (x *Limits) GetCpus() uint32 {
+	if x != nil {
+		return x.Cpus
 	}
 	return 0
 }
@@ -5011,7 +5020,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06run_us\x18\x05 \x01(\x03R\x05runUs\x12\x1d\n" +
 	"\n" +
 	"stopped_us\x18\x06 \x01(\x03R\tstoppedUs\x12\x1b\n" +
-	"\tupload_us\x18\a \x01(\x03R\buploadUs\"\x9a\x01\n" +
+	"\tupload_us\x18\a \x01(\x03R\buploadUs\"\xae\x01\n" +
 	"\x06Limits\x12\x1b\n" +
 	"\tmemory_mb\x18\x01 \x01(\x04R\bmemoryMb\x12\x17\n" +
 	"\adisk_mb\x18\x02 \x01(\x04R\x06diskMb\x12\x1c\n" +
@@ -5019,7 +5028,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"cpu_weight\x18\x04 \x01(\rR\tcpuWeight\x12\x1d\n" +
 	"\n" +
-	"open_files\x18\x05 \x01(\rR\topenFiles\"3\n" +
+	"open_files\x18\x05 \x01(\rR\topenFiles\x12\x12\n" +
+	"\x04cpus\x18\x06 \x01(\rR\x04cpus\"3\n" +
 	"\aNetwork\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x14\n" +
 	"\x05allow\x18\x02 \x03(\tR\x05allow\"\x9b\x03\n" +

@@ -41,6 +41,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 
 **Isolation**
 - [A ceiling that stalls, on cgroup v1](ceiling.md)
+- [Programs see their own limits](shown-limits.md)
 - [cgroup v2, and whose fault a kill is](cgroup-v2.md)
 - [Hogs give way](hogs.md)
 - [Egress through a relay, with no device and no rule on the host](egress.md)

@@ -103,6 +103,7 @@ func checkSpec(spec *api.Spec) error {
 		{"memory_mb", limits.GetMemoryMb(), 16, 1 << 20},
 		{"disk_mb", limits.GetDiskMb(), 16, 1 << 20},
 		{"processes", uint64(limits.GetProcesses()), 4, 1 << 15},
+		{"cpus", uint64(limits.GetCpus()), 1, api.MaxCPUs},
 		{"cpu_weight", uint64(limits.GetCpuWeight()), 1, 10000},
 		{"open_files", uint64(limits.GetOpenFiles()), 16, 1 << 20},
 	} {
@@ -120,7 +121,7 @@ func checkSpec(spec *api.Spec) error {
 
 // inherit returns base with the fields that are set in change replaced.
 func inherit(base, change *api.Spec) *api.Spec {
-	spec := &api.Spec{Limits: &api.Limits{MemoryMb: 2048, DiskMb: 10240}}
+	spec := &api.Spec{Limits: &api.Limits{Cpus: api.DefaultCPUs, MemoryMb: 2048, DiskMb: 10240}}
 	for _, from := range []*api.Spec{base, change} {
 		if from.GetNetwork() != nil {
 			spec.Network = nil // an empty Network closes it, so the two are not merged

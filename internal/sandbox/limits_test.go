@@ -14,6 +14,8 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"OverrunEndsWholeSandboxes":  testOverrun,
 	"OverfillInOneCall":          testOverfillInOneCall,
 	"OuterLimitIsALoss":          testOuterLimitIsALoss,
+	"ProgramsSeeTheirLimits":     testProgramsSeeTheirLimits,
+	"LimitFilesSurviveAMove":     testLimitFilesAndAffinitySurviveAMove,
 	"StallsGoUnnoticed":          testStallsGoUnnoticed,
 	"StallsAmidDiscards":         testStallsAmidDiscards,
 	"ScratchStaysWithinItsBound": testScratchIsCompacted,

@@ -48,8 +48,12 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		return err
 	}
 	defer closeFile(root)
+	shown := jail.Machine{
+		CPUs: int(s.limits.Cpus), MemoryBytes: s.limits.MemoryMb << 20, Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
+	}
 	j, err := s.rt.jails.Start(ctx, jail.Options{
-		Root: int(root.Fd()), Owner: s.owner, Offsets: s.offsets, OnExit: s.commands.hearExits(),
+		Shown: shown,
+		Root:  int(root.Fd()), Owner: s.owner, Offsets: s.offsets, OnExit: s.commands.hearExits(),
 		MemoryBytes: s.memoryLimit(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
 	if err != nil {
@@ -85,6 +89,9 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	j.MendStalls(r.processes.Mend)
 	r.processes.SetFreezer(j)
 	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten})
+	r.processes.ShowMachine(process.Machine{
+		CPUs: shown.CPUs, MemoryBytes: shown.MemoryBytes, FreeBytes: shown.FreeBytes(), UptimeOffset: s.offsets.Boottime,
+	})
 	var streams map[uint64]*os.File
 	if image != nil {
 		options.Reader, options.Attach, options.Warm = s.rt.cfg.Chunks, r.attach, r.warm

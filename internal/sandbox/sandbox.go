@@ -226,6 +226,7 @@ func withDefaults(l *api.Limits) *api.Limits {
 		MemoryMb:  min(cmp.Or(l.GetMemoryMb(), 2048), mostMB),
 		DiskMb:    min(cmp.Or(l.GetDiskMb(), 10240), mostMB),
 		Processes: min(cmp.Or(l.GetProcesses(), 1024), 1<<21),
+		Cpus:      min(cmp.Or(l.GetCpus(), api.DefaultCPUs), api.MaxCPUs),
 		CpuWeight: cmp.Or(l.GetCpuWeight(), 100),
 		OpenFiles: cmp.Or(l.GetOpenFiles(), 4096),
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -68,7 +69,7 @@ var offenders = map[string]offender{
 		return run(ctx, box, &api.ExecRequest{Script: "true"})
 	}},
 	"spinner": {nil, api.CommandTimeout, func(ctx context.Context, box *client.Sandbox) error {
-		return run(ctx, box, &api.ExecRequest{Script: "for i in $(seq $(nproc)); do while :; do :; done & done; wait", Timeout: seconds(3)})
+		return run(ctx, box, &api.ExecRequest{Script: fmt.Sprintf("for i in $(seq %d); do while :; do :; done & done; wait", runtime.NumCPU()), Timeout: seconds(3)})
 	}},
 	"output flood": {nil, api.LimitExceeded, func(ctx context.Context, box *client.Sandbox) error {
 		return run(ctx, box, &api.ExecRequest{Script: "yes"})

@@ -82,6 +82,10 @@ func TestPrograms(t *testing.T) {
 	check(t, err)
 	installed := install(t, cluster, programs)
 	collectMeanwhile(t, cluster)
+	t.Run("size", func(t *testing.T) {
+		t.Parallel()
+		testSize(t, installed)
+	})
 	// Subtests run as many at once as there are cores, or as -parallel says.
 	for _, p := range programs {
 		t.Run(p.name, func(t *testing.T) {

@@ -1,4 +1,5 @@
-box=$(forkyard create --env A=a,b --workdir /etc --memory 512MiB)
+box=$(forkyard create --env A=a,b --workdir /etc --memory 512MiB --cpus 3 --cpu-weight 50 --open-files 999)
+is "$(forkyard exec "$box" -- 'echo $(nproc) $(cat /sys/fs/cgroup/cpu.weight) $(ulimit -n)')" "3 50 999"
 is "$(forkyard exec --json "$box" -- 'echo a; echo b >&2; exit 3' | json 'j["exit_code"], j["stdout"].split(), j["stderr"].strip()' || true)" "3 ?'a'? b"
 is "$(forkyard exec "$box" -- 'echo $A $PWD')" "a,b /etc"
 is "$(forkyard exec "$box" -u user -- id -un)" user

@@ -142,7 +142,7 @@ func (b *build) make(ctx context.Context) error {
 	labels := map[string]string{labelHelper: "build of " + template, labelSource: ""}
 	boxes, err := b.start(ctx, from, &api.ForkRequest{
 		Key: client.NewKey(), Count: 1, Labels: labels, Ttl: durationpb.New(buildTimeout),
-		Spec: &api.Spec{Network: &api.Network{Open: true}, Limits: &api.Limits{MemoryMb: b.request.MemoryMB}, PauseOnExpiry: new(false)},
+		Spec: &api.Spec{Network: &api.Network{Open: true}, Limits: &api.Limits{Cpus: b.request.CPUCount, MemoryMb: b.request.MemoryMB}, PauseOnExpiry: new(false)},
 	})
 	if err != nil {
 		return err

@@ -121,6 +121,7 @@ func (h *Handler) deskFile(r *http.Request, dir, part string) (*client.Sandbox, 
 type buildRequest struct {
 	Name, Alias string
 	Tags        []string
+	CPUCount    uint32
 	MemoryMB    uint64
 }
 

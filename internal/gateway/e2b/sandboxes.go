@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -99,6 +98,7 @@ func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
 	var req struct {
 		TemplateID          string
 		Timeout             seconds
+		CPUCount            uint32
 		MemoryMB            uint64
 		AutoPause           bool
 		AutoPauseMemory     *bool
@@ -126,9 +126,13 @@ func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
 	public := cmp.Or(req.Network.AllowPublicTraffic, &h.options.PublicPorts)
 	labels := metadata(req.Metadata)
 	labels[labelTemplate], labels[labelPublic] = imageName(template), strconv.FormatBool(*public)
+	limits := &api.Limits{Cpus: req.CPUCount, MemoryMb: req.MemoryMB}
+	if err := readLimits(req.Metadata, limits); err != nil {
+		return err
+	}
 	boxes, err := h.start(r.Context(), template, &api.ForkRequest{
 		Key: keyOf(r), Count: 1, Labels: labels, Ttl: durationpb.New(lifetime(req.Timeout)),
-		Spec: &api.Spec{Env: req.EnvVars, Network: network, Limits: &api.Limits{MemoryMb: req.MemoryMB}, PauseOnExpiry: &req.AutoPause},
+		Spec: &api.Spec{Env: req.EnvVars, Network: network, Limits: limits, PauseOnExpiry: &req.AutoPause},
 	})
 	if err != nil {
 		return err
@@ -170,6 +174,27 @@ func domainOf(r *http.Request) string {
 	return net.JoinHostPort(strings.TrimPrefix(host, "api."), port)
 }
 
+// readLimits takes from a sandbox's metadata the limits that E2B's SDKs have no argument for.
+func readLimits(metadata map[string]string, limits *api.Limits) error {
+	for key, limit := range map[string]*uint32{
+		"forkyard.cpus":       &limits.Cpus,
+		"forkyard.cpu_weight": &limits.CpuWeight,
+		"forkyard.open_files": &limits.OpenFiles,
+		"forkyard.processes":  &limits.Processes,
+	} {
+		text, given := metadata[key]
+		if !given {
+			continue
+		}
+		n, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return api.Errorf(api.Invalid, "the metadata %s must be a whole number", key)
+		}
+		*limit = uint32(n)
+	}
+	return nil
+}
+
 func keepsMemory(memory *bool) error {
 	if memory != nil && !*memory {
 		return unsupported("saving or resuming files without memory")
@@ -207,7 +232,7 @@ func summary(box *api.Sandbox) object {
 		"state": stateOf(box), "metadata": metadata(box.Labels), "startedAt": box.Created.AsTime(), "endAt": end,
 		"pausedRetentionSeconds": nil, "expiresAt": nil,
 		// A sandbox has a share of all its host's cores, whose number we guess to be like ours.
-		"cpuCount": runtime.NumCPU(), "memoryMB": box.Spec.GetLimits().GetMemoryMb(), "diskSizeMB": box.Spec.GetLimits().GetDiskMb(),
+		"cpuCount": box.Spec.GetLimits().GetCpus(), "memoryMB": box.Spec.GetLimits().GetMemoryMb(), "diskSizeMB": box.Spec.GetLimits().GetDiskMb(),
 	}
 }
 
@@ -402,7 +427,7 @@ func (h *Handler) metrics(w http.ResponseWriter, r *http.Request) error {
 	busy := max(usage.GetCpuUs(), before.Usage.CpuUs) - before.Usage.CpuUs
 	return reply(w, http.StatusOK, []object{{
 		"timestamp": now.UTC(), "timestampUnix": now.Unix(),
-		"cpuCount": runtime.NumCPU(), "cpuUsedPct": 100 * float64(busy) / float64(time.Since(now).Microseconds()) / float64(runtime.NumCPU()),
+		"cpuCount": limits.GetCpus(), "cpuUsedPct": 100 * float64(busy) / float64(time.Since(now).Microseconds()) / float64(max(limits.GetCpus(), 1)),
 		"memUsed": usage.GetPrivateBytes(), "memTotal": limits.GetMemoryMb() << 20, "memCache": 0,
 		"diskUsed": usage.GetDiskBytes(), "diskTotal": limits.GetDiskMb() << 20,
 	}})

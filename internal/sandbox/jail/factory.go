@@ -56,6 +56,7 @@ type Factory struct {
 	zygoteMu  sync.Mutex
 	zygote    *control
 	zygotePID int
+	machines  *machines // on the zygote's stage
 	closed    bool
 
 	ready   chan *Jail
@@ -97,7 +98,7 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	if f.ids, err = newIDAllocator(); err != nil {
 		return nil, err
 	}
-	if _, err := f.liveZygote(ctx); err != nil {
+	if _, _, err := f.liveZygote(ctx); err != nil {
 		return nil, err
 	}
 	for range cfg.Pool {
@@ -111,11 +112,11 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 }
 
 // liveZygote returns the zygote, and first starts one if there is none or it has died. Jails outlive the one that forked them.
-func (f *Factory) liveZygote(ctx context.Context) (*control, error) {
+func (f *Factory) liveZygote(ctx context.Context) (*control, *machines, error) {
 	f.zygoteMu.Lock()
 	defer f.zygoteMu.Unlock()
 	if f.closed {
-		return nil, ErrGone
+		return nil, nil, ErrGone
 	}
 	if f.zygote != nil {
 		select {
@@ -123,7 +124,7 @@ func (f *Factory) liveZygote(ctx context.Context) (*control, error) {
 			slog.Warn("the zygote has died; starting another")
 			f.dismissZygoteLocked()
 		default:
-			return f.zygote, nil
+			return f.zygote, f.machines, nil
 		}
 	}
 	err := f.startZygote()
@@ -132,9 +133,9 @@ func (f *Factory) liveZygote(ctx context.Context) (*control, error) {
 	}
 	if err != nil {
 		f.dismissZygoteLocked()
-		return nil, fmt.Errorf("start the zygote: %w", err)
+		return nil, nil, fmt.Errorf("start the zygote: %w", err)
 	}
-	return f.zygote, nil
+	return f.zygote, f.machines, nil
 }
 
 // dismissZygoteLocked makes the zygote exit. It is reaped in the background, as it may be frozen with the jails.
@@ -206,10 +207,14 @@ func (f *Factory) prepareZygote(ctx context.Context, notify func(int)) error {
 		return err
 	}
 	defer closeAll(template)
+	if f.machines, err = newMachines(); err != nil {
+		return err
+	}
 	t = f.newTable()
 	t.enterTemplate(t.pass(template))
+	t.attachMachines(t.pass(int(f.machines.mount.Fd())))
 	t.installFilter(policy(f.key, notify != nil))
-	t.giveBack(1)
+	t.giveBack(2)
 	listener, err := f.zygote.fetch(ctx, t, 1)
 	if err != nil {
 		return err
@@ -379,10 +384,11 @@ func (f *Factory) forkInit(ctx context.Context, j *Jail) (err error) {
 	args := t.words(flags, 0, 0, 0, int(unix.SIGCHLD), 0, 0, 0, 0, 0, group)
 	t.fork("fork init", unix.SYS_CLONE3, args, len(args))
 	t.call("take control socket", unix.SYS_DUP3, socket, controlFD, unix.O_CLOEXEC)
-	zygote, err := f.liveZygote(ctx)
+	zygote, machines, err := f.liveZygote(ctx)
 	if err != nil {
 		return err
 	}
+	j.machines = machines
 	r, err := zygote.run(ctx, t, nil)
 	if err != nil {
 		return err

@@ -60,6 +60,9 @@ type Options struct {
 
 	MemoryBytes, Processes, CPUWeight uint64
 
+	// Shown is the size that programs are shown. The zero value shows the host's memory and processors.
+	Shown Machine
+
 	// OnExit hears of every child that init reaps, orphans included, in order.
 	// It must not wait for any call on the jail.
 	OnExit func(pid int, status unix.WaitStatus)
@@ -68,15 +71,17 @@ type Options struct {
 // A Jail is a set of namespaces and a cgroup, with an init to keep them.
 // It is safe for concurrent use.
 type Jail struct {
-	factory *Factory
-	ids     *idAllocator
-	firstID int
-	group   *cgroup.Group
-	control *control
-	pid     int
-	pidfd   *os.File
-	stall   stall
-	network *egress.Network
+	factory  *Factory
+	ids      *idAllocator
+	firstID  int
+	group    *cgroup.Group
+	control  *control
+	pid      int
+	pidfd    *os.File
+	stall    stall
+	machines *machines
+	shown    Machine // zero until its files are held
+	network  *egress.Network
 
 	life   context.Context // ends when the jail is killed
 	end    context.CancelFunc
@@ -127,7 +132,13 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	if err := j.mapRoot(opts.Root, opts.Owner != nil); err != nil {
 		return err
 	}
+	shown := cmp.Or(opts.Shown, hostMachine())
+	if err := j.machines.acquire(shown); err != nil {
+		return err
+	}
+	j.shown = shown
 	t := j.factory.newTable()
+	t.showMachine(shown)
 	t.enterDisk(t.pass(opts.Root))
 	_, err := j.run(ctx, t, nil)
 	return err
@@ -198,6 +209,9 @@ func (j *Jail) Close() {
 			return
 		}
 		j.ids.release(j.firstID)
+		if j.shown != (Machine{}) {
+			j.machines.release(j.shown)
+		}
 	})
 }
 

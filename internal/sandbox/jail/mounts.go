@@ -18,6 +18,8 @@ import (
 //	/proc   where a waiting jail keeps its proc
 //	/root   where its disk arrives
 //	/empty  covers directories
+//
+// and /machines, which has what differs with a jail's limits (machine.go).
 
 var devices = map[string]uint64{
 	"null": unix.Mkdev(1, 3), "zero": unix.Mkdev(1, 5), "full": unix.Mkdev(1, 7),
@@ -30,9 +32,6 @@ var deviceLinks = map[string]string{
 }
 
 var sysFiles = []string{
-	"/sys/devices/system/cpu/online", "/sys/devices/system/cpu/possible",
-	"/sys/devices/system/cpu/present", "/sys/devices/system/cpu/kernel_max",
-	"/sys/devices/system/cpu/cpu[0-9]*/topology/*", "/sys/devices/system/cpu/cpu0/cache/index*/*",
 	"/sys/kernel/mm/transparent_hugepage/enabled", "/sys/kernel/mm/transparent_hugepage/hpage_pmd_size",
 }
 
@@ -79,7 +78,7 @@ func fillTemplate(root string) error {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	var errs []error
-	for _, dir := range []string{"dev/pts", "dev/shm", "sys/fs/cgroup", "proc", "root", "empty"} {
+	for _, dir := range []string{"dev/pts", "dev/shm", "sys/fs/cgroup", cpuDir, machinesDir, "proc", "root", "empty"} {
 		errs = append(errs, os.MkdirAll(root+dir, 0o755))
 	}
 	for name, number := range devices {

@@ -20,6 +20,8 @@ import (
 // MADV_DONTNEED_LOCKED, MADV_FREE or MADV_WIPEONFORK. If such a call touches a blob, we first make that memory
 // what it stands for. The filter must have SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, so that a caller stays put meanwhile.
 //
+// It also answers the calls that report the size of the machine; see Machine.
+//
 // This is no security check. A program that outruns it can see only its own old memory.
 func ServeCure(listener int) {
 	const receivers = 4 // looking at a mapping may have to wait for its process
@@ -61,7 +63,9 @@ func receiveNotices(listener int, serving *sync.WaitGroup) {
 			continue
 		}
 		s := found.(*Sandbox)
-		if affected, err := s.affected(n); err != nil {
+		if n.asksOfMachine() {
+			serving.Go(func() { s.answerForMachine(n) }) // the caller's page may have to be fetched
+		} else if affected, err := s.affected(n); err != nil {
 			n.fail(unix.ENOMEM)
 		} else if affected == nil {
 			n.proceed()
@@ -71,17 +75,18 @@ func receiveNotices(listener int, serving *sync.WaitGroup) {
 	}
 }
 
-func (n *notice) reply(errno unix.Errno, flags uint32) {
+func (n *notice) reply(value uint64, errno unix.Errno, flags uint32) {
 	response := struct {
 		id, value uint64
 		errno     int32
 		flags     uint32
-	}{id: n.id, errno: -int32(errno), flags: flags}
+	}{id: n.id, value: value, errno: -int32(errno), flags: flags}
 	_, _ = ioctl(n.listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &response) // fails only if the thread was killed
 }
 
-func (n *notice) proceed()              { n.reply(0, unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE) }
-func (n *notice) fail(errno unix.Errno) { n.reply(errno, 0) }
+func (n *notice) proceed()              { n.reply(0, 0, unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE) }
+func (n *notice) fail(errno unix.Errno) { n.reply(0, errno, 0) }
+func (n *notice) succeed(value uint64)  { n.reply(value, 0, 0) }
 
 // restart has the thread make its call again. It must have been interrupted, or it would see this as an error.
 func (n *notice) restart() { n.fail(513) }

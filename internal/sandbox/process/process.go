@@ -84,6 +84,7 @@ type Sandbox struct {
 	// ownCalls is set while the threads that run are making calls for us, which may copy files up.
 	ownCalls atomic.Bool
 	freezer  atomic.Pointer[Freezer]
+	machine  atomic.Pointer[Machine]
 	scanning sync.Mutex // keeps holdOn to one processor, however many threads copy
 	disk     *Disk
 	searched searchedFiles

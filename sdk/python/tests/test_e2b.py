@@ -169,7 +169,8 @@ def test_template_builds_are_merged(tmp_path):
     template = Template(file_context_path=tmp_path).from_dockerfile(dockerfile)
     template = template.set_start_cmd("python3 -m http.server 8000", "curl -sf localhost:8000 >/dev/null")
     with ThreadPoolExecutor(3) as threads:
-        builds = list(threads.map(lambda _: Template.build_in_background(template, "web", memory_mb=512), range(3)))
+        size = {"cpu_count": 4, "memory_mb": 512}
+        builds = list(threads.map(lambda _: Template.build_in_background(template, "web", **size), range(3)))
     with Client() as yard:
         while not (builders := yard.sandboxes(labels={"e2b.helper": "build of web"})):
             time.sleep(0.1)
@@ -187,6 +188,14 @@ def test_template_builds_are_merged(tmp_path):
         script = "curl -s localhost:8000/deep/page; cat /data/one.txt; echo $PWD $TOOLS"
         assert sandbox.commands.run(script).stdout == "hello1/app /opt/tools\n"
         assert sandbox.get_info().memory_mb == 512
+        assert (sandbox.get_info().cpu_count, sandbox.commands.run("nproc").stdout) == (4, "4\n")
+
+
+def test_metadata_sets_limits():
+    limits = {"forkyard.cpus": "3", "forkyard.cpu_weight": "50", "forkyard.open_files": "999"}
+    with Sandbox.create(metadata=limits) as sandbox:
+        shown = sandbox.commands.run("echo $(nproc) $(cat /sys/fs/cgroup/cpu.weight) $(ulimit -n)")
+        assert shown.stdout == "3 50 999\n"
 
 
 def test_image_in_metadata_is_used_or_refused(labels):

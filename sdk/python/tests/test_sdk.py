@@ -101,6 +101,16 @@ async def test_images(yard, labels, tmp_path):
     assert (await box.read("/hello")).startswith(b"import asyncio")
 
 
+async def test_programs_see_their_limits(yard, labels):
+    show = "echo $(nproc) $(ulimit -n) $(cat /sys/fs/cgroup/{memory.max,cpu.weight})"
+    box = await yard.create(cpus=3, memory_mb=64, cpu_weight=50, open_files=999, labels=labels)
+    assert (await box.exec(show)).stdout == f"3 999 {64 << 20} 50\n"
+    assert (await box.info()).spec.limits.cpus == 3
+    async with await box.snapshot() as snap:
+        (child,) = await snap.fork(cpus=5, open_files=2000)
+        assert (await child.exec(show)).stdout == f"5 2000 {64 << 20} 50\n"
+
+
 async def test_errors_are_typed(yard, box):
     with pytest.raises(forkyard.NotFound):
         await yard.create("no-such-image")

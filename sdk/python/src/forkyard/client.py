@@ -12,7 +12,7 @@ from . import _wire
 from ._transport import VERY_SLOW, Transport, new_key
 from ._wire import Message, decode, duration, present
 from .errors import ForkyardError, Invalid, Unavailable
-from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot, Egress, Strings, egress
+from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot, Egress, Strings, egress, limits
 from .types import Collected, Image, Outcome, SandboxInfo, SnapshotInfo, Status
 
 #: Called with how many sandboxes are done, and how many there are.
@@ -68,9 +68,12 @@ class AsyncClient:
         *,
         labels: Strings | None = None,
         ttl: float | None = None,
+        cpus: int | None = None,
         memory_mb: int | None = None,
         disk_mb: int | None = None,
         processes: int | None = None,
+        cpu_weight: int | None = None,
+        open_files: int | None = None,
         env: Strings | None = None,
         user: str | None = None,
         cwd: str | None = None,
@@ -84,7 +87,10 @@ class AsyncClient:
         Args:
             labels: Inherited by its snapshots and their children.
             ttl: Seconds until it is destroyed, unless it is paused.
+            cpus: The processors that its programs are shown, 2 by default. It may use more while they are idle.
             memory_mb, disk_mb, processes: Ceilings, not reservations: 2,048, 10,240 and 1,024 by default.
+            cpu_weight: Its share of a busy host, from 1 to 10,000; 100 by default.
+            open_files: Each process's limit on open files, 4,096 by default.
             env, user, cwd: Defaults for its commands.
             network: True opens egress, and a list opens those addresses, ranges and host names.
                 It is closed by default.
@@ -93,7 +99,7 @@ class AsyncClient:
             queue: Seconds to wait for room before raising Refused.
         """
         spec = present(
-            limits=present(memoryMb=memory_mb, diskMb=disk_mb, processes=processes) or None,
+            limits=limits(cpus, memory_mb, disk_mb, processes, cpu_weight, open_files),
             env=env and dict(env),
             user=user,
             workdir=cwd,

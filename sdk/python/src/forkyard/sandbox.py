@@ -240,8 +240,12 @@ class AsyncSnapshot:
         *,
         labels: Strings | None = None,
         ttl: float | None = None,
+        cpus: int | None = None,
         memory_mb: int | None = None,
         disk_mb: int | None = None,
+        processes: int | None = None,
+        cpu_weight: int | None = None,
+        open_files: int | None = None,
         env: Strings | None = None,
         network: Egress | None = None,
         still_between_calls: bool | None = None,
@@ -253,7 +257,7 @@ class AsyncSnapshot:
         They inherit whatever is not given; `AsyncClient.create` describes the arguments.
         """
         spec = present(
-            limits=present(memoryMb=memory_mb, diskMb=disk_mb) or None,
+            limits=limits(cpus, memory_mb, disk_mb, processes, cpu_weight, open_files),
             env=env and dict(env),
             network=egress(network),
             stillBetweenCalls=still_between_calls,
@@ -281,6 +285,20 @@ class AsyncSnapshot:
     async def delete(self) -> None:
         """Removes the snapshot, and succeeds if it is gone."""
         await self._transport.call("Yard/DeleteSnapshot", {"id": self.id})
+
+
+def limits(
+    cpus: int | None,
+    memory_mb: int | None,
+    disk_mb: int | None,
+    processes: int | None,
+    cpu_weight: int | None,
+    open_files: int | None,
+) -> Message | None:
+    given = present(
+        cpus=cpus, memoryMb=memory_mb, diskMb=disk_mb, processes=processes, cpuWeight=cpu_weight, openFiles=open_files
+    )
+    return given or None
 
 
 def egress(network: Egress | None) -> Message | None:

@@ -19,6 +19,7 @@ class Saved:
 
 @dataclass(frozen=True)
 class Limits:
+    cpus: int
     memory_mb: int
     disk_mb: int
     processes: int

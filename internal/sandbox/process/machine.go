@@ -1,0 +1,236 @@
+package process
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// A Machine is what a sandbox's programs are told by the system calls that report a machine's size.
+// The seccomp filter hands us those calls: sysinfo, sched_getaffinity and sched_setaffinity.
+//
+// Programs are shown processors 0 to CPUs-1, but run on all of the host's. Each one that is shown stands for an equal
+// part of those (see cpuMap). So the kernel keeps and inherits affinities by itself, and we keep nothing for a thread.
+// A capture and a restore make the same calls, so a snapshot holds an affinity as it is shown, and fits any host.
+type Machine struct {
+	CPUs        int
+	MemoryBytes uint64
+	FreeBytes   uint64
+	// UptimeOffset is added to the host's time since it booted.
+	UptimeOffset time.Duration
+}
+
+// ShowMachine must be called before any program runs. Without it, programs are told of the host.
+func (s *Sandbox) ShowMachine(m Machine) { s.machine.Store(&m) }
+
+func (n *notice) asksOfMachine() bool {
+	return n.nr == unix.SYS_SYSINFO || n.nr == unix.SYS_SCHED_GETAFFINITY || n.nr == unix.SYS_SCHED_SETAFFINITY
+}
+
+// answerForMachine makes the call in the thread's place. The thread cannot be stopped meanwhile, so no capture sees half of it.
+func (s *Sandbox) answerForMachine(n *notice) {
+	m := s.machine.Load()
+	if m == nil {
+		n.proceed()
+		return
+	}
+	var result int
+	var err error
+	switch n.nr {
+	case unix.SYS_SYSINFO:
+		err = n.writeCaller(n.args[0], m.sysinfo())
+	case unix.SYS_SCHED_GETAFFINITY:
+		result, err = s.getAffinity(n, m.CPUs)
+	case unix.SYS_SCHED_SETAFFINITY:
+		err = s.setAffinity(n, m.CPUs)
+	}
+	if err == nil {
+		n.succeed(uint64(result))
+	} else if errno, ok := errors.AsType[unix.Errno](err); ok {
+		n.fail(errno)
+	} else {
+		n.fail(unix.ESRCH)
+	}
+}
+
+// sysinfo returns a struct sysinfo. The load and the number of threads are the host's, as in /proc/loadavg.
+func (m *Machine) sysinfo() (info []byte) {
+	var host unix.Sysinfo_t
+	_ = unix.Sysinfo(&host) // cannot fail
+	uptime := time.Duration(readClock(unix.CLOCK_BOOTTIME)) + m.UptimeOffset
+	for _, word := range []uint64{
+		uint64((uptime + time.Second - 1) / time.Second), host.Loads[0], host.Loads[1], host.Loads[2],
+		m.MemoryBytes, m.FreeBytes, 0, 0, // total, free, shared, buffers
+		0, 0, // total and free swap
+		uint64(host.Procs),
+		0, 0, // total and free high memory
+		1, // the unit
+	} {
+		info = le.AppendUint64(info, word)
+	}
+	return info
+}
+
+func (s *Sandbox) getAffinity(n *notice, cpus int) (size int, err error) {
+	size = (cpus + 63) / 64 * 8
+	if room := uint32(n.args[1]); int(room) < size || room%8 != 0 {
+		return 0, unix.EINVAL
+	}
+	tid, err := s.threadNamed(n)
+	if err != nil {
+		return 0, err
+	}
+	var all, actual unix.CPUSet
+	if err := errors.Join(unix.SchedGetaffinity(s.init, &all), unix.SchedGetaffinity(tid, &actual)); err != nil {
+		return 0, err
+	}
+	mask := make([]byte, size)
+	for _, cpu := range newCPUMap(cpus, all).shown(actual) {
+		mask[cpu/8] |= 1 << (cpu % 8)
+	}
+	return size, n.writeCaller(n.args[2], mask)
+}
+
+func (s *Sandbox) setAffinity(n *notice, cpus int) error {
+	mask := make([]byte, min(int(uint32(n.args[1])), (cpus+7)/8))
+	if err := n.transfer(unix.ProcessVMReadv, n.args[2], mask); err != nil {
+		return err
+	}
+	tid, err := s.threadNamed(n)
+	if err != nil {
+		return err
+	}
+	if err := s.mayMove(int(n.tid), tid); err != nil {
+		return err
+	}
+	var wanted []int
+	for cpu := range min(cpus, 8*len(mask)) {
+		if mask[cpu/8]&(1<<(cpu%8)) != 0 {
+			wanted = append(wanted, cpu)
+		}
+	}
+	var all unix.CPUSet
+	if err := unix.SchedGetaffinity(s.init, &all); err != nil {
+		return err
+	}
+	actual := newCPUMap(cpus, all).actual(wanted)
+	if err := n.check(); err != nil {
+		return err
+	}
+	return unix.SchedSetaffinity(tid, &actual) // EINVAL for an empty set
+}
+
+// mayMove applies the kernel's rule for a caller without CAP_SYS_NICE. Init's affinity is the measure of all others.
+func (s *Sandbox) mayMove(caller, target int) error {
+	switch target {
+	case caller:
+		return nil
+	case s.init:
+		return unix.EPERM
+	}
+	uids := func(tid int) []uint64 {
+		status, _ := tracee.ReadFile(tid, "status") // a thread that is gone has none
+		return tracee.Fields(status).Uints("Uid", 10)
+	}
+	const realUID, effectiveUID = 0, 1
+	ours, theirs := uids(caller), uids(target)
+	switch {
+	case len(ours) <= effectiveUID || len(theirs) <= effectiveUID:
+		return unix.ESRCH
+	case ours[effectiveUID] != theirs[realUID] && ours[effectiveUID] != theirs[effectiveUID]:
+		return unix.EPERM
+	}
+	return nil
+}
+
+// threadNamed returns the host's id for the thread that a call's first argument names.
+func (s *Sandbox) threadNamed(n *notice) (int, error) {
+	inner := int32(n.args[0])
+	if inner == 0 {
+		return int(n.tid), nil
+	}
+	namespace, err := tracee.Open(s.init, "ns/pid", unix.O_RDONLY)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(namespace)
+	tid, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(namespace), unix.NS_GET_PID_FROM_PIDNS, uintptr(inner))
+	if errno != 0 {
+		return 0, unix.ESRCH
+	}
+	return int(tid), nil
+}
+
+// check fails if the caller has been killed, after which its id may be another's.
+func (n *notice) check() error {
+	_, err := ioctl(n.listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &n.id)
+	return err
+}
+
+func (n *notice) writeCaller(addr uint64, data []byte) error {
+	return n.transfer(unix.ProcessVMWritev, addr, data)
+}
+
+// transfer reads or writes the caller's memory. Unlike tracee's functions it heeds the pages' protection, as the kernel would.
+func (n *notice) transfer(call func(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error), addr uint64, data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	if err := n.check(); err != nil {
+		return err
+	}
+	local := []unix.Iovec{{Base: &data[0], Len: uint64(len(data))}}
+	done, err := call(int(n.tid), local, []unix.RemoteIovec{{Base: uintptr(addr), Len: len(data)}}, 0)
+	if err != nil || done < len(data) {
+		return unix.EFAULT
+	}
+	return nil
+}
+
+// A cpuMap relates the processors that are shown to the host's. Both are dealt in turn into as many parts as the
+// fewer of them, and those of one part stand for each other.
+type cpuMap struct {
+	count int   // of those shown
+	host  []int // in order
+	parts int
+}
+
+func newCPUMap(count int, host unix.CPUSet) cpuMap {
+	m := cpuMap{count: count}
+	for cpu, all := 0, host.Count(); len(m.host) < all; cpu++ {
+		if host.IsSet(cpu) {
+			m.host = append(m.host, cpu)
+		}
+	}
+	m.parts = min(count, len(m.host))
+	return m
+}
+
+// actual returns the host's processors for some that are shown.
+func (m cpuMap) actual(shown []int) (actual unix.CPUSet) {
+	for _, cpu := range shown {
+		for i := cpu % m.parts; i < len(m.host); i += m.parts {
+			actual.Set(m.host[i])
+		}
+	}
+	return actual
+}
+
+// shown is the inverse of actual.
+func (m cpuMap) shown(actual unix.CPUSet) (shown []int) {
+	allowed := make([]bool, m.parts)
+	for i, cpu := range m.host {
+		if actual.IsSet(cpu) {
+			allowed[i%m.parts] = true
+		}
+	}
+	for cpu := range m.count {
+		if allowed[cpu%m.parts] {
+			shown = append(shown, cpu)
+		}
+	}
+	return shown
+}
