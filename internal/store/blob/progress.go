@@ -3,56 +3,86 @@ package blob
 import (
 	"context"
 	"io"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
-// Progress notes when some calls to a Store last moved bytes. It tells a slow store from one that is away.
+// Progress notes when one transfer last got further. It tells a slow store from one that is away.
+// Bytes that a second try moves again are no progress.
 type Progress struct {
-	began time.Time
-	// last is the time of the latest movement, since began.
-	last atomic.Int64
+	mu       sync.Mutex
+	furthest int64
+	movedAt  time.Time
 }
 
 // NewProgress returns a Progress whose silence begins now.
-func NewProgress() *Progress { return &Progress{began: time.Now()} }
+func NewProgress() *Progress { return &Progress{movedAt: time.Now()} }
 
-// Note says that something has just moved.
-func (p *Progress) Note() { p.last.Store(int64(time.Since(p.began))) }
-
-// Silence returns the time since anything moved.
-func (p *Progress) Silence() time.Duration { return time.Since(p.began) - time.Duration(p.last.Load()) }
-
-type progressKey struct{}
-
-// A watcher is one of the Progresses that a context has.
-type watcher struct {
-	progress *Progress
-	outer    *watcher
+// Silence returns the time since the transfer last got further.
+func (p *Progress) Silence() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.movedAt)
 }
 
-// Watch returns a context whose calls report to p, as well as to any Progress that watches ctx.
-func (p *Progress) Watch(ctx context.Context) context.Context {
-	outer, _ := ctx.Value(progressKey{}).(*watcher)
-	return context.WithValue(ctx, progressKey{}, &watcher{p, outer})
-}
-
-func noteProgress(ctx context.Context) {
-	for w, _ := ctx.Value(progressKey{}).(*watcher); w != nil; w = w.outer {
-		w.progress.Note()
+func (p *Progress) reach(offset int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if offset > p.furthest {
+		p.furthest = offset
+		p.movedAt = time.Now()
 	}
 }
 
-// watchedReader reports each read that gives bytes.
+type watcherKey struct{}
+
+// A watcher is told how many bytes a try has moved so far.
+type watcher func(offset int64)
+
+// watch returns a context whose transfers report to w, as well as to whatever watches ctx.
+func watch(ctx context.Context, w watcher) context.Context {
+	return context.WithValue(ctx, watcherKey{}, watcher(func(offset int64) {
+		w(offset)
+		report(ctx, offset)
+	}))
+}
+
+func report(ctx context.Context, offset int64) {
+	if w, ok := ctx.Value(watcherKey{}).(watcher); ok {
+		w(offset)
+	}
+}
+
+// Watch returns a context for the one call that p is about.
+func (p *Progress) Watch(ctx context.Context) context.Context { return watch(ctx, p.reach) }
+
+// untilSilent returns a context that ends, with cause, once its transfer has got no further for limit.
+func untilSilent(ctx context.Context, limit time.Duration, cause error) (context.Context, context.CancelFunc) {
+	progress := NewProgress()
+	ctx, cancel := context.WithCancelCause(progress.Watch(ctx))
+	go func() {
+		for left := limit; left > 0; left = limit - progress.Silence() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(left):
+			}
+		}
+		cancel(cause)
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// watchedReader is the body of one try.
 type watchedReader struct {
-	ctx context.Context
-	io.Reader
+	ctx    context.Context
+	body   io.Reader
+	offset int64
 }
 
-func (r watchedReader) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	if n > 0 {
-		noteProgress(r.ctx)
-	}
+func (r *watchedReader) Read(p []byte) (int, error) {
+	n, err := r.body.Read(p)
+	r.offset += int64(n)
+	report(r.ctx, r.offset)
 	return n, err
 }

@@ -32,6 +32,7 @@ type s3Store struct {
 	bucket       string
 	endpoints    *endpoints
 	reads, other *pace
+	window       sendWindow
 }
 
 type s3Config struct {
@@ -86,8 +87,9 @@ func openS3(ctx context.Context, rest string) (Store, error) {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = 64
+	transport.DialContext = newDialer().DialContext
 	s := &s3Store{
-		bucket: cfg.bucket, endpoints: &endpoints{},
+		bucket: cfg.bucket, endpoints: &endpoints{}, window: sendWindow{size: firstWindow},
 		reads: newPace(30 * time.Millisecond), other: newPace(200 * time.Millisecond),
 	}
 	for _, host := range cfg.hosts {
@@ -137,8 +139,14 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	// MD5 is the one check that every S3 makes before it acknowledges.
 	sum := md5.Sum(data)
 	digest := base64.StdEncoding.EncodeToString(sum[:])
-	_, err := call(ctx, s.endpoints, s.other, int64(len(data)), func(ctx context.Context, c *minio.Core) (minio.UploadInfo, error) {
-		return c.PutObject(ctx, s.bucket, name, bytes.NewReader(data), int64(len(data)), digest, "",
+	ctx, leave, err := s.window.enter(ctx, int64(len(data)))
+	if err != nil {
+		return describe("put", name, err)
+	}
+	defer leave()
+	_, err = call(ctx, s.endpoints, s.other, int64(len(data)), func(ctx context.Context, c *minio.Core) (minio.UploadInfo, error) {
+		body := &watchedReader{ctx: ctx, body: bytes.NewReader(data)}
+		return c.PutObject(ctx, s.bucket, name, body, int64(len(data)), digest, "",
 			minio.PutObjectOptions{DisableContentSha256: true})
 	})
 	return describe("put", name, err)
@@ -166,7 +174,7 @@ func (s *s3Store) Get(ctx context.Context, name string, off, n int64) ([]byte, e
 			return nil, errors.New("the reply is not the range that was asked for")
 		}
 		data := make([]byte, min(info.Size, limit))
-		_, err = io.ReadFull(watchedReader{ctx, body}, data)
+		_, err = io.ReadFull(&watchedReader{ctx: ctx, body: body}, data)
 		return data, err
 	})
 	if errorCode(err) == minio.NoSuchKey {

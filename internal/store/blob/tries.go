@@ -13,6 +13,7 @@ import (
 // A dead machine sends no reset, so a slow try and a lost one look alike. A call therefore starts a second try
 // elsewhere once the first is late by recent standards, and takes whichever answers.
 const (
+	// Timeouts count from the last byte that moved, so that nothing fails for being large or for a slow link.
 	// callTimeout outlasts the store's own failover, which took up to 33 s on Ceph.
 	callTimeout = 2 * time.Minute
 	// tryTimeout is for the first try of a small request. It doubles, so that a slow store is still usable.
@@ -34,6 +35,8 @@ const (
 	hedgeIncome = 0.1
 	maxHedges   = 64
 )
+
+var errSilent = fmt.Errorf("the store has not answered for %v: %w", callTimeout, context.DeadlineExceeded)
 
 type endpoint struct {
 	client  *minio.Core
@@ -128,7 +131,7 @@ func (p *pace) spend(cost float64) bool {
 
 // call runs try, which moves about size bytes and is safe to repeat, until the store answers. At most two run at once.
 func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try func(context.Context, *minio.Core) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := untilSilent(ctx, callTimeout, errSilent)
 	defer cancel()
 	type attempt struct {
 		endpoint *endpoint
@@ -152,10 +155,14 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 	for {
 		select {
 		case <-ctx.Done():
-			if lastErr != nil {
-				return none, fmt.Errorf("%w; the last try: %s", ctx.Err(), lastErr.Error())
+			err := ctx.Err()
+			if context.Cause(ctx) == errSilent {
+				err = errSilent
 			}
-			return none, ctx.Err()
+			if lastErr != nil {
+				return none, fmt.Errorf("%w; the last try: %s", err, lastErr.Error())
+			}
+			return none, err
 
 		case <-next.C:
 			if len(running) > 1 {
@@ -169,7 +176,7 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 			a, limit := &attempt{endpoint: last, began: time.Now()}, p.patience(timeout)*units
 			running[a] = true
 			go func() {
-				ctx, cancel := context.WithTimeout(ctx, limit)
+				ctx, cancel := untilSilent(ctx, limit, context.DeadlineExceeded)
 				defer cancel()
 				a.value, a.err = try(ctx, a.endpoint.client)
 				ended <- a

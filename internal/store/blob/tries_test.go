@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,4 +50,62 @@ func TestASlowDiskIsNotSentMuchTwice(t *testing.T) {
 			t.Error("over a quarter more than were needed")
 		}
 	})
+}
+
+func TestACallFailsOnlyWhenNothingMoves(t *testing.T) {
+	const size, step = 4 << 20, 4 << 10
+	// send takes a second for each step, and never finishes if the store stops reading early.
+	send := func(t *testing.T, readsUpTo int64) (tries int64, err error) {
+		var count atomic.Int64
+		es, p := &endpoints{all: []*endpoint{{}}}, newPace(time.Hour)
+		_, err = call(t.Context(), es, p, size, func(ctx context.Context, _ *minio.Core) (struct{}, error) {
+			count.Add(1)
+			for sent := int64(0); sent < size && ctx.Err() == nil; sent = min(sent+step, readsUpTo) {
+				report(ctx, sent)
+				time.Sleep(time.Second)
+			}
+			return struct{}{}, ctx.Err()
+		})
+		time.Sleep(time.Second) // for the last try to end
+		return count.Load(), err
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if tries, err := send(t, size); err != nil || tries != 1 {
+			t.Errorf("a slow put took %d tries: %v", tries, err)
+		}
+		if _, err := send(t, 8*step); !errors.Is(err, errSilent) {
+			t.Errorf("a put that gets no further ended with %v", err)
+		}
+	})
+}
+
+func TestTheWindowFollowsTheLink(t *testing.T) {
+	const size = 4 << 20
+	for _, test := range []struct {
+		perPut      time.Duration
+		least, most int
+	}{{5 * time.Second, leastWindow, leastWindow}, {10 * time.Millisecond, 40, mostWindow}} {
+		synctest.Test(t, func(t *testing.T) {
+			w, link := &sendWindow{size: firstWindow}, make(chan struct{}, 1)
+			var puts sync.WaitGroup
+			for range 100 {
+				puts.Go(func() {
+					ctx, leave, err := w.enter(t.Context(), size)
+					if err != nil {
+						t.Error(err)
+						return
+					}
+					defer leave()
+					link <- struct{}{}
+					time.Sleep(test.perPut)
+					<-link
+					report(ctx, size)
+				})
+			}
+			puts.Wait()
+			if w.size < test.least || w.size > test.most || w.sending != 0 {
+				t.Errorf("at %v a put the window is %d, with %d sending", test.perPut, w.size, w.sending)
+			}
+		})
+	}
 }

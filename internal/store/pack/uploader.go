@@ -3,6 +3,7 @@ package pack
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -20,7 +21,7 @@ const (
 )
 
 // Uploader is a Sink that compresses chunks into the packs of one upload, and puts each in the store when it is full.
-// After one failure every call fails: the upload is then of no use.
+// After one failure every call fails, until Retry.
 type Uploader struct {
 	store  blob.Store
 	upload UploadID
@@ -38,11 +39,14 @@ type Uploader struct {
 	mu    sync.Mutex
 	packs []ID
 	bytes int64
+	// unstored has the packs that were sealed and are not in the store yet.
+	unstored map[ID][][]byte
+	stored   map[ID]bool
 }
 
 // NewUploader returns an uploader for an upload that is open in the ledger. keep, if not nil, is given each pack.
 func NewUploader(store blob.Store, upload UploadID, keep func(ID, []byte)) *Uploader {
-	u := &Uploader{store: store, upload: upload, keep: keep, turn: make(chan struct{}, 1)}
+	u := &Uploader{store: store, upload: upload, keep: keep, turn: make(chan struct{}, 1), unstored: map[ID][][]byte{}, stored: map[ID]bool{}}
 	u.ctx, u.fail = context.WithCancelCause(context.Background())
 	return u
 }
@@ -98,8 +102,17 @@ func (u *Uploader) sealLocked(ctx context.Context) error {
 			return err
 		}
 	}
-	id, records, done := u.openPackLocked(), u.records, make(chan struct{})
-	u.records, u.size, u.puts = nil, 0, append(u.puts, done)
+	u.puts = append(u.puts, u.put(u.openPackLocked(), u.records))
+	u.records, u.size = nil, 0
+	return nil
+}
+
+// put starts to store a pack. It closes the channel when that has ended, however it did.
+func (u *Uploader) put(id ID, records [][]byte) chan struct{} {
+	done := make(chan struct{})
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.unstored[id] = records
 	go func() {
 		defer close(done)
 		data := slices.Concat(append([][]byte{[]byte(header)}, records...)...)
@@ -110,9 +123,39 @@ func (u *Uploader) sealLocked(ctx context.Context) error {
 		}
 		if err := u.store.Put(u.ctx, id.String(), data); err != nil {
 			u.fail(fmt.Errorf("upload %s: %w", id, err))
+			return
 		}
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		delete(u.unstored, id)
+		u.stored[id] = true
 	}()
-	return nil
+	return done
+}
+
+// Retry makes an uploader that has failed usable again. It keeps the packs that are stored, and puts the others anew.
+// No other call may be under way. It does nothing to one that has not failed.
+func (u *Uploader) Retry() {
+	if u.ctx.Err() == nil {
+		return
+	}
+	for _, put := range u.puts {
+		<-put
+	}
+	u.ctx, u.fail = context.WithCancelCause(context.Background())
+	u.mu.Lock()
+	unstored := maps.Clone(u.unstored)
+	u.mu.Unlock()
+	for id, records := range unstored {
+		u.puts[id.Seq&^u.kind] = u.put(id, records)
+	}
+}
+
+// Stored reports whether those of packs that are this upload's are all in the store.
+func (u *Uploader) Stored(packs []ID) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return !slices.ContainsFunc(packs, func(id ID) bool { return id.Upload == u.upload && !u.stored[id] })
 }
 
 // Cut starts to put the open pack, however small it is.
