@@ -316,8 +316,8 @@ func (x *Eviction) GetRoot() []byte {
 type HostBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
-	// For Resume: whether lost sandboxes may go back to their saved state, and
-	// how long to wait for room.
+	// For Resume: whether a client has asked for it, so that lost sandboxes may go
+	// back to their saved state and holds end; and how long to wait for room.
 	Recover bool                 `protobuf:"varint,2,opt,name=recover,proto3" json:"recover,omitempty"`
 	Queue   *durationpb.Duration `protobuf:"bytes,3,opt,name=queue,proto3" json:"queue,omitempty"`
 	// For Pause and Resume. A sandbox that this key has paused or resumed is left as it is.

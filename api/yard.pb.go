@@ -281,7 +281,9 @@ type Failure struct {
 	// With the failure of a command that has ended: how it did.
 	Exit *Exit `protobuf:"bytes,20,opt,name=exit,proto3" json:"exit,omitempty"`
 	// With INTERRUPTED: the failure that the command would have had otherwise, if any.
-	Otherwise     *Failure `protobuf:"bytes,21,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
+	Otherwise *Failure `protobuf:"bytes,21,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
+	// With UNAVAILABLE: the sandbox is paused with `hold`. Retry for as long as it takes.
+	OnHold        bool `protobuf:"varint,22,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,13 +360,22 @@ func (x *Failure) GetOtherwise() *Failure {
 	return nil
 }
 
+func (x *Failure) GetOnHold() bool {
+	if x != nil {
+		return x.OnHold
+	}
+	return false
+}
+
 // Saved names a sandbox's last acknowledged state.
 type Saved struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The snapshot or image that it came from or was last saved as; empty after a pause.
-	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Digest        string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	At            *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Digest   string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	At       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	// Its host was stopping and could not capture its processes, so it has its files alone.
+	FilesOnly     bool `protobuf:"varint,20,opt,name=files_only,json=filesOnly,proto3" json:"files_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +429,13 @@ func (x *Saved) GetAt() *timestamppb.Timestamp {
 		return x.At
 	}
 	return nil
+}
+
+func (x *Saved) GetFilesOnly() bool {
+	if x != nil {
+		return x.FilesOnly
+	}
+	return false
 }
 
 // Timing says where a call's time went, in microseconds.
@@ -4980,7 +4998,7 @@ var File_api_yard_proto protoreflect.FileDescriptor
 const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/yard.proto\x12\vforkyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xb0\x04\n" +
+	"\x05Empty\"\xc9\x04\n" +
 	"\aFailure\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.forkyard.v1.Failure.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
@@ -4988,7 +5006,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"retryAfter\x12(\n" +
 	"\x05saved\x18\x04 \x01(\v2\x12.forkyard.v1.SavedR\x05saved\x12%\n" +
 	"\x04exit\x18\x14 \x01(\v2\x11.forkyard.v1.ExitR\x04exit\x122\n" +
-	"\totherwise\x18\x15 \x01(\v2\x14.forkyard.v1.FailureR\totherwise\"\x9a\x02\n" +
+	"\totherwise\x18\x15 \x01(\v2\x14.forkyard.v1.FailureR\totherwise\x12\x17\n" +
+	"\aon_hold\x18\x16 \x01(\bR\x06onHold\"\x9a\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\x0f\n" +
@@ -5006,11 +5025,13 @@ const file_api_yard_proto_rawDesc = "" +
 	"\fINCOMPATIBLE\x10\f\x12\x12\n" +
 	"\x0eALREADY_EXISTS\x10\r\x12\t\n" +
 	"\x05MOVED\x10\x0e\x12\x0f\n" +
-	"\vINTERRUPTED\x10\x0f\"g\n" +
+	"\vINTERRUPTED\x10\x0f\"\x86\x01\n" +
 	"\x05Saved\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12*\n" +
-	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xc9\x01\n" +
+	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x1d\n" +
+	"\n" +
+	"files_only\x18\x14 \x01(\bR\tfilesOnly\"\xc9\x01\n" +
 	"\x06Timing\x12\x19\n" +
 	"\bqueue_us\x18\x01 \x01(\x03R\aqueueUs\x12\x17\n" +
 	"\aetcd_us\x18\x02 \x01(\x03R\x06etcdUs\x12\x19\n" +

@@ -21,6 +21,8 @@ type Batch struct {
 	// OrElsewhere lets any host but those in Avoid stand in for one that refuses or is gone.
 	OrElsewhere bool
 	Avoid       []string
+	// Hold is for Pause: only Resume then ends it, and calls that would resume a sandbox wait for that.
+	Hold bool
 	// Progress, if set, hears of each sandbox once, when its outcome is final.
 	Progress func(outcome *api.Outcome, done, total int)
 }
@@ -102,7 +104,7 @@ func (c *Client) batch(ctx context.Context, method batchMethod, b Batch) ([]*api
 
 // follow repeats a batch until each of its outcomes is final.
 func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*api.Outcome, error) {
-	req := &api.BatchRequest{Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue), OrElsewhere: b.OrElsewhere, Avoid: b.Avoid}
+	req := &api.BatchRequest{Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue), OrElsewhere: b.OrElsewhere, Avoid: b.Avoid, Hold: b.Hold}
 	for _, s := range b.Sandboxes {
 		req.Ids = append(req.Ids, s.ID)
 	}
@@ -136,7 +138,7 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 			return err
 		}
 		// The stream was whole, so only the undecided need be asked about again.
-		req = &api.BatchRequest{Key: req.Key, Host: req.Host, Queue: req.Queue, OrElsewhere: req.OrElsewhere, Avoid: req.Avoid}
+		req = &api.BatchRequest{Key: req.Key, Host: req.Host, Queue: req.Queue, OrElsewhere: req.OrElsewhere, Avoid: req.Avoid, Hold: req.Hold}
 		for _, o := range undecided.Failed {
 			req.Ids = append(req.Ids, o.Id)
 		}

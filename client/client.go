@@ -183,7 +183,7 @@ func (c *Client) retry(ctx context.Context, try func(progressed func()) error) e
 		if failure.GetKind() != api.Unavailable && failure.GetKind() != api.Moved || ctx.Err() != nil || errors.Is(err, errClosed) {
 			return err
 		}
-		if since.IsZero() {
+		if since.IsZero() || failure.OnHold { // a hold is no outage
 			since = time.Now()
 		}
 		if c.patience > 0 && time.Since(since) > c.patience {

@@ -100,6 +100,12 @@ func (s *Sandbox) Rollback(ctx context.Context, to *Snapshot) error {
 // Pause saves the sandbox and takes it off its host. Any call resumes it.
 func (s *Sandbox) Pause(ctx context.Context) error { return s.alone(ctx, s.client.Pause, Options{}) }
 
+// PauseAndHold is Pause, except that only Resume ends it. Other calls, but for Destroy, wait for that.
+func (s *Sandbox) PauseAndHold(ctx context.Context) error {
+	_, err := s.client.Pause(ctx, Batch{Sandboxes: []*Sandbox{s}, Hold: true})
+	return err
+}
+
 // Resume starts a paused sandbox, takes a lost one back to its last acknowledged
 // state, and leaves a live one as it is. Of the options it uses Host and Queue.
 // Client.Resume also returns warnings about what the pause could not keep.

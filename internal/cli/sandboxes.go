@@ -162,8 +162,13 @@ func plural(n int, one, many string) string {
 
 func pauseCommand() *cobra.Command {
 	cmd, o := batchCommand("pause", "Save sandboxes to storage, and take them off their hosts")
+	hold := cmd.Flags().Bool("hold", false, "let only resume end the pause; other calls wait for it")
+	pause := func(c *client.Client, ctx context.Context, b client.Batch) ([]*api.Outcome, error) {
+		b.Hold = *hold
+		return c.Pause(ctx, b)
+	}
 	return define(cmd, func(ctx context.Context, s *session, ids []string) error {
-		return s.batch(ctx, (*client.Client).Pause, "Pausing", "Paused", ids, o)
+		return s.batch(ctx, pause, "Pausing", "Paused", ids, o)
 	})
 }
 

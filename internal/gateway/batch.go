@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,7 +43,7 @@ type lister func(ctx context.Context, labels map[string]string, page string, lim
 
 // Pause implements Yard.
 func (g *Gateway) Pause(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
-	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.onHosts(apiconnect.HostClient.Pause), func(progress *api.Progress) error {
+	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.pauseRound, func(progress *api.Progress) error {
 		for _, outcome := range progress.Outcomes {
 			g.routes.Invalidate(outcome.Id) // saves the next call a visit to the old host
 		}
@@ -309,6 +310,43 @@ func (g *Gateway) onHosts(call hostCall) round {
 		report(outcomes...)
 		callHosts(ctx, s.live, call, req.Key, report)
 	}
+}
+
+// pauseRound also puts a hold, if one is asked for, on the sandboxes that are paused already.
+func (g *Gateway) pauseRound(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox, report report) {
+	var commits []ledger.Commit
+	var others []*ledger.Sandbox
+	for _, record := range records {
+		// One that this key has paused before has been resumed since.
+		if !req.Hold || !record.Paused() || record.OnHold || req.Key != "" && record.PauseKey == req.Key {
+			others = append(others, record)
+			continue
+		}
+		record.OnHold = true
+		record.PauseKey = cmp.Or(req.Key, record.PauseKey)
+		commits = append(commits, ledger.Commit{Put: []ledger.Record{record}})
+	}
+	var holding sync.WaitGroup
+	defer holding.Wait()
+	if len(commits) > 0 {
+		holding.Go(func() { report(g.commitHolds(ctx, commits)...) })
+	}
+	pause := func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
+		batch.Hold = req.Hold
+		return host.Pause(ctx, batch)
+	}
+	g.onHosts(pause)(ctx, req, others, report)
+}
+
+func (g *Gateway) commitHolds(ctx context.Context, commits []ledger.Commit) (outcomes []*api.Outcome) {
+	for i, err := range g.ledger.CommitEach(ctx, commits) {
+		record := commits[i].Put[0].(*ledger.Sandbox)
+		if errors.Is(err, ledger.ErrConflict) {
+			err = api.Errorf(api.Moved, "it keeps changing")
+		}
+		outcomes = append(outcomes, &api.Outcome{Id: record.ID, Generation: record.Generation, Failure: ledger.FailureOf(err)})
+	}
+	return outcomes
 }
 
 // destroyRound leaves a tombstone for each sandbox on a host. The sandbox counts

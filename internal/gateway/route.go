@@ -5,6 +5,8 @@ import (
 	"sort"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -87,7 +89,7 @@ const callQueue = 30 * time.Second
 // forward makes a call on the host of target, wherever that is by now, and
 // resumes the sandbox if it is paused. But once *begun is true the call waits
 // for somebody else to do that: a command in flight must not undo a preemption.
-// After a drain there is nobody else.
+// After a drain there is nobody else. Under a hold, every call waits.
 func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, call func(context.Context, *peer) error) error {
 	if err := checkTarget(target); err != nil {
 		return err
@@ -111,7 +113,13 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 			if err != nil {
 				return err
 			}
-			if p = owner; p == nil {
+			if p = owner; p == nil && record.OnHold {
+				if err := checkHold(ctx, id, reached, delay); err != nil {
+					return err
+				}
+				continue
+			}
+			if p == nil {
 				if begun == nil || !*begun || record.Displaced {
 					outcome := g.resumeOne(ctx, record)
 					phase.Add(ctx, outcome.Timing)
@@ -135,6 +143,21 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 			return err
 		}
 	}
+}
+
+// holdPatience is how long one try of a call waits for a hold to end. Clients repeat it for as long as it takes.
+const holdPatience = 30 * time.Second
+
+// checkHold returns nil if a call that has waited since began should look again, and otherwise why it waits.
+func checkHold(ctx context.Context, id string, began time.Time, lastDelay time.Duration) error {
+	const retryAfter = time.Second
+	deadline, bounded := ctx.Deadline()
+	// The next delay is at most twice the last. The reason must arrive before the caller's deadline.
+	if time.Since(began) < holdPatience && (!bounded || time.Until(deadline) > 2*lastDelay+retryAfter/4) {
+		return nil
+	}
+	message := "sandbox " + id + " is paused with a hold, and waits for an explicit resume"
+	return (&api.Failure{Kind: api.Unavailable, Message: message, OnHold: true, RetryAfter: durationpb.New(retryAfter)}).Err()
 }
 
 // longestWait spares etcd the commands that sit out a long preemption.

@@ -44,6 +44,8 @@ type instance struct {
 	commanded atomic.Bool
 	// held is nil unless it has been stopped from growing.
 	held atomic.Pointer[hold]
+	// captureFailed says that a pause has failed for a reason that waiting for etcd or the store will not cure.
+	captureFailed atomic.Bool
 	// undisplaced is when relieveDisk last failed to pause it.
 	undisplaced time.Time
 }
@@ -189,6 +191,7 @@ func (h *Host) ensureLocked(ctx context.Context, b *box) error {
 func (h *Host) endLocked(b *box) {
 	if in := b.live.Swap(nil); in != nil {
 		in.Destroy()
+		h.unfinished.forget(b.id)
 		h.room.count(-1)
 	}
 }

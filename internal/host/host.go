@@ -88,7 +88,8 @@ type Host struct {
 	die  context.CancelCauseFunc
 
 	// uploads has uploads that are open and unused, so that a save waits for etcd once.
-	uploads chan pack.UploadID
+	uploads    chan pack.UploadID
+	unfinished unfinishedUploads
 	// These bound the sandboxes being started, those being captured in batches,
 	// and the groups being paused, so that batches leave the processors some slack.
 	working, saving, pausing chan struct{}
@@ -246,52 +247,6 @@ func (h *Host) pulse() {
 			h.given.Fence.Pulse()
 		}
 	}
-}
-
-// leaveTries is how often a stopping host tries to save a sandbox. Scratch may
-// have been full of the others, or the store away.
-const leaveTries = 3
-
-// leave pauses everything and retires. What cannot be saved is lost, explicitly.
-func (h *Host) leave() error {
-	var errs []error
-	// Forks that had reserved room may still be recorded, so look until none is left.
-	for tries := map[string]int{}; ; {
-		present, err := h.Drain(h.life, &api.Empty{})
-		if err != nil {
-			return err
-		}
-		var ids []string
-		for _, id := range present.Ids {
-			if tries[id] < leaveTries {
-				ids = append(ids, id)
-			}
-		}
-		if len(ids) == 0 {
-			break
-		}
-		for _, outcome := range h.pauseAll(h.life, ids, pause{}) {
-			switch tries[outcome.Id]++; outcome.Failure.GetKind() {
-			case 0, api.Moved, api.NotFound, api.SandboxLost:
-			default:
-				if tries[outcome.Id] == leaveTries {
-					errs = append(errs, fmt.Errorf("sandbox %s was not saved: %w", outcome.Id, outcome.Failure.Err()))
-				}
-			}
-		}
-	}
-	h.die(nil)
-	ctx, cancel := context.WithTimeout(context.Background(), h.self.Term/2)
-	defer cancel()
-	// Retiring says that nothing runs here, so first make that true.
-	err := h.given.Ceiling.Kill(ctx)
-	if err == nil {
-		err = h.ledger.Retire(ctx, h.self.ID)
-	}
-	if err != nil {
-		slog.Warn("cannot retire; a janitor will fence this incarnation", "error", err)
-	}
-	return errors.Join(errs...)
 }
 
 func (h *Host) handler() http.Handler {

@@ -170,6 +170,10 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 			results[b] = nil
 			continue
 		}
+		if r.Paused() && r.OnHold && !req.Recover { // the gateway read the record before the hold
+			results[b] = errMoved
+			continue
+		}
 		if !admitted[b.id] { // it left while the call waited for its box, perhaps in a drain
 			results[b] = errMoved
 			continue

@@ -8,10 +8,12 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox"
-	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -21,6 +23,11 @@ const (
 	pauseGroup = 32
 	// stopTimeout keeps one sandbox from using up the time of those that are paused with it.
 	stopTimeout = 2 * time.Minute
+	// commitInterval is how often a long pause looks for sandboxes whose packs have reached the store.
+	commitInterval = time.Second
+	// Of a group, sandboxes of about writingBytes are written at a time, each counting for at least
+	// leastWriting. So on a slow store they are saved one after another, and not all at the very end.
+	writingBytes, leastWriting = 128 << 20, 8 << 20
 )
 
 // pause says how to pause.
@@ -28,13 +35,15 @@ type pause struct {
 	key string
 	// displaces says that no client has asked for it.
 	displaces bool
+	// hold says that only an explicit resume ends it.
+	hold bool
 	// alone says that no other pause is competing for the last of the host's room.
 	alone bool
 }
 
 // Pause implements Host.
 func (h *Host) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids, pause{key: req.Key})}, nil
+	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids, pause{key: req.Key, hold: req.Hold})}, nil
 }
 
 // pauseAll pauses sandboxes together. Those for which the host had no room then go one
@@ -71,8 +80,6 @@ func (h *Host) pauseGroups(ctx context.Context, ids []string, how pause) (outcom
 			err := take(ctx, h.pausing)
 			if err == nil {
 				defer func() { <-h.pausing }()
-				ctx, cancel := context.WithTimeout(ctx, saveTimeout)
-				defer cancel()
 				err = h.withBoxes(ctx, ids, func(boxes []*box) (err error) {
 					group, err = h.pauseLocked(ctx, boxes, how)
 					return err
@@ -92,13 +99,18 @@ func (h *Host) pauseGroups(ctx context.Context, ids []string, how pause) (outcom
 
 // stopped is a sandbox on its way to storage.
 type stopped struct {
+	box *box
+	// capture is nil if it could not be stopped, or had never started.
 	capture *sandbox.Capture
-	root    snapshot.Root
-	err     error
+	// root is what it is saved as, once that has been added to the upload.
+	root snapshot.Root
+	err  error
 }
 
-// pauseLocked saves boxes through one upload. A sandbox ends only once its own
-// commit has landed; after any failure it runs on.
+// pauseLocked saves boxes through one upload. Each is committed as soon as its own packs are
+// in the store, and ends only once that commit has landed; after any failure it runs on.
+//
+// There is no limit on the time. Calls to the store fail by themselves when no byte moves.
 func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api.Outcome, error) {
 	if err := h.mayAnswer(ctx); err != nil {
 		return nil, err
@@ -111,104 +123,175 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 		defer done()
 		ctx = alone
 	}
-	up, err := h.newUpload(ctx, pack.NewUploader)
+	up, err := h.uploadFor(ctx, boxes)
 	if err != nil {
 		return nil, err
 	}
-	defer up.close()
-	saves := make(map[*box]*stopped, len(boxes))
+	saves := map[*box]*stopped{}
+	added, writing := make(chan *stopped), semaphore.NewWeighted(writingBytes)
 	for _, b := range boxes {
 		if how.key == "" || b.record == nil || b.record.PauseKey != how.key { // else it has been resumed since
-			saves[b] = &stopped{}
+			s := &stopped{box: b}
+			saves[b] = s
+			go func() {
+				s.err = h.stopAndAddLocked(ctx, s, up, writing, how)
+				added <- s
+			}()
 		}
 	}
-	h.each(boxes, func(b *box) error {
-		if s := saves[b]; s != nil {
-			s.err = h.stopLocked(ctx, b, up, s, how.alone)
+	var pending []*stopped
+	for left := len(saves); left > 0; {
+		select {
+		case s := <-added:
+			pending = append(pending, s)
+			left--
+		case <-time.After(commitInterval):
 		}
-		return nil
-	})
-	leave := func(next *ledger.Sandbox) (ledger.Commit, error) {
-		next.Incarnation, next.Displaced, next.PauseKey = "", how.displaces || h.room.load().Draining, cmp.Or(how.key, next.PauseKey)
-		return ledger.Commit{Upload: up.id}, nil
+		// A smaller upload may yet be written again under another name (resend.go), and takes no time anyway.
+		if up.Bytes() > mostResent {
+			pending = h.commitStoredLocked(pending, up, how)
+		}
 	}
-	up, flushed := h.flushStopped(ctx, up, boxes, saves)
-	defer up.close()
+	stored, flushErr := h.flushStopped(ctx, up, pending)
+	pending = h.commitStoredLocked(pending, stored, how)
 
-	return h.each(boxes, func(b *box) error {
-		s := saves[b]
-		if s == nil {
-			return nil
+	var unsaved []string
+	for _, s := range pending {
+		if s.err = cmp.Or(s.err, flushErr); s.capture != nil {
+			unsaved = append(unsaved, s.box.id)
+			h.runOnLocked(s)
 		}
-		if s.capture == nil {
-			if s.err == nil { // it never started, so its saved state is all that it has
-				return h.updateLocked(b, leave)
-			}
+	}
+	if stored != up {
+		up.close()
+	}
+	h.unfinished.keep(stored, unsaved)
+	return h.each(boxes, func(b *box) error {
+		if s := saves[b]; s != nil {
 			return s.err
 		}
-		defer s.capture.Release()
-		err := cmp.Or(s.err, flushed)
-		if err == nil {
-			err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
-				setSaved(next, "", s.root, s.capture.Needs)
-				return leave(next)
-			})
-		}
-		if err == nil {
-			h.endLocked(b)
-			h.space.left()
-		} else if h.life.Err() == nil { // else the commit may have landed
-			slog.Warn("a pause has failed; the sandbox runs on", "sandbox", b.id, "error", err)
-			b.live.Load().Continue()
-		}
-		return err
+		return nil
 	}), nil
 }
 
+// commitStoredLocked commits those of saves whose packs are all in the store, and returns the others.
+func (h *Host) commitStoredLocked(saves []*stopped, up *upload, how pause) (left []*stopped) {
+	var commits sync.WaitGroup
+	for _, s := range saves {
+		if s.err == nil && up.Stored(s.root.Packs) {
+			commits.Go(func() { h.commitPauseLocked(s, up, how) })
+		} else {
+			left = append(left, s)
+		}
+	}
+	commits.Wait()
+	return left
+}
+
+func (h *Host) commitPauseLocked(s *stopped, up *upload, how pause) {
+	s.err = h.updateLocked(s.box, func(next *ledger.Sandbox) (ledger.Commit, error) {
+		if s.capture != nil { // else it never started, so its saved state is all that it has
+			setSaved(next, "", s.root, s.capture.Needs)
+		}
+		next.Incarnation = ""
+		next.Displaced = how.displaces || h.room.load().Draining
+		next.OnHold = how.hold
+		next.PauseKey = cmp.Or(how.key, next.PauseKey)
+		return ledger.Commit{Upload: up.id}, nil
+	})
+	switch {
+	case s.capture == nil:
+	case s.err != nil:
+		h.runOnLocked(s)
+	default:
+		s.capture.Release()
+		h.endLocked(s.box)
+		h.space.left()
+	}
+}
+
+// runOnLocked undoes the stop of a sandbox whose pause has failed.
+func (h *Host) runOnLocked(s *stopped) {
+	s.capture.Release()
+	if h.life.Err() == nil { // else the commit may have landed
+		slog.Warn("a pause has failed; the sandbox runs on", "sandbox", s.box.id, "error", s.err)
+		s.box.live.Load().Continue()
+	}
+}
+
 // flushStopped stores what was added to up. It returns the upload that saves' roots are then in.
-func (h *Host) flushStopped(ctx context.Context, up *upload, boxes []*box, saves map[*box]*stopped) (*upload, error) {
-	boxes = slices.DeleteFunc(slices.Clone(boxes), func(b *box) bool { s := saves[b]; return s == nil || s.capture == nil || s.err != nil })
+func (h *Host) flushStopped(ctx context.Context, up *upload, saves []*stopped) (*upload, error) {
+	saves = slices.DeleteFunc(slices.Clone(saves), func(s *stopped) bool { return s.capture == nil || s.err != nil })
+	if len(saves) == 0 {
+		return up, nil
+	}
 	var roots []snapshot.Root
-	for _, b := range boxes {
-		roots = append(roots, saves[b].root)
+	for _, s := range saves {
+		roots = append(roots, s.root)
 	}
 	stored, err := h.flush(ctx, written{up, roots}, func(ctx context.Context, up *upload) (roots []snapshot.Root, err error) {
-		roots = make([]snapshot.Root, len(boxes))
-		for i := 0; i < len(boxes) && err == nil; i++ {
-			roots[i], err = up.add(ctx, saves[boxes[i]].capture.Root, boxes[i].record.Root)
+		roots = make([]snapshot.Root, len(saves))
+		for i := 0; i < len(saves) && err == nil; i++ {
+			roots[i], err = up.add(ctx, saves[i].capture.Root, saves[i].box.record.Root)
 		}
 		return roots, err
 	})
-	for i, b := range boxes {
-		saves[b].root = stored.roots[i]
+	for i, s := range saves {
+		s.root = stored.roots[i]
 	}
 	return stored.upload, err
 }
 
-func (h *Host) stopLocked(ctx context.Context, b *box, up *upload, s *stopped, alone bool) (err error) {
+// stopAndAddLocked captures a sandbox, and adds it to up when writing has room for it.
+func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *upload, writing *semaphore.Weighted, how pause) (err error) {
+	b := s.box
 	if in := b.live.Load(); in != nil && in.Err() != nil {
 		h.failLocked(b, in.Err())
 	}
-	if err := h.ownLocked(b); err != nil || b.live.Load() == nil {
+	in := b.live.Load()
+	if err := h.ownLocked(b); err != nil || in == nil {
 		return err
 	}
-	if err := take(ctx, h.saving); err != nil {
+	if s.capture, err = h.stop(ctx, in, how, in.Stop); err != nil {
 		return err
+	}
+	weight := int64(min(max(in.DiskBytes()+in.WakeBytes(), leastWriting), writingBytes/2))
+	if err := writing.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer writing.Release(weight)
+	s.root, err = up.add(ctx, s.capture.Root, b.record.Root)
+	return err
+}
+
+// stop runs capture, which is one of in's ways of stopping, when the host has room for that.
+func (h *Host) stop(ctx context.Context, in *instance, how pause, capture func(context.Context) (*sandbox.Capture, error)) (*sandbox.Capture, error) {
+	if err := take(ctx, h.saving); err != nil {
+		return nil, err
 	}
 	defer func() { <-h.saving }()
-	done, err := h.space.admitPause(ctx, b.live.Load().CaptureBytes(), alone)
+	done, err := h.space.admitPause(ctx, in.CaptureBytes(), how.alone)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer done()
 	stopCtx, cancel := context.WithTimeout(ctx, stopTimeout)
 	defer cancel()
-	if s.capture, err = b.live.Load().Stop(stopCtx); err != nil {
-		if stopCtx.Err() != nil && ctx.Err() == nil {
-			return api.Errorf(api.Uncapturable, "it was not captured within %v: %v", stopTimeout, err)
-		}
-		return err
+	c, err := capture(stopCtx)
+	switch {
+	case err == nil || ctx.Err() != nil || api.KindOf(err) == api.Refused && !how.alone:
+		return c, err
+	case api.KindOf(err) != api.Refused && h.inOutage(ctx):
+		return nil, api.Errorf(api.Unavailable, "it was not captured while etcd or the store was away: %v", err)
+	case stopCtx.Err() != nil:
+		err = api.Errorf(api.Uncapturable, "it was not captured within %v: %v", stopTimeout, err)
 	}
-	s.root, err = up.add(ctx, s.capture.Root, b.record.Root)
-	return err
+	in.captureFailed.Store(true)
+	return nil, err
+}
+
+// inOutage reports whether the fence or the store may be to blame for a capture that has just failed.
+func (h *Host) inOutage(ctx context.Context) bool {
+	theirs, _ := h.files.StoreSilence(ctx) // if lazyfs is gone, so is the host
+	return !h.given.Fence.Open() || max(theirs, h.chunks.StoreSilence()) > stall.Tolerated
 }

@@ -17,8 +17,8 @@ import (
 
 const (
 	spareUploads = 4
-	// saveTimeout ends a save that the store never lets finish.
-	saveTimeout = 5 * time.Minute
+	// captureTimeout ends a snapshot's capture. Its upload fails only when nothing moves.
+	captureTimeout = 5 * time.Minute
 )
 
 // An upload is open in the ledger (rule 2) until close, or until a commit closes it.
@@ -128,10 +128,10 @@ func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (
 }
 
 func (h *Host) snapshotLocked(ctx context.Context, b *box, in *instance, snap *ledger.Snapshot, timing *api.Timing) error {
-	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	captureCtx, cancel := context.WithTimeout(ctx, captureTimeout)
 	defer cancel()
 	began := time.Now()
-	capture, err := in.Snapshot(ctx)
+	capture, err := in.Snapshot(captureCtx)
 	if err != nil {
 		return err
 	}

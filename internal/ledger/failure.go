@@ -24,7 +24,9 @@ func FailureOf(err error) *api.Failure {
 // Lost returns the error that calls to s get once its live state is gone.
 func (s *Sandbox) Lost(why string) error {
 	state := s.Saved.GetSnapshot()
-	if state == "" {
+	if s.Saved.GetFilesOnly() {
+		state = "its last saved files, with no processes"
+	} else if state == "" {
 		state = "its last pause"
 	}
 	return (&api.Failure{

@@ -54,6 +54,8 @@ type Sandbox struct {
 	Destroyed bool
 	// Displaced says that its host paused it unasked, in a drain or to free its disk. No client will think to resume it.
 	Displaced bool
+	// OnHold says that only an explicit resume ends its last pause. It means nothing unless the sandbox is paused.
+	OnHold bool
 
 	// Root is the last acknowledged state, which Saved describes to clients.
 	Root  snapshot.Root
@@ -83,7 +85,7 @@ func (s *Sandbox) Paused() bool { return s.Incarnation == "" }
 func (s *Sandbox) API(host Status) *api.Sandbox {
 	out := &api.Sandbox{
 		Id: s.ID, State: api.Sandbox_PAUSED, Generation: s.Generation, Spec: s.Spec, Labels: s.Labels,
-		Parent: s.Parent, Saved: s.Saved, Created: timestamp(s.Created),
+		Parent: s.Parent, Saved: s.Saved, Created: timestamp(s.Created), OnHold: s.Paused() && s.OnHold,
 	}
 	if !s.Paused() {
 		out.State, out.Host, out.Expires = api.Sandbox_LIVE, host.Name, timestamp(s.Expires)

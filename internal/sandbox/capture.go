@@ -165,6 +165,9 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 	r := s.current()
 	if r == nil {
 		at := &instant{clocks: s.clocks(), commands: s.commands.save(), image: s.image}
+		if s.processesDropped {
+			at.commands.Commands = nil // but their keys stay, so that none runs twice
+		}
 		var err error
 		if at.tree, err = s.disk.Capture(ctx, sink); err != nil {
 			return nil, err

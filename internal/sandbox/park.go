@@ -183,6 +183,9 @@ func (s *Sandbox) wake(ctx context.Context) error {
 		return err
 	}
 	defer s.gate.Release(wholeGate)
+	if s.processesDropped {
+		return api.Errorf(api.Unavailable, "the sandbox's host is stopping")
+	}
 	defer phase.Enter(ctx, phase.Restore)()
 	// An impatient caller must not undo the work for the next.
 	err := insist(func() error {

@@ -73,6 +73,8 @@ type Sandbox struct {
 	root  *os.File       // a mount of it for file calls
 	image *process.Image // what to wake from; its packs are held
 	ran   bool           // its programs have been let go
+	// processesDropped is set by StopWithoutProcesses. It then never wakes.
+	processesDropped bool
 	// hotMemory is the addresses that its processes read first after a start.
 	hotMemory []snapshot.Range
 	// keptFiles and keptImage are the daemon's memory in the disk's last capture, and in image.
@@ -186,6 +188,9 @@ func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapsh
 	}
 	s.growth = state.Disk.under(diskBytes(s.limits), manifest.Files)
 	if len(manifest.State) > 0 {
+		if len(state.Processes) == 0 { // only its files were saved
+			image = nil
+		}
 		if err := s.launch(ctx, image, options); err != nil {
 			return err
 		}

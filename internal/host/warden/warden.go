@@ -56,9 +56,6 @@ type Config struct {
 // DefaultWedgedAfter is long, since replacing a host that is merely slow loses its sandboxes.
 const DefaultWedgedAfter = time.Minute
 
-// stopTimeout is how long a daemon may take to pause its sandboxes to storage.
-const stopTimeout = 10 * time.Minute
-
 // Run keeps a host running until ctx ends. It then lets the daemon save its
 // sandboxes, and leaves no process, mount or cgroup.
 func Run(ctx context.Context, config Config) (err error) {
@@ -176,7 +173,6 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string) (e
 	}
 	go func() { otherEnded <- enforce(fence, groups.sandboxes, max(config.WedgedAfter, 2*PulseInterval)) }()
 
-	var overdue <-chan time.Time
 	look, ending := time.NewTicker(lookEvery), false
 	defer look.Stop()
 	for stop := ctx.Done(); ; {
@@ -188,13 +184,12 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string) (e
 			}
 		case <-stop:
 			_ = daemon.Signal(unix.SIGTERM) // it may have just died
-			stop, overdue = nil, time.After(stopTimeout)
+			// There is no limit: with the store away it keeps trying until we are killed.
+			stop = nil
 		case err := <-daemonEnded:
 			return err
 		case err := <-otherEnded:
 			return errors.Join(errors.New("lazyfs or the fence has stopped"), err)
-		case <-overdue:
-			return errors.New("the daemon did not stop in time")
 		case <-config.Quit:
 			return errQuit
 		}

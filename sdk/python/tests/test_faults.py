@@ -135,3 +135,13 @@ async def test_loss_is_explicit(cluster, yard, box, labels):
     assert await box.read("/state") == b"saved" and box.generation == 2
     while sum(host.state == "live" for host in (await yard.status(quick=True)).hosts) < 2:
         await asyncio.sleep(0.2)
+
+
+async def test_calls_wait_for_a_hold_to_end(box):
+    await box.pause(hold=True)
+    call = asyncio.create_task(box.exec("echo awake"))
+    await asyncio.sleep(1)
+    info = await box.info()
+    assert (info.state, info.on_hold, call.done()) == ("paused", True, False)
+    await box.resume()
+    assert (await call).stdout == "awake\n"

@@ -136,6 +136,7 @@ type Sandbox struct {
 	Displaced     bool   `protobuf:"varint,19,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	PauseKey      string `protobuf:"bytes,20,opt,name=pause_key,json=pauseKey,proto3" json:"pause_key,omitempty"`
 	ResumeKey     string `protobuf:"bytes,21,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	OnHold        bool   `protobuf:"varint,30,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +316,13 @@ func (x *Sandbox) GetResumeKey() string {
 		return x.ResumeKey
 	}
 	return ""
+}
+
+func (x *Sandbox) GetOnHold() bool {
+	if x != nil {
+		return x.OnHold
+	}
+	return false
 }
 
 // Snapshot is a snapshot or an image.
@@ -905,7 +913,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x14\n" +
 	"\x05packs\x18\x05 \x01(\fR\x05packs\x12\x12\n" +
-	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xe6\x05\n" +
+	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xff\x05\n" +
 	"\aSandbox\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -932,7 +940,8 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\tdisplaced\x18\x13 \x01(\bR\tdisplaced\x12\x1b\n" +
 	"\tpause_key\x18\x14 \x01(\tR\bpauseKey\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x15 \x01(\tR\tresumeKey\x1a9\n" +
+	"resume_key\x18\x15 \x01(\tR\tresumeKey\x12\x17\n" +
+	"\aon_hold\x18\x1e \x01(\bR\x06onHold\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x03\n" +

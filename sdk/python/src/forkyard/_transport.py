@@ -62,8 +62,9 @@ class Attempts:
     async def failed(self, error: Unavailable) -> None:
         """Waits until it is time for the next try, or raises error."""
         now = time.monotonic()
-        self._since = self._since or now
-        if now - self._since >= self._patience:
+        # A hold is no outage: the caller has asked for it.
+        self._since = None if error._on_hold else self._since or now
+        if self._since is not None and now - self._since >= self._patience:
             raise error
         await asyncio.sleep(max(error.retry_after, self._backoff * self._jitter.uniform(0.5, 1)))
         self._backoff = min(2 * self._backoff, 1.0)

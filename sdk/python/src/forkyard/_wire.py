@@ -90,6 +90,7 @@ def failure(message: Message) -> errors.ForkyardError:
         saved=decode(Saved, message["saved"]) if "saved" in message else None,
     )
     error._exit = message.get("exit")
+    error._on_hold = message.get("onHold", False)
     return error
 
 

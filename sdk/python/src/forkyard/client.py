@@ -109,13 +109,19 @@ class AsyncClient:
         return (await self._fork({"image": image, "count": 1}, spec, labels, ttl, host, queue))[0]
 
     async def pause(
-        self, ids: Iterable[str] | None = None, *, labels: Strings | None = None, on_progress: OnProgress | None = None
+        self,
+        ids: Iterable[str] | None = None,
+        *,
+        labels: Strings | None = None,
+        hold: bool = False,
+        on_progress: OnProgress | None = None,
     ) -> list[Outcome]:
         """Saves the sandboxes with these ids, or with all these labels, and returns once all are acknowledged.
 
+        With `hold` only `resume` ends the pause. Calls that would resume a sandbox wait for that, however long.
         One failure stops no other. At the end the first is raised, with all of them in its `failures`.
         """
-        return await self._batch("Pause", ids, labels, on_progress)
+        return await self._batch("Pause", ids, labels, on_progress, {"hold": hold})
 
     async def resume(
         self,

@@ -167,9 +167,12 @@ class AsyncSandbox:
         """Replaces the sandbox's state with a snapshot's. It keeps its id."""
         self._adopt(await self._call("Yard/Rollback", snapshot=getattr(snapshot, "id", snapshot)))
 
-    async def pause(self) -> None:
-        """Saves the sandbox and takes it off its host. A paused sandbox does not expire."""
-        await self._client.pause(ids=[self.id])
+    async def pause(self, *, hold: bool = False) -> None:
+        """Saves the sandbox and takes it off its host. A paused sandbox does not expire.
+
+        With `hold` only `resume` ends the pause. Calls that would resume it wait for that, however long.
+        """
+        await self._client.pause(ids=[self.id], hold=hold)
 
     async def resume(self, *, host: str | None = None, queue: float | None = None) -> None:
         """Starts a paused sandbox, takes a lost one back to its last acknowledged state, and leaves a live one be.

@@ -15,6 +15,8 @@ class Saved:
     snapshot: str
     digest: str
     at: datetime | None
+    #: Its host was stopping and could not capture its processes, so it has its files alone.
+    files_only: bool = False
 
 
 @dataclass(frozen=True)

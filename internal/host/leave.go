@@ -1,0 +1,193 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/sandbox"
+)
+
+// A stopping host drops nothing that it could keep (rule 9). It waits for etcd and the store until it
+// is killed. It gives up only on what it cannot capture, and then saves the sandbox's files alone.
+const (
+	// captureTries is how often a capture may fail for a reason of its own. Each try waits out state that passes by itself.
+	captureTries = 2
+	leaveRetry   = time.Second
+)
+
+// leave pauses everything and retires. What cannot be saved is lost, explicitly.
+func (h *Host) leave() error {
+	err := h.saveAll()
+	if h.life.Err() != nil {
+		return errors.Join(err, context.Cause(h.life))
+	}
+	h.die(nil)
+	h.retire()
+	return err
+}
+
+// saveAll returns when no sandbox is left here, or the incarnation has ended. Its error names those whose files were lost.
+func (h *Host) saveAll() error {
+	var errs []error
+	done, failures := map[string]bool{}, map[string]int{}
+	// Forks that had reserved room may still be recorded, so look until none is left.
+	for delay := time.Duration(0); sleep(h.life, delay); {
+		delay = 0
+		present, err := h.Drain(h.life, &api.Empty{})
+		if err != nil {
+			slog.Warn("cannot list the sandboxes to save; trying again", "error", err)
+			delay = leaveRetry
+			continue
+		}
+		var ids []string
+		for _, id := range present.Ids {
+			if !done[id] {
+				ids = append(ids, id)
+			}
+		}
+		if len(ids) == 0 {
+			break
+		}
+		uncapturable := map[string]*api.Failure{}
+		for _, outcome := range h.pauseAll(h.life, ids, pause{}) {
+			id, in, kind := outcome.Id, h.running(outcome.Id), outcome.Failure.GetKind()
+			passing := kind == api.Unavailable || kind == api.Refused
+			switch {
+			case kind == 0:
+				continue
+			case kind == api.NotFound || in == nil && !passing: // it is destroyed, lost or elsewhere
+				done[id] = true
+				continue
+			case in != nil && (in.captureFailed.Swap(false) || !passing):
+				failures[id]++
+			}
+			if failures[id] >= captureTries {
+				uncapturable[id] = outcome.Failure
+			} else {
+				slog.Warn("a sandbox is not saved yet; trying again", "sandbox", id, "error", outcome.Failure.Message)
+				delay = leaveRetry
+			}
+		}
+		errs = append(errs, h.saveFilesOfAll(uncapturable))
+	}
+	return errors.Join(errs...)
+}
+
+func (h *Host) retire() {
+	ctx, cancel := context.WithTimeout(context.Background(), h.self.Term/2)
+	defer cancel()
+	// Retiring says that nothing runs here, so first make that true.
+	err := h.given.Ceiling.Kill(ctx)
+	if err == nil {
+		err = h.ledger.Retire(ctx, h.self.ID)
+	}
+	if err != nil {
+		slog.Warn("cannot retire; a janitor will fence this incarnation", "error", err)
+	}
+}
+
+// saveFilesOfAll ends the sandboxes that cannot be captured, each for the given reason.
+func (h *Host) saveFilesOfAll(uncapturable map[string]*api.Failure) error {
+	var mu sync.Mutex
+	var errs []error
+	var all sync.WaitGroup
+	for id, why := range uncapturable {
+		all.Go(func() {
+			if take(h.life, h.pausing) != nil {
+				return
+			}
+			defer func() { <-h.pausing }()
+			boxes, err := h.lock(h.life, id)
+			if err != nil {
+				return
+			}
+			defer h.unlock(boxes...)
+			b := boxes[0]
+			if b.live.Load() == nil {
+				return
+			}
+			if err := h.saveFilesLocked(b, why); err != nil && h.life.Err() == nil {
+				h.failLocked(b, api.Errorf(api.SandboxLost, "its host stopped, and could not save it: %s", failureOf(err).Message))
+				mu.Lock()
+				defer mu.Unlock()
+				errs = append(errs, fmt.Errorf("sandbox %s was not saved: %w", id, err))
+			}
+		})
+	}
+	all.Wait()
+	return errors.Join(errs...)
+}
+
+// saveFilesLocked kills a sandbox's processes, and records it as lost with its files as its saved state.
+// After an error the caller must end the sandbox, which cannot run on.
+func (h *Host) saveFilesLocked(b *box, why *api.Failure) error {
+	in := b.live.Load()
+	capture, err := h.captureFiles(in)
+	if err != nil {
+		return err
+	}
+	defer capture.Release()
+	lost := &api.Failure{Kind: api.SandboxLost, Message: "its host stopped, and saved its files but not its processes: " + why.Message}
+	for {
+		err := h.publishFilesLocked(b, capture, lost)
+		switch failureOf(err).GetKind() {
+		case 0, api.NotFound:
+			slog.Warn("only the files of a sandbox were saved", "sandbox", b.id, "why", why.Message)
+			h.endLocked(b)
+			return nil
+		case api.Unavailable, api.Refused:
+			slog.Warn("a sandbox's files are not saved yet; trying again", "sandbox", b.id, "error", err)
+			if !sleep(h.life, leaveRetry) {
+				return err
+			}
+		default:
+			return err
+		}
+	}
+}
+
+func (h *Host) publishFilesLocked(b *box, capture *sandbox.Capture, lost *api.Failure) error {
+	up, err := h.uploadFor(h.life, []*box{b})
+	if err != nil {
+		return err
+	}
+	root, err := up.add(h.life, capture.Root, b.record.Root)
+	if err == nil {
+		err = up.Flush(h.life)
+	}
+	if err != nil {
+		h.unfinished.keep(up, []string{b.id})
+		return err
+	}
+	defer up.close()
+	return h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
+		setSaved(next, "", root, capture.Needs)
+		next.Saved.FilesOnly = true
+		next.Failed = lost
+		next.Running = nil
+		return ledger.Commit{Upload: up.id}, nil
+	})
+}
+
+func (h *Host) captureFiles(in *instance) (*sandbox.Capture, error) {
+	for failures := 0; ; {
+		ctx, done, err := h.runtime.Alone(h.life)
+		if err != nil {
+			return nil, err
+		}
+		capture, err := h.stop(ctx, in, pause{alone: true}, in.StopWithoutProcesses)
+		done()
+		if in.captureFailed.Swap(false) {
+			failures++
+		}
+		if err == nil || failures >= captureTries || !sleep(h.life, leaveRetry) {
+			return capture, err
+		}
+	}
+}
