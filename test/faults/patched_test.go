@@ -130,6 +130,12 @@ var plants = []struct {
 	{"admission switched off", check.Explicit, (*trial).diskIsFull, []patch{
 		{"internal/host/room.go", "switch used := r.usedLocked(); {", "switch used := r.usedLocked(); {\ncase true:"},
 	}},
+	{"a fence that is not reported", check.Unscored, func(t *trial) { t.gradeThroughEtcdOutage() }, []patch{
+		{"internal/host/stalls.go", "open := h.given.Fence.Open();", "open := true;"},
+	}},
+	{"any blocked thread passes for an outage", check.Unearned, (*trial).offend, []patch{
+		{"internal/sandbox/outage.go", "return outage{}", `return outage{time.Now().Add(-2 * time.Second), stall.Store, "planted"}`},
+	}},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -25,6 +25,8 @@ const (
 	Explicit Promise = "5 explicit"
 	Progress Promise = "progress"
 	NoLeak   Promise = "no leak"
+	Unscored Promise = "no fault is scored"
+	Unearned Promise = "no excuse is earned"
 )
 
 const (
@@ -121,6 +123,9 @@ func (c *checker) index(op record.Op) {
 		c.histories[op.Sandbox] = append(c.histories[op.Sandbox], op)
 	}
 	c.Counts[name]++
+	if op.Interrupted {
+		c.Counts["interrupted"]++
+	}
 	switch {
 	case op.Kind == record.Snapshot && op.Error == "":
 		c.snapshots[op.Snapshot] = op
@@ -151,6 +156,10 @@ func noSuchHost(op record.Op) bool {
 // outcome judges what one line shows by itself.
 func (c *checker) outcome(op record.Op) {
 	if op.Kind == record.Verdict {
+		return
+	}
+	if op.Kind == record.Scored {
+		c.score(op)
 		return
 	}
 	c.Limit = max(c.Limit, op.Limit)

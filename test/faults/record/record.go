@@ -22,6 +22,7 @@ const (
 	Look     Kind = "look"    // a command that only reports
 	Hog      Kind = "hog"     // a command that fills memory, holds it and verifies it
 	Command  Kind = "command" // one of the main job's, which knows the right answer
+	Scored   Kind = "scored"  // a command whose outcome a trainer would score; Want says what that is when nothing disturbs it
 	Write    Kind = "write"
 	Commands Kind = "commands"
 	Snapshot Kind = "snapshot"
@@ -74,6 +75,8 @@ type Op struct {
 	Host  string `json:"host,omitempty"`
 	// Script is the main job's command, or the path that it writes.
 	Script string `json:"script,omitempty"`
+	// Want is how a scored command ends when it is left alone.
+	Want *Outcome `json:"want,omitempty"`
 	// Followed says of a fork that nobody but one caller will pause or resume its children, so their hosts are known.
 	Followed bool `json:"followed,omitempty"`
 
@@ -104,6 +107,18 @@ type Op struct {
 	Lossy bool `json:"lossy,omitempty"`
 	// Timed says that a fault is a host's failure from its Start on, so what it loses must come back in time.
 	Timed bool `json:"timed,omitempty"`
+}
+
+// An Outcome is what a trainer would score.
+type Outcome struct {
+	// Error is set for a command that passes a limit of its own. The rest is then not compared.
+	Error  string `json:"error,omitempty"`
+	Exit   int32  `json:"exit,omitempty"`
+	Output string `json:"output,omitempty"`
+	// OwnTimer says that the command runs under timeout(1), which no host can stop.
+	OwnTimer bool `json:"own_timer,omitempty"`
+	// Unaffected says that it needs nothing that the faults around it break.
+	Unaffected bool `json:"unaffected,omitempty"`
 }
 
 // Failure kinds that the checker tells apart.

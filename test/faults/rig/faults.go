@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -50,6 +51,7 @@ var NoHosts = Fault{"cut from hosts", false, func(r *Rig, n *Node) func() { retu
 var (
 	StopDaemon = Fault{"stop daemon", true, func(_ *Rig, n *Node) func() { return stop(n.part("daemon")...) }}
 	StopWarden = Fault{"stop daemon and warden", true, func(_ *Rig, n *Node) func() { return stop(append(n.part("daemon"), n.pid)...) }}
+	StopFiles  = Fault{"stop lazyfs", true, func(_ *Rig, n *Node) func() { return stop(n.part("lazyfs")...) }}
 	NoEtcd     = Fault{"cut from etcd", true, func(r *Rig, n *Node) func() { return cut(n, r.Etcd, r.Etcd) }}
 	NoStore    = Fault{"cut from the store", true, func(r *Rig, n *Node) func() { return cut(n, r.Stores, r.Stores) }}
 	NoGateways = Fault{"cut from gateways", false, func(r *Rig, n *Node) func() { return cut(n, r.Gateways, r.Gateways) }}
@@ -63,7 +65,7 @@ var (
 		Crash, Destroy, CutOff, deaf, mute, StopDaemon, StopWarden, NoEtcd, NoStore, FillDisk,
 		{Upgrade.Name, true, Upgrade.do}, // the store may be away meanwhile
 		NoGateways,
-		{"stop lazyfs", true, func(_ *Rig, n *Node) func() { return stop(n.part("lazyfs")...) }},
+		StopFiles,
 		{"kill daemon", true, func(_ *Rig, n *Node) func() { send(syscall.SIGKILL, n.part("daemon")...); return func() {} }},
 		{"kill lazyfs", true, func(_ *Rig, n *Node) func() { send(syscall.SIGKILL, n.part("lazyfs")...); return func() {} }},
 		{"old disk", true, oldDisk},
@@ -97,7 +99,12 @@ func cut(n *Node, from, to []*Node) func() {
 	return func() { n.nft("delete table ip cut") }
 }
 
-func (n *Node) nft(rules string) { run("nsenter", "--net=/run/netns/"+n.Name, "nft", rules) }
+func (n *Node) nft(rules string) { n.inside("nft", rules) }
+
+// inside runs a command in the node's network.
+func (n *Node) inside(args ...string) string {
+	return run(append([]string{"nsenter", "--net=/run/netns/" + n.Name}, args...)...)
+}
 
 // oldDisk runs a host on a new disk for a while, and then on the one that it had before.
 func oldDisk(r *Rig, n *Node) func() {
@@ -214,4 +221,20 @@ func (r *Rig) Schedule(log *record.Writer, seed uint64, rounds int) {
 		wg.Wait()
 	}
 	r.Settle()
+}
+
+// SlowLink caps what a node sends at that many Mbit/s, with a buffer of a tenth of a second.
+func SlowLink(mbits int) Fault {
+	return Fault{"slow link", false, func(_ *Rig, n *Node) func() {
+		n.inside("tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", fmt.Sprint(mbits, "mbit"), "burst", "128k", "latency", "100ms")
+		return func() { n.inside("tc", "qdisc", "delete", "dev", "eth0", "root") }
+	}}
+}
+
+// Sent returns how many bytes the node has ever put on its link.
+func (n *Node) Sent() int64 {
+	_, counters, _ := strings.Cut(n.inside("cat", "/proc/self/net/dev"), "eth0:")
+	sent, err := strconv.ParseInt(strings.Fields(counters)[8], 10, 64)
+	must(err)
+	return sent
 }

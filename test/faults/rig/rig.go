@@ -182,11 +182,16 @@ func (r *Rig) Wipe(n *Node) {
 	must(os.RemoveAll(filepath.Join(r.disk(n), "data")))
 }
 
+// Terminate tells a role to stop. The channel is closed once it has.
+func (r *Rig) Terminate(n *Node) <-chan struct{} {
+	send(syscall.SIGTERM, n.pid)
+	return n.ended
+}
+
 // Shutdown stops a role as its service manager would.
 func (r *Rig) Shutdown(n *Node) {
-	send(syscall.SIGTERM, n.pid)
 	select {
-	case <-n.ended:
+	case <-r.Terminate(n):
 	case <-time.After(time.Minute):
 	}
 	r.Kill(n)

@@ -1,0 +1,76 @@
+//go:build ceph && slow
+
+package faults
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/test/faults/record"
+	"github.com/forkyard/forkyard/test/faults/rig"
+)
+
+func TestLongPauseOfTwoGigabytes(t *testing.T) {
+	r := shared()
+	host := r.Hosts[0]
+	restart := func(flags ...string) {
+		r.Flags = map[string][]string{"host": flags}
+		r.Shutdown(host)
+		r.Boot(host)
+		r.Flags = nil
+		r.Settle()
+	}
+	restart("--memory", "4GiB", "--dir", filepath.Join(r.Dir, "large"))
+	defer restart()
+	hold(t, func(t *trial) {
+		t.Patience = 15 * time.Minute
+		b, _ := t.prepare(r.Hosts[1], false)
+		boxes, verify := t.fill(host, slices.Repeat([]int{30}, 64)...)
+		before := bucketBytes(t.tb)
+		t.inject(rig.SlowLink(linkMbits), host, func() {
+			op := t.Batch(record.Pause, batchOf(boxes))
+			took, stored := op.End.Sub(op.Start), bucketBytes(t.tb)-before
+			ratio := took.Seconds() / (float64(stored) * 8 / (linkMbits * 1e6))
+			t.tb.Logf("%d MB were stored in %v, which is %.2f times what the link needs", stored/1e6, took.Round(time.Second), ratio)
+			if op.Error != "" || stored < 2e9 || ratio > mostOverhead {
+				t.tb.Errorf("the pause was too slow, or failed: %v", op)
+			}
+		})
+		verify()
+		b.Prove()
+	})
+}
+
+// A host that is told to stop during an outage outlasts three of the store's timeouts, and loses nothing.
+func TestLongPauseOfAStoppingHostWithoutTheStore(t *testing.T) {
+	hold(t, func(t *trial) {
+		t.Patience = 15 * time.Minute
+		host := t.rig.Hosts[2]
+		b, _ := t.prepare(host, false)
+		b.Step()
+		_, verify := t.fill(host, 32)
+		outage := rig.NoStore
+		outage.Lossy = false
+		var stopped <-chan struct{}
+		t.inject(outage, host, func() {
+			stopped = t.rig.Terminate(host)
+			select {
+			case <-stopped:
+				t.tb.Error("the host gave up")
+			case <-time.After(7 * time.Minute):
+			}
+		})
+		select {
+		case <-stopped:
+		case <-time.After(5 * time.Minute):
+			t.tb.Error("the host did not stop once the store was back")
+		}
+		t.rig.Kill(host)
+		t.rig.Boot(host)
+		t.rig.Settle()
+		verify()
+		b.Prove()
+	})
+}
