@@ -19,9 +19,9 @@ import (
 
 // preemption takes every enrolled sandbox to storage and back, once.
 type preemption struct {
-	// forks is read-locked around snapshots and forks of rollouts, so that the
+	// forks is entered around snapshots and forks of rollouts, so that the
 	// preemption begins between them and knows every sandbox.
-	forks sync.RWMutex
+	forks forkGate
 	// begun ends at the pause request.
 	begun context.Context
 	begin context.CancelFunc
@@ -101,12 +101,14 @@ func (r *run) answerAgain(ctx context.Context, t *ticket, answer work.Call) erro
 // pauseAll begins the preemption, and returns when every rollout of this driver is in storage.
 func (r *run) pauseAll(ctx context.Context) error {
 	p := r.preemption
-	p.forks.Lock()
-	p.mu.Lock()
-	p.pausedAt = time.Now()
-	p.begin()
-	p.mu.Unlock()
-	p.forks.Unlock()
+	due := time.Now()
+	p.forks.between(func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.pausedAt = time.Now()
+		p.begin()
+	})
+	r.report.Figure(report.PreemptionLateMillis, report.Millis(p.pausedAt.Sub(due)))
 
 	slog.Info("pausing everything", "sandboxes", len(p.tickets))
 	labels := map[string]string{driverLabel: r.driver()}

@@ -62,8 +62,8 @@ func (g *group) play(ctx context.Context, spec work.Group, plans []*work.Plan, d
 
 // spawn forks a task's snapshot, or prepares the task n times over.
 func (g *group) spawn(ctx context.Context, task *work.Task, n int) ([]*rollout, error) {
-	g.preemption.forks.RLock()
-	defer g.preemption.forks.RUnlock()
+	g.preemption.forks.enter()
+	defer g.preemption.forks.leave()
 	if g.FromScratch {
 		stages, boxes, errs := task.Stages(), make([]*client.Sandbox, n), make([]error, n)
 		each(boxes, 0, func(i int, _ *client.Sandbox) { boxes[i], errs[i] = g.build(ctx, g.options(true), stages...) })
@@ -81,7 +81,7 @@ func (g *group) spawn(ctx context.Context, task *work.Task, n int) ([]*rollout, 
 	return g.enrol(boxes), err
 }
 
-// enrol needs the preemption's lock on forks.
+// enrol is called inside the preemption's gate on forks.
 func (g *group) enrol(boxes []*client.Sandbox) (members []*rollout) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -228,9 +228,9 @@ func (m *rollout) recover(ctx context.Context, answer work.Call) error {
 // branch snapshots the rollout and forks it. The children inherit its wait so far, and it carries on.
 func (m *rollout) branch(ctx context.Context, plans []*work.Plan, answer work.Call) error {
 	began := time.Now()
-	m.preemption.forks.RLock()
+	m.preemption.forks.enter()
 	if m.back != nil && m.preemption.begun.Err() != nil {
-		m.preemption.forks.RUnlock()
+		m.preemption.forks.leave()
 		m.waited += max(0, m.preemption.requested().Sub(began))
 		if err := m.recover(ctx, answer); err != nil {
 			return err
@@ -241,7 +241,7 @@ func (m *rollout) branch(ctx context.Context, plans []*work.Plan, answer work.Ca
 	m.waited += time.Since(began)
 	m.time("call: branch snapshot", time.Since(began), err)
 	if err != nil {
-		m.preemption.forks.RUnlock()
+		m.preemption.forks.leave()
 		return err
 	}
 
@@ -249,7 +249,7 @@ func (m *rollout) branch(ctx context.Context, plans []*work.Plan, answer work.Ca
 	m.graded.Go(func() {
 		boxes, err := m.fork(ctx, snap, len(plans), m.options(true))
 		children := m.enrol(boxes)
-		m.preemption.forks.RUnlock()
+		m.preemption.forks.leave()
 		waited += time.Since(began)
 		each(plans, 0, func(i int, plan *work.Plan) {
 			if err != nil {

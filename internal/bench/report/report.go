@@ -43,6 +43,9 @@ const (
 	StorePerSandbox  = "stored_bytes_per_sandbox"
 	PeakLive         = "peak_live_sandboxes"
 	RunMillis        = "run_ms"
+
+	// PreemptionLateMillis is how long the preemption waited for forks that were under way.
+	PreemptionLateMillis = "preemption_late_ms"
 )
 
 // Names of counts. Merging adds them.
