@@ -3663,10 +3663,12 @@ func (*ExecEvent_Stderr) isExecEvent_Event() {}
 func (*ExecEvent_Exit) isExecEvent_Event() {}
 
 type Started struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Command       string                 `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
-	Pid           uint32                 `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
-	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Command    string                 `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
+	Pid        uint32                 `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// What it has lost so far, for one who attaches.
+	Stalled       *Stalled `protobuf:"bytes,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3720,6 +3722,13 @@ func (x *Started) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Started) GetStalled() *Stalled {
+	if x != nil {
+		return x.Stalled
+	}
+	return nil
 }
 
 type Exit struct {
@@ -5335,13 +5344,14 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
 	"\x06stderr\x18\x03 \x01(\fH\x00R\x06stderr\x12'\n" +
 	"\x04exit\x18\x04 \x01(\v2\x11.forkyard.v1.ExitH\x00R\x04exitB\a\n" +
-	"\x05event\"U\n" +
+	"\x05event\"\x85\x01\n" +
 	"\aStarted\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\xdf\x01\n" +
+	"generation\x12.\n" +
+	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\"\xdf\x01\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
@@ -5651,111 +5661,112 @@ var file_api_yard_proto_depIdxs = []int32{
 	46,  // 53: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
 	48,  // 54: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
 	49,  // 55: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	12,  // 56: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	6,   // 57: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	50,  // 58: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	14,  // 59: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	14,  // 60: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	14,  // 61: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	14,  // 62: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	46,  // 63: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	75,  // 64: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	55,  // 65: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	14,  // 66: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	14,  // 67: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	76,  // 68: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	14,  // 69: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	14,  // 70: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	79,  // 71: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	77,  // 72: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	62,  // 73: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	62,  // 74: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	14,  // 75: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	16,  // 76: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	17,  // 77: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	15,  // 78: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	19,  // 79: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	22,  // 80: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	23,  // 81: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	23,  // 82: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	23,  // 83: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	23,  // 84: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	26,  // 85: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	27,  // 86: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	15,  // 87: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	19,  // 88: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	15,  // 89: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	28,  // 90: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	31,  // 91: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	32,  // 92: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	15,  // 93: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	3,   // 94: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.Empty
-	15,  // 95: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	34,  // 96: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	38,  // 97: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	39,  // 98: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	15,  // 99: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	40,  // 100: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	42,  // 101: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	45,  // 102: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	51,  // 103: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	52,  // 104: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	53,  // 105: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	54,  // 106: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	14,  // 107: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	57,  // 108: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	59,  // 109: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	60,  // 110: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	60,  // 111: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	60,  // 112: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	60,  // 113: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	61,  // 114: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	65,  // 115: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	18,  // 116: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	3,   // 117: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	10,  // 118: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	20,  // 119: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	10,  // 120: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	24,  // 121: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	24,  // 122: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	24,  // 123: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	24,  // 124: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	12,  // 125: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	10,  // 126: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	12,  // 127: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	21,  // 128: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	3,   // 129: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	29,  // 130: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	13,  // 131: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	13,  // 132: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	13,  // 133: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	33,  // 134: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	3,   // 135: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	35,  // 136: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	3,   // 137: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	24,  // 138: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	3,   // 139: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	41,  // 140: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	43,  // 141: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	47,  // 142: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	47,  // 143: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	44,  // 144: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	44,  // 145: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	44,  // 146: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	56,  // 147: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	58,  // 148: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	44,  // 149: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	63,  // 150: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	64,  // 151: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	44,  // 152: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	44,  // 153: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	44,  // 154: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	66,  // 155: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	116, // [116:156] is the sub-list for method output_type
-	76,  // [76:116] is the sub-list for method input_type
-	76,  // [76:76] is the sub-list for extension type_name
-	76,  // [76:76] is the sub-list for extension extendee
-	0,   // [0:76] is the sub-list for field type_name
+	50,  // 56: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	12,  // 57: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	6,   // 58: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	50,  // 59: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	14,  // 60: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	14,  // 61: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	14,  // 62: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	14,  // 63: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	46,  // 64: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	75,  // 65: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	55,  // 66: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	14,  // 67: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	14,  // 68: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	76,  // 69: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	14,  // 70: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	14,  // 71: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	79,  // 72: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	77,  // 73: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	62,  // 74: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	62,  // 75: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	14,  // 76: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	16,  // 77: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	17,  // 78: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	15,  // 79: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	19,  // 80: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	22,  // 81: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	23,  // 82: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	23,  // 83: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	23,  // 84: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	23,  // 85: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	26,  // 86: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	27,  // 87: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	15,  // 88: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	19,  // 89: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	15,  // 90: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	28,  // 91: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	31,  // 92: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	32,  // 93: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	15,  // 94: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	3,   // 95: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.Empty
+	15,  // 96: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	34,  // 97: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	38,  // 98: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	39,  // 99: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	15,  // 100: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	40,  // 101: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	42,  // 102: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	45,  // 103: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	51,  // 104: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	52,  // 105: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	53,  // 106: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	54,  // 107: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	14,  // 108: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	57,  // 109: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	59,  // 110: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	60,  // 111: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	60,  // 112: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	60,  // 113: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	60,  // 114: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	61,  // 115: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	65,  // 116: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	18,  // 117: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	3,   // 118: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	10,  // 119: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	20,  // 120: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	10,  // 121: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	24,  // 122: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	24,  // 123: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	24,  // 124: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	24,  // 125: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	12,  // 126: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	10,  // 127: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	12,  // 128: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	21,  // 129: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	3,   // 130: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	29,  // 131: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	13,  // 132: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	13,  // 133: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	13,  // 134: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	33,  // 135: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	3,   // 136: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	35,  // 137: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	3,   // 138: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	24,  // 139: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	3,   // 140: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	41,  // 141: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	43,  // 142: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	47,  // 143: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	47,  // 144: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	44,  // 145: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	44,  // 146: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	44,  // 147: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	56,  // 148: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	58,  // 149: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	44,  // 150: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	63,  // 151: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	64,  // 152: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	44,  // 153: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	44,  // 154: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	44,  // 155: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	66,  // 156: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	117, // [117:157] is the sub-list for method output_type
+	77,  // [77:117] is the sub-list for method input_type
+	77,  // [77:77] is the sub-list for extension type_name
+	77,  // [77:77] is the sub-list for extension extendee
+	0,   // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }

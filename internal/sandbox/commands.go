@@ -72,7 +72,7 @@ type command struct {
 	awaited  time.Time // until when output is kept for a caller that has gone
 	oomKills uint64    // the jail's count when the command began in it
 	timeout  *time.Timer
-	account  *stall.Account // nil until it is served, and once it has ended
+	account  *stall.Account // nil once it has ended
 }
 
 func newCommand(state *CommandState) *command {
@@ -223,9 +223,7 @@ func (t *commands) serveLocked(c *command) {
 		}
 	}
 	t.feedLocked(c)
-	if c.Exit == nil && c.account == nil {
-		c.account = t.sandbox.stalls.Open(lostOf(c.Stalled))
-	}
+	t.openAccountLocked(c)
 	switch {
 	case c.Exit != nil:
 	case c.Failure != nil:

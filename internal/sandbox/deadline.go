@@ -18,6 +18,21 @@ func (s *Sandbox) Stalls() *stall.Meter { return s.stalls }
 // Stalls is where to report that all sandboxes are held up.
 func (rt *Runtime) Stalls() *stall.Tracker { return rt.stalls }
 
+// openAccounts starts to charge the running commands of a table that has been restored.
+func (t *commands) openAccounts() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range t.list {
+		t.openAccountLocked(c)
+	}
+}
+
+func (t *commands) openAccountLocked(c *command) {
+	if c.Exit == nil && c.account == nil {
+		c.account = t.sandbox.stalls.Open(lostOf(c.Stalled))
+	}
+}
+
 // watchDeadlineLocked has a running command killed once it has had all of its time.
 func (t *commands) watchDeadlineLocked(c *command) {
 	left := time.Duration(c.DeadlineNs-t.now()) + c.account.Lost().Excused() - time.Duration(c.PausedNs)

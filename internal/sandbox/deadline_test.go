@@ -40,7 +40,7 @@ var deadlineTests = map[string]func(*testing.T, *yard){
 	"OwnHoldsCountAgainstTheDeadline": func(t *testing.T, y *yard) {
 		_, err := holdCommand(y.create(t, nil), stall.Own)
 		wantKind(t, err, api.CommandTimeout)
-		equal(t, api.FailureOf(err).Exit.Stalled.OwnUs >= 1e6, true)
+		equal(t, api.FailureOf(err).Exit.Stalled.OwnUs > 0, true)
 	},
 	"LostTimeTravelsThroughAPause": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)

@@ -62,10 +62,13 @@ func (s *Sandbox) Exec(ctx context.Context, req *api.ExecRequest, send func(*api
 // Attach sends the events of a command that is running or has lately ended.
 func (s *Sandbox) Attach(ctx context.Context, req *api.AttachRequest, send func(*api.ExecEvent) error) error {
 	return s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
-		if err := s.Wake(ctx); err != nil {
-			return err
-		}
-		return s.stream(ctx, c, &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}}, req.FromNow, true, send)
+		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}}
+		return s.stream(ctx, c, r, req.FromNow, true, func(event *api.ExecEvent) error {
+			if err := send(event); err != nil || event.GetStarted() == nil {
+				return err
+			}
+			return s.Wake(ctx) // only now, so that Started never waits for memory
+		})
 	})
 }
 
@@ -111,12 +114,9 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) error {
 	}
 	c := newCommand(&CommandState{
 		Info:  &api.CommandInfo{Command: id, Argv: shown, Env: req.Env, Workdir: program.Dir, Tag: req.Tag, Pty: req.Pty != nil},
-		Keyed: true, Background: req.Background, MaxOutput: cmp.Or(req.MaxOutput, defaultMaxOutput), StartedNs: s.commands.now(),
+		Keyed: true, Background: req.Background, MaxOutput: cmp.Or(req.MaxOutput, defaultMaxOutput),
 		Stdout: &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: slices.Clip(req.Stdin), Closing: !req.KeepStdin && req.Pty == nil},
 	})
-	if timeout := int64(req.Timeout.AsDuration()); timeout > 0 && timeout < math.MaxInt64-c.StartedNs {
-		c.DeadlineNs = c.StartedNs + timeout
-	}
 	s.commands.mu.Lock()
 	c.oomKills = s.commands.kills()
 	s.commands.mu.Unlock()
@@ -130,6 +130,11 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) error {
 	if err == nil {
 		program.OnStart = func(pid int) {
 			c.Info.Pid = uint32(pid)
+			// Only now: a frozen sandbox may have kept the start waiting.
+			c.StartedNs = s.commands.now()
+			if timeout := int64(req.Timeout.AsDuration()); timeout > 0 && timeout < math.MaxInt64-c.StartedNs {
+				c.DeadlineNs = c.StartedNs + timeout
+			}
 			s.commands.add(c)
 		}
 		_, err = r.jail.Spawn(s.life, program)

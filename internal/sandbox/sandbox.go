@@ -60,6 +60,8 @@ type Sandbox struct {
 
 	// mayAwaitOutage is set while it is too early to say whether a thread waits for an outage (outage.go).
 	mayAwaitOutage atomic.Bool
+	// booting is set while Start restores it.
+	booting atomic.Bool
 
 	// life ends, with the reason, when the sandbox fails or is destroyed.
 	life   context.Context
@@ -153,6 +155,11 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	}
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
+	// Its clocks run from here on, and its commands may have been running.
+	s.booting.Store(true)
+	defer s.booting.Store(false)
+	defer s.stalls.Begin(stall.Pause, "it is being restored")()
+	s.commands.openAccounts()
 	if err := s.boot(ctx, root, manifest, state, opts.Child); err != nil {
 		if s.ran {
 			s.end(api.Errorf(api.SandboxLost, "it failed just after it had started: %v", err))

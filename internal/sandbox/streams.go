@@ -290,7 +290,11 @@ func (t *commands) attach(c *command, r *reader, fromNow bool) *api.Started {
 	}
 	c.readers[r] = true
 	t.notifyLocked()
-	return &api.Started{Command: c.Info.Command, Pid: c.Info.Pid}
+	started := &api.Started{Command: c.Info.Command, Pid: c.Info.Pid}
+	if c.Exit == nil {
+		started.Stalled = c.stalled()
+	}
+	return started
 }
 
 func (t *commands) detachLocked(c *command, r *reader) {

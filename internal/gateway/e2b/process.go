@@ -95,7 +95,13 @@ func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) 
 	if deadline, ok := ctx.Deadline(); ok {
 		exec.Timeout = durationpb.New(max(time.Until(deadline), time.Millisecond))
 	}
-	result, err := g.box.Exec(ctx, exec, outputTo(e, req.Pty != nil))
+	exec.Target = &api.Target{Key: client.NewKey()}
+	guarded, cancel := g.guardDeadline(ctx, exec.Target.Key)
+	defer cancel()
+	result, err := g.box.Exec(guarded, exec, outputTo(e, req.Pty != nil))
+	if api.KindOf(err) == api.Unavailable { // which the SDKs would raise as a timeout
+		return cmp.Or(context.Cause(guarded), api.Errorf(api.Interrupted, "the command was interrupted: %s", api.FailureOf(err).Message))
+	}
 	// Our client accepts interruptions, for the sake of our own commands. The caller's may be scored.
 	if err = cmp.Or(api.Verdict(result.Exit, nil), err); err != nil {
 		return err

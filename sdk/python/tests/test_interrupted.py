@@ -75,3 +75,14 @@ async def test_command_keeps_its_exit_code_when_another_process_is_killed(yard, 
     assert (result.exit_code, result.oom_kills) == (3, 1)
     with pytest.raises(forkyard.OutOfMemory):
         await box.exec("tail /dev/zero")
+
+
+async def test_e2b_deadline_that_a_stall_has_used_up_is_no_timeout(cluster, yard):
+    async with await e2b.AsyncSandbox.create() as theirs:
+        command = asyncio.create_task(theirs.commands.run("touch /started; sleep 99", user="root", timeout=8))
+        await stall(cluster, yard.sandbox(theirs.sandbox_id))
+        with pytest.raises(e2b.SandboxException, match="through no fault of its own") as caught:
+            await command
+        assert not isinstance(caught.value, e2b.TimeoutException)
+        with pytest.raises(e2b.TimeoutException):
+            await theirs.commands.run("sleep 99", timeout=3)
