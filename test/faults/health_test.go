@@ -69,6 +69,8 @@ func TestOperatorSeesOutages(t *testing.T) {
 		r := t.rig
 		healthy := func(s *api.StatusResponse) bool { return s.Etcd == "ok" && s.Store == "ok" && len(s.Problems) == 0 }
 		t.awaitStatus("all is well", healthy)
+		bystander, _ := t.prepare(r.Hosts[2], false)
+		defer bystander.Prove()
 
 		// The host's death and the store's outage overlap, to save time.
 		dead, cutOff := r.Hosts[0], r.Hosts[1]

@@ -18,10 +18,7 @@ import (
 // drops whatever is sent to it. It exists because programs behave differently without one: they cannot
 // find their own address, and a connect fails at once where their tests expect it to time out.
 const (
-	DeviceName = "eth0"
-	// MTU is one less than IPv6 needs, so the kernel sets none of IPv6 up for the device. A link-local address
-	// would tell programs that IPv6 leads somewhere, and switching it off by sysctl spins on a machine-wide lock.
-	MTU         = 1279
+	DeviceName  = "eth0"
 	deviceIndex = 2
 	subnetBits  = 16
 )
@@ -60,7 +57,6 @@ var DeviceRequests = sync.OnceValues(func() ([]byte, error) {
 	link.AddData(device)
 	link.AddData(nl.NewRtAttr(unix.IFLA_IFNAME, nl.ZeroTerminated(DeviceName)))
 	link.AddData(nl.NewRtAttr(unix.IFLA_ADDRESS, HardwareAddress))
-	link.AddData(nl.NewRtAttr(unix.IFLA_MTU, nl.Uint32Attr(MTU)))
 	// Without a queue length the kernel attaches no queueing discipline, which saves time and memory.
 	link.AddData(nl.NewRtAttr(unix.IFLA_TXQLEN, nl.Uint32Attr(0)))
 	link.AddData(info)

@@ -3,6 +3,7 @@ package jail
 import (
 	"fmt"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -18,7 +19,7 @@ var networkFiles = map[string]string{
 	"sys/class/net/lo/type":        "772",
 	"sys/class/net/eth0/address":   egress.HardwareAddress.String(),
 	"sys/class/net/eth0/ifindex":   "2",
-	"sys/class/net/eth0/mtu":       fmt.Sprint(egress.MTU),
+	"sys/class/net/eth0/mtu":       "1500",
 	"sys/class/net/eth0/operstate": "up",
 	"sys/class/net/eth0/type":      "1",
 }
@@ -31,6 +32,10 @@ func (t *table) makeNetwork() error {
 	}
 	t.writeFile("proc/sys/net/ipv4/ip_unprivileged_port_start", "0")
 	t.writeFile("proc/sys/net/ipv4/ping_group_range", fmt.Sprint(0, IDs-1))
+	if hasIPv6() {
+		// This leaves loopback its ::1. A link-local address on eth0 would tell programs that IPv6 leads somewhere.
+		t.writeFile("proc/sys/net/ipv6/conf/default/disable_ipv6", "1")
+	}
 	t.call("open routing socket", unix.SYS_SOCKET, unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_ROUTE)
 	t.call("raise loopback", unix.SYS_IOCTL, 0, unix.SIOCSIFFLAGS, t.words(int('l'|'o'<<8), 0, unix.IFF_UP, 0, 0))
 	t.call("make eth0", unix.SYS_WRITE, 0, requests, len(requests))
@@ -43,6 +48,8 @@ func (t *table) makeNetwork() error {
 	t.call("close socket", unix.SYS_CLOSE, 0)
 	return nil
 }
+
+var hasIPv6 = sync.OnceValue(func() bool { return exists("/proc/sys/net/ipv6") == nil })
 
 // Network returns the jail's connections with the outside.
 func (j *Jail) Network() *egress.Network { return j.network }
