@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -321,6 +323,9 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 }
 
 func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
+	if err := s.keepListings(ctx, sink, at); err != nil {
+		return nil, err
+	}
 	var warnings []string
 	if u := at.image.Untranslated; u != nil {
 		warnings = append(warnings, strings.ToValidUTF8(fmt.Sprintf("process %d (%s) was paused although %s", u.PID, u.Command, u.What), "?"))
@@ -345,6 +350,23 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 		Root: root, Stopped: at.stopped, Needs: at.image.Needs, LogicalBytes: uint64(manifest.DataBytes()),
 		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated,
 	}, nil
+}
+
+// keepListings gives the directories that programs are in the middle of listing the same order in the snapshot.
+// Other directories are listed by name, which is also the order in which their files are stored and read ahead.
+func (s *Sandbox) keepListings(ctx context.Context, sink pack.Sink, at *instant) error {
+	for _, path := range slices.Sorted(maps.Keys(at.image.Listings)) {
+		names := at.image.Listings[path]
+		// An unchanged directory then stays shared. Those at the top may be cut into layers, unless they have ranks.
+		if slices.IsSorted(names) && strings.Count(path, "/") > 1 {
+			names = nil
+		}
+		var err error
+		if at.tree, err = snapshot.Reorder(ctx, s.rt.cfg.Chunks, sink, at.tree, path, names); err != nil {
+			return fmt.Errorf("keeping the order of %s: %w", path, err)
+		}
+	}
+	return nil
 }
 
 // replaceHeld holds packs in place of those in *held.

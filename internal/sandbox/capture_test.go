@@ -65,6 +65,25 @@ var captureTests = map[string]func(*testing.T, *yard){
 		equal(t, r.exit.Code, 0)
 		equal(t, strings.Count(r.out(), "/f\n"), 2)
 	},
+	"SearchesIntoSlowReadersArePaused": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.sh("mkdir -p /t/{1..3}; for d in /t/*; do for i in {1..3000}; do echo needle >$d/file-with-a-long-name-$i; done; done")
+		readers := map[string]string{
+			"grep":   "grep -r needle /t",
+			"python": `python3 -uc 'import os, sys; [print(e.path) for d in sys.argv[1:] for e in os.scandir(d)]' /t/*`,
+		}
+		for name, script := range readers {
+			b.inFlight(&api.ExecRequest{Target: key(name), Script: script + ` | { read -r first; echo began; until [ -e /stop ]; do sleep 0.01; done; echo "$first"; cat; } | { read; echo; sort | uniq -u | wc -l; }`})
+		}
+		b = b.move(y)
+		check(t, b.Park(t.Context()))
+		b = b.move(y).move(y)
+		b.sh("touch /stop")
+		for name := range readers {
+			r := b.attach(name)
+			equal(t, r.out()+r.stderr.String(), "\n9000\n")
+		}
+	},
 	"PythonIsNotCaughtComparing": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		b.inFlight(&api.ExecRequest{Target: key("compare"), Script: `python3 -uc '

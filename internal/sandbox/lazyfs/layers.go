@@ -47,6 +47,10 @@ func (fs *filesystem) cut(tree snapshot.Tree) []view {
 	if err != nil || len(usr) > maxCutEntries {
 		return nil
 	}
+	// An overlay lists one layer after another, which would spoil an order that a half-read listing relies on.
+	if snapshot.ListingOrder(root) != nil || snapshot.ListingOrder(usr) != nil {
+		return nil
+	}
 
 	var tops, usrs [layerCount]listing
 	var keys [layerCount][]byte

@@ -89,7 +89,10 @@ type directory struct {
 	listed    int      // subdirectories that have been listed because of those
 	size      int      // entries
 	scan      scan
-	habit     *habit
+	// order is that of its listing, once ordered is set; see snapshot.ListingOrder.
+	order   []int32
+	ordered bool
+	habit   *habit
 	// searched says that a name has been looked up in it, even one that it lacks.
 	searched bool
 	whole    bool // all its entries have been shown

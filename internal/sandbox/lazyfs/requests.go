@@ -128,6 +128,9 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 	}
 	dots := []string{".", ".."}
 	return fs.serveDir(&in.InHeader, func(n *node, entries []snapshot.Entry) {
+		if !n.dir.ordered {
+			n.dir.order, n.dir.ordered = snapshot.ListingOrder(entries), true
+		}
 		for at := in.Offset; at < uint64(len(dots)+len(entries)); at++ {
 			if at < uint64(len(dots)) {
 				if out.AddDirLookupEntry(fuse.DirEntry{Name: dots[at], Mode: unix.S_IFDIR, Ino: n.id}) == nil {
@@ -136,6 +139,9 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 				continue
 			}
 			i := int(at) - len(dots)
+			if n.dir.order != nil {
+				i = int(n.dir.order[i])
+			}
 			e := &entries[i]
 			slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: snapshot.ShownInode(e.Ino)})
 			if slot == nil {

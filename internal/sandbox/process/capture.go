@@ -104,7 +104,7 @@ func (p *Pending) Finish() (*Image, error) {
 		return nil, err
 	}
 	c.store.commit(c.state.Files)
-	return &Image{State: data, Memory: blobs, Needs: c.state.Needs, Untranslated: c.untranslated}, nil
+	return &Image{State: data, Memory: blobs, Needs: c.state.Needs, Untranslated: c.untranslated, Listings: c.files.Listings()}, nil
 }
 
 func (c *capture) explain(err error) error {

@@ -42,6 +42,9 @@ type Image struct {
 	// Untranslated, if set, names a process that would see files change their numbers if it were restored on another
 	// mount of the disk. It is not part of the stored state.
 	Untranslated *UncapturableError
+	// Listings gives the order that some directories must have on another mount; see fds.Capture.Listings. It is not
+	// part of the stored state either.
+	Listings map[string][]string
 }
 
 // ErrCorrupt reports an Image that no capture could have made.

@@ -109,6 +109,8 @@ type Entry struct {
 	Link                string // a symbolic link's target
 	Data                Blob   // a regular file's contents
 	Dir                 Tree   // a directory's contents
+	// Rank orders the listing of a mounted directory, before names do. It is nearly always zero; see Reorder.
+	Rank uint32
 }
 
 // Hash identifies the tree wherever it is stored.
@@ -141,6 +143,7 @@ func (t *Tree) Unmarshal(data []byte) error { return unmarshal(kindEntries, data
 // Equal reports whether two entries have the same name, attributes and contents, wherever those are stored.
 func (e Entry) Equal(other Entry) bool {
 	var a, b encoder
+	e.Rank, other.Rank = 0, 0
 	a.entry(&e)
 	b.entry(&other)
 	return bytes.Equal(a.body, b.body) && e.Data.root.Hash == other.Data.root.Hash && e.Dir.Hash() == other.Dir.Hash()
@@ -159,7 +162,7 @@ func (e *encoder) entry(entry *Entry) {
 }
 
 func (e *encoder) attributes(entry *Entry) {
-	e.uint(uint64(entry.Mode), uint64(entry.UID), uint64(entry.GID), entry.Ino, uint64(entry.Nlink), entry.Rdev)
+	e.uint(uint64(entry.Rank)<<32|uint64(entry.Mode), uint64(entry.UID), uint64(entry.GID), entry.Ino, uint64(entry.Nlink), entry.Rdev)
 	for _, t := range []time.Time{entry.Mtime, entry.Ctime, entry.Atime} {
 		e.uint(uint64(t.Unix()), uint64(t.Nanosecond()))
 	}
@@ -171,7 +174,9 @@ func (e *encoder) attributes(entry *Entry) {
 }
 
 func (d *decoder) attributes(e *Entry) {
-	e.Mode, e.UID, e.GID = uint32(d.uint(math.MaxUint32)), uint32(d.uint(math.MaxUint32)), uint32(d.uint(math.MaxUint32))
+	rankAndMode := d.uint(math.MaxUint64)
+	e.Rank, e.Mode = uint32(rankAndMode>>32), uint32(rankAndMode)
+	e.UID, e.GID = uint32(d.uint(math.MaxUint32)), uint32(d.uint(math.MaxUint32))
 	e.Ino, e.Nlink, e.Rdev = d.uint(math.MaxUint64), uint32(d.uint(math.MaxUint32)), d.uint(math.MaxUint64)
 	for _, t := range []*time.Time{&e.Mtime, &e.Ctime, &e.Atime} {
 		*t = time.Unix(int64(d.uint(math.MaxUint64)), int64(d.uint(uint64(time.Second-1)))).UTC()

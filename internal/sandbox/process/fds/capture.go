@@ -47,6 +47,7 @@ type Capture struct {
 	unaccepted []*unixSocket  // listeners, for Consume
 	locked     map[inode]int  // how many locks belong to descriptions that have a descriptor
 	leased     map[inode]bool // for writing
+	listings   map[string][]string
 	// spent counts against maxState, and stale against maxStale.
 	spent, stale int
 	diagFD       int

@@ -33,9 +33,12 @@ func readEntries(fd int) (entries []entry, err error) {
 
 func (e entry) isDot() bool { return e.name == "." || e.name == ".." }
 
-// capturePosition records how far a directory has been read. After a fork the same entries are listed by another
-// file system, in the order of their names, so a listing can be continued only if what is left of it is the tail
-// of that order. The C library reads 32 KiB at once, so this arises only in large directories.
+// Listings gives, by the path of each directory of the disk that is partly read, the order in which it lists its
+// names. A restore on another mount can continue a listing only if the directory has the same order there.
+func (c *Capture) Listings() map[string][]string { return c.listings }
+
+// capturePosition records how far a directory has been read. Offsets differ from one file system to the next, so it
+// notes the name that comes next.
 func (c *Capture) capturePosition(d *description) error {
 	path := d.file.GetPath()
 	if d.file.Position == 0 || path == nil || string(path.Name) == "/proc" || strings.HasPrefix(string(path.Name), "/proc/") {
@@ -64,19 +67,35 @@ func (c *Capture) capturePosition(d *description) error {
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", path.Name, err)
 	}
-	all = slices.DeleteFunc(all, entry.isDot)
-	sameName := func(a, b entry) bool { return a.name == b.name }
-	isTail := func() bool {
-		return len(rest) <= len(all) && slices.EqualFunc(rest, all[len(all)-len(rest):], sameName)
+	var names []string
+	present, size := map[string]bool{}, 0
+	for _, e := range slices.DeleteFunc(all, entry.isDot) {
+		names = append(names, e.name)
+		present[e.name] = true
+		size += len(e.name) + bytesPerListedName
 	}
-	asParked := isTail()
-	slices.SortFunc(all, func(a, b entry) int { return strings.Compare(a.name, b.name) })
-	if !asParked || !isTail() {
-		return notNow("a half-read listing of %s, a directory that the sandbox has changed", path.Name)
+	if err := c.spend(size); err != nil {
+		return err
 	}
-	path.NextEntry = []byte(rest[0].name)
+	// An overlay goes on listing the names that a directory had when the listing began.
+	next := slices.IndexFunc(rest, func(e entry) bool { return present[e.name] })
+	if next < 0 {
+		path.Exhausted = true
+		return nil
+	}
+	path.NextEntry = []byte(rest[next].name)
+	var fs unix.Statfs_t
+	if err := unix.Fstatfs(fd, &fs); err != nil || fs.Type != unix.OVERLAYFS_SUPER_MAGIC {
+		return err // the others are filled in the same way in every sandbox
+	}
+	if c.listings == nil {
+		c.listings = map[string][]string{}
+	}
+	c.listings[string(path.Name)] = names
 	return nil
 }
+
+const bytesPerListedName = 16
 
 func restorePosition(fd int, path *Path) error {
 	entries, err := readEntries(fd)

@@ -130,13 +130,40 @@ def keeps_listings():
     same(first + libc.syscall(217, lower, buffer, 1 << 20), whole)
 
 
-def refuses_half_read_changed_directory():
-    for n in range(3000):
-        write(f"file-with-a-long-name-{n}", b"")
-    listing = os.scandir()
-    next(listing)
+def keeps_half_read_changed_directory():
+    names = [f"file-with-a-long-name-{n}" for n in range(3000)]
+    for name in names:
+        write(name, b"")
+    listings = [os.scandir(), os.scandir()]
+    seen = [[next(listing).name for _ in range(count)] for listing, count in zip(listings, (1, 1500))]
     yield
-    same(len(list(listing)), 2999)
+    for listing, first in zip(listings, seen):
+        same(sorted(first + [entry.name for entry in listing]), sorted(names))
+
+
+def keeps_half_read_inherited_directories():
+    def read(fd):
+        buffer = ctypes.create_string_buffer(256)
+        data, names = buffer[: libc.syscall(217, fd, buffer, 256)] and buffer.raw, []
+        while data and (size := struct.unpack_from("H", data.ljust(18, b"\0"), 16)[0]):
+            names.append(data[19:size].split(b"\0")[0].decode())
+            data = data[size:]
+        return [name for name in names if name not in (".", "..")]
+
+    for n in range(40):
+        write(f"/usr/bin/{n}-new", b"")
+    want = {path: set(os.listdir(path)) for path in ("/", "/usr", "/usr/bin", "/etc", "/dev")}
+    listings = {path: os.open(path, os.O_RDONLY) for path in want}
+    seen = {path: read(fd) for path, fd in listings.items()}
+    gone = sorted(want["/usr/bin"] - set(seen["/usr/bin"]), key=os.listdir("/usr/bin").index)[0]
+    os.rename("/usr/bin/" + gone, gone)
+    write("/usr/bin/later", b"")
+    os.chmod("/usr/bin/yes", 0o700)
+    yield
+    for path, fd in listings.items():
+        while more := read(fd):
+            seen[path] += more
+        same(sorted(name for name in seen[path] if name not in (gone, "later")), sorted(want[path] - {gone}))
 
 
 def keeps_mapping_from_before_copy_up():
