@@ -142,6 +142,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat
             - github.com/forkyard/forkyard/internal/wire/phase
             - github.com/forkyard/forkyard/internal/store/chunk
             - github.com/forkyard/forkyard/internal/store/pack

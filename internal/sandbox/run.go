@@ -96,6 +96,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	if image != nil {
 		options.Reader, options.Attach, options.Warm = s.rt.cfg.Chunks, r.attach, r.warm
 		options.OpenMark = lazyfs.Unreported
+		options.StatDir = s.rt.cfg.Files.StatDir()
 		if streams, err = r.processes.Restore(ctx, image, options); err != nil {
 			return err
 		}

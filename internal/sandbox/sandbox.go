@@ -138,6 +138,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 		waking: semaphore.NewWeighted(1), gate: semaphore.NewWeighted(wholeGate), idleSince: time.Now(),
 	}
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
+	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
 	s.warnings = state.Warnings
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stalls = rt.stalls.NewMeter()

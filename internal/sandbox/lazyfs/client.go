@@ -101,6 +101,9 @@ func (c *Client) Close() error {
 	return nil
 }
 
+// StatDir is where the file system of package procstat is mounted.
+func (c *Client) StatDir() string { return filepath.Join(c.dir, statMount) }
+
 // AttachTree shows tree as a directory. It reads no chunk.
 func (c *Client) AttachTree(ctx context.Context, tree snapshot.Tree) (*Attachment, error) {
 	return c.attach(ctx, Target{Volume: volumeFor(tree), Value: string(tree.Marshal())})

@@ -51,8 +51,17 @@ var volumes = [volumeCount]struct {
 	xattrVolume: {"xattr", 512 << 10},
 }
 
-// Devices is how many devices Mount returns.
-const Devices = int(volumeCount)
+// Devices is how many devices Mount returns: one for each volume, and then one for package procstat.
+const Devices = int(volumeCount) + 1
+
+const statMount = "stat"
+
+func mountName(device int) string {
+	if device == int(volumeCount) {
+		return statMount
+	}
+	return volumes[device].name
+}
 
 const maxRead = 128 << 10
 
@@ -65,8 +74,8 @@ func Mount(dir string) (devices []*os.File, err error) {
 			devices = nil
 		}
 	}()
-	for _, v := range volumes {
-		path := filepath.Join(dir, v.name)
+	for device := range Devices {
+		path := filepath.Join(dir, mountName(device))
 		if err := os.MkdirAll(path, 0o700); err != nil {
 			return devices, err
 		}
@@ -91,7 +100,7 @@ func Unmount(dir string, devices []*os.File) error {
 	var errs []error
 	for i, device := range devices {
 		_ = device.Close() // the caller may have done so
-		err := unix.Unmount(filepath.Join(dir, volumes[i].name), unix.MNT_FORCE|unix.MNT_DETACH)
+		err := unix.Unmount(filepath.Join(dir, mountName(i)), unix.MNT_FORCE|unix.MNT_DETACH)
 		if !errors.Is(err, unix.EINVAL) { // never mounted
 			errs = append(errs, err)
 		}

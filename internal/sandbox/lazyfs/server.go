@@ -16,6 +16,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -43,8 +44,8 @@ type server struct {
 // Serve answers the kernel on the devices from Mount, and a Client on control,
 // until the client hangs up or ctx ends. The process should then exit.
 func Serve(ctx context.Context, devices []*os.File, control io.ReadWriteCloser, chunks *cache.Cache) error {
-	if len(devices) != len(volumes) {
-		return fmt.Errorf("lazyfs: got %d devices, need %d", len(devices), len(volumes))
+	if len(devices) != Devices {
+		return fmt.Errorf("lazyfs: got %d devices, need %d", len(devices), Devices)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -63,7 +64,7 @@ func Serve(ctx context.Context, devices []*os.File, control io.ReadWriteCloser, 
 			},
 		}),
 	}
-	for v, device := range devices {
+	for v, device := range devices[:volumeCount] {
 		fs := newFilesystem(s, volume(v))
 		if err := fs.connect(device); err != nil {
 			return fmt.Errorf("lazyfs: %w", err)
@@ -74,6 +75,11 @@ func Serve(ctx context.Context, devices []*os.File, control io.ReadWriteCloser, 
 			cancel(errors.New("lazyfs: unmounted"))
 		}()
 	}
+	stats, err := connectStats(devices[volumeCount])
+	if err != nil {
+		return fmt.Errorf("lazyfs: %w", err)
+	}
+	go stats.Serve()
 	calls := rpc.NewServer()
 	if err := calls.RegisterName("Control", &controller{s}); err != nil {
 		return err
@@ -109,6 +115,18 @@ func (fs *filesystem) connect(device *os.File) error {
 		PanicHandler: func(v any) fuse.Status { panic(v) },
 	})
 	return err
+}
+
+func connectStats(device *os.File) (*fuse.Server, error) {
+	fd, err := unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return fuse.NewServer(procstat.New(), fmt.Sprint("/dev/fd/", fd), &fuse.MountOptions{
+		MaxWrite:      snapshot.PageSize,
+		DisableSplice: true,
+		Logger:        slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	})
 }
 
 // hangup calls done when the other end is gone. net/rpc would wait for its calls first.

@@ -91,6 +91,8 @@ type Sandbox struct {
 	scanning sync.Mutex // keeps holdOn to one processor, however many threads copy
 	disk     *Disk
 	searched searchedFiles
+	// coverings are by the host's pids, and are not changed after Restore.
+	coverings map[int]covering
 
 	mu        sync.Mutex
 	files     map[fileID]snapshot.Excerpt // the blobs that are mapped; replaced, never changed

@@ -27,6 +27,8 @@ type RestoreOptions struct {
 	Occasion Occasion
 	// OpenMark, as the sixth argument of an open, spares it the round trip to ServeCopyUp.
 	OpenMark uint64
+	// StatDir is where package procstat is mounted. Without it, start times and CPU times begin again.
+	StatDir string
 	// WorkingSet is read into the page cache once Fetched, if set, has waited for Prefetch. The programs wait for
 	// that, or each of their faults would ask the store again for what is on its way.
 	WorkingSet []snapshot.Hint
@@ -175,6 +177,9 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.buildTree(steps[:last]); err != nil {
 		return nil, err
 	}
+	if err := r.coverStats(); err != nil {
+		return nil, err
+	}
 	if err := r.files.Open(func(pid int) fds.Task {
 		if t := r.tasks[int32(pid)]; t != nil {
 			return t.forFiles()
@@ -236,6 +241,9 @@ func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 		}
 	}()
 	if err != nil {
+		return err
+	}
+	if err := r.openStats(files); err != nil {
 		return err
 	}
 	// The sandbox's own copy of this file is read-only.

@@ -46,7 +46,7 @@ func (c *capture) saveKin(p *frozenProcess, parent *state.Process) (*state.Proce
 	if id := int32(status.Uint("NSpgid", 10)); id > initPID {
 		out.Group = id
 	}
-	return out, nil
+	return out, c.saveTimes(p.id, out)
 }
 
 // addDeadLeader gives a process whose first thread has exited one that can be restored, and then exit again.

@@ -165,8 +165,13 @@ type Stat struct {
 }
 
 // ReadStat reads the stat of one thread.
-func ReadStat(tid int) (Stat, error) {
-	text, err := ReadFile(tid, "task/"+strconv.Itoa(tid)+"/stat")
+func ReadStat(tid int) (Stat, error) { return readStat(tid, "task/"+strconv.Itoa(tid)+"/stat") }
+
+// ReadProcessStat reads the stat of a process, whose times are those of all its threads.
+func ReadProcessStat(pid int) (Stat, error) { return readStat(pid, "stat") }
+
+func readStat(tid int, name string) (Stat, error) {
+	text, err := ReadFile(tid, name)
 	if err != nil {
 		return Stat{}, err
 	}

@@ -69,6 +69,9 @@ func (c *Capture) describeLinked(d *description, name, link string) error {
 	}
 	var err error
 	switch format := st.Mode & unix.S_IFMT; {
+	case link == "/" && format == unix.S_IFREG: // a restore had mounted it over the stat of a process that has been reaped
+		d.file.Kind = &File_Gone{"stat"}
+		return nil
 	case d.file.Flags&unix.O_PATH != 0:
 		return c.name(d.file, via, link)
 	case format == unix.S_IFCHR && isTerminal(st.Rdev):

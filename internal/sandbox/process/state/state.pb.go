@@ -214,7 +214,10 @@ type Process struct {
 	LeaderExited bool    `protobuf:"varint,22,opt,name=leader_exited,json=leaderExited,proto3" json:"leader_exited,omitempty"`
 	LoginUid     *uint32 `protobuf:"varint,23,opt,name=login_uid,json=loginUid,proto3,oneof" json:"login_uid,omitempty"` // unset if it is init's
 	// The thread of its parent whose end it is to be told of, unless that is the first.
-	ParentThread  int32 `protobuf:"varint,24,opt,name=parent_thread,json=parentThread,proto3" json:"parent_thread,omitempty"`
+	ParentThread int32 `protobuf:"varint,24,opt,name=parent_thread,json=parentThread,proto3" json:"parent_thread,omitempty"`
+	// As /proc/PID/stat shows them; see procstat.Times.
+	StartTicks    uint64   `protobuf:"varint,40,opt,name=start_ticks,json=startTicks,proto3" json:"start_ticks,omitempty"`
+	CpuTicks      []uint64 `protobuf:"varint,41,rep,packed,name=cpu_ticks,json=cpuTicks,proto3" json:"cpu_ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +418,20 @@ func (x *Process) GetParentThread() int32 {
 		return x.ParentThread
 	}
 	return 0
+}
+
+func (x *Process) GetStartTicks() uint64 {
+	if x != nil {
+		return x.StartTicks
+	}
+	return 0
+}
+
+func (x *Process) GetCpuTicks() []uint64 {
+	if x != nil {
+		return x.CpuTicks
+	}
+	return nil
 }
 
 type Thread struct {
@@ -1228,7 +1245,7 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\tfunctions\x18\x02 \x03(\v2%.forkyard.process.VDSO.FunctionsEntryR\tfunctions\x1a<\n" +
 	"\x0eFunctionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x89\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc7\a\n" +
 	"\aProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x05R\x06parent\x12\x14\n" +
@@ -1257,7 +1274,10 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\x06timers\x18\x15 \x03(\v2\x17.forkyard.process.TimerR\x06timers\x12#\n" +
 	"\rleader_exited\x18\x16 \x01(\bR\fleaderExited\x12 \n" +
 	"\tlogin_uid\x18\x17 \x01(\rH\x01R\bloginUid\x88\x01\x01\x12#\n" +
-	"\rparent_thread\x18\x18 \x01(\x05R\fparentThread\x1a;\n" +
+	"\rparent_thread\x18\x18 \x01(\x05R\fparentThread\x12\x1f\n" +
+	"\vstart_ticks\x18( \x01(\x04R\n" +
+	"startTicks\x12\x1b\n" +
+	"\tcpu_ticks\x18) \x03(\x04R\bcpuTicks\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +

@@ -1,0 +1,286 @@
+// Package procstat serves /proc/PID/stat for restored processes.
+//
+// The kernel cannot set a process's start time or CPU times. Programs take the pid and the start time together as a
+// process's identity, so after a restore Java and psutil would take their children for strangers. A restore therefore
+// mounts a file of this file system over each process's stat. It reads as the real one, with the old start time, and
+// with the CPU times from before added. The kernel removes the mount when the process is reaped.
+// journal/start-times.md has the alternatives.
+//
+// Invariants:
+//
+//   - A file's name says all about it, so the daemon tells the server nothing, and the server holds no descriptor.
+//   - A reader learns no more than the real file would tell it, and no number from outside its pid namespace.
+//   - What the server holds is bounded by the number of mounts, however often a sandbox opens or reads them.
+//
+// The server's one lock is a leaf.
+package procstat
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sys/unix"
+)
+
+// Fields of /proc/PID/stat, numbered as in proc_pid_stat(5).
+const (
+	firstAfterName = 3
+	// FirstCPUField is followed by the three other CPU times.
+	FirstCPUField = 14
+	StartField    = 22
+	lastField     = 52
+)
+
+var (
+	// pidFields differ between pid namespaces: the parent, group, session and foreground group.
+	pidFields = []int{4, 5, 6, 8}
+	// guardedFields are shown only to those who could trace the process, with what the others see.
+	guardedFields = map[int]string{26: "1", 27: "1", 28: "0", 29: "0", 30: "0", 35: "0", 45: "0", 46: "0", 47: "0", 48: "0", 49: "0", 50: "0", 51: "0", 52: "0"}
+)
+
+// Times are in clock ticks.
+type Times struct {
+	// Start is on the sandbox's CLOCK_BOOTTIME.
+	Start uint64
+	// CPU is the user and system time of the process, and then those of the children that it has waited for.
+	CPU [4]uint64
+}
+
+// A File stands for the stat of one process.
+type File struct {
+	Init int // the host's pid for the sandbox's init
+	PID  int // in the sandbox
+	// Times are the process's start time, and what it had used before it was restored.
+	Times
+}
+
+const nameFormat = "%d-%d-%d-%d-%d-%d-%d"
+
+// Name returns the file's name in the top directory of the file system.
+func (f File) Name() string {
+	return fmt.Sprintf(nameFormat, f.Init, f.PID, f.Start, f.CPU[0], f.CPU[1], f.CPU[2], f.CPU[3])
+}
+
+func parseName(name string) (f File, ok bool) {
+	_, err := fmt.Sscanf(name, nameFormat, &f.Init, &f.PID, &f.Start, &f.CPU[0], &f.CPU[1], &f.CPU[2], &f.CPU[3])
+	return f, err == nil
+}
+
+// A stat is the text of a /proc/PID/stat.
+type stat struct {
+	head   []byte // the pid and the name
+	fields [][]byte
+	owner  uint32
+}
+
+func readStat(path string) (*stat, error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(fd)
+	var st unix.Stat_t
+	if err := unix.Fstat(fd, &st); err != nil {
+		return nil, err
+	}
+	text := make([]byte, 2048)
+	n, err := unix.Read(fd, text)
+	if err != nil {
+		return nil, err
+	}
+	end := bytes.LastIndexByte(text[:n], ')') + 1
+	s := &stat{head: text[:end], fields: bytes.Fields(text[end:n]), owner: st.Uid}
+	if len(s.fields) <= lastField-firstAfterName {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return s, nil
+}
+
+func (s *stat) field(n int) *[]byte { return &s.fields[n-firstAfterName] }
+
+func (f File) hostPID() (int, error) {
+	const fromNamespace = 0x8004b706 // NS_GET_PID_FROM_PIDNS
+	namespace, err := unix.Open(fmt.Sprintf("/proc/%d/ns/pid", f.Init), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(namespace)
+	pid, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(namespace), fromNamespace, uintptr(f.PID))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(pid), nil
+}
+
+// text returns what a user, given by the host's id, is to read. The sandbox's own copy of the real file is covered.
+// So the sums over all threads come from the host's copy, and the pids from the sandbox's file for the first thread.
+func (f File) text(hostPID int, reader uint32) ([]byte, error) {
+	whole, err := readStat(fmt.Sprintf("/proc/%d/stat", hostPID))
+	if err != nil {
+		return nil, err
+	}
+	inside, err := readStat(fmt.Sprintf("/proc/%d/root/proc/%d/task/%[2]d/stat", f.Init, f.PID))
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(*whole.field(StartField), *inside.field(StartField)) {
+		return nil, os.ErrProcessDone // one of its pids has been given to another
+	}
+	for _, n := range pidFields {
+		*whole.field(n) = *inside.field(n)
+	}
+	*whole.field(StartField) = strconv.AppendUint(nil, f.Start, 10)
+	for i, before := range f.CPU {
+		field := whole.field(FirstCPUField + i)
+		since, _ := strconv.ParseUint(string(*field), 10, 64)
+		*field = strconv.AppendUint(nil, before+since, 10)
+	}
+	if reader != whole.owner && !f.isRoot(reader) {
+		for n, hidden := range guardedFields {
+			*whole.field(n) = []byte(hidden)
+		}
+	}
+	return fmt.Appendf(nil, "%s %s\n", inside.head, bytes.Join(whole.fields, []byte(" "))), nil
+}
+
+// isRoot reports whether a user of the host is the sandbox's root, as whom init runs.
+func (f File) isRoot(user uint32) bool {
+	var st unix.Stat_t
+	return unix.Stat(fmt.Sprintf("/proc/%d", f.Init), &st) == nil && st.Uid == user
+}
+
+const (
+	// A read of the real file waits while its process is in an exec, and takes a thread of ours meanwhile.
+	maxReaders = 64
+	// maxTexts bounds the open files whose text is remembered. One that is forgotten reads as the text is now.
+	maxTexts = 16 << 10
+	// A handle is a serial number and the process's pid on the host.
+	pidBits = 22
+	forever = 1 << 30 // seconds
+)
+
+type server struct {
+	fuse.RawFileSystem
+	readers    chan struct{}
+	lastHandle atomic.Uint64
+	// texts has, by handle, what was last read from the start, so that a read in pieces sees one text.
+	texts *otter.Cache[uint64, []byte]
+
+	mu       sync.Mutex
+	files    map[uint64]*shownFile
+	nodes    map[File]uint64
+	lastNode uint64
+}
+
+// A shownFile is one that the kernel has a node for.
+type shownFile struct {
+	File
+	lookups uint64
+}
+
+// New returns the file system, for a FUSE server.
+func New() fuse.RawFileSystem {
+	return &server{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		readers:       make(chan struct{}, maxReaders),
+		texts:         otter.Must(&otter.Options[uint64, []byte]{MaximumSize: maxTexts}),
+		files:         map[uint64]*shownFile{},
+		nodes:         map[File]uint64{},
+		lastNode:      fuse.FUSE_ROOT_ID,
+	}
+}
+
+func attributes(node uint64) fuse.Attr {
+	if node == fuse.FUSE_ROOT_ID {
+		return fuse.Attr{Ino: node, Mode: unix.S_IFDIR | 0o700, Nlink: 2}
+	}
+	return fuse.Attr{Ino: node, Mode: unix.S_IFREG | 0o444, Nlink: 1, Blksize: 1024}
+}
+
+// Lookup lets the name expire at once, so that the kernel forgets the node as soon as its mount is gone.
+func (s *server) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	file, ok := parseName(name)
+	if !ok {
+		return fuse.ENOENT
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	node, known := s.nodes[file]
+	if !known {
+		s.lastNode++
+		node = s.lastNode
+		s.nodes[file] = node
+		s.files[node] = &shownFile{File: file}
+	}
+	s.files[node].lookups++
+	out.NodeId, out.Attr, out.AttrValid = node, attributes(node), forever
+	return fuse.OK
+}
+
+func (s *server) Forget(node, lookups uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	file := s.files[node]
+	if file == nil {
+		return
+	}
+	file.lookups -= lookups
+	if file.lookups == 0 {
+		delete(s.files, node)
+		delete(s.nodes, file.File)
+	}
+}
+
+// file takes a node that the kernel has looked up and not forgotten.
+func (s *server) file(node uint64) File {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if file := s.files[node]; file != nil {
+		return file.File
+	}
+	return File{}
+}
+
+func (s *server) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	out.Attr, out.AttrValid = attributes(in.NodeId), forever
+	return fuse.OK
+}
+
+func (s *server) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	pid, err := s.file(in.NodeId).hostPID()
+	if err != nil {
+		return fuse.ENOENT
+	}
+	out.Fh = s.lastHandle.Add(1)<<pidBits | uint64(pid)
+	out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH
+	return fuse.OK
+}
+
+func (s *server) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.ReadResult, fuse.Status) {
+	text, known := s.texts.GetIfPresent(in.Fh)
+	if in.Offset == 0 || !known {
+		s.readers <- struct{}{}
+		defer func() { <-s.readers }()
+		var err error
+		if text, err = s.file(in.NodeId).text(int(in.Fh&(1<<pidBits-1)), in.Uid); err != nil {
+			return nil, fuse.Status(unix.ESRCH)
+		}
+		s.texts.Set(in.Fh, text)
+	}
+	text = text[min(in.Offset, uint64(len(text))):]
+	return fuse.ReadResultData(text[:min(int(in.Size), len(text))]), fuse.OK
+}
+
+func (s *server) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { s.texts.Invalidate(in.Fh) }
+
+func (s *server) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	*out = fuse.StatfsOut{Bsize: 4096, Frsize: 4096, NameLen: unix.NAME_MAX}
+	return fuse.OK
+}
