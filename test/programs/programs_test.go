@@ -29,19 +29,23 @@ var long = flag.Int("long", 0, "torture each program for this many cycles, and a
 type program struct{ name, packages string }
 
 var usual = []program{
+	{"destroy", "openjdk-17-jdk-headless"},
 	{"go", ""},
 	{"ipython", "python3-ipykernel python3-numpy"},
 	{"java", "openjdk-17-jdk-headless"},
 	{"make", ""},
 	{"node", "nodejs"},
 	{"npm", "nodejs npm"},
+	{"perl", ""},
 	{"pip", ""},
 	{"pipelines", ""},
 	{"postgres", "postgresql"},
+	{"psutil", "python3-psutil"},
 	{"pytest", "python3-pytest"},
 	{"python", ""},
 	{"redis", "redis-tools"},
 	{"rmtree", ""},
+	{"samefile", "musl nodejs"},
 	{"sqlite", ""},
 	{"tmux", "tmux vim"},
 }

@@ -1,0 +1,37 @@
+# Start times: a file mounted over `/proc/PID/stat`
+
+## Problem
+A restored process is a new one to the kernel, with a new start time. Programs guard against the reuse of pids by keeping the pid and the start time together.
+So after any fork, pause or park, Java's `Process.destroy` silently did nothing, psutil raised "PID has been reused", and Surefire 2.22 saw Maven's age go
+backwards and ended the tests. We had listed this as something that the kernel cannot set, without seeing what followed.
+
+## Options
+1. **A time namespace.** The kernel adds the *reader's* offset to every start time. All restored processes really started within a millisecond, so one offset can put only one of
+   them right, and only by turning `CLOCK_BOOTTIME` back. Rejected from the kernel's source.
+2. **Translate the read in the [stubs](stubs.md).** That would serve Java and psutil, but not Surefire, which starts a fresh `ps`. It would also put a stub on every `read`. Not built.
+3. **Mount a plain file over it.** It would freeze the state, the parent and the CPU times, which are wrong answers too. Not built.
+4. **Mount a FUSE file over it**, which reads the real one and replaces five fields. Chosen.
+
+The lazyfs process serves it, since a daemon that served a mount which it also uses could not always be killed. A file's name holds the init's pid, the process's and the times, so there is no
+call to the server, and it keeps no descriptor that a sandbox could multiply. The kernel removes the mount when the process is reaped.
+
+A start time is a count of 10 ms ticks, taken after the offset is added, and Java compares it exactly. We read it from outside, without the offset. To make the two agree,
+the offset of `CLOCK_BOOTTIME` is rounded up to whole ticks.
+
+## Cost
+We feared the teardown, since removing a mount waits for a grace period. It does not show. Three processes, medians in ms, four alternating runs on a machine at a load of 45, so only a large cost could have shown:
+
+| | Without | With |
+|---|---|---|
+| A fork | 13.1, 15.0, 14.7, 15.3 | 13.6, 13.9, 15.9, 14.7 |
+| Destroying it | 1.47, 1.65, 1.57, 1.55 | 1.51, 1.53, 1.51, 1.55 |
+| 240 of both, eight at a time | 1,045, 1,467, 951, 1,108 | 938, 911, 960, 979 |
+
+`TestStartTimesSurvive` failed before. `test/programs` now has psutil, Java's `destroyForcibly`, and the `ps -o etimes` that Surefire relies on. Maven itself was not run.
+
+## CPU times outside `/proc`: no cure
+The served file adds the CPU times from before. `getrusage` and the CPU clocks still begin again. Two tries, as root on Linux 7.3:
+- `clock_settime(CLOCK_PROCESS_CPUTIME_ID)` fails with `EINVAL`.
+- Writing an offset for that clock to `timens_offsets` fails with `EINVAL`; only the two monotonic clocks have one.
+
+Stubs could add to `getrusage` and `times`. But a forked child inherits the page and must start from zero, and the clock is read by a system call inside the vDSO, which we do not patch. Not built.
