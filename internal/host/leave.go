@@ -23,6 +23,7 @@ const (
 
 // leave pauses everything and retires. What cannot be saved is lost, explicitly.
 func (h *Host) leave() error {
+	h.runtime.WaitForStore()
 	err := h.saveAll()
 	if h.life.Err() != nil {
 		return errors.Join(err, context.Cause(h.life))

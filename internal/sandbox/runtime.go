@@ -26,6 +26,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -93,6 +94,8 @@ type Runtime struct {
 	// connect is a variable so that tests can fail the step that follows a restore.
 	connect func(*commands, *jail.Jail, map[uint64]*os.File) error
 	stop    context.CancelFunc
+	// waitsForStore is set by WaitForStore.
+	waitsForStore atomic.Bool
 	// work counts background loops, and sandboxes until they are freed.
 	work sync.WaitGroup
 	// fetching has the working sets on their way, by fetchKey.
@@ -211,10 +214,16 @@ func (rt *Runtime) watchFailures(ctx context.Context) {
 	}
 }
 
+// WaitForStore makes sandboxes wait for the store however long it is away, where they would
+// otherwise be lost after some minutes. It is for a host that is stopping, and cannot be undone.
+func (rt *Runtime) WaitForStore() { rt.waitsForStore.Store(true) }
+
 func (rt *Runtime) failOwner(f lazyfs.Failure) {
 	kind := api.SandboxLost
 	if errors.Is(f.Err, chunk.ErrCorrupt) {
 		kind = api.Corrupt
+	} else if rt.waitsForStore.Load() {
+		return
 	}
 	owner := jail.FirstIDOf(f.PID)
 	for _, s := range rt.list() {

@@ -44,6 +44,7 @@ func TestLongPauseOfTwoGigabytes(t *testing.T) {
 }
 
 // A host that is told to stop during an outage outlasts three of the store's timeouts, and loses nothing.
+// That includes a sandbox that is waiting for the store itself.
 func TestLongPauseOfAStoppingHostWithoutTheStore(t *testing.T) {
 	hold(t, func(t *trial) {
 		t.Patience = 15 * time.Minute
@@ -51,10 +52,15 @@ func TestLongPauseOfAStoppingHostWithoutTheStore(t *testing.T) {
 		b, _ := t.prepare(host, false)
 		b.Step()
 		_, verify := t.fill(host, 32)
+		parent := t.create("", 1, t.rig.Hosts[0], nil)
+		grade(parent, []graded{{script: "head -c 16M /dev/urandom >/cold"}}, func() {})
+		reader := t.create(parent[0].Snapshot(0).Snapshot, 1, host, nil)
+		grade(reader, []graded{{script: "echo kept >/file; (sleep 3; cat /cold) >/dev/null 2>&1 &"}}, func() {})
 		outage := rig.NoStore
 		outage.Lossy = false
 		var stopped <-chan struct{}
 		t.inject(outage, host, func() {
+			time.Sleep(5 * time.Second)
 			stopped = t.rig.Terminate(host)
 			select {
 			case <-stopped:
@@ -71,6 +77,7 @@ func TestLongPauseOfAStoppingHostWithoutTheStore(t *testing.T) {
 		t.rig.Boot(host)
 		t.rig.Settle()
 		verify()
+		grade(reader, []graded{{script: "cat /file", want: record.Outcome{Output: "kept"}}}, func() {})
 		b.Prove()
 	})
 }

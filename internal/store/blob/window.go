@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Dozens of puts that share a slow link starve each other, and the host's renewals with them. So only
+// Dozens of puts that share a slow link starve each other, until tries time out and are sent again. So only
 // as many large ones send at once as the link carries in about a second. Waiting for the store's answer
 // takes no place in the window, so a store that is slow to answer still gets many at a time.
 const (
