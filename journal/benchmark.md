@@ -40,3 +40,10 @@ One choice is easier: thinking stands still during the preemption, as the traine
 ## Not independent
 Only the hosts know which bytes the storm needed, and how long a snapshot stopped its sandbox. Those two gates rest on the word of
 the system under test ([bench.md](../docs/bench.md#gates)).
+
+## Later: the preemption's lock held up branches
+Forks held a `sync.RWMutex` for reading, and the preemption took it for writing. A waiting writer keeps new readers out, so one fork in a host's
+queue stopped every rollout that wanted to branch, and that time was added to its group's wait. An outside check saw a preemption come 285 s late, with no branch
+in that time. Now the preemption begins at the first instant with no fork under way, and holds nobody up meanwhile (87ae46e). It can come later than it did, so the
+report has `preemption_late_ms`. Beginning on time, and pausing once the forks are through, could wait for room that only the pause would free. The same check
+found that this hardly moves the group wait of an overloaded host (264 and 254 s, one run each).
