@@ -130,14 +130,14 @@ func TestOutagesAreNotScored(t *testing.T) {
 func (t *trial) offend() {
 	const lasts = 8 * time.Second
 	timeout := record.Outcome{Error: api.CommandTimeout.String()}
-	const tracee = "import ctypes, os, time\nif os.fork() == 0: ctypes.CDLL(None).ptrace(0, 0, 0, 0); os.kill(os.getpid(), 19)\ntime.sleep(1000)"
+	const tracee = "import ctypes, os, time\nif os.fork() == 0: ctypes.CDLL(None).ptrace(0, 0, 0, 0); os.kill(os.getpid(), 19)\ntime.sleep(5); exit(3)"
 	offenders := []graded{
 		{"while :; do tail /dev/zero; done", lasts, timeout},
 		{"while :; do yes >/fill; rm /fill; done", lasts, timeout},
 		{"perl -e 'fork while 1'", lasts, timeout},
 		{"for i in $(seq 8); do while :; do :; done & done; wait", lasts, timeout},
 		{"yes", 0, record.Outcome{Error: api.LimitExceeded.String()}},
-		{"python3 -c '" + tracee + "'", lasts, timeout},
+		{"python3 -c '" + tracee + "'", 0, record.Outcome{Exit: 3}},
 		{"for i in $(seq 8); do find /usr -type f -exec cat {} + >/dev/null & done; wait; sleep 1000", lasts, timeout},
 	}
 	host := t.rig.Hosts[3]
