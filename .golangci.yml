@@ -18,7 +18,7 @@ linters:
         - (net/http.ResponseWriter).Write
     # Imports point downwards only. Each rule lists the packages of this module that one package may
     # import. Roles (host, janitor, gateway) never import each other: they talk through api and ledger.
-    # Only cmd/ and internal/local, which assemble the rest, and tests and their helpers may import anything.
+    # Only cmd/, internal/local and internal/doctor, which assemble the rest, and tests and their helpers may import anything.
     depguard:
       rules:
         api:
@@ -45,7 +45,7 @@ linters:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
         cpuclass:
-          files: ["**/internal/cpuclass/**", "!$test"]
+          files: ["**/internal/{cpuclass,version}/**", "!$test"]
           list-mode: lax
           deny: *upwards
         pagecache:

@@ -51,7 +51,7 @@ func availableMemory() size {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // cannot fail
 	memory := info.Totalram * uint64(info.Unit)
-	if own, err := cgroup.Own(); err == nil { // jail.Check reports an error
+	if own, err := cgroup.Own(); err == nil { // doctor.Check reports an error
 		memory = min(memory, own.MemoryLimit())
 	}
 	return size(memory)

@@ -11,17 +11,19 @@ import (
 
 	"github.com/forkyard/forkyard/internal/bench"
 	"github.com/forkyard/forkyard/internal/cli"
+	"github.com/forkyard/forkyard/internal/version"
 )
 
 func main() {
 	root := &cobra.Command{
 		Use:           "forkyard",
 		Short:         "Sandboxes that snapshot, pause, resume and fork in milliseconds",
+		Version:       version.String(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
 	root.AddCommand(cli.Commands()...)
-	root.AddCommand(bench.Command(), upCommand(), keygenCommand(), doctorCommand(), gatewayCommand(), hostCommand(), janitorCommand())
+	root.AddCommand(bench.Command(), upCommand(), keygenCommand(), doctorCommand(), versionCommand(), gatewayCommand(), hostCommand(), janitorCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

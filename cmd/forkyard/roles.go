@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/doctor"
 	"github.com/forkyard/forkyard/internal/gateway"
 	"github.com/forkyard/forkyard/internal/gateway/e2b"
 	"github.com/forkyard/forkyard/internal/host"
@@ -28,7 +29,6 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/local"
 	"github.com/forkyard/forkyard/internal/sandbox"
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/wire"
@@ -159,7 +159,7 @@ func hostCommand() *cobra.Command {
 }
 
 func (f *hostFlags) runWarden(ctx context.Context) error {
-	if err := errors.Join(f.checkMember(), f.egress.apply(&sandbox.Config{}), jail.Check()); err != nil {
+	if err := errors.Join(f.checkMember(), f.egress.apply(&sandbox.Config{}), doctor.Check()); err != nil {
 		return err
 	}
 	listener, err := f.listener()

@@ -1,21 +1,19 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/forkyard/forkyard/internal/doctor"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/local"
 	"github.com/forkyard/forkyard/internal/sandbox"
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/wire"
 )
 
@@ -35,7 +33,7 @@ storage; start again with the same DIR to have them back.`,
 			if config.Hosts < 1 || config.Hosts > 1000 {
 				return errors.New("--hosts must be between 1 and 1000")
 			}
-			if err := errors.Join(egress.apply(&sandbox.Config{}), jail.Check()); err != nil {
+			if err := errors.Join(egress.apply(&sandbox.Config{}), doctor.Check()); err != nil {
 				return err
 			}
 			if memory == 0 {
@@ -85,43 +83,5 @@ func keygenCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringSliceVar(&names, "names", nil, "names and addresses of the gateways and etcd members")
-	return cmd
-}
-
-// A verdict is one line of `forkyard doctor`.
-type verdict struct {
-	Name    string `json:"name"`
-	Status  string `json:"status"`
-	Problem string `json:"problem,omitempty"`
-}
-
-func doctorCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "doctor", Short: "Say what this machine lacks to be a host", Args: cobra.NoArgs}
-	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (lacking error) {
-		var verdicts []verdict
-		for _, f := range jail.Diagnose(cmd.Context()) {
-			switch {
-			case f.Err == nil:
-				verdicts = append(verdicts, verdict{f.Name, "ok", ""})
-			case f.Optional:
-				verdicts = append(verdicts, verdict{f.Name, "warning", f.Err.Error()})
-			default:
-				verdicts = append(verdicts, verdict{f.Name, "MISSING", f.Err.Error()})
-				lacking = errors.New("this machine cannot be a host until what is missing is there")
-			}
-		}
-		out := cmd.OutOrStdout()
-		if *asJSON {
-			return errors.Join(lacking, json.NewEncoder(out).Encode(verdicts))
-		}
-		for _, v := range verdicts {
-			fmt.Fprintf(out, "%-8s %s\n", v.Status, strings.TrimSuffix(v.Name+": "+v.Problem, ": "))
-		}
-		if lacking == nil {
-			fmt.Fprintln(out, "This machine has all that a host needs.")
-		}
-		return lacking
-	}
 	return cmd
 }

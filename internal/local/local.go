@@ -43,7 +43,49 @@ const DefaultListen = "127.0.0.1:7780"
 const startTimeout = 2 * time.Minute
 
 // Up runs the cluster until ctx ends, and then pauses every sandbox to storage.
-func Up(ctx context.Context, config Config, out io.Writer) (err error) {
+func Up(ctx context.Context, config Config, out io.Writer) error {
+	return run(ctx, config, out, func(starting context.Context, c cluster) error {
+		if err := c.furnish(starting, out); err != nil {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return errors.Join(err, context.Cause(starting))
+		}
+		if err := writeEnv(c.dir, c.url, c.key); err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "Forkyard is up with %d hosts, and its console is at %s/console/. In another shell:\n\n    . %s\n\n", c.hosts, c.url, filepath.Join(c.dir, "env"))
+		<-ctx.Done()
+		return nil
+	})
+}
+
+// Visit runs a cluster that has no image, for as long as visit takes. It gives up if a role dies.
+func Visit(ctx context.Context, config Config, visit func(context.Context, *client.Client) error) error {
+	return run(ctx, config, io.Discard, func(ctx context.Context, c cluster) error {
+		yard, err := client.New(c.url, c.key)
+		if err != nil {
+			return err
+		}
+		defer yard.Close()
+		if err = awaitRoles(ctx, yard, c.hosts); err == nil {
+			err = visit(ctx, yard)
+		}
+		if err != nil {
+			return errors.Join(err, context.Cause(ctx))
+		}
+		return nil
+	})
+}
+
+// A cluster is one whose roles have been started.
+type cluster struct {
+	dir, url, key string
+	hosts         int
+}
+
+// run starts the roles, and stops them when use returns. The context of use also ends when a role dies.
+func run(ctx context.Context, config Config, out io.Writer, use func(context.Context, cluster) error) (err error) {
 	dir, err := filepath.Abs(config.Dir)
 	if err != nil {
 		return err
@@ -111,19 +153,7 @@ func Up(ctx context.Context, config Config, out io.Writer) (err error) {
 		}
 	}()
 
-	url := "http://" + config.Listen
-	if err := furnish(starting, url, keys.APIKeys[0], config.Hosts, out); err != nil {
-		if ctx.Err() != nil {
-			return nil
-		}
-		return errors.Join(err, context.Cause(starting))
-	}
-	if err := writeEnv(dir, url, keys.APIKeys[0]); err != nil {
-		return err
-	}
-	fmt.Fprintf(out, "Forkyard is up with %d hosts, and its console is at %s/console/. In another shell:\n\n    . %s\n\n", config.Hosts, url, filepath.Join(dir, "env"))
-	<-ctx.Done()
-	return nil
+	return use(starting, cluster{dir: dir, url: "http://" + config.Listen, key: keys.APIKeys[0], hosts: config.Hosts})
 }
 
 // claim makes dir ours, and removes what would make it look ready.
@@ -165,15 +195,15 @@ func roles(config Config, dir, keyDir string, orphan syscall.Signal) (services, 
 }
 
 // furnish waits for the hosts, and gives a new cluster its base image.
-func furnish(ctx context.Context, url, key string, hosts int, out io.Writer) error {
-	yard, err := client.New(url, key)
+func (c cluster) furnish(ctx context.Context, out io.Writer) error {
+	yard, err := client.New(c.url, c.key)
 	if err != nil {
 		return err
 	}
 	slow := time.AfterFunc(7*time.Second, func() {
 		fmt.Fprintln(out, "Still waiting for the roles. After a crash this takes 15 s; otherwise see DIR/logs.")
 	})
-	err = awaitRoles(ctx, yard, hosts)
+	err = awaitRoles(ctx, yard, c.hosts)
 	if slow.Stop(); err != nil {
 		return err
 	}

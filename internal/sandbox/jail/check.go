@@ -42,10 +42,15 @@ func finding(name string, err error, advice string) Finding {
 	return Finding{Name: name, Err: err}
 }
 
-func inspect() []Finding {
+// Inspect looks for each privilege and kernel feature that jails need. It is quick.
+func Inspect() []Finding {
+	privileges := finding("root", checkPrivileges(), "run as root, or in a privileged container")
+	if privileges.Err != nil {
+		return []Finding{privileges} // the rest would fail for that reason alone
+	}
 	_, cgroups := cgroup.Own()
 	return []Finding{
-		finding("root", checkPrivileges(), "run as root, or in a privileged container"),
+		privileges,
 		finding("namespaces", checkNamespaces(), "enable them in the kernel, or raise the limit under /proc/sys/user"),
 		finding("seccomp", checkListed("/proc/sys/kernel/seccomp/actions_avail", "user_notif"), "the kernel needs CONFIG_SECCOMP_FILTER"),
 		finding("checkpoint and restore", exists("/proc/sys/kernel/ns_last_pid"), "the kernel needs CONFIG_CHECKPOINT_RESTORE"),
@@ -53,24 +58,8 @@ func inspect() []Finding {
 	}
 }
 
-// Check names each privilege and kernel feature that jails need and that is missing. It is quick.
-func Check() error {
-	var errs []error
-	for _, f := range inspect() {
-		if f.Err != nil {
-			errs = append(errs, fmt.Errorf("%s: %w", f.Name, f.Err))
-		}
-	}
-	return errors.Join(errs...)
-}
-
-// Diagnose reports on all that Check looks at. If nothing is missing, it goes on
-// to start a real jail. It leaves nothing behind.
-func Diagnose(ctx context.Context) []Finding {
-	findings := inspect()
-	if Check() != nil {
-		return findings
-	}
+// Try starts a real jail under limits, and opens its egress. It leaves nothing behind.
+func Try(ctx context.Context) (findings []Finding) {
 	group, err := cgroup.Own()
 	if err == nil {
 		group, err = group.Child("forkyard-check-" + rand.Text()[:10])

@@ -190,7 +190,7 @@ func TestNothingIsLeftBehind(t *testing.T) {
 }
 
 func TestCheckFindsNothingMissing(t *testing.T) {
-	for _, f := range jail.Diagnose(t.Context()) {
+	for _, f := range append(jail.Inspect(), jail.Try(t.Context())...) {
 		if f.Err != nil {
 			t.Errorf("%s: %v", f.Name, f.Err)
 		}

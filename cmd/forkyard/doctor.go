@@ -1,0 +1,75 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forkyard/forkyard/internal/doctor"
+	"github.com/forkyard/forkyard/internal/version"
+)
+
+// A verdict is one line of `forkyard doctor`.
+type verdict struct {
+	Name    string `json:"name"`
+	Status  string `json:"status"`
+	Problem string `json:"problem,omitempty"`
+}
+
+func doctorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "doctor", Short: "Say what this machine lacks to be a host", Args: cobra.NoArgs,
+		Long: "Try each thing that a host needs, and then create, snapshot and fork one real sandbox. Nothing is left behind.",
+	}
+	flags := cmd.Flags()
+	asJSON := flags.Bool("json", false, "print JSON")
+	dir := flags.String("dir", "/var/tmp", "where the trial keeps its files; best on the disk that the host will use")
+	inSandbox := flags.Bool(doctor.GuestFlag, false, "")
+	_ = flags.MarkHidden(doctor.GuestFlag) // it was just added
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (lacking error) {
+		out := cmd.OutOrStdout()
+		if *inSandbox {
+			return doctor.Guest(cmd.InOrStdin(), out)
+		}
+		var verdicts []verdict
+		for _, f := range doctor.Diagnose(cmd.Context(), *dir) {
+			switch {
+			case f.Err == nil:
+				verdicts = append(verdicts, verdict{f.Name, "ok", ""})
+			case f.Optional:
+				verdicts = append(verdicts, verdict{f.Name, "warning", f.Err.Error()})
+			default:
+				verdicts = append(verdicts, verdict{f.Name, "MISSING", f.Err.Error()})
+				lacking = errors.New("this machine cannot be a host until what is missing is there")
+			}
+		}
+		if *asJSON {
+			return errors.Join(lacking, json.NewEncoder(out).Encode(verdicts))
+		}
+		for _, v := range verdicts {
+			fmt.Fprintf(out, "%-8s %s\n", v.Status, strings.TrimSuffix(v.Name+": "+v.Problem, ": "))
+		}
+		if lacking == nil {
+			fmt.Fprintln(out, "This machine has all that a host needs.")
+		}
+		return lacking
+	}
+	return cmd
+}
+
+func versionCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "version", Short: "Print this program's version; `status` has those of a cluster's roles", Args: cobra.NoArgs}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]string{"version": version.String(), "go": runtime.Version()})
+		}
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), "forkyard", version.String())
+		return err
+	}
+	return cmd
+}
