@@ -256,7 +256,7 @@ formatters:
 
 run:
   allow-parallel-runners: true
-  build-tags: [ceph]
+  build-tags: [ceph, stock]
 
 issues:
   max-same-issues: 0

@@ -20,7 +20,9 @@ TEST_PACKAGES += musl-tools python3-psutil python3-pytest python3-ipykernel pyth
 TORTURE_PACKAGES := $(TEST_PACKAGES) cargo gdb inotify-tools jupyter-notebook openssh-client screen strace
 FAULT_PACKAGES := $(TEST_PACKAGES) nftables iproute2
 
-.PHONY: build quick test test-go test-python demo faults torture model lint generate clean run-deps test-deps
+STOCK_PACKAGES := $(RUN_PACKAGES) qemu-system-x86 qemu-utils openssh-client python3
+
+.PHONY: build release stock quick test test-go test-python demo faults torture model lint generate clean run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -52,6 +54,15 @@ faults-slow: build
 	go test -tags ceph,slow -count=1 -v -timeout 90m ./test/faults -run 'ClocksJump|SecondFault|LongPause|DeepChain|Planted|TwelveHours'
 	go test -tags ceph -count=1 -timeout 30m ./internal/store/blob/...
 
+# The .deb on Debian 13's own kernels, with systemd and cgroup v2, under QEMU. STOCK=all adds every test of internal/sandbox.
+stock:
+	@scripts/install.sh debian $(STOCK_PACKAGES)
+	test/stock/run.sh $(STOCK)
+
+release:
+	@scripts/install.sh debian python3 python3-venv
+	scripts/release.sh dist all
+
 # Real programs, forked, parked and paused over 10,000 times.
 torture: build
 	@scripts/install.sh debian $(TORTURE_PACKAGES)
@@ -72,7 +83,7 @@ generate:
 	buf generate
 
 clean:
-	rm -rf bin .cache $(E2B_JS)/node_modules
+	rm -rf bin dist .cache $(E2B_JS)/node_modules
 
 run-deps:
 	@scripts/install.sh debian $(RUN_PACKAGES)

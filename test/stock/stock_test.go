@@ -1,0 +1,194 @@
+//go:build stock
+
+package stock
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+// The tests run in this order, on one host. It starts under a limit of 1,100 MiB, and is told nothing of that.
+
+func TestInstallation(t *testing.T) {
+	equal(t, onGuest(t, "stat -fc %T /sys/fs/cgroup"), "cgroup2fs")
+	equal(t, onGuest(t, "systemd-analyze verify forkyard-{gateway,host,janitor}.service 2>&1"), "")
+	equal(t, onGuest(t, "forkyard version"), "forkyard "+onGuest(t, "dpkg-query -Wf '${Version}' forkyard"))
+
+	host, err := awaitHost(patiently(t), "")
+	check(t, err)
+	if limit := host.Load.GetMemoryLimit(); limit > 1100<<20 {
+		t.Errorf("the host would give its sandboxes %d MiB", limit>>20)
+	}
+	sh(t, create(t, nil), "true")
+	eventually(t, "udev has marked a disk to be left alone", func() bool {
+		return strings.Contains(onGuest(t, "udevadm info --query=property /sys/block/loop*"), "UDISKS_IGNORE=1")
+	})
+}
+
+// A shell that forks meanwhile used to make a start fail, and was moved to another cgroup for good.
+func TestDoctorFromABusyShell(t *testing.T) {
+	out := onGuest(t, `before=$(</proc/$$/cgroup)
+		while :; do /bin/true; done >/dev/null 2>&1 &
+		trap 'kill $!' EXIT
+		forkyard doctor
+		[[ $(</proc/$$/cgroup) == "$before" ]]`)
+	if !strings.Contains(out, "ok       udev rule") || !strings.Contains(out, "ok       creating, snapshotting and forking") {
+		t.Error(out)
+	}
+}
+
+func TestLifeCycle(t *testing.T) {
+	ctx := patiently(t)
+	// The server keeps a count in its memory. Its parent, timeout, has a POSIX timer.
+	const server = `count=0; while sleep 0.1; do if [[ -s /ask ]]; then >/ask; echo $((count += 1)) >/answer; fi; done`
+	const ask = `>/answer; echo >/ask; until [[ -s /answer ]]; do sleep 0.1; done; echo $(</answer) $(</note) $(nproc) $(($(getconf _PHYS_PAGES) >> 8))`
+	box := create(t, &api.Limits{Cpus: 3, MemoryMb: 200})
+	sh(t, box, "echo hello >/note; timeout 9999 bash -c '"+server+"' >/dev/null 2>&1 &")
+	equal(t, sh(t, box, ask), "1 hello 3 200")
+
+	snapshot, err := box.Snapshot(ctx)
+	check(t, err)
+	children, err := snapshot.Fork(ctx, 3)
+	check(t, err)
+	sh(t, children[0], "echo changed >/note")
+	equal(t, sh(t, children[0], ask), "2 changed 3 200")
+	check(t, children[1].Park(ctx))
+	equal(t, sh(t, children[1], ask), "2 hello 3 200")
+	check(t, children[0].Pause(ctx))
+	check(t, children[0].Resume(ctx))
+	equal(t, sh(t, children[0], ask), "3 changed 3 200")
+
+	onGuest(t, "systemctl daemon-reload")
+	restartHost(t, "[[ ! -e "+hostGroup+" ]]")
+	equal(t, sh(t, children[0], ask), "4 changed 3 200")
+	equal(t, sh(t, children[2], ask), "2 hello 3 200")
+}
+
+func TestASandboxMeetsItsOwnLimits(t *testing.T) {
+	box := create(t, &api.Limits{MemoryMb: 64})
+	if _, err := box.Run(patiently(t), "tail /dev/zero"); api.KindOf(err) != api.OutOfMemory {
+		t.Errorf("got %v", err)
+	}
+	equal(t, sh(t, box, "echo fine"), "fine")
+}
+
+func TestFence(t *testing.T) {
+	box := create(t, nil)
+	sh(t, box, `while sleep 0.1; do echo ${EPOCHREALTIME/./} >>/ticks; done >/dev/null 2>&1 &
+		until [[ -s /ticks ]]; do sleep 0.1; done`)
+	onGuest(t, "systemctl kill -s STOP test-etcd")
+	resume := sync.OnceFunc(func() { onGuest(t, "systemctl kill -s CONT test-etcd") })
+	defer resume()
+	eventually(t, "the sandboxes are frozen", func() bool {
+		return strings.Contains(onGuest(t, "cat "+hostGroup+"/forkyard-*/sandboxes/cgroup.events"), "frozen 1")
+	})
+	from := time.Now().UnixMicro()
+	time.Sleep(3 * time.Second)
+	until := time.Now().UnixMicro()
+	resume()
+
+	ticks := sh(t, box, fmt.Sprintf("until (($(tail -1 /ticks) > %d)); do sleep 0.1; done; cat /ticks", until))
+	for tick := range strings.FieldsSeq(ticks) {
+		if at, _ := strconv.ParseInt(tick, 10, 64); from < at && at < until {
+			t.Fatalf("the sandbox ran %d µs after it was frozen", at-from)
+		}
+	}
+}
+
+func isLostForMemory(err error) bool {
+	return api.KindOf(err) == api.SandboxLost && strings.Contains(err.Error(), "out of memory")
+}
+
+// Four sandboxes each take most of the host's memory in one system call, where they cannot be frozen.
+func TestOverfill(t *testing.T) {
+	bystander := create(t, nil)
+	sh(t, bystander, "echo fine >/note")
+	var fillers []*client.Sandbox
+	for range 4 {
+		fillers = append(fillers, create(t, nil))
+	}
+	at := time.Now().Add(3 * time.Second).Unix()
+	var all sync.WaitGroup
+	for _, box := range fillers {
+		all.Go(func() {
+			res, err := box.Run(patiently(t), fmt.Sprintf("until ((EPOCHSECONDS >= %d)); do sleep 0.05; done; sleep 2 | /fill 400", at))
+			if !isLostForMemory(err) && (err != nil || res.Exit.Code != 0 || string(res.Stdout) != "filled\n") {
+				t.Errorf("got %+v and %v", res, err)
+			}
+		})
+	}
+	all.Wait()
+	equal(t, sh(t, bystander, "cat /note"), "fine")
+	peak, err := strconv.Atoi(onGuest(t, "cat "+hostGroup+"/forkyard-*/sandboxes/memory.peak"))
+	check(t, err)
+	// The ceiling is about 520 MiB, and its hard limit 256 above that.
+	if peak > 800<<20 {
+		t.Errorf("the sandboxes held %d MiB", peak>>20)
+	}
+}
+
+// hold leaves a process with that many MiB in the background, where no command waits for it.
+func hold(mib int) string {
+	return fmt.Sprintf(`sleep 9999 2>&1 | /fill %d >/filled 2>&1 &
+		echo $! >/pid; until [[ -s /filled ]]; do sleep 0.1; done`, mib)
+}
+
+const stillHolds = `kill -0 $(</pid) && echo alive`
+
+func TestAKillByTheMachineIsALoss(t *testing.T) {
+	restartHost(t, `systemctl set-property --runtime forkyard-host MemoryMax=infinity
+		echo 'FORKYARD_HOST_FLAGS=--memory 4GiB' >>/etc/forkyard/env`)
+	victim, bystander := create(t, nil), create(t, nil)
+	sh(t, victim, hold(300))
+	const kills = "grep ^oom_kill /proc/vmstat"
+	before := onGuest(t, kills)
+	onGuest(t, "echo f >/proc/sysrq-trigger") // the kernel kills as if it were out of memory
+	eventually(t, "a process is killed", func() bool { return onGuest(t, kills) != before })
+	eventually(t, "the sandbox is lost", func() bool {
+		res, err := victim.Run(patiently(t), stillHolds)
+		if err == nil && string(res.Stdout) != "alive\n" {
+			t.Fatal("its server is gone, and it answers as if nothing had happened")
+		}
+		return isLostForMemory(err)
+	})
+	equal(t, sh(t, bystander, "echo fine"), "fine")
+}
+
+// A limit above the host is lowered, as a pod's might be. Each sandbox is far below its own.
+func TestAKillAtAnOuterLimitIsALoss(t *testing.T) {
+	server, neighbour := create(t, nil), create(t, nil)
+	sh(t, server, hold(600))
+	onGuest(t, "systemctl set-property --runtime forkyard-host MemoryMax=1100M")
+	defer onGuest(t, "systemctl set-property --runtime forkyard-host MemoryMax=infinity")
+	_, _ = neighbour.Run(patiently(t), hold(520)) // judged below
+
+	lost := 0
+	for _, box := range []*client.Sandbox{server, neighbour} {
+		res, err := box.Run(patiently(t), stillHolds)
+		switch {
+		case isLostForMemory(err):
+			lost++
+			if _, err := box.Snapshot(patiently(t)); api.KindOf(err) != api.SandboxLost {
+				t.Errorf("a snapshot of what is left gave %v", err)
+			}
+		case err != nil || string(res.Stdout) != "alive\n":
+			t.Errorf("got %+v and %v", res, err)
+		}
+	}
+	if lost == 0 {
+		t.Error("no sandbox was lost")
+	}
+}
+
+func TestRemoval(t *testing.T) {
+	onGuest(t, "dpkg -r forkyard")
+	equal(t, onGuest(t, "pgrep -l forkyard; find /sys/fs/cgroup -name 'forkyard-*'"), "")
+	eventually(t, "no loop device is left", func() bool { return onGuest(t, "find /sys/devices/virtual/block -name backing_file") == "" })
+}
