@@ -201,11 +201,18 @@ func (h *Host) open() (err error) {
 // join registers a new incarnation. Nothing on the local disk is trusted but
 // cached chunks, which are checked when read, so an old or empty disk is fine.
 func (h *Host) join(ctx context.Context) (err error) {
-	sent := warden.Now()
-	h.self, err = h.ledger.Register(ctx, ledger.Member{
+	member := ledger.Member{
 		Name: h.config.Name, Role: ledger.Host, Address: h.config.Address, Cores: uint32(runtime.NumCPU()), Class: h.runtime.Class(),
-	})
+	}
+	checked, err := h.ledger.CheckName(ctx, member)
 	if err != nil {
+		return err
+	}
+	sent := warden.Now()
+	if h.self, err = h.ledger.Register(ctx, member); err != nil {
+		return err
+	}
+	if err := h.ledger.ConfirmName(ctx, h.self, checked); err != nil {
 		return err
 	}
 	load := h.room.load()

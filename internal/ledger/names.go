@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Operators and callers choose hosts by name, so two live hosts must not share one. Nothing in the protocol depends on that.
+
+// ErrNameTaken says that another live member has the name.
+var ErrNameTaken = errors.New("the name is taken")
+
+// nameWatch is how long a member of the same name must stay silent to count as a predecessor that has crashed.
+const nameWatch = 3 * RenewInterval
+
+// rivals lists the live incarnations with m's name. One at m's own address is gone, as m holds the port.
+func rivals(view *Members, m Member) (found []Status) {
+	for _, s := range view.List() {
+		if s.State == Live && s.Role == m.Role && s.Name == m.Name && s.Address != m.Address {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+func nameTaken(rival Status) error {
+	return fmt.Errorf("%w: the %s at %s is called %q too; give this one another --name", ErrNameTaken, rival.Role, rival.Address, rival.Name)
+}
+
+// CheckName fails if another member with m's name is still renewing. Give ConfirmName the revision that it returns.
+func (l *Ledger) CheckName(ctx context.Context, m Member) (checked int64, err error) {
+	view := l.NewPeers()
+	if err := view.Refresh(ctx); err != nil {
+		return 0, err
+	}
+	checked, _ = view.Revision()
+	if len(rivals(view, m)) == 0 {
+		return checked, nil
+	}
+	view = l.NewMembers()
+	beats := map[IncarnationID]int64{}
+	for began := time.Now(); time.Since(began) < nameWatch; {
+		if err := view.Refresh(ctx); err != nil {
+			return 0, err
+		}
+		for _, rival := range rivals(view, m) {
+			if beat, seen := beats[rival.ID]; seen && rival.Beat > beat {
+				return 0, nameTaken(rival)
+			}
+			beats[rival.ID] = rival.Beat
+		}
+		if err := sleep(ctx, RenewInterval/4); err != nil {
+			return 0, err
+		}
+	}
+	return checked, nil
+}
+
+// ConfirmName retires inc, which has only just registered, if another took its name first but after CheckName.
+func (l *Ledger) ConfirmName(ctx context.Context, inc *Incarnation, checked int64) error {
+	view := l.NewPeers()
+	if err := view.Refresh(ctx); err != nil {
+		return err
+	}
+	own, _ := view.Get(inc.ID)
+	for _, rival := range rivals(view, inc.Member) {
+		if checked < rival.rev && rival.rev < own.rev {
+			return errors.Join(nameTaken(rival), l.Retire(ctx, inc.ID))
+		}
+	}
+	return nil
+}
