@@ -97,6 +97,7 @@ linters:
             - github.com/forkyard/forkyard/internal/store/pack
             - github.com/forkyard/forkyard/internal/store/snapshot
             - github.com/forkyard/forkyard/internal/ledger
+            - github.com/forkyard/forkyard/internal/version
         image:
           files: ["**/internal/image/**", "!$test", "!**/*test/*.go"]
           list-mode: lax

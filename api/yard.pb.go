@@ -2540,9 +2540,12 @@ type StatusResponse struct {
 	Etcd  string `protobuf:"bytes,20,opt,name=etcd,proto3" json:"etcd,omitempty"`
 	Store string `protobuf:"bytes,21,opt,name=store,proto3" json:"store,omitempty"`
 	// What an operator should look at, in sentences. A healthy cluster has none.
-	Problems      []string `protobuf:"bytes,22,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems []string `protobuf:"bytes,22,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The version of each live janitor, by name; and of each gateway that has run in the last day, by address.
+	JanitorVersions map[string]string `protobuf:"bytes,40,rep,name=janitor_versions,json=janitorVersions,proto3" json:"janitor_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	GatewayVersions map[string]string `protobuf:"bytes,41,rep,name=gateway_versions,json=gatewayVersions,proto3" json:"gateway_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -2652,6 +2655,20 @@ func (x *StatusResponse) GetProblems() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetJanitorVersions() map[string]string {
+	if x != nil {
+		return x.JanitorVersions
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetGatewayVersions() map[string]string {
+	if x != nil {
+		return x.GatewayVersions
+	}
+	return nil
+}
+
 type HostStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2663,7 +2680,8 @@ type HostStatus struct {
 	Cpu   string `protobuf:"bytes,5,opt,name=cpu,proto3" json:"cpu,omitempty"`
 	Load  *Load  `protobuf:"bytes,6,opt,name=load,proto3" json:"load,omitempty"`
 	// It has just answered for itself. Never set by a quick status.
-	Answering     bool `protobuf:"varint,7,opt,name=answering,proto3" json:"answering,omitempty"`
+	Answering     bool   `protobuf:"varint,7,opt,name=answering,proto3" json:"answering,omitempty"`
+	Version       string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2745,6 +2763,13 @@ func (x *HostStatus) GetAnswering() bool {
 		return x.Answering
 	}
 	return false
+}
+
+func (x *HostStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 // Load is a host's report of itself. Counters start with its incarnation.
@@ -5239,7 +5264,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rStatusRequest\x12\x14\n" +
 	"\x05quick\x18\x01 \x01(\bR\x05quick\x12\x18\n" +
 	"\ameasure\x18\x02 \x01(\bR\ameasure\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"\xe1\x02\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\xa3\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12-\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x17.forkyard.v1.HostStatusR\x05hosts\x12\x1c\n" +
@@ -5253,7 +5278,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x0ereserved_bytes\x18\b \x01(\x04R\rreservedBytes\x12\x12\n" +
 	"\x04etcd\x18\x14 \x01(\tR\x04etcd\x12\x14\n" +
 	"\x05store\x18\x15 \x01(\tR\x05store\x12\x1a\n" +
-	"\bproblems\x18\x16 \x03(\tR\bproblems\"\xc5\x01\n" +
+	"\bproblems\x18\x16 \x03(\tR\bproblems\x12[\n" +
+	"\x10janitor_versions\x18( \x03(\v20.forkyard.v1.StatusResponse.JanitorVersionsEntryR\x0fjanitorVersions\x12[\n" +
+	"\x10gateway_versions\x18) \x03(\v20.forkyard.v1.StatusResponse.GatewayVersionsEntryR\x0fgatewayVersions\x1aB\n" +
+	"\x14JanitorVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +
+	"\x14GatewayVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x01\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
@@ -5262,7 +5295,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05cores\x18\x04 \x01(\rR\x05cores\x12\x10\n" +
 	"\x03cpu\x18\x05 \x01(\tR\x03cpu\x12%\n" +
 	"\x04load\x18\x06 \x01(\v2\x11.forkyard.v1.LoadR\x04load\x12\x1c\n" +
-	"\tanswering\x18\a \x01(\bR\tanswering\"\xc1\x04\n" +
+	"\tanswering\x18\a \x01(\bR\tanswering\x12\x18\n" +
+	"\aversion\x18( \x01(\tR\aversion\"\xc1\x04\n" +
 	"\x04Load\x12\x1a\n" +
 	"\bresident\x18\x01 \x01(\rR\bresident\x12\x16\n" +
 	"\x06parked\x18\x02 \x01(\rR\x06parked\x12!\n" +
@@ -5521,7 +5555,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),             // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),            // 1: forkyard.v1.Sandbox.State
@@ -5597,20 +5631,22 @@ var file_api_yard_proto_goTypes = []any{
 	nil,                           // 71: forkyard.v1.ListRequest.LabelsEntry
 	nil,                           // 72: forkyard.v1.BatchRequest.LabelsEntry
 	nil,                           // 73: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                           // 74: forkyard.v1.ExecRequest.EnvEntry
-	nil,                           // 75: forkyard.v1.CommandInfo.EnvEntry
-	nil,                           // 76: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                           // 77: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),   // 78: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 79: google.protobuf.Timestamp
+	nil,                           // 74: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                           // 75: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                           // 76: forkyard.v1.ExecRequest.EnvEntry
+	nil,                           // 77: forkyard.v1.CommandInfo.EnvEntry
+	nil,                           // 78: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                           // 79: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),   // 80: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 81: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	78,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	80,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	5,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	49,  // 3: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	4,   // 4: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	79,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	81,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	7,   // 6: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	8,   // 7: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
 	67,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
@@ -5618,155 +5654,157 @@ var file_api_yard_proto_depIdxs = []int32{
 	9,   // 10: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
 	68,  // 11: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
 	5,   // 12: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	79,  // 13: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	79,  // 14: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	81,  // 13: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	81,  // 14: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
 	11,  // 15: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
 	9,   // 16: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
 	69,  // 17: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	79,  // 18: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	79,  // 19: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	81,  // 18: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	81,  // 19: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
 	6,   // 20: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
 	9,   // 21: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	79,  // 22: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	81,  // 22: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
 	9,   // 23: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
 	70,  // 24: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	78,  // 25: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	78,  // 26: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	80,  // 25: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	80,  // 26: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
 	10,  // 27: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	6,   // 28: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
 	71,  // 29: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
 	10,  // 30: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	12,  // 31: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
 	14,  // 32: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	78,  // 33: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	80,  // 33: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
 	8,   // 34: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
 	72,  // 35: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	78,  // 36: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	80,  // 36: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
 	25,  // 37: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
 	4,   // 38: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
 	6,   // 39: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
 	14,  // 40: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
 	73,  // 41: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	78,  // 42: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	80,  // 42: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
 	14,  // 43: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
 	30,  // 44: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
 	2,   // 45: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
 	9,   // 46: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
 	13,  // 47: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
 	36,  // 48: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	37,  // 49: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	14,  // 50: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	74,  // 51: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	78,  // 52: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	46,  // 53: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	48,  // 54: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	49,  // 55: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	50,  // 56: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	12,  // 57: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	6,   // 58: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	50,  // 59: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	14,  // 60: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	14,  // 61: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	14,  // 62: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	14,  // 63: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	46,  // 64: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	75,  // 65: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	55,  // 66: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	14,  // 67: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	14,  // 68: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	76,  // 69: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	14,  // 70: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	14,  // 71: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	79,  // 72: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	77,  // 73: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	62,  // 74: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	62,  // 75: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	14,  // 76: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	16,  // 77: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	17,  // 78: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	15,  // 79: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	19,  // 80: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	22,  // 81: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	23,  // 82: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	23,  // 83: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	23,  // 84: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	23,  // 85: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	26,  // 86: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	27,  // 87: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	15,  // 88: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	19,  // 89: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	15,  // 90: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	28,  // 91: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	31,  // 92: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	32,  // 93: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	15,  // 94: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	3,   // 95: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.Empty
-	15,  // 96: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	34,  // 97: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	38,  // 98: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	39,  // 99: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	15,  // 100: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	40,  // 101: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	42,  // 102: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	45,  // 103: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	51,  // 104: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	52,  // 105: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	53,  // 106: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	54,  // 107: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	14,  // 108: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	57,  // 109: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	59,  // 110: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	60,  // 111: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	60,  // 112: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	60,  // 113: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	60,  // 114: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	61,  // 115: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	65,  // 116: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	18,  // 117: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	3,   // 118: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	10,  // 119: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	20,  // 120: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	10,  // 121: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	24,  // 122: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	24,  // 123: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	24,  // 124: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	24,  // 125: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	12,  // 126: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	10,  // 127: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	12,  // 128: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	21,  // 129: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	3,   // 130: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	29,  // 131: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	13,  // 132: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	13,  // 133: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	13,  // 134: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	33,  // 135: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	3,   // 136: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	35,  // 137: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	3,   // 138: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	24,  // 139: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	3,   // 140: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	41,  // 141: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	43,  // 142: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	47,  // 143: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	47,  // 144: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	44,  // 145: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	44,  // 146: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	44,  // 147: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	56,  // 148: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	58,  // 149: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	44,  // 150: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	63,  // 151: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	64,  // 152: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	44,  // 153: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	44,  // 154: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	44,  // 155: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	66,  // 156: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	117, // [117:157] is the sub-list for method output_type
-	77,  // [77:117] is the sub-list for method input_type
-	77,  // [77:77] is the sub-list for extension type_name
-	77,  // [77:77] is the sub-list for extension extendee
-	0,   // [0:77] is the sub-list for field type_name
+	74,  // 49: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	75,  // 50: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	37,  // 51: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	14,  // 52: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	76,  // 53: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	80,  // 54: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	46,  // 55: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	48,  // 56: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	49,  // 57: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	50,  // 58: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	12,  // 59: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	6,   // 60: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	50,  // 61: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	14,  // 62: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	14,  // 63: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	14,  // 64: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	14,  // 65: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	46,  // 66: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	77,  // 67: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	55,  // 68: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	14,  // 69: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	14,  // 70: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	78,  // 71: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	14,  // 72: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	14,  // 73: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	81,  // 74: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	79,  // 75: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	62,  // 76: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	62,  // 77: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	14,  // 78: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	16,  // 79: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	17,  // 80: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	15,  // 81: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	19,  // 82: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	22,  // 83: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	23,  // 84: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	23,  // 85: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	23,  // 86: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	23,  // 87: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	26,  // 88: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	27,  // 89: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	15,  // 90: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	19,  // 91: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	15,  // 92: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	28,  // 93: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	31,  // 94: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	32,  // 95: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	15,  // 96: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	3,   // 97: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.Empty
+	15,  // 98: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	34,  // 99: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	38,  // 100: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	39,  // 101: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	15,  // 102: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	40,  // 103: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	42,  // 104: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	45,  // 105: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	51,  // 106: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	52,  // 107: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	53,  // 108: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	54,  // 109: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	14,  // 110: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	57,  // 111: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	59,  // 112: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	60,  // 113: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	60,  // 114: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	60,  // 115: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	60,  // 116: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	61,  // 117: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	65,  // 118: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	18,  // 119: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	3,   // 120: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	10,  // 121: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	20,  // 122: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	10,  // 123: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	24,  // 124: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	24,  // 125: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	24,  // 126: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	24,  // 127: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	12,  // 128: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	10,  // 129: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	12,  // 130: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	21,  // 131: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	3,   // 132: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	29,  // 133: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	13,  // 134: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	13,  // 135: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	13,  // 136: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	33,  // 137: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	3,   // 138: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	35,  // 139: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	3,   // 140: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	24,  // 141: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	3,   // 142: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	41,  // 143: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	43,  // 144: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	47,  // 145: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	47,  // 146: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	44,  // 147: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	44,  // 148: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	44,  // 149: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	56,  // 150: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	58,  // 151: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	44,  // 152: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	63,  // 153: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	64,  // 154: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	44,  // 155: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	44,  // 156: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	44,  // 157: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	66,  // 158: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	119, // [119:159] is the sub-list for method output_type
+	79,  // [79:119] is the sub-list for method input_type
+	79,  // [79:79] is the sub-list for extension type_name
+	79,  // [79:79] is the sub-list for extension extendee
+	0,   // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -5791,7 +5829,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   75,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

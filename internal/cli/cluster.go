@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -35,12 +37,14 @@ func statusCommand() *cobra.Command {
 		if status.Etcd != "ok" {
 			summary = "Cluster " + status.Cluster
 		}
-		rows := [][]string{row(summary), row("etcd: " + status.Etcd + "; store: " + status.Store), nil, row("HOST", "STATE", "CORES", "RESIDENT", "PARKED", "MEMORY", "DISK FREE")}
+		rows := [][]string{row(summary), row("etcd: " + status.Etcd + "; store: " + status.Store), nil, row("HOST", "STATE", "CORES", "RESIDENT", "PARKED", "MEMORY", "DISK FREE", "VERSION")}
 		for _, host := range status.Hosts {
 			load := host.Load
 			memory := size(load.GetMemoryUsed()) + " of " + size(load.GetMemoryLimit())
-			rows = append(rows, row(host.Name, host.State, host.Cores, load.GetResident(), load.GetParked(), memory, size(load.GetDiskFree())))
+			rows = append(rows, row(host.Name, host.State, host.Cores, load.GetResident(), load.GetParked(), memory, size(load.GetDiskFree()), host.Version))
 		}
+		rows = append(rows, versionRows("GATEWAY", status.GatewayVersions)...)
+		rows = append(rows, versionRows("JANITOR", status.JanitorVersions)...)
 		if len(status.Problems) > 0 {
 			rows = append(rows, nil)
 		}
@@ -49,6 +53,17 @@ func statusCommand() *cobra.Command {
 		}
 		return s.print(object(status), rows...)
 	})
+}
+
+// versionRows is a table of the roles of one kind, if there are any.
+func versionRows(heading string, versions map[string]string) (rows [][]string) {
+	if len(versions) > 0 {
+		rows = append(rows, nil, row(heading, "VERSION"))
+	}
+	for _, name := range slices.Sorted(maps.Keys(versions)) {
+		rows = append(rows, row(name, versions[name]))
+	}
+	return rows
 }
 
 func forgetCommand() *cobra.Command {

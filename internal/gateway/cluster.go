@@ -85,7 +85,12 @@ func (g *Gateway) statusFromEtcd(ctx context.Context) (*api.StatusResponse, []le
 	if err != nil {
 		return nil, nil, err
 	}
+	gateways, err := g.ledger.GatewayVersions(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	res := &api.StatusResponse{
+		GatewayVersions: gateways, JanitorVersions: map[string]string{},
 		Cluster: g.ledger.ClusterID(), Sandboxes: uint64(counts.Sandboxes), Snapshots: uint64(counts.Snapshots),
 		StoredBytes: storage.Stored, ReservedBytes: storage.Reserved,
 		Etcd: reachable, Store: g.storeHealth(), Hosts: g.hostStatuses(hosts),
@@ -93,6 +98,7 @@ func (g *Gateway) statusFromEtcd(ctx context.Context) (*api.StatusResponse, []le
 	for _, s := range g.members.List() {
 		if s.Role == ledger.Janitor && g.state(s) == "live" {
 			res.Janitors++
+			res.JanitorVersions[s.Name] = s.Version
 		}
 	}
 	return res, hosts, nil

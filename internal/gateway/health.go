@@ -46,7 +46,7 @@ func (g *Gateway) storeHealth() string {
 func (g *Gateway) hostStatuses(hosts []ledger.Status) (all []*api.HostStatus) {
 	for _, s := range hosts {
 		all = append(all, &api.HostStatus{
-			Name: s.Name, Incarnation: string(s.ID), State: g.state(s), Cores: s.Cores, Cpu: s.Class, Load: s.Load,
+			Name: s.Name, Incarnation: string(s.ID), State: g.state(s), Cores: s.Cores, Cpu: s.Class, Load: s.Load, Version: s.Version,
 		})
 	}
 	for _, name := range g.members.Missing() {

@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/version"
 )
 
 // Gateways own nothing, so they are no members. They leave their addresses only
-// so that hosts can keep sandboxes away from them.
+// so that hosts can keep sandboxes away from them, and their versions for the status.
 const (
 	announceEvery = time.Hour
 	announcedFor  = 24 * time.Hour
@@ -36,7 +37,7 @@ func (l *Ledger) AnnounceGateway(ctx context.Context, address string) error {
 // announce also forgets the gateways that have long been silent. It compares no two machines'
 // clocks: seen has when this one first saw each announcement, by revision.
 func (l *Ledger) announce(ctx context.Context, address string, seen map[int64]time.Time) (map[int64]time.Time, error) {
-	res, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(gatewayPrefix+address, nil), kv.Prefix(gatewayPrefix).Keys()}})
+	res, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(gatewayPrefix+address, []byte(version.String())), kv.Prefix(gatewayPrefix).Keys()}})
 	if err != nil {
 		return seen, err
 	}
@@ -59,4 +60,17 @@ func (l *Ledger) Gateways(ctx context.Context) (addresses []string, err error) {
 		addresses = append(addresses, strings.TrimPrefix(p.Key, gatewayPrefix))
 	}
 	return addresses, nil
+}
+
+// GatewayVersions returns the version that each gateway last announced, by its address.
+func (l *Ledger) GatewayVersions(ctx context.Context) (map[string]string, error) {
+	res, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Prefix(gatewayPrefix)}})
+	if err != nil {
+		return nil, err
+	}
+	versions := map[string]string{}
+	for _, p := range res.Replies[0].Pairs {
+		versions[strings.TrimPrefix(p.Key, gatewayPrefix)] = string(p.Value)
+	}
+	return versions, nil
 }

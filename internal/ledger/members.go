@@ -11,6 +11,7 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/version"
 )
 
 // A member that renews every RenewInterval with DefaultTerm rides out an etcd
@@ -42,6 +43,8 @@ type Member struct {
 	Cores uint32
 	// Class says which snapshots it can run.
 	Class string
+	// Version is that of its program. Register fills it in.
+	Version string
 }
 
 // Incarnation is a member's own handle on its registration.
@@ -87,7 +90,7 @@ type Status struct {
 
 func (m Member) encode(dead bool) ([]byte, error) {
 	return marshal(&recordpb.Member{
-		Name: m.Name, Role: string(m.Role), Address: m.Address, TermNs: int64(m.Term), Cores: m.Cores, Class: m.Class, Dead: dead,
+		Name: m.Name, Role: string(m.Role), Address: m.Address, TermNs: int64(m.Term), Cores: m.Cores, Class: m.Class, Version: m.Version, Dead: dead,
 	})
 }
 
@@ -96,7 +99,7 @@ func decodeStatus(p kv.Pair) (Status, error) {
 	err := unmarshal(p, &m)
 	s := Status{
 		ID: IncarnationID(suffix(p.Key, memberPrefix, 0)), State: Live, rev: p.Rev,
-		Member: Member{Name: m.Name, Role: Role(m.Role), Address: m.Address, Term: time.Duration(m.TermNs), Cores: m.Cores, Class: m.Class},
+		Member: Member{Name: m.Name, Role: Role(m.Role), Address: m.Address, Term: time.Duration(m.TermNs), Cores: m.Cores, Class: m.Class, Version: m.Version},
 	}
 	if m.Dead {
 		s.State = Dead
@@ -109,6 +112,7 @@ func (l *Ledger) Register(ctx context.Context, m Member) (*Incarnation, error) {
 	if m.Term <= 0 {
 		m.Term = DefaultTerm
 	}
+	m.Version = version.String()
 	value, err := m.encode(false)
 	if err != nil {
 		return nil, err

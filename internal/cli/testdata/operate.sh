@@ -1,6 +1,8 @@
 box=$(forkyard create --host host0)
 forkyard exec "$box" -- 'echo kept >/state'
 is "$(forkyard status)" "*one copy*host0*live*"
+version=$(forkyard version | cut -d" " -f2)
+is "$(forkyard status)" "*host0*$version*GATEWAY*127.0.0.1*$version*JANITOR*janitor*$version"
 is "$(forkyard status --quick | head -1)" "Cluster *snapshot*[!)]" # it cannot know what kind the store is
 is "$(forkyard drain host0)" "Paused 1 sandbox*"
 is "$(forkyard exec "$box" -- cat /state) $(forkyard inspect "$box" | json 'j["host"]')" "kept host1"

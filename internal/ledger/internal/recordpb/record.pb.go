@@ -601,6 +601,7 @@ type Member struct {
 	Cores         uint32                 `protobuf:"varint,5,opt,name=cores,proto3" json:"cores,omitempty"`
 	Class         string                 `protobuf:"bytes,6,opt,name=class,proto3" json:"class,omitempty"`
 	Dead          bool                   `protobuf:"varint,7,opt,name=dead,proto3" json:"dead,omitempty"`
+	Version       string                 `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +683,13 @@ func (x *Member) GetDead() bool {
 		return x.Dead
 	}
 	return false
+}
+
+func (x *Member) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type Lane struct {
@@ -970,7 +978,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\"Q\n" +
 	"\aPending\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x18\n" +
-	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xa3\x01\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xbd\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -978,7 +986,8 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\aterm_ns\x18\x04 \x01(\x03R\x06termNs\x12\x14\n" +
 	"\x05cores\x18\x05 \x01(\rR\x05cores\x12\x14\n" +
 	"\x05class\x18\x06 \x01(\tR\x05class\x12\x12\n" +
-	"\x04dead\x18\a \x01(\bR\x04dead\"0\n" +
+	"\x04dead\x18\a \x01(\bR\x04dead\x12\x18\n" +
+	"\aversion\x18\b \x01(\tR\aversion\"0\n" +
 	"\x04Lane\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x03R\x04used\"?\n" +

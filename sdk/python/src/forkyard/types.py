@@ -162,6 +162,7 @@ class Host:
     state: str
     cores: int
     load: Load
+    version: str
 
 
 @dataclass(frozen=True)

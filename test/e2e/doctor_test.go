@@ -1,0 +1,37 @@
+package e2e
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+// containerDev makes /dev a copy in which no loop device ever appears, as in a privileged container.
+const containerDev = `copy=$(mktemp -d -p "$1"); mount -t tmpfs dev "$copy"
+	cp -a /dev/{null,zero,urandom,fuse,loop-control} "$copy"; mount --move "$copy" /dev`
+
+func TestDoctor(t *testing.T) {
+	binary, err := clustertest.Binary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		name, change, want string
+		passes             bool
+	}{
+		{"as it is", "", "ok       creating, snapshotting and forking a sandbox", true},
+		{"in a container", containerDev, "ok       creating, snapshotting and forking a sandbox", true},
+		{"without FUSE", "mount --bind /dev/null /dev/fuse", "MISSING  FUSE", false},
+		{"without mkfs", "mount --bind /dev/null $(realpath /sbin/mkfs.ext4)", "install e2fsprogs", false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			script := c.change + "\n" + `exec "$0" doctor --dir "$1"`
+			out, err := exec.CommandContext(t.Context(), "unshare", "--mount", "bash", "-ec", script, binary, t.TempDir()).CombinedOutput()
+			if (err == nil) != c.passes || !strings.Contains(string(out), c.want) {
+				t.Errorf("%v:\n%s", err, out)
+			}
+		})
+	}
+}
