@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/wire"
 )
 
 const (
@@ -66,6 +68,9 @@ func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
 		if req.Body != nil {
 			_ = req.Body.Close()
 		}
+		if p.allMisconfigured() {
+			return nil, api.Errorf(api.Unauthenticated, "gateway %s: %v; check the URL, and FORKYARD_CA for a private authority", g.url, cmp.Or(wire.Misconfigured(err), err))
+		}
 		return nil, fmt.Errorf("gateway %s: %w", g.url, err)
 	}
 	req = req.Clone(req.Context())
@@ -76,6 +81,15 @@ func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
 		g.heed(res)
 	}
 	return res, err
+}
+
+// allMisconfigured reports whether the last dial of every gateway failed for a reason that no retry can cure.
+func (p *pool) allMisconfigured() bool {
+	return !slices.ContainsFunc(p.gateways, func(g *gateway) bool {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return wire.Misconfigured(g.dialErr) == nil
+	})
 }
 
 // pick takes turns among the gateways that are up and want calls, or among all if none does.

@@ -13,6 +13,7 @@ if [[ -n ${KEYS:-} ]]; then
 	for side in -- --peer-; do
 		serving+=("${side}client-cert-auth" "${side}trusted-ca-file=$KEYS/ca.pem" "${side}cert-file=$KEYS/cert.pem" "${side}key-file=$KEYS/key.pem")
 	done
+	serving+=(--peer-cert-allowed-hostname=etcd.forkyard.internal)
 fi
 
 default_layout() {

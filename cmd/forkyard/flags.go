@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -85,7 +87,7 @@ func (f *roleFlags) add(flags *pflag.FlagSet, listen string) {
 	flags.StringVar(&f.listen, "listen", listen, "the address to listen on")
 	flags.StringVar(&f.advertise, "advertise", "", "the address at which others reach it (default: from --listen and the machine's name)")
 	flags.StringSliceVar(&f.etcd, "etcd", []string{"127.0.0.1:2379"}, "etcd's URLs; with --keys they use TLS unless they start with http://")
-	flags.StringVar(&f.keyDir, "keys", "", "the directory that 'forkyard keygen' made")
+	flags.StringVar(&f.keyDir, "keys", "", "this machine's directory from 'forkyard keygen issue'")
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without --keys, letting anybody do anything")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.BoolVar(&f.logJSON, "log-json", false, "log one JSON object a line")
@@ -111,6 +113,9 @@ func (f *roleFlags) command(role, short string, run func(context.Context, *wire.
 			if f.keyDir != "" {
 				if keys, err = wire.Load(f.keyDir); err != nil {
 					return err
+				}
+				if err := keys.Check(wire.Role(role)); err != nil {
+					return fmt.Errorf("--keys %s: %w", f.keyDir, err)
 				}
 			}
 			ctx, stop := outliveTerminal(cmd.Context())
@@ -200,7 +205,45 @@ func sayIfSlow(service string) (done func() bool) {
 
 func (f *roleFlags) openLedger(ctx context.Context, keys *wire.Keys) (*ledger.Ledger, error) {
 	defer sayIfSlow("etcd")()
-	return ledger.Open(ctx, ledger.Config{Endpoints: f.etcd, TLS: keys.Mutual()})
+	// gRPC takes a refused handshake for an outage, and would try for ever without saying why.
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	go func() {
+		if err := f.etcdMisconfigured(ctx, keys); err != nil {
+			fail(err)
+		}
+	}()
+	records, err := ledger.Open(ctx, ledger.Config{Endpoints: f.etcd, TLS: keys.ToEtcd()})
+	if err != nil && ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return records, err
+}
+
+// etcdMisconfigured returns an error once every member of etcd fails its handshake for a reason that waiting will not cure.
+// It returns nil when ctx ends, and so makes no connection if etcd answers promptly.
+func (f *roleFlags) etcdMisconfigured(ctx context.Context, keys *wire.Keys) error {
+	config := cmp.Or(keys.ToEtcd(), &tls.Config{MinVersion: tls.VersionTLS12})
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Second):
+		}
+		var errs []error
+		for _, endpoint := range f.etcd {
+			address, secure := strings.CutPrefix(strings.TrimSuffix(endpoint, "/"), "https://")
+			if !secure && (keys == nil || strings.HasPrefix(address, "http://")) {
+				return nil
+			}
+			if err := wire.TryHandshake(ctx, address, config); err != nil {
+				errs = append(errs, fmt.Errorf("etcd at %s: %w", address, err))
+			}
+		}
+		if len(errs) == len(f.etcd) {
+			return fmt.Errorf("%w; check --etcd and --keys", errors.Join(errs...))
+		}
+	}
 }
 
 func (f *roleFlags) checkMember() error {

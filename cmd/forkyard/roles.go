@@ -110,7 +110,9 @@ func janitorCommand() *cobra.Command {
 		mux := http.NewServeMux()
 		mux.Handle(apiconnect.NewJanitorHandler(j, wire.HandlerOptions(ledger.FailureOf)))
 		all, ctx := errgroup.WithContext(ctx)
-		all.Go(func() error { return wire.Serve(ctx, listener, keys.Mutual(), mux) })
+		all.Go(func() error {
+			return wire.Serve(ctx, listener, keys.Mutual(), keys.Admit(mux, wire.Gateway, wire.Janitor))
+		})
 		all.Go(func() error { return j.Run(ctx) })
 		return all.Wait()
 	})

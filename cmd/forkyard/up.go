@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -14,7 +13,6 @@ import (
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/local"
 	"github.com/forkyard/forkyard/internal/sandbox"
-	"github.com/forkyard/forkyard/internal/wire"
 )
 
 func upCommand() *cobra.Command {
@@ -64,24 +62,5 @@ storage; start again with the same DIR to have them back.`,
 	flags.StringVar(&config.Store, "store", "", storeUsage+" (default DIR/store)")
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "etcd's URLs (default: an embedded one)")
 	flags.BoolVar(&config.Monitor, "monitor", false, "give each role a loopback port for /metrics and /debug/pprof, which its log names")
-	return cmd
-}
-
-func keygenCommand() *cobra.Command {
-	var names []string
-	cmd := &cobra.Command{
-		Use:   "keygen DIR",
-		Short: "Make a cluster's API key, and the certificates for its roles and etcd",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := wire.Generate(args[0], names); err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Copy %s to every machine, and start each role with --keys.\nClients need a line of %s as FORKYARD_API_KEY, and %s as FORKYARD_CA.\n",
-				args[0], wire.APIKeyFile, wire.CAFile)
-			return nil
-		},
-	}
-	cmd.Flags().StringSliceVar(&names, "names", nil, "names and addresses of the gateways and etcd members")
 	return cmd
 }

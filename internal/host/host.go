@@ -258,10 +258,13 @@ func (h *Host) pulse() {
 
 func (h *Host) handler() http.Handler {
 	options := wire.HandlerOptions(failureOf)
+	calls := http.NewServeMux()
+	calls.Handle(apiconnect.NewHostHandler(h, options))
+	calls.Handle(apiconnect.NewGuestHandler(guest{h}, options))
+	// Another host may only read chunks.
 	mux := http.NewServeMux()
-	mux.Handle(apiconnect.NewHostHandler(h, options))
-	mux.Handle(apiconnect.NewGuestHandler(guest{h}, options))
-	mux.Handle(cache.PeerPath, h.chunks.Handler())
+	mux.Handle("/", h.config.Keys.Admit(calls, wire.Gateway, wire.Janitor))
+	mux.Handle(cache.PeerPath, h.config.Keys.Admit(h.chunks.Handler(), wire.Host))
 	return mux
 }
 

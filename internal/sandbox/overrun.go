@@ -31,7 +31,7 @@ func (rt *Runtime) watchKills(ctx context.Context) {
 	const lookFor = 2 * time.Second
 	overruns := rt.overruns.Count()
 	kills := cgroup.MachineKills()
-	var lastKill time.Time
+	var lastOverrun, lastKill time.Time
 	ticker := time.NewTicker(killsInterval)
 	defer ticker.Stop()
 	for {
@@ -42,7 +42,10 @@ func (rt *Runtime) watchKills(ctx context.Context) {
 		}
 		if n := rt.overruns.Count(); n != overruns {
 			overruns = n
-			slog.Warn("the host has reached its hard limit on memory, or one above it")
+			if time.Since(lastOverrun) > cgroup.KillDelay {
+				slog.Warn("the host has reached its hard limit on memory, or one above it")
+			}
+			lastOverrun = time.Now()
 		}
 		if n := cgroup.MachineKills(); n != kills {
 			kills = n

@@ -1,37 +1,53 @@
 package wire
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/hex"
-	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-	"time"
 )
 
-// The files of a key directory.
+// The files of a key directory. Only the one that Generate makes has an AuthorityFile.
 const (
-	CAFile     = "ca.pem"
-	CertFile   = "cert.pem"
-	KeyFile    = "key.pem"
-	APIKeyFile = "api-keys"
+	CAFile        = "ca.pem"
+	CertFile      = "cert.pem"
+	KeyFile       = "key.pem"
+	APIKeyFile    = "api-keys"
+	AuthorityFile = "authority-key.pem"
 )
 
 // memberName is the name that roles verify in each other's certificate. What
 // matters between roles is membership of the cluster, not an address, so a new
-// host needs no new certificate.
+// host needs no certificate of its own.
 const memberName = "member.forkyard.internal"
 
-// Keys are a cluster's secrets. A nil *Keys means no authentication at all.
+// A Role is what a certificate lets its holder act as.
+type Role string
+
+// The roles. A certificate may be for several.
+const (
+	Gateway Role = "gateway"
+	Janitor Role = "janitor"
+	Host    Role = "host"
+	Etcd    Role = "etcd"
+)
+
+// Roles lists them all.
+var Roles = []Role{Gateway, Janitor, Host, Etcd}
+
+// name is how a certificate says that it is for r. It is a DNS name, so that etcd can check it too.
+func (r Role) name() string { return string(r) + ".forkyard.internal" }
+
+func hasRole(cert *x509.Certificate, roles ...Role) bool {
+	return slices.ContainsFunc(roles, func(r Role) bool { return slices.Contains(cert.DNSNames, r.name()) })
+}
+
+// Keys are one machine's secrets. A nil *Keys means no authentication at all.
 type Keys struct {
 	// APIKeys are the keys that public calls may carry, one a line in their file.
 	APIKeys []string
@@ -40,79 +56,11 @@ type Keys struct {
 	roots *x509.CertPool
 }
 
-// Generate writes a new key directory. The certificate also covers loopback
-// and names, which etcd members and public clients check.
-func Generate(dir string, names []string) error {
-	if _, err := os.Stat(filepath.Join(dir, APIKeyFile)); err == nil {
-		return fmt.Errorf("%s already holds keys", dir)
-	}
-	ca := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Forkyard cluster"},
-		IsCA:                  true,
-		BasicConstraintsValid: true,
-		KeyUsage:              x509.KeyUsageCertSign,
-	}
-	caPEM, caKey, err := issue(ca, ca, nil)
-	if err != nil {
-		return err
-	}
-	member := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: memberName},
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
-	for _, name := range append([]string{memberName, "localhost", "127.0.0.1", "::1"}, names...) {
-		if ip := net.ParseIP(name); ip != nil {
-			member.IPAddresses = append(member.IPAddresses, ip)
-		} else {
-			member.DNSNames = append(member.DNSNames, name)
-		}
-	}
-	// The authority's key is dropped here, so nobody can add a member later.
-	certPEM, key, err := issue(member, ca, caKey)
-	if err != nil {
-		return err
-	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
-	}
-	secret := make([]byte, 20)
-	rand.Read(secret)
-
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	write := func(name string, data []byte) error { return os.WriteFile(filepath.Join(dir, name), data, 0o600) }
-	return errors.Join(
-		write(CAFile, caPEM),
-		write(CertFile, certPEM),
-		write(KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})),
-		// E2B's SDKs insist on this shape.
-		write(APIKeyFile, []byte("e2b_"+hex.EncodeToString(secret)+"\n")),
-	)
-}
-
-// issue signs cert with signer, or with its own new key if signer is nil.
-func issue(cert, parent *x509.Certificate, signer *ecdsa.PrivateKey) ([]byte, *ecdsa.PrivateKey, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, nil, err
-	}
-	if signer == nil {
-		signer = key
-	}
-	// A machine with a wrong clock must not be cut off by its certificate.
-	cert.NotBefore, cert.NotAfter = time.Now().AddDate(-1, 0, 0), time.Now().AddDate(10, 0, 0)
-	der, err := x509.CreateCertificate(rand.Reader, cert, parent, &key.PublicKey, signer)
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), key, err
-}
-
 // Load reads a key directory. Only gateways need its API keys.
 func Load(dir string) (*Keys, error) {
 	cert, err := tls.LoadX509KeyPair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile))
 	if err != nil {
-		return nil, fmt.Errorf("%w (`forkyard keygen %s` makes the keys)", err, dir)
+		return nil, fmt.Errorf("%w (`forkyard keygen` makes the keys)", err)
 	}
 	ca, err := os.ReadFile(filepath.Join(dir, CAFile))
 	if err != nil {
@@ -130,8 +78,18 @@ func Load(dir string) (*Keys, error) {
 	return keys, nil
 }
 
-// Mutual returns the TLS settings for either end of a connection between
-// roles, or to etcd. It returns nil for nil Keys.
+// Check says why other roles would not accept k as role's, or returns nil.
+func (k *Keys) Check(role Role) error {
+	if !hasRole(k.cert.Leaf, role) {
+		return fmt.Errorf("its %s is not for a %s; `forkyard keygen issue --role %[2]s` makes one", CertFile, role)
+	}
+	if _, err := k.cert.Leaf.Verify(x509.VerifyOptions{Roots: k.roots}); err != nil {
+		return fmt.Errorf("its %s does not pass its own %s: %w", CertFile, CAFile, err)
+	}
+	return nil
+}
+
+// Mutual returns the TLS settings for either end of a connection between roles. It returns nil for nil Keys.
 func (k *Keys) Mutual() *tls.Config {
 	if k == nil {
 		return nil
@@ -142,7 +100,30 @@ func (k *Keys) Mutual() *tls.Config {
 	return config
 }
 
+// ToEtcd is Mutual for a connection to etcd, which no other role can then pose as.
+func (k *Keys) ToEtcd() *tls.Config {
+	config := k.Mutual()
+	if config != nil {
+		config.ServerName = Etcd.name()
+	}
+	return config
+}
+
 // Public returns the TLS settings of a port whose callers have no certificate.
 func (k *Keys) Public() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{k.cert}}
+}
+
+// Admit lets only callers with one of those roles reach handler, which must be served under Mutual.
+func (k *Keys) Admit(handler http.Handler, roles ...Role) http.Handler {
+	if k == nil {
+		return handler
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 || !hasRole(r.TLS.PeerCertificates[0], roles...) {
+			http.Error(w, fmt.Sprintf("only the key of one of %v may make this call", roles), http.StatusUnauthorized)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
 }

@@ -148,7 +148,7 @@ func (g gauges) addRoles(c *clustertest.Cluster) {
 func (g gauges) addLedger(t *testing.T, c *clustertest.Cluster) {
 	args := strings.Split(read("/proc/%d/cmdline", c.PID("janitor")), "\x00")
 	etcd := must(clientv3.New(clientv3.Config{
-		Endpoints: []string{args[slices.Index(args, "--etcd")+1]}, TLS: must(wire.Load(filepath.Join(c.Dir, "keys"))).Mutual(),
+		Endpoints: []string{args[slices.Index(args, "--etcd")+1]}, TLS: must(wire.Load(filepath.Join(c.Dir, "keys"))).ToEtcd(),
 	}))
 	defer etcd.Close()
 	for _, pair := range must(etcd.Get(t.Context(), "fy/", clientv3.WithPrefix(), clientv3.WithKeysOnly())).Kvs {

@@ -32,10 +32,12 @@ const (
 
 // setUp follows docs/operations.md. Only the store differs: it is a directory, which the janitor must be let into.
 const setUp = `cd /etc/forkyard
-forkyard keygen keys --names guest >/dev/null
+forkyard keygen /root/authority >/dev/null
+forkyard keygen issue /root/authority keys --role gateway,janitor,host --names guest
+forkyard keygen issue /root/authority etcd --role etcd
 systemd-run -q -u test-etcd -p Type=notify etcd --data-dir /var/lib/test-etcd --log-level warn \
 	--listen-client-urls https://127.0.0.1:2379 --advertise-client-urls https://127.0.0.1:2379 \
-	--client-cert-auth --trusted-ca-file $PWD/keys/ca.pem --cert-file $PWD/keys/cert.pem --key-file $PWD/keys/key.pem
+	--client-cert-auth --trusted-ca-file $PWD/etcd/ca.pem --cert-file $PWD/etcd/cert.pem --key-file $PWD/etcd/key.pem
 printf '%s\n' FORKYARD_ETCD=https://127.0.0.1:2379 FORKYARD_STORE=/srv/store >>env
 mkdir -p /srv/store /etc/systemd/system/forkyard-janitor.service.d
 printf '[Service]\nReadWritePaths=/srv/store\nAmbientCapabilities=CAP_DAC_OVERRIDE\n' >/etc/systemd/system/forkyard-janitor.service.d/store.conf

@@ -32,6 +32,17 @@ func TestInstallation(t *testing.T) {
 	})
 }
 
+func TestWrongKeysAreNamed(t *testing.T) {
+	out := onGuest(t, `cd /root
+		forkyard keygen other >/dev/null
+		forkyard keygen issue authority host --role host
+		! timeout 60 forkyard gateway --listen 127.0.0.1:0 --etcd https://127.0.0.1:2379 --keys other 2>&1
+		! timeout 60 forkyard gateway --listen 127.0.0.1:0 --etcd https://127.0.0.1:2379 --keys host 2>&1`)
+	if !strings.Contains(out, "etcd at 127.0.0.1:2379: its certificate is not accepted") || !strings.Contains(out, "is not for a gateway") {
+		t.Error(out)
+	}
+}
+
 // A shell that forks meanwhile used to make a start fail, and was moved to another cgroup for good.
 func TestDoctorFromABusyShell(t *testing.T) {
 	out := onGuest(t, `before=$(</proc/$$/cgroup)
@@ -189,6 +200,6 @@ func TestAKillAtAnOuterLimitIsALoss(t *testing.T) {
 
 func TestRemoval(t *testing.T) {
 	onGuest(t, "dpkg -r forkyard")
-	equal(t, onGuest(t, "pgrep -l forkyard; find /sys/fs/cgroup -name 'forkyard-*'"), "")
+	equal(t, onGuest(t, "pgrep -l forkyard || true; find /sys/fs/cgroup -name 'forkyard-*'"), "")
 	eventually(t, "no loop device is left", func() bool { return onGuest(t, "find /sys/devices/virtual/block -name backing_file") == "" })
 }

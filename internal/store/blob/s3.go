@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"crypto/tls"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -103,8 +105,20 @@ func openS3(ctx context.Context, rest string) (Store, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	var mu sync.Mutex
+	misconfigured := map[*minio.Core]bool{}
 	_, err = call(ctx, s.endpoints, s.other, 0, func(ctx context.Context, c *minio.Core) (bool, error) {
 		exists, err := c.BucketExists(ctx, s.bucket)
+		if cause := explainTLS(err); cause != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			misconfigured[c] = true
+			if len(misconfigured) == len(cfg.hosts) {
+				giveUp(cause)
+			}
+		}
 		if err == nil && !exists {
 			err = c.MakeBucket(ctx, s.bucket, minio.MakeBucketOptions{Region: cfg.region})
 		}
@@ -113,10 +127,27 @@ func openS3(ctx context.Context, rest string) (Store, error) {
 		}
 		return exists, err
 	})
+	if errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	if minio.ToErrorResponse(err).StatusCode == http.StatusForbidden {
+		err = fmt.Errorf("%w; check the key and secret, what they may do, the region, and this machine's clock", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open bucket %s: %w", s.bucket, err)
 	}
 	return s, nil
+}
+
+// explainTLS returns an error with its remedy for a failure of TLS that no retry can cure, and otherwise nil.
+func explainTLS(err error) error {
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return fmt.Errorf("%w; SSL_CERT_FILE names the file of a private authority", err)
+	}
+	if err != nil && strings.Contains(err.Error(), http.ErrSchemeMismatch.Error()) { // minio does not wrap it
+		return fmt.Errorf("%w; add ?tls=0 to the store's URL", err)
+	}
+	return nil
 }
 
 func errorCode(err error) string { return minio.ToErrorResponse(err).Code }

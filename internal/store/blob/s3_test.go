@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -99,6 +100,25 @@ func TestBadURLsAreRefusedWithoutTheirSecret(t *testing.T) {
 	for _, url := range []string{"", "gs://k:hush@b", "s3://k:hush@host", "s3://hush@host/b", "s3://k:hush@host/b/c", "s3://k:hush@h/b?tsl=0"} {
 		if _, err := Open(t.Context(), url); err == nil || strings.Contains(err.Error(), "hush") {
 			t.Errorf("%q: %v", url, err)
+		}
+	}
+}
+
+func TestAMisconfiguredStoreIsNoOutage(t *testing.T) {
+	private := httptest.NewTLSServer(nil)
+	defer private.Close()
+	refusing := gateway(t, nil, func(w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(http.StatusForbidden)
+		return true
+	})
+	for remedy, url := range map[string]string{
+		"SSL_CERT_FILE":  private.Listener.Addr().String() + "/bucket",
+		"?tls=0":         gateway(t, nil, nil) + "," + gateway(t, nil, nil) + "/bucket",
+		"key and secret": refusing + "/bucket?tls=0",
+	} {
+		_, err := Open(t.Context(), "s3://key:secret@"+url)
+		if err == nil || errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), remedy) {
+			t.Errorf("got %v, want %s", err, remedy)
 		}
 	}
 }
