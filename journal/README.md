@@ -77,4 +77,6 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Thousands of sandboxes on one kernel](scale-kernel.md)
 
 **Adoption**
+- [Linux 6.12, and testing on a stock distribution](stock-machines.md)
+- [Keys that can be operated](keys.md)
 - [An E2B layer with no state and no agent](e2b-layer.md)

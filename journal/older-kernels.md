@@ -1,5 +1,7 @@
 # Idmapping a disk on Linux 6.18
 
+*[stock-machines.md](stock-machines.md) takes this on to Linux 6.12.*
+
 ## Problem
 The first run on separate machines hung. Four of the seven had Linux 6.18 where we had developed on 7.3, and there every
 start failed with `idmap the disk: invalid argument`. The prototypes (commit e86b9c4) had shown that an overlay can be

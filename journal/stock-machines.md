@@ -1,0 +1,37 @@
+# Linux 6.12, and testing on a stock distribution
+
+## Problem
+Forkyard had run only on our own machines: a very new kernel, cgroup v1, no systemd and no udev. It asked for Linux 6.15 by number, which left out Debian 13
+and RHEL 10. An outside check in emulated Debian guests found [three faults on cgroup v2](cgroup-v2.md) that no test of ours could have met. It also found
+that `doctor` passed with `mkfs.ext4` and `/dev/fuse` hidden, and that the ninth sandbox in a privileged container did not start.
+
+## The floor
+| Floor | Takes in | Needs |
+|---|---|---|
+| 6.15 | Debian's backports, the newest Ubuntu | nothing |
+| **6.12** | Debian 13, RHEL 10 | three fallbacks, about 150 lines |
+| 6.8 | Ubuntu 24.04 as installed | one range of ids for all sandboxes, as FUSE cannot be idmapped; and three more fallbacks |
+
+We chose 6.12: 6.8 would cost isolation. Each fallback is chosen by trying its feature, so newer kernels do what they did.
+- **Detached mounts** cannot be cloned or layered, so they are attached in the daemon's private namespace. The prototype left a directory for each after a crash; they
+  are now on a tmpfs. Forced on a new kernel, the outside check measured a fork of 16 at 32 and 42 ms as it was, and 57 and 49 with this and mapped layers. We have not timed it again.
+- **A timer's id** cannot be chosen, so a restore makes and deletes timers up to it. The prototype refused ids above 1,024 at the restore, after the pause had been
+  acknowledged. The bound is now 16,384, and is also applied at the capture. A snapshot from a newer kernel with a higher id is still refused only at its restore.
+- **A FUSE device does not name its connection**, so a stuck lazyfs is found through its mounts.
+
+`doctor` reads what the kernel offers in a FUSE_INIT request, and tries the other calls. It then runs a real cluster of one host. The sandbox holds only the `forkyard`
+binary, so that the trial needs no image and no network; it takes 1.6 s.
+
+## Testing it
+We have no machine with KVM or with v2's controllers, so `make stock` emulates two, which run tens of times slower.
+1. **All tests in the guests.** Those of `process` alone take four minutes, and some wait for a minute at most. `make stock STOCK=all` does it, but CI does not.
+2. **The .deb under systemd, with a small image, and the tests of the packages that depend most on the kernel.** Chosen for CI.
+
+Threaded emulation sometimes breaks a kernel that rewrites its own code (`Oops: int3`). The guest keeps one CPU quota in place, which removes the cause that was seen, and is
+started once more if its console shows that line. No other failure is tried again.
+
+The udev rule of the outside check hid every loop device from systemd, which would have broken other users of them. Ours matches only files in a host's directory.
+A device that has just been released has no file, so udev still looks at it then; the check's saving (11.8 s of CPU down to 4.0, for 80 emulated forks) is not measured for this rule.
+
+## Not known
+Speed on cgroup v2, SELinux, and a real container engine. The container in the tests is a mount namespace with a copy of `/dev`.
