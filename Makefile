@@ -20,7 +20,7 @@ TEST_PACKAGES += musl-tools python3-psutil python3-pytest python3-ipykernel pyth
 TORTURE_PACKAGES := $(TEST_PACKAGES) cargo gdb inotify-tools jupyter-notebook openssh-client screen strace
 FAULT_PACKAGES := $(TEST_PACKAGES) nftables iproute2
 
-STOCK_PACKAGES := $(RUN_PACKAGES) qemu-system-x86 qemu-utils openssh-client python3
+STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
 .PHONY: build release stock quick test test-go test-python demo faults torture model lint generate clean run-deps test-deps
 

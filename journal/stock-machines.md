@@ -27,8 +27,9 @@ We have no machine with KVM or with v2's controllers, so `make stock` emulates t
 1. **All tests in the guests.** Those of `process` alone take four minutes, and some wait for a minute at most. `make stock STOCK=all` does it, but CI does not.
 2. **The .deb under systemd, with a small image, and the tests of the packages that depend most on the kernel.** Chosen for CI.
 
-Threaded emulation sometimes breaks a kernel that rewrites its own code (`Oops: int3`). The guest keeps one CPU quota in place, which removes the cause that was seen, and is
-started once more if its console shows that line. No other failure is tried again.
+Debian 12's QEMU 7.2 sometimes breaks a kernel that rewrites its own code (`Oops: int3`). We first kept one CPU quota in place, as the outside check had seen it when
+quotas came and went. Then one of our first seven boots died of it, before any quota. QEMU 8.1 is said to have cured a race of that kind, so the guests now run under Debian 13's QEMU, unpacked beside
+their image. A guest is still started once more if its console shows that line. No other failure is tried again.
 
 The udev rule of the outside check hid every loop device from systemd, which would have broken other users of them. Ours matches only files in a host's directory.
 A device that has just been released has no file, so udev still looks at it then; the check's saving (11.8 s of CPU down to 4.0, for 80 emulated forks) is not measured for this rule.

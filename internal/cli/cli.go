@@ -48,7 +48,7 @@ var advice = map[api.Failure_Kind]string{
 	api.OutOfMemory:     "Create or fork the sandbox with more --memory.",
 	api.Uncapturable:    "The sandbox runs on unharmed. End that process, and try again.",
 	api.Corrupt:         "`forkyard fsck` lists what is damaged.",
-	api.Unauthenticated: "Check FORKYARD_API_KEY and FORKYARD_CA; `forkyard up` writes what is needed to its env file.",
+	api.Unauthenticated: "Set FORKYARD_API_KEY, and FORKYARD_CA for a private authority; `forkyard up` writes what is needed to its env file.",
 	api.Incompatible:    "Add a host with the CPU and kernel that the snapshot was taken on.",
 }
 

@@ -23,7 +23,9 @@ func TestTwoLiveHostsCannotShareAName(t *testing.T) {
 		l, err := ledger.OpenStore(ctx, kvtest.New())
 		want("opening", err, nil)
 		defer l.Close()
-		at := func(address string) ledger.Member { return ledger.Member{Name: "twin", Role: ledger.Host, Address: address} }
+		at := func(address string) ledger.Member {
+			return ledger.Member{Name: "twin", Role: ledger.Host, Address: address}
+		}
 
 		// Two start at the same moment, and the first to register keeps the name.
 		checked, err := l.CheckName(ctx, at("a:1"))

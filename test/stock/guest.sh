@@ -1,7 +1,7 @@
 #!/bin/bash
 # A stock Debian 13 guest under QEMU, with Debian's own kernels, systemd, udev, AppArmor and only cgroup v2. It needs no KVM.
 #
-#   guest.sh build                 makes the image, once for each version of this script
+#   guest.sh build                 makes the image, unless it is in the cache
 #   guest.sh DIR up KERNEL         boots a fresh copy, kept in DIR; KERNEL is the start of a release, such as 6.12, or "newest"
 #   guest.sh DIR put FILE... TO    copies files in
 #   guest.sh DIR run COMMAND       runs a command there as root
@@ -14,7 +14,6 @@ suite=trixie
 packages=systemd-sysv,udev,dbus,libpam-systemd,apparmor,kmod,initramfs-tools,zstd,linux-image-amd64,openssh-server
 packages+=,e2fsprogs,procps,iproute2,etcd-server,python3,gcc,libc6-dev,git,make
 cache=${FORKYARD_CACHE:-${XDG_CACHE_HOME:-$HOME/.cache}/forkyard}
-image=$cache/guest-$(sha256sum <"$0" | cut -c-12)
 
 build() {
 	mkdir -p "$cache"
@@ -31,6 +30,10 @@ build() {
 	mkdir "$image"
 	cd "$image"
 	ssh-keygen -q -t ed25519 -N '' -f key
+	# QEMU comes from the guest's release too. Before 8.1 its threads could run stale code while the kernel
+	# rewrites itself, which kills the kernel with "Oops: int3".
+	unshare --mount mmdebstrap --mode=root --variant=extract --include=qemu-system-x86 "${options[@]}" \
+		"$suite" qemu "deb $mirror $suite main" >build.log 2>&1 || { tail -30 build.log >&2 && exit 1; }
 	unshare --mount mmdebstrap --mode=root --variant=apt --include="$packages" "${options[@]}" \
 		--dpkgopt='path-exclude=/usr/share/doc/*' --dpkgopt=force-unsafe-io \
 		--customize-hook="chroot \"\$1\" apt-get install -y -t $suite-backports linux-image-amd64" \
@@ -39,14 +42,23 @@ build() {
 	printf '[Match]\nName=e*\n[Network]\nAddress=10.0.2.15/24\nGateway=10.0.2.2\n' >root/etc/systemd/network/guest.network
 	printf '127.0.0.1 localhost guest\n::1 localhost\n' >root/etc/hosts
 	echo guest >root/etc/hostname
-	chroot root systemctl -q enable systemd-networkd
+	chroot root systemctl -q enable systemd-networkd >>build.log 2>&1
 	# The tests start etcd themselves, and want no timer to go off meanwhile.
-	chroot root systemctl -q disable etcd
+	chroot root systemctl -q disable etcd >>build.log 2>&1
 	rm -f root/etc/systemd/system/timers.target.wants/*
 	mv root/boot boot
 	mkfs.ext4 -q -d root root.partial 24G >/dev/null
 	rm -rf --one-file-system root
 	mv root.partial root.img
+}
+
+image=$cache/guest-$({ echo "$suite $packages" && declare -f build; } | sha256sum | cut -c-12)
+
+qemu() {
+	local usr=$image/qemu/usr
+	local lib=$usr/lib/x86_64-linux-gnu
+	QEMU_MODULE_DIR=$lib/qemu "$lib/ld-linux-x86-64.so.2" --library-path "$lib" "$usr/bin/qemu-system-x86_64" \
+		-L "$usr/share/qemu" -L "$usr/share/seabios" "$@"
 }
 
 up() {
@@ -56,14 +68,13 @@ up() {
 	port=$(python3 -c 'import socket; s = socket.socket(); s.bind(("127.0.0.1", 0)); print(s.getsockname()[1])')
 	mkdir -p "$dir"
 	echo "$port" >"$dir/port"
-	qemu-img create -q -f qcow2 -F raw -b "$image/root.img" "$dir/disk.qcow2"
 	# The kernel would distrust an emulated TSC, and then not use its vDSO as it does on a real machine.
 	# There is nothing for mitigations to protect, and they make emulation much slower.
-	qemu-system-x86_64 -accel tcg,thread=multi -machine q35 -cpu "${CPU:-EPYC-Milan}" -smp "${CPUS:-4}" -m "${MEMORY:-6G}" \
+	TMPDIR=$dir qemu -accel tcg,thread=multi -machine q35 -cpu "${CPU:-EPYC-Milan}" -smp "${CPUS:-4}" -m "${MEMORY:-6G}" \
 		-kernel "$image/boot/vmlinuz-$release" -initrd "$image/boot/initrd.img-$release" \
 		-append "root=/dev/vda rw console=ttyS0 quiet tsc=reliable mitigations=off panic=-1 oops=panic" -no-reboot \
-		-drive "file=$dir/disk.qcow2,if=virtio,cache=unsafe,discard=unmap" -device virtio-rng-pci \
-		-nic "user,model=virtio-net-pci,restrict=on,hostfwd=tcp:127.0.0.1:$port-:22" \
+		-drive "file=$image/root.img,format=raw,snapshot=on,if=virtio,discard=unmap" -device virtio-rng-pci \
+		-netdev "user,id=net,restrict=on,hostfwd=tcp:127.0.0.1:$port-:22" -device virtio-net-pci,netdev=net,romfile= \
 		-display none -vga none -serial "file:$dir/console.log" -pidfile "$dir/pid" -daemonize 2>"$dir/qemu.log" || { cat "$dir/qemu.log" >&2 && exit 1; }
 	until grep -q 'login:' "$dir/console.log" && run true 2>/dev/null; do
 		if ((SECONDS - began > 300)) || [[ ! -e $dir/pid ]]; then
@@ -72,9 +83,6 @@ up() {
 		fi
 		sleep 1
 	done
-	# The kernel rewrites its scheduler's code when the first CPU quota comes and the last one goes, and threaded
-	# emulation sometimes gets that wrong ("Oops: int3"). One quota that stays keeps it from happening.
-	run systemctl set-property --runtime dbus.service CPUQuota=10000%
 	echo "Linux $release booted in $((SECONDS - began)) s."
 }
 
@@ -86,7 +94,7 @@ down() {
 	if [[ -e $dir/pid ]]; then
 		kill -KILL "$(<"$dir/pid")" || true # it may have just ended
 	fi
-	rm -f "$dir/pid" "$dir/disk.qcow2"
+	rm -f "$dir/pid"
 }
 
 dir=${1-}
