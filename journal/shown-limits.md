@@ -37,4 +37,4 @@ Both were measured on a shared machine at a load of 30, so they are rough.
 ## What is left
 - A signal without `SA_RESTART` that arrives before the host has taken a call makes it fail with `EINTR`. The kernel offers no way round that.
 - /proc/stat lists the host's processors, and so can Node's `os.cpus()`. A constant copy would break every measure of CPU use.
-- Placement does not look at `cpus`: a host with fewer cores shows the same number.
+- Placement prefers a host with at least `cpus` cores, if that is above the default. Where there is none, a host with fewer shows the same number.

@@ -101,9 +101,11 @@ func (y *yard) serve(handler http.Handler) string {
 	return listener.Addr().String()
 }
 
-func (y *yard) addHost(name string, load *api.Load) *clerk { return y.addHostOfClass(name, "", load) }
+func (y *yard) addHost(name string, load *api.Load) *clerk {
+	return y.addMember(ledger.Member{Name: name, Cores: 1024}, load)
+}
 
-func (y *yard) addHostOfClass(name, class string, load *api.Load) *clerk {
+func (y *yard) addMember(m ledger.Member, load *api.Load) *clerk {
 	c := &clerk{Ledger: y.ledger}
 	_, handler := apiconnect.NewHostHandler(c, wire.HandlerOptions(ledger.FailureOf))
 	address := y.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -113,10 +115,11 @@ func (y *yard) addHostOfClass(name, class string, load *api.Load) *clerk {
 		}
 		handler.ServeHTTP(w, r)
 	}))
-	c.self = must(y.ledger.Register(y.t.Context(), ledger.Member{Name: name, Role: ledger.Host, Address: address, Cores: 1024, Class: class}))
+	m.Role, m.Address = ledger.Host, address
+	c.self = must(y.ledger.Register(y.t.Context(), m))
 	_ = y.ledger.Renew(y.t.Context(), c.self, load) // so that its load is there on return
 	go y.ledger.KeepRenewing(y.t.Context(), c.self, func() (*api.Load, func(error)) { return load, func(error) {} })
-	y.hosts[name] = c
+	y.hosts[m.Name] = c
 	return c
 }
 

@@ -24,6 +24,8 @@ type wish struct {
 	count int
 	// parent is their snapshot, if any; needs is what its CPU and kernel must offer.
 	parent, needs string
+	// cpus is what each is shown.
+	cpus uint32
 	// home is where parent was taken, if that is known, or the heir of lost sandboxes.
 	home ledger.IncarnationID
 	// packs is how many of parent's are not an image's.
@@ -59,7 +61,17 @@ func (g *Gateway) place(ctx context.Context, w wish) (*contest, error) {
 	if hosts = slices.DeleteFunc(hosts, func(s ledger.Status) bool { return w.refused[s.ID] }); len(hosts) == 0 {
 		return nil, err
 	}
-	return g.placer.choose(hosts, w), nil
+	return g.placer.choose(preferCores(hosts, w.cpus), w), nil
+}
+
+// preferCores leaves out the hosts that have fewer cores than a sandbox has asked for, unless that would be all of them.
+// The default asks for nothing: a fleet's small hosts would otherwise stay empty.
+func preferCores(hosts []ledger.Status, cpus uint32) []ledger.Status {
+	enough := func(s ledger.Status) bool { return s.Cores >= cpus }
+	if cpus <= api.DefaultCPUs || !slices.ContainsFunc(hosts, enough) {
+		return hosts
+	}
+	return slices.DeleteFunc(hosts, func(s ledger.Status) bool { return !enough(s) })
 }
 
 func (g *Gateway) candidates(w wish) (hosts []ledger.Status, err error) {

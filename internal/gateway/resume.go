@@ -83,6 +83,7 @@ func (g *Gateway) resumeOne(ctx context.Context, record *ledger.Sandbox) *api.Ou
 func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w wish, key string, recoverLost bool, deadline time.Time) (outcomes []*api.Outcome) {
 	ids := idsOf(records)
 	w.count, w.parent, w.needs, w.packs = len(ids), records[0].Parent, records[0].Needs, ownPacks(records[0].Root)
+	w.cpus = records[0].Spec.GetLimits().GetCpus()
 	w.returning = len(ids) > 1
 	lost := slices.IndexFunc(records, func(s *ledger.Sandbox) bool { return !s.Paused() })
 	if lost >= 0 {
