@@ -10,7 +10,7 @@ import (
 
 // containerDev makes /dev a copy in which no loop device ever appears, as in a privileged container.
 const containerDev = `copy=$(mktemp -d -p "$1"); mount -t tmpfs dev "$copy"
-	cp -a /dev/{null,zero,urandom,fuse,loop-control} "$copy"; mount --move "$copy" /dev`
+	find /dev -maxdepth 1 -type c -exec cp -a -t "$copy" {} +; mount --move "$copy" /dev`
 
 func TestDoctor(t *testing.T) {
 	binary, err := clustertest.Binary()
