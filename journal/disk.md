@@ -82,4 +82,4 @@ without them and none after they were fetched. A snapshot of a sandbox that was 
 - The limit counts what was written since the disk was attached. Over many resumes a disk can approach three times its
   limit ([zdtm.md](zdtm.md)).
 - If the host's disk fills, writes are lost after they have succeeded. `Disk.Err` reports that, and capture refuses.
-- Renaming a lower directory whose path is over 256 bytes gives EXDEV. Overlays on detached mounts need Linux 6.15.
+- Renaming a lower directory whose path is over 256 bytes gives EXDEV (so did linking or moving a file; the host now raises that limit). Overlays on detached mounts need Linux 6.15.

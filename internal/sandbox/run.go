@@ -88,7 +88,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	}
 	j.MendStalls(r.processes.Mend)
 	r.processes.SetFreezer(j)
-	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten})
+	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten, Filler: s.disk})
 	r.processes.ShowMachine(process.Machine{
 		CPUs: shown.CPUs, MemoryBytes: shown.MemoryBytes, FreeBytes: shown.FreeBytes(), UptimeOffset: s.offsets.Boottime,
 	})

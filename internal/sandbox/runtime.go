@@ -29,6 +29,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
@@ -122,7 +123,8 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	if err != nil {
 		return nil, errors.Join(err, jails.Close())
 	}
-	cfg.Files.OnCopyUp(process.ServeCopyUp)
+	cfg.Files.OnCopyUp(func(up lazyfs.CopyUp, answer func(unix.Errno)) { process.ServeCopyUp(process.CopyUp(up), answer) })
+	cfg.Files.OnFill(process.ServeFill)
 	limit := cfg.Ceiling.Ceiling()
 	overruns, err := cfg.Ceiling.AllowOverrun(slack(limit))
 	if err != nil {

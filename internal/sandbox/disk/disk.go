@@ -168,23 +168,12 @@ func (d *Disk) Lower() *lazyfs.Attachment { return d.lower }
 // OpenWritten opens a regular file for reading behind the overlay's back, so that no inotify watch or lease tells the
 // sandbox. The error is os.ErrNotExist unless the file's contents are in the upper layer at that path.
 func (d *Disk) OpenWritten(path string) (*os.File, error) {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	if d.upper == nil {
-		return nil, ErrClosed
-	}
-	// The sandbox may be running, and put a link or a FIFO there at any time.
-	how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
-	found, err := unix.Openat2(d.upper.mount, upperDir+filepath.Clean("/"+path), how)
+	found, _, metacopy, err := d.openUpper(path)
 	if err != nil {
 		return nil, err
 	}
 	defer closeFD(found)
-	var st unix.Stat_t
-	if err := unix.Fstat(found, &st); err != nil {
-		return nil, err
-	}
-	if _, err := unix.Getxattr(fdPath(found), overlayPrefix+"metacopy", nil); err == nil || st.Mode&unix.S_IFMT != unix.S_IFREG {
+	if metacopy {
 		return nil, os.ErrNotExist
 	}
 	return os.OpenFile(fdPath(found), os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME, 0)

@@ -73,6 +73,7 @@ func NewPool(config Config) (*Pool, error) {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("disk: %w", err)
 	}
+	raiseRedirectLimit()
 	mounts, err := newMountPoints(config.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("disk: %w", err)

@@ -26,7 +26,8 @@ type Client struct {
 	dir       string
 	failures  chan Failure
 	pinned    chan int // descriptors, oldest first
-	onCopyUp  atomic.Pointer[func(int, uint64, uint64, func(unix.Errno))]
+	onCopyUp  atomic.Pointer[func(CopyUp, func(unix.Errno))]
+	onFill    atomic.Pointer[func(int, uint64, snapshot.Blob) bool]
 	awaitRoom func()
 
 	detaching sync.RWMutex // read-locked by each Detach under way; after mu

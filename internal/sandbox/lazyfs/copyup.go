@@ -21,6 +21,36 @@ type CopyUp struct {
 	TID  int
 	Ino  uint64
 	Size uint64 // without holes
+	// Sparse says that a Fill will follow, if the copy is allowed to go on.
+	Sparse bool
+}
+
+// A Fill offers the client to copy the data of a sparse file itself, while the thread that is copying it up waits.
+type Fill struct {
+	TID  int
+	Ino  uint64
+	Data []byte // a snapshot.Blob
+}
+
+// isWorthFilling picks files that are mostly holes. One with several names has its copy in overlayfs's index.
+func isWorthFilling(e *snapshot.Entry) bool {
+	const leastHoles = 16 << 20
+	holes := e.Data.Size() - e.Data.DataBytes()
+	return e.Nlink <= 1 && holes >= leastHoles && holes > e.Data.DataBytes()
+}
+
+// OnFill has fill deal with each Fill. If it returns true, the thread copies no data.
+func (c *Client) OnFill(fill func(tid int, ino uint64, data snapshot.Blob) bool) {
+	c.onFill.Store(&fill)
+}
+
+func (c *Client) fill(e Errand) {
+	var data snapshot.Blob
+	if fill := c.onFill.Load(); fill != nil && data.Unmarshal(e.Fill.Data) == nil && (*fill)(e.Fill.TID, e.Fill.Ino, data) {
+		c.judge(e, unix.ENXIO)
+	} else {
+		c.judge(e, 0)
+	}
 }
 
 // Unreported, as the sixth argument of a call that takes fewer, says that its copy-up need not be reported.
@@ -34,7 +64,7 @@ type Verdict struct {
 
 // OnCopyUp makes each copy-up wait until handle has called answer. An errno other than zero fails the thread's call,
 // unless the file's attributes had been copied up before. Each handle has a goroutine of its own.
-func (c *Client) OnCopyUp(handle func(tid int, ino, size uint64, answer func(unix.Errno))) {
+func (c *Client) OnCopyUp(handle func(up CopyUp, answer func(unix.Errno))) {
 	c.onCopyUp.Store(&handle)
 }
 
@@ -43,7 +73,7 @@ func (c *Client) copyUp(e Errand) {
 		c.rpc.Go("Control.Judged", Verdict{e.Token, errno}, &struct{}{}, nil) // fails only if the server is gone
 	}
 	if handle := c.onCopyUp.Load(); handle != nil {
-		(*handle)(e.CopyUp.TID, e.CopyUp.Ino, e.CopyUp.Size, answer)
+		(*handle)(*e.CopyUp, answer)
 	} else {
 		answer(0)
 	}
@@ -60,10 +90,24 @@ func (c *controller) Judged(v Verdict, _ *struct{}) error {
 // but after any error it copies on without looking for holes. So that is what it gets for a file that has none.
 func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	var dense bool
-	if status := fs.announceCopyUp(req); !status.Ok() {
+	var fill *Fill
+	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
+		if isWorthFilling(e) {
+			fill = &Fill{TID: int(req.Pid), Ino: e.Ino, Data: e.Data.Marshal()}
+		}
+		return nil
+	})
+	if status.Ok() {
+		status = fs.announceCopyUp(req, CopyUp{Sparse: fill != nil})
+	}
+	// Even a thread that has been killed must wait: its lock keeps other writers away from the client's copy.
+	if status.Ok() && fill != nil {
+		status = fuse.Status(fs.await(Errand{Fill: fill}))
+	}
+	if !status.Ok() {
 		return status
 	}
-	status := fs.serve(req, func(_ context.Context, n *node, e *snapshot.Entry) error {
+	status = fs.serve(req, func(_ context.Context, n *node, e *snapshot.Entry) error {
 		dense = e.Data.DataBytes() == e.Data.Size()
 		fs.expectRun(n, n.data(e))
 		return nil
@@ -74,22 +118,22 @@ func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	return status
 }
 
-// announceCopyUp returns the client's verdict on the copy-up that req is part of.
-func (fs *filesystem) announceCopyUp(req *fuse.InHeader) fuse.Status {
-	var ino, size uint64
+// announceCopyUp returns the client's verdict on the copy-up that req is part of. It fills in the rest of up.
+func (fs *filesystem) announceCopyUp(req *fuse.InHeader, up CopyUp) fuse.Status {
+	up.TID = int(req.Pid)
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
 		if e.Mode&unix.S_IFMT == unix.S_IFREG {
-			ino, size = e.Ino, uint64(e.Data.DataBytes())
+			up.Ino, up.Size = e.Ino, uint64(e.Data.DataBytes())
 		}
 		return nil
 	})
-	if ino == 0 {
+	if up.Ino == 0 {
 		return status
 	}
 	token, verdict := fs.lastToken.Add(1), make(chan unix.Errno, 1)
 	fs.verdicts.Store(token, verdict)
 	defer fs.verdicts.Delete(token)
-	fs.errands <- Errand{CopyUp: &CopyUp{TID: int(req.Pid), Ino: ino, Size: size}, Token: token}
+	fs.errands <- Errand{CopyUp: &up, Token: token}
 	for {
 		select {
 		case errno := <-verdict:

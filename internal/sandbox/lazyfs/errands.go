@@ -24,6 +24,7 @@ type Errand struct {
 	Subdirectories bool     // and those in it
 	Pin            string   // or look this file up
 	CopyUp         *CopyUp  // or judge this
+	Fill           *Fill    // or take this on, and answer ENXIO
 	Warm           *Warming // or say whether to go on with this, and when
 	// Token, if set, is for Judged.
 	Token uint64
@@ -114,6 +115,8 @@ func (c *Client) runErrands() {
 				go c.pin(e)
 			case e.CopyUp != nil:
 				go c.copyUp(e)
+			case e.Fill != nil:
+				go c.fill(e)
 			case e.Warm != nil:
 				go func() { c.judge(e, c.prepareWarming(e.Warm)) }()
 			case e.Token != 0:

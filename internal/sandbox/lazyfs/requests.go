@@ -250,7 +250,7 @@ func (fs *filesystem) GetXAttr(_ <-chan struct{}, req *fuse.InHeader, name strin
 
 func (fs *filesystem) ListXAttr(_ <-chan struct{}, req *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
 	if copiesContents(req.Pid) {
-		if status := fs.announceCopyUp(req); !status.Ok() {
+		if status := fs.announceCopyUp(req, CopyUp{}); !status.Ok() {
 			return 0, status
 		}
 	}

@@ -14,7 +14,16 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// ServeCopyUp deals with a thread that is copying the file with that inode number up, and waits for answer.
+// A CopyUp is a thread that is copying the file with that inode number up.
+type CopyUp struct {
+	TID  int
+	Ino  uint64
+	Size uint64 // without holes
+	// Sparse says that ServeFill will be called next, if the copy goes on.
+	Sparse bool
+}
+
+// ServeCopyUp deals with a thread that is copying a file up, and waits for answer.
 //
 // A description that was opened before a copy-up reads the new bytes, but maps the old ones for good. So if anybody
 // has the file open or mapped, we call the copy off, stop the sandbox, make the thread's call for it, and give the
@@ -22,7 +31,8 @@ import (
 // mapping, the call fails with ETXTBSY.
 //
 // This is no security check. A program that outruns it can see only its own old file.
-func ServeCopyUp(tid int, ino, size uint64, answer func(unix.Errno)) {
+func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
+	tid, ino := up.TID, up.Ino
 	namespace, _ := namespaceOf(tid)
 	found, ok := sandboxes.Load(namespace)
 	if !ok || found.(*Sandbox).ownCalls.Load() {
@@ -31,7 +41,13 @@ func ServeCopyUp(tid int, ino, size uint64, answer func(unix.Errno)) {
 	}
 	s := found.(*Sandbox)
 	held := s.holdOn(ino)
-	if held == notHeld && !s.keepsRetrying(ino) && !mayTick(tid, size) {
+	var unprepared *os.File
+	if up.Sparse {
+		if unprepared = s.unpreparedFile(up); unprepared != nil {
+			defer unprepared.Close()
+		}
+	}
+	if held == notHeld && unprepared == nil && !s.keepsRetrying(ino) && !mayTick(tid, up.Size) {
 		answer(0)
 		return
 	}
@@ -49,7 +65,7 @@ func ServeCopyUp(tid int, ino, size uint64, answer func(unix.Errno)) {
 			return nil
 		}
 		answer(unix.EINTR)
-		if err := f.copyUp(t, ino, held); err != nil && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, errUnsettled) {
+		if err := f.copyUp(t, ino, held, unprepared); err != nil && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, errUnsettled) {
 			slog.Warn("cannot show a file's readers its new contents", "thread", tid, "error", err)
 		}
 		return nil
@@ -79,13 +95,16 @@ func mayTick(tid int, size uint64) bool {
 
 // copyUp makes the call of a thread that is on its way back from it. If it gives up early, the thread makes the
 // call again and we hear of it again.
-func (f *Frozen) copyUp(t *thread, ino uint64, held hold) error {
+func (f *Frozen) copyUp(t *thread, ino uint64, held hold, unprepared *os.File) error {
 	ctx, cancel := context.WithTimeout(context.Background(), freezeTimeout)
 	defer cancel()
 	if err := f.await(ctx, []*thread{t}); err != nil {
 		return err
 	}
 	unstopped := f.stopAll(ctx)
+	if unprepared != nil && unstopped == nil && f.sandbox.prepareFill(unprepared) {
+		return nil // it makes the call again while the others run, and its readers are dealt with then
+	}
 	if c := callIn(&t.Regs); copiesUp[c.nr] && (t.Regs.Rax == restartAlways || t.Regs.Rax == restartSys) {
 		if held != notHeld && isHostsTrouble(unstopped) {
 			return nil

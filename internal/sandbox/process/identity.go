@@ -26,6 +26,7 @@ type Disk struct {
 	Reader snapshot.Reader
 	// OpenWritten opens a regular file of the upper layer. Its error is os.ErrNotExist unless the contents are there.
 	OpenWritten func(path string) (*os.File, error)
+	Filler      Filler
 }
 
 // SetDisk must be called before any program runs. Without it, captures and restores must all be on one mount.
