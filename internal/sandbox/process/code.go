@@ -95,6 +95,9 @@ func (s *searchedFiles) load(saved []*state.SearchedFile) {
 	}
 }
 
+// What a searcher takes from its budget for each of these, so that no sandbox can keep it busy for long.
+const mappingCost, fileCost, pageCost = 16, 1024, 1024
+
 // A searcher goes through the code of a sandbox's processes once.
 type searcher struct {
 	ctx     context.Context
@@ -124,15 +127,24 @@ func (s *searcher) codeOf(dir string) (code []stubs.Code, err error) {
 		} else if err != nil {
 			return nil, fmt.Errorf("%smaps: %w: %w", dir, tracee.ErrGone, err)
 		}
+		if err := s.ctx.Err(); err != nil {
+			return nil, err
+		}
+		if s.budget.Instructions < 0 {
+			return append(code, stubs.Code{Start: m.Start, End: m.End, Findings: &stubs.Findings{Obstacle: stubs.ErrTooMuchCode.Error()}}), nil
+		}
+		s.budget.Instructions -= mappingCost
 		id := fileID{m.Dev, m.Inode}
 		if _, isMemory := blobs[id]; isMemory {
 			continue
 		}
 		if s.seen[id] == nil {
+			s.budget.Instructions -= fileCost
 			if s.seen[id], err = s.findingsOf(dir + m.MapFile()); err != nil {
 				return nil, err
 			}
 		}
+		s.budget.Instructions -= int64(len(s.seen[id].Sites)) * stubs.SiteCost
 		next := stubs.Code{Start: m.Start, End: m.End, Offset: m.Offset, Shared: m.Shared, Findings: s.seen[id]}
 		if n := len(code); n > 0 && continues(code[n-1], next) {
 			code[n-1].End = next.End

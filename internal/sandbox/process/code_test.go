@@ -3,7 +3,6 @@ package process
 import (
 	"testing"
 
-	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -12,7 +11,7 @@ func TestAForkReadsNoCodeThatItsParentHasSearched(t *testing.T) {
 	t.Parallel()
 	b := newWorld(t).startPython("import sqlite3").move(Forking)
 	searcher := b.newSearcher(t.Context())
-	searcher.budget = new(stubs.Budget)
+	searcher.budget.Bytes = 0
 	pids, err := childrenOf(b.init)
 	check(t, err)
 	code, err := searcher.codeOf(tracee.Path(pids[0], ""))

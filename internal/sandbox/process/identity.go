@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -60,7 +61,7 @@ func (c *capture) installStubs() error {
 			return err
 		}
 		var obstacle *stubs.Obstacle
-		if p.stubs, obstacle, err = stubs.Redirect(&patient{frozenProcess: p}, code, disk); err != nil {
+		if p.stubs, obstacle, err = stubs.Redirect(&patient{frozenProcess: p, budget: searcher.budget}, code, disk); err != nil {
 			return fmt.Errorf("redirecting the calls of process %d: %w", p.pid, err)
 		}
 		if obstacle != nil && c.untranslated == nil {
@@ -83,6 +84,7 @@ func nameOfCode(pid int, address uint64) string {
 // A patient is a frozen process as package stubs needs it.
 type patient struct {
 	*frozenProcess
+	budget *stubs.Budget
 	// taken is its mappings in order, once a page has been needed.
 	taken []tracee.Mapping
 }
@@ -96,6 +98,9 @@ func (p *patient) WriteMemory(address uint64, data []byte) error {
 }
 
 func (p *patient) MapPage(near, syscallAt uint64) (uint64, error) {
+	if p.budget.Instructions < 0 {
+		return 0, stubs.ErrNoRoom
+	}
 	leader := p.threads[0]
 	if p.taken == nil {
 		var err error
@@ -103,6 +108,7 @@ func (p *patient) MapPage(near, syscallAt uint64) (uint64, error) {
 			return 0, err
 		}
 	}
+	p.budget.Instructions -= pageCost + int64(len(p.taken))
 	address, found := roomNear(p.taken, near)
 	if !found || leader.Regs.Cs != longMode {
 		return 0, stubs.ErrNoRoom
@@ -222,7 +228,11 @@ func isPrivateMemory(memory *state.Memory, address uint64) bool {
 }
 
 // SearchCode searches the code that the processes have mapped, so that a capture need not do so while they are frozen.
+// The caller keeps the host from freezing them meanwhile, so it leaves the rest to the capture after a while.
 func (s *Sandbox) SearchCode(ctx context.Context) {
+	const patience = 5 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	searcher := s.newSearcher(ctx)
 	pids, _ := tracee.ListNumbers(s.init, "root/proc") // if init is gone, so are they
 	for _, pid := range pids {

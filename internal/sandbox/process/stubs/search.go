@@ -24,6 +24,8 @@ const (
 	surroundings = 512
 	// Outside known functions, a system call is code if this many instructions before it look like a compiler's.
 	evidence = 24
+	// maxQuestions bounds the search for one call's number.
+	maxQuestions = 4096
 )
 
 var syscallOpcode = []byte{0x0f, 0x05}
@@ -96,6 +98,7 @@ func (s *search) consider(offset uint64, text extent) {
 	default:
 		site.Calls = uint32(calls)
 		s.found.Sites = append(s.found.Sites, site)
+		s.budget.Instructions -= SiteCost
 	}
 }
 
@@ -191,12 +194,12 @@ func (l *listing) callsAt(call int, budget *Budget) (calls callSet, evident bool
 		asked[q] = true
 		here := &l.all[q.instruction]
 		previous := slices.Clone(l.jumpsTo[here.at])
-		// Without tables, whatever follows padding may be the start of a function.
-		mayBeEntry := !l.wholeFunction && q.instruction > 0 && l.all[q.instruction-1].isPadding() && !here.isPadding()
 		if l.fallsInto(q.instruction) {
 			previous = append(previous, q.instruction-1)
 		}
-		if q.instruction == 0 || mayBeEntry || len(previous) == 0 && !here.isPadding() {
+		// Nothing leads to the padding after a jump. But without tables a function may start after it, with arguments.
+		deadEnd := here.isPadding() && (l.wholeFunction || callerSaved&(1<<q.register) == 0)
+		if q.instruction == 0 || len(previous) == 0 && !deadEnd || len(asked) > maxQuestions {
 			return anyCall, false
 		}
 		budget.Instructions -= int64(len(previous))

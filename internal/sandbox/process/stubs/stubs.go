@@ -69,11 +69,14 @@ func Translates(number int) bool { return callsNumbered(uint32(number)) != 0 }
 // A Budget bounds the searching that one capture may do.
 type Budget struct {
 	Bytes        int64 // read from files
-	Instructions int64 // decoded or examined
+	Instructions int64 // decoded or examined, or other work that takes as long
 }
 
+// SiteCost is what it takes from Budget.Instructions to keep a site in memory, or to look at one in a process.
+const SiteCost = 128
+
 // NewBudget returns several times what the largest programs need, and what takes a few seconds to use up.
-func NewBudget() *Budget { return &Budget{Bytes: 4 << 30, Instructions: 24 << 20} }
+func NewBudget() *Budget { return &Budget{Bytes: 4 << 30, Instructions: 32 << 20} }
 
 // ErrTooMuchCode says that a Budget is used up.
 var ErrTooMuchCode = errors.New("there is too much code to search")
