@@ -186,6 +186,19 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox
             - github.com/forkyard/forkyard/internal/host
             - github.com/forkyard/forkyard/internal/cpuclass
+        policy:
+          files: ["**/internal/host/policy/**", "!$test"]
+          list-mode: strict
+          allow: [cmp, math, slices, time]
+        governor:
+          files: ["**/internal/host/governor/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/internal/store
+            - github.com/forkyard/forkyard/internal/sandbox
+            - github.com/forkyard/forkyard/internal/host/policy
         janitor:
           files: ["**/internal/janitor/**", "!$test", "!**/*test/*.go"]
           list-mode: lax

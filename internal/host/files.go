@@ -101,7 +101,7 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 	if !in.Receive() {
 		return nil, errors.Join(in.Err(), api.Errorf(api.Invalid, "the image has no name"))
 	}
-	if err := h.room.storageRefusal(); err != nil {
+	if err := h.storageRefusal(); err != nil {
 		return nil, err
 	}
 	name, spec := in.Msg().Name, in.Msg().Spec

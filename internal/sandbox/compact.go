@@ -32,6 +32,7 @@ func (s *Sandbox) WantsCompaction() bool {
 
 // compactScratch follows each capture. A failure costs only room. The caller holds the whole gate.
 func (s *Sandbox) compactScratch() {
+	defer s.countScratch()
 	if tooSparse(s.scratchBytes(s.disk.Retained()), s.DiskBytes()) {
 		s.disk.Retain(func(int64) bool { return false })
 		s.rt.budget.Keep(&s.keptFiles, 0)
@@ -41,6 +42,17 @@ func (s *Sandbox) compactScratch() {
 	} else if err := s.compactImage(); err != nil && s.life.Err() == nil {
 		slog.Warn("cannot compact a parked sandbox's memory", "sandbox", s.id, "err", err)
 	}
+}
+
+// ScratchBytes is how much scratch the sandbox held after its last capture.
+func (s *Sandbox) ScratchBytes() uint64 { return s.scratchHeld.Load() }
+
+func (s *Sandbox) countScratch() {
+	packs := slices.Concat(s.disk.Retained(), imagePacks(s.image))
+	if r := s.current(); r != nil {
+		packs = slices.Concat(packs, r.mapped, r.captured)
+	}
+	s.scratchHeld.Store(s.scratchBytes(packs))
 }
 
 func (s *Sandbox) compactImage() error {

@@ -164,6 +164,8 @@ func (s *Sandbox) Wake(ctx context.Context) error {
 
 func (s *Sandbox) wake(ctx context.Context) error {
 	defer phase.Enter(ctx, phase.Queue)()
+	s.countWake(1)
+	defer s.countWake(-1)
 	if err := s.waking.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -173,7 +175,7 @@ func (s *Sandbox) wake(ctx context.Context) error {
 	}
 	// Not under the gate: a sandbox that waits for memory can still be paused.
 	if admit := s.rt.cfg.AdmitWake; admit != nil {
-		done, err := admit(ctx, s.WakeBytes())
+		done, err := admit(ctx, s)
 		if err != nil {
 			return err
 		}
@@ -207,13 +209,10 @@ func (s *Sandbox) wake(ctx context.Context) error {
 	return nil
 }
 
-// Restoring reports whether a wake is under way.
-func (s *Sandbox) Restoring() bool {
-	if !s.waking.TryAcquire(1) {
-		return true
-	}
-	s.waking.Release(1)
-	return false
+func (s *Sandbox) countWake(n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wakes += n
 }
 
 // Parked reports whether the sandbox has no processes for now.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -70,6 +71,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	// From here on Destroy finds the jail, or we find that it has been called.
 	s.mu.Lock()
 	s.run, s.started = r, true
+	s.residentSince = time.Now()
 	network := s.network
 	s.mu.Unlock()
 	defer func() {
@@ -106,6 +108,9 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		// The processes have run, so the image is of no use for another try.
 		s.end(api.Errorf(api.SandboxLost, "cannot take over the sandbox's pipes: %v", err))
 		return err
+	}
+	if s.held.Load() {
+		s.applyHold()
 	}
 	go func() {
 		<-j.Gone()

@@ -11,7 +11,7 @@
 //     table, and a capture sees both at one instant.
 //   - A sandbox is killed before its pipes or its files are taken away.
 //
-// Lock order: Sandbox.waking, Sandbox.gate, commands.mu, Sandbox.mu, Runtime.mu.
+// Lock order: Sandbox.waking, Sandbox.gate, Sandbox.holding, commands.mu, Sandbox.mu, Runtime.mu.
 // Sandbox.mu is never held across a call that a sandbox could make wait.
 package sandbox
 
@@ -50,18 +50,14 @@ type Config struct {
 	Dir string
 	// Ceiling is the group that all sandboxes run beneath. Set its limit, and read it, first: the Runtime raises it.
 	Ceiling *cgroup.Group
-	// Whole, if set, is the host's group. Its CPU weight rises while calls wait beside hogs.
-	Whole *cgroup.Group
 	// Files serves snapshots. The Runtime consumes its Failures.
 	Files   *lazyfs.Client
 	Chunks  *cache.Cache
 	Scratch *pack.Scratch
 
-	// AdmitWake, if set, is asked before a parked sandbox takes about that much
+	// AdmitWake, if set, is asked before a parked sandbox takes about its WakeBytes of
 	// memory again. It may wait or refuse. done is called when the wake is over.
-	AdmitWake func(ctx context.Context, bytes uint64) (done func(), err error)
-	// AdmitFamily, if set, returns when the host has room to load all the memory that some siblings share.
-	AdmitFamily func(context.Context)
+	AdmitWake func(ctx context.Context, s *Sandbox) (done func(), err error)
 	// AdmitCapture, if set, is asked before a snapshot or a park writes up to that much
 	// to Scratch. It may refuse. done is called when the capture is over. Stop does not ask.
 	AdmitCapture func(bytes uint64) (done func(), err error)
@@ -85,7 +81,10 @@ type Runtime struct {
 	overruns *cgroup.Overruns
 	budget   *budget.Pool
 	stalls   *stall.Tracker
-	hogs     hogs
+	// capacity is for LimitMemory, frozen for Frozen in nanoseconds, and slowFloods for SlowFloods.
+	capacity   atomic.Uint64
+	frozen     atomic.Int64
+	slowFloods atomic.Bool
 	// largeStart has sandboxes with much kernel state start one at a time: all of it passes through our memory.
 	largeStart *semaphore.Weighted
 	// mapsLayers is set on a kernel that cannot idmap an overlay.
@@ -139,8 +138,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	if rt.mapsLayers, err = rt.mustMapLayers(ctx); err != nil {
 		return nil, errors.Join(err, rt.Close())
 	}
-	rt.hogs.changed = make(chan struct{}, 1)
-	rt.work.Go(func() { rt.weighHogs(background) })
+	rt.capacity.Store(limit)
 	rt.work.Go(func() { rt.watchFailures(background) })
 	rt.work.Go(func() { rt.watchKills(background) })
 	rt.work.Go(func() { rt.watchOutages(background) })

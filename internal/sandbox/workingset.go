@@ -26,7 +26,7 @@ const (
 	// Nobody waits for hints for longer than hintTimeout, but a slow fetch goes on.
 	hintTimeout  = time.Second
 	fetchTimeout = time.Minute
-	// A family waits no longer than this for room to load its memory, nor as long again for the loading.
+	// A family waits no longer than this for its memory to load.
 	warmTimeout = time.Minute
 	// A read with no other this near, and data all around it, was a random one in something large.
 	neighbourhood = 256 << 10
@@ -87,12 +87,10 @@ func (r *run) warm(path string) {
 	go func() {
 		defer close(warmed)
 		defer r.rt.warming.Delete(path)
-		for _, step := range []func(context.Context){r.rt.cfg.AdmitFamily, a.Warm} {
-			if step != nil && pagecache.Cached(path, 0, 0) < a.DataBytes/2 {
-				ctx, cancel := context.WithTimeout(context.Background(), warmTimeout)
-				step(ctx)
-				cancel()
-			}
+		if pagecache.Cached(path, 0, 0) < a.DataBytes/2 {
+			ctx, cancel := context.WithTimeout(context.Background(), warmTimeout)
+			defer cancel()
+			a.Warm(ctx)
 		}
 	}()
 }

@@ -232,6 +232,7 @@ func spawn(name string, args []string, groups *groups, heap uint64, ended chan<-
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, files
 	cmd.Env = append([]string{fmt.Sprint("GOMEMLIMIT=", heap)}, os.Environ()...) // an operator's wins
 	cmd.Env = append(cmd.Env, ceilingVariable+"="+groups.sandboxes.Name(), wholeVariable+"="+groups.whole.Name())
+	cmd.Env = append(cmd.Env, servicesVariable+"="+groups.services.Name())
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Pdeathsig:  unix.SIGKILL,
 		Cloneflags: unix.CLONE_NEWNS, // its mounts go with it

@@ -3,65 +3,58 @@ package jail
 import (
 	"cmp"
 	"errors"
-	"runtime"
 	"sync"
 
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 )
 
-// A Rank says how much CPU time a jail gets. See journal/hogs.md.
-type Rank int32
+// A Priority says how a jail competes for cores. See journal/long-jobs.md.
+type Priority int32
 
 const (
-	// Usual has its full weight.
-	Usual Rank = iota
-	// Hog has only what its siblings leave.
-	Hog
-	// Penned is a Hog that must leave most cores empty. A hog gives way at once only to its siblings: any other
-	// thread that wakes on its core may wait for a tick, and one call is dozens of wake-ups.
-	Penned
-	// Bomb is a Hog with a tiny quota. A fork locks every file that its process maps, even a fork that is
-	// then refused, and neighbours map the same libc: they would queue behind hundreds who are seldom run.
-	Bomb
+	// Normal has its full weight.
+	Normal Priority = iota
+	// Background has every core that its siblings leave.
+	Background
+	// Throttled is Background with a tiny quota, for a fork bomb. A fork locks every file that its process maps, even
+	// a fork that is then refused, and neighbours map the same libc: they would queue behind hundreds who are seldom run.
+	Throttled
+
+	// unsettled is what a jail has after a change that has partly failed.
+	unsettled Priority = -1
 )
 
-const (
-	// At the usual weight, a penned hog has one core in pennedShare, and at least one.
-	pennedShare = 8
-	bombCores   = 0.02
-)
+const throttledCores = 0.02
 
-// SetRank never waits, as a thaw may be under way.
-func (j *Jail) SetRank(rank Rank) {
-	j.stall.rank.Store(int32(rank))
+// SetPriority never waits, as a thaw may be under way.
+func (j *Jail) SetPriority(priority Priority) {
+	j.stall.priority.Store(int32(priority))
 	go j.changeStall(func(*stall) {})
 }
 
+// Priority returns what SetPriority has asked for.
+func (j *Jail) Priority() Priority { return Priority(j.stall.priority.Load()) }
+
 // After a failure the next change tries again.
-func (j *Jail) applyRankLocked() {
+func (j *Jail) applyPriorityLocked() {
 	s := &j.stall
-	rank, weight, cores := Rank(s.rank.Load()), cmp.Or(s.weight, 100), 0.0
+	priority := j.Priority()
 	if s.spared > 0 || s.frozen { // mending a thaw needs its threads to run at once
-		rank = Usual
+		priority = Normal
 	}
-	if rank == s.applied {
+	if priority == s.applied {
 		return
 	}
+	var cores float64
 	// Before Linux 6.18 a thread that has used up its quota stops with whatever locks it holds.
-	switch _, version := kernel(); {
-	case version < 6018:
-	case rank == Penned:
-		cores = max(1, float64(runtime.NumCPU())/pennedShare*float64(weight)/100)
-	case rank == Bomb:
-		cores = bombCores
+	if _, version := kernel(); priority == Throttled && version >= 6018 {
+		cores = throttledCores
 	}
-	if s.applied = rank; errors.Join(j.group.SetCPUIdle(rank != Usual, weight), j.factory.quotas.set(j.group, cores)) != nil {
+	s.applied = priority
+	if errors.Join(j.group.SetCPUIdle(priority != Normal, cmp.Or(s.weight, 100)), j.factory.quotas.set(j.group, cores)) != nil {
 		s.applied = unsettled
 	}
 }
-
-// unsettled is no rank, but what a jail has after a change that has partly failed.
-const unsettled Rank = -1
 
 // quotas keeps each jail's quota within that of all jails: cgroup v1 refuses any change, to either, that would not.
 type quotas struct {
