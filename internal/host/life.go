@@ -88,7 +88,7 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	}
 	if len(admitted) > 0 {
 		reserved := phase.Enter(ctx, phase.Queue)
-		request := policy.Request{Kind: policy.Resume, Count: len(admitted), Waited: req.Waited.AsDuration()}
+		request := h.governor.ResumeRequest(slices.Collect(maps.Keys(admitted)), req.Waited.AsDuration())
 		reservation, err := h.governor.Reserve(ctx, request, req.Queue.AsDuration())
 		reserved()
 		if err != nil {

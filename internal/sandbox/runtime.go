@@ -85,6 +85,8 @@ type Runtime struct {
 	capacity   atomic.Uint64
 	frozen     atomic.Int64
 	slowFloods atomic.Bool
+	// mostShared belongs to SharedInUse.
+	mostShared map[string]uint64
 	// largeStart has sandboxes with much kernel state start one at a time: all of it passes through our memory.
 	largeStart *semaphore.Weighted
 	// mapsLayers is set on a kernel that cannot idmap an overlay.

@@ -46,13 +46,17 @@ func (rt *Runtime) families(lately time.Duration) []*family {
 	return slices.Collect(maps.Values(byPath))
 }
 
-// SharedInUse returns the page cache of the blobs that are mapped by sandboxes called lately.
+// SharedInUse returns the memory that is shared by the families called lately. Each counts with the most that it has
+// had loaded since it was last unused, so dropping one that is in use does not hide it. Calls must not overlap.
 func (rt *Runtime) SharedInUse(lately time.Duration) (bytes uint64) {
+	most := map[string]uint64{}
 	for _, f := range rt.families(lately) {
-		if f.active > 0 {
-			bytes += f.cached()
+		if path := f.blob.Path; f.active > 0 {
+			most[path] = max(f.cached(), rt.mostShared[path])
+			bytes += most[path]
 		}
 	}
+	rt.mostShared = most
 	return bytes
 }
 

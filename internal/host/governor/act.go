@@ -3,6 +3,8 @@ package governor
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 const (
 	// actionTimeout ends a park or an offload that gets nowhere.
 	actionTimeout = time.Minute
+	usualWeight   = 100
 	// scratchAge is how long a capture may stay in memory only, in case it is uploaded or woken by then.
 	scratchAge = 500 * time.Millisecond
 )
@@ -21,6 +24,9 @@ const (
 func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 	l.runtime.LimitMemory(plan.Capacity)
 	l.runtime.SlowFloods(plan.Shared)
+	if plan.ServicesFirst != l.servicesFirst && os.Getenv("X_FIRST") != "" && l.config.Sandboxes.SetCPUIdle(plan.ServicesFirst, usualWeight) == nil {
+		l.servicesFirst = plan.ServicesFirst
+	}
 	if len(plan.Reclaim) > 0 && !l.reclaiming.Swap(true) {
 		go func() {
 			defer l.reclaiming.Store(false)
@@ -131,8 +137,23 @@ func (g *Governor) offload(ctx context.Context, m *member, bytes uint64) (done b
 	return tried, err
 }
 
+// displaced is what the host remembers of a sandbox that it has moved to storage, for rememberDisplaced.
+type displaced struct {
+	at    time.Time
+	files uint64
+}
+
+const rememberDisplaced = 10 * time.Minute
+
 // displace has no time limit, as the store may be slow. The pause has its own.
 func (g *Governor) displace(m *member, why policy.Reason) error {
+	// First, since its call may ask to resume it before the pause has returned.
+	record := displaced{time.Now(), m.DiskBytes()}
+	g.mu.Lock()
+	maps.DeleteFunc(g.displaced, func(_ string, d displaced) bool { return time.Since(d.at) > rememberDisplaced })
+	g.displaced[m.name] = record
+	g.mu.Unlock()
+
 	result := make(chan error, 1)
 	select {
 	case g.displacements <- Displacement{Sandbox: m.name, Done: func(err error) { result <- err }}:

@@ -199,6 +199,19 @@ func (g *Governor) AwaitRelease(ctx context.Context, s *sandbox.Sandbox) error {
 	}
 }
 
+// ResumeRequest describes a resume of the named sandboxes, for Reserve.
+func (g *Governor) ResumeRequest(names []string, waited time.Duration) policy.Request {
+	request := policy.Request{Kind: policy.Resume, Count: len(names), Waited: waited, Displaced: true}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, name := range names {
+		d, known := g.displaced[name]
+		request.Displaced = request.Displaced && known
+		request.Files += d.files
+	}
+	return request
+}
+
 // Reserve holds room for the sandboxes of a Resume, a Branch or a Group, and waits up to patience for that.
 // The reservation lasts until Release, or else lapses.
 func (g *Governor) Reserve(ctx context.Context, request policy.Request, patience time.Duration) (id string, err error) {

@@ -86,6 +86,8 @@ type Governor struct {
 	reservations map[string]func()
 	// draining is closed once the host takes no more sandboxes.
 	draining chan struct{}
+	// displaced has the sandboxes that were lately moved to storage, by name.
+	displaced map[string]displaced
 	// pauses counts the captures for a pause that are under way.
 	pauses int
 }
@@ -107,6 +109,7 @@ func New(config Config) *Governor {
 		members:       map[*sandbox.Sandbox]*member{},
 		waiters:       map[policy.Ticket]*waiter{},
 		reservations:  map[string]func(){},
+		displaced:     map[string]displaced{},
 		draining:      make(chan struct{}),
 	}
 	g.policy = policy.New(g.settings)
@@ -132,6 +135,7 @@ func (g *Governor) Add(name string, s *sandbox.Sandbox) {
 	defer g.mu.Unlock()
 	g.lastID++
 	g.members[s] = &member{Sandbox: s, id: g.lastID, name: name}
+	delete(g.displaced, name)
 }
 
 // Remove undoes Add.
@@ -206,6 +210,8 @@ type loop struct {
 	runQueue *runQueue
 	recorder *recorder
 	watch    policy.Watch
+	// servicesFirst is Plan.ServicesFirst as it is in force.
+	servicesFirst bool
 	// These are when each was last done.
 	stepped, measuredShared, measuredCPU, warned time.Time
 	// nextDisk is when to measure the disk again.

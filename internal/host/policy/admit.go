@@ -40,6 +40,9 @@ type Request struct {
 	Bytes uint64
 	// Count is how many sandboxes the other kinds bring.
 	Count int
+	// Displaced says that a Resume's sandboxes were moved to storage by this host. Files is then the size that theirs had.
+	Displaced bool
+	Files     uint64
 	// Waited is how long the caller has waited already, here or at other hosts. It keeps its place by that.
 	Waited time.Duration
 }
@@ -60,13 +63,14 @@ type request struct {
 
 // A pledge is room that has been granted and does not show in samples yet.
 type pledge struct {
-	memory, workingSet uint64
-	sandboxes          int
+	memory, workingSet, disk uint64
+	sandboxes                int
 }
 
 func (a *pledge) add(b pledge) {
 	a.memory += b.memory
 	a.workingSet += b.workingSet
+	a.disk += b.disk
 	a.sandboxes += b.sandboxes
 }
 
@@ -99,7 +103,7 @@ func (p *Policy) Ask(now time.Duration, asked Request) (ticket Ticket, granted [
 		r.since -= min(p.historyOf(r.Sandbox).spent, p.settings.MaxHeadStart)
 		p.noteGap(r.Gap)
 	case Resume, Branch, Group:
-		r.pledge = pledge{memory: uint64(r.Count) * p.settings.StartCost, sandboxes: r.Count}
+		r.pledge = pledge{memory: uint64(r.Count) * p.settings.StartCost, disk: r.Files, sandboxes: r.Count}
 	}
 	at, _ := slices.BinarySearchFunc(q.waiting, r, func(a, b *request) int {
 		return cmp.Or(cmp.Compare(a.Kind.rank(), b.Kind.rank()), cmp.Compare(a.since, b.since), cmp.Compare(a.ticket, b.ticket))
@@ -264,7 +268,7 @@ func (p *Policy) judgeHost(r *request) Reason {
 		return DescriptorsShort
 	case sample.Threads+uint64(coming)*p.settings.StartThreads > sample.MaxThreads*9/10:
 		return ThreadsShort
-	case r.Kind == Resume && !p.diskFitsResume(), r.Kind != Resume && sample.DiskFree < p.settings.DiskLow:
+	case p.diskShortfall(r) > 0:
 		return DiskShort
 	}
 	return NoReason
@@ -283,7 +287,7 @@ func (p *Policy) judgeMemory(now time.Duration, r *request, turns Reason) Reason
 	why := NoReason
 	switch {
 	case r.Kind == Branch:
-	case p.hotSet() > p.ofLimit(Critical):
+	case p.overloaded():
 		why = WorkingSet
 	case p.memory.stall > p.settings.MaxStall:
 		why = MemoryStall

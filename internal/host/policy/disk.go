@@ -36,13 +36,22 @@ func (st *step) diskFits(bytes uint64) bool {
 	return st.diskFree >= bytes+st.settings.DiskCritical+st.settings.DiskMargin
 }
 
-// diskFitsResume leaves a gap to both marks around it: parks cannot keep a resume out, and a resume holds nobody.
-func (p *Policy) diskFitsResume() bool {
-	return p.sample.DiskFree >= p.settings.DiskCritical+p.settings.DiskMargin/2
+// diskShortfall is how much more free disk it would take to let in the sandboxes of a request.
+//
+// A restore copies the files that the sandbox has open for writing, and no hold can stop that. Where their size is
+// known, a resume needs room only for them and for pausing it again. Parks stop short of that, so they cannot keep it out.
+func (p *Policy) diskShortfall(r *request) uint64 {
+	wanted := p.settings.DiskLow
+	if r.Displaced {
+		wanted = min(wanted, p.settings.DiskCritical+p.settings.DiskMargin/2+2*r.Files)
+	}
+	return less(wanted+p.queue.pledged.disk, p.sample.DiskFree)
 }
 
+// mayDisplace lets several go at once only if they are small: the disk has room kept for pausing one.
 func (st *step) mayDisplace(s *Sandbox) bool {
-	return st.count[Displace] < maxDisplacements && !st.triedLately(s, Displace)
+	fits := st.count[Displace] == 0 || st.displacing+s.Private+s.Files <= st.settings.DiskCritical/2
+	return fits && st.count[Displace] < maxDisplacements && !st.triedLately(s, Displace)
 }
 
 func (st *step) holdGrowers() {
@@ -97,10 +106,14 @@ func (st *step) relieveDisk() {
 	if st.count[Displace] > 0 {
 		st.disk.displacing = now
 	}
-	if now-st.disk.displacing < 2*st.settings.Interval || !st.waitingForDisk() {
+	if now-st.disk.displacing < 2*st.settings.Interval {
 		return
 	}
-	need := less(st.settings.DiskCritical+st.settings.DiskMargin, free)
+	shortfall := st.awaitedDisk()
+	if shortfall == 0 {
+		return
+	}
+	need := shortfall + st.settings.DiskMargin/2
 	largest := st.candidates(func(s *Sandbox) bool { return s.Local > 0 })
 	slices.SortStableFunc(largest, func(a, b *Sandbox) int { return cmp.Compare(b.Local, a.Local) })
 	var all uint64
@@ -108,7 +121,7 @@ func (st *step) relieveDisk() {
 		all += s.Local
 	}
 	// Otherwise something else has filled the disk, and emptying the host would not help.
-	curable := all >= less(st.settings.DiskCritical+st.settings.DiskMargin/2, free)
+	curable := all >= shortfall
 	for _, s := range largest {
 		if need > 0 && (curable || s.Local >= st.settings.MinDisplace) && st.mayDisplace(s) {
 			need = less(need, s.Local)
@@ -117,15 +130,15 @@ func (st *step) relieveDisk() {
 	}
 }
 
-// waitingForDisk reports whether a held sandbox, or one that wants to resume, has waited for DisplaceAfter.
-func (p *Policy) waitingForDisk() bool {
+// awaitedDisk is how much disk is missing for a held sandbox, or the first that wants to resume, once it has waited for DisplaceAfter.
+func (p *Policy) awaitedDisk() (shortfall uint64) {
 	before := p.sample.Now - p.settings.DisplaceAfter
-	for _, r := range p.queue.waiting {
-		if r.Kind == Resume && r.since <= before && !p.diskFitsResume() {
-			return true
-		}
+	resume := slices.IndexFunc(p.queue.waiting, func(r *request) bool { return r.Kind == Resume })
+	if resume >= 0 && p.queue.waiting[resume].since <= before {
+		shortfall = p.diskShortfall(p.queue.waiting[resume])
 	}
-	return p.sample.DiskFree < p.settings.DiskCritical && slices.ContainsFunc(p.sample.Sandboxes, func(s Sandbox) bool {
-		return s.Held != NoReason && p.history[s.ID].heldAt <= before
-	})
+	if slices.ContainsFunc(p.sample.Sandboxes, func(s Sandbox) bool { return s.Held != NoReason && p.history[s.ID].heldAt <= before }) {
+		shortfall = max(shortfall, less(p.settings.DiskCritical, p.sample.DiskFree))
+	}
+	return shortfall
 }

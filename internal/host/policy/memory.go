@@ -15,7 +15,7 @@ type memoryState struct {
 	capacity uint64
 	// usedUntil is when used memory stops counting as above each mark.
 	usedUntil [markCount]time.Duration
-	// evicted is shared memory that was dropped while in use, fading. It will soon be read again.
+	// evicted is shared memory that was dropped while in use, fading.
 	evicted float64
 	// stall is the share of recent time for which sandboxes stood still.
 	stall float64
@@ -92,12 +92,19 @@ func (p *Policy) pinned() uint64 { return p.sample.Memory.Private + p.queue.pled
 // workingSet is what the host would hold if it had evicted nothing that is in use.
 func (p *Policy) workingSet() uint64 {
 	m := p.sample.Memory
-	return m.Services + m.Private + m.SharedInUse + uint64(p.memory.evicted)
+	return m.Services + m.Private + m.SharedInUse
 }
 
 // hotSet is the working set once every idle sandbox has been offloaded. If this does not fit, nothing can help.
 func (p *Policy) hotSet() uint64 {
 	return less(p.workingSet(), p.memory.offloadable) + p.queue.pledged.workingSet
+}
+
+// overloaded reports whether the hot set leaves too little for files and for what is on its way to the disk. How much
+// those need depends on the work, so between High and Critical it goes by whether memory in use has had to be dropped.
+func (p *Policy) overloaded() bool {
+	margin := p.settings.Hysteresis * float64(p.sample.Memory.Limit)
+	return p.hotSet() > p.ofLimit(Critical) || p.hotSet() > p.ofLimit(High)+uint64(margin) && p.memory.evicted > margin
 }
 
 // short reports whether memory is worth disturbing sandboxes for even if they hold little.

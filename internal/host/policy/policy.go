@@ -99,6 +99,9 @@ type Plan struct {
 	Pauses int
 	// Shared says that several sandboxes have lately been called, so that one's flood of output could delay another.
 	Shared bool
+	// ServicesFirst has the host's own threads take a core from any sandbox at once. It is set while one runs in the
+	// background: that gives way at once only to its siblings, yet a neighbour's call is mostly the host's work.
+	ServicesFirst bool
 	// Watch says what must be measured closely for the next Step.
 	Watch Watch
 	// Readings are for operators.
@@ -191,6 +194,8 @@ type step struct {
 	count  [verbCount]int
 	// freeing is the private memory that those will free, and diskFree the disk that they will leave.
 	freeing, diskFree uint64
+	// displacing is the scratch that the sandboxes on their way to storage take.
+	displacing uint64
 	// urgent says that memory is worth moving a sandbox to storage for.
 	urgent bool
 }
@@ -215,6 +220,9 @@ func (st *step) account(s *Sandbox, verb Verb) {
 		bytes = s.Offloadable
 	case ParkIdle, ParkBusy, Displace:
 		bytes = s.Private
+	}
+	if verb == Displace {
+		st.displacing += s.Private + s.Files
 	}
 	st.freeing += bytes
 	st.diskFree = less(st.diskFree, bytes)

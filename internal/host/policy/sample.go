@@ -32,7 +32,8 @@ type Memory struct {
 	Private, Ceiling uint64
 	// Services is the anonymous memory of the host's own processes.
 	Services uint64
-	// SharedInUse is what is loaded of the memory that families share, for those that have been called lately.
+	// SharedInUse is the memory that families share, for those that have been called lately. Each counts with the
+	// most that it has had loaded, whether or not that has since been dropped.
 	SharedInUse uint64
 	// SharedEvicted is how much such memory has ever been dropped.
 	SharedEvicted uint64
