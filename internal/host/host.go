@@ -174,10 +174,14 @@ func (h *Host) open() (err error) {
 		return err
 	}
 	h.files = lazyfs.Dial(h.given.Control, warden.MountDir(h.config.Dir), func() {})
-	h.governor = governor.New(governor.Config{
+	governing := governor.Config{
 		Dir: h.config.Dir, Whole: h.given.Whole, Services: h.given.Services, Sandboxes: h.given.Ceiling,
-		Files: h.files, Chunks: h.chunks, Scratch: h.scratch, Record: os.Getenv("FORKYARD_RECORD_SAMPLES"),
-	})
+		Files: h.files, Chunks: h.chunks, Scratch: h.scratch,
+	}
+	if dir := os.Getenv("FORKYARD_RECORD_SAMPLES"); dir != "" {
+		governing.Record = filepath.Join(dir, h.config.Name+".jsonl")
+	}
+	h.governor = governor.New(governing)
 	config := h.config.Sandbox
 	config.Dir, config.Ceiling = filepath.Join(h.config.Dir, "run"), h.given.Ceiling
 	config.Files, config.Chunks, config.Scratch = h.files, h.chunks, h.scratch

@@ -37,7 +37,7 @@ func testCeilingStalls(t *testing.T, y *yard) {
 		ready.Go(func() { b.must(req) })
 	}
 	ready.Wait()
-	eventually(t, "the brake has let them crawl to a halt", func() bool {
+	eventually(t, "the guard has let them crawl to a halt", func() bool {
 		memory, err := y.cfg.Ceiling.Memory()
 		check(t, err)
 		return float64(memory.Private) > crawlBelow*ceiling
@@ -55,7 +55,7 @@ func testCeilingStalls(t *testing.T, y *yard) {
 	}
 }
 
-// With no brake at all, sandboxes reach the hard limit. Each must give the right answer or be lost, and say nothing else.
+// With no guard at all, sandboxes reach the hard limit. Each must give the right answer or be lost, and say nothing else.
 func testOverrun(t *testing.T, y *yard) {
 	y = y.another(t, 300<<20, Config{})
 	y.stop()
