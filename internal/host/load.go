@@ -10,11 +10,8 @@ import (
 
 // GetLoad implements Host.
 func (h *Host) GetLoad(ctx context.Context, _ *api.Empty) (*api.Load, error) {
+	h.governor.Refresh(ctx)
 	load := h.currentLoad(ctx)
-	// The caller may have just started or ended sandboxes, which the governor's last sample would not show.
-	if memory, err := h.given.Ceiling.Memory(); err == nil {
-		load.MemoryUsed = memory.Private
-	}
 	needed, err := h.files.Needed(ctx)
 	needed.Merge(h.chunks.Needed())
 	load.Needed = needed

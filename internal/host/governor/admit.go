@@ -218,6 +218,7 @@ func (g *Governor) Reserve(ctx context.Context, request policy.Request, patience
 	if isClosed(g.draining) {
 		return "", errDraining
 	}
+	request.Queues = patience > 0
 	w := g.ask(request)
 	if err := g.await(ctx, w, patience, g.draining); err != nil {
 		return "", err

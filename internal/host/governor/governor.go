@@ -67,7 +67,9 @@ type Governor struct {
 	runtime *sandbox.Runtime
 
 	displacements chan Displacement
-	store         atomic.Int32 // a policy.Store
+	// refreshes has channels for the loop to close after its next step.
+	refreshes chan chan struct{}
+	store     atomic.Int32 // a policy.Store
 	// sharedInUse and sharedEvicted are for policy.Memory.
 	sharedInUse, sharedEvicted atomic.Uint64
 	// Each of these is set while that work is under way.
@@ -106,6 +108,7 @@ func New(config Config) *Governor {
 		began:         time.Now(),
 		limits:        readLimits(config),
 		displacements: make(chan Displacement),
+		refreshes:     make(chan chan struct{}),
 		members:       map[*sandbox.Sandbox]*member{},
 		waiters:       map[policy.Ticket]*waiter{},
 		reservations:  map[string]func(){},
@@ -163,6 +166,19 @@ func (g *Governor) list() []*member {
 
 // SetStore says whether the store has room for what a pause would write.
 func (g *Governor) SetStore(state policy.Store) { g.store.Store(int32(state)) }
+
+// Refresh returns once the host has been sampled afresh, or ctx has ended.
+func (g *Governor) Refresh(ctx context.Context) {
+	done := make(chan struct{})
+	select {
+	case g.refreshes <- done:
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	case <-ctx.Done():
+	}
+}
 
 // Load is what a host reports of itself.
 type Load struct {
@@ -225,15 +241,20 @@ func (l *loop) run() {
 	defer l.recorder.close()
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	for last := time.Now(); ; last = time.Now() {
+	for last := time.Now(); ; {
 		select {
 		case <-ticker.C:
+		case done := <-l.refreshes:
+			l.step()
+			close(done)
+			continue
 		case <-l.life.Done():
 			return
 		}
 		runnable := l.runQueue.perCore()
 		l.mu.Lock()
 		l.busyness.Note(runnable, time.Since(last))
+		last = time.Now()
 		waiting := l.policy.Waiting()
 		l.mu.Unlock()
 		if waiting > 0 || l.watch.Memory || time.Since(l.stepped) >= calmInterval || time.Now().After(l.nextDisk) {

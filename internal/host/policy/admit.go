@@ -43,6 +43,8 @@ type Request struct {
 	// Displaced says that a Resume's sandboxes were moved to storage by this host. Files is then the size that theirs had.
 	Displaced bool
 	Files     uint64
+	// Queues says that the caller will wait, because no other host had room.
+	Queues bool
 	// Waited is how long the caller has waited already, here or at other hosts. It keeps its place by that.
 	Waited time.Duration
 }
@@ -276,17 +278,17 @@ func (p *Policy) judgeHost(r *request) Reason {
 
 // judgeMemory judges a request that brings sandboxes. turns is why a sandbox that is here waits, if any does.
 func (p *Policy) judgeMemory(now time.Duration, r *request, turns Reason) Reason {
-	if r.Kind == Resume {
+	if r.Kind == Resume && r.Queues {
 		return p.judgeTurn(now, r, NoReason)
 	}
 	if turns != NoReason || p.pinned()+r.pledge.memory > p.ofCapacity(High) {
 		return PinnedMemory
 	}
 	// Offloading keeps pinned memory low however much work there is. A branch adds little to the working set, as it
-	// shares its family's.
+	// shares its family's, and saved sandboxes cannot finish unless they come back.
 	why := NoReason
 	switch {
-	case r.Kind == Branch:
+	case r.Kind != Group:
 	case p.overloaded():
 		why = WorkingSet
 	case p.memory.stall > p.settings.MaxStall:

@@ -97,7 +97,7 @@ func TestReplaysStarveNobody(t *testing.T) {
 		}
 		for i, sample := range recording(t, name) {
 			finish(sample.Now, p.Step(sample).Granted)
-			requests := []Request{{Kind: Resume, Count: 1, Displaced: true}}
+			requests := []Request{{Kind: Resume, Count: 1, Displaced: true, Queues: true}}
 			if n := len(sample.Sandboxes); n > 0 {
 				requests = append(requests, Request{Kind: Command, Sandbox: sample.Sandboxes[i%n].ID})
 			}

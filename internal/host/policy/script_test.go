@@ -229,12 +229,12 @@ func (s *script) done(id ID, declined bool) {
 }
 
 func (s *script) ask(t *testing.T, args []datadriven.CmdArg) {
-	var request Request
+	request := Request{Queues: true}
 	var id int
 	r := &askedRequest{waiting: true}
 	scan(t, args, map[string]any{
 		"name": &r.name, "kind": &request.Kind, "id": &id, "count": &request.Count, "bytes": &request.Bytes, "waited": &request.Waited,
-		"displaced": &request.Displaced, "files": &request.Files,
+		"displaced": &request.Displaced, "files": &request.Files, "queues": &request.Queues,
 	})
 	request.Sandbox, r.sandbox = ID(id), ID(id)
 	var granted []Ticket

@@ -86,7 +86,7 @@ func (s *simulation) advance(b *simulated, frozen bool) {
 	switch {
 	case b.waiting != 0:
 	case b.displaced && wanted:
-		s.ask(b, Request{Kind: Resume, Count: 1, Displaced: true})
+		s.ask(b, Request{Kind: Resume, Count: 1, Displaced: true, Queues: true})
 	case !b.displaced && wanted && !b.InCall:
 		s.ask(b, Request{Kind: Command})
 	case !b.displaced && b.Parked && (b.InCall || b.spins):
