@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 const (
 	// actionTimeout ends a park or an offload that gets nowhere.
 	actionTimeout = time.Minute
-	usualWeight   = 100
 	// scratchAge is how long a capture may stay in memory only, in case it is uploaded or woken by then.
 	scratchAge = 500 * time.Millisecond
 )
@@ -24,9 +22,6 @@ const (
 func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 	l.runtime.LimitMemory(plan.Capacity)
 	l.runtime.SlowFloods(plan.Shared)
-	if plan.ServicesFirst != l.servicesFirst && os.Getenv("X_FIRST") != "" && l.config.Sandboxes.SetCPUIdle(plan.ServicesFirst, usualWeight) == nil {
-		l.servicesFirst = plan.ServicesFirst
-	}
 	if len(plan.Reclaim) > 0 && !l.reclaiming.Swap(true) {
 		go func() {
 			defer l.reclaiming.Store(false)

@@ -226,8 +226,6 @@ type loop struct {
 	runQueue *runQueue
 	recorder *recorder
 	watch    policy.Watch
-	// servicesFirst is Plan.ServicesFirst as it is in force.
-	servicesFirst bool
 	// These are when each was last done.
 	stepped, measuredShared, measuredCPU, warned time.Time
 	// nextDisk is when to measure the disk again.

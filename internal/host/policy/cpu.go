@@ -40,9 +40,6 @@ func (st *step) prioritise(elapsed time.Duration) {
 		case h.recent > burst, s.Priority != Normal && h.recent > burst*3/4:
 			priority, why = Background, LongJob
 		}
-		if priority != Normal && !s.Parked {
-			st.plan.ServicesFirst = true
-		}
 		if priority != s.Priority && !s.Parked {
 			st.plan.Actions = append(st.plan.Actions, Action{Verb: SetPriority, Sandbox: s.ID, Why: why, Priority: priority})
 		}

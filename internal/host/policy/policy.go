@@ -99,9 +99,6 @@ type Plan struct {
 	Pauses int
 	// Shared says that several sandboxes have lately been called, so that one's flood of output could delay another.
 	Shared bool
-	// ServicesFirst has the host's own threads take a core from any sandbox at once. It is set while one runs in the
-	// background: that gives way at once only to its siblings, yet a neighbour's call is mostly the host's work.
-	ServicesFirst bool
 	// Watch says what must be measured closely for the next Step.
 	Watch Watch
 	// Readings are for operators.
