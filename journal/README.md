@@ -45,7 +45,8 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [A ceiling that stalls, on cgroup v1](ceiling.md)
 - [Programs see their own limits](shown-limits.md)
 - [cgroup v2, and whose fault a kill is](cgroup-v2.md)
-- [Hogs give way](hogs.md)
+- [Hogs give way](hogs.md) (its quota is overturned by the next)
+- [Long jobs keep the idle cores](long-jobs.md)
 - [Egress through a relay, with no device and no rule on the host](egress.md)
 - [An eth0 that leads nowhere](eth0.md)
 - [Attack review](attack-review.md)
@@ -68,9 +69,10 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [The gates on time, one by one](latency.md)
 - [How long a snapshot stops a sandbox: a missed gate](stopping.md)
 - [Cold starts: a missed gate](cold-start.md)
-- [A full host](full-host.md)
+- [One policy](policy.md)
+- [A full host](full-host.md) (its rules are replaced by [one policy](policy.md))
 - [Cold files](cold-files.md)
-- [Who runs first on a full host, and when it says no](seats.md)
+- [Who runs first on a full host, and when it says no](seats.md) (saying no is replaced by [one policy](policy.md))
 - [Gathering scattered pages, and a quicker codec](gathered-chunks.md)
 - [Placement and routing with many gateways](placement.md)
 - [Pausing and resuming 330,000 sandboxes](preemption.md)

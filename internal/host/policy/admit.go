@@ -205,6 +205,9 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 		case r.Kind == Command || r.Kind == Wake:
 			why = p.judgeTurn(now, r, turns)
 			turns = cmp.Or(turns, why)
+			if why != NoReason {
+				p.memory.spentUntil = now + p.settings.Window
+			}
 		default:
 			why = cmp.Or(starts, p.judgeHost(r))
 			if why == NoReason {
@@ -281,7 +284,7 @@ func (p *Policy) judgeMemory(now time.Duration, r *request, turns Reason) Reason
 	if r.Kind == Resume && r.Queues {
 		return p.judgeTurn(now, r, NoReason)
 	}
-	if turns != NoReason || p.pinned()+r.pledge.memory > p.ofCapacity(High) {
+	if turns != NoReason || now < p.memory.spentUntil || p.pinned()+r.pledge.memory > p.ofCapacity(High) {
 		return PinnedMemory
 	}
 	// Offloading keeps pinned memory low however much work there is. A branch adds little to the working set, as it

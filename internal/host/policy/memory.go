@@ -15,8 +15,8 @@ type memoryState struct {
 	capacity uint64
 	// usedUntil is when used memory stops counting as above each mark.
 	usedUntil [markCount]time.Duration
-	// evicted is shared memory that was dropped while in use, fading.
-	evicted float64
+	// busyUntil is a Window after there were last as many calls as cores.
+	busyUntil time.Duration
 	// stall is the share of recent time for which sandboxes stood still.
 	stall float64
 	// offloadable is the memory of idle sandboxes that is about to be offloaded, or could be.
@@ -27,6 +27,9 @@ type memoryState struct {
 	// overfullUntil is for overfull. typical is about how large sandboxes grow on an overfull host.
 	overfullUntil time.Duration
 	typical       uint64
+	// spentUntil is a Window after pinned memory was last Critical, or a sandbox waited for it. Between two turns a
+	// host can look as if it had room.
+	spentUntil time.Duration
 	// evicting says that a park, or a move to storage, is under way.
 	evicting bool
 }
@@ -42,14 +45,17 @@ func (p *Policy) readMemory(previous Sample) {
 		kept := fade(elapsed, p.settings.Window)
 		stalled := min(1, (m.Stalled-previous.Memory.Stalled).Seconds()/elapsed.Seconds())
 		state.stall = kept*state.stall + (1-kept)*stalled
-		state.evicted = kept*state.evicted + float64(m.SharedEvicted-previous.Memory.SharedEvicted)
 	}
 
 	var largest, active, activeBytes uint64
+	var calls int
 	state.offloadable = 0
 	for i := range p.sample.Sandboxes {
 		s := &p.sample.Sandboxes[i]
 		largest = max(largest, s.Private)
+		if s.InCall || s.Queued {
+			calls++
+		}
 		if !s.InCall {
 			state.offloadable += s.Offloadable
 		}
@@ -57,6 +63,9 @@ func (p *Policy) readMemory(previous Sample) {
 			active++
 			activeBytes += s.Private
 		}
+	}
+	if calls >= p.sample.Cores {
+		state.busyUntil = now + p.settings.Window
 	}
 	state.perSandbox = (m.SharedInUse + activeBytes) / max(active, 1)
 
@@ -66,6 +75,7 @@ func (p *Policy) readMemory(previous Sample) {
 	state.capacity = min(m.Ceiling, max(less(m.Limit, m.Services+reserve), m.Ceiling/2, forLargest))
 	if m.Private > p.ofCapacity(Critical) {
 		state.overfullUntil = now + p.settings.OverfullFor
+		state.spentUntil = now + p.settings.Window
 	}
 }
 
@@ -100,11 +110,11 @@ func (p *Policy) hotSet() uint64 {
 	return less(p.workingSet(), p.memory.offloadable) + p.queue.pledged.workingSet
 }
 
-// overloaded reports whether the hot set leaves too little for files and for what is on its way to the disk. How much
-// those need depends on the work, so between High and Critical it goes by whether memory in use has had to be dropped.
+// overloaded reports whether the hot set leaves too little for files and for what is on its way to the disk. A family
+// counts in full for the sake of one slow rollout, so this needs calls to be piling up too: a host with idle cores can
+// afford to read things again.
 func (p *Policy) overloaded() bool {
-	margin := p.settings.Hysteresis * float64(p.sample.Memory.Limit)
-	return p.hotSet() > p.ofLimit(Critical) || p.hotSet() > p.ofLimit(High)+uint64(margin) && p.memory.evicted > margin
+	return p.hotSet() > p.ofLimit(Critical) && p.sample.Now < p.memory.busyUntil
 }
 
 // short reports whether memory is worth disturbing sandboxes for even if they hold little.

@@ -35,7 +35,8 @@ type Memory struct {
 	// SharedInUse is the memory that families share, for those that have been called lately. Each counts with the
 	// most that it has had loaded, whether or not that has since been dropped.
 	SharedInUse uint64
-	// SharedEvicted is how much such memory has ever been dropped.
+	// SharedEvicted is how much such memory has ever been dropped. No decision depends on it; it shows in a
+	// recording when the host was thrashing.
 	SharedEvicted uint64
 	// Stalled is for how long, in all, sandboxes have stood still for want of memory.
 	Stalled time.Duration

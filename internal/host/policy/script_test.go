@@ -59,7 +59,7 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 		m := &s.host.Memory
 		scan(t, d.CmdArgs, map[string]any{
 			"limit": &m.Limit, "ceiling": &m.Ceiling, "used": &m.Used, "services": &m.Services, "shared": &m.SharedInUse,
-			"evicted": &m.SharedEvicted, "stalled": &m.Stalled, "disk": &s.host.DiskFree, "store": &s.host.Store,
+			"stalled": &m.Stalled, "disk": &s.host.DiskFree, "store": &s.host.Store,
 			"runnable": &s.host.Runnable, "max-sandboxes": &s.host.MaxSandboxes,
 		})
 	case "sandbox":

@@ -20,7 +20,7 @@ type Settings struct {
 	Marks [markCount]float64
 	// Hysteresis is how far below a mark parking goes on, so that it does not start again at once.
 	Hysteresis float64
-	// Window is how long evidence of pressure counts: a mark that was passed, an eviction, a stall.
+	// Window is how long evidence of pressure counts: a mark that was passed, a queue, a stall.
 	Window time.Duration
 	// MaxStall is the share of time stalled for memory above which new groups wait.
 	MaxStall float64

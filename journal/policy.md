@@ -1,0 +1,39 @@
+# One policy
+
+This replaces the rules of [full-host.md](full-host.md) and [seats.md](seats.md), and fixes the last section of [ceiling.md](ceiling.md).
+
+## Problem
+An outside review counted about 190 constants in 15 loops that decided on memory, disk and cores, with 17 thresholds on three scales, no unit tests and no metrics.
+Some were fitted to the benchmark. And they failed together: 96 forks of 64 MiB froze a host of 3 GiB for good. Parks were refused for lack of disk, one parked
+sandbox was still woken every 250 ms, and the only cure for a short disk waited for a *held* sandbox, which a frozen one never becomes. The pause that followed lost 16 at the host's outer limit.
+
+## Design
+`host/policy` is a pure function from samples to actions, with four marks on one scale; its package comment has the table. `host/governor` samples, acts and counts.
+The freeze at the ceiling stays a loop of its own, as it must act within milliseconds. What is new, beside the shape:
+
+- **Offloading follows the working set,** and not a fixed 15% of the ceiling. A host with memory to spare offloads nothing.
+- **When memory and disk are both spent, sandboxes move to storage,** and those that want to come back have room made for them.
+- **A pause has its memory kept for it.** The sandboxes' capacity is the host's memory less what its own processes really hold and 384 MiB. A pause captures only as many at once as there is memory for.
+- **One queue.** Forks wait in order of arrival, which they keep from host to host, behind resumes and behind branches of running rollouts.
+- **New groups are admitted on the working set,** in which a family counts with the most that it has had loaded, and on the time that sandboxes stand still for memory.
+
+## Taking turns: three designs
+`TestAnOverfullHostMakesProgress` has 48 sandboxes rewrite 64 MiB each, three times, on a host of 1 GiB. These are single runs on a shared and very busy machine, so only the counts mean much.
+`TestNobodyStarvesOnAnOverfullHost` simulates 144 on 3 GiB for ten minutes.
+
+| | The real test: parks and moves for 144 calls; the longest call | The simulation's longest call |
+|---|---|---|
+| 1. As before: wakes pass at a fixed rate even without room, and the longest resident is parked | 369; 122 s | not yet written |
+| 2. A turn protects a sandbox for 5 s. Turns are given while the protected fit, and the others are then parked | 169; 36 s | 198 s |
+| 3. **A turn begins only once its memory is free**, and a command that starts late in a turn queues for a new one | 93; 26 s | 29 s |
+
+In 1 a sandbox was often parked again before its call had ended. Design 2 passed the real test, and only the simulation showed what was wrong with it: all turns ended and began together, the
+newcomers grew into the freeze while the others were still being parked, and so their turns were wasted. The simulation then found one more way to starve, for 252 s: a sandbox that had just come back
+from storage was idle for a moment, and was sent there again.
+
+## Wrong guesses
+- **That a resume needs no disk.** To keep parks from shutting resumes out, we let those in with 1.1 GiB free in place of 2. But a restore copies the files that are open for writing, and nothing can hold that.
+  Four writers came back together and filled the disk, so that none could be paused (`TestHostDisk` caught it). A host now remembers the size of the files of the sandboxes that it has moved, and asks 2 GiB for any other.
+- **That evicted bytes measure the missing part of a working set.** We first added them up over 5 s. But the same few heaps are dropped and read again, 11 GB of them in a run that has 1.6, and a group of the ordinary job was kept waiting for 26 s.
+- **That a working set above the mark is reason enough.** With families counted by the most that they had had loaded, and a mark of 80% once one had been dropped, the same group waited for 44 s,
+  nearly half of it beside idle cores. [seats.md](seats.md) had found that too. Calls must now be piling up as well, and the mark is the one that the policy has anyway.
