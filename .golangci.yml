@@ -86,6 +86,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/internal/store
         ledger:
           files: ["**/internal/ledger/**", "!$test", "!**/*test/*.go"]
@@ -112,6 +113,8 @@ linters:
           files: ["**/internal/sandbox/{budget,cgroup,egress,sockopt,tracee}/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/internal/panics
         jail:
           files: ["**/internal/sandbox/jail/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -135,6 +138,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/sandbox/budget
             - github.com/forkyard/forkyard/internal/sandbox/lazyfs
@@ -143,6 +147,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat
             - github.com/forkyard/forkyard/internal/wire/phase
             - github.com/forkyard/forkyard/internal/store/chunk
@@ -159,6 +164,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire/phase
             - github.com/forkyard/forkyard/internal/store
@@ -178,6 +184,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
             - github.com/forkyard/forkyard/internal/store

@@ -11,6 +11,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
@@ -267,7 +268,7 @@ func (h *Host) each(boxes []*box, fn func(*box) error) []*api.Outcome {
 	outcomes := make([]*api.Outcome, len(boxes))
 	var all sync.WaitGroup
 	for i, b := range boxes {
-		all.Go(func() { outcomes[i] = h.outcomeLocked(b, fn(b)) })
+		all.Go(func() { outcomes[i] = h.outcomeLocked(b, panics.Catch(func() error { return fn(b) })) })
 	}
 	all.Wait()
 	return outcomes

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -134,7 +135,7 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 			s := &stopped{box: b}
 			saves[b] = s
 			go func() {
-				s.err = h.stopAndAddLocked(ctx, s, up, writing, how)
+				s.err = panics.Catch(func() error { return h.stopAndAddLocked(ctx, s, up, writing, how) })
 				added <- s
 			}()
 		}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
@@ -147,7 +148,11 @@ func (s *Sandbox) capture(ctx context.Context, p purpose) (*Capture, error) {
 		defer done()
 	}
 	ctx, account := s.rt.budget.Open(ctx)
-	c, err := s.captureAdmitted(ctx, p)
+	var c *Capture
+	err := s.contain(func() (err error) {
+		c, err = s.captureAdmitted(ctx, p)
+		return err
+	})
 	if short := account.Close(); short != nil && err != nil {
 		err = short
 	}
@@ -252,7 +257,10 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	var files sync.WaitGroup
 	var filesErr error
 	if p.files {
-		files.Go(func() { at.tree, filesErr = s.disk.Capture(ctx, sink) })
+		files.Go(func() {
+			defer panics.Recover(func(cause error) { filesErr = cause })
+			at.tree, filesErr = s.disk.Capture(ctx, sink)
+		})
 	}
 	pending, err := frozen.Capture(ctx, process.CaptureOptions{
 		Reader: s.rt.cfg.Chunks, Sink: sink, External: s.commands.streams(), RunsOn: p.runsOn, Ends: !p.runsOn && !p.optional,

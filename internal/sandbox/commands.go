@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -272,6 +273,7 @@ func (t *commands) hearExits() func(pid int, status unix.WaitStatus) {
 	defer t.mu.Unlock()
 	before := t.disconnects
 	return func(pid int, status unix.WaitStatus) {
+		defer panics.Recover(t.sandbox.loseTo)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if t.disconnects != before {
@@ -361,6 +363,7 @@ func (t *commands) tidyLocked() {
 	}
 	if all > keptSentOutput && t.tidying == nil && slices.ContainsFunc(t.list, func(c *command) bool { return now-c.EndedNs <= int64(freshFor) }) {
 		t.tidying = time.AfterFunc(freshFor, func() {
+			defer panics.Recover(t.sandbox.loseTo)
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			t.tidying = nil

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
@@ -41,6 +42,7 @@ func (t *commands) watchDeadlineLocked(c *command) {
 		return
 	}
 	c.timeout = time.AfterFunc(max(left, deadlineRecheck), func() {
+		defer panics.Recover(t.sandbox.loseTo)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if c.account != nil {

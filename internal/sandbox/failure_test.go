@@ -13,6 +13,13 @@ import (
 )
 
 var failureTests = map[string]func(*testing.T, *yard){
+	"APanicEndsOnlyItsSandbox": func(t *testing.T, y *yard) {
+		victim, neighbour := y.create(t, nil), y.create(t, nil)
+		err := victim.Exec(t.Context(), &api.ExecRequest{Script: "sleep 600"}, func(*api.ExecEvent) error { panic("planted") })
+		wantKind(t, err, api.SandboxLost)
+		wantKind(t, victim.Err(), api.SandboxLost)
+		equal(t, neighbour.sh("echo well"), "well\n")
+	},
 	"AStartThatHasRunIsALoss": func(t *testing.T, y *yard) {
 		parent := y.create(t, nil)
 		parent.sh(startCounter)

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
@@ -168,7 +169,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	defer s.booting.Store(false)
 	defer s.stalls.Begin(stall.Pause, "it is being restored")()
 	s.commands.openAccounts()
-	if err := s.boot(ctx, root, manifest, state, opts.Child); err != nil {
+	if err := s.contain(func() error { return s.boot(ctx, root, manifest, state, opts.Child) }); err != nil {
 		if s.ran {
 			s.end(api.Errorf(api.SandboxLost, "it failed just after it had started: %v", err))
 			return s, nil
@@ -301,7 +302,7 @@ func (s *Sandbox) call(ctx context.Context, f func(context.Context) error) error
 	defer s.beginCall()()
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
-	err := f(ctx)
+	err := s.contain(func() error { return f(ctx) })
 	return s.explain(cmp.Or(s.checkOverrun(), err))
 }
 
@@ -471,6 +472,7 @@ func (s *Sandbox) end(reason error) {
 }
 
 func (s *Sandbox) free() {
+	defer panics.Recover(func(error) {}) // it has ended already
 	defer s.rt.remove(s)
 	_ = s.gate.Acquire(context.Background(), wholeGate) // fails only with its context
 	defer s.gate.Release(wholeGate)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/panics"
 )
 
 const (
@@ -93,6 +94,7 @@ func (c *command) needed(o *output) uint64 {
 // pump reads one output for as long as file is its pipe. After the command has
 // ended it reads on and discards, so that what was left running never blocks.
 func (t *commands) pump(c *command, o *output, file *os.File) {
+	defer panics.Recover(t.sandbox.loseTo)
 	raw, _ := file.SyscallConn() // fails only for a nil file
 	for {
 		// Only wait here. Closing a file waits for this callback, and is done under the lock.
@@ -184,6 +186,7 @@ func (t *commands) feedLocked(c *command) {
 }
 
 func (t *commands) feed(c *command, file *os.File) {
+	defer panics.Recover(t.sandbox.loseTo)
 	raw, _ := file.SyscallConn() // fails only for a nil file
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -169,10 +170,10 @@ func (c *capture) spawn(group *sync.WaitGroup, task func() error) {
 	case c.pool.workers <- struct{}{}:
 		group.Go(func() {
 			defer func() { <-c.pool.workers }()
-			c.check(task())
+			c.check(panics.Catch(task))
 		})
 	default:
-		c.check(task())
+		c.check(panics.Catch(task))
 	}
 }
 

@@ -47,12 +47,12 @@ func (r *relay) resolveUDP(inner net.PacketConn) {
 			continue
 		}
 		query := slices.Clone(buf[:n])
-		go func() {
+		r.start(func() {
 			defer uncount()
 			if answer := r.lookUp(query); answer != nil {
 				_, _ = inner.WriteTo(answer, from) // the program asks again if this is lost
 			}
-		}()
+		})
 	}
 }
 
@@ -98,7 +98,7 @@ func (r *relay) resolveTCP(inner net.Conn) {
 		reset(inner)
 		return
 	}
-	go func() {
+	r.start(func() {
 		defer uncount()
 		for _, server := range r.resolvers() {
 			if outer, err := r.dial(r.life, "tcp", server); err == nil {
@@ -107,5 +107,5 @@ func (r *relay) resolveTCP(inner net.Conn) {
 			}
 		}
 		reset(inner)
-	}()
+	})
 }

@@ -14,6 +14,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/panics"
 )
 
 var (
@@ -115,11 +117,19 @@ func startRelay(n *Network, e *Policy) (*relay, error) {
 		return nil, fmt.Errorf("open egress: %w", err)
 	}
 	context.AfterFunc(life, r.close)
-	go r.queue.serve(r.decide)
-	go r.accept(connections, r.pair)
-	go r.accept(dnsTCP, r.resolveTCP)
-	go r.resolveUDP(dnsUDP)
+	r.start(func() { r.queue.serve(r.decide) })
+	r.start(func() { r.accept(connections, r.pair) })
+	r.start(func() { r.accept(dnsTCP, r.resolveTCP) })
+	r.start(func() { r.resolveUDP(dnsUDP) })
 	return r, nil
+}
+
+// start runs f in a goroutine. The relay parses what a sandbox sends, and a panic over that closes only this one's egress.
+func (r *relay) start(f func()) {
+	go func() {
+		defer panics.Recover(func(error) { r.close() })
+		f()
+	}()
 }
 
 // transparent lets a socket answer under any address.
@@ -160,7 +170,7 @@ func (r *relay) decide(e ends, answer func(fate)) {
 	ctx, cut := context.WithCancel(r.life)
 	f := &flow{cut: cut, inner: make(chan net.Conn, 1)}
 	r.flows[e] = f
-	go func() {
+	r.start(func() {
 		defer uncount()
 		defer cut()
 		reached := r.carry(ctx, f, e.to, answer)
@@ -173,7 +183,7 @@ func (r *relay) decide(e ends, answer func(fate)) {
 		if len(f.inner) > 0 {
 			reset(<-f.inner)
 		}
-	}()
+	})
 }
 
 // describe gathers what the policy needs to know of an address. One that the host has no route to counts as its own.

@@ -9,15 +9,14 @@ package tracee
 
 import (
 	"errors"
-	"fmt"
-	"log/slog"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/panics"
 )
 
 // ErrGone reports that a traced thread has exited or was killed.
@@ -63,15 +62,7 @@ func (tr *Tracer) serve(locked chan<- struct{}) {
 // sandbox chose, which must not end all the others.
 func (tr *Tracer) Do(f func() error) error {
 	done := make(chan error, 1)
-	tr.work <- func() {
-		defer func() {
-			if cause := recover(); cause != nil {
-				slog.Error("panic while tracing", "cause", cause, "stack", string(debug.Stack()))
-				done <- fmt.Errorf("panic while tracing: %v", cause)
-			}
-		}()
-		done <- f()
-	}
+	tr.work <- func() { done <- panics.Catch(f) }
 	return <-done
 }
 

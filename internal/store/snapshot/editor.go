@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
@@ -147,7 +148,7 @@ func inParallel(ctx context.Context, n, limit, perWorker int, fn func(i int) err
 	}
 	var g errgroup.Group
 	for range workers {
-		g.Go(work)
+		g.Go(panics.Guard(work))
 	}
 	return g.Wait()
 }
