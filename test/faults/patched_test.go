@@ -128,7 +128,7 @@ var plants = []struct {
 		{"internal/ledger/roots.go", "held || r.Uploads[id.Upload]", "held"},
 	}},
 	{"admission switched off", check.Explicit, (*trial).diskIsFull, []patch{
-		{"internal/host/room.go", "switch used := r.usedLocked(); {", "switch used := r.usedLocked(); {\ncase true:"},
+		{"internal/host/policy/admit.go", "case p.diskShortfall(r) > 0:", "case false:"},
 	}},
 	{"a fence that is not reported", check.Unscored, func(t *trial) { t.gradeThroughEtcdOutage() }, []patch{
 		{"internal/host/stalls.go", "open := h.given.Fence.Open();", "open := true;"},
