@@ -39,6 +39,8 @@ patching the live process makes parent and snapshot agree, and a restore now wri
 - The tests of SQLite, `dlopen`, `tail -F` and Python's `rmtree` pass unchanged, as does `test/programs` across two hosts.
 - We compared the search with objdump on all 3,194 ELF files of a development machine, among them Chromium, the JVM, Valgrind, the sanitizers and 30 Go programs
   (`go test ./internal/sandbox/process/stubs -run Objdump -census LIST`). It chose no false site, missed no call that plainly loads a `stat`'s number, and met no site without room.
+- In a second census, musl's libc had 48 sites on 17 pages, against glibc's 11 on 6: it keeps numbers in registers across calls and has no tables of functions. Bun has 313, all with room.
+- Four faults planted by hand each failed `TestIdentity`: not moving a thread back, nor a signal handler's return, nor a transfer's, and not lowering the highest inode number.
 
 Cost, for a sandbox with bash, `sleep` and Python. Medians in ms, of three alternating runs on a shared machine:
 
@@ -56,4 +58,6 @@ The last is paid once for each file and host, before the freeze. Forks from a co
 - **"A frame description starts at an instruction."** That of glibc's `__restore_rt` starts one byte early on purpose, inside a `nop`. We decoded garbage from there,
   took `rt_sigreturn` for an unknown call, and every return from a signal handler died with `SIGILL`. The comparison with objdump had passed, as it checked only the call. It now checks the site's start too.
 - **"There is always room just below a library."** Not under a mapping of 1 GiB. The page may now go above.
+- **"Code that is mapped executable is run by the processor."** Valgrind translates its client's libc, met our jump to a page that it did not know, and killed the client.
+  No test had covered it. We leave alone what a static program at a fixed address has loaded, if it also has writable code. That is a guess from a process's shape, and the only one left.
 - With `xino=on`, listing a directory can change its `ctime`: overlayfs takes the chance to remove its "impure" mark. It does so on any overlay within one file system too.

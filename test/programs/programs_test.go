@@ -48,6 +48,7 @@ var usual = []program{
 	{"samefile", "musl nodejs"},
 	{"sqlite", ""},
 	{"tmux", "tmux vim"},
+	{"valgrind", "valgrind"},
 }
 
 var lessUsual = []program{

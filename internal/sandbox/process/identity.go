@@ -60,6 +60,9 @@ func (c *capture) installStubs() error {
 		if err != nil {
 			return err
 		}
+		if entry, emulates := emulatorEntry(p.pid); emulates {
+			code = onlyFileAt(code, entry)
+		}
 		var obstacle *stubs.Obstacle
 		if p.stubs, obstacle, err = stubs.Redirect(&patient{frozenProcess: p, budget: searcher.budget}, code, disk); err != nil {
 			return fmt.Errorf("redirecting the calls of process %d: %w", p.pid, err)
@@ -71,6 +74,35 @@ func (c *capture) installStubs() error {
 	}
 	c.state.Searched = c.sandbox.searched.save()
 	return nil
+}
+
+// emulatorEntry recognises a program such as Valgrind, which loads another by hand and runs a translation of it: it
+// is linked statically at a fixed address, and generates code. It would refuse a jump to a page that it does not know.
+// It makes the other's system calls itself, so its own sites are the only ones that need stubs.
+func emulatorEntry(pid int) (entry uint64, emulates bool) {
+	const loaderBase, programEntry = 7, 9   // AT_BASE, AT_ENTRY
+	auxv, _ := tracee.ReadFile(pid, "auxv") // if the process is gone, the capture fails elsewhere
+	entry = valueOf([]byte(auxv), programEntry)
+	if valueOf([]byte(auxv), loaderBase) != 0 || entry > math.MaxUint32 {
+		return 0, false
+	}
+	maps, err := tracee.Open(pid, "maps", unix.O_RDONLY)
+	if err != nil {
+		return 0, false
+	}
+	defer unix.Close(maps)
+	_, err = query(maps, 0, unix.PROT_WRITE|unix.PROT_EXEC) // the query's flags have the same values
+	return entry, err == nil
+}
+
+// onlyFileAt keeps the mappings of the file that is mapped at an address, if one is.
+func onlyFileAt(code []stubs.Code, address uint64) []stubs.Code {
+	i := slices.IndexFunc(code, func(c stubs.Code) bool { return c.Start <= address && address < c.End })
+	if i < 0 {
+		return code
+	}
+	own := code[i].Findings
+	return slices.DeleteFunc(code, func(c stubs.Code) bool { return c.Findings != own })
 }
 
 func nameOfCode(pid int, address uint64) string {
