@@ -55,7 +55,7 @@ minutes; our first guess, readahead over holes, was wrong. Not fixed. That test 
 which is less coverage than before; `-file-pages 50000` runs it as it was (it passed, in 351 s). It also lets the host
 read the base image before it counts a cold child's fetches, which is how the main job defines cold.
 
-**Since cured, for a program's own first write** (`disk/sparse.go`). lazyfs tells overlayfs that the file is one hole, after the daemon has copied its data.
+**Since cured** (`disk/sparse.go`). lazyfs tells overlayfs that the file is one hole, after the daemon has copied its data.
 The first design did that after the copy-up, with the sandbox stopped. We did not build it: a failure halfway, or a read through the API, would have shown zeros.
 Instead the first try is called off, and the daemon copies up only the attributes. The upper file then has a name, and nobody sees its contents until the copy-up ends.
 So the daemon fills it while the writer's second try waits in its first `lseek`, and after any failure the writer simply makes its own copy.
@@ -67,7 +67,7 @@ So the daemon fills it while the writer's second try waits in its first `lseek`,
 | The next snapshot, s | 1.6, 0.8, 1.1 | 0.73, 0.36, 0.34 |
 
 We had assumed that falling back leaves no trace. But overlayfs does not put the mtime back when it copies data into such a file, even if that fails. So a file is not prepared unless its data fits.
-A restore's own opens and the API's writes still copy the holes.
+A restore does the same for a file that is open for writing. The API's writes still copy the holes.
 
 ## A second look
 The host now hears of each copy-up while it happens, and can tell its `lseek` from a program's ([copy-up.md](copy-up.md)). So we

@@ -27,7 +27,7 @@ We feared the teardown, since removing a mount waits for a grace period. It does
 | Destroying it | 1.47, 1.65, 1.57, 1.55 | 1.51, 1.53, 1.51, 1.55 |
 | 240 of both, eight at a time | 1,045, 1,467, 951, 1,108 | 938, 911, 960, 979 |
 
-`TestStartTimesSurvive` failed before. `test/programs` now has psutil, Java's `destroyForcibly`, and the `ps -o etimes` that Surefire relies on. Maven itself was not run.
+`TestStartTimesSurvive` failed before. `test/programs` now has psutil, Java's `destroyForcibly`, and the `ps -o etimes` that Surefire relies on. We ran Maven once by hand, with Surefire 2.22.2 and a test that sleeps through a pause, a park and a fork. The build failed without the mounts, and passed with them.
 
 ## CPU times outside `/proc`: no cure
 The served file adds the CPU times from before. `getrusage` and the CPU clocks still begin again. Two tries, as root on Linux 7.3:

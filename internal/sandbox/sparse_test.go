@@ -58,6 +58,13 @@ os.utime("mapped", ns=(before.st_atime_ns, before.st_mtime_ns))'`)
 	}
 	equal(t, b.replaceByChild(y).sh("cd /w; "+sumData+names), want)
 
+	// A restore copies up the files that are open for writing.
+	parent.sh("sleep 999 3<>/w/plain >/dev/null 2>&1 & until [ -e /proc/$!/fd/3 ]; do sleep 0.01; done")
+	b = y.start(t, parent.snapshot(), Options{Child: true, Spec: &api.Spec{Limits: &api.Limits{DiskMb: 64}}})
+	changed := b.sh("stat -c %z /w/plain")
+	check(t, b.Park(t.Context()))
+	equal(t, b.sh("stat -c %z /w/plain; cd /w; "+sumData+names), changed+want)
+
 	// With no room even for the data, the open fails and the file is as it was.
 	b = y.start(t, root, Options{Child: true, Spec: &api.Spec{Limits: &api.Limits{DiskMb: 64}}})
 	free, err := strconv.Atoi(strings.TrimSpace(b.sh("df --output=avail -BM / | tr -dc 0-9")))

@@ -101,15 +101,18 @@ func (d *Disk) Fill(ctx context.Context, file int, data snapshot.Blob) error {
 }
 
 func (d *Disk) copyData(ctx context.Context, to *os.File, data snapshot.Blob) error {
-	// The pages are charged to the daemon, so it writes them out after each window.
-	const window = 256 << 20
+	// The pages are charged to the daemon, so it does not let many gather.
+	const window, mostCached = 128 << 20, 32 << 20
 	for start := int64(0); start < data.Size(); start += window {
 		var err error
 		if start, err = d.copyWindow(ctx, to, data, start, window); err != nil {
 			return fmt.Errorf("copying a sparse file: %w", err)
 		}
-		pagecache.Flush(int(to.Fd()))
-		pagecache.Drop(to)
+		var cached unix.Cachestat_t
+		if unix.Cachestat(uint(to.Fd()), &unix.CachestatRange{}, &cached, 0) != nil || cached.Cache*blockSize > mostCached {
+			pagecache.Flush(int(to.Fd()))
+			pagecache.Drop(to)
+		}
 	}
 	return nil
 }

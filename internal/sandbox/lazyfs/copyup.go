@@ -34,9 +34,7 @@ type Fill struct {
 
 // isWorthFilling picks files that are mostly holes. One with several names has its copy in overlayfs's index.
 func isWorthFilling(e *snapshot.Entry) bool {
-	const leastHoles = 16 << 20
-	holes := e.Data.Size() - e.Data.DataBytes()
-	return e.Nlink <= 1 && holes >= leastHoles && holes > e.Data.DataBytes()
+	return e.Nlink <= 1 && snapshot.IsMostlyHoles(e.Data.Size(), e.Data.DataBytes())
 }
 
 // OnFill has fill deal with each Fill. If it returns true, the thread copies no data.

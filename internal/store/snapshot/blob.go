@@ -258,6 +258,13 @@ func (b Blob) Refs(ctx context.Context, r Reader, off, n int64) ([]pack.Ref, err
 	return Excerpt{Blob: b}.Refs(ctx, r, off, n)
 }
 
+// IsMostlyHoles reports whether it pays to copy only the data of a file.
+func IsMostlyHoles(size, dataBytes int64) bool {
+	const leastHoles = 16 << 20
+	holes := size - dataBytes
+	return holes >= leastHoles && holes > dataBytes
+}
+
 // NextData returns the first offset from off on that is not in a hole, or the blob's size if there is none.
 func (b Blob) NextData(ctx context.Context, r Reader, off int64) (int64, error) {
 	next := b.size

@@ -108,11 +108,14 @@ func (c *Capture) describeMapped(pid int, m *tracee.Mapping, flags uint32) (mapp
 // later. Larger ones are mostly libraries and archives, which forks must share.
 const cheapCopy = 1 << 20
 
-// copyUpWritten marks the files that are open both for reading and for writing.
+// copyUpWritten marks the files that are open both for reading and for writing, and the sparse ones that are open for writing.
 func (c *Capture) copyUpWritten() error {
 	written := map[string]bool{}
 	for _, file := range c.state.Files {
 		if name := string(file.GetPath().GetName()); file.Flags&unix.O_ACCMODE != unix.O_RDONLY && isOnDisk(name) {
+			if st, err := c.statInside(name); err == nil && !written[name] {
+				file.GetPath().Sparse = st.Nlink == 1 && snapshot.IsMostlyHoles(st.Size, st.Blocks*512)
+			}
 			written[name] = true
 		}
 	}

@@ -205,7 +205,31 @@ func (r *Restorer) seek(fd any, file *File) {
 	}
 }
 
+// copyUpSparse copies up only the data of a file. That takes its attributes to have been copied up, and an open that
+// the host hears of (see process.ServeFill).
+func (r *Restorer) copyUpSparse(path string) {
+	r.in(1)
+	slot := r.hold(r.open(path, unix.O_PATH))
+	r.borrow(slot, func(fd int) error {
+		var st unix.Stat_t
+		if err := unix.Fstat(fd, &st); err != nil || inUpperLayer(slotPath(fd)) {
+			return err
+		}
+		return unix.UtimesNano(slotPath(fd), []unix.Timespec{st.Atim, st.Mtim})
+	})
+	r.release(slot)
+	mark := r.OpenMark
+	r.OpenMark = 0
+	r.call(unix.SYS_CLOSE, r.open(path, unix.O_WRONLY))
+	r.OpenMark = mark
+}
+
 func (r *Restorer) openPaths() {
+	for _, file := range r.files {
+		if path := file.GetPath(); path.GetSparse() {
+			r.copyUpSparse(string(path.Name))
+		}
+	}
 	// A description that was opened before its file is copied up would map the lower layer's bytes for good.
 	for _, file := range r.files {
 		if path := file.GetPath(); path.GetCopyUp() {

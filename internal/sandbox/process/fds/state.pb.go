@@ -1041,7 +1041,9 @@ type Path struct {
 	NextEntry []byte `protobuf:"bytes,2,opt,name=next_entry,json=nextEntry,proto3" json:"next_entry,omitempty"`
 	Exhausted bool   `protobuf:"varint,3,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
 	// It must be in the upper layer before it is opened, for its mappings to follow later writes.
-	CopyUp        bool `protobuf:"varint,4,opt,name=copy_up,json=copyUp,proto3" json:"copy_up,omitempty"`
+	CopyUp bool `protobuf:"varint,4,opt,name=copy_up,json=copyUp,proto3" json:"copy_up,omitempty"`
+	// It is open for writing, and mostly holes.
+	Sparse        bool `protobuf:"varint,5,opt,name=sparse,proto3" json:"sparse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1102,13 @@ func (x *Path) GetExhausted() bool {
 func (x *Path) GetCopyUp() bool {
 	if x != nil {
 		return x.CopyUp
+	}
+	return false
+}
+
+func (x *Path) GetSparse() bool {
+	if x != nil {
+		return x.Sparse
 	}
 	return false
 }
@@ -3196,13 +3205,14 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x16\n" +
 	"\x06signal\x18\x03 \x01(\x05R\x06signal\x12\x10\n" +
 	"\x03uid\x18\x04 \x01(\rR\x03uid\x12#\n" +
-	"\reffective_uid\x18\x05 \x01(\rR\feffectiveUid\"p\n" +
+	"\reffective_uid\x18\x05 \x01(\rR\feffectiveUid\"\x88\x01\n" +
 	"\x04Path\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
 	"next_entry\x18\x02 \x01(\fR\tnextEntry\x12\x1c\n" +
 	"\texhausted\x18\x03 \x01(\bR\texhausted\x12\x17\n" +
-	"\acopy_up\x18\x04 \x01(\bR\x06copyUp\"z\n" +
+	"\acopy_up\x18\x04 \x01(\bR\x06copyUp\x12\x16\n" +
+	"\x06sparse\x18\x05 \x01(\bR\x06sparse\"z\n" +
 	"\n" +
 	"Attributes\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
