@@ -41,6 +41,7 @@ patching the live process makes parent and snapshot agree, and a restore now wri
   (`go test ./internal/sandbox/process/stubs -run Objdump -census LIST`). It chose no false site, missed no call that plainly loads a `stat`'s number, and met no site without room.
 - In a second census, musl's libc had 48 sites on 17 pages, against glibc's 11 on 6: it keeps numbers in registers across calls and has no tables of functions. Bun has 313, all with room.
 - Four faults planted by hand each failed `TestIdentity`: not moving a thread back, nor a signal handler's return, nor a transfer's, and not lowering the highest inode number.
+- The torture of `test/programs` ran 29 programs through 60 cycles each at 9c07384, with no difference.
 
 Cost, for a sandbox with bash, `sleep` and Python. Medians in ms, of three alternating runs on a shared machine:
 
