@@ -173,7 +173,7 @@ func (h *Host) open() (err error) {
 	if h.chunks, err = openCache(h.life, h.config); err != nil {
 		return err
 	}
-	h.files = lazyfs.Dial(h.given.Control, warden.MountDir(h.config.Dir), func() {})
+	h.files = lazyfs.Dial(h.given.Control, warden.MountDir(h.config.Dir))
 	governing := governor.Config{
 		Dir: h.config.Dir, Whole: h.given.Whole, Services: h.given.Services, Sandboxes: h.given.Ceiling,
 		Files: h.files, Chunks: h.chunks, Scratch: h.scratch,

@@ -24,7 +24,6 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -129,10 +128,6 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string) (e
 		return fmt.Errorf("%w: %w", errSetUp, err)
 	}
 	defer func() { err = errors.Join(err, groups.remove()) }()
-	slackCtx, endSlack := context.WithCancel(context.Background())
-	var slack sync.WaitGroup
-	slack.Go(func() { groups.keepSlack(slackCtx, config.Memory) })
-	defer func() { endSlack(); slack.Wait() }()
 
 	if err := os.MkdirAll(MountDir(config.Dir), 0o700); err != nil {
 		return err

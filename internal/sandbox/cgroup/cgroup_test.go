@@ -158,19 +158,6 @@ func TestKillsAreJudgedByTheLimitThatWasOverrun(t *testing.T) {
 	}
 }
 
-func TestLoweringTheCacheLimitKillsNothing(t *testing.T) {
-	group := newGroup(t, 1<<30)
-	wait := start(t, group, "(head -c 24M /dev/zero; sleep 1000) | tail")
-	eventually(t, "it holds its memory", func() bool { return group.MemoryTotal() > 24<<20 })
-	_ = group.SetCacheLimit(8 << 20) // v1 refuses
-	check(t, group.SetCacheLimit(1<<30))
-	if group.OOMKills() > 0 {
-		t.Error("a process was killed")
-	}
-	check(t, group.Kill(t.Context()))
-	_ = wait()
-}
-
 func TestAFreezeShowsBeneathAtOnce(t *testing.T) {
 	parent := newGroup(t, 64<<20)
 	group := child(t, parent, "jail", 64<<20)

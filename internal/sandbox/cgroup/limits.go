@@ -28,15 +28,6 @@ func (c *Group) SetMemory(bytes uint64) error {
 // frozen nor captured, and would let the group grow without bound meanwhile (journal/cgroup-v2.md).
 func (c *Group) SetCeiling(bytes uint64) error { return c.SetMemory(bytes) }
 
-// SetCacheLimit has the kernel keep c within that many bytes by dropping its page cache.
-// Lowering it never kills a process, as lowering v2's hard limit would.
-func (c *Group) SetCacheLimit(bytes uint64) error {
-	if c.v2 {
-		return c.setNumber("memory", "memory.high", bytes)
-	}
-	return c.SetMemory(bytes)
-}
-
 // unlimited is more memory than any machine has.
 const unlimited = 1 << 62
 
@@ -194,23 +185,6 @@ func (c *Group) MemoryStall() time.Duration {
 	_, total, _ := strings.Cut(full, "total=")
 	micros, _ := strconv.ParseInt(total, 10, 64)
 	return time.Duration(micros) * time.Microsecond
-}
-
-// Reclaim has the kernel free that much of c's page cache now. Nobody else may be changing c's limit.
-func (c *Group) Reclaim(bytes uint64) error {
-	if c.v2 {
-		return c.setNumber("memory", "memory.reclaim", bytes)
-	}
-	// On v1 a lower limit is first reclaimed for and only then set, so it is in force for microseconds.
-	const file = "memory.limit_in_bytes"
-	limit := c.number("memory", file)
-	if limit == 0 {
-		return errors.New("cannot read the memory limit")
-	}
-	if err := c.setNumber("memory", file, min(limit, less(c.MemoryTotal(), bytes))); err != nil {
-		return err
-	}
-	return c.setNumber("memory", file, limit)
 }
 
 func less(a, b uint64) uint64 { return a - min(a, b) }

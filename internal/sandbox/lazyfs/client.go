@@ -22,13 +22,12 @@ import (
 
 // Client attaches snapshots to a server's mounts. It is safe for concurrent use.
 type Client struct {
-	rpc       *rpc.Client
-	dir       string
-	failures  chan Failure
-	pinned    chan int // descriptors, oldest first
-	onCopyUp  atomic.Pointer[func(CopyUp, func(unix.Errno))]
-	onFill    atomic.Pointer[func(int, uint64, snapshot.Blob) bool]
-	awaitRoom func()
+	rpc      *rpc.Client
+	dir      string
+	failures chan Failure
+	pinned   chan int // descriptors, oldest first
+	onCopyUp atomic.Pointer[func(CopyUp, func(unix.Errno))]
+	onFill   atomic.Pointer[func(int, uint64, snapshot.Blob) bool]
 
 	detaching sync.RWMutex // read-locked by each Detach under way; after mu
 
@@ -73,15 +72,14 @@ type Failure struct {
 }
 
 // Dial returns a client of the server at the other end of control, whose mounts
-// are beneath dir. It waits for the server to start. Nothing is read ahead of a program until awaitRoom has returned.
-func Dial(control io.ReadWriteCloser, dir string, awaitRoom func()) *Client {
+// are beneath dir. It waits for the server to start.
+func Dial(control io.ReadWriteCloser, dir string) *Client {
 	c := &Client{
-		awaitRoom: awaitRoom,
-		rpc:       rpc.NewClient(control),
-		dir:       dir,
-		failures:  make(chan Failure, 64),
-		pinned:    make(chan int, 256),
-		shares:    make(map[Target]*share),
+		rpc:      rpc.NewClient(control),
+		dir:      dir,
+		failures: make(chan Failure, 64),
+		pinned:   make(chan int, 256),
+		shares:   make(map[Target]*share),
 	}
 	for _, v := range volumes {
 		if err := setReadahead(filepath.Join(dir, v.name), v.readahead); err != nil {

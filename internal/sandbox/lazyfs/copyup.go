@@ -84,10 +84,8 @@ func (c *controller) Judged(v Verdict, _ *struct{}) error {
 	return nil
 }
 
-// beginCopy answers the first seek of a copy-up. Overlayfs would ask again at each megabyte, and wait for us each time,
-// but after any error it copies on without looking for holes. So that is what it gets for a file that has none.
+// beginCopy is called for the first seek of a copy-up.
 func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
-	var dense bool
 	var fill *Fill
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
 		if isWorthFilling(e) {
@@ -105,15 +103,10 @@ func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	if !status.Ok() {
 		return status
 	}
-	status = fs.serve(req, func(_ context.Context, n *node, e *snapshot.Entry) error {
-		dense = e.Data.DataBytes() == e.Data.Size()
+	return fs.serve(req, func(_ context.Context, n *node, e *snapshot.Entry) error {
 		fs.expectRun(n, n.data(e))
 		return nil
 	})
-	if status.Ok() && dense {
-		return fuse.EINVAL
-	}
-	return status
 }
 
 // announceCopyUp returns the client's verdict on the copy-up that req is part of. It fills in the rest of up.

@@ -25,12 +25,12 @@ type Errand struct {
 	Pin            string   // or look this file up
 	CopyUp         *CopyUp  // or judge this
 	Fill           *Fill    // or take this on, and answer ENXIO
-	Warm           *Warming // or say whether to go on with this, and when
+	Warm           *Warming // or say whether to go on with this
 	// Token, if set, is for Judged.
 	Token uint64
 }
 
-// A Warming is a range of a file that the server means to put into the page cache. It names none if they are many.
+// A Warming is a range of a file that the server means to put into the page cache.
 type Warming struct {
 	File                      string
 	Offset, Length, DataBytes int64
@@ -61,12 +61,11 @@ func (c *Client) judge(e Errand, errno unix.Errno) {
 	_ = c.rpc.Call("Control.Judged", Verdict{e.Token, errno}, &struct{}{}) // fails only if the server is gone
 }
 
-// prepareWarming waits for room, unless what is to be warmed is nearly all cached.
+// prepareWarming calls a warming off if what is to be warmed is nearly all cached.
 func (c *Client) prepareWarming(w *Warming) unix.Errno {
-	if w.File != "" && pagecache.Cached(filepath.Join(c.dir, w.File), w.Offset, w.Length) >= w.DataBytes*7/8 {
+	if pagecache.Cached(filepath.Join(c.dir, w.File), w.Offset, w.Length) >= w.DataBytes*7/8 {
 		return unix.EEXIST
 	}
-	c.awaitRoom()
 	return 0
 }
 

@@ -185,7 +185,7 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 		if data.Size() >= leastShed {
 			fs.noteServed(n, data.DataBytes(), int64(in.Size))
 		}
-		if length = len(buf); fs.readPiece(n, data, buf, int64(in.Offset)) {
+		if length = len(buf); fs.readPiece(n, buf, int64(in.Offset)) {
 			return nil
 		}
 		length, err = data.ReadAt(ctx, fs.reader(data), buf, int64(in.Offset))

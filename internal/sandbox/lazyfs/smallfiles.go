@@ -61,10 +61,9 @@ func (n *node) openName() (*directory, int32) {
 type fill struct {
 	*filesystem
 	// evicted says that the kernel has lost some of what it was given, so that only recent gifts count.
-	evicted   bool
-	awaitRoom func()
-	width     chan struct{}
-	dirs      sync.WaitGroup
+	evicted bool
+	width   chan struct{}
+	dirs    sync.WaitGroup
 
 	bytesLeft, dirsLeft int64 // guarded by mu
 }
@@ -73,9 +72,7 @@ type fill struct {
 func (fs *filesystem) startFill(evicted bool, plan func(*fill), done func()) {
 	f := &fill{
 		filesystem: fs, evicted: evicted, width: make(chan struct{}, fillWidth), bytesLeft: fillBytes, dirsLeft: fillDirs,
-		awaitRoom: sync.OnceFunc(func() { fs.await(Errand{Warm: &Warming{}}) }),
 	}
-	go f.awaitRoom()
 	go func() {
 		plan(f)
 		f.dirs.Wait()
@@ -175,7 +172,6 @@ func (f *fill) warmBlobs(ctx context.Context, ids []uint64, blobs []snapshot.Blo
 	buf := pieceBuffers.Get().(*[warmPiece]byte)
 	defer pieceBuffers.Put(buf)
 	contents, _ := snapshot.ReadAll(ctx, f.chunks, blobs, buf[:])
-	f.awaitRoom()
 	for i, data := range contents {
 		if !f.store(ids[i], 0, data) { // the answer that shows it may still be on its way
 			list()

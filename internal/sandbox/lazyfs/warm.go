@@ -141,7 +141,7 @@ func clip(ranges []snapshot.Range, piece snapshot.Range) (parts []snapshot.Range
 	return parts
 }
 
-// ifWorthWarming calls warm once the host has room, if n is still open by then.
+// ifWorthWarming calls warm unless the range is cached already, or n has been closed.
 func (fs *filesystem) ifWorthWarming(n *node, w *Warming, warm func(context.Context)) {
 	isOpen := func() bool { _, open := fs.openSources(n.id, 1); return open != nil }
 	if isOpen() && fs.await(Errand{Warm: w}) == 0 && isOpen() {
@@ -153,7 +153,7 @@ func (fs *filesystem) ifWorthWarming(n *node, w *Warming, warm func(context.Cont
 
 var pieceBuffers = sync.Pool{New: func() any { return new([warmPiece]byte) }}
 
-// A piece is a part of a file that is to be warmed. It waits for its turn unless a program gets there first.
+// A piece is a part of a file that is to be warmed.
 type piece struct {
 	snapshot.Range
 	ranges []snapshot.Range // those with data
@@ -204,23 +204,13 @@ func (fs *filesystem) load(ctx context.Context, n *node, data snapshot.Excerpt, 
 	}
 }
 
-// readPiece fills buf from a piece that is to be warmed, if there is one with all of it. On a busy host each miss
-// waits for a core several times over, so that piece and the next are loaded at once, out of turn.
-func (fs *filesystem) readPiece(n *node, data snapshot.Excerpt, buf []byte, off int64) bool {
+// readPiece fills buf from a piece that is being warmed, if there is one with all of it.
+func (fs *filesystem) readPiece(n *node, buf []byte, off int64) bool {
 	var p *piece
 	fs.mu.Lock()
 	if s := n.stream; s != nil && (s.length >= streamAfter || s.burst >= leastBurst) { // a lone miss is quicker by itself
-		if i := slices.IndexFunc(s.pieces, func(p *piece) bool { return p.Offset <= off && off+int64(len(buf)) <= p.End() }); i >= 0 {
+		if i := slices.IndexFunc(s.pieces, func(p *piece) bool { return p.taken && p.Offset <= off && off+int64(len(buf)) <= p.End() }); i >= 0 {
 			p = s.pieces[i]
-			for _, p := range s.pieces[i:min(i+2, len(s.pieces))] {
-				if p.takeLocked() {
-					go func() {
-						ctx, cancel := context.WithTimeout(fs.ctx, tryTimeout)
-						defer cancel()
-						fs.load(ctx, n, data, p)
-					}()
-				}
-			}
 		}
 	}
 	fs.mu.Unlock()

@@ -115,7 +115,7 @@ func Start(t testing.TB) *Env {
 		}
 		exited <- err
 	}()
-	env.Files = lazyfs.Dial(ours, mounts, func() {})
+	env.Files = lazyfs.Dial(ours, mounts)
 	t.Cleanup(func() {
 		// The server may exit with a thread stuck in its own mount, from which a warden would free it.
 		defer time.AfterFunc(10*time.Second, func() { _ = lazyfs.Abort(env.ServerPID) }).Stop()
