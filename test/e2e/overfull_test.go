@@ -58,6 +58,14 @@ func TestAnOverfullHostMakesProgress(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 	})
+	var toldWhy bool
+	collector.Go(func() {
+		for i := 0; collecting.Err() == nil && !toldWhy; i++ {
+			now, _ := boxes[i%len(boxes)].Get(collecting) // the next may be told
+			toldWhy = strings.Contains(now.GetUsage().GetHeld(), "memory")
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
 	began := time.Now()
 	rounds, longest := make([]int, len(boxes)), make([]time.Duration, len(boxes))
 	for i, box := range boxes {
@@ -83,6 +91,9 @@ func TestAnOverfullHostMakesProgress(t *testing.T) {
 	all.Wait()
 	stopCollecting()
 	collector.Wait()
+	if !toldWhy {
+		t.Error("no sandbox said that it was waiting for memory")
+	}
 	t.Logf("%d sandboxes made %d to %d rounds each in %v; the longest call took %v",
 		len(boxes), slices.Min(rounds), slices.Max(rounds), time.Since(began), slices.Max(longest))
 

@@ -294,7 +294,7 @@ func (p *Policy) judgeMemory(now time.Duration, r *request, turns Reason) Reason
 	case r.Kind != Group:
 	case p.overloaded():
 		why = WorkingSet
-	case p.memory.stall > p.settings.MaxStall:
+	case p.stalled():
 		why = MemoryStall
 	}
 	if why != NoReason {

@@ -117,6 +117,12 @@ func (p *Policy) overloaded() bool {
 	return p.hotSet() > p.ofLimit(Critical) && p.sample.Now < p.memory.busyUntil
 }
 
+// stalled reports whether sandboxes spend much of their time waiting for the host's memory. The kernel also counts
+// one that waits at its own limit, which must not keep others out, so the host must be full and busy as well.
+func (p *Policy) stalled() bool {
+	return p.memory.stall > p.settings.MaxStall && p.usedLately(Critical) && p.sample.Now < p.memory.busyUntil
+}
+
 // short reports whether memory is worth disturbing sandboxes for even if they hold little.
 func (p *Policy) short() bool { return p.workingSet() > p.ofLimit(High) || p.usedLately(Critical) }
 

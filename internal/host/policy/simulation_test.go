@@ -184,6 +184,7 @@ func TestNobodyStarvesOnAnOverfullHost(t *testing.T) {
 	} {
 		for seed := range uint64(2) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
 				s := &simulation{t: t, policy: New(Defaults()), host: idleHost(memory), disk: c.disk, byWait: map[Ticket]*simulated{}}
 				s.host.Cores = 8
 				random := rand.New(rand.NewPCG(seed, 0))
