@@ -206,6 +206,7 @@ linters:
             - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/sandbox
             - github.com/forkyard/forkyard/internal/host/policy
+            - github.com/forkyard/forkyard/internal/panics
         janitor:
           files: ["**/internal/janitor/**", "!$test", "!**/*test/*.go"]
           list-mode: lax

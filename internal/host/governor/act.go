@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/host/policy"
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
@@ -93,24 +94,11 @@ func (g *Governor) act(m *member, action policy.Action, sampled policy.Sandbox) 
 	defer m.changed.Store(true)
 	ctx, cancel := context.WithTimeout(g.life, actionTimeout)
 	defer cancel()
-	done := true
-	var err error
-	switch action.Verb {
-	case policy.DropCache:
-		m.ShedCache(ctx)
-	case policy.WriteBack:
-		m.ShedFiles()
-	case policy.DropNames:
-		m.ShedNames()
-	case policy.Offload:
-		done, err = g.offload(ctx, m, sampled.Offloadable)
-	case policy.ParkIdle:
-		done, err = m.ParkIfIdle(ctx)
-	case policy.ParkBusy:
-		err = m.Park(ctx)
-	case policy.Displace:
-		err = g.displace(m, action.Why)
-	}
+	var done bool
+	err := panics.Catch(func() (err error) {
+		done, err = g.do(ctx, m, action, sampled)
+		return err
+	})
 	switch {
 	case err != nil:
 		countAction(action, outcomeFailed)
@@ -120,6 +108,27 @@ func (g *Governor) act(m *member, action policy.Action, sampled policy.Sandbox) 
 	default:
 		countAction(action, outcomeDeclined)
 	}
+}
+
+// do reports false if the sandbox has declined.
+func (g *Governor) do(ctx context.Context, m *member, action policy.Action, sampled policy.Sandbox) (done bool, err error) {
+	switch action.Verb {
+	case policy.DropCache:
+		m.ShedCache(ctx)
+	case policy.WriteBack:
+		m.ShedFiles()
+	case policy.DropNames:
+		m.ShedNames()
+	case policy.Offload:
+		return g.offload(ctx, m, sampled.Offloadable)
+	case policy.ParkIdle:
+		return m.ParkIfIdle(ctx)
+	case policy.ParkBusy:
+		err = m.Park(ctx)
+	case policy.Displace:
+		err = g.displace(m, action.Why)
+	}
+	return true, err
 }
 
 func (g *Governor) offload(ctx context.Context, m *member, bytes uint64) (done bool, err error) {
