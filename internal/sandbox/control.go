@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
@@ -75,6 +76,12 @@ func (s *Sandbox) SetPriority(priority jail.Priority) {
 func (s *Sandbox) Hold(on bool) {
 	s.held.Store(on)
 	s.applyHold()
+	if on { // writing its files back takes blocks too
+		s.mu.Lock()
+		chores := slices.Clone(s.chores)
+		s.mu.Unlock()
+		callOff(chores)
+	}
 }
 
 func (s *Sandbox) applyHold() {

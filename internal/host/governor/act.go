@@ -200,6 +200,7 @@ func (m *member) setHold(h *hold) {
 			return
 		}
 		// It is frozen first, so that whoever is told of a hold finds it in force.
+		since := time.Now()
 		m.Hold(want != nil)
 		m.held.Store(want)
 		if want != nil {
@@ -207,7 +208,7 @@ func (m *member) setHold(h *hold) {
 			if want.selfInflicted {
 				cause = stall.Own
 			}
-			want.endStall = m.Stalls().Begin(cause, want.String())
+			want.endStall = m.Stalls().BeginAt(since, cause, want.String())
 		}
 		if was != nil {
 			was.endStall()

@@ -315,8 +315,10 @@ func (st *step) dropCaches() {
 		run := &st.history[s.ID].run
 		grown := s.Files > run.filesWritten+st.settings.MinOffload/2
 		readBack := min(s.Files, s.Cached) > st.settings.MinOffload && st.workingSet() > st.ofLimit(Low)
+		// Writing back takes blocks for the file system's own records, and a held sandbox must not grow.
+		held := s.Held != NoReason || st.history[s.ID].heldAt == st.sample.Now
 		switch {
-		case (grown || readBack) && !st.doneSinceCall(s, WriteBack):
+		case (grown || readBack) && !held && !st.doneSinceCall(s, WriteBack):
 			run.filesWritten = s.Files
 			st.start(s, WriteBack, UsedMemory)
 		case !st.doneSinceCall(s, DropCache):
