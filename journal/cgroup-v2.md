@@ -13,7 +13,7 @@ Every current distribution has only cgroup v2, and our code for it had never run
 ## The ceiling
 [ceiling.md](ceiling.md) took `memory.high` for the better tool, and that was our wrong guess. It delays a thread inside its system call, where it can be
 neither frozen nor captured, so nothing can make room, and the group grows on meanwhile. The ceiling is now `memory.max`, used as v1's limit is.
-`memory.high` remains for the page cache of the host's own processes, since lowering `memory.max` kills where lowering v1's limit only fails.
+`memory.high` remains for the page cache of the host's own processes, since lowering `memory.max` kills where lowering v1's limit only fails. (That limit has since [gone](policy.md#what-was-deleted).)
 
 ## Whose fault
 1. **Count overruns above the sandbox**, as we did on v1, by summing `oom` over the groups above it. That needs evidence of every outside cause, and there is none

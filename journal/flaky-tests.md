@@ -45,6 +45,7 @@ then printed that margin, or repeated the test on 8 cores at a load of 15 to 80.
 |---|---|---|---|
 | `TestWritersAreHeldWhileStorageIsSpent` | It passed 6 runs, but with as little as 280 KiB between the measure and the grant. | A host's measure of memory falls by up to 2 MiB once a writer is held, which let the writer go again. It now has to fall by 32 MiB. Then 24 runs of 24 passed. | bd432d2 |
 | The same | Read, not seen. | Writers were not held while a reservation waited for etcd, and a hold was reported before it was in force. | bd432d2, 5d18c82 |
+| `TestWritersAreHeldWhileStorageIsSpent` | A held writer's size changed by under a MiB, once, on a very busy machine. Not seen again in 18 runs. | Inferred: the host was writing its files back, and during that ext4's count of used blocks wavers (seen). A hold now stops a write-back, and none is begun while it lasts. | |
 | `StallsGoUnnoticed` | The short write above, in 1 of 2 runs of the package. Stacks taken during a slow thaw showed why. | A thread that stopped late was made to call `mmap` after the next freeze had come. That kept the next thaw waiting for 3 s. It is now left to that thaw. | 04c8392 |
 | `StallsAmidDiscards` | A short read, in 2 of about 140 runs. With lazyfs stopped for 100 ms, in 8 of 20. | A thaw gave up after 10 ms on a thread that was fetching a page inside `read`. It now waits 2 s: 0 of 20, and 0 of 840 runs of both tests, shortened to 6 stalls. | 04c8392 |
 | `TestTwoScansWarmATree` | 3 failures in about 200 runs. | The test's: a random file of one byte is a zero once in 256, and so a hole. | f029611 |

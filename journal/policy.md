@@ -37,3 +37,31 @@ from storage was idle for a moment, and was sent there again.
 - **That evicted bytes measure the missing part of a working set.** We first added them up over 5 s. But the same few heaps are dropped and read again, 11 GB of them in a run that has 1.6, and a group of the ordinary job was kept waiting for 26 s.
 - **That a working set above the mark is reason enough.** With families counted by the most that they had had loaded, and a mark of 80% once one had been dropped, the same group waited for 44 s,
   nearly half of it beside idle cores. [seats.md](seats.md) had found that too. Calls must now be piling up as well, and the mark is the one that the policy has anyway.
+
+## What was deleted
+| | Why |
+|---|---|
+| The pacing of resumed families | It moved waiting out of the measured number. All families now load at once. |
+| Sparing a sandbox that had been snapshotted twice in 10 s | It recognised a probe. |
+| Parking the briefly idle later; the overload sign and its pacing; the quota on long jobs ([long-jobs.md](long-jobs.md)) | No gain was ever shown. |
+| The warden's limit on the host's own page cache, and its reclaiming | The same. It was the last policy outside this package. |
+| Loading a piece out of turn; a false `EINVAL` to overlayfs | The same. |
+| Making commands and read-ahead wait above 97% | It was a call from lazyfs up to the host, and was never run without. |
+
+These went together, and were not given a run each. Cutting a small save into a few packs stays, as [small-saves.md](small-saves.md) shows its gain.
+
+## The job at a quarter of its size
+12 tasks and a group every 4 s, on two hosts of 4 GiB that share 8 cores, with a directory as the store and no probes. Seed 50669080, whose floor is 1.54 s at p50 and 1.92 at p99.
+The rows are in the order in which they ran. Every answer was right, and no rollout failed.
+
+| | Group wait p50; p99, s | Pause; resume all, s | The host's CPU, s | A group waited for room, s |
+|---|---|---|---|---|
+| 82fd3f2 | 4.2; 27.4 | 11; 39 | 782 | not counted |
+| First version: evictions count as working set | 5.4; 28.6 | 11; 6 | 816 | 26 |
+| Second: families count by their peak, from 80% | 11.0; 47.5 | 19; 13 | 921 | 44 |
+| 82fd3f2 | 5.7; 29.9 | 19; 21 | 840 | not counted |
+| **As it stands**, with the deletions above | 7.9; 8.9 | 13; 8 | 817 | 0 |
+
+A run has 14 groups, so its p99 is the slowest. The two runs of the same old code differ by a third, so **only large differences mean anything**: the job does not collapse, resuming
+everything is two to four times quicker, and the slowest group no longer waits half a minute. The median group is slower. We infer that the waiting which pacing hid is now counted, and that the group which used to
+be kept out now competes. The policy alone comes nowhere near 1.5 times the floor: the host still drops and reads again 6 to 7 GB of heaps in use, before the pause and again after it. Nothing was run at full size.

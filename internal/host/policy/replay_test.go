@@ -44,7 +44,7 @@ func admissions(samples []Sample) (admitted []bool) {
 	return admitted
 }
 
-var recordings = []string{"overfull"}
+var recordings = []string{"weight", "overfull"}
 
 func TestReplaysDoNotOscillate(t *testing.T) {
 	for _, name := range recordings {
