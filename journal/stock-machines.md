@@ -31,6 +31,10 @@ Debian 12's QEMU 7.2 sometimes breaks a kernel that rewrites its own code (`Oops
 quotas came and went. Then one of our first seven boots died of it, before any quota. QEMU 8.1 is said to have cured a race of that kind, so the guests now run under Debian 13's QEMU, unpacked beside
 their image. A guest is still started once more if its console shows that line. No other failure is tried again.
 
+It takes about four minutes with eight cores, and twelve with two. Our one run on two cores, which a busy machine shared, failed: `doctor` reached its limit of three minutes, in its fork.
+In repeats there the steps before the fork took 55 to 75 s and the fork 1 to 2, and 112 native runs on one core each took 2 to 4 s. So we take it for slowness, without proof. The limit is now six minutes,
+and the test's busy shell stops once `doctor` has started.
+
 The udev rule of the outside check hid every loop device from systemd, which would have broken other users of them. Ours matches only files in a host's directory.
 A device that has just been released has no file, so udev still looks at it then; the check's saving (11.8 s of CPU down to 4.0, for 80 emulated forks) is not measured for this rule.
 

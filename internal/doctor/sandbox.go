@@ -25,7 +25,7 @@ const GuestFlag = "in-sandbox"
 const (
 	guestProgram = "/forkyard"
 	guestFile    = "/remembered"
-	trialTimeout = 3 * time.Minute
+	trialTimeout = 6 * time.Minute // an emulated machine that is short of cores has needed over three
 )
 
 // Guest keeps its first line of input in memory and in a file. After a second line it prints both.

@@ -46,8 +46,8 @@ func TestWrongKeysAreNamed(t *testing.T) {
 // A shell that forks meanwhile used to make a start fail, and was moved to another cgroup for good.
 func TestDoctorFromABusyShell(t *testing.T) {
 	out := onGuest(t, `before=$(</proc/$$/cgroup)
-		while :; do /bin/true; done >/dev/null 2>&1 &
-		trap 'kill $!' EXIT
+		until pgrep -f 'forkyard-docto[r]-'; do :; done >/dev/null 2>&1 & # until its cluster has begun to start
+		trap 'kill $! 2>/dev/null || true' EXIT
 		forkyard doctor
 		[[ $(</proc/$$/cgroup) == "$before" ]]`)
 	if !strings.Contains(out, "ok       udev rule") || !strings.Contains(out, "ok       creating, snapshotting and forking") {
