@@ -38,7 +38,10 @@ var deadlineTests = map[string]func(*testing.T, *yard){
 		equal(t, exit.Stalled.Interrupted, false)
 	},
 	"OwnHoldsCountAgainstTheDeadline": func(t *testing.T, y *yard) {
-		_, err := holdCommand(y.create(t, nil), stall.Own)
+		// The hold lasts for as long as the command does, so only its deadline can end it.
+		b := y.create(t, nil)
+		defer b.Stalls().Begin(stall.Own, "a test holds it")()
+		_, err := b.exec(&api.ExecRequest{Script: "sleep 1000", Timeout: durationpb.New(time.Second)})
 		wantKind(t, err, api.CommandTimeout)
 		equal(t, api.FailureOf(err).Exit.Stalled.OwnUs > 0, true)
 	},
