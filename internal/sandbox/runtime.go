@@ -109,12 +109,20 @@ type Runtime struct {
 	deny      []netip.Prefix
 }
 
+// poolSize is how many jails to keep ready: at least one group of siblings, unless the host is very small. They take
+// memory under the ceiling, and a sandbox alone beside them must still reach its own limit before it is frozen.
+func poolSize(ceiling uint64) int {
+	const jailBytes = 512 << 10 // about 340 KiB on 32 cores
+	fitting := (freezeAbove - releaseBelow) * float64(ceiling) / jailBytes
+	return int(min(float64(max(4*runtime.NumCPU(), 16)), 48, fitting))
+}
+
 // NewRuntime kills whatever an earlier Runtime left beneath the ceiling, and starts a new one.
 func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	jails, err := jail.NewFactory(ctx, jail.Config{
 		Parent: cfg.Ceiling,
 		Fenced: cfg.Fenced,
-		Pool:   min(max(4*runtime.NumCPU(), 16), 48), // at least one group of siblings
+		Pool:   poolSize(cfg.Ceiling.Ceiling()),
 		Notify: func(listener int) { go process.ServeCure(listener) },
 	})
 	if err != nil {
