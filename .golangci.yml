@@ -142,6 +142,13 @@ linters:
             - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/sandbox/budget
             - github.com/forkyard/forkyard/internal/sandbox/lazyfs
+        pager:
+          files: ["**/internal/sandbox/pager/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/internal/store
+            - github.com/forkyard/forkyard/internal/sandbox/tracee
         process:
           files: ["**/internal/sandbox/process/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -158,6 +165,7 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/tracee
             - github.com/forkyard/forkyard/internal/sandbox/egress
             - github.com/forkyard/forkyard/internal/sandbox/process
+            - github.com/forkyard/forkyard/internal/sandbox/pager
             - github.com/forkyard/forkyard/internal/cpuclass
         sandbox:
           files: ["**/internal/sandbox/*.go", "!$test", "!**/*test/*.go"]

@@ -272,10 +272,8 @@ func (x *FetchRequest) GetData() bool {
 type Eviction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All, if empty.
-	Only [][]byte `protobuf:"bytes,1,rep,name=only,proto3" json:"only,omitempty"`
-	Keep [][]byte `protobuf:"bytes,2,rep,name=keep,proto3" json:"keep,omitempty"`
-	// The snapshot that `only` is of. Its memory may also have been read from other packs.
-	Root          []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Only          [][]byte `protobuf:"bytes,1,rep,name=only,proto3" json:"only,omitempty"`
+	Keep          [][]byte `protobuf:"bytes,2,rep,name=keep,proto3" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,13 +318,6 @@ func (x *Eviction) GetOnly() [][]byte {
 func (x *Eviction) GetKeep() [][]byte {
 	if x != nil {
 		return x.Keep
-	}
-	return nil
-}
-
-func (x *Eviction) GetRoot() []byte {
-	if x != nil {
-		return x.Root
 	}
 	return nil
 }
@@ -484,11 +475,10 @@ const file_api_host_proto_rawDesc = "" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\"2\n" +
 	"\fFetchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\bR\x04data\"F\n" +
+	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\"\xc1\x01\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc1\x01\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +

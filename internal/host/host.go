@@ -187,6 +187,7 @@ func (h *Host) open() (err error) {
 	config.Files, config.Chunks, config.Scratch = h.files, h.chunks, h.scratch
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
 	config.AdmitWake, config.AdmitCapture = h.governor.AdmitWake, h.governor.AdmitCapture
+	config.Keeper = h.given.Keeper
 	config.Fenced = func() bool { return !h.given.Fence.Open() }
 	if h.runtime, err = sandbox.NewRuntime(h.life, config); err != nil {
 		return err

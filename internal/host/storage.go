@@ -30,7 +30,7 @@ func (h *Host) guardStorage() {
 		// Parked memory and captured files are in scratch. Nothing is taken off for compression.
 		unsaved := load.MemoryUsed + h.scratch.Bytes()
 		for _, in := range h.instances() {
-			unsaved += in.DiskBytes()
+			unsaved += in.DiskBytes() + in.OffloadedBytes()
 		}
 		want := (unsaved/storageStep + 2) * storageStep
 		mayFitNow := want+written < asked && h.storageShort.Load()

@@ -40,6 +40,8 @@ const (
 // LimitMemory has sandboxes frozen short of a capacity, where that is less than the ceiling.
 func (rt *Runtime) LimitMemory(capacity uint64) { rt.capacity.Store(capacity) }
 
+func (rt *Runtime) memoryCapacity() uint64 { return min(rt.ceiling, rt.capacity.Load()) }
+
 // Frozen returns for how long, in all, sandboxes have been frozen for want of memory.
 func (rt *Runtime) Frozen() time.Duration { return time.Duration(rt.frozen.Load()) }
 
@@ -55,7 +57,8 @@ type guard struct {
 }
 
 // guardCeiling reads one total for the whole host, the more often the less room is left.
-func (rt *Runtime) guardCeiling(ctx context.Context, ceiling uint64) {
+func (rt *Runtime) guardCeiling(ctx context.Context) {
+	ceiling := rt.ceiling
 	g := &guard{rt: rt}
 	defer g.setCores(math.Inf(1))
 	defer g.step(0, ceiling)
@@ -66,11 +69,14 @@ func (rt *Runtime) guardCeiling(ctx context.Context, ceiling uint64) {
 			return
 		}
 		memory, _ := rt.cfg.Ceiling.Memory() // a group that is gone holds nothing
-		capacity := min(ceiling, rt.capacity.Load())
+		capacity := rt.memoryCapacity()
+		rt.private.Store(memory.Private)
+		rt.pager.Relieve()
 		g.setCores((float64(Stretched(ceiling)) - float64(memory.Private)) / coreFillRate / lateness.Seconds())
 		g.step(memory.Private, capacity)
 		// Look again before half the room can be gone.
-		seconds := (float64(capacity) - float64(memory.Private)) / 2 / coreFillRate / cmp.Or(g.cores, float64(runtime.NumCPU()))
+		room := float64(min(capacity, Stretched(capacity)-min(rt.SharedBytes(), capacity))) - float64(memory.Private)
+		seconds := room / 2 / coreFillRate / cmp.Or(g.cores, float64(runtime.NumCPU()))
 		timer.Reset(max(time.Duration(min(seconds, 1)*float64(time.Second)), 2*time.Millisecond))
 	}
 }

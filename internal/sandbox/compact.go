@@ -44,8 +44,14 @@ func (s *Sandbox) compactScratch() {
 	}
 }
 
-// ScratchBytes is how much scratch the sandbox held after its last capture.
-func (s *Sandbox) ScratchBytes() uint64 { return s.scratchHeld.Load() }
+// ScratchBytes is how much scratch the sandbox held after its last capture, with the disk that its offloaded memory takes.
+func (s *Sandbox) ScratchBytes() uint64 {
+	bytes := s.scratchHeld.Load()
+	if r := s.current(); r != nil {
+		bytes += r.memory.DiskBytes()
+	}
+	return bytes
+}
 
 func (s *Sandbox) countScratch() {
 	packs := slices.Concat(s.disk.Retained(), imagePacks(s.image))

@@ -11,6 +11,8 @@ import (
 
 var limitTests = map[string]func(*testing.T, *yard){
 	"CeilingStallsAndNeverHarms": testCeilingStalls,
+	"LimitCountsAllMemory":       testMemoryLimitCountsAllMemory,
+	"LimitSparesThoseWithinIt":   testMemoryLimitKillsNobodyWithinIt,
 	"OverrunEndsWholeSandboxes":  testOverrun,
 	"OverfillInOneCall":          testOverfillInOneCall,
 	"OuterLimitIsALoss":          testOuterLimitIsALoss,

@@ -37,6 +37,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/cache"
@@ -54,6 +55,8 @@ type Config struct {
 	Files   *lazyfs.Client
 	Chunks  *cache.Cache
 	Scratch *pack.Scratch
+	// Keeper, if set, holds the pager's descriptors in case this process dies.
+	Keeper pager.Keeper
 
 	// AdmitWake, if set, is asked before a parked sandbox takes about its WakeBytes of
 	// memory again. It may wait or refuse. done is called when the wake is over.
@@ -78,6 +81,7 @@ type Runtime struct {
 	cfg      Config
 	jails    *jail.Factory
 	disks    *disk.Pool
+	pager    *pager.Pager
 	overruns *cgroup.Overruns
 	budget   *budget.Pool
 	stalls   *stall.Tracker
@@ -85,12 +89,13 @@ type Runtime struct {
 	capacity   atomic.Uint64
 	frozen     atomic.Int64
 	slowFloods atomic.Bool
-	// mostShared belongs to SharedInUse.
-	mostShared map[string]uint64
 	// largeStart has sandboxes with much kernel state start one at a time: all of it passes through our memory.
 	largeStart *semaphore.Weighted
 	// mapsLayers is set on a kernel that cannot idmap an overlay.
 	mapsLayers bool
+	// ceiling is the sandboxes' memory and that which they share. private is the first, as last read.
+	ceiling uint64
+	private atomic.Uint64
 	// mostMemory is what one sandbox can have when all the others are parked.
 	mostMemory uint64
 	// connect is a variable so that tests can fail the step that follows a restore.
@@ -102,7 +107,6 @@ type Runtime struct {
 	work sync.WaitGroup
 	// fetching has the working sets on their way, by fetchKey.
 	fetching sync.Map
-	warming  sync.Map // of chan struct{}, by path
 
 	mu        sync.Mutex
 	sandboxes map[*Sandbox]struct{} // nil once closed
@@ -123,7 +127,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 		Parent: cfg.Ceiling,
 		Fenced: cfg.Fenced,
 		Pool:   poolSize(cfg.Ceiling.Ceiling()),
-		Notify: func(listener int) { go process.ServeCure(listener) },
+		Notify: func(listener int) { go process.ServeNotices(listener) },
 	})
 	if err != nil {
 		return nil, err
@@ -145,6 +149,15 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.stalls = stall.NewTracker()
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect
+	rt.ceiling = limit
+	rt.pager, err = pager.New(pager.Config{
+		Dir: cfg.Dir, Chunks: cfg.Chunks, Keeper: cfg.Keeper, Shortage: rt.sharedShortage, MayReadAhead: rt.mayReadAhead,
+	})
+	if err != nil {
+		stop()
+		overruns.Close()
+		return nil, errors.Join(err, jails.Close(), disks.Close())
+	}
 	if rt.mapsLayers, err = rt.mustMapLayers(ctx); err != nil {
 		return nil, errors.Join(err, rt.Close())
 	}
@@ -152,7 +165,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.work.Go(func() { rt.watchFailures(background) })
 	rt.work.Go(func() { rt.watchKills(background) })
 	rt.work.Go(func() { rt.watchOutages(background) })
-	rt.work.Go(func() { rt.guardCeiling(background, limit) })
+	rt.work.Go(func() { rt.guardCeiling(background) })
 	return rt, nil
 }
 
@@ -182,7 +195,7 @@ func (rt *Runtime) Close() error {
 	rt.stop()
 	rt.work.Wait()
 	rt.overruns.Close()
-	return errors.Join(rt.jails.Close(), rt.disks.Close())
+	return errors.Join(rt.jails.Close(), rt.disks.Close(), rt.pager.Close())
 }
 
 func (rt *Runtime) add(s *Sandbox) error {
@@ -229,18 +242,23 @@ func (rt *Runtime) watchFailures(ctx context.Context) {
 func (rt *Runtime) WaitForStore() { rt.waitsForStore.Store(true) }
 
 func (rt *Runtime) failOwner(f lazyfs.Failure) {
-	kind := api.SandboxLost
-	if errors.Is(f.Err, chunk.ErrCorrupt) {
-		kind = api.Corrupt
-	} else if rt.waitsForStore.Load() {
-		return
-	}
 	owner := jail.FirstIDOf(f.PID)
 	for _, s := range rt.list() {
 		if s.awaits(owner, f.Paths) {
-			s.end(api.Errorf(kind, "the sandbox was stopped, as part of its snapshot cannot be read: %v", f.Err))
+			s.endUnreadable(f.Err)
 		}
 	}
+}
+
+// endUnreadable ends a sandbox that waits for data which cannot be had.
+func (s *Sandbox) endUnreadable(why error) {
+	kind := api.SandboxLost
+	if errors.Is(why, chunk.ErrCorrupt) {
+		kind = api.Corrupt
+	} else if s.rt.waitsForStore.Load() && !errors.Is(why, pager.ErrDamaged) {
+		return
+	}
+	s.end(api.Errorf(kind, "the sandbox was stopped, as part of its snapshot cannot be read: %v", why))
 }
 
 // awaits reports whether a read of those attachments, by a jail with that first id, holds the sandbox up.

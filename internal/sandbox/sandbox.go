@@ -57,6 +57,8 @@ type Sandbox struct {
 	commands *commands
 	stalls   *stall.Meter
 	warnings []string
+	// limitKills counts the processes of the present run that watchLimit has killed.
+	limitKills atomic.Uint64
 
 	// mayAwaitOutage is set while it is too early to say whether a thread waits for an outage (outage.go).
 	mayAwaitOutage atomic.Bool
@@ -309,8 +311,12 @@ func (s *Sandbox) call(ctx context.Context, f func(context.Context) error) error
 func (s *Sandbox) beginCall() (end func()) {
 	s.mu.Lock()
 	s.calls++
-	chores := slices.Clone(s.chores)
+	chores, r := slices.Clone(s.chores), s.run
 	s.mu.Unlock()
+	if r != nil {
+		r.memory.Touch(time.Now())
+		r.lookAtLimit()
+	}
 	callOff(chores)
 	return func() {
 		s.mu.Lock()
@@ -387,7 +393,15 @@ func (s *Sandbox) Footprint() disk.Footprint {
 }
 
 // CaptureBytes is about the most that capturing it now would write to scratch.
-func (s *Sandbox) CaptureBytes() uint64 { return s.PrivateBytes() + s.DiskBytes() }
+func (s *Sandbox) CaptureBytes() uint64 { return s.PrivateBytes() + s.OffloadedBytes() + s.DiskBytes() }
+
+// OffloadedBytes is the memory that it has written and that is now on the host's disk, or kept as deltas.
+func (s *Sandbox) OffloadedBytes() uint64 {
+	if r := s.current(); r != nil {
+		return r.memory.OffloadedBytes()
+	}
+	return 0
+}
 
 // ShedFiles frees the memory that holds the larger files that the sandbox has written. It waits for the disk.
 // It gives way to a call: a file that we hold open would keep its room on the disk after the call has deleted it.
@@ -406,15 +420,10 @@ func (s *Sandbox) ShedNames() {
 	}
 }
 
-// ShedCache frees the page cache of the large inherited files, and of the memory, that only this sandbox has.
+// ShedCache frees the page cache of the large inherited files that only this sandbox has.
 func (s *Sandbox) ShedCache(ctx context.Context) {
 	if d := s.currentDisk(); d != nil {
 		d.Lower().Shed(ctx)
-	}
-	if r := s.current(); r != nil {
-		for _, a := range r.attached() {
-			a.Shed(ctx)
-		}
 	}
 }
 

@@ -50,7 +50,7 @@ func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 			m.SetPriority(priorities[action.Priority])
 		default:
 			m.acting.Store(int32(action.Verb))
-			go l.act(m, action, m.sampled)
+			go l.act(m, action)
 		}
 	}
 }
@@ -88,15 +88,15 @@ func (g *Governor) reclaimPiece(verb policy.Verb, activeWithin time.Duration) bo
 	return freed > 0
 }
 
-// act does a slow action on one sandbox, which was as sampled when that was decided.
-func (g *Governor) act(m *member, action policy.Action, sampled policy.Sandbox) {
+// act does a slow action on one sandbox.
+func (g *Governor) act(m *member, action policy.Action) {
 	defer m.acting.Store(int32(policy.NoVerb))
 	defer m.changed.Store(true)
 	ctx, cancel := context.WithTimeout(g.life, actionTimeout)
 	defer cancel()
 	var done bool
 	err := panics.Catch(func() (err error) {
-		done, err = g.do(ctx, m, action, sampled)
+		done, err = g.do(ctx, m, action)
 		return err
 	})
 	switch {
@@ -111,7 +111,7 @@ func (g *Governor) act(m *member, action policy.Action, sampled policy.Sandbox) 
 }
 
 // do reports false if the sandbox has declined.
-func (g *Governor) do(ctx context.Context, m *member, action policy.Action, sampled policy.Sandbox) (done bool, err error) {
+func (g *Governor) do(ctx context.Context, m *member, action policy.Action) (done bool, err error) {
 	switch action.Verb {
 	case policy.DropCache:
 		m.ShedCache(ctx)
@@ -120,7 +120,7 @@ func (g *Governor) do(ctx context.Context, m *member, action policy.Action, samp
 	case policy.DropNames:
 		m.ShedNames()
 	case policy.Offload:
-		return g.offload(ctx, m, sampled.Offloadable)
+		return m.offload(ctx)
 	case policy.ParkIdle:
 		return m.ParkIfIdle(ctx)
 	case policy.ParkBusy:
@@ -131,12 +131,9 @@ func (g *Governor) do(ctx context.Context, m *member, action policy.Action, samp
 	return true, err
 }
 
-func (g *Governor) offload(ctx context.Context, m *member, bytes uint64) (done bool, err error) {
-	packs, tried, err := m.ShedMemory(ctx)
-	if tried {
+func (m *member) offload(ctx context.Context) (tried bool, err error) {
+	if tried, err = m.Offload(ctx); tried {
 		m.kept.Store(m.WrittenBytes())
-		m.offloaded.Add(bytes)
-		g.config.Scratch.WriteOut(packs)
 	}
 	return tried, err
 }

@@ -51,7 +51,7 @@ func (d *diskAccount) measure(memory uint64) {
 		f := m.Footprint()
 		owed += f.Owed
 		dirty += f.Dirty
-		largest = max(largest, f.Used)
+		largest = max(largest, f.Used+m.OffloadedBytes())
 		m.local.Store(f.Taken + f.Owed + m.ScratchBytes())
 		if m.files.Swap(f.Used) != f.Used || f.Owed > 0 {
 			m.PaceDisk()

@@ -44,8 +44,8 @@ type member struct {
 	// acting is its slow action, as a policy.Verb. changed says that one has ended since it was measured.
 	acting  atomic.Int32
 	changed atomic.Bool
-	// kept is the written memory that its last offload left, and offloaded the sum of all since it woke.
-	kept, offloaded atomic.Uint64
+	// kept is the written memory that its last offload left.
+	kept atomic.Uint64
 	// files and local are as policy.Sandbox has them, as of the last measurement of the disk.
 	files, local atomic.Uint64
 
@@ -112,7 +112,7 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	return sample, byID
 }
 
-// measureShared returns the last measurement, and starts another if that is due. It asks lazyfs, which may be slow.
+// measureShared returns the last measurement, and starts another if that is due.
 func (l *loop) measureShared() uint64 {
 	if !l.watch.Memory {
 		l.sharedInUse.Store(0)
@@ -174,7 +174,6 @@ func (l *loop) sampleActivity(m *member) {
 	if activity.Parked || since != s.ResidentSince {
 		s.Private, s.Offloadable, s.Cached = 0, 0, 0
 		m.kept.Store(0)
-		m.offloaded.Store(0)
 		m.changed.Store(true)
 	}
 	s.ID = m.id
@@ -184,7 +183,7 @@ func (l *loop) sampleActivity(m *member) {
 	s.InCall = activity.InCall
 	s.Queued = m.queued.Load() > 0
 	s.LastCall = activity.LastCall.Sub(l.began)
-	s.Offloaded = m.offloaded.Load()
+	s.Offloaded = m.OffloadedBytes()
 	s.Files = m.files.Load()
 	s.Local = m.local.Load()
 	s.WantsCompaction = m.WantsCompaction()

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Restored sandboxes run from page cache, and among hundreds of cgroups the kernel frees that more slowly than they
+// Sandboxes read their files through the page cache, and among hundreds of cgroups the kernel frees that more slowly than they
 // fill it. So the host frees memory before the kernel has to, and takes first what is cheapest to have back.
 
 // memoryState is what follows from the samples so far.
@@ -177,7 +177,7 @@ func (st *step) park() {
 			why = LongIdle
 		}
 		// These are not urgent, so they leave workers for the parks that are.
-		if why != NoReason && st.count[ParkIdle] < st.workers()/2 && st.diskFits(s.Private) {
+		if why != NoReason && st.count[ParkIdle] < st.workers()/2 && st.diskFits(s.Private+s.Offloaded) {
 			st.start(s, ParkIdle, why)
 		}
 	}
@@ -260,7 +260,7 @@ func (st *step) parkBusy(forTurns uint64, waited time.Duration) {
 func (st *step) evict(s *Sandbox, park Verb) bool {
 	// One that has only just come back from storage holds little, and its call is on its way.
 	worthMoving := s.Private >= st.settings.MinOffload || st.sample.Now-s.ResidentSince > st.settings.Turn && !s.Queued
-	switch fits := st.diskFits(s.Private); {
+	switch fits := st.diskFits(s.Private + s.Offloaded); {
 	case fits && st.count[park] < st.workers():
 		st.start(s, park, PinnedMemory)
 	case !fits && st.urgent && worthMoving && st.mayDisplace(s):
@@ -288,7 +288,7 @@ func (st *step) offload() {
 	}
 	written := st.candidates(func(s *Sandbox) bool {
 		declined := st.doneSinceCall(s, Offload) && st.triedLately(s, Offload)
-		worthIt := s.Offloadable > max(least, uint64(st.settings.OffloadGain*float64(s.Offloaded)))
+		worthIt := s.Offloadable > least
 		return !s.Parked && st.betweenCalls(s) && worthIt && !declined
 	})
 	slices.SortStableFunc(written, func(a, b *Sandbox) int { return cmp.Compare(b.Offloadable, a.Offloadable) })

@@ -70,7 +70,7 @@ type Sandbox struct {
 	Acting Verb
 
 	// Private is its part of Memory.Private. Offloadable is what it has written since it was last offloaded, and
-	// Offloaded the sum of the offloads since it woke.
+	// Offloaded what it has on the disk from that, which a park must write again.
 	Private, Offloadable, Offloaded uint64
 	// Cached is the page cache that it has brought in.
 	Cached uint64

@@ -45,9 +45,6 @@ type Settings struct {
 	RetryAfter time.Duration
 	// MinPark and MinOffload are the least memory for which those actions are worth their cost.
 	MinPark, MinOffload uint64
-	// Every offload splits the heap into more mappings, which slows later captures. So a sandbox is offloaded again only
-	// if that frees OffloadGain times all that has been offloaded from it so far.
-	OffloadGain float64
 	// A sandbox has probably finished once it has been idle for longer than this share of the gaps between commands.
 	// That time starts at FirstLongIdle, and is never less than MinLongIdle.
 	LongIdleQuantile           float64
@@ -98,7 +95,6 @@ func Defaults() Settings {
 		RetryAfter:       2 * time.Second,
 		MinPark:          1 << 20,
 		MinOffload:       8 << 20,
-		OffloadGain:      0.2,
 		LongIdleQuantile: 0.95,
 		FirstLongIdle:    10 * time.Second,
 		MinLongIdle:      2 * time.Second,

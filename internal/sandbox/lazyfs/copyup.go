@@ -104,7 +104,7 @@ func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 		return status
 	}
 	return fs.serve(req, func(_ context.Context, n *node, e *snapshot.Entry) error {
-		fs.expectRun(n, n.data(e))
+		fs.expectRun(n, e.Data)
 		return nil
 	})
 }

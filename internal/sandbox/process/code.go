@@ -118,7 +118,7 @@ func (s *searcher) codeOf(dir string) (code []stubs.Code, err error) {
 	}
 	defer unix.Close(maps)
 	s.sandbox.mu.Lock()
-	blobs := s.sandbox.files
+	bases := s.sandbox.bases
 	s.sandbox.mu.Unlock()
 	var m tracee.Mapping
 	for {
@@ -135,7 +135,7 @@ func (s *searcher) codeOf(dir string) (code []stubs.Code, err error) {
 		}
 		s.budget.Instructions -= mappingCost
 		id := fileID{m.Dev, m.Inode}
-		if _, isMemory := blobs[id]; isMemory {
+		if _, isMemory := bases[id]; isMemory {
 			continue
 		}
 		if s.seen[id] == nil {

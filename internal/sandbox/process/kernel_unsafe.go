@@ -23,7 +23,8 @@ func ioctl[T any](fd int, request uintptr, arg *T) (int, error) {
 
 // Categories of PAGEMAP_SCAN.
 const (
-	pageWritten = 1 << (iota + 1)
+	pageRegistered = 1 << iota
+	pageWritten
 	pageOfFile
 	pagePresent
 	pageSwapped
@@ -35,16 +36,34 @@ type scanned struct {
 	categories uint64
 }
 
+// A scanQuery is a struct pm_scan_arg.
+type scanQuery struct {
+	size, flags, start, end, walkEnd    uint64
+	vec                                 *scanned // the kernel writes at most vecLen of them
+	vecLen, maxPages                    uint64
+	inverted, required, anyOf, reported uint64
+}
+
+const pagemapScan = 0xc0606610
+
+// isRegistered reports whether the pager or a tracker has the mapping of the page at addr.
+func isRegistered(tid int, addr uint64) (bool, error) {
+	pagemap, err := tracee.Open(tid, "pagemap", unix.O_RDONLY)
+	if err != nil {
+		return false, err
+	}
+	defer unix.Close(pagemap)
+	n, err := ioctl(pagemap, pagemapScan, &scanQuery{
+		size: 96, start: addr, end: addr + pageSize, vec: new(scanned), vecLen: 1, required: pageRegistered, reported: pageRegistered,
+	})
+	return n > 0, err
+}
+
 // scanPages calls fn for the runs of pages in area that no file holds. With protect it also
 // write-protects them, which fails unless all of area is registered with a userfaultfd.
 func scanPages(pagemap int, area span, anonymous, protect bool, buf []scanned, fn func(scanned)) error {
-	const request, protectMatching, orFail = 0xc0606610, 1, 2
-	arg := struct {
-		size, flags, start, end, walkEnd    uint64
-		vec                                 *scanned // the kernel writes at most vecLen of them
-		vecLen, maxPages                    uint64
-		inverted, required, anyOf, reported uint64
-	}{
+	const protectMatching, orFail = 1, 2
+	arg := scanQuery{
 		size: 96, start: area.Start, end: area.End, vec: &buf[0], vecLen: uint64(len(buf)),
 		inverted: pageOfFile | pageZero, required: pageOfFile | pageZero, anyOf: pagePresent | pageSwapped,
 		reported: pagePresent | pageWritten,
@@ -56,7 +75,7 @@ func scanPages(pagemap int, area span, anonymous, protect bool, buf []scanned, f
 		arg.flags = protectMatching | orFail // or else it passes over such a mapping in silence
 	}
 	for arg.start < area.End {
-		n, err := ioctl(pagemap, request, &arg)
+		n, err := ioctl(pagemap, pagemapScan, &arg)
 		if err != nil {
 			return fmt.Errorf("scanning pages at %#x: %w", arg.start, err)
 		}
@@ -142,26 +161,4 @@ func compareKernel(a, b, kind int) int {
 		return -1
 	}
 	return 1
-}
-
-// movePages reads or writes the pages of a process, which lie end to end in data.
-func movePages(pid int, where pages, data []byte, write bool) error {
-	direct, forced := unix.ProcessVMReadv, tracee.ReadMemory
-	if write {
-		direct, forced = unix.ProcessVMWritev, tracee.WriteMemory
-	}
-	remote := make([]unix.RemoteIovec, len(where))
-	for i, s := range where {
-		remote[i] = unix.RemoteIovec{Base: uintptr(s.Start), Len: int(s.Size())}
-	}
-	done, _ := direct(pid, []unix.Iovec{{Base: &data[0], Len: uint64(len(data))}}, remote, 0)
-	for _, s := range where {
-		if done -= int(s.Size()); done < 0 {
-			if err := forced(pid, s.Start, data[:s.Size()]); err != nil {
-				return err
-			}
-		}
-		data = data[s.Size():]
-	}
-	return nil
 }

@@ -1,0 +1,34 @@
+# A memory limit that counts what is shared or offloaded
+
+## Problem
+A sandbox's limit was its cgroup's, and a cgroup knows only of the private pages that are present. After a park, an offload or a pause, the
+rest cost nothing. An outside check grew a sandbox of 128 MiB to 640 by parking it between steps. So whether a rollout was killed depended on how
+full its host was. `LimitCountsAllMemory` fails in that way for all three on the commit before this one.
+
+## Options
+1. **Lower the cgroup's limit by what is absent.** A write to a shared page moves it into the cgroup without telling anybody, and the page would then
+   count twice. A program within its limit would be killed, which is worse than the defect.
+2. **Raise the limit again as the pager hands out pages.** Exact for offloaded pages, but shared pages that have been mapped count for nothing, so a
+   sandbox could have twice its limit.
+3. **Have the pager hear of every first write.** Exact, at a round trip of about 50 us for each page.
+4. **Keep the cgroup's limit, and enforce the sum from outside** (chosen).
+
+Only the last was built.
+
+## How it works
+The cgroup's usage plus the absent bytes is an upper bound that costs one read. It is looked at before the room that is left could be filled at
+4 GiB a second, at each call, and less and less often while the sandbox does not run. A sandbox with nothing absent is never looked at. When the bound
+passes the limit, the sandbox is stopped and counted exactly, from its page tables and the pager's. If it is over, its largest process is killed, and
+that is reported as the kernel's own kills are.
+
+The pager brings the opposite error. Processes that shared pages since a fork each get a private copy when those come back, and the kernel would kill
+a pool of workers that only read. So the cgroup's limit is raised by what can be copied in that way, and the exact count takes such pages once.
+`LimitSparesThoseWithinIt` covers both.
+
+## What is not exact
+- A program can pass the limit between two looks: by a few milliseconds of allocation, or by up to two seconds if it had been idle and no call is under way.
+  One that passes the limit and exits within that time is not killed, where it would have been without the pager.
+- Absent pages at the same address in two processes count once, even if they differ. A restore does not know which were shared.
+- The exact count leaves out the kernel's memory and shared segments. The cgroup's limit still covers those.
+- A sandbox under a debugger cannot be stopped, and so is not counted.
+- Pages that `MADV_FREE` would have freed in restored memory still count. That is the only error towards killing that we know of.

@@ -1,0 +1,65 @@
+# The pager
+
+This overturns [memory-mapping.md](memory-mapping.md) and [packed-memory.md](packed-memory.md).
+
+## Problem
+Restored memory was private mappings of lazyfs files, and offloading was a capture whose pages were mapped back over the heap, one mapping for each
+run. On a full host that cost 5 core-seconds a GB and 3 million mappings, and made a small snapshot stop a sandbox for 60 to 130 ms. With offloading off
+and memory to spare the job took 1.31 times its floor, and with it up to 7.7 times. A study with prototypes recommended userfaultfd over tmpfs, with deltas.
+
+## Design
+Package `pager` has the invariants. A family's base is a sparse tmpfs file, and each large area is one private mapping of it. A table has 4 bytes for each
+page. An offload compares written pages with the base: an equal one costs nothing, one within 256 bytes becomes a delta, and the rest go raw to a file.
+A capture reads offloaded pages from the table after the sandbox has been thawed.
+
+Where this departs from the study, and why:
+
+| The study | Here | Why |
+|---|---|---|
+| An offload copies while the process runs | It is stopped throughout, and gives way to a call between windows | The kernel reports a discard before it carries it out. A copy made in between would bring the old bytes back. |
+| Memory that was never restored is moved onto a file | It stays anonymous, and is registered where it is | Nothing is remapped, and `MADV_FREE` keeps working. |
+| No seccomp listener | It stays, for `mremap`, `MADV_FREE`, `MADV_WIPEONFORK` and `ptrace` | See below. `MADV_DONTNEED`, the common one, no longer goes through it. |
+| Programs' data is left alone | A large segment is paged, and a discarded page is read from its file | Python has over 1 MiB there, and an idle fork may take 2 MiB in all. |
+| One file of slots for the host | One for each sandbox, swept from the tables | No reference counts, and closing it frees everything. Each slot has a checksum. |
+| Huge pages for dense bases | None | Not tried. Filling a base was under a tenth of the daemon's time in one profile. |
+| The ninth fault brings in the area | The third in a window brings in the window; twelve windows, or eight faults that climb, the area | Python's first answer alone takes more than nine faults. These numbers were reasoned, and not tuned. |
+
+A process with less than 512 KiB to page, such as a shell, is copied and has no userfaultfd.
+
+## The wrong guess: following mremap by its events
+The study says that userfaultfd's events keep the table right. For `mremap` in a threaded program they do not. A thread sends its event after it has
+released the address space, so another can move memory into the range that it vacated, and be heard of first. Growth in place sends no event at all.
+
+- Applying events as they came lost pages in 3 runs of 3 of `moves_in_threads`.
+- Collecting events until the address space was quiet, and working out their order, lost pages in 1 run of 120. No rule can be exact: after one thread
+  has grown over a range that another has vacated, two different histories give the same events.
+- So the filter reports `mremap`, as it did before. With one thread, or memory that is not paged, the call goes through. Otherwise we stop the other threads and
+  make the call, which copies nothing and took about 1.7 ms on a very busy machine. STRESS
+
+The price is that `mremap` can still fail with `EINTR`, which we had hoped to be rid of. `realloc` allows for that, and nothing allows for lost pages.
+
+## The study's seven traps
+| Trap | What is done | Test |
+|---|---|---|
+| `MADV_FREE` fails, yet sends an event | We answer it: success for anonymous memory, `EINVAL` for a segment | `memory.c`: `discard`, `discard_segment` |
+| `MADV_WIPEONFORK` fails | The range is first made plain memory | `wipe_on_fork` |
+| The last descriptor closes | The warden holds every one | `TestNoProgramReadsAStalePageWhenThePagerDies`, whose programs read stale bytes without that |
+| Debuggers get `EIO` | Attaching brings every page in | `paging.c`: `debugger`; `TestGdbReadsOffloadedMemory` |
+| An exiting thread cannot fault | Its id word and robust mutexes stay present | `exiting_thread` |
+| `UFFDIO_ZEROPAGE` fails for ever | The protection is lifted first | `signals` |
+| No `userfaultfd()` in a user namespace | The device is passed in for one call | every one |
+
+Three more turned up. The kernel cannot wait for the word of a mutex that inherits priority, so a waiter's page stays present (`inheriting_mutex`).
+ A fork's event does not name the child, so a capture finds a process's userfaultfd by which one can register its scratch page. And a
+thread that waits for a page looks like one that sleeps in its system call, so `Idle` now asks where it waits.
+
+## What is left open
+- Reading `/proc/PID/mem` without attaching gives `EIO` for an absent page. It used to work, and the kernel offers no way to hear of it.
+- A fork's descriptor reaches the warden some microseconds after the child may run, and if the warden itself is killed the descriptors close as the
+  sandboxes die. A program can then read a stale page. Nothing that it computes gets out, since output, connections and saves all pass through the dead daemon.
+- The pager's time is the daemon's, so a program that faults or discards in a loop uses cores that are not counted against it.
+- Siblings forked from a rollout each get their own copy of that rollout's changed pages, unless those are over three quarters of an area.
+- The plain-file fallback was not built, as the pager did not disappoint.
+
+## Measurements
+MEASUREMENTS
