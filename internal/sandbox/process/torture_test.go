@@ -35,3 +35,30 @@ func TestBusyProgramsDoNotNotice(t *testing.T) {
 		}
 	})
 }
+
+// Collectors discard, protect and move memory from many threads, while it is offloaded and brought back.
+func TestRuntimesDoNotNoticePaging(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{
+		"node":   "node --expose-gc collect.js",
+		"java":   "java -Xmx256m -XX:+UseG1GC Collect.java",
+		"python": "python3 collect.py",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newWorld(t).start(script + "; read")
+			b.expect("ok")
+			for round := range 8 {
+				switch b.shed(); round % 4 {
+				case 1:
+					b = b.move(rand.N(Waking + 1))
+				case 3:
+					b.capture(true)
+				}
+				if got := b.ask(""); got != "ok" {
+					t.Fatalf("round %d: %s", round, got)
+				}
+			}
+		})
+	}
+}

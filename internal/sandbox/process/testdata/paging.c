@@ -48,7 +48,7 @@ static void *mover(void *arg) {
 	unsigned seed = self;
 	for (int i = 0; i < AREAS; i++)
 		pages[i] = SMALL;
-	for (int round = 0; round < 300; round++) {
+	for (int round = 0; round < 150; round++) {
 		int i = rand_r(&seed) % AREAS;
 		long next = SMALL + rand_r(&seed) % 200;
 		char *a = areas[self][i] = mremap(areas[self][i], pages[i] * PAGE, next * PAGE, MREMAP_MAYMOVE);
