@@ -85,6 +85,10 @@ func (s *Space) Adopt(r Range) error {
 		return fmt.Errorf("registering memory at %#x: %w", r.Start, err)
 	}
 	s.table.cover(r)
+	// Some kernels leave pages protected after another userfaultfd has let them go. They would pass for zeros.
+	if err := s.uffd.unprotect(r); err != nil {
+		return errors.Join(err, s.uffd.unregister(r))
+	}
 	return nil
 }
 

@@ -2,6 +2,7 @@ package process
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -267,14 +268,16 @@ func (r *restorer) startPaging(p *state.Process, t *task) error {
 	return space.LoadOwn(r.ctx)
 }
 
-// pinExitPages gives a restored process private copies of the pages that its threads need in order to exit.
-func (r *restorer) pinExitPages(tid int, p *state.Process) error {
+// pinPages gives a restored process private copies of the pages for which the kernel could not wait.
+func (r *restorer) pinPages(tid int, p *state.Process) error {
 	if r.own[p.Pid] == nil {
 		return nil
 	}
 	var needed pages
 	for _, t := range p.Threads {
-		needed = needed.union(exitPages(tid, t.ClearTid, t.RobustList))
+		var regs unix.PtraceRegs
+		_, _ = binary.Decode(t.Registers, le, &regs) // loadRegisters reports a failure
+		needed = needed.union(lockPages(&regs)).union(exitPages(tid, t.ClearTid, t.RobustList))
 	}
 	for _, a := range r.layouts[p.Pid].areas {
 		if !a.isPaged() || a.Protection&readWrite != readWrite {

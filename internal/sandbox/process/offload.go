@@ -186,7 +186,7 @@ func (v *visit) pagesToKeep() (kept pages, err error) {
 		}
 		// The kernel writes there as our own calls return, which is after the page has been stored.
 		sequence := pages{{Start: rseq.Addr &^ (pageSize - 1), End: roundUp(rseq.Addr + uint64(rseq.Size))}}
-		kept = kept.union(sequence).union(exitPages(t.TID, clearTID.Word(0), head))
+		kept = kept.union(sequence).union(lockPages(&t.Regs)).union(exitPages(t.TID, clearTID.Word(0), head))
 	}
 	return kept, nil
 }

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
@@ -69,6 +70,23 @@ func (t *task) attach(memory *pager.Group, device int) (*pager.Space, error) {
 		return nil, err
 	}
 	return memory.Attach(fd)
+}
+
+// lockPages returns the futex words that a thread is about to give the kernel, or may be. For a mutex that inherits
+// priority the kernel cannot wait for the pager, and counts on the program having just touched the word.
+func lockPages(regs *unix.PtraceRegs) (needed pages) {
+	const operation, lockPI, waitRequeuePI, lockPI2 = 0x7f, 6, 11, 13
+	inCall := int64(regs.Orig_rax) >= 0
+	inherits := regs.Orig_rax == unix.SYS_FUTEX && slices.Contains([]uint64{lockPI, waitRequeuePI, lockPI2}, regs.Rsi&operation)
+	if inCall && !inherits {
+		return nil
+	}
+	for _, addr := range []uint64{regs.Rdi, regs.R8} {
+		if addr < tracee.UserTop {
+			needed = needed.union(pages{{Start: addr &^ (pageSize - 1), End: roundUp(addr + 1)}})
+		}
+	}
+	return needed
 }
 
 // exitPages returns what the kernel touches when a thread exits: the word that it clears for pthread_join, and the

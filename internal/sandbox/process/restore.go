@@ -382,7 +382,7 @@ func (r *restorer) loadProcess(p *state.Process, t *task) error {
 		}
 	}
 	tid := t.threads[0].TID
-	return errors.Join(r.renumber(tid, p.Memory), r.pinExitPages(tid, p), setOOMScore(tid, p))
+	return errors.Join(r.renumber(tid, p.Memory), r.pinPages(tid, p), setOOMScore(tid, p))
 }
 
 func (r *restorer) isInitRoot(id fds.ID) bool {

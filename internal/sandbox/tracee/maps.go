@@ -86,7 +86,7 @@ func ReadSmapsAt(pid int, addr uint64) (Mapping, error) {
 	return *found, nil
 }
 
-// A parser reads maps or smaps. A process whose memory has been shed has 20,000 mappings and 16 MB of smaps, at every
+// A parser reads maps or smaps. A process may have 20,000 mappings and 16 MB of smaps, at every
 // capture, so it keeps none of the text, and one copy of each path and set of flags.
 type parser struct {
 	buf   []byte

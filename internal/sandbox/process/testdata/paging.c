@@ -112,6 +112,26 @@ static void exiting_thread_case(void) {
 	CHECK(!pthread_tryjoin_np(thread, 0) && pthread_mutex_trylock(mutex) == EOWNERDEAD);
 }
 
+// The kernel cannot wait for the page of such a mutex, and the waiter's call starts again without having touched it.
+static void *waiter(void *mutex) {
+	CHECK(!pthread_mutex_lock(mutex));
+	return 0;
+}
+
+static void inheriting_mutex_case(void) {
+	pthread_mutex_t *mutex = (void *)marked(1000, 1) + 500 * PAGE;
+	pthread_mutexattr_t inherits;
+	pthread_t thread;
+	pthread_mutexattr_init(&inherits);
+	pthread_mutexattr_setprotocol(&inherits, PTHREAD_PRIO_INHERIT);
+	CHECK(!pthread_mutex_init(mutex, &inherits) && !pthread_mutex_lock(mutex) && !pthread_create(&thread, 0, waiter, mutex));
+	while (*(volatile int *)mutex >= 0) // until it has a waiter
+		usleep(1000);
+	moved();
+	usleep(50000);
+	CHECK(pthread_tryjoin_np(thread, 0) == EBUSY && !pthread_mutex_unlock(mutex) && !pthread_join(thread, 0));
+}
+
 static void debugger_case(void) {
 	char *a = marked(1000, 1), name[64];
 	static char copy[1000 * PAGE];
@@ -158,5 +178,5 @@ static void kernel_reads_case(void) {
 	CHECK(is_marked(mmap(0, 100 * PAGE, PROT_READ, MAP_SHARED, fd, 0), 100, 501));
 }
 
-MAIN(TEST(signals), TEST(remaps_pieces), TEST(moves_in_threads), TEST(shrinks_as_it_moves), TEST(exiting_thread), TEST(debugger), TEST(forks_differ),
-	TEST(kernel_reads))
+MAIN(TEST(signals), TEST(remaps_pieces), TEST(moves_in_threads), TEST(shrinks_as_it_moves), TEST(exiting_thread), TEST(debugger),
+	TEST(inheriting_mutex), TEST(forks_differ), TEST(kernel_reads))
