@@ -147,6 +147,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/sandbox/tracee
         process:

@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"time"
+
+	"github.com/forkyard/forkyard/internal/panics"
 )
 
 // A sandbox's memory limit counts all that its processes have, wherever it is. Its cgroup knows only of the private
@@ -39,6 +41,7 @@ type limiter struct {
 
 // watchLimit returns when the run has ended. It does nothing for as long as the kernel knows of all its memory.
 func (s *Sandbox) watchLimit(r *run) {
+	defer panics.Recover(s.loseTo)
 	l := &limiter{sandbox: s, run: r}
 	timer := time.NewTimer(0)
 	defer timer.Stop()

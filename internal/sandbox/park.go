@@ -79,7 +79,7 @@ func (s *Sandbox) Offload(ctx context.Context) (tried bool, err error) {
 	defer r.jail.Excuse()()
 	defer s.stalls.Begin(stall.Pause, "its sandbox's memory is being offloaded")()
 	ctx, finish := s.untilCalled(ctx)
-	err = r.processes.Offload(ctx)
+	err = s.contain(func() error { return r.processes.Offload(ctx) })
 	called := finish()
 	if errors.Is(err, process.ErrTorn) {
 		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as offloading its memory failed halfway: %v", err))

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -151,7 +152,7 @@ func eachPiece(ctx context.Context, pieces []piece, f func(context.Context, piec
 			if err := working.Err(); err != nil {
 				return err
 			}
-			return f(working, p)
+			return panics.Catch(func() error { return f(working, p) })
 		})
 	}
 	return workers.Wait()

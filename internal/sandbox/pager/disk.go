@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ErrDamaged says that the local disk did not give back what it was given.
-var ErrDamaged = errors.New("offloaded memory is damaged")
+// ErrDamaged says that pages which only the pager had are lost, as when the disk did not give back what it was given.
+var ErrDamaged = errors.New("paged memory is damaged")
 
 const (
 	// shortestRun is the fewest free slots that are worth a write of their own.

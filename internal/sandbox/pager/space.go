@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/panics"
 )
 
 // A Space that hears nothing looks whether its process has gone, less and less often.
@@ -131,6 +133,10 @@ func (s *Space) closeDescriptor() {
 
 func (s *Space) serve() {
 	defer s.finish()
+	defer panics.Recover(func(cause error) {
+		go s.group.fail(errors.Join(ErrDamaged, cause))
+		<-s.group.life.Done() // the descriptor must outlive the process
+	})
 	var messages [16 * messageSize]byte
 	for patience := firstDeathCheck; ; {
 		_ = s.uffd.file.SetReadDeadline(time.Now().Add(patience)) // the file is open, and can be polled
