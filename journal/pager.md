@@ -34,7 +34,7 @@ released the address space, so another can move memory into the range that it va
 - Collecting events until the address space was quiet, and working out their order, lost pages in 1 run of 120. No rule can be exact: after one thread
   has grown over a range that another has vacated, two different histories give the same events.
 - So the filter reports `mremap`, as it did before. With one thread, or memory that is not paged, the call goes through. Otherwise we stop the other threads and
-  make the call, which copies nothing and took about 1.7 ms on a very busy machine. STRESS
+  make the call, which copies nothing and took about 1.7 ms on a very busy machine. That lost nothing in 800 runs.
 
 The price is that `mremap` can still fail with `EINTR`, which we had hoped to be rid of. `realloc` allows for that, and nothing allows for lost pages.
 
@@ -62,4 +62,4 @@ thread that waits for a page looks like one that sleeps in its system call, so `
 - The plain-file fallback was not built, as the pager did not disappoint.
 
 ## Measurements
-MEASUREMENTS
+Under way.

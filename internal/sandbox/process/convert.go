@@ -141,15 +141,18 @@ func (s *Sandbox) intervene(n *notice, planFor callPlanner) {
 	st := newStopper(s)
 	defer st.resume()
 	_ = st.tracer.Do(func() error {
-		t, err := st.interrupt(int(n.tid))
+		ctx, cancel := context.WithTimeout(context.Background(), freezeTimeout)
+		defer cancel()
+		t, err := st.interruptOnceFree(ctx, int(n.tid), int(n.tid))
 		if err != nil { // a debugger in the sandbox is tracing it
 			n.fail(unix.ENOMEM)
 			return nil
 		}
 		n.restart()
-		ctx, cancel := context.WithTimeout(context.Background(), freezeTimeout)
-		defer cancel()
-		if err := st.callFor(ctx, n, t, planFor); err != nil && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, unix.ESRCH) && !errors.Is(err, errUnsettled) {
+		// After these the thread is gone, or had better try again: what another waits for, such as the store, will come.
+		passing := []error{tracee.ErrGone, unix.ESRCH, errUnsettled, context.DeadlineExceeded}
+		err = st.callFor(ctx, n, t, planFor)
+		if err != nil && !slices.ContainsFunc(passing, func(e error) bool { return errors.Is(err, e) }) {
 			slog.Warn("cannot make a call on paged memory", "thread", n.tid, "error", err)
 			if t.Stopped() && t.Regs.Rax == restartAlways {
 				t.Regs.Rax = ^uint64(unix.ENOMEM) + 1

@@ -40,7 +40,7 @@ type scanned struct {
 type scanQuery struct {
 	size, flags, start, end, walkEnd    uint64
 	vec                                 *scanned // the kernel writes at most vecLen of them
-	vecLen, maxPages                    uint64
+	vecLen, _                           uint64
 	inverted, required, anyOf, reported uint64
 }
 

@@ -89,6 +89,18 @@ func (st *stopper) interrupt(tid int) (*thread, error) {
 	return t, nil
 }
 
+// interruptOnceFree is interrupt, but waits for an earlier tracer of ours that is still ending.
+func (st *stopper) interruptOnceFree(ctx context.Context, pid, tid int) (*thread, error) {
+	for round := 0; ctx.Err() == nil; round++ {
+		t, err := st.interrupt(tid)
+		if !errors.Is(err, unix.EPERM) || !errors.Is(st.explain(pid, tid, err), errUnsettled) {
+			return t, err
+		}
+		_ = tracee.Backoff(ctx, round)
+	}
+	return nil, ctx.Err()
+}
+
 // explain says why a thread could not be interrupted. It returns nil for a leader that has exited.
 func (st *stopper) explain(pid, tid int, err error) error {
 	status, statusErr := tracee.ReadFields(tid, "status")
@@ -99,6 +111,8 @@ func (st *stopper) explain(pid, tid int, err error) error {
 	case tracer == unix.Gettid(): // a thread of ours took over the leader's id
 		return transient(status, "it is in the middle of an exec")
 	case tracer != 0 && unix.Tgkill(unix.Getpid(), tracer, 0) == nil: // an earlier tracer of ours is ending
+		return errUnsettled
+	case tracer != 0 && errors.Is(unix.Kill(tracer, 0), unix.ESRCH), tracer == 0 && !dead && errors.Is(err, unix.EPERM): // or has just ended
 		return errUnsettled
 	case tracer != 0:
 		return transient(status, "it is being traced with ptrace") // strace and gdb -batch are soon done

@@ -100,13 +100,7 @@ func (st *stopper) interruptAll(ctx context.Context) {
 		for _, tid := range tids {
 			children, _ := childrenOf(tid)
 			pids = append(pids, children...)
-			for round := 0; ctx.Err() == nil; round++ { // the last tracer may still be ending
-				_, err := st.interrupt(tid)
-				if !errors.Is(err, unix.EPERM) || !errors.Is(st.explain(pids[i], tid, err), errUnsettled) {
-					break
-				}
-				_ = tracee.Backoff(ctx, round)
-			}
+			_, _ = st.interruptOnceFree(ctx, pids[i], tid)
 		}
 	}
 }
