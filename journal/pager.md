@@ -49,7 +49,8 @@ The price is that `mremap` can still fail with `EINTR`, which we had hoped to be
 | `UFFDIO_ZEROPAGE` fails for ever | The protection is lifted first | `signals` |
 | No `userfaultfd()` in a user namespace | The device is passed in for one call | every one |
 
-Three more turned up. The kernel cannot wait for the word of a mutex that inherits priority, so a waiter's page stays present (`inheriting_mutex`).
+Four more turned up. The kernel hands out faults before events, and refuses pages while an event waits, so with a short read a JVM's threads hid an
+event for ever (`events_among_faults`). The kernel cannot wait for the word of a mutex that inherits priority, so a waiter's page stays present (`inheriting_mutex`).
  A fork's event does not name the child, so a capture finds a process's userfaultfd by which one can register its scratch page. And a
 thread that waits for a page looks like one that sleeps in its system call, so `Idle` now asks where it waits.
 

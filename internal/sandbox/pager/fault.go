@@ -114,7 +114,10 @@ func (s *Space) resolve(addr uint64) error {
 		}
 	}
 
-	// The page takes work, which others may be doing already.
+	// The page takes work, which may be in vain, or which others may be doing already.
+	if s.uffd.isChanging() {
+		return errStale
+	}
 	s.readAhead(addr)
 	defer s.burst.end()
 	s.seenMu.Lock()

@@ -141,12 +141,17 @@ func (u userfault) mapZeros(r Range) (done uint64, err error) {
 	return progress(arg[3], err)
 }
 
-// isDead reports whether the address space has gone, by an exit or an exec.
-func (u userfault) isDead() bool {
-	// The kernel looks at the address space before it looks at the range, where only a stack can be.
+// probe returns what the kernel says of the address space, which it looks at before the range. Only a stack can be there.
+func (u userfault) probe() error {
 	_, err := u.mapFile(pageAt(tracee.UserTop - pageSize))
-	return errors.Is(err, unix.ESRCH)
+	return err
 }
+
+// isDead reports whether the address space has gone, by an exit or an exec.
+func (u userfault) isDead() bool { return errors.Is(u.probe(), unix.ESRCH) }
+
+// isChanging reports whether an event is on its way, so that the kernel would take no page.
+func (u userfault) isChanging() bool { return errors.Is(u.probe(), unix.EAGAIN) }
 
 const messageSize = 32
 

@@ -182,15 +182,24 @@ func (s *Space) receive(fd int, messages []byte) (faults []uint64, err error) {
 	g := s.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	n, err := unix.Read(fd, messages)
-	for message := range slices.Chunk(messages[:max(n, 0)], messageSize) {
-		if e := parseMessage(message); e.kind == eventFault {
-			faults = append(faults, e.Start)
-		} else {
-			s.apply(e)
+	// The kernel hands out an event only when it has no faults, and no fault can be answered while an event waits. So
+	// all the faults are taken first. If some were left, the threads that try again would hide the event for ever.
+	for more := true; more; {
+		n, err := unix.Read(fd, messages)
+		if err != nil && faults == nil {
+			return nil, err
+		}
+		more = n == len(messages)
+		for message := range slices.Chunk(messages[:max(n, 0)], messageSize) {
+			if e := parseMessage(message); e.kind == eventFault {
+				faults = append(faults, e.Start)
+			} else {
+				s.apply(e)
+				more = false
+			}
 		}
 	}
-	return faults, err
+	return faults, nil
 }
 
 // apply follows a change to the address space. The caller holds Group.mu.

@@ -73,6 +73,33 @@ static void moves_in_threads_case(void) {
 		CHECK(is_marked(areas[i % MOVERS][i / MOVERS], SMALL, 1000 * i + 1));
 }
 
+// No page can be given while an event is unread, and the kernel hands out events only when there are no faults.
+enum { READERS = 96 };
+static char *shared_by_readers;
+static pthread_barrier_t all_started;
+
+static void *reader(void *arg) {
+	long first = (long)arg * 64;
+	pthread_barrier_wait(&all_started);
+	CHECK(is_marked(shared_by_readers + first * PAGE, 64, first + 1));
+	return 0;
+}
+
+static void events_among_faults_case(void) {
+	pthread_t threads[READERS];
+	char *discarded = marked(200, 1);
+	shared_by_readers = marked(READERS * 64, 1);
+	moved();
+	pthread_barrier_init(&all_started, 0, READERS + 1);
+	for (long i = 0; i < READERS; i++)
+		pthread_create(&threads[i], 0, reader, (void *)i);
+	pthread_barrier_wait(&all_started);
+	for (int i = 0; i < 200; i++)
+		CHECK(!madvise(discarded + i * PAGE, PAGE, MADV_DONTNEED));
+	for (long i = 0; i < READERS; i++)
+		pthread_join(threads[i], 0);
+}
+
 static void shrinks_as_it_moves_case(void) {
 	char *a = marked(1000, 1), *b = marked(1000, 5000);
 	moved();
@@ -179,4 +206,4 @@ static void kernel_reads_case(void) {
 }
 
 MAIN(TEST(signals), TEST(remaps_pieces), TEST(moves_in_threads), TEST(shrinks_as_it_moves), TEST(exiting_thread), TEST(debugger),
-	TEST(inheriting_mutex), TEST(forks_differ), TEST(kernel_reads))
+	TEST(inheriting_mutex), TEST(forks_differ), TEST(kernel_reads), TEST(events_among_faults))
