@@ -34,7 +34,7 @@ released the address space, so another can move memory into the range that it va
 - Collecting events until the address space was quiet, and working out their order, lost pages in 1 run of 120. No rule can be exact: after one thread
   has grown over a range that another has vacated, two different histories give the same events.
 - So the filter reports `mremap`, as it did before. With one thread, or memory that is not paged, the call goes through. Otherwise we stop the other threads and
-  make the call, which copies nothing and took about 1.7 ms on a very busy machine. That lost nothing in 800 runs.
+  make the call, which copies nothing and took about 1.7 ms on a very busy machine. That lost nothing in 800 runs, of which 6 met an `ENOMEM` of ours that has since been fixed.
 
 The price is that `mremap` can still fail with `EINTR`, which we had hoped to be rid of. `realloc` allows for that, and nothing allows for lost pages.
 
@@ -63,4 +63,16 @@ thread that waits for a page looks like one that sleeps in its system call, so `
 - The plain-file fallback was not built, as the pager did not disappoint.
 
 ## Measurements
-Under way.
+The job at a quarter of its size: 12 tasks, 4 GiB, one node of 8 cores, a directory as the store, seed 50669080, no probes. In the order in which they ran.
+No run had a wrong answer or a failed rollout. The floor of 1.9 s is from a faster machine, so no ratio is given.
+
+| | Group wait p50; p99, s | Pause; resume all, s | Hosts' CPU, s |
+|---|---|---|---|
+| 82fd3f2 | 4.3; 28.5 | 10.4; 38.3 | 796 |
+| The pager, under the old resource control | 3.8; 5.1 | 12.1; 5.8 | 718 |
+| 82fd3f2 | 6.7; 31.9 | 20.8; 34.8 | 911 |
+| The pager, under the first form of the policy | 5.5; 7.2 | 12.9; 8.3 | 839 |
+| The policy without the pager | 10.0; 12.9 | 12.1; 9.7 | 991 |
+| The pager and the policy | 7.4; 9.7 | 14.8; 7.9 | 857 |
+| 82fd3f2 | 5.3; 30.8 | 16.5; 26.1 | 823 |
+
