@@ -54,6 +54,11 @@ event for ever (`events_among_faults`). The kernel cannot wait for the word of a
  A fork's event does not name the child, so a capture finds a process's userfaultfd by which one can register its scratch page. And a
 thread that waits for a page looks like one that sleeps in its system call, so `Idle` now asks where it waits.
 
+## Reading ahead passed the ceiling
+In `make faults`, a host's sandboxes once held 597 MiB where 544 is the most allowed. Freezing them, or taking their cores, does not stop the pager, which
+went by a reading of their memory that could be many milliseconds old. That is the likely cause, and was not proved. It now counts what it has
+given and is giving, and takes at most half of the room between two readings.
+
 ## What is left open
 - Reading `/proc/PID/mem` without attaching gives `EIO` for an absent page. It used to work, and the kernel offers no way to hear of it.
 - A fork's descriptor reaches the warden some microseconds after the child may run, and if the warden itself is killed the descriptors close as the

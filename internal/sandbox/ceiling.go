@@ -68,9 +68,11 @@ func (rt *Runtime) guardCeiling(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		copied := rt.pager.CopiedBytes()
 		memory, _ := rt.cfg.Ceiling.Memory() // a group that is gone holds nothing
 		capacity := rt.memoryCapacity()
 		rt.private.Store(memory.Private)
+		rt.allowReadAhead(memory.Private, copied)
 		rt.pager.Relieve()
 		g.setCores((float64(Stretched(ceiling)) - float64(memory.Private)) / coreFillRate / lateness.Seconds())
 		g.step(memory.Private, capacity)

@@ -94,8 +94,9 @@ type Runtime struct {
 	// mapsLayers is set on a kernel that cannot idmap an overlay.
 	mapsLayers bool
 	// ceiling is the sandboxes' memory and that which they share. private is the first, as last read.
-	ceiling uint64
-	private atomic.Uint64
+	ceiling  uint64
+	private  atomic.Uint64
+	copyUpTo atomic.Uint64 // see allowReadAhead
 	// mostMemory is what one sandbox can have when all the others are parked.
 	mostMemory uint64
 	// connect is a variable so that tests can fail the step that follows a restore.
@@ -151,7 +152,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect
 	rt.ceiling = limit
 	rt.pager, err = pager.New(pager.Config{
-		Dir: cfg.Dir, Chunks: cfg.Chunks, Keeper: cfg.Keeper, Shortage: rt.sharedShortage, MayReadAhead: rt.mayReadAhead,
+		Dir: cfg.Dir, Chunks: cfg.Chunks, Keeper: cfg.Keeper, Shortage: rt.sharedShortage, Room: rt.readAheadRoom,
 	})
 	if err != nil {
 		stop()

@@ -25,9 +25,16 @@ func (rt *Runtime) sharedShortage() uint64 {
 	return max(rt.SharedBytes(), room) - room
 }
 
-// mayReadAhead reports whether the sandboxes are far enough from their ceiling to be given more than they ask for.
-func (rt *Runtime) mayReadAhead() bool {
-	return float64(rt.private.Load()) < releaseBelow*float64(rt.memoryCapacity())
+// allowReadAhead follows each reading of the sandboxes' private memory, and is given what the pager had copied before it.
+// Until the next reading the pager may fill half of the room that is left, as the programs may fill the other half.
+func (rt *Runtime) allowReadAhead(private, copied uint64) {
+	mark := uint64(releaseBelow * float64(rt.memoryCapacity()))
+	rt.copyUpTo.Store(copied + (mark-min(mark, private))/2)
+}
+
+func (rt *Runtime) readAheadRoom() uint64 {
+	upTo := rt.copyUpTo.Load()
+	return upTo - min(upTo, rt.pager.CopiedBytes())
 }
 
 // noteUse tells the pager when each sandbox was last in a call, since pages that are mapped cause no faults.

@@ -81,7 +81,7 @@ func (s *Space) readAhead(addr uint64) {
 	g.mu.RUnlock()
 	switch s.burst.add(addr, r.Start, time.Now()) {
 	case wholeWindow:
-		if g.pager.cfg.MayReadAhead() && g.pager.loaders.TryAcquire(1) {
+		if g.pager.loaders.TryAcquire(1) {
 			defer g.pager.loaders.Release(1)
 			_ = s.loadWindow(g.life, s.pieceAt(addr)) // the fault then tries for itself, and reports
 		}
@@ -123,15 +123,12 @@ func (s *Space) startSweep(r Range, addr uint64) {
 
 var errNoRoom = errors.New("the host has no memory to read ahead")
 
-// ahead runs one window's worth of reading ahead, when its turn comes and if the host has room.
+// ahead runs one window's worth of reading ahead, when its turn comes.
 func (p *Pager) ahead(ctx context.Context, load func() error) error {
 	if err := p.loaders.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer p.loaders.Release(1)
-	if !p.cfg.MayReadAhead() {
-		return errNoRoom
-	}
 	return load()
 }
 
@@ -158,8 +155,19 @@ func eachPiece(ctx context.Context, pieces []piece, f func(context.Context, piec
 	return workers.Wait()
 }
 
-// loadWindow is load for a large piece, which faults wait for rather than read again.
+// loadWindow is load for a large piece, if the host has room. Faults wait for it rather than read again.
 func (s *Space) loadWindow(ctx context.Context, p piece) error {
+	pager := s.group.pager
+	var private int64
+	for _, e := range p.pages() {
+		if k := e.kind(); k == inOwnBlob || k == asDelta || k == onDisk {
+			private += pageSize
+		}
+	}
+	defer pager.aheadBytes.Add(-private)
+	if ahead := pager.aheadBytes.Add(private); private > 0 && uint64(ahead) > pager.cfg.Room() {
+		return errNoRoom
+	}
 	done := make(chan struct{})
 	defer close(done)
 	s.seenMu.Lock()
@@ -204,7 +212,7 @@ func (s *Space) piecesIn(ranges []Range) (pieces []piece) {
 	return pieces
 }
 
-// Fill reads ranges of a shared Source into its base, in the background and for as long as the host has room. The
+// Fill reads ranges of a shared Source into its base, in the background. The
 // channel is closed when that is over.
 func (g *Group) Fill(source *Source, ranges []Range) <-chan struct{} {
 	missing := func(p piece) []uint64 {

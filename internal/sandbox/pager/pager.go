@@ -28,6 +28,7 @@ package pager
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"sync"
@@ -66,8 +67,9 @@ type Config struct {
 	// Shortage returns how many bytes the host must free at once. The kernel cannot reclaim a base, so the pager
 	// asks before it adds to one, and evicts that much.
 	Shortage func() uint64
-	// MayReadAhead reports whether sandboxes have room for pages that they have not yet asked for.
-	MayReadAhead func() bool
+	// Room returns how many bytes of private pages sandboxes may yet be given before they ask for them.
+	// Freezing a sandbox does not stop those, so it must allow for CopiedBytes.
+	Room func() uint64
 }
 
 // A Pager is safe for concurrent use.
@@ -77,6 +79,9 @@ type Pager struct {
 	// loaders bounds the windows that are being read ahead, and so the memory of their buffers.
 	loaders     *semaphore.Weighted
 	sharedBytes atomic.Int64
+	// aheadBytes is the private pages that are being read ahead, and copiedBytes all that have ever been installed.
+	aheadBytes  atomic.Int64
+	copiedBytes atomic.Uint64
 	lastID      atomic.Uint64
 
 	mu    sync.Mutex
@@ -92,8 +97,8 @@ func New(cfg Config) (*Pager, error) {
 	if cfg.Shortage == nil {
 		cfg.Shortage = func() uint64 { return 0 }
 	}
-	if cfg.MayReadAhead == nil {
-		cfg.MayReadAhead = func() bool { return true }
+	if cfg.Room == nil {
+		cfg.Room = func() uint64 { return math.MaxInt64 }
 	}
 	loaders := semaphore.NewWeighted(int64(max(2*runtime.NumCPU(), 8)))
 	return &Pager{cfg: cfg, device: device, loaders: loaders, bases: map[chunk.Hash]*base{}}, nil
@@ -104,6 +109,9 @@ func (p *Pager) Close() error {
 	p.DropUnused()
 	return p.device.Close()
 }
+
+// CopiedBytes returns how much private memory the pager has ever given to processes.
+func (p *Pager) CopiedBytes() uint64 { return p.copiedBytes.Load() }
 
 // NewGroup returns the Group of a sandbox. fail is called, perhaps more than once and from any goroutine, when a
 // program waits for a page that cannot be had. The program waits until it is killed. fail must not wait for Close.
