@@ -80,4 +80,5 @@ No run had a wrong answer or a failed rollout. The floor of 1.9 s is from a fast
 | The policy without the pager | 10.0; 12.9 | 12.1; 9.7 | 991 |
 | The pager and the policy | 7.4; 9.7 | 14.8; 7.9 | 857 |
 | 82fd3f2 | 5.3; 30.8 | 16.5; 26.1 | 823 |
+| The pager and the policy | 7.2; 8.9 | 14.5; 8.4 | 875 |
 
