@@ -142,6 +142,8 @@ func (m *member) offload(ctx context.Context) (tried bool, err error) {
 type displaced struct {
 	at    time.Time
 	files uint64
+	// waitingSince is when its call began to wait, if it had one. That call keeps its place.
+	waitingSince time.Time
 }
 
 const rememberDisplaced = 10 * time.Minute
@@ -149,8 +151,16 @@ const rememberDisplaced = 10 * time.Minute
 // displace has no time limit, as the store may be slow. The pause has its own.
 func (g *Governor) displace(m *member, why policy.Reason) error {
 	// First, since its call may ask to resume it before the pause has returned.
-	record := displaced{time.Now(), m.DiskBytes()}
+	record := displaced{at: time.Now(), files: m.DiskBytes()}
+	if m.Activity().InCall {
+		record.waitingSince = record.at
+	}
 	g.mu.Lock()
+	for _, w := range g.waiters {
+		if w.Sandbox == m.id && (record.waitingSince.IsZero() || w.since.Before(record.waitingSince)) {
+			record.waitingSince = w.since
+		}
+	}
 	maps.DeleteFunc(g.displaced, func(_ string, d displaced) bool { return time.Since(d.at) > rememberDisplaced })
 	g.displaced[m.name] = record
 	g.mu.Unlock()

@@ -41,6 +41,7 @@ var errDraining = api.Errorf(api.Unavailable, "the host is being drained")
 type waiter struct {
 	policy.Request
 	ticket  policy.Ticket
+	since   time.Time
 	granted chan struct{}
 }
 
@@ -55,7 +56,7 @@ func (g *Governor) ask(request policy.Request) *waiter {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	ticket, granted := g.policy.Ask(g.now(), request)
-	w := &waiter{Request: request, ticket: ticket, granted: make(chan struct{})}
+	w := &waiter{Request: request, ticket: ticket, since: time.Now().Add(-request.Waited), granted: make(chan struct{})}
 	g.waiters[ticket] = w
 	g.wakeLocked(granted)
 	return w
@@ -145,6 +146,8 @@ func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox) (done f
 	request := policy.Request{Kind: policy.Command, Sandbox: m.id}
 	if m.commanded.Swap(true) {
 		request.Gap = max(time.Since(s.IdleSince()), 1)
+	} else if !m.waitingSince.IsZero() {
+		request.Waited = time.Since(m.waitingSince)
 	}
 	m.queued.Add(1)
 	defer m.queued.Add(-1)

@@ -137,7 +137,7 @@ func (g *Governor) Add(name string, s *sandbox.Sandbox) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.lastID++
-	g.members[s] = &member{Sandbox: s, id: g.lastID, name: name}
+	g.members[s] = &member{Sandbox: s, id: g.lastID, name: name, waitingSince: g.displaced[name].waitingSince}
 	delete(g.displaced, name)
 }
 

@@ -37,6 +37,8 @@ type member struct {
 	*sandbox.Sandbox
 	id   policy.ID
 	name string
+	// waitingSince is as displaced has it, for its first command.
+	waitingSince time.Time
 
 	// queued counts the calls that wait to begin. commanded says that it has had a command.
 	queued    atomic.Int32
