@@ -123,7 +123,9 @@ func (st *step) relieveDisk() {
 	// Otherwise something else has filled the disk, and emptying the host would not help.
 	curable := all >= shortfall
 	for _, s := range largest {
-		if need > 0 && (curable || s.Local >= st.settings.MinDisplace) && st.mayDisplace(s) {
+		// One that has just come back has its turn first, or sandboxes would only chase each other out.
+		inItsTurn := !s.Parked && s.Held == NoReason && now-s.ResidentSince < st.turnLength(s.Local)
+		if need > 0 && !inItsTurn && (curable || s.Local >= st.settings.MinDisplace) && st.mayDisplace(s) {
 			need = less(need, s.Local)
 			st.start(s, Displace, DiskShort)
 		}

@@ -106,7 +106,11 @@ func (p *Policy) wanted() (all, turns uint64, since time.Duration) {
 	return all, turns, since
 }
 
-// beginTurn gives a large sandbox longer, as it takes longer to park and to bring back.
+// turnLength gives a large sandbox longer, as it takes longer to move out and to bring back.
+func (p *Policy) turnLength(bytes uint64) time.Duration {
+	return max(p.settings.Turn, time.Duration(float64(bytes)/float64(p.settings.TurnRate)*float64(time.Second)))
+}
+
 func (p *Policy) beginTurn(now time.Duration, r *request) {
 	h, q := p.historyOf(r.Sandbox), &p.queue
 	if h.protected(now) {
@@ -119,8 +123,7 @@ func (p *Policy) beginTurn(now time.Duration, r *request) {
 	}
 	h.turn.active = true
 	h.turn.bytes = max(h.turn.bytes, p.expected(r))
-	length := time.Duration(float64(h.turn.bytes) / float64(p.settings.TurnRate) * float64(time.Second))
-	h.turn.until = h.turn.began + max(p.settings.Turn, length)
+	h.turn.until = h.turn.began + p.turnLength(h.turn.bytes)
 	q.countTurn(h)
 }
 
