@@ -27,7 +27,7 @@ A second run of the quota took 79 s, but other work shared its first seconds. A 
 2. **The kernel's idle class, and no quota** (chosen). A long job's group gives way at once to other sandboxes, and has every core that they leave.
 3. **The same, and all sandboxes give way at once to the host's own threads** while there is a long job. The idle class acts only among siblings, and a
    call is mostly the host's work, so we expected this to win back what the quota had. It is the part of hogs.md's "what to try next" that also works on cgroup v2,
-   and needs no process to be moved. **It gained nothing**, and was taken out.
+   and needs no process to be moved. **It gained nothing**, and was taken out (461be7b).
 
 Not built: a quota only while a neighbour's call is under way. A call can be a `sleep` or a server, so that would still withhold idle cores.
 

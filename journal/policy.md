@@ -31,7 +31,21 @@ In 1 a sandbox was often parked again before its call had ended. Design 2 passed
 newcomers grew into the freeze while the others were still being parked, and so their turns were wasted. The simulation then found one more way to starve, for 252 s: a sandbox that had just come back
 from storage was idle for a moment, and was sent there again.
 
+## Ten minutes of it
+`go test ./test/e2e -run Overfull -overfull 10m -overfull-mib 2048`, on an otherwise idle machine of 8 cores: 96 sandboxes rewrite 64 MiB each without a break, on a host of 2 GiB with a disk of 6 GiB.
+The bar is an answer from each at least once a minute, and then a pause that loses none.
+
+| | Rounds each | The longest call, s | The pause, s | |
+|---|---|---|---|---|
+| The first run | 10 to 29 | over 60 | 2 | **Failed** after three and a half minutes. None was lost. |
+| With the two fixes below | 66 to 92 | 33 | 9 | Passed, with 1,064 moves to storage. |
+
+In the first run the disk ran full while sandboxes held next to nothing of it, and resumes waited. We infer that the chunk cache had it: each pack that a move writes is cached, and only 165 trims finished where four a second were asked for.
+The cache now takes nothing while less than 2 GiB is free. And a call whose sandbox is moved keeps its place in the queue, where it used to go to the back.
+
 ## Wrong guesses
+- **That only memory needs turns.** A sandbox that was waiting to resume had the largest one moved out for it, which was the one that had just come back. Four writers chased each other out
+  for minutes. `TestHostDisk` passed all the same, but took from 20 s to over 150; it takes 22 now that the disk has turns too.
 - **That a resume needs no disk.** To keep parks from shutting resumes out, we let those in with 1.1 GiB free in place of 2. But a restore copies the files that are open for writing, and nothing can hold that.
   Four writers came back together and filled the disk, so that none could be paused (`TestHostDisk` caught it). A host now remembers the size of the files of the sandboxes that it has moved, and asks 2 GiB for any other.
 - **That evicted bytes measure the missing part of a working set.** We first added them up over 5 s. But the same few heaps are dropped and read again, 11 GB of them in a run that has 1.6, and a group of the ordinary job was kept waiting for 26 s.
@@ -49,10 +63,11 @@ from storage was idle for a moment, and was sent there again.
 | Making commands and read-ahead wait above 97% | It was a call from lazyfs up to the host, and was never run without. |
 
 These went together, and were not given a run each. Cutting a small save into a few packs stays, as [small-saves.md](small-saves.md) shows its gain.
+So do short time slices for the host's threads, on the strength of [latency.md](latency.md#short-slices), and with doubt: in `BenchmarkLongJobs` a neighbour's resume had a p50 of 14.1, 12.9 and 11.6 ms with them, and 14.7 and 12.5 without.
 
 ## The job at a quarter of its size
 12 tasks and a group every 4 s, on two hosts of 4 GiB that share 8 cores, with a directory as the store and no probes. Seed 50669080, whose floor is 1.54 s at p50 and 1.92 at p99.
-The rows are in the order in which they ran. Every answer was right, and no rollout failed.
+All of it is from before the pager. The rows are in the order in which they ran. Every answer was right, and no rollout failed.
 
 | | Group wait p50; p99, s | Pause; resume all, s | The host's CPU, s | A group waited for room, s |
 |---|---|---|---|---|
@@ -64,4 +79,4 @@ The rows are in the order in which they ran. Every answer was right, and no roll
 
 A run has 14 groups, so its p99 is the slowest. The two runs of the same old code differ by a third, so **only large differences mean anything**: the job does not collapse, resuming
 everything is two to four times quicker, and the slowest group no longer waits half a minute. The median group is slower. We infer that the waiting which pacing hid is now counted, and that the group which used to
-be kept out now competes. The policy alone comes nowhere near 1.5 times the floor: the host still drops and reads again 6 to 7 GB of heaps in use, before the pause and again after it. Nothing was run at full size.
+be kept out now competes. The policy alone comes nowhere near 1.5 times the floor: the host still drops and reads again 6 to 7 GB of heaps in use, before the pause and again after it. Nothing was run at full size, nor with more tasks than fit, so **the refusal for a working set has not been shown to keep an overloaded host's throughput up.**

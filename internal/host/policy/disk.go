@@ -50,7 +50,7 @@ func (p *Policy) diskShortfall(r *request) uint64 {
 
 // mayDisplace lets several go at once only if they are small: the disk has room kept for pausing one.
 func (st *step) mayDisplace(s *Sandbox) bool {
-	fits := st.count[Displace] == 0 || st.displacing+s.Private+s.Files <= st.settings.DiskCritical/2
+	fits := st.count[Displace] == 0 || st.displacing+s.Private+s.Offloaded+s.Files <= st.settings.DiskCritical/2
 	return fits && st.count[Displace] < maxDisplacements && !st.triedLately(s, Displace)
 }
 

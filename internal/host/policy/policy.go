@@ -219,7 +219,7 @@ func (st *step) account(s *Sandbox, verb Verb) {
 		bytes = s.Private
 	}
 	if verb == Displace {
-		st.displacing += s.Private + s.Files
+		st.displacing += s.Private + s.Offloaded + s.Files
 	}
 	st.freeing += bytes
 	st.diskFree = less(st.diskFree, bytes)
