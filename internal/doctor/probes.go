@@ -28,10 +28,6 @@ var neededProbes = []probe{
 
 var optionalProbes = []probe{
 	{
-		name: "userfaultfd", try: tryUserfaultfd, optional: true,
-		remedy: "each snapshot then reads all private memory; the kernel needs CONFIG_USERFAULTFD and CONFIG_PTE_MARKER_UFFD_WP",
-	},
-	{
 		name: "choosing timers' ids", try: tryTimerIDs, optional: true,
 		remedy: "a process that has made over 16,384 POSIX timers then cannot be captured; Linux 6.15 can",
 	},
@@ -149,14 +145,6 @@ func tryThreadPidfd() error {
 		return os.NewSyscallError("pidfd_open", err)
 	}
 	return unix.Close(fd)
-}
-
-func tryUserfaultfd() error {
-	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC, 0, 0)
-	if errno != 0 {
-		return os.NewSyscallError("userfaultfd", errno)
-	}
-	return unix.Close(int(fd))
 }
 
 func tryTimerIDs() error {

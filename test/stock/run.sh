@@ -10,7 +10,7 @@ guest=test/stock/guest.sh
 work=$(mktemp -d /var/tmp/forkyard-stock-XXXXXX)
 trap 'for dir in "$work"/guest-*/; do $guest "$dir" down; done; rm -rf "$work"' EXIT
 
-packages=(internal/sandbox/cgroup internal/host/warden)
+packages=(internal/sandbox/cgroup internal/host/warden internal/sandbox/pager)
 timeout=12m
 if [[ ${1-} == all ]]; then
 	packages=(internal/host/warden internal/sandbox/...)
