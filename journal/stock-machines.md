@@ -38,5 +38,16 @@ and the test's busy shell stops once `doctor` has started.
 The udev rule of the outside check hid every loop device from systemd, which would have broken other users of them. Ours matches only files in a host's directory.
 A device that has just been released has no file, so udev still looks at it then; the check's saving (11.8 s of CPU down to 4.0, for 80 emulated forks) is not measured for this rule.
 
+## All of the sandbox's tests, once
+`make stock STOCK=all` took 28 minutes, on an early version of the pager and not on the final code. Five tests failed:
+
+| Test | Where | Why |
+|---|---|---|
+| `ShortCommandsSurviveTorture` | both | It parks every few milliseconds, and an emulated command then does not finish in two minutes. The outside check saw it pass with longer gaps. |
+| `keeps_overflowed_inotify_queues` | both | Its set-up takes over a minute, before any capture. |
+| `TestGdbReadsOffloadedMemory` | both | The guest has no gdb. |
+| `PrioritiesReachTheKernel` | 6.12 | It expects the CPU quota that we withhold before 6.18, which is still judged by version. |
+| `TestMovesBetweenKernelsLeaveOneProxy` | both | It counted the pages of stubs, of which Debian 13's Python needs one more. It now counts from a first capture, and passes on 7.3. |
+
 ## Not known
 Speed on cgroup v2, SELinux, and a real container engine. The container in the tests is a mount namespace with a copy of `/dev`.
