@@ -44,6 +44,7 @@ var deadlineTests = map[string]func(*testing.T, *yard){
 		_, err := b.exec(&api.ExecRequest{Script: "sleep 1000", Timeout: durationpb.New(time.Second)})
 		wantKind(t, err, api.CommandTimeout)
 		equal(t, api.FailureOf(err).Exit.Stalled.OwnUs > 0, true)
+		equal(t, api.FailureOf(err).Exit.Stalled.Interrupted, false)
 	},
 	"LostTimeTravelsThroughAPause": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
