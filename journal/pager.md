@@ -65,7 +65,7 @@ given and is giving, and takes at most half of the room between two readings.
   sandboxes die. A program can then read a stale page. Nothing that it computes gets out, since output, connections and saves all pass through the dead daemon.
 - The pager's time is the daemon's, so a program that faults or discards in a loop uses cores that are not counted against it.
 - Siblings forked from a rollout each get their own copy of that rollout's changed pages, unless those are over three quarters of an area.
-- The plain-file fallback was not built, as the pager did not disappoint.
+- The plain-file fallback was not built, and so not compared.
 
 ## Measurements
 The job at a quarter of its size: 12 tasks, 4 GiB, one node of 8 cores, a directory as the store, seed 50669080, no probes. In the order in which they ran.
@@ -82,3 +82,25 @@ No run had a wrong answer or a failed rollout. The floor of 1.9 s is from a fast
 | 82fd3f2 | 5.3; 30.8 | 16.5; 26.1 | 823 |
 | The pager and the policy | 7.2; 8.9 | 14.5; 8.4 | 875 |
 
+| 82fd3f2 | 9.9; 38.7 | 18.2; 39.3 | 1,026 |
+| The pager and the policy, as merged | 13.0; 15.5 | 19.0; 10.6 | 936 |
+
+The node's speed drifted by a factor of two, and the builds with the pager differ in small fixes, so compare neighbours only. Resuming is three to four
+times as quick. Group wait p99 is under half of 82fd3f2's, whose p99 is the one group that spans its slow resume. **The median group is slower than at
+82fd3f2 in all three pairs with the final policy**, and CPU time is no lower. Against the policy alone the pager gained a quarter, in one run each.
+Most of the wait is commands queueing for the eight cores: 280 s in all before the pause, in one run. The pager's goroutines took about a fifth of a core, in one profile early in a run.
+Preparing a task, in which nothing is paged, also went from 14 or 15 s to 19 or 20, so part of the loss lies elsewhere. It has not been found.
+
+One Python with a heap of 128 MiB, on the same node. Means of 20, in ms, from three alternating runs of the benchmarks in package `process`.
+
+| | 82fd3f2 | The pager |
+|---|---|---|
+| Stop for a snapshot of 256 pages, never restored | 14, 18, 15 | 21, 15, 13 |
+| The same after an offload of 6,500 pages | 120, 99, 95 | 47, 35, 34 |
+| Fork until answered, unchanged | 18, 24, 14 | 23, 37, 18 |
+| Fork until answered, 4,096 pages changed | 43, 51, 40 | 19, 32, 19 |
+| Resume until answered, unchanged | 17, 22, 10 | 17, 22, 14 |
+| Resume until answered, 4,096 pages changed | 48, 39, 38 | 32, 26, 26 |
+
+The bar of 10 ms for the stop is missed, and where the 35 ms go has not been looked at. A plain fork answers 4 to 12 ms later than it did, since its first
+faults are now round trips. Mapping the working set during the restore is the thing to try. Full size, `breadth` and real programs under pressure have not been timed.

@@ -283,6 +283,19 @@ func BenchmarkCapture(bench *testing.B) {
 	bench.ReportMetric(stopped.Seconds()*1000/float64(bench.N), "stopped-ms/op")
 }
 
+func BenchmarkCaptureOffloaded(bench *testing.B) {
+	b := newWorld(bench).startServer(128).move(Forking)
+	b.ask("dirty 6500")
+	b.offload()
+	b.capture(true)
+	var stopped time.Duration
+	for bench.Loop() {
+		b.ask("dirty 256")
+		stopped += b.capture(true).stopped
+	}
+	bench.ReportMetric(stopped.Seconds()*1000/float64(bench.N), "stopped-ms/op")
+}
+
 func BenchmarkRestore(bench *testing.B) {
 	for _, occasion := range []Occasion{Forking, Resuming, Waking} {
 		for _, changed := range []int{0, 256, 4096} {
