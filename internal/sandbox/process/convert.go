@@ -124,7 +124,9 @@ func (s *Sandbox) asOneMapping(tid int, limits span) ([]tracee.Mapping, error) {
 
 // intervene answers a notice, by making its call if the plan needs that.
 func (s *Sandbox) intervene(n *notice, planFor callPlanner) {
+	s.planning.Lock()
 	plan, err := planFor(n)
+	s.planning.Unlock()
 	if err == nil && !plan.needed {
 		n.proceed()
 		return

@@ -147,6 +147,11 @@ const debuggerPatience = time.Minute
 
 func (s *Sandbox) prepareForDebugger(n *notice) {
 	defer n.proceed()
+	s.preparing.Lock()
+	defer s.preparing.Unlock()
+	if n.check() != nil { // it was killed while it waited
+		return
+	}
 	if n.args[0] == unix.PTRACE_TRACEME {
 		// It is usually a debugger's own child, about to run another program.
 		if maps, _ := tracee.ReadSmaps(int(n.tid)); pagedRanges(maps) == nil {

@@ -93,6 +93,9 @@ type Sandbox struct {
 	scanning sync.Mutex // keeps holdOn to one processor, however many threads copy
 	disk     *Disk
 	searched searchedFiles
+	// A notice can cost the daemon as much as its process has mappings, and every thread can send one.
+	// So a sandbox's calls are planned one at a time, and it is prepared for one debugger at a time.
+	planning, preparing sync.Mutex
 	// coverings are by the host's pids, and are not changed after Restore.
 	coverings map[int]covering
 
