@@ -59,6 +59,12 @@ In `make faults`, a host's sandboxes once held 597 MiB where 544 is the most all
 went by a reading of their memory that could be many milliseconds old. That is the likely cause, and was not proved. It now counts what it has
 given and is giving, and takes at most half of the room between two readings.
 
+## What the daemon pays for
+An attack review took a host down from one sandbox of 128 MiB in three ways. 900 threads each sent a notice whose plan read a list of 60,000 mappings; a sandbox's
+notices are now planned one at a time. A process grew its heap to 16 TiB and read a byte in every 2 MiB, and the kernel charged the daemon for the page tables behind
+those zeros. And each fork copied a table of 55,000 regions. The last two now count against a limit of an eighth of the sandbox's memory, past which it ends as
+`OutOfMemory` (`overhead.go`). That bounds one sandbox, and not a dozen that act together. Only the page tables have a test.
+
 ## What is left open
 - Reading `/proc/PID/mem` without attaching gives `EIO` for an absent page. It used to work, and the kernel offers no way to hear of it.
 - A fork's descriptor reaches the warden some microseconds after the child may run, and if the warden itself is killed the descriptors close as the

@@ -19,6 +19,9 @@ const (
 	// An exact count stops the sandbox. So it is made again only after this much growth, and takes at most one part
 	// in countShare of the sandbox's time.
 	countAfter, countShare = 256 << 10, 5
+	// Paging a sandbox may take one part in overheadShare of its limit from the daemon, beside the limit itself.
+	// At the default limit that is the page tables for 128 GiB of addresses.
+	overheadShare, leastOverhead = 8, 16 << 20
 )
 
 // lookAtLimit has the run's memory looked at soon, because it may be about to grow or has been offloaded.

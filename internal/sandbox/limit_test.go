@@ -84,3 +84,16 @@ func testMemoryLimitKillsNobodyWithinIt(t *testing.T, y *yard) {
 		})
 	}
 }
+
+// The kernel charges the daemon for the page tables behind the zeros that the pager maps.
+func testPageTablesAreLimited(t *testing.T, y *yard) {
+	b, neighbour := y.startObeying(t, 128), y.create(t, nil)
+	b.tell("import mmap; area = mmap.mmap(-1, 8 << 20, mmap.MAP_PRIVATE | 0x4000); area.write(os.urandom(8 << 20))") // MAP_NORESERVE
+	equal(t, b.sh("cat /out"), "done\n")
+	b = interludes["a pause"](b, y)
+	b.tell("area.resize(1 << 30); area[::2 << 20]")
+	equal(t, b.sh("cat /out"), "done\n")
+	b.tell("time.sleep(1); area.resize(16 << 30); area[::2 << 20]; os._exit(0)")
+	wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
+	equal(t, neighbour.sh("echo fine"), "fine\n")
+}

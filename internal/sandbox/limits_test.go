@@ -11,6 +11,7 @@ import (
 
 var limitTests = map[string]func(*testing.T, *yard){
 	"CeilingStallsAndNeverHarms": testCeilingStalls,
+	"PageTablesAreLimited":       testPageTablesAreLimited,
 	"LimitCountsAllMemory":       testMemoryLimitCountsAllMemory,
 	"LimitSparesThoseWithinIt":   testMemoryLimitKillsNobodyWithinIt,
 	"OverrunEndsWholeSandboxes":  testOverrun,

@@ -62,6 +62,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	defer j.Excuse()()
 	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, limitLooks: make(chan struct{}, 1)}
 	r.memory = s.rt.pager.NewGroup(s.endUnreadable)
+	r.memory.LimitOverhead(max(s.memoryLimit()/overheadShare, leastOverhead))
 	r.memory.OnFork(r.lookAtLimit)
 	s.limitKills.Store(0)
 	s.rt.cfg.Scratch.Hold(r.mapped)

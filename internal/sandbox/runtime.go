@@ -253,6 +253,10 @@ func (rt *Runtime) failOwner(f lazyfs.Failure) {
 
 // endUnreadable ends a sandbox that waits for data which cannot be had.
 func (s *Sandbox) endUnreadable(why error) {
+	if errors.Is(why, pager.ErrOverhead) {
+		s.end(api.Errorf(api.OutOfMemory, "the sandbox was stopped, as %v", why))
+		return
+	}
 	kind := api.SandboxLost
 	if errors.Is(why, chunk.ErrCorrupt) {
 		kind = api.Corrupt

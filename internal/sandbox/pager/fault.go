@@ -185,6 +185,7 @@ func (s *Space) whileCurrent(p piece, install func() error) error {
 	if now.leaf != p.leaf || now.backing != p.backing || now.End < p.End {
 		return errStale
 	}
+	s.chargePageTable(p.Start)
 	return install()
 }
 

@@ -33,6 +33,7 @@ type Group struct {
 	disk *disk
 
 	offloadedBytes atomic.Uint64
+	overhead       overhead
 	// sources and segments are replaced, never changed.
 	sources atomic.Pointer[[]*Source]
 	onFork  atomic.Pointer[func()]
@@ -168,7 +169,7 @@ func (g *Group) Attach(fd int) (*Space, error) {
 
 // newSpace returns a Space even if it fails, as the descriptor of a process that runs must not be closed.
 func (g *Group) newSpace(fd int) (*Space, error) {
-	s := &Space{group: g, id: g.pager.lastID.Add(1), seen: map[uint64]*windowState{}}
+	s := &Space{group: g, id: g.pager.lastID.Add(1), seen: map[uint64]*windowState{}, pageTables: map[uint64]bool{}}
 	var err error
 	if keeper := g.pager.cfg.Keeper; keeper != nil {
 		if err = keeper.Hold(s.id, fd); err != nil {
@@ -183,6 +184,7 @@ func (g *Group) newSpace(fd int) (*Space, error) {
 // goroutines is the caller.
 func (g *Group) start(s *Space, t table) {
 	s.table = t
+	s.charge(int64(len(t.regions))*regionCost + int64(len(t.leaves))*leafCost)
 	g.spaces = append(g.spaces, s)
 	g.work.Go(s.serve)
 }

@@ -24,6 +24,8 @@ type Space struct {
 	id          uint64
 	uffd        userfault
 	interrupted atomic.Bool
+	// charged is its part of the Group's overhead.
+	charged atomic.Int64
 
 	// Group.mu guards these.
 	table table
@@ -32,6 +34,8 @@ type Space struct {
 
 	seenMu sync.Mutex
 	seen   map[uint64]*windowState // by the start of the window
+	// pageTables has the windows in which pages have been installed.
+	pageTables map[uint64]bool
 	// touched are the first ranges for which the process had to wait for a blob.
 	touched []Range
 	// stopSweep is set while the rest of a region is being read ahead.
@@ -173,6 +177,7 @@ func (s *Space) finish() {
 	s.table = table{leaves: map[uint64]*leaf{}}
 	g.tidySoon()
 	g.mu.Unlock()
+	s.freeOverhead()
 	s.closeDescriptor()
 }
 
@@ -214,6 +219,7 @@ func (s *Space) apply(e event) {
 		s.table.discard(e.Range)
 	case e.kind == eventUnmap:
 		s.table.unmap(e.Range)
+		s.freePageTables(e.Range)
 	case e.kind == eventRemap:
 		s.table.move(e.Range, e.to)
 	}

@@ -1,0 +1,69 @@
+package pager
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+)
+
+// Serving a sandbox takes memory that the kernel charges to the daemon: the tables of its spaces, and the page tables
+// into which pages are installed. A program chooses how much, so each Group has a limit.
+const (
+	// These are about the bytes that one entry of a table takes.
+	regionCost, leafCost = 48, 32
+	// pageTableCost is what the kernel needs to map one window.
+	pageTableCost = pageSize
+)
+
+// ErrOverhead says that a sandbox's address spaces take more of the host's own memory than they may.
+var ErrOverhead = errors.New("its processes' address spaces are too large or too many for its memory limit")
+
+// overhead is a Group's count.
+type overhead struct {
+	used, limit atomic.Int64
+	exceeded    sync.Once
+}
+
+// LimitOverhead fails the Group if serving it takes more than that many bytes of the daemon's memory.
+func (g *Group) LimitOverhead(bytes uint64) { g.overhead.limit.Store(int64(bytes)) }
+
+// charge adds to what the Space has taken, or with a negative count gives back.
+func (s *Space) charge(bytes int64) {
+	o := &s.group.overhead
+	s.charged.Add(bytes)
+	if used, limit := o.used.Add(bytes), o.limit.Load(); limit > 0 && used > limit {
+		o.exceeded.Do(func() { go s.group.fail(ErrOverhead) })
+	}
+}
+
+// chargePageTable counts the page table of the window at addr, once.
+func (s *Space) chargePageTable(addr uint64) {
+	start := around(addr, windowSize).Start
+	s.seenMu.Lock()
+	defer s.seenMu.Unlock()
+	// A Space that has finished has no map.
+	if s.pageTables != nil && !s.pageTables[start] {
+		s.pageTables[start] = true
+		s.charge(pageTableCost)
+	}
+}
+
+// freePageTables gives back those of the windows that lie wholly in r, which has been unmapped.
+func (s *Space) freePageTables(r Range) {
+	s.seenMu.Lock()
+	defer s.seenMu.Unlock()
+	for _, start := range windowsIn(s.pageTables, r) {
+		if r.Start <= start && start+windowSize <= r.End {
+			delete(s.pageTables, start)
+			s.charge(-pageTableCost)
+		}
+	}
+}
+
+// freeOverhead gives back all that the Space has taken.
+func (s *Space) freeOverhead() {
+	s.seenMu.Lock()
+	defer s.seenMu.Unlock()
+	s.pageTables = nil
+	s.charge(-s.charged.Load())
+}
