@@ -39,6 +39,7 @@ The bar is an answer from each at least once a minute, and then a pause that los
 |---|---|---|---|---|
 | The first run | 10 to 29 | over 60 | 2 | **Failed** after three and a half minutes. None was lost. |
 | With the two fixes below | 66 to 92 | 33 | 9 | Passed, with 1,064 moves to storage. |
+| The same, with the pager | 49 to 82 | 32 | 11 | Passed, with 1,049. But 150 parks and 203 offloads failed and were tried again, against 10 and 13; we did not look why. |
 
 In the first run the disk ran full while sandboxes held next to nothing of it, and resumes waited. We infer that the chunk cache had it: each pack that a move writes is cached, and only 165 trims finished where four a second were asked for.
 The cache now takes nothing while less than 2 GiB is free. And a call whose sandbox is moved keeps its place in the queue, where it used to go to the back.
