@@ -29,6 +29,7 @@ a pool of workers that only read. So the cgroup's limit is raised by what can be
 - A program can pass the limit between two looks: by a few milliseconds of allocation, or by up to two seconds if it had been idle and no call is under way.
   One that passes the limit and exits within that time is not killed, where it would have been without the pager.
 - Absent pages at the same address in two processes count once, even if they differ. A restore does not know which were shared.
-- The exact count leaves out the kernel's memory and shared segments. The cgroup's limit still covers those.
+- The exact count leaves out the kernel's memory. We thought that the cgroup's limit still covered that and shared memory, but it has been raised: an attack review
+  held 1,300 MiB in a memfd under a limit of 128. Shared memory is now counted. The kernel's is still bounded only by the raised limit.
 - A sandbox under a debugger cannot be stopped, and so is not counted.
 - Pages that `MADV_FREE` would have freed in restored memory still count. That is the only error towards killing that we know of.

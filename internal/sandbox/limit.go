@@ -19,6 +19,8 @@ const (
 	// An exact count stops the sandbox. So it is made again only after this much growth, and takes at most one part
 	// in countShare of the sandbox's time.
 	countAfter, countShare = 256 << 10, 5
+	// sharedSlack is how far the kernel's count of shared memory may lag, as each core gathers changes of its own.
+	sharedSlack = 16 << 20
 	// Paging a sandbox may take one part in overheadShare of its limit from the daemon, beside the limit itself.
 	// At the default limit that is the page tables for 128 GiB of addresses.
 	overheadShare, leastOverhead = 8, 16 << 20
@@ -130,7 +132,10 @@ func (l *limiter) count(limit uint64) (killed bool, err error) {
 		return false, context.Canceled
 	}
 	defer r.jail.Excuse()()
-	err = r.processes.EnforceLimit(s.life, limit, func() {
+	// Shared memory belongs to no process. The cgroup's limit does not bound it once that has been raised.
+	memory, _ := r.jail.Cgroup().Memory() // a group that is gone holds nothing
+	shared := min(memory.Shared-min(memory.Shared, sharedSlack), limit)
+	err = r.processes.EnforceLimit(s.life, limit-shared, func() {
 		killed = true
 		s.limitKills.Add(1)
 	})

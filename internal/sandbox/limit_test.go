@@ -97,3 +97,17 @@ func testPageTablesAreLimited(t *testing.T, y *yard) {
 	wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
 	equal(t, neighbour.sh("echo fine"), "fine\n")
 }
+
+// Children of a restored process raise the cgroup's limit, as each may need its own copy of the changed pages.
+func testSharedMemoryCounts(t *testing.T, y *yard) {
+	b := y.startObeying(t, 128)
+	for _, step := range []string{"heap = bytearray(os.urandom(40 << 20))", "heap[: 20 << 20] = os.urandom(20 << 20)"} {
+		b.tell(step)
+		equal(t, b.sh("cat /out"), "done\n")
+		b = interludes["a pause"](b, y)
+	}
+	b.tell("[os.fork() or os._exit(time.sleep(60) or 0) for _ in range(40)]")
+	equal(t, b.sh("cat /out"), "done\n")
+	b.tell(`fd = os.memfd_create("x"); [(os.write(fd, bytes(1 << 20)), time.sleep(0.002)) for _ in range(400)]; time.sleep(20); os._exit(0)`)
+	wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
+}

@@ -12,6 +12,7 @@ import (
 var limitTests = map[string]func(*testing.T, *yard){
 	"CeilingStallsAndNeverHarms": testCeilingStalls,
 	"PageTablesAreLimited":       testPageTablesAreLimited,
+	"SharedMemoryCounts":         testSharedMemoryCounts,
 	"LimitCountsAllMemory":       testMemoryLimitCountsAllMemory,
 	"LimitSparesThoseWithinIt":   testMemoryLimitKillsNobodyWithinIt,
 	"OverrunEndsWholeSandboxes":  testOverrun,

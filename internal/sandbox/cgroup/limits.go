@@ -131,6 +131,8 @@ type Memory struct {
 	Kernel uint64
 	// Anonymous is the part of Private that is neither the kernel's nor shared. It may be two seconds old.
 	Anonymous uint64
+	// Shared is the part of Private that is in memfds and shared segments. It may be as old.
+	Shared uint64
 }
 
 // Usage is what a group and those beneath it use.
@@ -154,11 +156,13 @@ func (c *Group) Memory() (Memory, error) {
 	if c.v2 {
 		m.Total = c.number("memory", "memory.current")
 		m.Anonymous = field(stat, "anon")
+		m.Shared = field(stat, "shmem")
 		m.Kernel = less(field(stat, "kernel")+field(stat, "sock"), field(stat, "slab_reclaimable"))
 		droppable = less(field(stat, "file"), field(stat, "shmem")) + field(stat, "slab_reclaimable")
 	} else {
 		m.Total = c.number("memory", "memory.usage_in_bytes")
 		m.Anonymous = field(stat, "total_rss")
+		m.Shared = field(stat, "total_shmem")
 		m.Kernel = c.number("memory", "memory.kmem.usage_in_bytes")
 		droppable = less(field(stat, "total_cache"), field(stat, "total_shmem"))
 	}
