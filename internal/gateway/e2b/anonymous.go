@@ -30,20 +30,27 @@ func newAnonymousChecks() *anonymousChecks {
 
 var errTooManyDenials = statusError{http.StatusTooManyRequests, "too many requests without a token have been denied; try again, or send the token"}
 
-// check returns what allowed says, or an error without asking it.
-func (a *anonymousChecks) check(ctx context.Context, allowed func() bool) (bool, error) {
+// inTurn runs f beside few others. It is for checks that cost only the gateway's own time.
+func (a *anonymousChecks) inTurn(ctx context.Context, f func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, anonymousTimeout)
 	defer cancel()
 	if a.running.Acquire(ctx, 1) != nil {
-		return false, errTooManyDenials
+		return errTooManyDenials
 	}
 	defer a.running.Release(1)
-	if a.denials.Tokens() < 1 {
-		return false, errTooManyDenials
-	}
-	if allowed() {
-		return true, nil
-	}
-	a.denials.Reserve()
-	return false, nil
+	return f()
+}
+
+// check returns what allowed says, or an error without asking it.
+func (a *anonymousChecks) check(ctx context.Context, allowed func() bool) (ok bool, err error) {
+	err = a.inTurn(ctx, func() error {
+		if a.denials.Tokens() < 1 {
+			return errTooManyDenials
+		}
+		if ok = allowed(); !ok {
+			a.denials.Reserve()
+		}
+		return nil
+	})
+	return ok, err
 }

@@ -127,19 +127,24 @@ func (h *Handler) authorize(r *http.Request, id string) (grant, error) {
 		granted = g
 		return slices.ContainsFunc(h.expiries(), func(at int64) bool { return matches(h.tokenUntil(at, forEnvd, g)) })
 	}
-	valid, err := h.anonymous.check(r.Context(), func() bool {
-		if id != "" {
-			box, err := h.yard.Sandbox(id).Get(r.Context())
-			return err == nil && signedBy(grant{id, box.Generation})
-		}
-		// Under E2B_SANDBOX_URL it does not even name its sandbox. Only the last token that each was used with is tried.
+	// Under E2B_SANDBOX_URL it does not even name its sandbox. Only the last token that each was used with is tried.
+	var valid bool
+	err := h.anonymous.inTurn(r.Context(), func() error {
 		for g, facts := range h.guests.All() {
-			if token := facts.token.Load(); token != nil && matches(*token) {
-				return signedBy(g)
+			token := facts.token.Load()
+			if token != nil && (id == "" || id == g.sandbox) && matches(*token) && signedBy(g) {
+				valid = true
+				break
 			}
 		}
-		return false
+		return nil
 	})
+	if err == nil && !valid && id != "" {
+		valid, err = h.anonymous.check(r.Context(), func() bool {
+			box, err := h.yard.Sandbox(id).Get(r.Context())
+			return err == nil && signedBy(grant{id, box.Generation})
+		})
+	}
 	switch {
 	case err != nil || valid:
 		return granted, err

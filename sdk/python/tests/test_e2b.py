@@ -284,6 +284,12 @@ def test_requests_without_a_key_cost_few_reads(second_gateway):
         assert fetch(second_gateway + "/files?path=a&signature=b", **target)[0] in (401, 429)
     assert 0 < reads() <= 25 + 2 * (time.monotonic() - began)
 
+    # They shut nobody out of a sandbox that the gateway knows.
+    with Sandbox.create(api_url=second_gateway, sandbox_url=second_gateway) as sandbox:
+        for _ in range(10):
+            fetch(second_gateway + "/files?path=a&signature=b", **target)
+            assert fetch(sandbox.download_url("/etc/hostname")) == (200, b"sandbox\n")
+
 
 def test_failed_build_says_why():
     with pytest.raises(e2b.BuildException, match="exit status 7"):
