@@ -67,3 +67,11 @@ func (s *Space) freeOverhead() {
 	s.pageTables = nil
 	s.charge(-s.charged.Load())
 }
+
+// chargeLeaves counts the leaves that an event has left in r, which the Space no longer shares with its relatives.
+// Each counts as its window's page table, which is larger. The caller holds Group.mu.
+func (s *Space) chargeLeaves(r Range) {
+	for _, start := range windowsIn(s.table.leaves, r) {
+		s.chargePageTable(start)
+	}
+}

@@ -222,7 +222,9 @@ func (s *Space) apply(e event) {
 		s.freePageTables(e.Range)
 	case e.kind == eventRemap:
 		s.table.move(e.Range, e.to)
+		s.chargeLeaves(Range{Start: e.to, End: e.to + e.Size()})
 	}
+	s.chargeLeaves(e.Range)
 	s.forget(e.Range)
 	s.group.tidySoon()
 }
