@@ -40,7 +40,7 @@ func (s *Sandbox) Lost(why string) error {
 // being made, as far as the record itself can say.
 func (s *Sandbox) Check(generation uint64) error {
 	switch {
-	case s.Failed != nil && s.Failed.Kind == api.Corrupt:
+	case s.Failed != nil && (s.Failed.Kind == api.Corrupt || s.Failed.Kind == api.OutOfMemory): // a loss would excuse the sandbox
 		return s.Failed.Err()
 	case s.Failed != nil:
 		return s.Lost(s.Failed.Message)
