@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -278,17 +279,30 @@ func (h *Host) stop(ctx context.Context, in *instance, how pause, capture func(c
 	defer done()
 	stopCtx, cancel := context.WithTimeout(ctx, stopTimeout)
 	defer cancel()
+	sawOutage := h.watchForOutage(stopCtx)
 	c, err := capture(stopCtx)
 	switch {
 	case err == nil || ctx.Err() != nil || api.KindOf(err) == api.Refused && !how.alone:
 		return c, err
-	case api.KindOf(err) != api.Refused && h.inOutage(ctx):
+	case api.KindOf(err) != api.Refused && (sawOutage.Load() || h.inOutage(ctx)):
 		return nil, api.Errorf(api.Unavailable, "it was not captured while etcd or the store was away: %v", err)
 	case stopCtx.Err() != nil:
 		err = api.Errorf(api.Uncapturable, "it was not captured within %v: %v", stopTimeout, err)
 	}
 	in.captureFailed.Store(true)
 	return nil, err
+}
+
+// watchForOutage notes whether there is an outage at any time until ctx ends. A capture
+// that an outage has left too little time may fail only after that is over.
+func (h *Host) watchForOutage(ctx context.Context) *atomic.Bool {
+	var seen atomic.Bool
+	go func() {
+		for !seen.Load() && sleep(ctx, stall.Tolerated) {
+			seen.Store(h.inOutage(ctx))
+		}
+	}()
+	return &seen
 }
 
 // inOutage reports whether the fence or the store may be to blame for a capture that has just failed.
