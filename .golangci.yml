@@ -137,6 +137,13 @@ linters:
             - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/sandbox/budget
             - github.com/forkyard/forkyard/internal/sandbox/lazyfs
+        pager:
+          files: ["**/internal/sandbox/pager/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/internal/store
+            - github.com/forkyard/forkyard/internal/sandbox/tracee
         process:
           files: ["**/internal/sandbox/process/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -152,6 +159,7 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/tracee
             - github.com/forkyard/forkyard/internal/sandbox/egress
             - github.com/forkyard/forkyard/internal/sandbox/process
+            - github.com/forkyard/forkyard/internal/sandbox/pager
             - github.com/forkyard/forkyard/internal/cpuclass
         sandbox:
           files: ["**/internal/sandbox/*.go", "!$test", "!**/*test/*.go"]
@@ -185,6 +193,19 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox
             - github.com/forkyard/forkyard/internal/host
             - github.com/forkyard/forkyard/internal/cpuclass
+        policy:
+          files: ["**/internal/host/policy/**", "!$test"]
+          list-mode: strict
+          allow: [cmp, math, slices, time]
+        governor:
+          files: ["**/internal/host/governor/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/internal/store
+            - github.com/forkyard/forkyard/internal/sandbox
+            - github.com/forkyard/forkyard/internal/host/policy
         janitor:
           files: ["**/internal/janitor/**", "!$test", "!**/*test/*.go"]
           list-mode: lax

@@ -16,8 +16,8 @@ GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 google.golang.org/protobuf
 
 RUN_PACKAGES := mmdebstrap debian-archive-keyring e2fsprogs
 TEST_PACKAGES := $(RUN_PACKAGES) chromium gcc libc6-dev git python3 python3-venv postgresql redis-tools tmux vim make nodejs openjdk-17-jdk-headless
-TEST_PACKAGES += musl-tools python3-psutil python3-pytest python3-ipykernel python3-numpy $(if $(shell command -v npm),,npm)
-TORTURE_PACKAGES := $(TEST_PACKAGES) cargo gdb inotify-tools jupyter-notebook openssh-client screen strace
+TEST_PACKAGES += gdb musl-tools python3-psutil python3-pytest python3-ipykernel python3-numpy $(if $(shell command -v npm),,npm)
+TORTURE_PACKAGES := $(TEST_PACKAGES) cargo inotify-tools jupyter-notebook openssh-client screen strace
 FAULT_PACKAGES := $(TEST_PACKAGES) nftables iproute2
 
 .PHONY: build quick test test-go test-python demo faults torture model lint generate clean run-deps test-deps

@@ -27,7 +27,11 @@ type ReserveRequest struct {
 	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	Queue *durationpb.Duration   `protobuf:"bytes,2,opt,name=queue,proto3" json:"queue,omitempty"`
 	// Unless it is zero, a host whose Load.busy is above this declines.
-	MostBusy      float64 `protobuf:"fixed64,3,opt,name=most_busy,json=mostBusy,proto3" json:"most_busy,omitempty"`
+	MostBusy float64 `protobuf:"fixed64,3,opt,name=most_busy,json=mostBusy,proto3" json:"most_busy,omitempty"`
+	// How long the fork has waited already, here or at other hosts. It keeps its place in the queue by that.
+	Waited *durationpb.Duration `protobuf:"bytes,11,opt,name=waited,proto3" json:"waited,omitempty"`
+	// It branches a rollout that is running, and so goes ahead of new groups.
+	Branch        bool `protobuf:"varint,12,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +85,20 @@ func (x *ReserveRequest) GetMostBusy() float64 {
 		return x.MostBusy
 	}
 	return 0
+}
+
+func (x *ReserveRequest) GetWaited() *durationpb.Duration {
+	if x != nil {
+		return x.Waited
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetBranch() bool {
+	if x != nil {
+		return x.Branch
+	}
+	return false
 }
 
 type ReserveResponse struct {
@@ -254,10 +272,8 @@ func (x *FetchRequest) GetData() bool {
 type Eviction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All, if empty.
-	Only [][]byte `protobuf:"bytes,1,rep,name=only,proto3" json:"only,omitempty"`
-	Keep [][]byte `protobuf:"bytes,2,rep,name=keep,proto3" json:"keep,omitempty"`
-	// The snapshot that `only` is of. Its memory may also have been read from other packs.
-	Root          []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Only          [][]byte `protobuf:"bytes,1,rep,name=only,proto3" json:"only,omitempty"`
+	Keep          [][]byte `protobuf:"bytes,2,rep,name=keep,proto3" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,13 +322,6 @@ func (x *Eviction) GetKeep() [][]byte {
 	return nil
 }
 
-func (x *Eviction) GetRoot() []byte {
-	if x != nil {
-		return x.Root
-	}
-	return nil
-}
-
 type HostBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
@@ -320,6 +329,8 @@ type HostBatch struct {
 	// back to their saved state and holds end; and how long to wait for room.
 	Recover bool                 `protobuf:"varint,2,opt,name=recover,proto3" json:"recover,omitempty"`
 	Queue   *durationpb.Duration `protobuf:"bytes,3,opt,name=queue,proto3" json:"queue,omitempty"`
+	// For Resume: as in ReserveRequest.
+	Waited *durationpb.Duration `protobuf:"bytes,11,opt,name=waited,proto3" json:"waited,omitempty"`
 	// For Pause and Resume. A sandbox that this key has paused or resumed is left as it is.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// For Pause: as in BatchRequest.
@@ -375,6 +386,13 @@ func (x *HostBatch) GetRecover() bool {
 func (x *HostBatch) GetQueue() *durationpb.Duration {
 	if x != nil {
 		return x.Queue
+	}
+	return nil
+}
+
+func (x *HostBatch) GetWaited() *durationpb.Duration {
+	if x != nil {
+		return x.Waited
 	}
 	return nil
 }
@@ -441,11 +459,13 @@ var File_api_host_proto protoreflect.FileDescriptor
 
 const file_api_host_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/host.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\x1a\x1egoogle/protobuf/duration.proto\"t\n" +
+	"\x0eapi/host.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\x1a\x1egoogle/protobuf/duration.proto\"\xbf\x01\n" +
 	"\x0eReserveRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12/\n" +
 	"\x05queue\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12\x1b\n" +
-	"\tmost_busy\x18\x03 \x01(\x01R\bmostBusy\"G\n" +
+	"\tmost_busy\x18\x03 \x01(\x01R\bmostBusy\x121\n" +
+	"\x06waited\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x16\n" +
+	"\x06branch\x18\f \x01(\bR\x06branch\"G\n" +
 	"\x0fReserveResponse\x12 \n" +
 	"\vreservation\x18\x01 \x01(\tR\vreservation\x12\x12\n" +
 	"\x04busy\x18\x02 \x01(\x01R\x04busy\"Z\n" +
@@ -455,15 +475,15 @@ const file_api_host_proto_rawDesc = "" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\"2\n" +
 	"\fFetchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\bR\x04data\"F\n" +
+	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\"\x8e\x01\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc1\x01\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
-	"\x05queue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12\x10\n" +
+	"\x05queue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x121\n" +
+	"\x06waited\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
 	"\x04hold\x18\x14 \x01(\bR\x04hold\"F\n" +
 	"\fHostOutcomes\x120\n" +
@@ -522,43 +542,45 @@ var file_api_host_proto_goTypes = []any{
 }
 var file_api_host_proto_depIdxs = []int32{
 	7,  // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
-	7,  // 1: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
-	8,  // 2: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
-	0,  // 3: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
-	2,  // 4: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
-	5,  // 5: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
-	3,  // 6: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
-	5,  // 7: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
-	5,  // 8: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
-	5,  // 9: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
-	9,  // 10: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	10, // 11: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
-	11, // 12: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
-	12, // 13: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	13, // 14: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	4,  // 15: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
-	13, // 16: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
-	14, // 17: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	1,  // 18: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	6,  // 19: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	6,  // 20: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	13, // 21: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
-	6,  // 22: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	6,  // 23: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	6,  // 24: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	15, // 25: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	16, // 26: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	16, // 27: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	17, // 28: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	18, // 29: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	13, // 30: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	5,  // 31: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	19, // 32: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
-	18, // [18:33] is the sub-list for method output_type
-	3,  // [3:18] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	7,  // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
+	7,  // 2: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
+	7,  // 3: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
+	8,  // 4: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
+	0,  // 5: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
+	2,  // 6: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
+	5,  // 7: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
+	3,  // 8: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
+	5,  // 9: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
+	5,  // 10: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
+	5,  // 11: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
+	9,  // 12: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	10, // 13: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
+	11, // 14: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
+	12, // 15: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
+	13, // 16: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	4,  // 17: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	13, // 18: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
+	14, // 19: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	1,  // 20: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
+	6,  // 21: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	6,  // 22: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	13, // 23: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
+	6,  // 24: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	6,  // 25: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	6,  // 26: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	15, // 27: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	16, // 28: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	16, // 29: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	17, // 30: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	18, // 31: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	13, // 32: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	5,  // 33: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	19, // 34: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	20, // [20:35] is the sub-list for method output_type
+	5,  // [5:20] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_host_proto_init() }

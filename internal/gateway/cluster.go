@@ -156,7 +156,6 @@ func (g *Gateway) Evict(ctx context.Context, req *api.EvictRequest) (*api.Empty,
 		if err != nil {
 			return nil, err
 		}
-		which.Root = record.Root.Marshal()
 		for _, id := range record.Root.Packs {
 			if !keep[id] {
 				which.Only = append(which.Only, id.Bytes())

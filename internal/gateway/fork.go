@@ -158,17 +158,34 @@ func (g *Gateway) source(ctx context.Context, req *api.ForkRequest) (source, err
 	if err != nil {
 		return source{}, err
 	}
-	return source{snap, snap.Spec, snap.Labels, wish{parent: snap.ID, home: snap.Home, fresh: time.Since(snap.Created).Abs() < freshFor, packs: ownPacks(snap.Root), needs: snap.Needs, host: req.Host}}, nil
+	w := wish{parent: snap.ID, home: snap.Home, fresh: time.Since(snap.Created).Abs() < freshFor, packs: ownPacks(snap.Root), needs: snap.Needs, host: req.Host}
+	if snap.Parent != "" {
+		w.source = snap.Sandbox
+	}
+	return source{snap, snap.Spec, snap.Labels, w}, nil
+}
+
+// isBranch reports whether a fork branches a rollout that is under way: its snapshot has an earlier one in its line,
+// and is of a sandbox that is still on a host.
+func (g *Gateway) isBranch(ctx context.Context, w wish) bool {
+	if w.source == "" {
+		return false
+	}
+	record, err := g.ledger.GetSandbox(ctx, w.source)
+	return err == nil && !record.Destroyed && (!record.Paused() || record.Displaced)
 }
 
 func (g *Gateway) reserve(ctx context.Context, groups []*group, w wish, deadline time.Time) error {
 	var all errgroup.Group
 	all.SetLimit(fanOut)
+	isBranch := sync.OnceValue(func() bool { return g.isBranch(ctx, w) })
 	for _, group := range groups {
 		w := w
 		w.count = len(group.children)
 		all.Go(func() error {
 			return g.findRoom(ctx, w, deadline, func(ctx context.Context, p *peer, on terms) (err error) {
+				// Finding out costs a read, so only a fork that has to queue does.
+				on.branch = on.queue > 0 && isBranch()
 				if group.reservation, err = reserveOn(ctx, p, w.count, on); err == nil {
 					group.peer = p
 				}
@@ -190,9 +207,15 @@ func reserveOn(ctx context.Context, p *peer, count int, on terms) (reservation s
 	defer close(left)
 	// The call goes on when it is given up for slow, so that its room can be given back.
 	call, cancel := context.WithTimeout(context.WithoutCancel(ctx), on.queue+reserveTimeout)
+	if on.queue > 0 {
+		// A caller who has gone must not keep others waiting. Room that is granted just then lapses by itself.
+		defer cancel()
+	}
 	go func() {
 		defer cancel()
-		res, err := p.host.Reserve(call, &api.ReserveRequest{Count: uint32(count), Queue: durationpb.New(on.queue), MostBusy: on.mostBusy})
+		res, err := p.host.Reserve(call, &api.ReserveRequest{
+			Count: uint32(count), Queue: durationpb.New(on.queue), Waited: durationpb.New(on.waited), Branch: on.branch, MostBusy: on.mostBusy,
+		})
 		select {
 		case answered <- answer{res, err}:
 		case <-left:

@@ -30,6 +30,8 @@ type wish struct {
 	packs int
 	// fresh says that their data has only just come there.
 	fresh bool
+	// source is the sandbox that parent was taken of, if parent is not the first snapshot in its line.
+	source string
 	// returning says that they are several, and paused.
 	returning bool
 	// host, if set, is the only one that will do, or with orElsewhere the first to ask.
@@ -119,6 +121,10 @@ func (g *Gateway) state(s ledger.Status) string {
 type terms struct {
 	// queue is how long it may wait for room.
 	queue time.Duration
+	// waited is how long it has waited already, which gives its place in a host's queue.
+	waited time.Duration
+	// branch puts it ahead of new groups there.
+	branch bool
 	// If it is busier than mostBusy, and that is not zero, the offer may fail with tooBusy.
 	mostBusy float64
 }
@@ -129,11 +135,12 @@ type tooBusy float64
 func (tooBusy) Error() string { return "the host is busy" }
 
 // settle offers a group to the hosts of a contest until one does not decline.
-func (g *Gateway) settle(ctx context.Context, hosts *contest, queue time.Duration, try func(context.Context, *peer, terms) error) (*peer, error) {
+func (g *Gateway) settle(ctx context.Context, hosts *contest, on terms, try func(context.Context, *peer, terms) error) (*peer, error) {
 	for {
 		host, mostBusy := hosts.offer()
 		p := g.peer(host)
-		err := p.do(ctx, func(ctx context.Context, p *peer) error { return try(ctx, p, terms{queue, mostBusy}) })
+		on.mostBusy = mostBusy
+		err := p.do(ctx, func(ctx context.Context, p *peer) error { return try(ctx, p, on) })
 		busy, declined := errors.AsType[tooBusy](err)
 		if !declined || mostBusy == 0 {
 			return p, err
@@ -145,10 +152,21 @@ func (g *Gateway) settle(ctx context.Context, hosts *contest, queue time.Duratio
 // maxRefusals is how many hosts are asked for room before waiting at one.
 const maxRefusals = 4
 
+// longestQueue is how long w waits at one host before it asks again. That is short, so that room which appears on
+// another host is found. But a later fork can pass while it is asking, so with only one host it does that seldom.
+func (g *Gateway) longestQueue(w wish) time.Duration {
+	if hosts, _ := g.candidates(w); len(hosts) == 1 && !w.orElsewhere {
+		return 30 * time.Second
+	}
+	return 2 * time.Second
+}
+
 // findRoom offers w to one host after another until try succeeds. When they
 // refuse, it offers it again with leave to wait in a host's queue until deadline.
 func (g *Gateway) findRoom(ctx context.Context, w wish, deadline time.Time, try func(context.Context, *peer, terms) error) error {
 	w.refused = map[ledger.IncarnationID]bool{}
+	began := time.Now()
+	deadline = began.Add(api.WaitBefore(ctx, deadline.Sub(began)))
 	var last error
 	var queue time.Duration
 	for {
@@ -163,15 +181,14 @@ func (g *Gateway) findRoom(ctx context.Context, w wish, deadline time.Time, try 
 		}
 		if hosts != nil {
 			var p *peer
-			p, last = g.settle(ctx, hosts, queue, try)
+			p, last = g.settle(ctx, hosts, terms{queue: queue, waited: time.Since(began)}, try)
 			if kind := api.KindOf(last); kind != api.Refused && kind != api.Unavailable || ctx.Err() != nil {
 				return last
 			}
 			w.refused[p.id] = true
 		}
 		if hosts == nil || len(w.refused) >= maxRefusals || queue > 0 {
-			// Short waits, so that room which appears on another host is found.
-			if queue = min(time.Until(deadline), 2*time.Second); queue <= 0 || api.KindOf(last) != api.Refused {
+			if queue = min(time.Until(deadline), g.longestQueue(w)); queue <= 0 || api.KindOf(last) != api.Refused {
 				return last
 			}
 			clear(w.refused)

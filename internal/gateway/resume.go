@@ -76,7 +76,11 @@ func families(records []*ledger.Sandbox) (groups [][]*ledger.Sandbox) {
 
 // resumeOne resumes a paused sandbox for a call. It never recovers a lost one.
 func (g *Gateway) resumeOne(ctx context.Context, record *ledger.Sandbox) *api.Outcome {
-	return g.resumeGroup(ctx, []*ledger.Sandbox{record}, wish{}, "", false, time.Now().Add(callQueue))[0]
+	queue := callQueue
+	if record.Displaced { // its caller did not ask for that, and is in no position to try again
+		queue = maxQueue
+	}
+	return g.resumeGroup(ctx, []*ledger.Sandbox{record}, wish{}, "", false, time.Now().Add(queue))[0]
 }
 
 // resumeGroup may ask several hosts in turn. The ledger lets only one claim each sandbox.
@@ -95,7 +99,9 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 		if lost >= 0 && on.mostBusy > 0 && !p.canTake(ctx, records[lost]) {
 			return tooBusy(slowBusy * on.mostBusy)
 		}
-		res, err := p.host.Resume(ctx, &api.HostBatch{Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue)})
+		res, err := p.host.Resume(ctx, &api.HostBatch{
+			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(on.waited),
+		})
 		chosen, outcomes = p, res.GetOutcomes()
 		return err
 	})

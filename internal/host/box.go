@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -34,27 +33,9 @@ type box struct {
 type instance struct {
 	*sandbox.Sandbox
 	// began is the record that it started from. It never changes.
-	began  *ledger.Sandbox
-	relief relief
-	// queued counts its commands that are waiting for their turn.
-	queued atomic.Int32
-	// spent is how long its commands have taken in all, in nanoseconds.
-	spent atomic.Int64
-	// commanded says that it has had a command.
-	commanded atomic.Bool
-	// held is nil unless it has been stopped from growing.
-	held atomic.Pointer[hold]
+	began *ledger.Sandbox
 	// captureFailed says that a pause has failed for a reason that waiting for etcd or the store will not cure.
 	captureFailed atomic.Bool
-	// undisplaced is when relieveDisk last failed to pause it.
-	undisplaced time.Time
-}
-
-func (in *instance) idleFor() time.Duration {
-	if in.queued.Load() > 0 {
-		return 0
-	}
-	return time.Since(in.IdleSince())
 }
 
 var errMoved = api.Errorf(api.Moved, "the sandbox is not on this host")
@@ -180,8 +161,8 @@ func (h *Host) ensureLocked(ctx context.Context, b *box) error {
 		return err
 	}
 	in := &instance{Sandbox: started, began: &began}
+	h.governor.Add(b.id, started)
 	b.live.Store(in)
-	h.room.count(1)
 	go h.watch(b.id, in)
 	return nil
 }
@@ -192,7 +173,7 @@ func (h *Host) endLocked(b *box) {
 	if in := b.live.Swap(nil); in != nil {
 		in.Destroy()
 		h.unfinished.forget(b.id)
-		h.room.count(-1)
+		h.governor.Remove(in.Sandbox)
 	}
 }
 

@@ -70,22 +70,16 @@ func followPeers(ctx context.Context, config Config, chunks *cache.Cache) {
 func (h *Host) Evict(ctx context.Context, req *api.Eviction) (*api.Empty, error) {
 	only, onlyErr := packIDs(req.Only)
 	keep, keepErr := packIDs(req.Keep)
-	var root snapshot.Root
-	if err := errors.Join(onlyErr, keepErr, root.Unmarshal(req.Root)); err != nil {
+	if err := errors.Join(onlyErr, keepErr); err != nil {
 		return nil, err
 	}
+	h.runtime.DropUnusedShared()
 	// Evicting also drops every idle mount, which a host that has none of the packs is spared.
 	if len(only) > 0 && !slices.ContainsFunc(only, h.chunks.Mirrored) {
 		return &api.Empty{}, nil
 	}
-	var memory []snapshot.Blob
-	if !root.IsZero() {
-		if manifest, err := snapshot.Open(ctx, h.chunks, root); err == nil { // else it has just been compacted
-			memory = manifest.Memory
-		}
-	}
 	which := cache.Eviction{Only: only, Keep: keep}
-	return &api.Empty{}, errors.Join(h.chunks.Evict(which), h.files.Evict(ctx, which, memory...))
+	return &api.Empty{}, errors.Join(h.chunks.Evict(which), h.files.Evict(ctx, which))
 }
 
 func packIDs(raw [][]byte) (ids []pack.ID, err error) {
@@ -101,7 +95,7 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 	if !in.Receive() {
 		return nil, errors.Join(in.Err(), api.Errorf(api.Invalid, "the image has no name"))
 	}
-	if err := h.room.storageRefusal(); err != nil {
+	if err := h.storageRefusal(); err != nil {
 		return nil, err
 	}
 	name, spec := in.Msg().Name, in.Msg().Spec

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -74,30 +73,15 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 	ctx = phase.Begin(ctx)
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
 		began := time.Now()
-		if in.commanded.Swap(true) {
-			g.crowd.noteGap(in.idleFor())
-		}
-		defer g.crowd.begin()()
-		defer func() { in.spent.Add(int64(time.Since(began))) }()
-		in.queued.Add(1)
-		dequeue := sync.OnceFunc(func() { in.queued.Add(-1) })
-		defer dequeue()
-		if err := g.room.awaitTurn(ctx); err != nil {
+		done, err := g.governor.AdmitCommand(ctx, in.Sandbox)
+		if err != nil {
 			return err
 		}
-		if g.pressure.full.holds() {
-			leave, err := g.crowd.enter(ctx, in)
-			if err != nil {
-				return err
-			}
-			defer leave()
-		}
-		g.awaitSlack(ctx)
-		dequeue()
+		defer done()
 		queued := time.Since(began)
 		send := g.events(ctx, in, out)
 		var exit *api.ExecEvent
-		err := in.Exec(ctx, req, func(event *api.ExecEvent) error {
+		err = in.Exec(ctx, req, func(event *api.ExecEvent) error {
 			if event.GetExit() == nil {
 				return send(event)
 			}
@@ -195,7 +179,7 @@ func (g guest) Resize(ctx context.Context, req *api.ResizeRequest) (*api.GuestRe
 
 func (g guest) WriteFile(ctx context.Context, req *api.WriteFileRequest) (*api.GuestResponse, error) {
 	return g.change(ctx, req.Target, func(in *instance) error {
-		if err := in.awaitRelease(ctx); err != nil {
+		if err := g.governor.AwaitRelease(ctx, in.Sandbox); err != nil {
 			return err
 		}
 		return in.WriteFile(ctx, req)

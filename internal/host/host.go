@@ -1,5 +1,5 @@
 // Package host is a host's daemon: it runs the sandboxes that the ledger says
-// are its own, saves them, and decides what it has room for.
+// are its own, and saves them. Package governor decides what it has room for.
 //
 // Invariants:
 //   - A sandbox starts only after a linearizable read, or this host's own
@@ -12,7 +12,7 @@
 //     landed. Commits use the incarnation's context, never a caller's, so each
 //     has a definite outcome; one that has none ends the incarnation.
 //
-// Lock order: boxes, in order of id; then space.mu; then Host.mu or room.mu.
+// Lock order: boxes, in order of id; then Host.mu, or the governor's.
 package host
 
 import (
@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -33,6 +34,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/host/governor"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox"
@@ -75,13 +77,9 @@ type Host struct {
 	scratch  *pack.Scratch
 	files    *lazyfs.Client
 	runtime  *sandbox.Runtime
-	room     *room
-	space    *space
-	crowd    *crowd
+	governor *governor.Governor
 	lenders  *snapshot.Lenders
-	busy     busyness
 	resender resender
-	pressure *pressure
 
 	// life ends with the incarnation.
 	life context.Context
@@ -103,8 +101,8 @@ type Host struct {
 	written atomic.Uint64
 	// renewals counts the tries at renewing, however they ended.
 	renewals atomic.Uint64
-	// storageSpent says that the store has no room reserved for more than sandboxes hold now.
-	storageSpent atomic.Bool
+	// storageShort says that the ledger has refused to reserve more of the store.
+	storageShort atomic.Bool
 	// storeProblem says why the store cannot be reached, and egressProblem why egress is closed for every sandbox. Both are usually nil.
 	storeProblem, egressProblem atomic.Pointer[string]
 	// load is the latest report; renewals must not wait to make one.
@@ -124,7 +122,6 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 		saving:  make(chan struct{}, 2+runtime.NumCPU()),
 		pausing: make(chan struct{}, 3+runtime.NumCPU()/8),
 		alone:   make(chan struct{}, 1), fetching: make(chan struct{}, fetchesAtOnce),
-		busy: busyness{youth: 1},
 	}
 	h.resuming = semaphore.NewWeighted(4 * int64(cap(h.working)))
 	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))
@@ -146,13 +143,9 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 	go h.probeStore()
 	go h.logProblems()
 	go h.report()
-	go h.busy.watch(h.life)
 	go h.openUploads()
-	go h.govern()
+	go h.displace()
 	go h.guardStorage()
-	go h.holdWriters()
-	go h.relieveDisk()
-	go h.watchPressure()
 	if blob.Replicated(config.Store) { // a directory is as near as the cache
 		go h.warmImages()
 	}
@@ -180,20 +173,22 @@ func (h *Host) open() (err error) {
 	if h.chunks, err = openCache(h.life, h.config); err != nil {
 		return err
 	}
-	h.pressure = newPressure(h.given.Whole.Ceiling())
-	h.files = lazyfs.Dial(h.given.Control, warden.MountDir(h.config.Dir), func() { h.awaitSlack(h.life) })
-	h.space = newSpace(h.config.Dir, h.scratch, h.instances)
-	h.room, h.crowd = newRoom(h.given.Ceiling, h.space), newCrowd(h.seatCount)
+	h.files = lazyfs.Dial(h.given.Control, warden.MountDir(h.config.Dir), func() {})
+	h.governor = governor.New(governor.Config{
+		Dir: h.config.Dir, Whole: h.given.Whole, Services: h.given.Services, Sandboxes: h.given.Ceiling,
+		Files: h.files, Chunks: h.chunks, Scratch: h.scratch, Record: os.Getenv("FORKYARD_RECORD_SAMPLES"),
+	})
 	config := h.config.Sandbox
 	config.Dir, config.Ceiling = filepath.Join(h.config.Dir, "run"), h.given.Ceiling
 	config.Files, config.Chunks, config.Scratch = h.files, h.chunks, h.scratch
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
-	config.AdmitWake, config.AdmitCapture = h.room.admitWake, h.space.admitCapture
-	config.AdmitFamily, config.Whole = h.awaitFamilyRoom, h.given.Whole
+	config.AdmitWake, config.AdmitCapture = h.governor.AdmitWake, h.governor.AdmitCapture
+	config.Keeper = h.given.Keeper
 	config.Fenced = func() bool { return !h.given.Fence.Open() }
 	if h.runtime, err = sandbox.NewRuntime(h.life, config); err != nil {
 		return err
 	}
+	h.governor.Start(h.life, h.runtime)
 	h.shieldCluster()
 	return nil
 }
@@ -208,9 +203,7 @@ func (h *Host) join(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	load := h.room.load()
-	load.Busy = h.busy.level()
-	h.load.Store(load)
+	h.load.Store(h.governedLoad())
 	return h.given.Fence.Extend(sent, h.self.Term)
 }
 
@@ -241,7 +234,7 @@ func (h *Host) renew() {
 func (h *Host) pulse() {
 	for last := uint64(0); sleep(h.life, warden.PulseInterval); {
 		h.running("")
-		h.room.load()
+		h.governor.Load()
 		if tries := h.renewals.Load(); tries != last && h.files.Ping(h.life) == nil {
 			last = tries
 			h.given.Fence.Pulse()

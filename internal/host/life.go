@@ -16,6 +16,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/cpuclass"
+	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -40,16 +41,20 @@ func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reser
 	if err := h.mayAnswer(ctx); err != nil {
 		return nil, err
 	}
-	if busy, ok := h.busy.admit(api.Rush(int(req.Count), runtime.NumCPU()), req.MostBusy); !ok {
+	if busy, ok := h.governor.ExpectWork(api.Rush(int(req.Count), runtime.NumCPU()), req.MostBusy); !ok {
 		return &api.ReserveResponse{Busy: busy}, nil
 	}
-	id, err := h.room.reserve(ctx, int(req.Count), req.Queue.AsDuration(), true)
+	request := policy.Request{Kind: policy.Group, Count: int(req.Count), Waited: req.Waited.AsDuration()}
+	if req.Branch {
+		request.Kind = policy.Branch
+	}
+	id, err := h.governor.Reserve(ctx, request, req.Queue.AsDuration())
 	return &api.ReserveResponse{Reservation: id}, err
 }
 
 // Start implements Host.
 func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutcomes, error) {
-	defer h.room.release(req.Reservation)
+	defer h.governor.Release(req.Reservation)
 	ctx = phase.Begin(ctx)
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
 		if req.Shared && len(boxes) > 0 && boxes[0].record != nil {
@@ -83,14 +88,15 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	}
 	if len(admitted) > 0 {
 		reserved := phase.Enter(ctx, phase.Queue)
-		reservation, err := h.room.reserve(ctx, len(admitted), req.Queue.AsDuration(), false)
+		request := h.governor.ResumeRequest(slices.Collect(maps.Keys(admitted)), req.Waited.AsDuration())
+		reservation, err := h.governor.Reserve(ctx, request, req.Queue.AsDuration())
 		reserved()
 		if err != nil {
 			return nil, err
 		}
-		defer h.room.release(reservation)
+		defer h.governor.Release(reservation)
 		// A dead host's sandboxes come back one by one, through all gateways, and should not all choose this one.
-		h.busy.admit(api.Rush(len(admitted), runtime.NumCPU()), 0)
+		h.governor.ExpectWork(api.Rush(len(admitted), runtime.NumCPU()), 0)
 	}
 	res, err := h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
 		claimed := h.claimLocked(ctx, boxes, req, admitted)
@@ -116,12 +122,11 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	if err != nil || len(admitted) < leastSiblings {
 		return res, err
 	}
-	// A batch is answered once its families' memory has loaded, which waits for room (awaitFamilyRoom).
+	// A batch is answered once its families' memory has loaded. All load at once, at the store's full speed.
 	var loading sync.WaitGroup
 	for id := range admitted {
 		if in := h.running(id); in != nil {
-			in.queued.Add(1) // so that it is not parked meanwhile
-			defer in.queued.Add(-1)
+			defer h.governor.KeepResident(in.Sandbox)()
 			loading.Go(func() { in.AwaitWarm(ctx) })
 		}
 	}
@@ -184,7 +189,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 		}
 		if len(commits) < cap(h.working) {
 			// Only to have it on its way.
-			go func() { _, _ = snapshot.OpenGuarded(ctx, h.chunks, r.Root, func() error { return errNotYet }) }()
+			go func() { _, _ = snapshot.OpenGuarded(ctx, h.chunks, r.Root, func() error { return errEnough }) }()
 		}
 		next := *r
 		next.Incarnation, next.Epoch, next.Running, next.Failed = h.self.ID, r.Epoch+1, r.Root.Packs, nil
@@ -361,9 +366,7 @@ func (h *Host) Update(ctx context.Context, req *api.UpdateRequest) (*api.GuestRe
 func (h *Host) GetUsage(_ context.Context, target *api.Target) (*api.Usage, error) {
 	if in := h.running(target.Sandbox); in != nil {
 		usage := in.Usage()
-		if held := in.held.Load(); held != nil {
-			usage.Held = held.why
-		}
+		usage.Held = cmp.Or(usage.Held, h.governor.WhyWaiting(in.Sandbox))
 		return usage, nil
 	}
 	return nil, errMoved
@@ -371,7 +374,7 @@ func (h *Host) GetUsage(_ context.Context, target *api.Target) (*api.Usage, erro
 
 // Drain implements Host.
 func (h *Host) Drain(ctx context.Context, _ *api.Empty) (*api.HostBatch, error) {
-	if err := h.room.drain(ctx); err != nil {
+	if err := h.governor.Drain(ctx); err != nil {
 		return nil, err
 	}
 	ids, err := h.ledger.OwnedBy(ctx, h.self.ID)

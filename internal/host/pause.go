@@ -194,7 +194,7 @@ func (h *Host) commitPauseLocked(s *stopped, up *upload, how pause) {
 			setSaved(next, "", s.root, s.capture.Needs)
 		}
 		next.Incarnation = ""
-		next.Displaced = how.displaces || h.room.load().Draining
+		next.Displaced = how.displaces || h.governor.Load().Draining
 		next.OnHold = how.hold
 		next.PauseKey = cmp.Or(how.key, next.PauseKey)
 		return ledger.Commit{Upload: up.id}, nil
@@ -206,7 +206,7 @@ func (h *Host) commitPauseLocked(s *stopped, up *upload, how pause) {
 	default:
 		s.capture.Release()
 		h.endLocked(s.box)
-		h.space.left()
+		h.governor.Paused()
 	}
 }
 
@@ -270,7 +270,7 @@ func (h *Host) stop(ctx context.Context, in *instance, how pause, capture func(c
 		return nil, err
 	}
 	defer func() { <-h.saving }()
-	done, err := h.space.admitPause(ctx, in.CaptureBytes(), how.alone)
+	done, err := h.governor.AdmitPause(ctx, in.CaptureBytes(), how.alone)
 	if err != nil {
 		return nil, err
 	}

@@ -100,7 +100,7 @@ func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (
 		if b.record.Line == id { // a retry
 			return ledger.ErrConflict
 		}
-		if err := h.room.storageRefusal(); err != nil {
+		if err := h.storageRefusal(); err != nil {
 			return err
 		}
 		snap := &ledger.Snapshot{ID: id, Sandbox: b.id, Home: h.self.ID, Created: began, Labels: map[string]string{}}
@@ -136,7 +136,6 @@ func (h *Host) snapshotLocked(ctx context.Context, b *box, in *instance, snap *l
 		return err
 	}
 	defer capture.Release()
-	in.relief.noteSnapshot()
 	timing.StoppedUs, timing.RunUs = capture.Stopped.Microseconds(), time.Since(began).Microseconds()
 	snap.Needs, snap.LogicalBytes = capture.Needs, capture.LogicalBytes
 

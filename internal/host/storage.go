@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/host/governor"
+	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/ledger"
 )
 
@@ -13,22 +15,25 @@ const (
 	storageStep = 64 << 20
 	// reserveEvery is the time between reservations that have not changed.
 	reserveEvery = 3 * time.Second
+	// What is unsaved is measured every checkStorage, and every checkShortStorage once the host is living on the last that it was granted.
+	checkStorage, checkShortStorage = 500 * time.Millisecond, 100 * time.Millisecond
 )
 
 // guardStorage keeps room in the store for all that a pause would write (rule 7).
 func (h *Host) guardStorage() {
 	var asked, granted uint64 // both include what has been written
 	var askedAt time.Time
+	var state policy.Store
 	var answer chan bool // nil unless a reservation is under way
 	for sleep(h.life, h.storageCheck()) {
-		load, written := h.room.load(), h.written.Load()
+		load, written := h.governor.Load(), h.written.Load()
 		// Parked memory and captured files are in scratch. Nothing is taken off for compression.
 		unsaved := load.MemoryUsed + h.scratch.Bytes()
 		for _, in := range h.instances() {
-			unsaved += in.DiskBytes()
+			unsaved += in.DiskBytes() + in.OffloadedBytes()
 		}
 		want := (unsaved/storageStep + 2) * storageStep
-		mayFitNow := want+written < asked && h.room.storageRefusal() != nil
+		mayFitNow := want+written < asked && h.storageShort.Load()
 		if answer == nil && (want+written > asked || mayFitNow || time.Since(askedAt) > reserveEvery) {
 			asked, answer = want+written, make(chan bool, 1)
 			go func(answer chan<- bool) { answer <- h.reserveStorage(want, written) }(answer)
@@ -39,34 +44,46 @@ func (h *Host) guardStorage() {
 				if answer, askedAt = nil, time.Now(); ok {
 					granted = asked
 				}
-			case <-time.After(measureLate / 5): // writers do not wait for a slow etcd, so neither may their hold
+			case <-time.After(checkShortStorage): // writers do not wait for a slow etcd, so neither may their hold
 			}
 		}
 		// The measure of memory wavers by a few MiB, and falls as soon as a writer is held. That must not let it go again.
-		if h.storageSpent.Load() {
+		if state == policy.StoreSpent {
 			unsaved += storageStep / 2
 		}
-		h.storageSpent.Store(unsaved+written > granted && h.room.storageRefusal() != nil)
+		switch {
+		case !h.storageShort.Load():
+			state = policy.StoreHasRoom
+		case unsaved+written > granted:
+			state = policy.StoreSpent
+		default:
+			state = policy.StoreShort
+		}
+		h.governor.SetStore(state)
 	}
 }
 
-// storageCheck is how often to look at what is unsaved: often, once the host is living on the last that it was granted.
 func (h *Host) storageCheck() time.Duration {
-	if h.room.storageRefusal() != nil {
-		return measureLate / 5
+	if h.storageShort.Load() {
+		return checkShortStorage
 	}
-	return measureLate
+	return checkStorage
+}
+
+// storageRefusal returns nil while the store has room for more.
+func (h *Host) storageRefusal() error {
+	if h.storageShort.Load() {
+		return governor.ErrStorageShort
+	}
+	return nil
 }
 
 func (h *Host) reserveStorage(unsaved, written uint64) bool {
 	ctx, cancel := context.WithTimeout(h.life, h.self.Term)
 	defer cancel()
 	err := h.ledger.Reserve(ctx, h.self, unsaved, written)
-	switch {
-	case errors.Is(err, ledger.ErrFull):
-		h.room.setStorage(refusal("storage is short: delete snapshots or sandboxes, and run `forkyard gc`"))
-	case err == nil:
-		h.room.setStorage(nil)
+	if err == nil || errors.Is(err, ledger.ErrFull) {
+		h.storageShort.Store(err != nil)
 	}
 	return err == nil
 }

@@ -118,7 +118,6 @@ type purpose struct {
 	files    bool // make a whole snapshot; otherwise only processes are captured
 	runsOn   bool // otherwise the sandbox ends up parked
 	leaves   bool // it is about to leave the host
-	sheds    bool // it runs on, with what it has written mapped from the capture
 	optional bool // nobody asked for it, so calls must not be kept waiting for long
 	// confirm, if set, is told how long the frozen sandbox would have done nothing, and may call parking off.
 	confirm func(nextTimer time.Duration) bool
@@ -136,7 +135,7 @@ type instant struct {
 // capture returns nil unless p.files. The caller holds the whole gate.
 func (s *Sandbox) capture(ctx context.Context, p purpose) (*Capture, error) {
 	if admit := s.rt.cfg.AdmitCapture; admit != nil && !p.leaves {
-		bytes := s.PrivateBytes()
+		bytes := s.PrivateBytes() + s.OffloadedBytes()
 		if p.files {
 			bytes += s.DiskBytes()
 		}
@@ -256,7 +255,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	}
 	pending, err := frozen.Capture(ctx, process.CaptureOptions{
 		Reader: s.rt.cfg.Chunks, Sink: sink, External: s.commands.streams(), RunsOn: p.runsOn, Ends: !p.runsOn && !p.optional,
-		Hasty: p.sheds || r.shed && !p.runsOn, FailedReads: s.rt.failedReads, Unshared: s.wrote,
+		FailedReads: s.rt.failedReads, Unshared: s.wrote,
 	})
 	files.Wait()
 	if err != nil {
@@ -287,30 +286,12 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	}
 	s.replaceHeld(&r.captured, imagePacks(at.image))
 	r.capturedBytes = memoryBytes(at.image)
-	s.learn(ctx, r)
+	s.learn(r)
 	if filesErr != nil {
 		return nil, filesErr
 	}
 	if p.files {
 		if c, err = s.write(ctx, sink, at); err != nil {
-			return nil, err
-		}
-	}
-	if p.sheds {
-		// Once a blob is attached, its memory may be mapped from these, even after a failure.
-		hold := sync.OnceFunc(func() {
-			s.rt.cfg.Scratch.Hold(r.captured)
-			r.mapped = append(r.mapped, r.captured...)
-		})
-		attach := func(ctx context.Context, x snapshot.Excerpt) (string, error) {
-			hold()
-			return r.attach(ctx, x)
-		}
-		r.shed = true
-		// Nearly all of the work is done by now, so it no longer gives way.
-		ctx, cancel := context.WithTimeout(s.life, exitPatience)
-		defer cancel()
-		if err := pending.Shed(ctx, attach); !errors.Is(err, process.ErrTorn) {
 			return nil, err
 		}
 	}

@@ -356,7 +356,8 @@ print(whole, flush=True)'`})
 	},
 	"WakesAskTheHost": func(t *testing.T, y *yard) {
 		var room atomic.Bool
-		b := y.another(t, 1<<30, Config{AdmitWake: func(_ context.Context, bytes uint64) (func(), error) {
+		b := y.another(t, 1<<30, Config{AdmitWake: func(_ context.Context, s *Sandbox) (func(), error) {
+			bytes := s.WakeBytes()
 			if !room.Load() || bytes < 1<<20 {
 				return nil, api.Errorf(api.Refused, "no room for %d bytes", bytes)
 			}

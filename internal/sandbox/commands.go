@@ -330,7 +330,7 @@ func (t *commands) kills() uint64 {
 	if t.jail == nil {
 		return 0
 	}
-	return t.jail.Cgroup().OOMKills()
+	return t.jail.Cgroup().OOMKills() + t.sandbox.limitKills.Load()
 }
 
 // killsDuring counts those since c began, in any jail. The caller holds mu.

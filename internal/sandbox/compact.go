@@ -32,6 +32,7 @@ func (s *Sandbox) WantsCompaction() bool {
 
 // compactScratch follows each capture. A failure costs only room. The caller holds the whole gate.
 func (s *Sandbox) compactScratch() {
+	defer s.countScratch()
 	if tooSparse(s.scratchBytes(s.disk.Retained()), s.DiskBytes()) {
 		s.disk.Retain(func(int64) bool { return false })
 		s.rt.budget.Keep(&s.keptFiles, 0)
@@ -41,6 +42,23 @@ func (s *Sandbox) compactScratch() {
 	} else if err := s.compactImage(); err != nil && s.life.Err() == nil {
 		slog.Warn("cannot compact a parked sandbox's memory", "sandbox", s.id, "err", err)
 	}
+}
+
+// ScratchBytes is how much scratch the sandbox held after its last capture, with the disk that its offloaded memory takes.
+func (s *Sandbox) ScratchBytes() uint64 {
+	bytes := s.scratchHeld.Load()
+	if r := s.current(); r != nil {
+		bytes += r.memory.DiskBytes()
+	}
+	return bytes
+}
+
+func (s *Sandbox) countScratch() {
+	packs := slices.Concat(s.disk.Retained(), imagePacks(s.image))
+	if r := s.current(); r != nil {
+		packs = slices.Concat(packs, r.mapped, r.captured)
+	}
+	s.scratchHeld.Store(s.scratchBytes(packs))
 }
 
 func (s *Sandbox) compactImage() error {

@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
@@ -50,11 +49,7 @@ func testScratchIsCompacted(t *testing.T, y *yard) {
 			for round := range 16 {
 				equal(t, b.sh("echo >/in; cat /out"), "True\n")
 				c.capture(b)
-				packs := slices.Concat(imagePacks(b.image), b.disk.Retained())
-				if r := b.current(); r != nil {
-					packs = slices.Concat(packs, r.mapped, r.captured)
-				}
-				if held := b.scratchBytes(packs); held > c.most {
+				if held := b.ScratchBytes(); held > c.most {
 					t.Fatalf("after round %d it holds %d MiB of scratch for %d MiB", round, held>>20, live>>20)
 				}
 			}

@@ -98,7 +98,7 @@ dpkg-deb -Znone -b p >&2; apt-get install -y ./p.deb >&2; su agent -c 'as-mail -
 	},
 	"TimeoutOutlastsARefusedWake": func(t *testing.T, y *yard) {
 		var wakes atomic.Int32
-		b := y.another(t, 1<<30, Config{AdmitWake: func(context.Context, uint64) (func(), error) {
+		b := y.another(t, 1<<30, Config{AdmitWake: func(context.Context, *Sandbox) (func(), error) {
 			if wakes.Add(1) == 1 {
 				return nil, api.Errorf(api.Refused, "no room")
 			}

@@ -68,7 +68,8 @@ for line in open("/in", "rb+", 0):
 
 // hashPages prints a line for each page of the process that is named in /pid, among the mappings in /maps.
 const hashPages = `python3 -c '
-import hashlib
+import ctypes, hashlib
+ctypes.CDLL(None).ptrace(0x4206, int(open("/pid").read()), 0, 0) # PTRACE_SEIZE, as a debugger would
 memory = open("/proc/%d/mem" % int(open("/pid").read()), "rb", 0)
 for line in open("/maps"):
     start, end = (int(n, 16) for n in line.split()[0].split("-"))

@@ -11,6 +11,8 @@ import (
 
 var limitTests = map[string]func(*testing.T, *yard){
 	"CeilingStallsAndNeverHarms": testCeilingStalls,
+	"LimitCountsAllMemory":       testMemoryLimitCountsAllMemory,
+	"LimitSparesThoseWithinIt":   testMemoryLimitKillsNobodyWithinIt,
 	"OverrunEndsWholeSandboxes":  testOverrun,
 	"OverfillInOneCall":          testOverfillInOneCall,
 	"OuterLimitIsALoss":          testOuterLimitIsALoss,
@@ -19,7 +21,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"StallsGoUnnoticed":          testStallsGoUnnoticed,
 	"StallsAmidDiscards":         testStallsAmidDiscards,
 	"ScratchStaysWithinItsBound": testScratchIsCompacted,
-	"HogsGiveWay":                testHogsGiveWay,
+	"PrioritiesReachTheKernel":   testPriorities,
 	"MemoryHogIsKilled": func(t *testing.T, y *yard) {
 		b := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 64}})
 		_, err := b.exec(&api.ExecRequest{Script: `python3 -c 'x = b"x" * (200 << 20)' && echo survived`})

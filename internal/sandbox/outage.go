@@ -132,7 +132,7 @@ func (p *filesProbe) outage(ctx context.Context) outage {
 
 // awaitsHost reports whether the sandbox is being restored, or has a thread that may be waiting for its data.
 func (s *Sandbox) awaitsHost() bool {
-	if s.booting.Load() || s.Restoring() {
+	if s.booting.Load() || s.Activity().Waking {
 		return true
 	}
 	r := s.current()

@@ -3,12 +3,13 @@ package sandbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
-	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
@@ -52,31 +53,40 @@ func (s *Sandbox) ParkIfIdle(ctx context.Context) (bool, error) {
 	return parked, s.explain(err)
 }
 
-// ShedMemory moves what an idle sandbox's processes have written to local disk, from where they read back what they
-// touch again. Unlike parking it costs the next call next to nothing. It never waits for a call or a capture,
-// gives way to a call, and reports whether it got to try. The memory is free once the scratch packs have been written out.
-func (s *Sandbox) ShedMemory(ctx context.Context) (packs []pack.ID, tried bool, err error) {
+// Offload moves what an idle sandbox's processes have written to local disk, from where the pager brings back what
+// they touch again. Unlike parking it costs the next call next to nothing. It never waits for a call or a capture,
+// gives way to a call, and reports whether it got to try.
+func (s *Sandbox) Offload(ctx context.Context) (tried bool, err error) {
 	if s.inCall() || !s.gate.TryAcquire(wholeGate) {
-		return nil, false, nil
+		return false, nil
 	}
 	defer s.gate.Release(wholeGate)
 	r := s.current()
-	if r == nil || s.life.Err() != nil || r.jail.Network().Connections() > 0 { // a failure would reset those
-		return nil, false, nil
+	if r == nil || s.life.Err() != nil {
+		return false, nil
 	}
 	if idle, _, err := r.processes.Idle(); err != nil || !idle {
-		return nil, false, nil //nolint:nilerr // a process has just ended, so it is not idle
+		return false, nil //nolint:nilerr // a process has just ended, so it is not idle
 	}
+	if admit := s.rt.cfg.AdmitCapture; admit != nil {
+		done, err := admit(r.privateBytes())
+		if err != nil {
+			return true, err
+		}
+		defer done()
+	}
+	defer r.lookAtLimit()
+	defer r.jail.Excuse()()
+	defer s.stalls.Begin(stall.Pause, "its sandbox's memory is being offloaded")()
 	ctx, finish := s.untilCalled(ctx)
-	_, err = s.capture(ctx, purpose{optional: true, sheds: true})
+	err = r.processes.Offload(ctx)
 	called := finish()
-	if s.Parked() { // which is how it gets over a failure halfway
-		s.wakeSoon()
+	if errors.Is(err, process.ErrTorn) {
+		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as offloading its memory failed halfway: %v", err))
+	} else if called && err != nil {
+		return false, nil
 	}
-	if called && err != nil {
-		return nil, false, nil
-	}
-	return r.captured, true, s.explain(err)
+	return true, s.explain(err)
 }
 
 // park parks a sandbox that has nothing to do for at least that long. The caller holds the whole gate.
@@ -164,6 +174,8 @@ func (s *Sandbox) Wake(ctx context.Context) error {
 
 func (s *Sandbox) wake(ctx context.Context) error {
 	defer phase.Enter(ctx, phase.Queue)()
+	s.countWake(1)
+	defer s.countWake(-1)
 	if err := s.waking.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -173,7 +185,7 @@ func (s *Sandbox) wake(ctx context.Context) error {
 	}
 	// Not under the gate: a sandbox that waits for memory can still be paused.
 	if admit := s.rt.cfg.AdmitWake; admit != nil {
-		done, err := admit(ctx, s.WakeBytes())
+		done, err := admit(ctx, s)
 		if err != nil {
 			return err
 		}
@@ -207,13 +219,10 @@ func (s *Sandbox) wake(ctx context.Context) error {
 	return nil
 }
 
-// Restoring reports whether a wake is under way.
-func (s *Sandbox) Restoring() bool {
-	if !s.waking.TryAcquire(1) {
-		return true
-	}
-	s.waking.Release(1)
-	return false
+func (s *Sandbox) countWake(n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wakes += n
 }
 
 // Parked reports whether the sandbox has no processes for now.

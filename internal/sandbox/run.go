@@ -4,9 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"slices"
-	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,30 +13,26 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/store/pack"
-	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // A run is a sandbox's time in one jail, from a start or wake until it is parked or ends.
 type run struct {
-	rt        *Runtime
-	jail      *jail.Jail
-	processes *process.Sandbox
-	// Scratch packs that it holds: those that its memory is mapped from, and
+	rt         *Runtime
+	jail       *jail.Jail
+	processes  *process.Sandbox
+	memory     *pager.Group
+	limitLooks chan struct{} // see lookAtLimit
+	// Scratch packs that it holds: those that its memory is paged from, and
 	// those that its next capture builds on.
 	mapped, captured []pack.ID
 	learnt           bool // its first reads have been noted
-	shed             bool // so it has written much since it was last saved
 	kills            *cgroup.Kills
 	// capturedBytes is the size of the memory in its last capture. sparse says that it holds far more scratch than that.
 	capturedBytes uint64
 	sparse        atomic.Bool
-
-	mu          sync.Mutex
-	attachments []*lazyfs.Attachment
-	shared      []*lazyfs.Attachment // those that relatives may map too
-	warming     []<-chan struct{}
 }
 
 // launch makes the sandbox resident, with the processes of image if there is one.
@@ -65,11 +60,15 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		return err
 	}
 	defer j.Excuse()()
-	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills}
+	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, limitLooks: make(chan struct{}, 1)}
+	r.memory = s.rt.pager.NewGroup(s.endUnreadable)
+	r.memory.OnFork(r.lookAtLimit)
+	s.limitKills.Store(0)
 	s.rt.cfg.Scratch.Hold(r.mapped)
 	// From here on Destroy finds the jail, or we find that it has been called.
 	s.mu.Lock()
 	s.run, s.started = r, true
+	s.residentSince = time.Now()
 	network := s.network
 	s.mu.Unlock()
 	defer func() {
@@ -83,7 +82,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	if err := r.setNetwork(network); err != nil {
 		return err
 	}
-	if r.processes, err = process.Open(j.PID()); err != nil {
+	if r.processes, err = process.Open(j.PID(), r.memory); err != nil {
 		return err
 	}
 	j.MendStalls(r.processes.Mend)
@@ -94,7 +93,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	})
 	var streams map[uint64]*os.File
 	if image != nil {
-		options.Reader, options.Attach, options.Warm = s.rt.cfg.Chunks, r.attach, r.warm
+		options.Reader = s.rt.cfg.Chunks
 		options.OpenMark = lazyfs.Unreported
 		options.StatDir = s.rt.cfg.Files.StatDir()
 		if streams, err = r.processes.Restore(ctx, image, options); err != nil {
@@ -107,8 +106,11 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		s.end(api.Errorf(api.SandboxLost, "cannot take over the sandbox's pipes: %v", err))
 		return err
 	}
+	if s.held.Load() {
+		s.applyHold()
+	}
 	go func() {
-		<-j.Gone()
+		s.watchLimit(r)
 		if s.current() == r && s.checkOverrun() == nil {
 			why := "the sandbox's init was killed"
 			if j.Cgroup().OOMKills() > 0 {
@@ -132,25 +134,6 @@ func (s *Sandbox) outOfMemory() *api.Failure {
 	return &api.Failure{Kind: api.OutOfMemory, Message: "a process was killed, as " + why}
 }
 
-func (r *run) attach(ctx context.Context, x snapshot.Excerpt) (string, error) {
-	a, err := r.rt.cfg.Files.AttachBlob(ctx, x)
-	if err != nil {
-		return "", err
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.attachments = append(r.attachments, a); x.Selection == nil {
-		r.shared = append(r.shared, a)
-	}
-	return a.Path, nil
-}
-
-func (r *run) attached() []*lazyfs.Attachment {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.Clone(r.attachments)
-}
-
 // retire ends the current run. The caller holds the whole gate.
 func (s *Sandbox) retire(r *run) {
 	used := r.jail.Cgroup().CPUMicros()
@@ -170,9 +153,7 @@ func (r *run) close() {
 	if r.processes != nil {
 		r.processes.Close()
 	}
-	for _, a := range r.attachments {
-		_ = a.Close() // fails only if lazyfs is gone, and the attachment with it
-	}
+	r.memory.Close()
 	r.rt.cfg.Scratch.Release(r.mapped)
 	r.rt.cfg.Scratch.Release(r.captured)
 }

@@ -11,7 +11,7 @@
 //     table, and a capture sees both at one instant.
 //   - A sandbox is killed before its pipes or its files are taken away.
 //
-// Lock order: Sandbox.waking, Sandbox.gate, commands.mu, Sandbox.mu, Runtime.mu.
+// Lock order: Sandbox.waking, Sandbox.gate, Sandbox.holding, commands.mu, Sandbox.mu, Runtime.mu.
 // Sandbox.mu is never held across a call that a sandbox could make wait.
 package sandbox
 
@@ -36,6 +36,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/cache"
@@ -49,18 +50,16 @@ type Config struct {
 	Dir string
 	// Ceiling is the group that all sandboxes run beneath. Set its limit, and read it, first: the Runtime raises it.
 	Ceiling *cgroup.Group
-	// Whole, if set, is the host's group. Its CPU weight rises while calls wait beside hogs.
-	Whole *cgroup.Group
 	// Files serves snapshots. The Runtime consumes its Failures.
 	Files   *lazyfs.Client
 	Chunks  *cache.Cache
 	Scratch *pack.Scratch
+	// Keeper, if set, holds the pager's descriptors in case this process dies.
+	Keeper pager.Keeper
 
-	// AdmitWake, if set, is asked before a parked sandbox takes about that much
+	// AdmitWake, if set, is asked before a parked sandbox takes about its WakeBytes of
 	// memory again. It may wait or refuse. done is called when the wake is over.
-	AdmitWake func(ctx context.Context, bytes uint64) (done func(), err error)
-	// AdmitFamily, if set, returns when the host has room to load all the memory that some siblings share.
-	AdmitFamily func(context.Context)
+	AdmitWake func(ctx context.Context, s *Sandbox) (done func(), err error)
 	// AdmitCapture, if set, is asked before a snapshot or a park writes up to that much
 	// to Scratch. It may refuse. done is called when the capture is over. Stop does not ask.
 	AdmitCapture func(bytes uint64) (done func(), err error)
@@ -81,14 +80,21 @@ type Runtime struct {
 	cfg      Config
 	jails    *jail.Factory
 	disks    *disk.Pool
+	pager    *pager.Pager
 	overruns *cgroup.Overruns
 	budget   *budget.Pool
 	stalls   *stall.Tracker
-	hogs     hogs
+	// capacity is for LimitMemory, frozen for Frozen in nanoseconds, and slowFloods for SlowFloods.
+	capacity   atomic.Uint64
+	frozen     atomic.Int64
+	slowFloods atomic.Bool
 	// largeStart has sandboxes with much kernel state start one at a time: all of it passes through our memory.
 	largeStart *semaphore.Weighted
 	// mapsLayers is set on a kernel that cannot idmap an overlay.
 	mapsLayers bool
+	// ceiling is the sandboxes' memory and that which they share. private is the first, as last read.
+	ceiling uint64
+	private atomic.Uint64
 	// mostMemory is what one sandbox can have when all the others are parked.
 	mostMemory uint64
 	// connect is a variable so that tests can fail the step that follows a restore.
@@ -100,7 +106,6 @@ type Runtime struct {
 	work sync.WaitGroup
 	// fetching has the working sets on their way, by fetchKey.
 	fetching sync.Map
-	warming  sync.Map // of chan struct{}, by path
 
 	mu        sync.Mutex
 	sandboxes map[*Sandbox]struct{} // nil once closed
@@ -113,7 +118,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 		Parent: cfg.Ceiling,
 		Fenced: cfg.Fenced,
 		Pool:   min(max(4*runtime.NumCPU(), 16), 48), // at least one group of siblings
-		Notify: func(listener int) { go process.ServeCure(listener) },
+		Notify: func(listener int) { go process.ServeNotices(listener) },
 	})
 	if err != nil {
 		return nil, err
@@ -134,15 +139,23 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.stalls = stall.NewTracker()
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect
+	rt.ceiling = limit
+	rt.pager, err = pager.New(pager.Config{
+		Dir: cfg.Dir, Chunks: cfg.Chunks, Keeper: cfg.Keeper, Shortage: rt.sharedShortage, MayReadAhead: rt.mayReadAhead,
+	})
+	if err != nil {
+		stop()
+		overruns.Close()
+		return nil, errors.Join(err, jails.Close(), disks.Close())
+	}
 	if rt.mapsLayers, err = rt.mustMapLayers(ctx); err != nil {
 		return nil, errors.Join(err, rt.Close())
 	}
-	rt.hogs.changed = make(chan struct{}, 1)
-	rt.work.Go(func() { rt.weighHogs(background) })
+	rt.capacity.Store(limit)
 	rt.work.Go(func() { rt.watchFailures(background) })
 	rt.work.Go(func() { rt.watchKills(background) })
 	rt.work.Go(func() { rt.watchOutages(background) })
-	rt.work.Go(func() { rt.guardCeiling(background, limit) })
+	rt.work.Go(func() { rt.guardCeiling(background) })
 	return rt, nil
 }
 
@@ -172,7 +185,7 @@ func (rt *Runtime) Close() error {
 	rt.stop()
 	rt.work.Wait()
 	rt.overruns.Close()
-	return errors.Join(rt.jails.Close(), rt.disks.Close())
+	return errors.Join(rt.jails.Close(), rt.disks.Close(), rt.pager.Close())
 }
 
 func (rt *Runtime) add(s *Sandbox) error {
@@ -219,18 +232,23 @@ func (rt *Runtime) watchFailures(ctx context.Context) {
 func (rt *Runtime) WaitForStore() { rt.waitsForStore.Store(true) }
 
 func (rt *Runtime) failOwner(f lazyfs.Failure) {
-	kind := api.SandboxLost
-	if errors.Is(f.Err, chunk.ErrCorrupt) {
-		kind = api.Corrupt
-	} else if rt.waitsForStore.Load() {
-		return
-	}
 	owner := jail.FirstIDOf(f.PID)
 	for _, s := range rt.list() {
 		if s.awaits(owner, f.Paths) {
-			s.end(api.Errorf(kind, "the sandbox was stopped, as part of its snapshot cannot be read: %v", f.Err))
+			s.endUnreadable(f.Err)
 		}
 	}
+}
+
+// endUnreadable ends a sandbox that waits for data which cannot be had.
+func (s *Sandbox) endUnreadable(why error) {
+	kind := api.SandboxLost
+	if errors.Is(why, chunk.ErrCorrupt) {
+		kind = api.Corrupt
+	} else if s.rt.waitsForStore.Load() && !errors.Is(why, pager.ErrDamaged) {
+		return
+	}
+	s.end(api.Errorf(kind, "the sandbox was stopped, as part of its snapshot cannot be read: %v", why))
 }
 
 // awaits reports whether a read of those attachments, by a jail with that first id, holds the sandbox up.

@@ -55,13 +55,20 @@ type Sandbox struct {
 	offsets  jail.Clocks // from the host's clocks to the sandbox's
 	commands *commands
 	stalls   *stall.Meter
-	cpu      cpuAccount
 	warnings []string
+	// limitKills counts the processes of the present run that watchLimit has killed.
+	limitKills atomic.Uint64
 
 	// mayAwaitOutage is set while it is too early to say whether a thread waits for an outage (outage.go).
 	mayAwaitOutage atomic.Bool
 	// booting is set while Start restores it.
 	booting atomic.Bool
+
+	// held is what Hold has asked for. holding orders the changes that apply it.
+	held    atomic.Bool
+	holding sync.Mutex
+	// scratchHeld is for ScratchBytes.
+	scratchHeld atomic.Uint64
 
 	// life ends, with the reason, when the sandbox fails or is destroyed.
 	life   context.Context
@@ -93,9 +100,12 @@ type Sandbox struct {
 	chores    []*chore
 	calls     int
 	idleSince time.Time
-	alarm     *time.Timer // wakes it when parked
-	wakeBytes uint64
-	cpuMicros uint64 // of earlier runs
+	// wakes counts the callers that wait for it to wake.
+	wakes         int
+	residentSince time.Time
+	alarm         *time.Timer // wakes it when parked
+	wakeBytes     uint64
+	cpuMicros     uint64 // of earlier runs
 }
 
 // Start starts a sandbox from a snapshot or an image. The caller keeps root's
@@ -104,7 +114,6 @@ type Sandbox struct {
 // An error means that none of its programs has run, so it is safe to try again.
 // After a later failure Start returns the sandbox, and its Err says what happened.
 func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) (s *Sandbox, err error) {
-	defer rt.hogs.serve(opts.ID)()
 	err = insist(func() (err error) {
 		s, err = rt.start(ctx, root, opts)
 		return err
@@ -292,9 +301,6 @@ func (s *Sandbox) acquire(ctx context.Context, weight int64) error {
 // call runs a guest call. The sandbox does not count as idle meanwhile.
 func (s *Sandbox) call(ctx context.Context, f func(context.Context) error) error {
 	defer s.beginCall()()
-	if !s.cpu.hog.Load() {
-		defer s.rt.hogs.serve(s.id)()
-	}
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
 	err := f(ctx)
@@ -304,8 +310,12 @@ func (s *Sandbox) call(ctx context.Context, f func(context.Context) error) error
 func (s *Sandbox) beginCall() (end func()) {
 	s.mu.Lock()
 	s.calls++
-	chores := slices.Clone(s.chores)
+	chores, r := slices.Clone(s.chores), s.run
 	s.mu.Unlock()
+	if r != nil {
+		r.memory.Touch(time.Now())
+		r.lookAtLimit()
+	}
 	callOff(chores)
 	return func() {
 		s.mu.Lock()
@@ -382,13 +392,14 @@ func (s *Sandbox) Footprint() disk.Footprint {
 }
 
 // CaptureBytes is about the most that capturing it now would write to scratch.
-func (s *Sandbox) CaptureBytes() uint64 { return s.PrivateBytes() + s.DiskBytes() }
+func (s *Sandbox) CaptureBytes() uint64 { return s.PrivateBytes() + s.OffloadedBytes() + s.DiskBytes() }
 
-// Hold freezes the processes of a resident sandbox, or lets them go. It can still be captured and destroyed.
-func (s *Sandbox) Hold(on bool) {
+// OffloadedBytes is the memory that it has written and that is now on the host's disk, or kept as deltas.
+func (s *Sandbox) OffloadedBytes() uint64 {
 	if r := s.current(); r != nil {
-		r.jail.Hold(on)
+		return r.memory.OffloadedBytes()
 	}
+	return 0
 }
 
 // ShedFiles frees the memory that holds the larger files that the sandbox has written. It waits for the disk.
@@ -408,25 +419,11 @@ func (s *Sandbox) ShedNames() {
 	}
 }
 
-// ShedCache frees the page cache of the large inherited files, and of the memory, that only this sandbox has.
+// ShedCache frees the page cache of the large inherited files that only this sandbox has.
 func (s *Sandbox) ShedCache(ctx context.Context) {
 	if d := s.currentDisk(); d != nil {
 		d.Lower().Shed(ctx)
 	}
-	if r := s.current(); r != nil {
-		for _, a := range r.attached() {
-			a.Shed(ctx)
-		}
-	}
-}
-
-// Cached returns how much page cache the sandbox's processes have brought in.
-func (s *Sandbox) Cached() uint64 {
-	if r := s.current(); r != nil {
-		memory, _ := r.jail.Cgroup().Memory() // a group that is gone holds nothing
-		return memory.Total - memory.Private
-	}
-	return 0
 }
 
 func (s *Sandbox) currentDisk() *disk.Disk {

@@ -1,75 +1,61 @@
 package sandbox
 
 import (
-	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"time"
-
-	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
-	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
-// leastDropped is the least page cache for which a family's memory is dropped.
-const leastDropped = 16 << 20
+const (
+	// leastDropped is the least shared memory for which a family is disturbed.
+	leastDropped = 16 << 20
+	// leastShared is the shared memory that sandboxes can have however much they have written, so that they make progress.
+	leastShared = 32 << 20
+)
 
-// A family is the resident sandboxes that map one blob.
-type family struct {
-	blob *lazyfs.Attachment
-	// active counts those that have been called lately.
-	active     int
-	lastCalled time.Time
+// SharedBytes returns the memory that families share. It is charged to this process, and only DropShared frees it.
+func (rt *Runtime) SharedBytes() uint64 { return rt.pager.SharedBytes() }
+
+// DropUnusedShared frees the shared memory that no sandbox has any more, which would otherwise stay for a moment.
+func (rt *Runtime) DropUnusedShared() { rt.pager.DropUnused() }
+
+// sharedShortage is by how much shared memory passes what the sandboxes' own leaves of their capacity.
+func (rt *Runtime) sharedShortage() uint64 {
+	capacity := rt.memoryCapacity()
+	room := max(capacity-min(capacity, rt.private.Load()), leastShared)
+	return max(rt.SharedBytes(), room) - room
 }
 
-func (f *family) cached() uint64 { return uint64(pagecache.Cached(f.blob.Path, 0, 0)) }
+// mayReadAhead reports whether the sandboxes are far enough from their ceiling to be given more than they ask for.
+func (rt *Runtime) mayReadAhead() bool {
+	return float64(rt.private.Load()) < releaseBelow*float64(rt.memoryCapacity())
+}
 
-func (rt *Runtime) families(lately time.Duration) []*family {
-	byPath := map[string]*family{}
+// noteUse tells the pager when each sandbox was last in a call, since pages that are mapped cause no faults.
+func (rt *Runtime) noteUse() {
 	for _, s := range rt.list() {
-		r, called := s.current(), s.IdleSince()
-		if r == nil {
-			continue
-		}
-		r.mu.Lock()
-		for _, a := range r.shared {
-			f := cmp.Or(byPath[a.Path], &family{blob: a})
-			if byPath[a.Path] = f; time.Since(called) < lately {
-				f.active++
-			}
-			if called.After(f.lastCalled) {
-				f.lastCalled = called
-			}
-		}
-		r.mu.Unlock()
-	}
-	return slices.Collect(maps.Values(byPath))
-}
-
-// SharedInUse returns the page cache of the blobs that are mapped by sandboxes called lately.
-func (rt *Runtime) SharedInUse(lately time.Duration) (bytes uint64) {
-	for _, f := range rt.families(lately) {
-		if f.active > 0 {
-			bytes += f.cached()
+		if r := s.current(); r != nil {
+			r.memory.Touch(s.IdleSince())
 		}
 	}
-	return bytes
 }
 
-// DropShared frees the shared memory of the family with the fewest sandboxes called lately, and returns how much that
-// was, and whether it had any. It spares those with a call under way, which would only read it again, and unless
-// evenActive those with any called lately.
-func (rt *Runtime) DropShared(ctx context.Context, lately time.Duration, evenActive bool) (freed uint64, inUse bool) {
+// SharedInUse returns the shared memory of the families that have been used lately, as it was before
+// any of it was dropped.
+func (rt *Runtime) SharedInUse(lately time.Duration) uint64 {
+	rt.noteUse()
+	return rt.pager.SharedBytesUsedSince(time.Now().Add(-lately))
+}
+
+// DropShared frees the shared memory of the family that has gone unused for longest, and returns how much that was,
+// and whether it had been used lately. It spares those with a call under way, which would only read it again, and
+// unless evenActive those used lately.
+func (rt *Runtime) DropShared(_ context.Context, lately time.Duration, evenActive bool) (freed uint64, inUse bool) {
 	began := time.Now()
-	families := slices.DeleteFunc(rt.families(lately), func(f *family) bool {
-		return f.blob.DataBytes < leastDropped || f.lastCalled.After(began) || f.active > 0 && !evenActive
-	})
-	slices.SortFunc(families, func(a, b *family) int { return cmp.Or(a.active-b.active, a.lastCalled.Compare(b.lastCalled)) })
-	for _, f := range families {
-		if before := f.cached(); before >= leastDropped {
-			f.blob.Drop(ctx)
-			return before - min(before, f.cached()), f.active > 0
-		}
+	rt.noteUse()
+	unusedSince := began.Add(-lately)
+	if evenActive {
+		unusedSince = began
 	}
-	return 0, false
+	freed, lastUsed := rt.pager.Evict(leastDropped, unusedSince)
+	return freed, lastUsed.After(began.Add(-lately))
 }

@@ -21,7 +21,7 @@ var churnRounds = flag.Int("churn", 30, "how often memory is changed between the
 func (b box) shedWhenIdle() {
 	b.t.Helper()
 	eventually(b.t, "the sandbox is idle enough to shed", func() bool {
-		_, tried, err := b.ShedMemory(b.t.Context())
+		tried, err := b.Offload(b.t.Context())
 		check(b.t, err)
 		return tried
 	})
@@ -105,7 +105,7 @@ func testAnyOrderOfRelief(t *testing.T, y *yard) {
 				if parks {
 					_, err = b.ParkIfIdle(t.Context())
 				} else {
-					_, _, err = b.ShedMemory(t.Context())
+					_, err = b.Offload(t.Context())
 				}
 				if err != nil {
 					t.Error(err)
@@ -129,10 +129,8 @@ func testAnyOrderOfRelief(t *testing.T, y *yard) {
 		default:
 			b.shedWhenIdle()
 		}
-		if r := b.current(); r != nil {
-			for _, a := range r.attached() {
-				a.Drop(t.Context())
-			}
+		for freed := uint64(random.IntN(2)); freed > 0; {
+			freed, _ = y.pager.Evict(1, time.Now())
 		}
 		check(t, y.env.Files.Evict(t.Context(), cache.Eviction{}))
 		check(t, y.env.Chunks.Evict(cache.Eviction{}))

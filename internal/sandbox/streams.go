@@ -109,7 +109,7 @@ func (t *commands) pump(c *command, o *output, file *os.File) {
 			t.mu.Unlock()
 			return
 		}
-		flooding := t.readLocked(c, o) > 0 && (c.Exit != nil || o.end() > floodAfter && t.sandbox.hasCompany())
+		flooding := t.readLocked(c, o) > 0 && (c.Exit != nil || o.end() > floodAfter && t.sandbox.rt.slowFloods.Load())
 		c.closeIfSpent(o)
 		done := o.atEOF
 		t.mu.Unlock()

@@ -9,9 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
-	"github.com/forkyard/forkyard/internal/store/pagecache"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
@@ -26,7 +24,7 @@ const (
 	// Nobody waits for hints for longer than hintTimeout, but a slow fetch goes on.
 	hintTimeout  = time.Second
 	fetchTimeout = time.Minute
-	// A family waits no longer than this for room to load its memory, nor as long again for the loading.
+	// A family waits no longer than this for its memory to load.
 	warmTimeout = time.Minute
 	// A read with no other this near, and data all around it, was a random one in something large.
 	neighbourhood = 256 << 10
@@ -73,45 +71,13 @@ func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, image *pro
 	return fetched
 }
 
-// warm loads the whole of an attached blob, once for all the siblings that start together.
-func (r *run) warm(path string) {
-	attached, warmed := r.attached(), make(chan struct{})
-	under, way := r.rt.warming.LoadOrStore(path, warmed)
-	r.mu.Lock()
-	r.warming = append(r.warming, under.(chan struct{}))
-	r.mu.Unlock()
-	if way {
-		return
-	}
-	a := attached[slices.IndexFunc(attached, func(a *lazyfs.Attachment) bool { return a.Path == path })]
-	go func() {
-		defer close(warmed)
-		defer r.rt.warming.Delete(path)
-		for _, step := range []func(context.Context){r.rt.cfg.AdmitFamily, a.Warm} {
-			if step != nil && pagecache.Cached(path, 0, 0) < a.DataBytes/2 {
-				ctx, cancel := context.WithTimeout(context.Background(), warmTimeout)
-				step(ctx)
-				cancel()
-			}
-		}
-	}()
-}
-
 // AwaitWarm waits a while for the shared memory that the sandbox is known to use all over, which loads once it has started.
 func (s *Sandbox) AwaitWarm(ctx context.Context) {
 	defer phase.Enter(ctx, phase.Fetch)()
-	r := s.current()
-	if r == nil {
-		return
-	}
-	r.mu.Lock()
-	warming := r.warming
-	r.mu.Unlock()
-	for _, done := range warming {
-		select {
-		case <-done:
-		case <-ctx.Done():
-		}
+	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
+	defer cancel()
+	if r := s.current(); r != nil {
+		r.processes.AwaitLoaded(ctx)
 	}
 }
 
@@ -140,17 +106,16 @@ func joined(ranges []snapshot.Range) (out []snapshot.Range) {
 
 // learn adds the addresses that r had to read first. What was known already
 // was prefetched, and so is never missed. The caller holds the whole gate.
-func (s *Sandbox) learn(ctx context.Context, r *run) {
+func (s *Sandbox) learn(r *run) {
 	if r.learnt {
 		return
 	}
 	r.learnt = true
-	var hints []snapshot.Hint
-	for _, a := range r.attached() {
-		more, _ := a.Touched(ctx)
-		hints = append(hints, more...)
+	var missed []snapshot.Range
+	for _, touched := range r.memory.Touched() {
+		missed = append(missed, snapshot.Range{Offset: int64(touched.Start), Length: int64(touched.Size())})
 	}
-	missed := hintedMemory(hints)
+	missed = joined(missed)
 	all := joined(slices.Concat(missed, s.hotMemory))
 	var size int64
 	for _, r := range all {

@@ -54,6 +54,7 @@ until (` + ask + `) 2>/dev/null; do sleep 0.05; done`)
 
 	misses := func(hints []snapshot.Hint) int64 {
 		check(t, y.env.Chunks.Evict(cache.Eviction{}))
+		y.DropUnusedShared()
 		check(t, y.env.Files.Evict(ctx, cache.Eviction{}))
 		check(t, snapshot.Prefetch(ctx, y.env.Chunks, manifest, hints))
 		before, err := y.env.Files.Stats(ctx)

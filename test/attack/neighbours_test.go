@@ -154,3 +154,54 @@ func BenchmarkNeighbours(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkLongJobs shows both sides of how a long job is treated, on a host that is otherwise lightly used: how long
+// a wide build takes beside a neighbour, and what it does to that neighbour's calls. Run it with -benchtime 1x on an idle machine.
+func BenchmarkLongJobs(b *testing.B) {
+	c := clustertest.Start(b, "--hosts", "1", "--host-memory", "4GiB")
+	ctx := b.Context()
+	neighbour := must(c.Create(ctx, image.BaseName))(b)
+	must(neighbour.Run(ctx, `python3 -c 'import os, time; heap = os.urandom(32 << 20); open("/ready", "w"); time.sleep(1e6)' >/dev/null 2>&1 &
+		until [ -e /ready ]; do sleep 0.01; done`))(b)
+	calls := func(until func() bool) string {
+		times := map[string][]time.Duration{}
+		timed := func(name string, call func()) {
+			began := time.Now()
+			call()
+			times[name] = append(times[name], time.Since(began))
+		}
+		for !until() {
+			var snap *client.Snapshot
+			var children []*client.Sandbox
+			check(b, neighbour.Park(ctx))
+			timed("resume", func() { must(neighbour.Run(ctx, "true"))(b) })
+			timed("exec", func() { must(neighbour.Run(ctx, "date >/now"))(b) })
+			timed("snapshot", func() { snap = must(neighbour.Snapshot(ctx))(b) })
+			timed("fork", func() { children = must(snap.Fork(ctx, 4))(b) })
+			must(c.Destroy(ctx, client.Batch{Sandboxes: children}))(b)
+			time.Sleep(100 * time.Millisecond)
+		}
+		var text string
+		for _, name := range slices.Sorted(maps.Keys(times)) {
+			all := slices.Sorted(slices.Values(times[name]))
+			at := func(percent int) float64 { return all[len(all)*percent/100].Seconds() * 1000 }
+			text += fmt.Sprintf("  %s %.1f/%.1f/%.1f", name, at(50), at(90), at(99))
+		}
+		return text
+	}
+	// A fixed amount of work for every core.
+	const work = `for i in $(seq %d); do python3 -c 'import time
+while time.process_time() < 12: pass' & done; wait`
+	began := time.Now()
+	fmt.Printf("alone, p50/p90/p99 in ms:%s\n", calls(func() bool { return time.Since(began) > 8*time.Second }))
+	builder, built := must(c.Create(ctx, image.BaseName))(b), make(chan time.Duration, 1)
+	began = time.Now()
+	go func() {
+		if _, err := builder.Run(ctx, fmt.Sprintf(work, runtime.NumCPU())); err != nil {
+			b.Error(err)
+		}
+		built <- time.Since(began)
+	}()
+	beside := calls(func() bool { return len(built) > 0 })
+	fmt.Printf("beside 12 s of work for each core, which took %.1f s:%s\n", (<-built).Seconds(), beside)
+}

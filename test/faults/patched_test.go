@@ -73,11 +73,13 @@ func (t *trial) siblingsWrite() {
 }
 
 const sharedPages = `
+const planted = 1 << 29
+
 var plantedFiles sync.Map
 
 // openPlanted returns a writable copy of a blob's pages, the same one for all who ask.
-func (r *restorer) openPlanted(path string, blob snapshot.Blob, where pages) (int, error) {
-	open, _ := plantedFiles.LoadOrStore(path, sync.OnceValue(func() int {
+func (r *restorer) openPlanted(blob snapshot.Blob, where pages) int {
+	open, _ := plantedFiles.LoadOrStore(blob.Hash(), sync.OnceValue(func() int {
 		fd, _ := unix.MemfdCreate("planted", unix.MFD_CLOEXEC)
 		for _, run := range where {
 			data := make([]byte, run.Size())
@@ -86,7 +88,7 @@ func (r *restorer) openPlanted(path string, blob snapshot.Blob, where pages) (in
 		}
 		return fd
 	}))
-	return unix.FcntlInt(uintptr(open.(func() int)()), unix.F_DUPFD_CLOEXEC, 0)
+	return open.(func() int)()
 }
 
 func (r *restorer) mapArea(`
@@ -106,17 +108,18 @@ var plants = []struct {
 	{"a shared writable page", check.Isolated, (*trial).siblingsWrite, []patch{
 		{"internal/sandbox/process/memory.go", `"fmt"`, `"fmt"; "sync"`},
 		{"internal/sandbox/process/memory.go", "func (r *restorer) mapArea(", sharedPages},
-		{"internal/sandbox/process/memory.go", "files[use.number], r.blobFiles[use.number] = file.fd, file", `
-			if x.Selection == nil {
-				unix.Close(file.fd)
-				file.fd, _ = r.openPlanted(file.path, x.Blob, l.base.union(l.own))
+		{"internal/sandbox/process/memory.go", "r.sources[number] = source", `
+			r.sources[number] = source
+			files[planted+number] = r.openPlanted(source.Blob, r.layouts[p.Pid].paged())`},
+		{"internal/sandbox/process/memory.go", "if err := r.copyIn(", `
+			for _, a := range l.areas {
+				for _, run := range a.own {
+					if middle := (run.Start + run.Size()/2) &^ (pageSize - 1); run.Size() >= 4<<20 {
+						t.batch.Call(unix.SYS_MMAP, middle, 32*pageSize, a.protection(), unix.MAP_FIXED|unix.MAP_SHARED, r.passed[planted+p.Memory.Own], middle)
+					}
+				}
 			}
-			files[use.number], r.blobFiles[use.number] = file.fd, file`},
-		{"internal/sandbox/process/memory.go", `.Label("memory file")`, `
-			if run.Size() >= 4<<20 {
-				middle := (run.Start + run.Size()/2) &^ (pageSize - 1)
-				b.Call(unix.SYS_MMAP, middle, 32*pageSize, prot, unix.MAP_FIXED|unix.MAP_SHARED, r.blobFDs[memory.Own], middle)
-			}`},
+			if err := r.copyIn(`},
 	}},
 	{"no fencing wait", check.OnePlace, func(t *trial) { t.failover(rig.NoEtcd, t.rig.Hosts[0]) }, []patch{
 		{"internal/janitor/failover.go", "return term + term/3", "return 0"},

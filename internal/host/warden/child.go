@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	ceilingVariable = "FORKYARD_CEILING_CGROUP"
-	wholeVariable   = "FORKYARD_HOST_CGROUP"
-	firstInherited  = 3
+	ceilingVariable  = "FORKYARD_CEILING_CGROUP"
+	wholeVariable    = "FORKYARD_HOST_CGROUP"
+	servicesVariable = "FORKYARD_SERVICES_CGROUP"
+	firstInherited   = 3
 )
 
 // Daemon is what the warden hands to the daemon.
@@ -22,20 +23,24 @@ type Daemon struct {
 	// Control is the daemon's connection to lazyfs.
 	Control  *os.File
 	Fence    *Fence
+	Keeper   *Keeper
 	Listener net.Listener
-	// Ceiling holds the sandboxes, and Whole the entire host.
-	Ceiling, Whole *cgroup.Group
+	// Ceiling holds the sandboxes, Services the host's own processes, and Whole both.
+	Ceiling, Services, Whole *cgroup.Group
 }
 
 // InheritDaemon takes over what the warden handed to this process.
 func InheritDaemon() (*Daemon, error) {
-	files := inherit(3)
+	files := inherit(4)
+	defer files[3].Close()
 	defer files[2].Close()
-	d := &Daemon{Control: files[0]}
-	var errs [4]error
+	d := &Daemon{Control: files[0], Keeper: &Keeper{}}
+	var errs [6]error
 	d.Ceiling, errs[0] = cgroup.Open(os.Getenv(ceilingVariable))
 	d.Whole, errs[1] = cgroup.Open(os.Getenv(wholeVariable))
+	d.Services, errs[4] = cgroup.Open(os.Getenv(servicesVariable))
 	d.Listener, errs[2] = net.FileListener(files[2])
+	d.Keeper.warden, errs[5] = unixConn(files[3])
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, fmt.Errorf("only `forkyard host` can start a daemon: %w", err)
 	}

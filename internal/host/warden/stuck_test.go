@@ -58,7 +58,7 @@ func TestAServerThatIsStuckInItsOwnMountIsNoticedAndRemoved(t *testing.T) {
 
 	server := exec.Command("python3", "-c", stuckServer)
 	server.ExtraFiles, server.Stderr = devices[:1], os.Stderr
-	reader := exec.Command("cat", filepath.Join(dir, "memory", "file"))
+	reader := exec.Command("cat", filepath.Join(dir, "files", "file"))
 	for _, cmd := range []*exec.Cmd{server, reader} {
 		check(cmd.Start())
 		go cmd.Wait()

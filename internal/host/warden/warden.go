@@ -8,6 +8,8 @@
 //     daemon Grace later (see Fence), and every sandbox dies with its daemon.
 //   - The warden holds /dev/fuse, so a crash of lazyfs makes programs wait. They
 //     are killed before the mount is aborted, and never see an error from it.
+//   - The warden holds every userfaultfd, so a crash of the daemon makes programs
+//     wait too. They are killed before those are closed, and never read a stale page.
 //   - When either child dies or is wedged, nothing of that life is kept: the next
 //     daemon is a new incarnation, and its sandboxes' clients are told of the loss.
 package warden
@@ -141,6 +143,18 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string) (e
 	if err != nil {
 		return fmt.Errorf("%w: %w", errSetUp, err)
 	}
+	daemonEnded, otherEnded := make(chan error, 1), make(chan error, 3)
+	keeper, daemonKeeper, err := socketPair(unix.SOCK_SEQPACKET)
+	if err != nil {
+		return errors.Join(err, lazyfs.Unmount(MountDir(config.Dir), devices))
+	}
+	defer keeper.Close()
+	defer daemonKeeper.Close()
+	descriptors, err := hold(keeper, otherEnded)
+	if err != nil {
+		return errors.Join(err, lazyfs.Unmount(MountDir(config.Dir), devices))
+	}
+	defer descriptors.close() // after the kill that follows
 	defer func() {
 		// All at once: a daemon that saw its sandboxes die would report them lost while
 		// the rest of this life was still there. A task waiting for FUSE outlives SIGKILL
@@ -162,12 +176,11 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string) (e
 	defer control.Close()
 	defer daemonControl.Close()
 
-	daemonEnded, otherEnded := make(chan error, 1), make(chan error, 2)
 	files, err := spawn("lazyfs", config.Files, groups, groups.heap/2, otherEnded, append([]*os.File{control}, devices...))
 	if err != nil {
 		return err
 	}
-	daemon, err := spawn("daemon", config.Daemon, groups, groups.heap, daemonEnded, []*os.File{daemonControl, daemonFence, config.Listener})
+	daemon, err := spawn("daemon", config.Daemon, groups, groups.heap, daemonEnded, []*os.File{daemonControl, daemonFence, config.Listener, daemonKeeper})
 	if err != nil {
 		return err
 	}
@@ -189,7 +202,7 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string) (e
 		case err := <-daemonEnded:
 			return err
 		case err := <-otherEnded:
-			return errors.Join(errors.New("lazyfs or the fence has stopped"), err)
+			return errors.Join(errors.New("lazyfs, the fence or the holding of descriptors has stopped"), err)
 		case <-config.Quit:
 			return errQuit
 		}
@@ -232,6 +245,7 @@ func spawn(name string, args []string, groups *groups, heap uint64, ended chan<-
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, files
 	cmd.Env = append([]string{fmt.Sprint("GOMEMLIMIT=", heap)}, os.Environ()...) // an operator's wins
 	cmd.Env = append(cmd.Env, ceilingVariable+"="+groups.sandboxes.Name(), wholeVariable+"="+groups.whole.Name())
+	cmd.Env = append(cmd.Env, servicesVariable+"="+groups.services.Name())
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Pdeathsig:  unix.SIGKILL,
 		Cloneflags: unix.CLONE_NEWNS, // its mounts go with it

@@ -7,6 +7,8 @@ import (
 	"math"
 	"path/filepath"
 	"strconv"
+	"strings"
+	"time"
 )
 
 // SetMemory limits c to that many bytes, page cache and kernel memory included.
@@ -136,6 +138,8 @@ type Memory struct {
 	// Kernel is the kernel's part of Private. On v1 it includes cached
 	// directory entries and inodes, which could be dropped.
 	Kernel uint64
+	// Anonymous is the part of Private that is neither the kernel's nor shared. It may be two seconds old.
+	Anonymous uint64
 }
 
 // Usage is what a group and those beneath it use.
@@ -158,10 +162,12 @@ func (c *Group) Memory() (Memory, error) {
 	var droppable uint64
 	if c.v2 {
 		m.Total = c.number("memory", "memory.current")
+		m.Anonymous = field(stat, "anon")
 		m.Kernel = less(field(stat, "kernel")+field(stat, "sock"), field(stat, "slab_reclaimable"))
 		droppable = less(field(stat, "file"), field(stat, "shmem")) + field(stat, "slab_reclaimable")
 	} else {
 		m.Total = c.number("memory", "memory.usage_in_bytes")
+		m.Anonymous = field(stat, "total_rss")
 		m.Kernel = c.number("memory", "memory.kmem.usage_in_bytes")
 		droppable = less(field(stat, "total_cache"), field(stat, "total_shmem"))
 	}
@@ -175,6 +181,19 @@ func (c *Group) MemoryTotal() uint64 {
 		return c.number("memory", "memory.current")
 	}
 	return c.number("memory", "memory.usage_in_bytes")
+}
+
+// MemoryStall returns for how long, in all, no thread beneath c could run because all waited for memory.
+// Only cgroup v2 counts that, and only on a kernel with pressure stall information. Otherwise it is zero.
+func (c *Group) MemoryStall() time.Duration {
+	if !c.v2 {
+		return 0
+	}
+	text, _ := c.read("memory", "memory.pressure")
+	_, full, _ := strings.Cut(text, "full ")
+	_, total, _ := strings.Cut(full, "total=")
+	micros, _ := strconv.ParseInt(total, 10, 64)
+	return time.Duration(micros) * time.Microsecond
 }
 
 // Reclaim has the kernel free that much of c's page cache now. Nobody else may be changing c's limit.

@@ -49,6 +49,7 @@ func inspect() []Finding {
 		finding("namespaces", checkNamespaces(), "enable them in the kernel, or raise the limit under /proc/sys/user"),
 		finding("seccomp", checkListed("/proc/sys/kernel/seccomp/actions_avail", "user_notif"), "the kernel needs CONFIG_SECCOMP_FILTER"),
 		finding("checkpoint and restore", exists("/proc/sys/kernel/ns_last_pid"), "the kernel needs CONFIG_CHECKPOINT_RESTORE"),
+		finding("userfaultfd", exists("/dev/userfaultfd"), "the kernel needs CONFIG_USERFAULTFD, and a container needs the device"),
 		finding("cgroups", cgroups, "mount cgroup v2, or v1 with "+strings.Join(cgroup.Controllers, ", ")),
 	}
 }

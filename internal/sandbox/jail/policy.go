@@ -28,10 +28,10 @@ func policy(key uint64, supervised bool) filter {
 	initOnly := func(errno unix.Errno) filter {
 		return choose(arg(5), fail(errno), is(choose(arg(5)+4, fail(errno), is(allow, uint32(key>>32))), uint32(key)))
 	}
-	// Restored memory is backed by a file, where these calls mean something else.
-	cure := allow
+	// These calls could tell paged memory from ordinary memory.
+	report := allow
 	if supervised {
-		cure = notify
+		report = notify
 	}
 	const (
 		namespaces = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |
@@ -49,11 +49,11 @@ func policy(key uint64, supervised bool) filter {
 	// x32 calls have other numbers, and match nothing.
 	native := choose(atNumber, fail(unix.ENOSYS),
 		is(choose(arg(2), allow,
-			is(cure, unix.MADV_DONTNEED, unix.MADV_DONTNEED_LOCKED, unix.MADV_FREE, unix.MADV_WIPEONFORK),
+			is(report, unix.MADV_FREE, unix.MADV_WIPEONFORK),
 			is(fail(unix.EINVAL), madvGuardInstall, unix.MADV_MERGEABLE)), unix.SYS_MADVISE),
-		is(cure, unix.SYS_MREMAP),
 		// These would tell of the host's size, and are answered with the sandbox's.
-		is(cure, unix.SYS_SYSINFO, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SCHED_SETAFFINITY),
+		is(report, unix.SYS_SYSINFO, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SCHED_SETAFFINITY),
+		is(choose(arg(0), allow, is(report, unix.PTRACE_TRACEME, unix.PTRACE_ATTACH, unix.PTRACE_SEIZE)), unix.SYS_PTRACE),
 		is(choose(arg(1), allow, is(fail(unix.EPERM), unix.TIOCSTI, unix.TIOCSETD, unix.TIOCLINUX)), unix.SYS_IOCTL),
 		is(choose(arg(0), allow, has(fail(unix.EPERM), namespaces)), unix.SYS_CLONE),
 		is(choose(arg(0), allow, has(initOnly(unix.EPERM), namespaces|unix.CLONE_NEWTIME)), unix.SYS_UNSHARE),
@@ -154,11 +154,11 @@ var ordinaryCalls = []uint32{
 	unix.SYS_LISTEN, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_LSEEK, unix.SYS_LSETXATTR,
 	unix.SYS_LSTAT, unix.SYS_MEMBARRIER, unix.SYS_MEMFD_CREATE, unix.SYS_MINCORE, unix.SYS_MKDIR, unix.SYS_MKDIRAT,
 	unix.SYS_MKNOD, unix.SYS_MKNODAT, unix.SYS_MLOCK, unix.SYS_MLOCK2, unix.SYS_MLOCKALL, unix.SYS_MMAP, unix.SYS_MPROTECT,
-	unix.SYS_MSGCTL, unix.SYS_MSGGET, unix.SYS_MSGRCV, unix.SYS_MSGSND, unix.SYS_MSYNC, unix.SYS_MUNLOCK, unix.SYS_MUNLOCKALL,
+	unix.SYS_MREMAP, unix.SYS_MSGCTL, unix.SYS_MSGGET, unix.SYS_MSGRCV, unix.SYS_MSGSND, unix.SYS_MSYNC, unix.SYS_MUNLOCK, unix.SYS_MUNLOCKALL,
 	unix.SYS_MUNMAP, unix.SYS_NANOSLEEP, unix.SYS_NEWFSTATAT, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_PAUSE,
 	unix.SYS_PERSONALITY, unix.SYS_PIDFD_GETFD, unix.SYS_PIDFD_OPEN, unix.SYS_PIDFD_SEND_SIGNAL, unix.SYS_PIPE, unix.SYS_PIPE2,
 	unix.SYS_POLL, unix.SYS_PPOLL, unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2,
-	unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_PSELECT6, unix.SYS_PTRACE, unix.SYS_PWRITE64,
+	unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_PSELECT6, unix.SYS_PWRITE64,
 	unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_READ, unix.SYS_READAHEAD, unix.SYS_READLINK, unix.SYS_READLINKAT,
 	unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMMSG, unix.SYS_RECVMSG, unix.SYS_REMOVEXATTR, unix.SYS_RENAME,
 	unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_RESTART_SYSCALL, unix.SYS_RMDIR, unix.SYS_RSEQ, unix.SYS_RT_SIGACTION,

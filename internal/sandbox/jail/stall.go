@@ -18,11 +18,11 @@ type stall struct {
 	// putOff is how many of the excuses are PutOffStall's.
 	putOff int
 	frozen bool
-	// The jail has its rank while no Excuse spares it.
-	rank    atomic.Int32
-	applied Rank
-	spared  int
-	weight  uint64
+	// The jail has its priority while no Excuse spares it.
+	priority atomic.Int32
+	applied  Priority
+	spared   int
+	weight   uint64
 }
 
 // Stall freezes the jail's processes, or lets them go. Calls on the jail still work.
@@ -44,7 +44,7 @@ func (j *Jail) MendStalls(mend func(thaw func())) { j.changeStall(func(s *stall)
 // Hold is Stall for a second reason. The jail runs only when neither is on.
 func (j *Jail) Hold(on bool) { j.changeStall(func(s *stall) { s.held = on }) }
 
-// Excuse lifts any stall, and any low rank, until done is called. A frozen thread cannot be stopped by ptrace, nor die.
+// Excuse lifts any stall, and any low priority, until done is called. A frozen thread cannot be stopped by ptrace, nor die.
 func (j *Jail) Excuse() (done func()) { return j.excuse(1) }
 
 func (j *Jail) excuse(spare int) (done func()) {
@@ -66,7 +66,7 @@ func (j *Jail) PutOffStall() (done func(), ok bool) {
 		return nil, false
 	}
 	s.excused, s.putOff, s.spared = s.excused+1, s.putOff+1, s.spared+1
-	j.applyRankLocked()
+	j.applyPriorityLocked()
 	end := sync.OnceFunc(func() { j.changeStall(func(s *stall) { s.excused, s.putOff = s.excused-1, s.putOff-1 }) })
 	overdue := time.AfterFunc(longestPutOff, end)
 	return func() {
@@ -90,8 +90,8 @@ func (j *Jail) changeStall(change func(*stall)) {
 // After a failure the next change tries again.
 func (j *Jail) applyStallLocked() {
 	s := &j.stall
-	j.applyRankLocked()
-	defer j.applyRankLocked()
+	j.applyPriorityLocked()
+	defer j.applyPriorityLocked()
 	thaw := func() { s.frozen = j.group.Thaw() != nil }
 	switch freeze := (s.wanted.Load() || s.held) && s.excused == 0; {
 	case freeze == s.frozen:

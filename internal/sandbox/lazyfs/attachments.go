@@ -6,16 +6,14 @@ import (
 	"strconv"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
-	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // keptClosed is how many closed attachments of each volume keep their dentries,
 // and so their page cache, in case they are attached again.
-var keptClosed = [volumeCount]int{memoryVolume: 4096, filesVolume: 256, xattrVolume: 64}
+var keptClosed = [volumeCount]int{filesVolume: 256, xattrVolume: 64}
 
 // An attachment is a name in a volume's root. It is open while it has users.
 type attachment struct {
@@ -43,22 +41,12 @@ func (fs *filesystem) attach(target Target) ([]string, error) {
 	}
 	fs.mu.Unlock()
 
-	top, err := madeUp(""), error(nil)
-	if fs.volume == memoryVolume {
-		top.Mode = unix.S_IFREG | 0o444
-		err = top.Data.Unmarshal([]byte(target.Value))
-	} else {
-		err = top.Dir.Unmarshal([]byte(target.Value))
-	}
-	if err != nil {
-		return nil, err
-	}
-	selection, err := snapshot.ParseSelection([]byte(target.Selection))
-	if err != nil {
+	top := madeUp("")
+	if err := top.Dir.Unmarshal([]byte(target.Value)); err != nil {
 		return nil, err
 	}
 	var views []view
-	packs := slices.Concat(top.Data.Packs(), top.Dir.Packs())
+	packs := top.Dir.Packs()
 	if target.Layered {
 		views = fs.cut(top.Dir)
 	}
@@ -68,7 +56,6 @@ func (fs *filesystem) attach(target Target) ([]string, error) {
 	a := fs.byTarget[target]
 	if a == nil && views == nil {
 		a = fs.addLocked(target, top, nil, packs)
-		a.top.selection = selection
 	} else if a == nil {
 		a = fs.addLocked(target, top, views[ownLayer].listing, packs)
 		for _, v := range views[ownLayer+1:] {
@@ -117,14 +104,8 @@ func (fs *filesystem) openLocked(a *attachment) (names []string) {
 
 func (fs *filesystem) detach(target Target) {
 	fs.mu.Lock()
-	a := fs.byTarget[target]
-	fs.closeLocked(a)
-	var names []string
-	if a.users == 0 && target.Selection != "" { // the next run will have changed other pages
-		names = fs.dropLocked(a)
-	}
+	fs.closeLocked(fs.byTarget[target])
 	fs.mu.Unlock()
-	fs.forgetNames(names)
 	fs.trim()
 }
 
@@ -145,13 +126,9 @@ func (fs *filesystem) trim() {
 	})
 }
 
-// evict drops the closed attachments that reach a chosen pack, or that show one of the
-// blobs: equal blobs are one inode wherever they are stored.
-func (fs *filesystem) evict(chosen func(pack.ID) bool, blobs []chunk.Hash) {
-	fs.drop(func(a *attachment) (goes, more bool) {
-		named := fs.volume == memoryVolume && slices.Contains(blobs, a.top.fixed[0].Data.Hash())
-		return named || slices.ContainsFunc(a.packs, chosen), true
-	})
+// evict drops the closed attachments that reach a chosen pack.
+func (fs *filesystem) evict(chosen func(pack.ID) bool) {
+	fs.drop(func(a *attachment) (goes, more bool) { return slices.ContainsFunc(a.packs, chosen), true })
 }
 
 // drop asks about the closed attachments, oldest first and with fs.mu held, and drops those that go.

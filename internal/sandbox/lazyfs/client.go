@@ -45,14 +45,12 @@ type share struct {
 	expects atomic.Bool // see Expect
 }
 
-// An Attachment keeps a tree or a blob readable. Its packs must be held until Close.
+// An Attachment keeps a tree readable. Its packs must be held until Close.
 type Attachment struct {
 	// Path is the directory or file. Only root can open it, but anybody can use it once open.
 	Path string
 	// Below are the other layers, after AttachLayers.
 	Below []string
-	// DataBytes is a blob's size without its holes.
-	DataBytes int64
 
 	client *Client
 	share  *share
@@ -122,15 +120,6 @@ func volumeFor(tree snapshot.Tree) volume {
 	return filesVolume
 }
 
-// AttachBlob shows a blob, or part of one, as a file. Equal ones are one inode. It reads no chunk.
-func (c *Client) AttachBlob(ctx context.Context, x snapshot.Excerpt) (*Attachment, error) {
-	a, err := c.attach(ctx, Target{Volume: memoryVolume, Value: string(x.Blob.Marshal()), Selection: string(x.Selection.Marshal())})
-	if err == nil {
-		a.DataBytes = x.DataBytes()
-	}
-	return a, err
-}
-
 func (c *Client) attach(ctx context.Context, target Target) (*Attachment, error) {
 	c.mu.Lock()
 	s := c.shares[target]
@@ -171,19 +160,13 @@ func (c *Client) Prefetch(tree snapshot.Tree, hints []snapshot.Hint) {
 }
 
 // Touched returns the first few megabytes that were read of the attachment, by
-// anybody, leaving out long runs and what the page cache had. A blob has at most
-// one hint, in its own offsets, whose Memory is for the caller to set.
+// anybody, leaving out long runs and what the page cache had.
 func (a *Attachment) Touched(ctx context.Context) ([]snapshot.Hint, error) {
 	hints := new([]snapshot.Hint)
 	if err := a.client.call(ctx, "Control.Touched", a.share.target, hints); err != nil {
 		return nil, err
 	}
 	return *hints, nil
-}
-
-// Warm has a blob that has been opened read into the page cache, unless it has been before. That goes on if ctx ends.
-func (a *Attachment) Warm(ctx context.Context) {
-	_ = a.client.call(ctx, "Control.Warm", a.share.target, &struct{}{}) // this is only advice
 }
 
 // Close may be called again, and does not wait. Kill whatever uses the files first.
@@ -210,14 +193,9 @@ func (c *Client) release(s *share) {
 	}()
 }
 
-// Evict drops the packs that e chooses from the server's cache. Of what is not
-// attached, it drops the page cache of the blobs that reach those or are given,
-// and of all trees and layers that reach any pack but those to keep.
-func (c *Client) Evict(ctx context.Context, e cache.Eviction, blobs ...snapshot.Blob) error {
-	which := Eviction{Eviction: e}
-	for _, b := range blobs {
-		which.Blobs = append(which.Blobs, b.Hash())
-	}
+// Evict drops the packs that which chooses from the server's cache. Of what is not
+// attached, it drops the page cache of all trees and layers that reach any pack but those to keep.
+func (c *Client) Evict(ctx context.Context, which cache.Eviction) error {
 	c.detaching.Lock()
 	c.detaching.Unlock() //nolint:staticcheck // only waits for those under way
 	return c.call(ctx, "Control.Evict", which, &struct{}{})

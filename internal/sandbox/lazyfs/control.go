@@ -6,7 +6,6 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/store/cache"
-	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -20,20 +19,12 @@ type Stats struct {
 	Cache                               cache.Stats
 }
 
-// Target names a tree or a blob with its locations. Like Errand, it is
+// Target names a tree with its locations. Like Errand, it is
 // exported only for net/rpc: both ends are the same binary.
 type Target struct {
 	Volume  volume
 	Value   string
 	Layered bool
-	// Selection is what a blob's file shows of it.
-	Selection string
-}
-
-// Eviction is a cache.Eviction on the wire, with blobs that go whichever packs they were read from.
-type Eviction struct {
-	cache.Eviction
-	Blobs []chunk.Hash
 }
 
 // Advice is a working set of files on the wire.
@@ -73,13 +64,6 @@ func (c *controller) Prefetch(advice Advice, _ *struct{}) error {
 	return snapshot.Prefetch(ctx, c.chunks, &m, advice.Hints)
 }
 
-func (c *controller) Warm(target Target, _ *struct{}) error {
-	if done := c.volumes[target.Volume].warmAll(target); done != nil {
-		<-done
-	}
-	return nil
-}
-
 func (c *controller) Shed(target Target, _ *struct{}) error {
 	c.volumes[target.Volume].shed(target)
 	return nil
@@ -90,21 +74,17 @@ func (c *controller) Touched(target Target, hints *[]snapshot.Hint) error {
 	return nil
 }
 
-func (c *controller) Evict(e Eviction, _ *struct{}) error {
+func (c *controller) Evict(e cache.Eviction, _ *struct{}) error {
 	chosen, unkept := e.Matcher(), cache.Eviction{Keep: e.Keep}.Matcher()
 	for _, fs := range c.volumes {
-		if fs.volume == memoryVolume {
-			fs.evict(chosen, e.Blobs)
-		} else {
-			fs.evict(unkept, nil) // any other tree may have some of the same files, from other packs
-		}
+		fs.evict(unkept) // any other tree may have some of the same files, from other packs
 	}
 	for ref := range c.decoded.Keys() {
 		if chosen(ref.Pack) {
 			c.decoded.Invalidate(ref)
 		}
 	}
-	return c.chunks.Evict(e.Eviction)
+	return c.chunks.Evict(e)
 }
 
 func (c *controller) Share(packs []pack.ID, _ *struct{}) error {

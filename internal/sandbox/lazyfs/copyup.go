@@ -65,7 +65,7 @@ func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	}
 	status := fs.serve(req, func(_ context.Context, n *node, e *snapshot.Entry) error {
 		dense = e.Data.DataBytes() == e.Data.Size()
-		fs.expectRun(n, n.data(e))
+		fs.expectRun(n, e.Data)
 		return nil
 	})
 	if status.Ok() && dense {

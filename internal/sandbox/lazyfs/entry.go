@@ -19,7 +19,7 @@ import (
 const forever = 1 << 30
 
 // recordKey identifies all that can be seen of a file, apart from its name.
-func recordKey(e *snapshot.Entry, selection *snapshot.Selection) chunk.Hash {
+func recordKey(e *snapshot.Entry) chunk.Hash {
 	b := make([]byte, 0, 256)
 	for _, n := range []uint64{uint64(e.Mode), uint64(e.UID), uint64(e.GID), e.Ino, uint64(e.Nlink), e.Rdev, uint64(e.Data.Size())} {
 		b = binary.AppendUvarint(b, n)
@@ -31,7 +31,6 @@ func recordKey(e *snapshot.Entry, selection *snapshot.Selection) chunk.Hash {
 	content := e.Data.Hash()
 	b = append(b, content[:]...)
 	text(e.Link)
-	text(string(selection.Marshal()))
 	if len(e.Xattrs) > 0 {
 		for _, name := range slices.Sorted(maps.Keys(e.Xattrs)) {
 			text(name)
@@ -47,7 +46,7 @@ func fillEntry(out *fuse.EntryOut, n *node, e *snapshot.Entry) {
 }
 
 func fillAttr(out *fuse.Attr, n *node, e *snapshot.Entry) {
-	size, stored := n.data(e).Size(), n.data(e).DataBytes()
+	size, stored := e.Data.Size(), e.Data.DataBytes()
 	switch e.Mode & unix.S_IFMT {
 	case unix.S_IFDIR:
 		size, stored = snapshot.PageSize, snapshot.PageSize

@@ -9,9 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/pagecache"
-	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // The kernel is slow to free page cache among many sandboxes, and cannot tell what only one of them will ever read
@@ -19,8 +17,6 @@ import (
 const (
 	// Only files of at least leastShed are followed.
 	leastShed = 2 << 20
-	// Packed memory is dropped until it has been read this often: parts of it are missed at every call.
-	packedRounds = 4
 	// freeStep is about what one call of Free frees.
 	freeStep = 64 << 20
 	// closedStep is how many closed attachments of each volume one call drops.
@@ -40,7 +36,7 @@ func (u *usage) cached() int64 { return min(u.served-u.freed, u.size) }
 
 // scattered reports whether n has been warmed for use all over. It shows no misses then, however much it is used.
 func (n *node) scattered() bool {
-	return n.selection == nil && n.stream != nil && !n.stream.warmed.IsZero()
+	return n.stream != nil && !n.stream.warmed.IsZero()
 }
 
 // noteServed counts any read of a large file.
@@ -63,7 +59,7 @@ func (fs *filesystem) shed(target Target) {
 	if a := fs.byTarget[target]; a != nil {
 		shared := func(s source) bool { return len(s.listing.owners) != 1 || s.listing.owners[0] != a }
 		for _, n := range a.large {
-			if u := fs.large[n]; u != nil && u.cached() >= leastShed && (u.freed <= u.size || n.selection != nil && u.freed <= packedRounds*u.size) &&
+			if u := fs.large[n]; u != nil && u.cached() >= leastShed && u.freed <= u.size &&
 				!n.scattered() && !slices.ContainsFunc(n.sources, shared) {
 				ids, u.freed = append(ids, n.id), u.served
 			}
@@ -89,7 +85,7 @@ func (fs *filesystem) pickLarge(age time.Duration) (names []string) {
 	defer fs.mu.Unlock()
 	var nodes []*node
 	for n, u := range fs.large {
-		if u.cached() >= leastShed && time.Since(u.servedAt) > age && (fs.volume != memoryVolume || !n.scattered()) {
+		if u.cached() >= leastShed && time.Since(u.servedAt) > age {
 			nodes = append(nodes, n)
 		}
 	}
@@ -118,9 +114,9 @@ func (c *controller) Free(inUse bool, freed *Freed) error {
 		freed.Closed = fs.dropClosed() || freed.Closed
 	}
 	for _, age := range []time.Duration{staleAfter, time.Second} {
-		for _, v := range []volume{filesVolume, xattrVolume, memoryVolume} {
-			if !freed.Closed && freed.Files == nil && (age == staleAfter || inUse && v != memoryVolume) {
-				freed.Files = c.volumes[v].pickLarge(age)
+		for _, fs := range c.volumes {
+			if !freed.Closed && freed.Files == nil && (age == staleAfter || inUse) {
+				freed.Files = fs.pickLarge(age)
 			}
 		}
 	}
@@ -151,34 +147,4 @@ func (a *Attachment) Shed(ctx context.Context) {
 	if alone {
 		_ = a.client.call(ctx, "Control.Shed", a.share.target, &struct{}{}) // this is only advice
 	}
-}
-
-func (c *controller) Drop(target Target, _ *struct{}) error {
-	fs := c.volumes[target.Volume]
-	var n *node
-	fs.mu.Lock()
-	if a := fs.byTarget[target]; a != nil {
-		n = a.top.files[a.name]
-	}
-	if u := fs.large[n]; u != nil {
-		u.freed = u.served
-	}
-	fs.mu.Unlock()
-	if n != nil {
-		fs.kernel.InodeNotify(n.id, 0, -1) // fails only if the kernel has dropped it by itself
-	}
-	return nil
-}
-
-// Drop frees all the page cache of a blob, mapped or not.
-func (a *Attachment) Drop(ctx context.Context) {
-	_ = a.client.call(ctx, "Control.Drop", a.share.target, &struct{}{}) // this is only advice
-}
-
-// reader returns where to read data from. Packed memory is one sandbox's, which seldom reads it twice.
-func (fs *filesystem) reader(data snapshot.Excerpt) snapshot.Reader {
-	if data.Selection != nil {
-		return cache.Passing{Cache: fs.chunks}
-	}
-	return fs.chunks
 }

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -55,13 +54,19 @@ func expect(t *testing.T, path string, want []byte) {
 
 func reads(t *testing.T, env *lazyfstest.Env) int64 { return must(env.Files.Stats(t.Context())).Reads }
 
+// attachBlob shows a blob as the file f of a tree, and returns its path too.
+func attachBlob(t *testing.T, env *lazyfstest.Env, b snapshot.Blob) (*lazyfs.Attachment, string) {
+	a := attach(t, env, env.Sink, snapshot.Entry{Name: "f", Mode: unix.S_IFREG | 0o644, Ino: 20, Nlink: 1, Data: b})
+	return a, a.Path + "/f"
+}
+
 func TestSparseBlob(t *testing.T) {
 	env, data := lazyfstest.Start(t), random(3*snapshot.PageSize)
 	const at, size = 0x7f00_0000_1000, 1 << 47
 	editor := snapshot.Edit(env.Chunks, env.Sink, snapshot.Blob{})
 	must(0, errors.Join(editor.Write(t.Context(), at, data), editor.Truncate(t.Context(), size)))
-	a := must(env.Files.AttachBlob(t.Context(), snapshot.Excerpt{Blob: must(editor.Finish(t.Context()))}))
-	fd := must(unix.Open(a.Path, unix.O_RDONLY|unix.O_CLOEXEC, 0))
+	_, path := attachBlob(t, env, must(editor.Finish(t.Context())))
+	fd := must(unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0))
 	defer unix.Close(fd)
 
 	mapped := must(unix.Mmap(fd, at-snapshot.PageSize, 5*snapshot.PageSize, unix.PROT_READ|unix.PROT_WRITE|unix.PROT_EXEC, unix.MAP_PRIVATE))
@@ -82,45 +87,23 @@ func TestPageCacheIsSharedAndKept(t *testing.T) {
 	env, data := lazyfstest.Start(t), random(2<<20)
 	store := func() snapshot.Blob { return must(snapshot.WriteBlob(t.Context(), env.Sink, bytes.NewReader(data))) }
 	b := store()
-	first := must(env.Files.AttachBlob(t.Context(), snapshot.Excerpt{Blob: b}))
-	expect(t, first.Path, data)
+	first, path := attachBlob(t, env, b)
+	expect(t, path, data)
 	must(0, first.Close())
 
 	before := reads(t, env)
-	elsewhere := must(env.Files.AttachBlob(t.Context(), snapshot.Excerpt{Blob: store()}))
-	expect(t, elsewhere.Path, data)
+	elsewhere, path := attachBlob(t, env, store())
+	expect(t, path, data)
 	if reads(t, env) != before {
 		t.Error("a blob of equal content was read again")
 	}
 
 	must(0, elsewhere.Close())
 	must(0, env.Files.Evict(t.Context(), cache.Eviction{}))
-	expect(t, must(env.Files.AttachBlob(t.Context(), snapshot.Excerpt{Blob: b})).Path, data)
+	_, path = attachBlob(t, env, b)
+	expect(t, path, data)
 	if reads(t, env) == before {
 		t.Error("Evict kept the page cache")
-	}
-}
-
-func TestEvictDropsWhatItIsAskedAndNoMore(t *testing.T) {
-	env, data := lazyfstest.Start(t), [][]byte{random(1 << 20), random(1 << 20), random(1 << 20)}
-	var blobs []snapshot.Blob
-	for _, d := range data {
-		sink := env.Scratch.NewWriter()
-		defer sink.Close()
-		blobs = append(blobs, must(snapshot.WriteBlob(t.Context(), sink, bytes.NewReader(d))))
-	}
-	missed := func(i int) bool {
-		before, a := reads(t, env), must(env.Files.AttachBlob(t.Context(), snapshot.Excerpt{Blob: blobs[i]}))
-		defer a.Close()
-		expect(t, a.Path, data[i])
-		return reads(t, env) > before
-	}
-	for i := range blobs {
-		missed(i)
-	}
-	must(0, env.Files.Evict(t.Context(), cache.Eviction{Only: blobs[1].Packs()}, blobs[2]))
-	if other, byPack, named := missed(0), missed(1), missed(2); other || !byPack || !named {
-		t.Errorf("read again: another %v, one in the packs %v, one that was named %v", other, byPack, named)
 	}
 }
 
@@ -209,8 +192,8 @@ func TestLostChunkMakesTheReaderWait(t *testing.T) {
 
 func TestStrangersCanOnlyUseWhatTheyAreHanded(t *testing.T) {
 	env, data := lazyfstest.Start(t), random(5000)
-	a := must(env.Files.AttachBlob(t.Context(), snapshot.Excerpt{Blob: must(snapshot.WriteBlob(t.Context(), env.Sink, bytes.NewReader(data)))}))
-	handed, mount := must(os.Open(a.Path)), must(os.Open(filepath.Dir(a.Path)))
+	a := attach(t, env, env.Sink, file(t, env.Sink, "f", 20, data))
+	handed, mount := must(os.Open(a.Path+"/f")), must(os.Open(filepath.Dir(a.Path)))
 	defer handed.Close()
 	defer mount.Close()
 	cat := func(path string) ([]byte, error) {
@@ -223,7 +206,7 @@ func TestStrangersCanOnlyUseWhatTheyAreHanded(t *testing.T) {
 	if got, err := cat("-"); err != nil || !bytes.Equal(got, data) {
 		t.Errorf("reading a handed file: %v", err)
 	}
-	if _, err := cat("/proc/self/fd/3/" + filepath.Base(a.Path)); err == nil {
+	if _, err := cat("/proc/self/fd/3/" + filepath.Base(a.Path) + "/f"); err == nil {
 		t.Error("a stranger opened a file by name")
 	}
 }
@@ -259,33 +242,5 @@ func TestTouched(t *testing.T) {
 	hints := must(a.Touched(t.Context()))
 	if len(hints) != 2 || hints[0].Path != "dir" || hints[0].Ranges != nil || hints[1].Path != "dir/read" || hints[1].Ranges[0].Offset != 5<<20 {
 		t.Errorf("got %+v", hints)
-	}
-}
-
-// Readers race with the warming that they set off, and with each other's dropping of its pages.
-func TestPackedMemoryIsRightWhileItIsWarmed(t *testing.T) {
-	const pages = 1536
-	env, data := lazyfstest.Start(t), random(pages*snapshot.PageSize)
-	var runs []snapshot.Range
-	for i := range int64(pages) {
-		runs = append(runs, snapshot.Range{Offset: 3 * i * snapshot.PageSize, Length: snapshot.PageSize})
-	}
-	editor := snapshot.Edit(env.Chunks, env.Sink, snapshot.Blob{})
-	must(0, editor.Gather(t.Context(), runs, data))
-	a := must(env.Files.AttachBlob(t.Context(), snapshot.Excerpt{Blob: must(editor.Finish(t.Context())), Selection: snapshot.Select(runs)}))
-	var readers sync.WaitGroup
-	for range 4 {
-		readers.Go(func() {
-			for range 5 {
-				// Our own reads would not count as misses.
-				if got, err := exec.CommandContext(t.Context(), "cat", a.Path).Output(); err != nil || !bytes.Equal(got, data) {
-					t.Errorf("got %d bytes and %v, want the %d written", len(got), err, len(data))
-				}
-				a.Drop(t.Context())
-			}
-		})
-	}
-	if readers.Wait(); must(env.Files.Stats(t.Context())).WarmedBytes == 0 {
-		t.Error("nothing was warmed")
 	}
 }

@@ -4,7 +4,7 @@
 // Three processes take part. One calls Mount and holds the devices, so that a
 // crash of the server makes readers wait instead of fail. One calls Serve, and
 // must never touch the mounts: a Go process that does both deadlocks. One calls
-// Dial, and attaches trees and blobs.
+// Dial, and attaches trees.
 //
 // Invariants:
 //   - Two files are one inode, and so share page cache, only if their whole
@@ -27,13 +27,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A volume is one FUSE mount. There are several because readahead and support
-// for extended attributes are set for a mount as a whole.
+// A volume is one FUSE mount. There are two because support for extended
+// attributes is set for a mount as a whole.
 type volume int
 
 const (
-	memoryVolume volume = iota
-	filesVolume
+	filesVolume volume = iota
 	// The kernel never caches getxattr, and overlayfs calls it on every lookup,
 	// so only trees that have extended attributes pay for them.
 	xattrVolume
@@ -44,8 +43,6 @@ var volumes = [volumeCount]struct {
 	name      string
 	readahead int
 }{
-	// A fault reads this much around it, so it is the cost of a random miss.
-	memoryVolume: {"memory", 64 << 10},
 	// read(2) starts small and grows to this, in parallel requests of maxRead.
 	filesVolume: {"files", 512 << 10},
 	xattrVolume: {"xattr", 512 << 10},

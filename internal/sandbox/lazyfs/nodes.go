@@ -39,10 +39,8 @@ type listing struct {
 	tree   snapshot.Tree
 	fixed  []snapshot.Entry    // in place of tree, if the server has made it up
 	madeUp map[string]*listing // the subdirectories that are made up too
-	// selection is what its one fixed entry shows of its blob.
-	selection *snapshot.Selection
-	owners    []*attachment
-	files     map[string]*node // those shown so far; kept while the kernel has the directory
+	owners []*attachment
+	files  map[string]*node // those shown so far; kept while the kernel has the directory
 }
 
 // A source is an entry of a listing.
@@ -59,22 +57,16 @@ type dirKey struct {
 // A node is an inode. A directory lives until the kernel forgets it, and a file
 // until it has no source either.
 type node struct {
-	id        uint64
-	lookups   uint64
-	sources   []source // one for a directory
-	key       chunk.Hash
-	dir       *directory
-	stream    *stream
-	selection *snapshot.Selection
-	ino       uint64
-	filled    moment // when a small file was last read or warmed, unless the kernel has forgotten it since
-	usual     bool   // it has ever been
-	named     bool   // the client has been given a name for it
-}
-
-// data returns the contents of the file n, whose entry is e.
-func (n *node) data(e *snapshot.Entry) snapshot.Excerpt {
-	return snapshot.Excerpt{Blob: e.Data, Selection: n.selection}
+	id      uint64
+	lookups uint64
+	sources []source // one for a directory
+	key     chunk.Hash
+	dir     *directory
+	stream  *stream
+	ino     uint64
+	filled  moment // when a small file was last read or warmed, unless the kernel has forgotten it since
+	usual   bool   // it has ever been
+	named   bool   // the client has been given a name for it
 }
 
 type directory struct {
@@ -157,10 +149,10 @@ func (fs *filesystem) showLocked(owner *attachment, parent uint64, src source, e
 			fs.dirs[dirKey{parent, src}] = n
 		}
 	} else if n = src.listing.files[entry.Name]; n == nil {
-		key := recordKey(entry, src.listing.selection)
+		key := recordKey(entry)
 		if n = fs.files[key]; n == nil {
 			n = fs.newNodeLocked()
-			n.key, n.selection, n.ino = key, src.listing.selection, entry.Ino
+			n.key, n.ino = key, entry.Ino
 			fs.files[key] = n
 		}
 		n.sources = append(n.sources, src)

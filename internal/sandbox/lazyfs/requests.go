@@ -177,18 +177,15 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 	buf = buf[:in.Size]
 	var length int
 	status := fs.serve(&in.InHeader, func(ctx context.Context, n *node, e *snapshot.Entry) (err error) {
-		data := n.data(e)
-		// The client reads memory only to warm what has been fetched, which says nothing of the program.
-		if fs.volume != memoryVolume || !fs.isClient(in.Pid) {
-			fs.noteRead(in.Pid, n, e, snapshot.Range{Offset: int64(in.Offset), Length: int64(in.Size)})
-		}
+		data := e.Data
+		fs.noteRead(in.Pid, n, e, snapshot.Range{Offset: int64(in.Offset), Length: int64(in.Size)})
 		if data.Size() >= leastShed {
 			fs.noteServed(n, data.DataBytes(), int64(in.Size))
 		}
 		if length = len(buf); fs.readPiece(n, data, buf, int64(in.Offset)) {
 			return nil
 		}
-		length, err = data.ReadAt(ctx, fs.reader(data), buf, int64(in.Offset))
+		length, err = data.ReadAt(ctx, fs.chunks, buf, int64(in.Offset))
 		// A short answer would make the kernel fill in zeros, so only the file's true end may give one.
 		if errors.Is(err, io.EOF) && int64(in.Offset)+int64(length) >= data.Size() {
 			return nil

@@ -2,11 +2,8 @@ package lazyfs
 
 import (
 	"cmp"
-	"context"
-	"slices"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -31,13 +28,10 @@ type stream struct {
 	// These outlast a run.
 	scattered int64 // bytes read outside runs
 	warmed    time.Time
-	warmedAll <-chan struct{} // see warmAll
 	pieces    []*piece
 	// burst is how many misses have followed each other closely.
-	burst   int
-	missed  time.Time
-	filling bool    // packed memory is being warmed
-	recent  []int64 // the latest regions to be missed, or their complements once fetched
+	burst  int
+	missed time.Time
 }
 
 func (s *stream) noteMiss() {
@@ -45,26 +39,6 @@ func (s *stream) noteMiss() {
 		s.burst = 0
 	}
 	s.missed, s.burst = time.Now(), s.burst+1
-}
-
-// A process's objects lie close together, and so do its first misses. A second miss
-// in a region fetches all of it, which reads at random in a large heap seldom do.
-const (
-	regionSize    = 512 << 10
-	recentRegions = 16
-)
-
-// cluster notes a miss, and returns the range to fetch now, which may be empty.
-func (s *stream) cluster(off int64) snapshot.Range {
-	region := off / regionSize
-	if i := slices.Index(s.recent, region); i >= 0 {
-		s.recent[i] = ^region
-		return snapshot.Range{Offset: region * regionSize, Length: regionSize}
-	}
-	if !slices.Contains(s.recent, ^region) {
-		s.recent = append(s.recent[max(0, len(s.recent)-recentRegions+1):], region)
-	}
-	return snapshot.Range{}
 }
 
 // advance notes a read, and returns the range to fetch now, which may be empty.
@@ -91,7 +65,7 @@ func (s *stream) advance(off, n int64) snapshot.Range {
 }
 
 // expectRun starts to warm a large file that is about to be read from end to end, unless it is cached or being read.
-func (fs *filesystem) expectRun(n *node, data snapshot.Excerpt) {
+func (fs *filesystem) expectRun(n *node, data snapshot.Blob) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if u := fs.large[n]; data.Size() < leastShed || u != nil && (u.cached() > u.size/2 || time.Since(u.servedAt) < time.Second) {
@@ -104,13 +78,8 @@ func (fs *filesystem) expectRun(n *node, data snapshot.Excerpt) {
 
 // noteRead learns from a thread's read of n, whose entry is e.
 func (fs *filesystem) noteRead(thread uint32, n *node, e *snapshot.Entry, r snapshot.Range) {
-	data := n.data(e)
-	if n.selection != nil { // its offsets would mean nothing to the next run
-		fs.notePacked(n, data)
-		return
-	}
+	data := e.Data
 	large := data.Size() > streamAfter
-	var near snapshot.Range
 	fs.mu.Lock()
 	if large {
 		n.stream = cmp.Or(n.stream, new(stream))
@@ -123,17 +92,9 @@ func (fs *filesystem) noteRead(thread uint32, n *node, e *snapshot.Entry, r snap
 		if large {
 			fs.noteScatterLocked(n, data, r.Length)
 		}
-		if large && fs.volume == memoryVolume {
-			near = n.stream.cluster(r.Offset + r.Length/2)
-		}
 	}
 	if r.Offset == 0 && IsSmall(e) {
 		fs.noteSmallLocked(n, thread)
 	}
 	fs.mu.Unlock()
-	if near.Length > 0 {
-		go fs.ahead(func(ctx context.Context) ([]pack.Ref, error) {
-			return data.Refs(ctx, fs.chunks, near.Offset, near.Length)
-		})
-	}
 }

@@ -1,7 +1,6 @@
 package lazyfs
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -9,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -21,20 +19,18 @@ const (
 	// A file is warmed once scattered misses have read leastScattered bytes, and one part in warmShare of it.
 	leastScattered = 8 << 20
 	warmShare      = 16
-	// Memory has had about startBytes of that by the time it runs, as its working set, which shows no misses.
-	startBytes = 5 << 20
 	// By warmAgainAfter the misses can only be of what the kernel has evicted.
 	// One part in warmAgainShare of as many then show that it is still wanted.
 	warmAgainAfter, warmAgainShare = 3 * time.Second, 8
-	// Packed memory is warmed after leastBurst misses, each within burstGap of the last, and one for each packedPerMiss of it.
-	leastBurst, burstGap, packedPerMiss = 4, 100 * time.Millisecond, 16 << 20
+	// A burst is leastBurst misses, each within burstGap of the last.
+	leastBurst, burstGap = 4, 100 * time.Millisecond
 
 	// A large file is warmed in pieces, a few at a time.
 	warmPiece, warmPieces = 2 << 20, 8
 )
 
 // noteScatterLocked counts a miss that is not part of a run.
-func (fs *filesystem) noteScatterLocked(n *node, data snapshot.Excerpt, length int64) {
+func (fs *filesystem) noteScatterLocked(n *node, data snapshot.Blob, length int64) {
 	s := n.stream
 	if s.noteMiss(); time.Since(s.warmed) < warmAgainAfter {
 		return
@@ -42,8 +38,6 @@ func (fs *filesystem) noteScatterLocked(n *node, data snapshot.Excerpt, length i
 	enough := max(leastScattered, data.DataBytes()/warmShare)
 	if !s.warmed.IsZero() {
 		enough /= warmAgainShare
-	} else if fs.volume == memoryVolume {
-		enough -= startBytes
 	}
 	// After many misses the kernel reads single pages, each of which costs a chunk all the same.
 	if s.scattered += max(length, snapshot.SlotSize); s.scattered >= enough {
@@ -52,29 +46,10 @@ func (fs *filesystem) noteScatterLocked(n *node, data snapshot.Excerpt, length i
 	}
 }
 
-// notePacked counts a miss in packed memory. A program touches a page or two of that, or else most of it.
-func (fs *filesystem) notePacked(n *node, data snapshot.Excerpt) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	n.stream = cmp.Or(n.stream, new(stream))
-	s := n.stream
-	if s.noteMiss(); s.burst < max(leastBurst, int(data.Size()/packedPerMiss)) || s.filling {
-		return
-	}
-	s.filling = true
-	done := fs.warmLocked(n, data, snapshot.Range{Length: data.Size()}, fs.wantedSlots)
-	go func() {
-		<-done
-		fs.mu.Lock()
-		defer fs.mu.Unlock()
-		s.filling, s.burst = false, 0
-	}()
-}
-
-// warmLocked puts a range of a large file into the page cache, and then closes done. A stream's reader is on its way
+// warmLocked puts a range of a large file into the page cache, in the background. A stream's reader is on its way
 // there, and may get to a piece first.
-func (fs *filesystem) warmLocked(n *node, data snapshot.Excerpt, r snapshot.Range, slots chan struct{}) (done <-chan struct{}) {
-	name, stream, finished := fs.nameLocked(n), slots == fs.wantedSlots, make(chan struct{})
+func (fs *filesystem) warmLocked(n *node, data snapshot.Blob, r snapshot.Range, slots chan struct{}) {
+	name, stream := fs.nameLocked(n), slots == fs.wantedSlots
 	warm := func(p *piece) {
 		slots <- struct{}{}
 		defer func() { <-slots }()
@@ -101,7 +76,6 @@ func (fs *filesystem) warmLocked(n *node, data snapshot.Excerpt, r snapshot.Rang
 		}
 	}
 	go func() {
-		defer close(finished)
 		ranges, _ := data.DataRanges(fs.ctx, fs.chunks, r.Offset, r.Length) // the read that needs them reports it
 		pieces := cut(ranges)
 		fs.mu.Lock()
@@ -114,7 +88,6 @@ func (fs *filesystem) warmLocked(n *node, data snapshot.Excerpt, r snapshot.Rang
 		}
 		_ = all.Wait()
 	}()
-	return finished
 }
 
 // cut makes pieces of sorted ranges.
@@ -178,7 +151,7 @@ func (s *stream) removeLocked(p *piece) {
 }
 
 // load puts a piece that the caller has taken into the page cache. Errors only leave it cold.
-func (fs *filesystem) load(ctx context.Context, n *node, data snapshot.Excerpt, p *piece) {
+func (fs *filesystem) load(ctx context.Context, n *node, data snapshot.Blob, p *piece) {
 	buf := pieceBuffers.Get().(*[warmPiece]byte)
 	defer pieceBuffers.Put(buf)
 	defer func() {
@@ -189,7 +162,7 @@ func (fs *filesystem) load(ctx context.Context, n *node, data snapshot.Excerpt, 
 		p.data = nil
 		p.mu.Unlock()
 	}()
-	_, err := data.ReadAt(ctx, fs.reader(data), buf[:p.Length], p.Offset)
+	_, err := data.ReadAt(ctx, fs.chunks, buf[:p.Length], p.Offset)
 	if err == nil {
 		p.data = buf[:p.Length]
 	}
@@ -206,7 +179,7 @@ func (fs *filesystem) load(ctx context.Context, n *node, data snapshot.Excerpt, 
 
 // readPiece fills buf from a piece that is to be warmed, if there is one with all of it. On a busy host each miss
 // waits for a core several times over, so that piece and the next are loaded at once, out of turn.
-func (fs *filesystem) readPiece(n *node, data snapshot.Excerpt, buf []byte, off int64) bool {
+func (fs *filesystem) readPiece(n *node, data snapshot.Blob, buf []byte, off int64) bool {
 	var p *piece
 	fs.mu.Lock()
 	if s := n.stream; s != nil && (s.length >= streamAfter || s.burst >= leastBurst) { // a lone miss is quicker by itself
@@ -239,30 +212,4 @@ func (fs *filesystem) store(id uint64, off int64, data []byte) bool {
 		fs.warmedBytes.Add(int64(len(data)))
 	}
 	return ok
-}
-
-// warmAll warms a blob that is known to be wanted, once. It returns nil unless the blob is open.
-func (fs *filesystem) warmAll(target Target) (done <-chan struct{}) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	a := fs.byTarget[target]
-	if a == nil || a.top.files[a.name] == nil {
-		return nil
-	}
-	n := a.top.files[a.name]
-	if n.stream = cmp.Or(n.stream, new(stream)); n.stream.warmedAll == nil {
-		data := n.data(&a.top.fixed[0])
-		n.stream.warmed, n.stream.warmedAll = time.Now(), fs.warmLocked(n, data, snapshot.Range{Length: data.Size()}, fs.idleSlots)
-	}
-	return n.stream.warmedAll
-}
-
-// ahead fetches chunks that nobody is waiting for yet. What fails here is tried
-// again, and reported, by the read that needs it.
-func (fs *filesystem) ahead(list func(context.Context) ([]pack.Ref, error)) {
-	ctx, cancel := context.WithTimeout(fs.ctx, tryTimeout)
-	defer cancel()
-	if refs, err := list(ctx); err == nil {
-		_ = fs.chunks.Prefetch(ctx, refs)
-	}
 }

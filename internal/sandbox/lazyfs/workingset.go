@@ -7,7 +7,7 @@ import (
 )
 
 // A working set is fetched beside what a resume is waiting for, so it must stay small.
-var workingSetBytes = [volumeCount]int64{memoryVolume: 4 << 20, filesVolume: 1 << 20, xattrVolume: 1 << 20}
+const workingSetBytes = 1 << 20
 
 const workingSetDirs = 32
 
@@ -20,7 +20,7 @@ type workingSet struct {
 }
 
 type read struct {
-	dir  *directory // nil for a blob
+	dir  *directory
 	name string
 	snapshot.Range
 }
@@ -33,7 +33,7 @@ func (fs *filesystem) noteReadLocked(n *node, name string, r snapshot.Range) {
 			continue // it has another name there
 		}
 		for _, a := range src.listing.owners {
-			if set := &a.touched; a.users > 0 && set.bytes < workingSetBytes[fs.volume] {
+			if set := &a.touched; a.users > 0 && set.bytes < workingSetBytes {
 				set.reads = append(set.reads, read{a.listings[src.listing], name, r})
 				set.bytes += max(r.Length, snapshot.PageSize)
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -26,7 +27,7 @@ const (
 	locked
 	lockedOnFault
 
-	// A blob cannot stand in for such an area, so its contents are always copied.
+	// A paged mapping cannot stand in for such an area, so its contents are always copied.
 	mustBeAnonymous = growsDown | wipeOnFork | locked
 )
 
@@ -43,7 +44,7 @@ var areaFlags = []struct {
 }
 
 // impliedFlags follow from an area's protection and file, or are our own doing.
-const impliedFlags = "rd wr ex sh mr mw me ms sd uw"
+const impliedFlags = "rd wr ex sh mr mw me ms sd uw um ui"
 
 // parseFlags returns a mapping's flags, or the name of one that we do not know how to restore.
 func parseFlags(m *tracee.Mapping) (flags uint32, unknown string) {
@@ -84,24 +85,24 @@ type addressSpace struct {
 	threads []*thread
 	process *state.Process
 	out     *state.Memory
-	maps    []tracee.Mapping
-	private []stretch // those that may have pages of their own
-	// mapped says what each of the sandbox's blobs backs.
-	mapped map[fileID]pages
-	// reread is copied out each time: the vDSO, and whatever a race with the cure has moved away from its offset.
+	private []stretch // the mappings that are not paged, and may have pages of their own
+	// reread is copied out each time: the vDSO.
 	reread  pages
 	tracker *tracker
 	content *content
+	// paged is nil unless the pager serves some of it, in pagedRanges.
+	paged       *pager.Space
+	pagedRanges []span
 	// untracked are the pages that are read again only because their areas are too small to track.
 	untracked pages
 }
 
-// saveAreas records the layout of a process. Mappings of blobs count as the memory that they stand for,
+// saveAreas records the layout of a process. Paged mappings count as the memory that they stand for,
 // and the pieces of what was once one area become one again.
-func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.Process) (*addressSpace, error) {
+func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, paged *pager.Space, out *state.Process) (*addressSpace, error) {
 	status := p.threads[0].status
 	out.Memory = &state.Memory{}
-	space := &addressSpace{pid: p.pid, threads: p.threads, process: out, out: out.Memory, maps: maps, mapped: map[fileID]pages{}, tracker: c.sandbox.trackerOf(p.id)}
+	space := &addressSpace{pid: p.pid, threads: p.threads, process: out, out: out.Memory, paged: paged, pagedRanges: pagedRanges(maps), tracker: c.sandbox.trackerOf(p.id)}
 	programs := map[fileID]bool{}
 	for _, m := range maps {
 		if m.Prot&unix.PROT_EXEC != 0 {
@@ -109,11 +110,11 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.
 		}
 	}
 	var last *state.Area
-	headers, headed := map[uint64]uint32{}, map[uint32]bool{} // see segment
+	headers, headed := map[uint64]uint32{}, map[uint32]bool{} // see segments.go
 	var spelt, unknown string
 	var spelling uint32
 	area, tracking := new(state.Area), space.tracker.active()
-	for m := range c.sandbox.piecesOf(maps) {
+	for m, segment := range splitAtSegments(maps, paged) {
 		id := fileID{m.Dev, m.Inode}
 		area.Reset()
 		area.Start, area.End, area.Protection = m.Start, m.End, uint32(m.Prot)
@@ -122,7 +123,6 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.
 			spelt = m.Flags
 		}
 		flags := spelling
-		blob, ours := c.sandbox.files[id]
 		switch {
 		case isKernelArea(m):
 			if area.Kernel, flags = m.Path, 0; m.Path == vdsoName {
@@ -134,18 +134,14 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.
 			return nil, uncapturable(status, "it uses memory protection keys")
 		case m.End > tracee.UserTop:
 			return nil, uncapturable(status, "it has memory above 47 bits")
+		case segment != nil:
+			area.File, area.Offset, area.Segment = headers[segment.Header], m.Offset, true
+			if area.File == 0 {
+				return nil, uncapturable(status, "it has unmapped the start of a library, and kept its data at %#x", m.Start)
+			}
+		case isPaged(m):
 		case m.Has("uw") && !tracking:
 			return nil, uncapturable(status, "it uses userfaultfd")
-		case ours && showsOwnAddresses(m, blob):
-			space.mapped[id] = space.mapped[id].add(m.Range)
-			if seg := c.sandbox.segmentOf(*m); seg != nil {
-				area.File, area.Offset, area.Segment = headers[seg.header], seg.offset+m.Start-seg.Start, true
-				if area.File == 0 {
-					return nil, uncapturable(status, "it has unmapped the start of a library, and kept its data at %#x", m.Start)
-				}
-			}
-		case ours:
-			space.reread = space.reread.add(m.Range)
 		case !isAnonymous(m):
 			file, err := c.files.Mapping(p.pid, m)
 			if err != nil {
@@ -160,7 +156,7 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.
 		area.Flags = flags
 		joined := extend(last, area)
 		// The kernel may drop droppable memory at any time, and its one user keeps random state there.
-		if !m.Shared && area.Kernel == "" && flags&droppable == 0 {
+		if !m.Shared && area.Kernel == "" && flags&droppable == 0 && !isPaged(m) {
 			space.addToStretches(m, joined)
 		}
 		if !joined {
@@ -170,12 +166,6 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, out *state.
 	}
 	space.private = slices.DeleteFunc(space.private, func(s stretch) bool { return s.written == nil })
 	return space, nil
-}
-
-// showsOwnAddresses reports whether a mapping of x shows each of the blob's bytes at its offset in the blob.
-func showsOwnAddresses(m *tracee.Mapping, x snapshot.Excerpt) bool {
-	source := x.Source(int64(m.Offset))
-	return uint64(source.Offset) == m.Start && uint64(source.Length) >= m.Size()
 }
 
 // extend joins two areas if they are alike, and either anonymous or pieces of a segment.
@@ -221,9 +211,6 @@ func setLandmarks(b *tracee.Batch, in *state.Memory, exe int) {
 	b.Call(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, arg, 8*len(words)).Label("executable and memory layout")
 }
 
-// maxChanges bounds the list of a process's changed runs. With more, it does not pay to keep its base.
-const maxChanges = 1 << 15
-
 // saveContents copies out the pages that have changed since the last capture, and describes the rest.
 func (c *capture) saveContents(space, parent *addressSpace) error {
 	if err := c.ctx.Err(); err != nil {
@@ -239,46 +226,57 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 	if previous != nil {
 		space.untracked = space.untracked.intersect(previous.written)
 	}
+	view, err := c.viewPaged(space, trusted)
+	if err != nil {
+		return err
+	}
 
-	next := &content{held: private, written: private, equal: map[fileID]pages{}}
-	var baseID fileID
-	for id, mapped := range space.mapped {
-		next.held, next.equal[id] = next.held.union(mapped), mapped.minus(private)
-		if c.sandbox.files[id].Selection == nil && next.equal[id].bytes() > next.equal[baseID].bytes() {
-			baseID = id
+	next := &content{held: private.union(view.Private), written: private, equal: map[*pager.Source]pages{}}
+	var shared *pager.Source // the one that it has most of
+	for source, equal := range view.Equal {
+		next.held = next.held.union(equal)
+		next.equal[source] = equal
+		if source.File() != nil && next.equal[source].bytes() > next.equal[shared].bytes() {
+			shared = source
 		}
 	}
 	var base *snapshot.Blob
-	changed, inherited := next.held, pages(nil)
-	if file, ok := c.sandbox.files[baseID]; ok && c.worthKeeping(file.Blob, next.equal[baseID].bytes()) {
-		if fewer := next.held.minus(next.equal[baseID]); len(fewer) <= maxChanges {
-			base, changed, inherited = &file.Blob, fewer, space.mapped[baseID].bridged(fewer)
-		}
+	var inherited pages
+	if shared != nil && c.worthKeeping(shared.Blob, next.equal[shared].bytes()) {
+		base, inherited = &shared.Blob, next.equal[shared]
 	}
-	var segments pages
-	for _, seg := range c.sandbox.segments[baseID] {
-		segments = segments.union(pages{seg.span})
-	}
+	changed := next.held.minus(inherited)
 	for _, area := range space.out.Areas {
-		limits := span{Start: area.Start, End: area.End}
-		runs := changed.within(limits)
-		if area.File == 0 && base == nil && len(runs) > maxChanges/8 {
-			runs = runs.coarse(pageSize, maxChanges/8) // the gaps are zeros in the blob too
-		}
-		if area.Kernel == "" {
-			area.Changed = runs.encode(area.Start)
-		}
-		if area.Segment {
+		if limits := (span{Start: area.Start, End: area.End}); area.Kernel == "" {
+			area.Changed = changed.within(limits).encode(area.Start)
 			area.Inherited = inherited.within(limits).encode(area.Start)
-		} else if area.File == 0 { // a relative may still have a segment where this process has unmapped it
-			area.Inherited = inherited.within(limits).minus(segments).encode(area.Start)
 		}
 	}
 	space.content = next
 	if previous == nil && parent != nil {
 		previous = parent.content // a child that has not called exec is much like its parent
 	}
-	return c.store.add(space, previous, base, dirty)
+	return c.store.add(space, previous, base, dirty.union(view.Resident), view)
+}
+
+// viewPaged returns the process's paged memory, which may be none. trusted says that its last capture was finished.
+func (c *capture) viewPaged(space *addressSpace, trusted bool) (*pager.View, error) {
+	if space.paged == nil {
+		return &pager.View{}, nil
+	}
+	stopped, err := space.paged.Scan(space.pid, space.pagedRanges)
+	if err != nil {
+		return nil, err
+	}
+	baseline := pager.FromNothing
+	if trusted && space.tracker.captured == space.paged { // or else its pid was another's then
+		baseline = pager.FromLastView
+	}
+	view, err := stopped.View(c.ctx, baseline)
+	if err == nil {
+		c.store.views = append(c.store.views, view)
+	}
+	return view, err
 }
 
 // worthKeeping reports whether enough of a base is in use to pay for all the room that it takes. That is

@@ -33,8 +33,6 @@ type CaptureOptions struct {
 	FailedReads func(context.Context) (int64, error)
 	// RunsOn says that the sandbox will be thawed, so that it pays to track its writes for the next capture.
 	RunsOn bool
-	// Hasty has it store pages that may not have changed, rather than read the old ones to compare.
-	Hasty bool
 	// Ends says that the sandbox stays frozen until Finish, and is then killed if Pending.Consumed, whatever else fails.
 	Ends bool
 	// Unshared, if set, reports whether a pack is kept for this sandbox alone.
@@ -143,7 +141,7 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 	if err := c.installStubs(); err != nil {
 		return nil, err
 	}
-	smaps := c.startSmaps()
+	smaps := c.startSmaps(c.ctx)
 	live := fds.Sandbox{InitPID: s.init, External: c.options.External, Empties: s.empties, Run: c.runIn, Ends: c.options.Ends}
 	live.FailedReads = c.options.FailedReads
 	s.mu.Lock()
@@ -181,7 +179,7 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 		if p.threads == nil {
 			continue
 		}
-		if spaces[p], err = c.saveProcess(p, smaps[p], saved[p]); err != nil {
+		if spaces[p], err = c.saveProcess(p, smaps, saved[p]); err != nil {
 			return nil, fmt.Errorf("process %d: %w", saved[p].Pid, err)
 		}
 		if saved[p].LeaderExited {
@@ -221,10 +219,10 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 }
 
 // refuseSharing checks that threads share all that a clone of ours will, and that processes share nothing.
-func (c *capture) refuseSharing() error {
+func (f *Frozen) refuseSharing() error {
 	for kind, name := range map[int]string{sameMemory: "address space", sameDescriptors: "descriptor table", sameDirectories: "working directory"} {
 		var leaders []*thread
-		for _, p := range c.processes {
+		for _, p := range f.processes {
 			for i, t := range p.threads {
 				if i == 0 {
 					leaders = append(leaders, t)
@@ -244,15 +242,18 @@ func (c *capture) refuseSharing() error {
 	return nil
 }
 
+// allMappings gives each process's mappings, waiting for them if need be.
+type allMappings map[*frozenProcess]func() ([]tracee.Mapping, error)
+
 // startSmaps reads the mappings of every process in the background, as that walks all their page tables.
-func (c *capture) startSmaps() map[*frozenProcess]func() ([]tracee.Mapping, error) {
+func (f *Frozen) startSmaps(ctx context.Context) allMappings {
 	const readers = 3
-	results := map[*frozenProcess]func() ([]tracee.Mapping, error){}
-	queue := make(chan func() ([]tracee.Mapping, error), len(c.processes))
+	results := allMappings{}
+	queue := make(chan func() ([]tracee.Mapping, error), len(f.processes))
 	defer close(queue)
 	var total atomic.Int64
-	for _, p := range c.processes {
-		results[p] = sync.OnceValues(func() ([]tracee.Mapping, error) { return readSmaps(c.ctx, p, &total) })
+	for _, p := range f.processes {
+		results[p] = sync.OnceValues(func() ([]tracee.Mapping, error) { return readSmaps(ctx, p, &total) })
 		queue <- results[p]
 	}
 	for range min(readers, len(queue)) {
@@ -321,16 +322,13 @@ func (c *capture) runIn(pid int, b *tracee.Batch) error {
 }
 
 // saveProcess saves all of a live process but its descriptors and the contents of its memory.
-func (c *capture) saveProcess(p *frozenProcess, smaps func() ([]tracee.Mapping, error), out *state.Process) (space *addressSpace, err error) {
+func (c *capture) saveProcess(p *frozenProcess, smaps allMappings, out *state.Process) (space *addressSpace, err error) {
 	if err := c.ctx.Err(); err != nil {
 		return nil, err
 	}
 	leader := p.threads[0]
-	maps, err := smaps()
+	maps, err := smaps[p]()
 	if err != nil {
-		return nil, err
-	}
-	if space, err = c.saveAreas(p, maps, out); err != nil {
 		return nil, err
 	}
 	ids := []*fds.ID{&out.Exe, &out.Cwd, &out.Root}
@@ -344,13 +342,20 @@ func (c *capture) saveProcess(p *frozenProcess, smaps func() ([]tracee.Mapping, 
 			return nil, err
 		}
 	}
-	scratch, err := tracee.Install(leader.Thread, maps)
+	scratch, err := c.installScratch(p, smaps)
 	if refusal := (*tracee.CallError)(nil); errors.As(err, &refusal) {
 		return nil, uncapturable(leader.status, "its limits leave no room for a page of ours (%v)", refusal.Errno)
 	} else if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, scratch.Remove(leader.Thread)) }()
+	paged, err := c.findPaged(maps, scratch)
+	if err != nil {
+		return nil, err
+	}
+	if space, err = c.saveAreas(p, maps, paged, out); err != nil {
+		return nil, err
+	}
 	if c.options.RunsOn {
 		if err := space.startTracking(leader.Thread, scratch); err != nil {
 			return nil, err

@@ -115,7 +115,7 @@ func (s *searcher) codeOf(dir string) (code []stubs.Code, err error) {
 	}
 	defer unix.Close(maps)
 	s.sandbox.mu.Lock()
-	blobs := s.sandbox.files
+	bases := s.sandbox.bases
 	s.sandbox.mu.Unlock()
 	var m tracee.Mapping
 	for {
@@ -125,7 +125,7 @@ func (s *searcher) codeOf(dir string) (code []stubs.Code, err error) {
 			return nil, fmt.Errorf("%smaps: %w: %w", dir, tracee.ErrGone, err)
 		}
 		id := fileID{m.Dev, m.Inode}
-		if _, isMemory := blobs[id]; isMemory {
+		if _, isMemory := bases[id]; isMemory {
 			continue
 		}
 		if s.seen[id] == nil {

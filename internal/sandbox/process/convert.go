@@ -3,7 +3,7 @@ package process
 import (
 	"context"
 	"errors"
-	"slices"
+	"log/slog"
 
 	"golang.org/x/sys/unix"
 
@@ -16,8 +16,67 @@ const (
 	moveTo      = unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED
 )
 
-// convert turns mappings of blobs into what they stand for, through a thread that is on its way back from the notice,
-// and then makes its call for it. If it gives up early, the thread makes the call again and we hear of it again.
+// maxConverted is the most that is read and written page by page, while no capture can begin. Address space costs a
+// program nothing.
+const maxConverted = 16 << 30
+
+// toConvert returns the paged memory that stands for anonymous memory in the range of a madvise.
+func (s *Sandbox) toConvert(n *notice) (parts []tracee.Mapping, err error) {
+	if !s.memory.InUse() {
+		return nil, nil
+	}
+	maps, err := tracee.ReadSmaps(int(n.tid))
+	for _, m := range maps {
+		runs, _ := s.standsFor(m, n.span())
+		if isAnonymous(&m) && isPaged(&m) {
+			runs = pages{m.Range}.within(n.span())
+		}
+		for _, m.Range = range runs {
+			parts = append(parts, m)
+		}
+	}
+	return parts, err
+}
+
+// prepareToWipe answers MADV_WIPEONFORK, which only plain anonymous memory takes rightly.
+func (s *Sandbox) prepareToWipe(n *notice) {
+	parts, err := s.toConvert(n)
+	if err == nil && parts == nil {
+		n.proceed()
+		return
+	}
+	if err != nil || parts[len(parts)-1].End-parts[0].Start > maxConverted {
+		n.fail(unix.ENOMEM)
+		return
+	}
+	done, ok := s.enterUnstalled(int(n.tid), n.restart)
+	if !ok {
+		return
+	}
+	defer done()
+	st := newStopper(s)
+	defer st.resume()
+	_ = st.tracer.Do(func() error {
+		t, err := st.interrupt(int(n.tid))
+		if err != nil { // a debugger in the sandbox is tracing it
+			n.fail(unix.ENOMEM)
+			return nil
+		}
+		n.restart()
+		ctx, cancel := context.WithTimeout(context.Background(), freezeTimeout)
+		defer cancel()
+		if err := st.convert(ctx, n, t); err != nil && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, unix.ESRCH) && !errors.Is(err, errUnsettled) {
+			slog.Warn("cannot convert paged memory", "thread", n.tid, "error", err)
+			if t.Stopped() && t.Regs.Rax == restartAlways {
+				t.Regs.Rax = ^uint64(unix.ENOMEM) + 1
+			}
+		}
+		return nil
+	})
+}
+
+// convert turns paged memory into plain memory, through a thread that is on its way back from the notice, and then
+// makes its call for it. If it gives up early, the thread makes the call again and we hear of it again.
 func (st *stopper) convert(ctx context.Context, n *notice, t *thread) error {
 	if err := st.await(ctx, []*thread{t}); err != nil {
 		return err
@@ -25,25 +84,19 @@ func (st *stopper) convert(ctx context.Context, n *notice, t *thread) error {
 	if t.Regs.Rax != restartAlways || callIn(&t.Regs) != (call{int(n.nr), n.args, n.ip}) {
 		return nil // a signal handler runs first
 	}
-	if !n.zeros {
-		// What other threads wrote between the copy and the switch would be lost.
-		threads, err := st.stopProcess(ctx, int(t.status.Uint("Tgid", 10)))
-		if err != nil {
-			return err
-		}
-		resumeTransfers(threads)
+	// What other threads wrote between the copy and the switch would be lost.
+	threads, err := st.stopProcess(ctx, int(t.status.Uint("Tgid", 10)))
+	if err != nil {
+		return err
 	}
-	parts, err := st.sandbox.affected(n) // again, now that nothing else of ours can change it
+	resumeTransfers(threads)
+	parts, err := st.sandbox.toConvert(n) // again, now that nothing else can change it
 	if err != nil {
 		return err
 	}
 	for _, part := range parts {
 		c := &converter{Thread: t.Thread, ip: n.ip - 2}
-		if n.zeros {
-			c.empty(part.Mapping)
-		} else {
-			c.copy(part)
-		}
+		c.copy(part)
 		if c.err != nil {
 			return c.err
 		}
@@ -79,37 +132,9 @@ func (c *converter) reserve(addr, size uint64) (free func()) {
 	return func() { _, _ = c.Syscall(c.ip, unix.SYS_MUNMAP, addr, size) }
 }
 
-// empty puts fresh memory with the same flags in the place of a mapping.
-func (c *converter) empty(m tracee.Mapping) {
-	flags := c.flagsOfDiscarded(m.Start)
-	c.call(unix.SYS_MMAP, m.Start, m.Size(), uint64(m.Prot), freshMemory|unix.MAP_FIXED, ^uint64(0), 0)
-	setFlags(c.call, m.Range, flags)
-}
-
-// flagsOfDiscarded costs the page its contents. Only smaps shows flags, and walks the page tables of all that comes
-// before them, so the page is first moved to the front.
-func (c *converter) flagsOfDiscarded(page uint64) uint32 {
-	const front = stubAddr - 2*pageSize
-	defer c.reserve(front, pageSize)()
-	if c.call(unix.SYS_MREMAP, page, pageSize, pageSize, moveTo|unix.MREMAP_DONTUNMAP, front); c.err != nil {
-		c.err = nil // the program has something there
-		return c.flagsAt(page)
-	}
-	return c.flagsAt(front)
-}
-
-func (c *converter) flagsAt(addr uint64) (flags uint32) {
-	if c.err == nil {
-		var m tracee.Mapping
-		m, c.err = tracee.ReadSmapsAt(c.TID, addr)
-		flags, _ = parseFlags(&m)
-	}
-	return flags
-}
-
 // copy builds a copy elsewhere and moves it into place, so that a failure leaves the original.
-func (c *converter) copy(m part) {
-	if m.Size() > maxCopied { // it has changed since cure looked
+func (c *converter) copy(m tracee.Mapping) {
+	if m.Size() > maxConverted { // it has changed since it was first looked at
 		c.err = unix.ENOMEM
 		return
 	}
@@ -123,72 +148,44 @@ func (c *converter) copy(m part) {
 		used = append(used, old.Range)
 	}
 	aside, c.err = tracee.FindRoom(used) // out of the way, so that it merges with nothing
-	flags, addr := c.flagsAt(m.Start), aside
-	if m.segment != nil {
-		addr += m.segment.offset + m.Start - m.segment.Start
-	}
-	defer c.reserve(aside, addr+m.Size()-aside+pageSize)()
-	if m.segment != nil {
-		c.mapFileAgain(maps, m.segment.header, aside, addr+m.Size()-aside)
+	defer c.reserve(aside, m.Size())()
+	if m.Prot&unix.PROT_READ == 0 { // reading past a protection cannot wait for the pager
+		c.call(unix.SYS_MPROTECT, m.Start, m.Size(), unix.PROT_READ)
+		defer func() { _, _ = c.Syscall(c.ip, unix.SYS_MPROTECT, m.Start, m.Size(), uint64(m.Prot)) }()
 	}
 	if c.err == nil {
-		c.err = copyPages(c.TID, m, addr)
+		c.err = copyPages(c.TID, m.Range, aside)
 	}
 	if m.Prot != readWrite {
-		c.call(unix.SYS_MPROTECT, addr, m.Size(), uint64(m.Prot))
+		c.call(unix.SYS_MPROTECT, aside, m.Size(), uint64(m.Prot))
 	}
-	setFlags(c.call, span{Start: addr, End: addr + m.Size()}, flags)
-	c.call(unix.SYS_MREMAP, addr, m.Size(), m.Size(), moveTo, m.Start)
+	flags, _ := parseFlags(&m)
+	setFlags(c.call, span{Start: aside, End: aside + m.Size()}, flags)
+	c.call(unix.SYS_MREMAP, aside, m.Size(), m.Size(), moveTo, m.Start)
 }
 
-// mapFileAgain maps the first size bytes of the file whose first page is at header. It uses one more page at addr.
-func (c *converter) mapFileAgain(maps []tracee.Mapping, header, addr, size uint64) {
-	var before, after [pageSize]byte
-	if !slices.ContainsFunc(maps, func(m tracee.Mapping) bool { return m.Start == header && isHeader(&m) }) {
-		c.err = errors.New("the start of a segment's file is not mapped any more")
-	}
-	if c.err == nil {
-		c.err = tracee.ReadMemory(c.TID, header, before[:])
-	}
-	c.call(unix.SYS_MREMAP, header, pageSize, pageSize, moveTo|unix.MREMAP_DONTUNMAP, addr+size)
-	if c.err == nil && tracee.ReadMemory(c.TID, header, after[:]) == nil && after != before { // it had been written, and has moved
-		c.err = tracee.WriteMemory(c.TID, header, before[:])
-	}
-	c.call(unix.SYS_MREMAP, addr+size, pageSize, size, moveTo, addr)
-	c.call(unix.SYS_MPROTECT, addr, size, readWrite)
-}
-
-// copyPages leaves out the pages of zeros, unless a file lies beneath them.
-func copyPages(tid int, m part, addr uint64) error {
+// copyPages leaves out the pages of zeros.
+func copyPages(tid int, from span, addr uint64) error {
 	data, free := borrowBuffer(bufferSize)
 	defer free()
 	var zeros [pageSize]byte
-	for batch := range (pages{m.Range}).batches(bufferSize, 1) {
+	for batch := range (pages{from}).batches(bufferSize, 1) {
 		if err := tracee.ReadMemory(tid, batch[0].Start, data[:batch[0].Size()]); err != nil {
 			return err
 		}
 		var written pages
 		packed := data[:0]
 		for at := uint64(0); at < batch[0].Size(); at += pageSize {
-			if page := data[at:][:pageSize]; m.segment != nil || [pageSize]byte(page) != zeros {
-				to := addr + batch[0].Start - m.Start + at
+			if page := data[at:][:pageSize]; [pageSize]byte(page) != zeros {
+				to := addr + batch[0].Start - from.Start + at
 				written, packed = written.add(span{Start: to, End: to + pageSize}), append(packed, page...)
 			}
 		}
 		if written != nil {
-			if err := movePages(tid, written, packed, true); err != nil {
+			if err := tracee.WriteRanges(tid, written, packed); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-// isLocked reports whether any memory in a range is, which the kernel may refuse to discard.
-func isLocked(tid int, limits span) bool {
-	if status, _ := tracee.ReadFields(tid, "status"); status.Uint("VmLck", 10) == 0 {
-		return false
-	}
-	maps, _ := tracee.ReadSmaps(tid) // a thread that is gone needs no answer
-	return slices.ContainsFunc(maps, func(m tracee.Mapping) bool { return m.Has("lo") && m.Start < limits.End && limits.Start < m.End })
 }

@@ -26,6 +26,8 @@ type Frozen struct {
 	*stopper
 	processes []*frozenProcess // parents first
 	end       sync.Once
+	// everyMapping is all the addresses that any process uses, once that has been needed.
+	everyMapping pages
 }
 
 type frozenProcess struct {

@@ -7,7 +7,7 @@ import (
 
 // A gate admits one party at a time to stop a sandbox's threads.
 //
-// A thread whose call awaits the cure cannot stop until it is answered. So a cure that waits at the gate must
+// A thread that waits for our answer to its call cannot stop until it has it. So whoever waits at the gate for it must
 // give way when the holder interrupts its thread, or the two would wait for each other.
 type gate struct {
 	mu          sync.Mutex

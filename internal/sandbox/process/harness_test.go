@@ -2,7 +2,6 @@ package process
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/lazyfstest"
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"golang.org/x/sys/unix"
@@ -42,14 +42,23 @@ func testdata(t testing.TB) string {
 type world struct {
 	testing.TB
 	env     *lazyfstest.Env
+	pager   *pager.Pager
 	factory *jail.Factory
 	disk    *jailtest.Disk
 	// otherKernel says whether the next move is to pass for one between kernels.
 	otherKernel func() bool
 }
 
+func newPager(t testing.TB, chunks snapshot.Reader) *pager.Pager {
+	p, err := pager.New(pager.Config{Dir: t.TempDir(), Chunks: chunks})
+	check(t, err)
+	t.Cleanup(func() { check(t, p.Close()) })
+	return p
+}
+
 func newWorld(t testing.TB) *world {
-	return &world{t, lazyfstest.Start(t), jailtest.Factory(t, func(listener int) { go ServeCure(listener) }), jailtest.NewDisk(t), func() bool { return rand.N(2) == 0 }}
+	env := lazyfstest.Start(t)
+	return &world{t, env, newPager(t, env.Chunks), jailtest.Factory(t, func(listener int) { go ServeNotices(listener) }), jailtest.NewDisk(t), func() bool { return rand.N(2) == 0 }}
 }
 
 // A box is a sandbox with one command, whose input and output the test holds.
@@ -67,7 +76,7 @@ func (w *world) empty(offsets jail.Clocks) *box {
 	w.Helper()
 	b := &box{world: w, offsets: offsets, jail: jailtest.StartOn(w, w.factory, w.disk, jail.Options{Offsets: offsets})}
 	var err error
-	b.Sandbox, err = Open(b.jail.PID())
+	b.Sandbox, err = Open(b.jail.PID(), w.pager.NewGroup(func(err error) { w.Error("the pager failed:", err) }))
 	check(w, err)
 	w.Cleanup(b.destroy)
 	return b
@@ -76,6 +85,7 @@ func (w *world) empty(offsets jail.Clocks) *box {
 func (b *box) destroy() {
 	b.jail.Close()
 	b.Close()
+	b.memory.Close()
 	_, _ = b.in.Close(), b.out.Close()
 	for _, detach := range slices.Backward(b.attached) {
 		detach()
@@ -218,46 +228,29 @@ func (b *box) capture(runsOn bool) *shot {
 	}
 }
 
-func (b *box) attach(ctx context.Context, x snapshot.Excerpt) (string, error) {
-	file, err := b.env.Files.AttachBlob(ctx, x)
-	if err != nil {
-		return "", err
-	}
-	b.attached = append(b.attached, func() { file.Close() })
-	return file.Path, nil
-}
-
+// shed offloads the sandbox, and evicts every base.
 func (b *box) shed() {
 	b.Helper()
-	sink := b.env.Scratch.NewWriter()
-	defer sink.Close()
+	b.offload()
+	for freed := uint64(1); freed > 0; {
+		freed, _ = b.pager.Evict(1, time.Now())
+	}
+}
+
+func (b *box) offload() {
+	b.Helper()
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(time.Millisecond) {
-		frozen, err := b.Freeze(b.Context())
-		var pending *Pending
-		if err == nil {
-			if pending, err = frozen.Capture(b.Context(), CaptureOptions{Reader: b.env.Chunks, Sink: sink, External: b.streams()}); err != nil {
-				frozen.Thaw()
-			}
+		err := b.Offload(b.Context())
+		if refusal := (*UncapturableError)(nil); !errors.As(err, &refusal) || !refusal.Transient || time.Now().After(deadline) {
+			check(b, err)
+			return
 		}
-		if refusal := (*UncapturableError)(nil); errors.As(err, &refusal) && refusal.Transient && time.Now().Before(deadline) {
-			continue
-		}
-		check(b, err)
-		defer frozen.Thaw()
-		image, err := pending.Finish()
-		check(b, err)
-		b.hold(&shot{Image: image})
-		check(b, pending.Shed(b.Context(), b.attach))
-		return
 	}
 }
 
 func (b *box) tryRestore(s *shot, occasion Occasion) error {
 	b.hold(s)
-	ends, err := b.Restore(b.Context(), s.Image, RestoreOptions{
-		Reader: b.env.Chunks, Occasion: occasion,
-		Attach: b.attach,
-	})
+	ends, err := b.Restore(b.Context(), s.Image, RestoreOptions{Reader: b.env.Chunks, Occasion: occasion})
 	b.in, b.out, b.unread = ends[0], ends[1], s.unread
 	return err
 }

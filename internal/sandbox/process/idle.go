@@ -64,7 +64,7 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 // untilWake returns how long a sleeping thread will stay so if nobody wakes it, or zero if that is unknown.
 func (s *Sandbox) untilWake(tid int, clocks offsets, clock *schedClock) time.Duration {
 	o := observe(tid)
-	if !o.blocked {
+	if !o.blocked || s.memory.InUse() && waitsForPager(tid) {
 		return 0
 	}
 	sl := sleep{call: o.call, interrupted: true}

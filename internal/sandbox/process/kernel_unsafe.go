@@ -143,25 +143,3 @@ func compareKernel(a, b, kind int) int {
 	}
 	return 1
 }
-
-// movePages reads or writes the pages of a process, which lie end to end in data.
-func movePages(pid int, where pages, data []byte, write bool) error {
-	direct, forced := unix.ProcessVMReadv, tracee.ReadMemory
-	if write {
-		direct, forced = unix.ProcessVMWritev, tracee.WriteMemory
-	}
-	remote := make([]unix.RemoteIovec, len(where))
-	for i, s := range where {
-		remote[i] = unix.RemoteIovec{Base: uintptr(s.Start), Len: int(s.Size())}
-	}
-	done, _ := direct(pid, []unix.Iovec{{Base: &data[0], Len: uint64(len(data))}}, remote, 0)
-	for _, s := range where {
-		if done -= int(s.Size()); done < 0 {
-			if err := forced(pid, s.Start, data[:s.Size()]); err != nil {
-				return err
-			}
-		}
-		data = data[s.Size():]
-	}
-	return nil
-}

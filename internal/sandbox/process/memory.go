@@ -2,180 +2,167 @@ package process
 
 import (
 	"cmp"
-	"context"
+	"errors"
 	"fmt"
+	"os"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// These bound the cost of a restore, however scattered the writes were. journal/memory-mapping.md has the reasons.
+// These decide what a restore copies and what it leaves to the pager. journal/pager.md has the reasons.
 const (
-	// A waking sandbox copies this much rather than map it.
-	wakeCopyBudget = 4 << 20
-	// A resumed one copies this much. Nobody shares its own blob, and each fault there would read 16 pages.
-	resumeCopyBudget = 2 << 20
-	// A sandbox maps this many changed runs over its bases from its own blobs, where they lie at their addresses.
-	overlayBudget = 512
-	// More are mapped from a file that packs them together, so that a fault reads nothing else. Each makes two
-	// mappings, of the 65,530 that a process may have. A restore adds no more than packedBudget runs, and neither it
-	// nor Shed takes a process beyond maxMappings.
-	packedBudget = 8448
-	maxMappings  = 24 << 10
+	// A process with less than this to page has it copied, and needs no userfaultfd.
+	smallProcess = 512 << 10
 	// An anonymous area with no more than this is copied, and so is a program's data with no more than that.
 	smallArea    = 2 * pageSize
 	smallSegment = 8 * pageSize
-	// Holes wider than this stay anonymous, since a fault in a blob costs far more than one in fresh memory.
-	maxMappedHole = 256 << 10
-	maxAreaPieces = 64
-	maxReserved   = 256 << 20
+	// A waking sandbox is given this much of its own pages at once, rather than at faults, and a resumed one that much.
+	wakeLoadBudget   = 4 << 20
+	resumeLoadBudget = 2 << 20
+	// maxPaged bounds the pager's tables, which a hostile image could otherwise make vast.
+	maxPaged    = 1 << 40
+	maxReserved = 256 << 20
 )
 
 // A layout says how one process gets its memory back.
 type layout struct {
 	areas []areaLayout
-	// Everything that is mapped from its base, and from its own blob or its packed file over that, and then copied in.
-	base, own, packed, copied pages
+	// Its pages are shared through its base or its own blob, are given to it as private ones by the pager, or are copied.
+	base, own, private, copied pages
+	// loadsPrivate says that its private pages are few enough to give it at once.
+	loadsPrivate bool
 }
+
+func (l *layout) paged() pages { return l.base.union(l.own).union(l.private) }
 
 type areaLayout struct {
 	*state.Area
-	base, own, packed, copied pages
+	base, own, private, copied pages
+}
+
+func (a areaLayout) isPaged() bool { return a.base != nil || a.own != nil }
+
+// mayBePaged reports whether an area with that much data is worth paging, and can be.
+func mayBePaged(area *state.Area, data uint64) bool {
+	switch {
+	case area.Flags&(mustBeAnonymous|droppable) != 0:
+		return false
+	case area.Protection&(unix.PROT_EXEC|unix.PROT_WRITE) == unix.PROT_EXEC: // we write to stubs whatever their protection
+		return false
+	case area.File != 0: // its unchanged pages would no longer be shared with the file
+		return area.Segment && data > smallSegment && 4*data >= area.End-area.Start
+	}
+	return data > smallArea
+}
+
+func planArea(area *state.Area, occasion Occasion) (areaLayout, error) {
+	a, limits := areaLayout{Area: area}, span{Start: area.Start, End: area.End}
+	inherited, err := decodePages(area.Inherited, limits)
+	if err != nil {
+		return a, err
+	}
+	changed, err := decodePages(area.Changed, limits)
+	if err != nil {
+		return a, err
+	}
+	inherited = inherited.minus(changed)
+	all := inherited.union(changed)
+	switch {
+	case !mayBePaged(area, all.bytes()):
+		a.copied = all
+	case inherited == nil, occasion == Forking && 4*inherited.bytes() < all.bytes(): // siblings have more in common than cousins
+		a.own = all
+	default:
+		a.base, a.private = inherited, changed
+	}
+	return a, nil
 }
 
 // planMemory returns the layouts by pid.
 func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error) {
 	layouts := map[int32]*layout{}
-	copyBudget, overlays, packs := uint64(0), overlayBudget, packedBudget
-	switch occasion {
-	case Waking:
-		copyBudget = wakeCopyBudget
-	case Resuming:
-		copyBudget = resumeCopyBudget
-	}
+	budget := map[Occasion]uint64{Waking: wakeLoadBudget, Resuming: resumeLoadBudget}[occasion]
+	var allPaged uint64
 	for _, p := range saved.Processes {
 		l := &layout{}
+		var paged uint64
 		for _, area := range p.GetMemory().GetAreas() {
-			limits := span{Start: area.Start, End: area.End}
-			inherited, err := decodePages(area.Inherited, limits)
+			a, err := planArea(area, occasion)
 			if err != nil {
 				return nil, err
-			}
-			changed, err := decodePages(area.Changed, limits)
-			if err != nil {
-				return nil, err
-			}
-			a := areaLayout{Area: area, base: inherited}
-			switch size := changed.bytes(); {
-			case area.Flags&mustBeAnonymous != 0:
-				a.base, a.copied = nil, changed.union(inherited)
-			case area.File != 0 && (!area.Segment || size <= smallSegment || len(changed) > maxAreaPieces):
-				a.copied = changed
-			case size <= copyBudget && inherited != nil && occasion == Waking:
-				a.copied, copyBudget = changed, copyBudget-size
-			case size <= copyBudget && inherited != nil && len(changed) <= overlays:
-				// Into anonymous patches, or the kernel would first fetch each page of the base, only for us to overwrite it.
-				a.base, a.copied = inherited.minus(changed), changed
-				copyBudget, overlays = copyBudget-size, overlays-len(changed)
-			case size <= copyBudget:
-				a.copied, copyBudget = changed, copyBudget-size
-			case area.File != 0:
-				a.own = changed
-			case inherited == nil && size <= smallArea:
-				a.copied = changed
-			case inherited != nil && len(changed) <= overlays:
-				a.base, a.own, overlays = inherited.minus(changed), changed, overlays-len(changed)
-			case inherited != nil && len(changed) <= packs && len(p.Memory.Areas)+2*packedBudget <= maxMappings:
-				a.base, a.packed, packs = inherited.minus(changed), changed, packs-len(changed)
-			case inherited != nil && occasion != Forking:
-				// A file of our own would share nothing with the siblings that we once had.
-				a.copied = changed
-			default:
-				a.base, a.own = nil, changed.union(inherited).coarse(maxMappedHole, maxAreaPieces)
 			}
 			l.areas = append(l.areas, a)
-			for sum, part := range map[*pages]pages{&l.base: a.base, &l.own: a.own, &l.packed: a.packed, &l.copied: a.copied} {
-				for _, run := range part {
-					*sum = sum.add(run)
-				}
+			paged += a.base.bytes() + a.own.bytes() + a.private.bytes()
+		}
+		if allPaged += paged; allPaged > maxPaged {
+			return nil, &IncompatibleError{What: "a host that can page more than a terabyte for one sandbox"}
+		}
+		for i := range l.areas {
+			a := &l.areas[i]
+			if paged < smallProcess && a.isPaged() {
+				*a = areaLayout{Area: a.Area, copied: a.base.union(a.own).union(a.private)}
 			}
+			l.base = l.base.addAll(a.base)
+			l.own = l.own.addAll(a.own)
+			l.private = l.private.addAll(a.private)
+			l.copied = l.copied.addAll(a.copied)
+		}
+		if size := l.private.bytes(); size > 0 && size <= budget {
+			l.loadsPrivate = true
+			budget -= size
 		}
 		layouts[p.Pid] = l
 	}
 	return layouts, nil
 }
 
-// A blobFile is an excerpt that can be mapped.
-type blobFile struct {
-	snapshot.Excerpt
-	path string
-	id   fileID
-	fd   int
-}
-
-func openBlob(ctx context.Context, attach Attach, x snapshot.Excerpt) (f blobFile, err error) {
-	f.Excerpt = x
-	if f.path, err = attach(ctx, x); err != nil {
-		return f, err
-	}
-	if f.fd, err = unix.Open(f.path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
-		return f, fmt.Errorf("opening %s: %w", f.path, err)
-	}
-	var stat unix.Stat_t
-	if err := unix.Fstat(f.fd, &stat); err != nil {
-		_ = unix.Close(f.fd)
-		return f, err
-	}
-	f.id = fileID{stat.Dev, stat.Ino}
-	return f, nil
-}
-
-// packedNumber stands for a process's packed file among the numbers of blobs.
-func packedNumber(p *state.Process) uint32 { return 1<<31 | uint32(p.Pid) }
-
-// openBlobs opens the blobs that will be mapped, by their numbers in the state.
-func (r *restorer) openBlobs() (map[uint32]int, error) {
+// shareBlobs returns the descriptors that paged processes need, by their keys in restorer.passed.
+func (r *restorer) shareBlobs() (map[uint32]int, error) {
+	memory := r.sandbox.memory
 	files := map[uint32]int{}
-	r.blobFiles = map[uint32]blobFile{}
+	r.sources, r.own = map[uint32]*pager.Source{}, map[int32]*pager.Source{}
 	for _, p := range r.state.Processes {
-		l, base, own := r.layouts[p.Pid], p.GetMemory().GetBase(), p.GetMemory().GetOwn()
-		for _, use := range []struct {
-			number, blob uint32
-			pages
-		}{{base, base, l.base}, {own, own, l.own}, {packedNumber(p), own, l.packed}} {
-			if _, open := files[use.number]; open || use.pages == nil {
+		for _, a := range r.layouts[p.Pid].areas {
+			number := a.blobNumber(p.Memory)
+			if !a.isPaged() || r.sources[number] != nil {
 				continue
 			}
-			x := snapshot.Excerpt{Blob: r.blobs[use.blob-1]}
-			if use.number != use.blob {
-				x.Selection = snapshot.Select(use.ranges())
-			}
-			file, err := openBlob(r.ctx, r.options.Attach, x)
+			source, err := memory.Share(r.blobs[number-1])
 			if err != nil {
-				return files, err
+				return nil, err
 			}
-			files[use.number], r.blobFiles[use.number] = file.fd, file
+			r.sources[number] = source
+			files[number] = int(source.File().Fd())
+			files[deviceKey] = int(memory.Device().Fd())
 		}
 	}
 	return files, nil
+}
+
+// blobNumber returns that of the blob whose base a paged area maps.
+func (a areaLayout) blobNumber(memory *state.Memory) uint32 {
+	if a.base != nil {
+		return memory.Base
+	}
+	return memory.Own
 }
 
 // loadMemory replaces the copy of init's address space. It leaves calls queued.
 func (r *restorer) loadMemory(p *state.Process, t *task) error {
 	l, b := r.layouts[p.Pid], t.batch
 	parked, low := r.clearAddressSpace(b, t.scratch.Addr)
-	var offset uint64
 	for _, a := range l.areas {
 		if a.Kernel == "" {
 			r.mapArea(b, p.Memory, a)
-			offset = a.mapPacked(b, r.blobFDs[packedNumber(p)], offset)
 		}
 	}
-	if err := t.flush(); err != nil {
+	if err := r.startPaging(p, t); err != nil {
 		return err
 	}
 	if err := r.copyIn(t.threads[0].TID, r.blobs[p.Memory.Own-1], l.copied); err != nil {
@@ -227,38 +214,93 @@ func (a areaLayout) mapFlags() int {
 	return flags
 }
 
-// mapPacked maps the area's packed runs, which start at offset in their file, and returns where they end.
-func (a areaLayout) mapPacked(b *tracee.Batch, fd int, offset uint64) uint64 {
-	for _, run := range a.packed {
-		b.Call(unix.SYS_MMAP, run.Start, run.Size(), a.protection(), a.mapFlags(), fd, offset).Label("packed memory file")
-		offset += run.Size()
-	}
-	return offset
-}
-
 func (r *restorer) mapArea(b *tracee.Batch, memory *state.Memory, a areaLayout) {
 	size, prot, flags := a.End-a.Start, a.protection(), a.mapFlags()
-	if a.File != 0 {
+	switch {
+	case a.isPaged():
+		b.Call(unix.SYS_MMAP, a.Start, size, prot, flags, r.passed[a.blobNumber(memory)], a.Start).Label("paged memory")
+	case a.File != 0:
 		r.files.Map(b, a.File, a.Start, size, prot, flags, a.Offset)
-	} else if a.base.bytes()+a.own.bytes()+a.packed.bytes() < size {
+	default:
 		b.Call(unix.SYS_MMAP, a.Start, size, prot, flags|unix.MAP_ANONYMOUS, -1, 0).Label("anonymous memory")
 	}
-	for _, run := range a.base.bridged(a.own.union(a.packed)) {
-		b.Call(unix.SYS_MMAP, run.Start, run.Size(), prot, flags, r.blobFDs[memory.Base], run.Start).Label("shared memory file")
+}
+
+// startPaging runs the calls that are queued, and hands the paged areas that they map to the pager.
+func (r *restorer) startPaging(p *state.Process, t *task) error {
+	l := r.layouts[p.Pid]
+	if l.base == nil && l.own == nil {
+		return t.flush()
 	}
-	for _, run := range a.own {
-		b.Call(unix.SYS_MMAP, run.Start, run.Size(), prot, flags, r.blobFDs[memory.Own], run.Start).Label("memory file")
+	space, err := t.attach(r.sandbox.memory, r.passed[deviceKey])
+	if err != nil {
+		return err
 	}
+	r.own[p.Pid] = pager.NewSource(r.blobs[p.Memory.Own-1])
+	headers := map[uint32]uint64{}
+	var areas []pager.Area
+	for _, a := range l.areas {
+		if a.File != 0 && a.Offset == 0 {
+			headers[a.File] = a.Start
+		}
+		if !a.isPaged() {
+			continue
+		}
+		area := pager.Area{
+			Range: span{Start: a.Start, End: a.End},
+			Base:  r.sources[a.blobNumber(p.Memory)], InBase: a.base.union(a.own),
+			Own: r.own[p.Pid], InOwn: a.private,
+		}
+		if a.File != 0 {
+			var file int
+			if file, err = tracee.BorrowFD(r.sandbox.init, r.files.FD(a.File)); err != nil {
+				break
+			}
+			area.Segment = &pager.Segment{File: os.NewFile(uintptr(file), "segment"), Start: a.Start, Offset: a.Offset, Header: headers[a.File]}
+		}
+		areas = append(areas, area)
+	}
+	// Even after a failure, as the pager is to close the segments' files.
+	if err := errors.Join(err, space.Add(areas)); err != nil || !l.loadsPrivate {
+		return err
+	}
+	return space.LoadOwn(r.ctx)
+}
+
+// pinExitPages gives a restored process private copies of the pages that its threads need in order to exit.
+func (r *restorer) pinExitPages(tid int, p *state.Process) error {
+	if r.own[p.Pid] == nil {
+		return nil
+	}
+	var needed pages
+	for _, t := range p.Threads {
+		needed = needed.union(exitPages(tid, t.ClearTid, t.RobustList))
+	}
+	for _, a := range r.layouts[p.Pid].areas {
+		if !a.isPaged() || a.Protection&readWrite != readWrite {
+			continue
+		}
+		for part := range needed.within(span{Start: a.Start, End: a.End}).batches(pageSize, 1) {
+			var first [1]byte
+			if err := tracee.ReadMemory(tid, part[0].Start, first[:]); err != nil {
+				return err
+			}
+			if err := tracee.WriteMemory(tid, part[0].Start, first[:]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // copyIn writes pages of a blob into a process.
 func (r *restorer) copyIn(pid int, blob snapshot.Blob, where pages) error {
 	group, ctx := errgroup.WithContext(r.ctx)
 	reader := r.options.Reader
-	if r.options.Occasion == Forking && where.bytes() <= resumeCopyBudget {
+	if r.options.Occasion == Forking && where.bytes() <= resumeLoadBudget {
 		reader = snapshot.Retaining(reader) // each sibling would unpack the same chunks
 	}
-	group.SetLimit(8) // on a cold host each part waits for the store, and for the pages that it overwrites
+	group.SetLimit(8) // on a cold host each part waits for the store, and for the pages of files that it overwrites
 	for part := range where.batches(256<<10, 16) {
 		if ctx.Err() != nil {
 			return cmp.Or(group.Wait(), r.ctx.Err())
@@ -270,41 +312,52 @@ func (r *restorer) copyIn(pid int, blob snapshot.Blob, where pages) error {
 			if _, err := (snapshot.Excerpt{Blob: blob, Selection: snapshot.Select(part.ranges())}).ReadAt(ctx, reader, data, 0); err != nil {
 				return fmt.Errorf("reading memory at %#x: %w", part[0].Start, err)
 			}
-			return movePages(pid, part, data, true)
+			return tracee.WriteRanges(pid, part, data)
 		})
 	}
 	return group.Wait()
 }
 
-// remember tells the sandbox what its processes were made from, for the cure and for the next capture.
-func (r *restorer) remember() {
+// remember tells the sandbox what its processes were made from, for notices and for the next capture.
+func (r *restorer) remember() error {
+	ids := map[uint32]fileID{}
+	bases := map[fileID]pages{}
+	for number, source := range r.sources {
+		var stat unix.Stat_t
+		if err := unix.Fstat(int(source.File().Fd()), &stat); err != nil {
+			return err
+		}
+		ids[number] = fileID{stat.Dev, stat.Ino}
+		bases[ids[number]] = nil
+	}
 	s := r.sandbox
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.files, s.lastFiles = map[fileID]snapshot.Excerpt{}, r.state.Files.Watches()
-	for _, file := range r.blobFiles {
-		s.files[file.id] = file.Excerpt
-	}
+	var absent pages
 	for _, p := range r.state.Processes {
 		if p.Zombie {
 			continue
 		}
 		l := r.layouts[p.Pid]
-		r.noteSegments(p.Memory, l)
-		last := &content{blob: r.blobs[p.Memory.Own-1], held: l.base.union(l.own).union(l.packed).union(l.copied), equal: map[fileID]pages{}}
-		for _, area := range p.Memory.Areas {
-			if area.Kernel == vdsoName {
-				last.held = last.held.union(pages{{Start: area.Start, End: area.End}})
+		absent = absent.union(l.paged())
+		last := &content{blob: r.blobs[p.Memory.Own-1], held: l.paged().union(l.copied)}
+		for _, a := range l.areas {
+			whole := pages{{Start: a.Start, End: a.End}}
+			if a.Kernel == vdsoName {
+				last.held = last.held.union(whole)
+			}
+			if id := ids[a.blobNumber(p.Memory)]; a.isPaged() && a.File != 0 {
+				bases[id] = bases[id].union(whole)
 			}
 		}
-		if l.base != nil {
-			last.equal[r.blobFiles[p.Memory.Base].id] = l.base.minus(l.copied)
-		}
-		for _, number := range []uint32{p.Memory.Own, packedNumber(p)} {
-			if file, mapped := r.blobFiles[number]; mapped {
-				last.equal[file.id] = pages{{End: tracee.UserTop}}
-			}
+		last.equal = map[*pager.Source]pages{r.sources[p.Memory.Base]: l.base}
+		for _, own := range []*pager.Source{r.sources[p.Memory.Own], r.own[p.Pid]} {
+			last.equal[own] = pages{{End: tracee.UserTop}}
 		}
 		s.trackers[r.tasks[p.Pid].threads[0].TID] = &tracker{sandbox: s, last: last}
 	}
+	s.bases = bases
+	s.lastFiles = r.state.Files.Watches()
+	s.absent.Store(absent.bytes())
+	return nil
 }

@@ -2,11 +2,13 @@ package process
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // startServer runs bash, which passes each line of input to a Python process with a heap of that many MiB.
@@ -131,7 +133,7 @@ func TestShedding(t *testing.T) {
 	}
 }
 
-// Pages that lie between shed ones are in mappings of a few pages each, and must be tracked all the same.
+// Offloading adds no mappings, and a capture misses no write among the pages that come back.
 func TestWritesAreTrackedAmongShedPages(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
@@ -148,10 +150,8 @@ func TestWritesAreTrackedAmongShedPages(t *testing.T) {
 		for _, p := range frozen.processes {
 			maps, err := tracee.ReadSmaps(p.pid)
 			check(t, err)
-			if all := len(maps); all > 1000 && round%3 > 0 {
-				if left := len(slices.DeleteFunc(maps, func(m tracee.Mapping) bool { return m.Has("uw") })); left > all/10 {
-					t.Errorf("round %d: %d mappings of %d are not tracked", round, left, all)
-				}
+			if len(maps) > 200 {
+				t.Errorf("round %d: a process has %d mappings", round, len(maps))
 			}
 		}
 		frozen.Thaw()
@@ -170,12 +170,105 @@ func TestScatteredChangesAreNotCopied(t *testing.T) {
 	b.ask("dirty 5000")
 	want := b.ask("sum")
 	for _, occasion := range []Occasion{Forking, Resuming, Waking} {
-		if b = b.move(occasion); b.ask("sum") != want {
-			t.Fatalf("the heap changed on occasion %d", occasion)
-		}
+		b = b.move(occasion)
+		b.ask("hello")
 		if own := b.sum("Anonymous"); own > 6<<20 {
 			t.Errorf("on occasion %d it holds %d bytes", occasion, own)
 		}
+		if b.ask("sum") != want {
+			t.Fatalf("the heap changed on occasion %d", occasion)
+		}
+	}
+}
+
+// A page that is written and ends as it began costs neither disk nor storage, and a small change costs no disk.
+func TestSmallChangesCostLittle(t *testing.T) {
+	t.Parallel()
+	const heap = 32 << 20
+	w := newWorld(t)
+	parent := w.start(fmt.Sprintf(`exec python3 -uc '
+import hashlib, os, sys
+heap = bytearray(os.urandom(%d))
+print("ready")
+for line in sys.stdin:
+    for at in range(0, len(heap), 4096): heap[at] ^= int(line)
+    print(hashlib.sha1(heap).hexdigest())'`, heap))
+	parent.expect("ready")
+	s := parent.capture(true)
+	b := w.fork(s)
+	first := b.ask("0")
+	changed, err := snapshot.Diff(t.Context(), w.env.Chunks, s.Memory[0], b.capture(true).Memory[0])
+	check(t, err)
+	var stored int64
+	for _, r := range changed {
+		stored += r.Length
+	}
+	b.ask("0")
+	if b.offload(); stored > heap/16 || b.memory.OffloadedBytes() > heap/16 {
+		t.Errorf("unchanged pages took %d bytes in a capture, and %d offloaded", stored, b.memory.OffloadedBytes())
+	}
+	second := b.ask("1")
+	if b.shed(); b.memory.DiskBytes() > heap/16 || b.memory.OffloadedBytes() < heap || b.sum("Anonymous") > heap/16 {
+		t.Errorf("small changes took %d bytes of disk, and %d of memory", b.memory.DiskBytes(), b.sum("Anonymous"))
+	}
+	if w.fork(b.capture(true)).ask("0") != second || b.ask("0") != second || b.ask("1") != first {
+		t.Error("the heap changed")
+	}
+}
+
+func TestOffloadsReuseTheirDisk(t *testing.T) {
+	t.Parallel()
+	const heap = 32 << 20
+	b := newWorld(t).startServer(heap >> 20)
+	for round := range 12 {
+		b.ask("dirty 4000")
+		want := b.ask("sum")
+		b.offload()
+		if held, live := b.memory.DiskBytes(), b.memory.OffloadedBytes(); live < heap || held > 2*live+2<<20 {
+			t.Fatalf("round %d: %d bytes of disk for %d", round, held, live)
+		}
+		if b.ask("sum") != want {
+			t.Fatalf("round %d: the heap changed", round)
+		}
+	}
+	b.offload()
+	pids, err := childrenOf(b.init)
+	check(t, err)
+	for _, pid := range pids {
+		check(t, unix.Kill(pid, unix.SIGKILL))
+	}
+	for deadline := time.Now().Add(time.Minute); b.memory.DiskBytes() > 1<<20; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("dead processes still hold %d bytes of disk", b.memory.DiskBytes())
+		}
+	}
+}
+
+func TestSmallProcessesAreNotPaged(t *testing.T) {
+	t.Parallel()
+	b := newWorld(t).start(`echo ready; while read -r line; do echo "$line"; done`)
+	b.expect("ready")
+	b = b.move(Forking)
+	if b.offload(); b.ask("hello") != "hello" || b.memory.InUse() || b.pager.SharedBytes() > 0 {
+		t.Error("a shell was given to the pager")
+	}
+}
+
+func TestGdbReadsOffloadedMemory(t *testing.T) {
+	t.Parallel()
+	b := newWorld(t).start(`python3 -uc '
+import ctypes, os, time
+heap = ctypes.create_string_buffer(os.urandom(8 << 20) + b"the needle")
+print(os.getpid(), ctypes.addressof(heap) + (8 << 20))
+time.sleep(1000)' >/tmp/where &
+		until [ -s /tmp/where ]; do sleep 0.01; done; read -r pid address </tmp/where; echo ready; read -r
+		gdb -nx -q -batch -p "$pid" -ex "x/s $address" -ex "gcore /tmp/core" 2>&1 | grep -c "the needle"
+		read -r; grep -c -m1 "the needle" /tmp/core; read -r`)
+	b.expect("ready")
+	b = b.move(Forking)
+	b.shed()
+	if printed, dumped := b.ask(""), b.ask(""); printed != "1" || dumped != "1" {
+		t.Errorf("gdb printed it %s times, and dumped it %s times", printed, dumped)
 	}
 }
 
@@ -219,7 +312,7 @@ func BenchmarkRestore(bench *testing.B) {
 // In these cases the memory is shed wherever they say "ready", and stays where it is.
 func TestProgramsDoNotNoticeShedding(t *testing.T) {
 	t.Parallel()
-	for _, program := range []string{"shed.c", "memory.c"} {
+	for _, program := range []string{"shed.c", "memory.c", "paging.c"} {
 		t.Run(program, func(t *testing.T) {
 			t.Parallel()
 			eachCase(t, program, func(t *testing.T, b *box) {

@@ -81,35 +81,18 @@ func (p pages) within(limit span) (out pages) {
 	return out
 }
 
-// bridged fills the gaps between spans that lie wholly in filler.
-func (p pages) bridged(filler pages) (out pages) {
+// coarse fills the gaps of up to gap bytes.
+func (p pages) coarse(gap uint64) (out pages) {
 	for _, s := range p {
-		if len(out) > 0 {
-			if gap := (span{Start: out[len(out)-1].End, End: s.Start}); filler.within(gap).bytes() == gap.Size() {
-				s.Start = gap.Start
-			}
+		if len(out) > 0 && s.Start-out[len(out)-1].End <= gap {
+			s.Start = out[len(out)-1].End
 		}
 		out = out.add(s)
 	}
 	return out
 }
 
-// coarse fills the gaps of up to gap bytes, and wider ones as needed to leave at most limit spans.
-func (p pages) coarse(gap uint64, limit int) pages {
-	for {
-		var out pages
-		for _, s := range p {
-			if len(out) > 0 && s.Start-out[len(out)-1].End <= gap {
-				s.Start = out[len(out)-1].End
-			}
-			out = out.add(s)
-		}
-		if len(out) <= limit {
-			return out
-		}
-		p, gap = out, 2*gap
-	}
-}
+func roundUp(size uint64) uint64 { return (size + pageSize - 1) &^ (pageSize - 1) }
 
 // encode returns alternating counts of the pages outside and inside the set, from start on.
 func (p pages) encode(start uint64) (counts []uint64) {

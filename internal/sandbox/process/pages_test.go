@@ -21,7 +21,7 @@ func TestPagesAgreeWithBitSets(t *testing.T) {
 		a, b := rapid.Uint64().Draw(t, "a"), rapid.Uint64().Draw(t, "b")
 		p, q := pagesOf(a), pagesOf(b)
 		decoded, _ := decodePages(p.encode(0), span{End: 64 * pageSize})
-		coarse, bridged := p.coarse(pageSize, 3), p.bridged(q)
+		enclosed := (a << 1) & (a >> 1)
 		for name, pair := range map[string][2]pages{
 			"union":     {p.union(q), pagesOf(a | b)},
 			"jumbled":   {slices.Concat(q, p).union(q), pagesOf(a | b)},
@@ -30,8 +30,7 @@ func TestPagesAgreeWithBitSets(t *testing.T) {
 			"within":    {p.within(span{Start: 8 * pageSize, End: 24 * pageSize}), pagesOf(a & 0xffff00)},
 			"encode":    {decoded, p},
 			"batches":   {slices.Concat(slices.Collect(p.batches(3*pageSize, 2))...).union(nil), p},
-			"coarse":    {p.minus(coarse), coarse[min(3, len(coarse)):]},
-			"bridged":   {bridged.minus(q), p.minus(q)},
+			"coarse":    {p.coarse(pageSize), pagesOf(a | enclosed)},
 		} {
 			if !slices.Equal(pair[0], pair[1]) {
 				t.Fatalf("%s: got %v, want %v", name, pair[0], pair[1])

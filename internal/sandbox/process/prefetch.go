@@ -8,7 +8,6 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 )
 
 // A sandbox that has never been restored has no working set, and one that ran on a warm host has learnt little. So
@@ -18,12 +17,11 @@ const (
 	guessPiece  = 256 << 10
 	guessPieces = 256      // looked at, in each blob
 	guessBudget = 2 << 20  // stored bytes
-	guessMemory = 16 << 20 // that may be put into the page cache, for all blobs
+	guessMemory = 16 << 20 // that may be put into bases, for all blobs
 )
 
-// Prefetch fetches all at once the pages that a restore will copy, those of the base that the kernel reads before it
-// lets us overwrite them, and those of the working set that will be mapped, known or guessed. It returns the
-// guesses that are worth a place in the page cache. It is only advice.
+// Prefetch fetches all at once the pages that a restore will copy, and those of the working set that will be paged,
+// known or guessed. It returns the guesses that are worth a place in memory. It is only advice.
 func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occasion Occasion, workingSet []snapshot.Hint) (guesses []snapshot.Hint, err error) {
 	if len(image.State) == 0 {
 		return nil, nil
@@ -57,8 +55,12 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 	}
 	for _, p := range saved.Processes {
 		l := layouts[p.Pid]
-		fetch(p, p.GetMemory().GetOwn(), l.own.union(l.packed), l.copied)
-		fetch(p, p.GetMemory().GetBase(), l.base, l.copied.intersect(l.base))
+		certain := l.copied
+		if l.private.bytes() <= resumeLoadBudget { // each fault there would fetch a chunk for one page
+			certain = certain.union(l.private)
+		}
+		fetch(p, p.GetMemory().GetOwn(), l.own.union(l.private), certain)
+		fetch(p, p.GetMemory().GetBase(), l.base, nil)
 	}
 	err = parts.Wait()
 	return guesses, err
@@ -102,10 +104,9 @@ func hotPages(workingSet []snapshot.Hint, blob uint32, mapped pages) pages {
 	return hot.intersect(mapped)
 }
 
-// warm has the kernel read the working set, known and guessed, into the page cache, all at once. The programs would fault it in a piece
-// at a time. It does not wait for the reads.
+// warm loads the working set, known and guessed, into the bases, all at once. The programs would fault it in a
+// piece at a time. It does not wait for the reads.
 func (r *restorer) warm(guesses []snapshot.Hint) {
-	const step = 128 << 10 // the most that the kernel reads for one piece of advice
 	hot, hints := map[uint32]pages{}, slices.Concat(r.options.WorkingSet, guesses)
 	for _, p := range r.state.Processes {
 		l, base, own := r.layouts[p.Pid], p.GetMemory().GetBase(), p.GetMemory().GetOwn()
@@ -113,26 +114,38 @@ func (r *restorer) warm(guesses []snapshot.Hint) {
 		hot[own] = hot[own].union(hotPages(hints, own, l.own))
 	}
 	for blob, runs := range hot {
-		if len(runs) == 0 {
-			continue
-		}
-		if fd, err := unix.Open(r.blobFiles[blob].path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
-			for _, run := range runs {
-				for at := run.Start; at < run.End; at += step {
-					_ = unix.Fadvise(fd, int64(at), int64(min(step, run.End-at)), unix.FADV_WILLNEED)
-				}
-			}
-			_ = unix.Close(fd)
+		if len(runs) > 0 {
+			r.sandbox.memory.Fill(r.sources[blob], runs.coarse(snapshot.SlotSize))
 		}
 	}
 }
 
-// warmBases names the bases that have been written all over, and so will be again.
+// warmBases loads the bases that have been written all over, and so will be again.
 func (r *restorer) warmBases() {
 	const reach = 1 << 20 // of each changed run
+	s := r.sandbox
 	for _, p := range r.state.Processes {
-		if l := r.layouts[p.Pid]; r.options.Warm != nil && l.base != nil && uint64(len(l.packed))*reach >= l.base.bytes() {
-			r.options.Warm(r.blobFiles[p.Memory.Base].path)
+		l := r.layouts[p.Pid]
+		if l.private.bytes() <= resumeLoadBudget || uint64(len(l.private))*reach < l.base.bytes() {
+			continue
+		}
+		// Siblings have written other pages, and need these.
+		done := s.memory.Fill(r.sources[p.Memory.Base], l.base.union(l.private))
+		s.mu.Lock()
+		s.loading = append(s.loading, done)
+		s.mu.Unlock()
+	}
+}
+
+// AwaitLoaded waits for the shared memory that the sandbox is known to use all over, which loads once it has started.
+func (s *Sandbox) AwaitLoaded(ctx context.Context) {
+	s.mu.Lock()
+	loading := s.loading
+	s.mu.Unlock()
+	for _, done := range loading {
+		select {
+		case <-done:
+		case <-ctx.Done():
 		}
 	}
 }

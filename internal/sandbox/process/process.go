@@ -7,10 +7,9 @@
 //     lets the programs carry on as if nothing had happened, unless the caller has promised not to (CaptureOptions.Ends).
 //   - Programs and images are hostile. A restored thread holds no capability outside init's bounding set and none
 //     of init's descriptors, and none runs until that is true of all.
-//   - Memory that was anonymous comes back as private mappings of blobs, whose offsets are its addresses, or of files
-//     that pack parts of a blob together. The few calls that could tell the difference make it anonymous again first
-//     (see ServeCure).
-//   - One party at a time stops a sandbox's threads: a freeze, a restore, a cure, a copy-up or Mend (see gate).
+//   - A large area comes back as one private mapping that package pager serves. The few calls that could tell it from
+//     the memory that it stands for are dealt with by ServeNotices.
+//   - One party at a time stops a sandbox's threads: a freeze, a restore, a conversion, a copy-up or Mend (see gate).
 //
 // Init is pid 1 of the sandbox. It is single-threaded, holds every capability in the sandbox's user namespace, and
 // is never captured. Restored processes are cloned from it.
@@ -22,6 +21,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -84,6 +84,8 @@ type Sandbox struct {
 	init      int
 	namespace uint64 // inode of the pid namespace
 	gate      gate
+	memory    *pager.Group
+	absent    atomic.Uint64 // see AbsentBytes
 	// ownCalls is set while the threads that run are making calls for us, which may copy files up.
 	ownCalls atomic.Bool
 	freezer  atomic.Pointer[Freezer]
@@ -94,13 +96,15 @@ type Sandbox struct {
 	// coverings are by the host's pids, and are not changed after Restore.
 	coverings map[int]covering
 
-	mu        sync.Mutex
-	files     map[fileID]snapshot.Excerpt // the blobs that are mapped; replaced, never changed
-	segments  map[fileID][]segment        // where those stand for files; not changed after Restore
-	trackers  map[int]*tracker            // by process
-	sleeps    map[int]sleep               // by thread: the calls that restart_syscall stands for
-	quiet     map[int]uint64              // by thread: how often it had blocked when Idle last said yes
-	copies    map[uint64]int              // by inode number: see keepsRetrying
+	mu sync.Mutex
+	// bases are the pager's files that are mapped, each with the offsets at which it stands for a program's data.
+	// The map is replaced, never changed.
+	bases     map[fileID]pages
+	loading   []<-chan struct{} // see AwaitLoaded
+	trackers  map[int]*tracker  // by process
+	sleeps    map[int]sleep     // by thread: the calls that restart_syscall stands for
+	quiet     map[int]uint64    // by thread: how often it had blocked when Idle last said yes
+	copies    map[uint64]int    // by inode number: see keepsRetrying
 	lastFiles *fds.State
 	empties   map[uint64]bool      // for fds, under the gate
 	readings  map[int]clockReading // by thread, under the gate
@@ -109,7 +113,7 @@ type Sandbox struct {
 
 type fileID struct{ dev, inode uint64 }
 
-// sandboxes finds the Sandbox of a pid namespace, for the cure.
+// sandboxes finds the Sandbox of a pid namespace, for notices and copy-ups.
 var sandboxes sync.Map
 
 func namespaceOf(pid int) (uint64, error) {
@@ -121,19 +125,20 @@ func namespaceOf(pid int) (uint64, error) {
 }
 
 // Open returns the Sandbox under an init. Open each init once, and Close it when it has died.
-func Open(initPID int) (*Sandbox, error) {
+// The caller closes memory after that.
+func Open(initPID int, memory *pager.Group) (*Sandbox, error) {
 	namespace, err := namespaceOf(initPID)
 	if err != nil {
 		return nil, err
 	}
-	s := &Sandbox{init: initPID, namespace: namespace, empties: map[uint64]bool{},
-		segments: map[fileID][]segment{}, trackers: map[int]*tracker{}, sleeps: map[int]sleep{}}
+	s := &Sandbox{init: initPID, namespace: namespace, memory: memory, empties: map[uint64]bool{},
+		trackers: map[int]*tracker{}, sleeps: map[int]sleep{}}
 	s.gate.changed.L = &s.gate.mu
 	sandboxes.Store(namespace, s)
 	return s, nil
 }
 
-// Close frees what the Sandbox holds. Its processes must be dead, since the cure no longer knows them.
+// Close frees what the Sandbox holds. Its processes must be dead, since ServeNotices no longer knows them.
 func (s *Sandbox) Close() {
 	sandboxes.CompareAndDelete(s.namespace, s) // the number may have been reused already
 	s.mu.Lock()

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
-	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -62,17 +62,37 @@ os.posix_spawn("/bin/true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 5,
 	b.capture(true)
 }
 
-// A thread that waits for a page cannot stop. That is the host's trouble, and passes.
+// A stallingReader keeps its readers waiting while it is locked.
+type stallingReader struct {
+	sync.RWMutex
+	chunks snapshot.Reader
+}
+
+func (r *stallingReader) Get(ctx context.Context, ref pack.Ref) ([]byte, error) {
+	r.RLock()
+	defer r.RUnlock()
+	return r.chunks.Get(ctx, ref)
+}
+
+// A thread that waits for a page inside a system call cannot stop. That is the host's trouble, and passes.
 func TestStorageOutageIsNoRefusal(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	b := w.startServer(32).move(Forking)
-	check(t, unix.Kill(w.env.ServerPID, unix.SIGSTOP))
-	carryOn := sync.OnceFunc(func() { check(t, unix.Kill(w.env.ServerPID, unix.SIGCONT)) })
+	store := &stallingReader{chunks: w.env.Chunks}
+	w.pager = newPager(t, store)
+	b := w.start("gcc -O1 -w -pthread -o /tmp/program paging.c && exec /tmp/program kernel_reads")
+	b.expect("ready")
+	b = b.move(Forking)
+	b.ask("")
+	store.Lock()
+	carryOn := sync.OnceFunc(store.Unlock)
 	defer carryOn()
-	_, err := b.in.WriteString("sum\n")
+	_, err := b.in.WriteString("\n")
 	for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		if b.waitsForHost() {
+			if idle, _, _ := b.Idle(); idle {
+				t.Error("it counts as idle")
+			}
 			ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 			var frozen *Frozen
 			if frozen, err = b.Freeze(ctx); err == nil { // that wait was for something else, and the page is still to come
@@ -85,18 +105,13 @@ func TestStorageOutageIsNoRefusal(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	carryOn()
-	if _, ok := b.line(time.Minute); !ok {
-		t.Error("it did not carry on")
-	}
+	b.expect("ok")
 }
 
 func (b *box) waitsForHost() bool {
 	pids, err := childrenOf(b.init)
 	check(b, err)
-	return slices.ContainsFunc(pids, func(pid int) bool {
-		stat, _ := tracee.ReadStat(pid)
-		return stat.State == 'D'
-	})
+	return slices.ContainsFunc(pids, waitsForPager)
 }
 
 // A capture that fails has write-protected pages all the same. The next must not take them for saved.

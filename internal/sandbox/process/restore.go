@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
@@ -20,32 +22,25 @@ import (
 
 // RestoreOptions says where an Image's memory is to be found.
 type RestoreOptions struct {
-	Reader snapshot.Reader
-	Attach Attach
-	// Warm, if set, is given the attached files that the programs are likely to want all of.
-	Warm     func(path string)
+	Reader   snapshot.Reader
 	Occasion Occasion
 	// OpenMark, as the sixth argument of an open, spares it the round trip to ServeCopyUp.
 	OpenMark uint64
 	// StatDir is where package procstat is mounted. Without it, start times and CPU times begin again.
 	StatDir string
-	// WorkingSet is read into the page cache once Fetched, if set, has waited for Prefetch. The programs wait for
+	// WorkingSet is loaded once Fetched, if set, has waited for Prefetch. The programs wait for
 	// that, or each of their faults would ask the store again for what is on its way.
 	WorkingSet []snapshot.Hint
 	Fetched    func() (guesses []snapshot.Hint)
 }
 
-// Attach returns the path of a file that holds an excerpt, and must last as long as the sandbox. Sandboxes share
-// the memory that they map from one file.
-type Attach func(context.Context, snapshot.Excerpt) (string, error)
-
-// An Occasion says who else may use an Image's memory, which decides between mapping and copying its changes.
+// An Occasion says who else may use an Image's memory, which decides what is shared and what is loaded at once.
 type Occasion int
 
 const (
-	// Forking expects siblings, who will share a file of the Image's own.
+	// Forking expects siblings, who share what they can.
 	Forking Occasion = iota
-	// Resuming expects none. Its changes are laid over the file that it shares with the siblings it once had.
+	// Resuming expects none. Its changes are laid over the base that it shares with the siblings it once had.
 	Resuming
 	// Waking is Resuming from this host's disk, where copying a page costs less than a fault would.
 	Waking
@@ -63,13 +58,15 @@ type restorer struct {
 	initKernel []tracee.Mapping // its vDSO and the like
 	limits     []uint64         // its hard limits
 	layouts    map[int32]*layout
-	blobFDs    map[uint32]int // in init's table
-	blobFiles  map[uint32]blobFile
-	files      *fds.Restorer
-	disk       stubs.Disk
-	tasks      map[int32]*task // by pid
-	bearers    map[int32]*tracee.Thread
-	keeper     *task // of init's descriptor table, if there are bearers
+	// passed are the descriptors that init has been given: the bases by their blobs' numbers, and some others.
+	passed  map[uint32]int
+	sources map[uint32]*pager.Source // the shared blobs, by their numbers
+	own     map[int32]*pager.Source  // by pid
+	files   *fds.Restorer
+	disk    stubs.Disk
+	tasks   map[int32]*task // by pid
+	bearers map[int32]*tracee.Thread
+	keeper  *task // of init's descriptor table, if there are bearers
 }
 
 // A task is a process that is being rebuilt. Its calls are queued, and run when their effect is needed.
@@ -207,13 +204,15 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.each(r.finishProcess); err != nil {
 		return external, err
 	}
-	for _, fd := range r.blobFDs {
+	for _, fd := range r.passed {
 		init.batch.Call(unix.SYS_CLOSE, fd)
 	}
 	if err := errors.Join(init.flush(), init.scratch.Remove(init.threads[0]), r.ctx.Err()); err != nil {
 		return external, err
 	}
-	r.remember()
+	if err := r.remember(); err != nil {
+		return external, err
+	}
 	r.warmBases()
 	defer phase.Enter(r.ctx, phase.Fetch)()
 	<-warmed
@@ -232,26 +231,35 @@ func (r *restorer) each(stage func(*state.Process, *task) error) error {
 	return nil
 }
 
+// Two keys of restorer.passed that are no blob's number. See also statNumber.
+const (
+	lastPIDKey = 0
+	deviceKey  = 1<<32 - 1
+)
+
 // prepareInit stops init and gives it the files that its clones will map.
 func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
-	files, err := r.openBlobs()
-	defer func() {
-		for _, fd := range files {
-			_ = unix.Close(fd)
-		}
-	}()
+	files, err := r.shareBlobs()
 	if err != nil {
 		return err
 	}
-	if err := r.openStats(files); err != nil {
+	stats := map[uint32]int{}
+	defer func() {
+		for _, fd := range stats {
+			_ = unix.Close(fd)
+		}
+	}()
+	if err := r.openStats(stats); err != nil {
 		return err
 	}
+	maps.Copy(files, stats)
 	// The sandbox's own copy of this file is read-only.
 	lastPID, err := unix.Open(lastPIDFile, unix.O_WRONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return fmt.Errorf("%s: %w", lastPIDFile, err)
 	}
-	files[0] = lastPID
+	defer unix.Close(lastPID)
+	files[lastPIDKey] = lastPID
 
 	ctx, cancel := context.WithTimeout(r.ctx, freezeTimeout)
 	defer cancel()
@@ -259,7 +267,7 @@ func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 	if err != nil {
 		return err
 	}
-	maps, err := tracee.ReadMaps(thread.TID)
+	mappings, err := tracee.ReadMaps(thread.TID)
 	if err != nil {
 		return err
 	}
@@ -269,11 +277,11 @@ func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 			avoid = append(avoid, span{Start: area.Start, End: area.End})
 		}
 	}
-	scratch, err := tracee.Install(thread, maps, avoid...)
+	scratch, err := tracee.Install(thread, mappings, avoid...)
 	if err != nil {
 		return err
 	}
-	r.initKernel = slices.DeleteFunc(maps, func(m tracee.Mapping) bool { return !isKernelArea(&m) })
+	r.initKernel = slices.DeleteFunc(mappings, func(m tracee.Mapping) bool { return !isKernelArea(&m) })
 	init := &task{[]*tracee.Thread{thread}, *scratch, new(tracee.Batch)}
 	r.tasks[initPID] = init
 	var limits []tracee.Buffer
@@ -281,7 +289,7 @@ func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 		limits = append(limits, init.batch.Out(16))
 		init.batch.Call(unix.SYS_GETRLIMIT, resource, limits[resource])
 	}
-	if r.blobFDs, err = init.receive(files); err != nil {
+	if r.passed, err = init.receive(files); err != nil {
 		return err
 	}
 	for _, limit := range limits {
@@ -289,7 +297,7 @@ func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 	}
 	// Clones that choose their pids leave this alone.
 	text := strconv.Itoa(int(r.state.LastPid))
-	init.batch.Call(unix.SYS_WRITE, r.blobFDs[0], text, len(text)).MayFail() // pid_max may be lower here
+	init.batch.Call(unix.SYS_WRITE, r.passed[lastPIDKey], text, len(text)).MayFail() // pid_max may be lower here
 	return thread.TraceChildren()
 }
 
@@ -374,7 +382,7 @@ func (r *restorer) loadProcess(p *state.Process, t *task) error {
 		}
 	}
 	tid := t.threads[0].TID
-	return errors.Join(r.renumber(tid, p.Memory), setOOMScore(tid, p))
+	return errors.Join(r.renumber(tid, p.Memory), r.pinExitPages(tid, p), setOOMScore(tid, p))
 }
 
 func (r *restorer) isInitRoot(id fds.ID) bool {

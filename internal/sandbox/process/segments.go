@@ -3,66 +3,38 @@ package process
 import (
 	"iter"
 
-	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-// A segment is the data of a program or library, where a restore has mapped a blob over the file. The blob then stands
-// for written pages of that file, and not for anonymous memory: a capture must say so, and a discard must bring back
-// the file's bytes. The process has no descriptor for the file, so both find it through the mapping of its first page.
-type segment struct {
-	span
-	offset, header uint64
-}
+// A segment is the data of a program or library. A restore pages a large one, so that siblings share it, and a
+// capture must then turn it back into written pages of its file. The process has no descriptor for that file, so the
+// capture finds it through the mapping of its first page, the header.
 
-// noteSegments must be called for each restored process. Precondition: Sandbox.mu is held.
-func (r *restorer) noteSegments(memory *state.Memory, l *layout) {
-	headers := map[uint32]uint64{}
-	for _, a := range l.areas {
-		if a.File != 0 && a.Offset == 0 {
-			headers[a.File] = a.Start
-		}
-		for i, number := range []uint32{memory.Base, memory.Own} {
-			if id := r.blobFiles[number].id; a.Segment && []pages{a.base, a.own}[i] != nil {
-				r.sandbox.segments[id] = append(r.sandbox.segments[id], segment{span{Start: a.Start, End: a.End}, a.Offset, headers[a.File]})
-			}
-		}
+// splitAtSegments yields mappings, cut where segments begin and end, since the kernel joins a segment's last pages
+// with the zeroed variables that follow them. A part that is a segment has the offset in its file. paged may be nil.
+func splitAtSegments(maps []tracee.Mapping, paged *pager.Space) iter.Seq2[*tracee.Mapping, *pager.SegmentPart] {
+	var segments []pager.SegmentPart
+	if paged != nil {
+		segments = paged.Segments()
 	}
-}
-
-// segmentOf returns the segment that a mapping of a blob starts in, if any.
-func (s *Sandbox) segmentOf(m tracee.Mapping) *segment {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, seg := range s.segments[fileID{m.Dev, m.Inode}] {
-		if seg.Start <= m.Start && m.Start < seg.End {
-			return &seg
-		}
-	}
-	return nil
-}
-
-// splitAtSegments cuts a mapping of a blob where a segment ends. The kernel joins its last pages with the zeroed
-// variables that follow them.
-func (s *Sandbox) splitAtSegments(m tracee.Mapping) (parts []tracee.Mapping) {
-	for seg := s.segmentOf(m); seg != nil && seg.End < m.End; seg = s.segmentOf(m) {
-		part := m
-		part.End, m.Start, m.Offset = seg.End, seg.End, m.Offset+seg.End-m.Start
-		parts = append(parts, part)
-	}
-	return append(parts, m)
-}
-
-// piecesOf is splitAtSegments for many mappings, of which few are in a segment.
-func (s *Sandbox) piecesOf(maps []tracee.Mapping) iter.Seq[*tracee.Mapping] {
-	return func(yield func(*tracee.Mapping) bool) {
-		for i := range maps {
-			parts := maps[i : i+1]
-			if s.segmentOf(maps[i]) != nil {
-				parts = s.splitAtSegments(maps[i])
-			}
-			for k := range parts {
-				if !yield(&parts[k]) {
+	return func(yield func(*tracee.Mapping, *pager.SegmentPart) bool) {
+		for _, m := range maps {
+			for end := m.End; m.Start < end; m.Start, m.End = m.End, end {
+				for len(segments) > 0 && segments[0].End <= m.Start {
+					segments = segments[1:]
+				}
+				var segment *pager.SegmentPart
+				switch {
+				case len(segments) == 0 || !isPaged(&m):
+				case segments[0].Start > m.Start:
+					m.End = min(end, segments[0].Start)
+				default:
+					segment = &segments[0]
+					m.End = min(end, segment.End)
+					m.Offset = segment.Offset + m.Start - segment.Start
+				}
+				if !yield(&m, segment) {
 					return
 				}
 			}

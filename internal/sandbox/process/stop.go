@@ -164,7 +164,7 @@ func waitsForChild(tid int) bool {
 	return o.blocked && slices.Contains([]int{unix.SYS_VFORK, unix.SYS_CLONE, unix.SYS_CLONE3}, o.call.nr) &&
 		slices.ContainsFunc(children, func(child int) bool {
 			stat, err := tracee.ReadStat(child)
-			return err == nil && stat.State != 'D' && stat.State != 'R' && compareKernel(tid, child, sameMemory) == 0
+			return err == nil && stat.State != 'D' && stat.State != 'R' && !waitsForPager(child) && compareKernel(tid, child, sameMemory) == 0
 		})
 }
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -16,10 +17,11 @@ import (
 const (
 	bufferSize = 1 << 20
 	// A capture holds this much of a sandbox's memory at most, and all captures together that much.
-	maxBuffered      = 32 * bufferSize
-	maxAllBuffered   = 256 * bufferSize
-	maxBufferedHasty = 4 * bufferSize
-	maxIovecs        = 1024
+	maxBuffered    = 32 * bufferSize
+	maxAllBuffered = 256 * bufferSize
+	// With more dirty runs than this, short ones are gathered into common chunks.
+	gatherAbove = 512
+	maxIovecs   = 1024
 )
 
 var (
@@ -42,6 +44,7 @@ type store struct {
 	start      func()
 	spaces     []*addressSpace
 	bases      []*snapshot.Blob // by space
+	views      []*pager.View
 }
 
 func newStore(ctx context.Context, sandbox *Sandbox, options CaptureOptions) *store {
@@ -49,9 +52,6 @@ func newStore(ctx context.Context, sandbox *Sandbox, options CaptureOptions) *st
 	ctx, s.cancel = context.WithCancel(ctx)
 	s.group, s.ctx = errgroup.WithContext(ctx)
 	s.start = sync.OnceFunc(func() { close(s.started) })
-	if options.Hasty { // it stays frozen throughout
-		s.buffered = semaphore.NewWeighted(maxBufferedHasty)
-	}
 	return s
 }
 
@@ -70,8 +70,9 @@ func (s *store) reserve(size int64) error {
 	return nil
 }
 
-// add copies the dirty pages out of a process, and arranges for space.content.blob to be made from previous.
-func (s *store) add(space *addressSpace, previous *content, base *snapshot.Blob, dirty pages) error {
+// add copies the dirty pages out of a process, and arranges for space.content.blob to be made from previous. It
+// reads the view's offloaded pages later, when the sandbox no longer waits.
+func (s *store) add(space *addressSpace, previous *content, base *snapshot.Blob, dirty pages, view *pager.View) error {
 	s.spaces, s.bases = append(s.spaces, space), append(s.bases, base)
 	next := space.content
 	next.ready = make(chan struct{})
@@ -79,11 +80,15 @@ func (s *store) add(space *addressSpace, previous *content, base *snapshot.Blob,
 		<-s.started
 		return s.edit(previous, next)
 	})
+	gathers := len(dirty)+len(view.Offloaded) > gatherAbove
 	var writes sync.WaitGroup
 	defer s.group.Go(func() error {
 		defer close(next.ready)
 		writes.Wait()
 		e, err := editor()
+		if err == nil {
+			err = s.writeOffloaded(e, view, gathers)
+		}
 		if err == nil {
 			next.blob, err = e.Finish(s.ctx)
 		}
@@ -100,7 +105,7 @@ func (s *store) add(space *addressSpace, previous *content, base *snapshot.Blob,
 			s.buffered.Release(size)
 			allBuffered.Release(size)
 		}
-		if err := movePages(space.pid, part, data, false); err != nil {
+		if err := tracee.ReadRanges(space.pid, part, data); err != nil {
 			release()
 			return err
 		}
@@ -112,10 +117,33 @@ func (s *store) add(space *addressSpace, previous *content, base *snapshot.Blob,
 			if err != nil {
 				return err
 			}
-			return s.write(e, part, space.untracked, data, previous != nil && !s.options.Hasty, s.options.Hasty || len(dirty) > overlayBudget)
+			return s.write(e, part, space.untracked, data, previous != nil, gathers)
 		})
 	}
 	return nil
+}
+
+// writeOffloaded stores the pages of a view that are not in the process.
+func (s *store) writeOffloaded(e *snapshot.BlobEditor, view *pager.View, gathers bool) error {
+	const readers = 3
+	group, ctx := errgroup.WithContext(s.ctx)
+	group.SetLimit(readers)
+	for part := range pages(view.Offloaded).batches(bufferSize, maxIovecs) {
+		group.Go(func() error {
+			size := int64(part.bytes())
+			if err := allBuffered.Acquire(ctx, size); err != nil {
+				return err
+			}
+			defer allBuffered.Release(size)
+			data, free := borrowBuffer(size)
+			defer free()
+			if err := view.Read(ctx, part, data); err != nil {
+				return err
+			}
+			return s.write(e, part, nil, data, false, gathers)
+		})
+	}
+	return group.Wait()
 }
 
 func borrowBuffer(size int64) (data []byte, free func()) {
@@ -145,9 +173,9 @@ func (s *store) edit(previous, next *content) (*snapshot.BlobEditor, error) {
 			return nil, err
 		}
 	}
-	for id, equal := range next.equal {
-		for _, run := range equal.minus(previous.equal[id]) {
-			if err := e.Copy(s.ctx, s.sandbox.files[id].Blob, int64(run.Start), int64(run.Size())); err != nil {
+	for source, equal := range next.equal {
+		for _, run := range equal.minus(previous.equal[source]) {
+			if err := e.Copy(s.ctx, source.Blob, int64(run.Start), int64(run.Size())); err != nil {
 				return nil, err
 			}
 		}
@@ -190,14 +218,23 @@ func (s *store) write(e *snapshot.BlobEditor, where, untracked pages, data []byt
 func (s *store) abandon() {
 	s.cancel()
 	s.start()
-	_ = s.group.Wait()
+	_ = s.wait()
+}
+
+// wait returns when all the blobs have been made, or have failed.
+func (s *store) wait() error {
+	err := s.group.Wait()
+	for _, view := range s.views {
+		view.Release()
+	}
+	return err
 }
 
 // finish returns blobs with those of all address spaces added, and tells each space where its own are.
 func (s *store) finish(blobs []snapshot.Blob) ([]snapshot.Blob, error) {
 	defer s.cancel()
 	s.start()
-	if err := s.group.Wait(); err != nil {
+	if err := s.wait(); err != nil {
 		return nil, err
 	}
 	index := func(blob snapshot.Blob) uint32 {
@@ -223,6 +260,7 @@ func (s *store) commit(files *fds.State) {
 	live := map[*tracker]bool{}
 	for _, space := range s.spaces {
 		space.tracker.last, space.tracker.protected, live[space.tracker] = space.content, true, true
+		space.tracker.captured = space.paged
 	}
 	for pid, t := range sandbox.trackers {
 		if !live[t] {

@@ -87,7 +87,7 @@ func (r *restorer) coverStats() error {
 		}
 		r.sandbox.coverings[pid] = covering{stat.Field(procstat.StartField), timesOf(p)}
 		target := fmt.Sprintf("/proc/%d/stat", p.Pid)
-		init.batch.Call(unix.SYS_MOVE_MOUNT, r.blobFDs[statNumber(p)], "", unix.AT_FDCWD, target, unix.MOVE_MOUNT_F_EMPTY_PATH).Label("covering " + target)
+		init.batch.Call(unix.SYS_MOVE_MOUNT, r.passed[statNumber(p)], "", unix.AT_FDCWD, target, unix.MOVE_MOUNT_F_EMPTY_PATH).Label("covering " + target)
 	}
 	return init.flush()
 }

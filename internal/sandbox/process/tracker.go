@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"golang.org/x/sys/unix"
@@ -13,15 +14,17 @@ import (
 // becomes of the process.
 type content struct {
 	blob    snapshot.Blob
-	held    pages            // it is zero elsewhere
-	written pages            // where the process had pages of its own, if known
-	equal   map[fileID]pages // where it equals one of the mapped blobs
+	held    pages                   // it is zero elsewhere
+	written pages                   // where the process had pages of its own, if known
+	equal   map[*pager.Source]pages // where it equals a blob that is paged from
 	// ready is closed once a capture has set blob or failed. It is nil for a restored one.
 	ready chan struct{}
 }
 
 // A tracker lets a capture skip the pages that a process has not written since the last one. It write-protects
 // them through a userfaultfd in asynchronous mode, where the kernel lifts the protection by itself at a write.
+//
+// The pager does the same for the memory that it serves.
 //
 // Sandbox.mu guards its fields. A pid that is reused, or an exec, leaves no page protected, so nothing is skipped.
 type tracker struct {
@@ -30,6 +33,8 @@ type tracker struct {
 	last    *content
 	// protected says that every protected page is as last has it.
 	protected bool
+	// captured is the paged memory that last includes.
+	captured *pager.Space
 }
 
 // Small areas are read again each time: that is cheaper than a descriptor and a fault at each write.
@@ -70,8 +75,7 @@ func (s *Sandbox) takeBaseline(t *tracker) (last *content, trusted bool) {
 	return last, trusted
 }
 
-// A stretch is the mappings of one area, which a restore or a shedding may have cut into thousands. They are tracked
-// and scanned as one.
+// A stretch is the mappings of one area that are not paged. They are tracked and scanned as one.
 type stretch struct {
 	span
 	anonymous bool  // all of it
@@ -97,7 +101,8 @@ func (space *addressSpace) addToStretches(m *tracee.Mapping, sameArea bool) {
 func (space *addressSpace) startTracking(t *tracee.Thread, scratch *tracee.Scratch) error {
 	status := space.threads[0].status
 	if kib := status.Uint("RssAnon", 10) + status.Uint("VmSwap", 10); kib<<10 < minTrackedProcess ||
-		slices.ContainsFunc(space.private, func(s stretch) bool { return s.tracked != nil }) {
+		slices.ContainsFunc(space.private, func(s stretch) bool { return s.tracked != nil }) ||
+		!slices.ContainsFunc(space.private, func(s stretch) bool { return s.Size() >= minTrackedArea }) {
 		return nil
 	}
 	const userModeOnly = 1
@@ -137,6 +142,16 @@ func (t *tracker) register(area span) bool {
 	}
 	_, err := ioctl(*t.uffd, request, &[4]uint64{area.Start, area.Size(), writeProtect})
 	return err == nil
+}
+
+// release stops tracking an area, so that the pager can take it over.
+func (t *tracker) release(area span) {
+	const request = 0x8010aa01
+	t.sandbox.mu.Lock()
+	defer t.sandbox.mu.Unlock()
+	if t.uffd != nil {
+		_, _ = ioctl(*t.uffd, request, &[2]uint64{area.Start, area.Size()}) // if this fails, so does the taking over
+	}
 }
 
 // scan returns the pages that no file holds, and those of them that may differ from the last content.

@@ -52,3 +52,33 @@ func transfer(pid int, addr uint64, p []byte,
 	}
 	return nil
 }
+
+// ReadRanges is ReadMemory for at most 1,024 ranges, which lie end to end in data.
+func ReadRanges(pid int, where []Range, data []byte) error {
+	return transferRanges(pid, where, data, unix.ProcessVMReadv, ReadMemory)
+}
+
+// WriteRanges is WriteMemory for at most 1,024 ranges, which lie end to end in data.
+func WriteRanges(pid int, where []Range, data []byte) error {
+	return transferRanges(pid, where, data, unix.ProcessVMWritev, WriteMemory)
+}
+
+func transferRanges(pid int, where []Range, data []byte,
+	direct func(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error),
+	forced func(int, uint64, []byte) error,
+) error {
+	remote := make([]unix.RemoteIovec, len(where))
+	for i, r := range where {
+		remote[i] = unix.RemoteIovec{Base: uintptr(r.Start), Len: int(r.Size())}
+	}
+	done, _ := direct(pid, []unix.Iovec{{Base: &data[0], Len: uint64(len(data))}}, remote, 0)
+	for _, r := range where {
+		if done -= int(r.Size()); done < 0 {
+			if err := forced(pid, r.Start, data[:r.Size()]); err != nil {
+				return err
+			}
+		}
+		data = data[r.Size():]
+	}
+	return nil
+}

@@ -47,57 +47,6 @@ func (c *Cache) Each(ctx context.Context, refs []pack.Ref, use func(i int, data 
 	return b.readRest(ctx)
 }
 
-// Passing is a Cache for a reader who will want each chunk once, and nobody else at all.
-type Passing struct{ *Cache }
-
-// Each is Cache.Each, but what it fetches does not go to disk.
-func (p Passing) Each(ctx context.Context, refs []pack.Ref, use func(i int, data []byte)) error {
-	b := &bulk{Cache: p.Cache, refs: refs, use: use, done: make([]bool, len(refs))}
-	if b.readLocal() == nil {
-		return nil
-	}
-	var flights []*flight
-	wanted := b.pending()
-	for rest := wanted; len(rest) > 0; {
-		var same []pack.Ref
-		for id := refs[rest[0]].Pack; len(rest) > 0 && refs[rest[0]].Pack == id; rest = rest[1:] {
-			if ref := refs[rest[0]]; !id.IsScratch() {
-				ref.Lead = 0
-				same = append(same, ref)
-			}
-		}
-		for _, s := range coalesce(slices.Compact(same)) {
-			f := p.start(s, s, passing)
-			f.promote()
-			flights = append(flights, f)
-		}
-	}
-	room, free := borrow(0)
-	defer free()
-	for _, f := range flights {
-		if f.wait(ctx) != nil {
-			break // which shows below
-		}
-		var last pack.Ref
-		var data []byte
-		for _, i := range wanted {
-			at := recordOf(refs[i])
-			if b.done[i] || at.pack != f.pack || at.from < f.from || f.to < at.to {
-				continue
-			}
-			if refs[i] != last {
-				last = refs[i]
-				b.needed.add(last)
-				data, _ = chunk.DecodeInto(room, last.Hash, f.part(at)) // what is damaged is read again below
-			}
-			if data != nil {
-				b.give(i, data)
-			}
-		}
-	}
-	return b.readRest(ctx)
-}
-
 // readRest gives out, one by one, the chunks that have not been.
 func (b *bulk) readRest(ctx context.Context) error {
 	for i, ref := range b.refs {

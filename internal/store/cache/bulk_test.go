@@ -2,7 +2,6 @@ package cache
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -24,41 +23,21 @@ func TestEachGivesEveryChunkOnceWhateverTheCacheHas(t *testing.T) {
 		"truncated": func() error { return os.Truncate(path, 100_000) },
 		"removed":   func() error { return os.RemoveAll(cfg.Dir) },
 	} {
-		for _, each := range eaches {
-			readAll(t, must(New(cfg)), refs)
-			must(0, harm())
-			given := make([]int, len(refs))
-			must(0, each(must(New(cfg)), t.Context(), refs, func(i int, data []byte) {
-				if given[i]++; chunk.Sum(data) != refs[i].Hash {
-					t.Errorf("%s: chunk %d is wrong", name, i)
-				}
-			}))
-			if slices.Min(given) != 1 || slices.Max(given) != 1 {
-				t.Errorf("%s: they were given %v times", name, given)
+		readAll(t, must(New(cfg)), refs)
+		must(0, harm())
+		given := make([]int, len(refs))
+		must(0, must(New(cfg)).Each(t.Context(), refs, func(i int, data []byte) {
+			if given[i]++; chunk.Sum(data) != refs[i].Hash {
+				t.Errorf("%s: chunk %d is wrong", name, i)
 			}
+		}))
+		if slices.Min(given) != 1 || slices.Max(given) != 1 {
+			t.Errorf("%s: they were given %v times", name, given)
 		}
 	}
 
 	refs[3].Hash = refs[4].Hash
-	for _, each := range eaches {
-		if err := each(must(New(cfg)), t.Context(), refs, func(int, []byte) {}); !errors.Is(err, chunk.ErrCorrupt) {
-			t.Errorf("a chunk that fails its hash gave %v", err)
-		}
-	}
-}
-
-var eaches = []func(*Cache, context.Context, []pack.Ref, func(int, []byte)) error{
-	(*Cache).Each,
-	func(c *Cache, ctx context.Context, refs []pack.Ref, use func(int, []byte)) error { //nolint:revive // as above
-		return Passing{c}.Each(ctx, refs, use)
-	},
-}
-
-func TestPassingLeavesNothingOnDisk(t *testing.T) {
-	store, refs := fill(t, 100, pack.NewUploader)
-	c := must(New(Config{Dir: t.TempDir(), Store: store}))
-	must(0, Passing{c}.Each(t.Context(), refs, func(int, []byte) {}))
-	if reads := c.Stats().StoreReads; c.Mirrored(refs[0].Pack) || reads > 10 {
-		t.Errorf("it kept the pack, or made too many reads: %d", reads)
+	if err := must(New(cfg)).Each(t.Context(), refs, func(int, []byte) {}); !errors.Is(err, chunk.ErrCorrupt) {
+		t.Errorf("a chunk that fails its hash gave %v", err)
 	}
 }

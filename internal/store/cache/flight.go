@@ -31,7 +31,6 @@ type source int
 const (
 	anySource source = iota
 	storeOnly
-	passing // from the store, and not kept
 )
 
 // flight is one fetch, shared by all who want its bytes. It outlives the caller that started it.
@@ -155,7 +154,7 @@ func (c *Cache) fly(f *flight, from source) {
 	if !f.fromPeers {
 		f.data, f.err = c.readStore(f.span)
 	}
-	if f.err != nil || from == passing || c.mirror.write(f.pack, f.from, f.data) {
+	if f.err != nil || c.mirror.write(f.pack, f.from, f.data) {
 		c.flights.remove(f)
 	} else {
 		c.flights.hold(f)

@@ -96,15 +96,6 @@ func (s *Scratch) Size(ids []ID) (bytes uint64) {
 // the pages that are written out. Younger ones may well be gone before they need to be.
 func (s *Scratch) DropPages(age time.Duration) { s.sweeper.Sweep(s.dir, age) }
 
-// WriteOut moves scratch packs from memory to disk, and waits for that.
-func (s *Scratch) WriteOut(ids []ID) {
-	for _, id := range ids {
-		if id.IsScratch() {
-			pagecache.WriteOut(s.path(id))
-		}
-	}
-}
-
 // Hold adds a user to each scratch pack in ids. Somebody, such as its writer, must be holding it already.
 func (s *Scratch) Hold(ids []ID) {
 	s.mu.Lock()

@@ -3,7 +3,6 @@ package snapshot
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"sort"
@@ -30,35 +29,6 @@ func Select(ranges []Range) *Selection {
 	return s
 }
 
-// Marshal returns s for another process. It is empty if s is nil.
-func (s *Selection) Marshal() (data []byte) {
-	if s == nil {
-		return nil
-	}
-	data = binary.AppendUvarint(data, uint64(len(s.from)))
-	var end int64
-	for i, from := range s.from {
-		length := s.at[i+1] - s.at[i]
-		data, end = appendUints(data, uint64(from-end), uint64(length)), from+length
-	}
-	return data
-}
-
-// ParseSelection undoes Marshal.
-func ParseSelection(data []byte) (*Selection, error) {
-	if len(data) == 0 {
-		return nil, nil //nolint:nilnil // the nil Selection is one
-	}
-	d := &decoder{rest: data}
-	var ranges []Range
-	var end int64
-	for i := d.count(2); i > 0; i-- {
-		r := Range{Offset: end + int64(d.uint(MaxBlobSize)), Length: int64(d.uint(MaxBlobSize))}
-		ranges, end = append(ranges, r), r.End()
-	}
-	return Select(ranges), d.finish()
-}
-
 // An Excerpt is what a Selection picks from a Blob.
 type Excerpt struct {
 	Blob      Blob
@@ -72,9 +42,6 @@ func (x Excerpt) Size() int64 {
 	}
 	return x.Blob.size
 }
-
-// DataBytes returns at least the excerpt's length without its holes.
-func (x Excerpt) DataBytes() int64 { return min(x.Size(), x.Blob.DataBytes()) }
 
 // Source returns the longest run of the blob that the excerpt has at off.
 func (x Excerpt) Source(off int64) Range {

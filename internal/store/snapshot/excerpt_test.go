@@ -26,7 +26,7 @@ func TestAnExcerptIsItsRangesEndToEnd(t *testing.T) {
 			}
 			ranges, want = append(ranges, next), append(want, data[next.Offset:at]...)
 		}
-		x := Excerpt{blob, must(ParseSelection(Select(ranges).Marshal()))}
+		x := Excerpt{blob, Select(ranges)}
 		off := rapid.IntRange(0, len(want)).Draw(t, "offset")
 		got := bytes.Repeat([]byte{1}, len(want)-off+1)
 		if n, err := x.ReadAt(ctx, r.cache, got, int64(off)); !errors.Is(err, io.EOF) || !bytes.Equal(got[:n], want[off:]) {

@@ -6,14 +6,10 @@ static char *written(long pages) {
 	return memset(mmap(0, pages * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, pages * PAGE);
 }
 
-static int is_anonymous(void *addr) {
-	char line[512], *from, *to;
-	long inode = 1;
-	FILE *f = fopen("/proc/self/maps", "r");
-	while (fgets(line, sizeof line, f) && sscanf(line, "%p-%p %*s %*s %*s %ld", &from, &to, &inode) && to <= (char *)addr)
-		;
-	fclose(f);
-	return !inode;
+static int is_present(void *page) {
+	unsigned char resident;
+	CHECK(!mincore(page, PAGE, &resident));
+	return resident & 1;
 }
 
 // The kernel writes the processor's number there whenever the thread moves, even after the page has been copied.
@@ -22,7 +18,7 @@ static void rseq_case(void) {
 	CHECK(!syscall(SYS_rseq, (char *)__builtin_thread_pointer() + __rseq_offset, __rseq_size > 32 ? __rseq_size : 32, RSEQ_FLAG_UNREGISTER, RSEQ_SIG));
 	CHECK(!syscall(SYS_rseq, memset(a + 300 * PAGE, 0, 32), 32, 0, RSEQ_SIG));
 	moved();
-	CHECK(!is_anonymous(a) && is_anonymous(a + 300 * PAGE));
+	CHECK(!is_present(a) && is_present(a + 300 * PAGE));
 }
 
 static void locks_future_case(void) {

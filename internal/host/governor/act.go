@@ -1,0 +1,210 @@
+package governor
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/host/policy"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+)
+
+const (
+	// actionTimeout ends a park or an offload that gets nowhere.
+	actionTimeout = time.Minute
+	usualWeight   = 100
+	// scratchAge is how long a capture may stay in memory only, in case it is uploaded or woken by then.
+	scratchAge = 500 * time.Millisecond
+)
+
+// carryOut starts a plan's actions, and waits for none.
+func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
+	l.runtime.LimitMemory(plan.Capacity)
+	l.runtime.SlowFloods(plan.Shared)
+	if plan.ServicesFirst != l.servicesFirst && os.Getenv("X_FIRST") != "" && l.config.Sandboxes.SetCPUIdle(plan.ServicesFirst, usualWeight) == nil {
+		l.servicesFirst = plan.ServicesFirst
+	}
+	if len(plan.Reclaim) > 0 && !l.reclaiming.Swap(true) {
+		go func() {
+			defer l.reclaiming.Store(false)
+			l.reclaim(plan.Reclaim, plan.Watch.ActiveWithin)
+		}()
+	}
+	for _, action := range plan.Actions {
+		switch m := members[action.Sandbox]; action.Verb {
+		case policy.DropCopies:
+			l.once(&l.droppingCopies, action, func() {
+				l.config.Chunks.DropPages()
+				l.config.Scratch.DropPages(scratchAge)
+			})
+		case policy.YieldCache:
+			l.once(&l.yielding, action, func() { l.config.Chunks.Yield(action.Bytes) })
+		case policy.Hold:
+			countAction(action, outcomeDone)
+			slog.Warn("holding a sandbox that is growing", "sandbox", m.name, "why", action.Why)
+			m.setHold(&hold{why: action.Why, selfInflicted: action.SelfInflicted, over: make(chan struct{})})
+		case policy.Release:
+			countAction(action, outcomeDone)
+			m.setHold(nil)
+		case policy.SetPriority:
+			countAction(action, outcomeDone)
+			m.SetPriority(priorities[action.Priority])
+		default:
+			m.acting.Store(int32(action.Verb))
+			go l.act(m, action)
+		}
+	}
+}
+
+// once does an action on the host in the background, unless the last of its kind is still under way.
+func (g *Governor) once(underWay *atomic.Bool, action policy.Action, do func()) {
+	if underWay.Swap(true) {
+		return
+	}
+	go func() {
+		defer underWay.Store(false)
+		do()
+		countAction(action, outcomeDone)
+	}()
+}
+
+// reclaim frees the host's page cache, a piece at a time.
+func (g *Governor) reclaim(actions []policy.Action, activeWithin time.Duration) {
+	for _, action := range actions {
+		for g.config.Whole.MemoryTotal() > action.Bytes && g.reclaimPiece(action.Verb, activeWithin) {
+			countAction(action, outcomeDone)
+		}
+	}
+}
+
+// reclaimPiece reports whether it freed anything.
+func (g *Governor) reclaimPiece(verb policy.Verb, activeWithin time.Duration) bool {
+	if verb == policy.DropUnused || verb == policy.DropFiles {
+		return g.config.Files.Free(g.life, verb == policy.DropFiles)
+	}
+	freed, inUse := g.runtime.DropShared(g.life, activeWithin, verb == policy.DropActiveFamily)
+	if inUse {
+		g.sharedEvicted.Add(freed)
+	}
+	return freed > 0
+}
+
+// act does a slow action on one sandbox.
+func (g *Governor) act(m *member, action policy.Action) {
+	defer m.acting.Store(int32(policy.NoVerb))
+	defer m.changed.Store(true)
+	ctx, cancel := context.WithTimeout(g.life, actionTimeout)
+	defer cancel()
+	done := true
+	var err error
+	switch action.Verb {
+	case policy.DropCache:
+		m.ShedCache(ctx)
+	case policy.WriteBack:
+		m.ShedFiles()
+	case policy.DropNames:
+		m.ShedNames()
+	case policy.Offload:
+		done, err = m.offload(ctx)
+	case policy.ParkIdle:
+		done, err = m.ParkIfIdle(ctx)
+	case policy.ParkBusy:
+		err = m.Park(ctx)
+	case policy.Displace:
+		err = g.displace(m, action.Why)
+	}
+	switch {
+	case err != nil:
+		countAction(action, outcomeFailed)
+		slog.Debug("an action has failed", "action", action.Verb, "sandbox", m.name, "error", err)
+	case done:
+		countAction(action, outcomeDone)
+	default:
+		countAction(action, outcomeDeclined)
+	}
+}
+
+func (m *member) offload(ctx context.Context) (tried bool, err error) {
+	if tried, err = m.Offload(ctx); tried {
+		m.kept.Store(m.WrittenBytes())
+	}
+	return tried, err
+}
+
+// displaced is what the host remembers of a sandbox that it has moved to storage, for rememberDisplaced.
+type displaced struct {
+	at    time.Time
+	files uint64
+}
+
+const rememberDisplaced = 10 * time.Minute
+
+// displace has no time limit, as the store may be slow. The pause has its own.
+func (g *Governor) displace(m *member, why policy.Reason) error {
+	// First, since its call may ask to resume it before the pause has returned.
+	record := displaced{time.Now(), m.DiskBytes()}
+	g.mu.Lock()
+	maps.DeleteFunc(g.displaced, func(_ string, d displaced) bool { return time.Since(d.at) > rememberDisplaced })
+	g.displaced[m.name] = record
+	g.mu.Unlock()
+
+	result := make(chan error, 1)
+	select {
+	case g.displacements <- Displacement{Sandbox: m.name, Done: func(err error) { result <- err }}:
+	case <-g.life.Done():
+		return g.life.Err()
+	}
+	err := <-result
+	if err != nil {
+		slog.Warn("cannot move a sandbox to storage", "sandbox", m.name, "why", why, "error", err)
+	} else {
+		slog.Warn("moved a sandbox to storage", "sandbox", m.name, "why", why)
+	}
+	return err
+}
+
+// A hold freezes a sandbox that would otherwise use up room which a pause needs.
+type hold struct {
+	why           policy.Reason
+	selfInflicted bool
+	// over is closed when it is released.
+	over     chan struct{}
+	endStall func()
+}
+
+func (h *hold) String() string {
+	if h.why == policy.StorageShort {
+		return "storage is short"
+	}
+	return "its host's disk is short"
+}
+
+// setHold does not wait, since a thaw can take seconds.
+func (m *member) setHold(h *hold) {
+	m.wantsHold.Store(h)
+	go func() {
+		m.holding.Lock()
+		defer m.holding.Unlock()
+		was, want := m.held.Load(), m.wantsHold.Load()
+		if was == want {
+			return
+		}
+		// It is frozen first, so that whoever is told of a hold finds it in force.
+		m.Hold(want != nil)
+		m.held.Store(want)
+		if want != nil {
+			cause := stall.Host
+			if want.selfInflicted {
+				cause = stall.Own
+			}
+			want.endStall = m.Stalls().Begin(cause, want.String())
+		}
+		if was != nil {
+			was.endStall()
+			close(was.over)
+		}
+	}()
+}

@@ -1,0 +1,300 @@
+package governor
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/host/policy"
+	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+)
+
+const (
+	// reservationLife frees the room of a gateway that died in mid-fork.
+	reservationLife = 30 * time.Second
+	// retryAfter is what a refusal advises.
+	retryAfter = time.Second
+	forever    = time.Duration(math.MaxInt64)
+)
+
+// Refusal returns an error of kind api.Refused.
+func Refusal(format string, args ...any) error {
+	return (&api.Failure{Kind: api.Refused, Message: fmt.Sprintf(format, args...), RetryAfter: durationpb.New(retryAfter)}).Err()
+}
+
+// ErrStorageShort is the refusal for a store that is full.
+var ErrStorageShort = Refusal("%s", storageShort)
+
+const storageShort = "storage is short: delete snapshots or sandboxes, and run `forkyard gc`"
+
+// Nothing is short, so this is no refusal: a retry will find another host.
+var errDraining = api.Errorf(api.Unavailable, "the host is being drained")
+
+// A waiter is a request that has been given to the policy.
+type waiter struct {
+	policy.Request
+	ticket  policy.Ticket
+	granted chan struct{}
+}
+
+func (g *Governor) wakeLocked(granted []policy.Ticket) {
+	for _, ticket := range granted {
+		close(g.waiters[ticket].granted)
+		delete(g.waiters, ticket)
+	}
+}
+
+func (g *Governor) ask(request policy.Request) *waiter {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	ticket, granted := g.policy.Ask(g.now(), request)
+	w := &waiter{Request: request, ticket: ticket, granted: make(chan struct{})}
+	g.waiters[ticket] = w
+	g.wakeLocked(granted)
+	return w
+}
+
+func (g *Governor) finish(w *waiter) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.waiters, w.ticket)
+	g.wakeLocked(g.policy.Finish(g.now(), w.ticket))
+}
+
+// await waits until w is granted, for patience at most. If ended is closed first it returns nil too, so the caller
+// must look at that. After an error the request has been finished.
+func (g *Governor) await(ctx context.Context, w *waiter, patience time.Duration, ended <-chan struct{}) error {
+	if isClosed(w.granted) {
+		countRequest(w.Kind, outcomeGranted, policy.NoReason, 0)
+		return nil
+	}
+	began := time.Now()
+	timer := time.NewTimer(api.WaitBefore(ctx, patience))
+	defer timer.Stop()
+	select {
+	case <-w.granted:
+	case <-ended:
+		return nil
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	g.mu.Lock()
+	granted := isClosed(w.granted)
+	why := g.policy.Why(w.ticket)
+	message := g.explainLocked(why)
+	g.mu.Unlock()
+	if granted {
+		countRequest(w.Kind, outcomeDelayed, why, time.Since(began))
+		return nil
+	}
+	g.finish(w)
+	countRequest(w.Kind, outcomeRefused, why, time.Since(began))
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return Refusal("%s", message)
+}
+
+// explainLocked says why a request waits, in words for its caller.
+func (g *Governor) explainLocked(why policy.Reason) string {
+	last := &g.last
+	switch why {
+	case policy.WorkingSet:
+		return fmt.Sprintf("memory is short: what the host's sandboxes are using does not fit in its %d MiB", last.Memory.Limit>>20)
+	case policy.MemoryStall:
+		return fmt.Sprintf("memory is short: the host's sandboxes have lately waited for it %.0f%% of the time", 100*g.plan.Readings.Stall)
+	case policy.DiskShort:
+		return fmt.Sprintf("the host's disk is short: %d MiB are not spoken for", last.DiskFree>>20)
+	case policy.StorageShort:
+		return storageShort
+	case policy.ThreadsShort:
+		return fmt.Sprintf("threads are short: %d of the host's %d are in use", last.Threads, last.MaxThreads)
+	case policy.DescriptorsShort:
+		return fmt.Sprintf("the host has %d sandboxes, and descriptors for %d", len(g.members), last.MaxSandboxes)
+	case policy.CoresBusy:
+		return fmt.Sprintf("the host is full, and other commands have its %d cores", last.Cores)
+	default:
+		return fmt.Sprintf("memory is short: %.0f%% of the %d MiB that the host has for sandboxes is in use or promised",
+			100*g.plan.Readings.Pinned, g.plan.Capacity>>20)
+	}
+}
+
+// WhyWaiting says why a call to a sandbox is waiting, or returns nothing.
+func (g *Governor) WhyWaiting(s *sandbox.Sandbox) string {
+	m := g.member(s)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for ticket, w := range g.waiters {
+		if w.Sandbox == m.id && m.id != 0 {
+			return g.explainLocked(g.policy.Why(ticket))
+		}
+	}
+	return ""
+}
+
+// AdmitCommand waits for a command's turn. Call done when the command has ended.
+func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox) (done func(), err error) {
+	m := g.member(s)
+	request := policy.Request{Kind: policy.Command, Sandbox: m.id}
+	if m.commanded.Swap(true) {
+		request.Gap = max(time.Since(s.IdleSince()), 1)
+	}
+	m.queued.Add(1)
+	defer m.queued.Add(-1)
+	w := g.ask(request)
+	if err := g.await(ctx, w, forever, s.Done()); err != nil {
+		return nil, err
+	}
+	return func() { g.finish(w) }, nil
+}
+
+// AdmitWake suits sandbox.Config.
+func (g *Governor) AdmitWake(ctx context.Context, s *sandbox.Sandbox) (done func(), err error) {
+	w := g.ask(policy.Request{Kind: policy.Wake, Sandbox: g.member(s).id, Bytes: s.WakeBytes()})
+	if !isClosed(w.granted) {
+		// A sandbox that is parked while busy asks to wake at once, so this covers its commands' whole wait (rule 9).
+		cause := stall.Host
+		if w.Bytes > g.limits.Memory.Ceiling/2 {
+			cause = stall.Own
+		}
+		defer s.Stalls().Begin(cause, "its host is short of memory, and it waits for its turn")()
+	}
+	if err := g.await(ctx, w, forever, s.Done()); err != nil {
+		return nil, err
+	}
+	return func() { g.finish(w) }, nil
+}
+
+// KeepResident keeps a sandbox from being parked as idle, until done is called.
+func (g *Governor) KeepResident(s *sandbox.Sandbox) (done func()) {
+	m := g.member(s)
+	m.queued.Add(1)
+	return func() { m.queued.Add(-1) }
+}
+
+// AwaitRelease holds back a write from outside to a sandbox that is held, since no freeze would stop it.
+func (g *Governor) AwaitRelease(ctx context.Context, s *sandbox.Sandbox) error {
+	held := g.member(s).held.Load()
+	if held == nil {
+		return nil
+	}
+	timer := time.NewTimer(api.WaitBefore(ctx, forever))
+	defer timer.Stop()
+	select {
+	case <-held.over:
+		return nil
+	case <-s.Done():
+		return s.Err()
+	case <-timer.C:
+		return Refusal("the sandbox is held, as %s", held)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// ResumeRequest describes a resume of the named sandboxes, for Reserve.
+func (g *Governor) ResumeRequest(names []string, waited time.Duration) policy.Request {
+	request := policy.Request{Kind: policy.Resume, Count: len(names), Waited: waited, Displaced: true}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, name := range names {
+		d, known := g.displaced[name]
+		request.Displaced = request.Displaced && known
+		request.Files += d.files
+	}
+	return request
+}
+
+// Reserve holds room for the sandboxes of a Resume, a Branch or a Group, and waits up to patience for that.
+// The reservation lasts until Release, or else lapses.
+func (g *Governor) Reserve(ctx context.Context, request policy.Request, patience time.Duration) (id string, err error) {
+	if isClosed(g.draining) {
+		return "", errDraining
+	}
+	w := g.ask(request)
+	if err := g.await(ctx, w, patience, g.draining); err != nil {
+		return "", err
+	}
+	id = rand.Text()
+	g.mu.Lock()
+	draining := isClosed(g.draining)
+	if !draining {
+		lapse := time.AfterFunc(reservationLife, func() { g.Release(id) })
+		g.reservations[id] = func() {
+			lapse.Stop()
+			g.finish(w)
+		}
+	}
+	g.mu.Unlock()
+	if draining {
+		g.finish(w)
+		return "", errDraining
+	}
+	return id, nil
+}
+
+// Release ends a reservation. What it has started shows in the next sample.
+func (g *Governor) Release(id string) {
+	g.mu.Lock()
+	end := g.reservations[id]
+	delete(g.reservations, id)
+	g.mu.Unlock()
+	if end != nil {
+		end()
+	}
+}
+
+// Drain refuses sandboxes from now on, and waits for those that were promised room.
+func (g *Governor) Drain(ctx context.Context) error {
+	for {
+		g.mu.Lock()
+		if !isClosed(g.draining) {
+			close(g.draining)
+		}
+		promised := len(g.reservations)
+		g.mu.Unlock()
+		if promised == 0 {
+			return nil
+		}
+		if !sleep(ctx, tick) {
+			return ctx.Err()
+		}
+	}
+}
+
+// AdmitPause waits until the host has the memory to capture one more sandbox for a pause, and then claims bytes of
+// the disk for it. It may give out the room that is kept for pauses. It refuses if even that is too little, unless
+// the pause is alone: bytes may overstate it, and scratch stops short of what others have written.
+func (g *Governor) AdmitPause(ctx context.Context, bytes uint64, alone bool) (done func(), err error) {
+	for !g.countPause(1) {
+		if !sleep(ctx, tick/5) {
+			return nil, ctx.Err()
+		}
+	}
+	unclaim, err := g.disk.admitPause(ctx, bytes, alone)
+	if err != nil {
+		g.countPause(-1)
+		return nil, err
+	}
+	return sync.OnceFunc(func() {
+		unclaim()
+		g.countPause(-1)
+	}), nil
+}
+
+func (g *Governor) countPause(n int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if n > 0 && g.pauses >= g.plan.Pauses {
+		return false
+	}
+	g.pauses += n
+	return true
+}

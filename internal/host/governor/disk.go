@@ -1,0 +1,142 @@
+package governor
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// lastDisk is for metadata. Not even a pause takes it.
+	lastDisk = 64 << 20
+	// freeingTime is how long the room of sandboxes that have left may take to show.
+	freeingTime = 3 * time.Second
+	// unknownMemory has measure ask each sandbox.
+	unknownMemory = 1 << 60
+)
+
+// A diskAccount says how much of the host's own disk is not spoken for.
+//
+// Sandboxes' disks are sparse, and their limits add up to far more than the host has. A write that then finds no room
+// has succeeded long ago, so its sandbox is lost. The account therefore counts as spoken for both what has not been
+// written back, and the scratch that pausing the largest sandbox would take.
+type diskAccount struct {
+	governor  *Governor
+	measuring sync.Mutex
+
+	mu sync.Mutex
+	// As last measured: what is not owed to sandboxes' files, and the most that pausing one would write.
+	free, largest uint64
+	// claimed is what captures under way may write, and spent what those since the measurement may have.
+	claimed, spent uint64
+	// freeing is when a sandbox was last paused.
+	freeing time.Time
+}
+
+// measure is given all the memory that the sandboxes hold.
+func (d *diskAccount) measure(memory uint64) {
+	d.measuring.Lock()
+	defer d.measuring.Unlock()
+	g := d.governor
+	d.mu.Lock()
+	spent := d.spent
+	d.mu.Unlock()
+
+	// What is written back meanwhile is counted twice, and so never missed.
+	var owed, dirty, largest uint64
+	members := g.list()
+	for _, m := range members {
+		f := m.Footprint()
+		owed += f.Owed
+		dirty += f.Dirty
+		largest = max(largest, f.Used+m.OffloadedBytes())
+		m.local.Store(f.Taken + f.Owed + m.ScratchBytes())
+		if m.files.Swap(f.Used) != f.Used || f.Owed > 0 {
+			m.PaceDisk()
+		}
+	}
+	var fs unix.Statfs_t
+	_ = unix.Statfs(g.config.Dir, &fs) // a disk that cannot be asked counts as full
+	free := less(fs.Bavail*uint64(fs.Bsize), owed)
+	// Each sandbox's memory is costly to read, and matters only on a disk that might be short.
+	largest += memory
+	if free < largest+2*g.settings.DiskLow {
+		largest = 0
+		for _, m := range members {
+			largest = max(largest, m.CaptureBytes())
+		}
+	}
+	g.config.Scratch.Spare(dirty + lastDisk)
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.free = free
+	d.largest = largest
+	d.spent -= spent
+}
+
+// unclaimed leaves out captures under way: they were admitted on the most that they might write, and show once they have.
+func (d *diskAccount) unclaimed() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return less(d.free, d.largest)
+}
+
+// claim holds bytes for a capture, if that leaves what keepLocked returns.
+func (d *diskAccount) claim(bytes uint64, keepLocked func() uint64) (done func(), ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.free < d.claimed+d.spent+bytes+keepLocked() {
+		return nil, false
+	}
+	d.claimed += bytes
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.claimed -= bytes
+		d.spent += bytes
+	}, true
+}
+
+// admit is claim, with a fresh measurement before it refuses.
+func (d *diskAccount) admit(bytes uint64, keepLocked func() uint64) (done func(), err error) {
+	done, ok := d.claim(bytes, keepLocked)
+	if !ok {
+		d.measure(unknownMemory)
+		done, ok = d.claim(bytes, keepLocked)
+	}
+	if !ok {
+		countRefusedCapture()
+		return nil, Refusal("the host's disk is short: a capture may need %d MiB, and %d MiB are not spoken for", bytes>>20, d.unclaimed()>>20)
+	}
+	return done, nil
+}
+
+// AdmitCapture suits sandbox.Config. A snapshot or a park must leave room to pause.
+func (g *Governor) AdmitCapture(bytes uint64) (done func(), err error) {
+	return g.disk.admit(bytes, func() uint64 { return g.disk.largest + g.settings.DiskCritical })
+}
+
+func (d *diskAccount) admitPause(ctx context.Context, bytes uint64, alone bool) (done func(), err error) {
+	for {
+		done, err = d.admit(bytes, func() uint64 { return lastDisk })
+		if err == nil || !alone {
+			return done, err
+		}
+		d.mu.Lock()
+		freeing := time.Since(d.freeing) < freeingTime
+		d.mu.Unlock()
+		if !freeing || !sleep(ctx, 2*tick) {
+			return func() {}, nil
+		}
+	}
+}
+
+// Paused notes that a sandbox has left for storage. Its disk is freed in the background.
+func (g *Governor) Paused() {
+	g.disk.mu.Lock()
+	defer g.disk.mu.Unlock()
+	g.disk.freeing = time.Now()
+}

@@ -1,0 +1,270 @@
+package governor
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/host/policy"
+	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+)
+
+// Reading a sandbox's cgroup takes tens of microseconds, and a host has thousands. So each is read only as often as
+// it can have changed, and only while the policy has a use for that.
+const (
+	// A sandbox is measured after each call, every inCallEvery during one, and otherwise every idleEvery.
+	inCallEvery = 200 * time.Millisecond
+	idleEvery   = 3 * time.Second
+	// slowEvery is for what takes a pass over all sandboxes: the memory of families, and CPU time.
+	slowEvery = 500 * time.Millisecond
+	// descriptorsEach is the daemon's descriptors for a sandbox and its commands.
+	descriptorsEach = 16
+)
+
+// A member is a sandbox that is governed.
+type member struct {
+	*sandbox.Sandbox
+	id   policy.ID
+	name string
+
+	// queued counts the calls that wait to begin. commanded says that it has had a command.
+	queued    atomic.Int32
+	commanded atomic.Bool
+	// acting is its slow action, as a policy.Verb. changed says that one has ended since it was measured.
+	acting  atomic.Int32
+	changed atomic.Bool
+	// kept is the written memory that its last offload left.
+	kept atomic.Uint64
+	// files and local are as policy.Sandbox has them, as of the last measurement of the disk.
+	files, local atomic.Uint64
+
+	// wantsHold is the hold that the policy has asked for, and held the one in force. Either may be nil.
+	wantsHold, held atomic.Pointer[hold]
+	holding         sync.Mutex
+
+	// The rest belongs to the loop.
+	sampled    policy.Sandbox
+	measuredAt time.Time
+}
+
+func readLimits(config Config) policy.Sample {
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // cannot fail for this resource
+	return policy.Sample{
+		Memory:       policy.Memory{Limit: config.Whole.Ceiling(), Ceiling: config.Sandboxes.Ceiling()},
+		Cores:        runtime.NumCPU(),
+		MaxThreads:   config.Sandboxes.MaxProcesses(),
+		MaxSandboxes: int(files.Cur / descriptorsEach),
+	}
+}
+
+// sample measures the host. It returns the members by their ids too.
+func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
+	sample := l.limits
+	sample.Now = l.now()
+	sample.Store = policy.Store(l.store.Load())
+	sample.Threads = l.config.Sandboxes.Threads()
+
+	// These fail only once the warden has ended us.
+	sandboxes, _ := l.config.Sandboxes.Memory()
+	services, _ := l.config.Services.Memory()
+	sample.Memory.Used = l.config.Whole.MemoryTotal()
+	sample.Memory.Private = sandboxes.Private
+	sample.Memory.Services = services.Anonymous
+	sample.Memory.SharedInUse = l.measureShared()
+	sample.Memory.SharedEvicted = l.sharedEvicted.Load()
+	sample.Memory.Stalled = l.runtime.Frozen() + l.config.Sandboxes.MemoryStall()
+
+	diskIsDue := !time.Now().Before(l.nextDisk)
+	if diskIsDue {
+		l.measureDisk(sample)
+	}
+	sample.DiskFree = l.disk.unclaimed()
+
+	members := l.list()
+	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.id, b.id) })
+	byID := make(map[policy.ID]*member, len(members))
+	sample.Sandboxes = make([]policy.Sandbox, len(members))
+	cpuIsDue := l.cpuIsDue()
+	for i, m := range members {
+		l.sampleActivity(m)
+		measure := diskIsDue && l.watch.Growth || l.watch.Memory && l.mayHaveChanged(m)
+		if measure {
+			m.measureMemory()
+		}
+		if cpuIsDue || measure && m.sampled.InCall {
+			m.measureCPU()
+		}
+		byID[m.id] = m
+		sample.Sandboxes[i] = m.sampled
+	}
+	return sample, byID
+}
+
+// measureShared returns the last measurement, and starts another if that is due.
+func (l *loop) measureShared() uint64 {
+	if !l.watch.Memory {
+		l.sharedInUse.Store(0)
+	} else if time.Since(l.measuredShared) >= slowEvery && !l.measuringShared.Swap(true) {
+		l.measuredShared = time.Now()
+		within := l.watch.ActiveWithin
+		go func() {
+			defer l.measuringShared.Store(false)
+			l.sharedInUse.Store(l.runtime.SharedInUse(within))
+		}()
+	}
+	return l.sharedInUse.Load()
+}
+
+// measureDisk also chooses when to do so again: the sooner, the sooner the disk could be full.
+func (l *loop) measureDisk(sample policy.Sample) {
+	// coreWriteRate is about the most bytes a second that one core can write to files.
+	const coreWriteRate = 1 << 30
+	began := time.Now()
+	l.disk.measure(sample.Memory.Private)
+	room := less(l.disk.unclaimed(), l.settings.DiskCritical)
+	wait := time.Duration(float64(room) / coreWriteRate / float64(sample.Cores) / 2 * float64(time.Second))
+	if sample.Store != policy.StoreHasRoom {
+		wait = min(wait, tick)
+	}
+	l.nextDisk = time.Now().Add(min(max(wait, 2*time.Since(began)), slowEvery))
+}
+
+// cpuIsDue is true once the sandboxes have used enough between them for one to have become a long job.
+func (l *loop) cpuIsDue() bool {
+	if time.Since(l.measuredCPU) < slowEvery {
+		return false
+	}
+	l.measuredCPU = time.Now()
+	total := time.Duration(l.config.Sandboxes.CPUMicros()) * time.Microsecond
+	if total-l.cpuTotal < l.settings.CPUBurst/4 {
+		return false
+	}
+	l.cpuTotal = total
+	return true
+}
+
+func (l *loop) mayHaveChanged(m *member) bool {
+	age := time.Since(m.measuredAt)
+	if m.sampled.InCall {
+		return age >= inCallEvery
+	}
+	calledSince := m.sampled.LastCall > m.measuredAt.Sub(l.began)
+	return !m.sampled.Parked && (calledSince || m.changed.Load() || age >= idleEvery)
+}
+
+// sampleActivity reads what costs no system call.
+func (l *loop) sampleActivity(m *member) {
+	s := &m.sampled
+	// First, so that an action which ends meanwhile is not taken to have done nothing.
+	s.Acting = policy.Verb(m.acting.Load())
+	activity := m.Activity()
+	since := activity.ResidentSince.Sub(l.began)
+	if activity.Parked || since != s.ResidentSince {
+		s.Private, s.Offloadable, s.Cached = 0, 0, 0
+		m.kept.Store(0)
+		m.changed.Store(true)
+	}
+	s.ID = m.id
+	s.Parked = activity.Parked
+	s.ResidentSince = since
+	s.Waking = activity.Waking
+	s.InCall = activity.InCall
+	s.Queued = m.queued.Load() > 0
+	s.LastCall = activity.LastCall.Sub(l.began)
+	s.Offloaded = m.OffloadedBytes()
+	s.Files = m.files.Load()
+	s.Local = m.local.Load()
+	s.WantsCompaction = m.WantsCompaction()
+	s.Weight = m.CPUWeight()
+	s.Priority = policy.Priority(slices.Index(priorities[:], activity.Priority))
+	s.Held = policy.NoReason
+	if h := m.wantsHold.Load(); h != nil {
+		s.Held = h.why
+	}
+}
+
+var priorities = [...]jail.Priority{policy.Normal: jail.Normal, policy.Background: jail.Background, policy.Throttled: jail.Throttled}
+
+func (m *member) measureMemory() {
+	m.changed.Store(false)
+	m.measuredAt = time.Now()
+	memory := m.Memory()
+	m.sampled.Private = memory.Private
+	m.sampled.Cached = memory.Total - memory.Private
+	m.sampled.Offloadable = less(memory.Private, memory.Kernel+m.kept.Load())
+}
+
+func (m *member) measureCPU() {
+	// It reads as less for a moment while a sandbox is being parked.
+	if now := m.CPUTime(); now > m.sampled.CPU {
+		m.sampled.CPU = now
+		m.sampled.RefusedForks, m.sampled.ManyThreads = m.RefusedForks()
+	}
+}
+
+// runQueue reads the machine's count of runnable threads, whichever of its cores this host may use.
+type runQueue struct {
+	loadavg *os.File
+	cores   int
+}
+
+func openRunQueue() *runQueue {
+	// Without these the machine counts as idle.
+	loadavg, _ := os.Open("/proc/loadavg")
+	stat, _ := os.ReadFile("/proc/stat")
+	return &runQueue{loadavg, max(strings.Count(string(stat), "\ncpu"), runtime.NumCPU())}
+}
+
+func (q *runQueue) perCore() float64 {
+	var text [128]byte
+	var average float64
+	runnable := 1 // this thread
+	n, _ := q.loadavg.ReadAt(text[:], 0)
+	_, _ = fmt.Sscanf(string(text[:n]), "%f %f %f %d/", &average, &average, &average, &runnable)
+	return float64(runnable-1) / float64(q.cores)
+}
+
+func (q *runQueue) close() { _ = q.loadavg.Close() }
+
+// A recorder keeps samples for the policy's tests to replay. A nil one keeps nothing.
+type recorder struct {
+	file *os.File
+	next time.Duration
+}
+
+func openRecorder(path string) *recorder {
+	if path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		slog.Warn("cannot record samples", "error", err)
+		return nil
+	}
+	return &recorder{file: file}
+}
+
+func (r *recorder) record(sample policy.Sample) {
+	if r != nil && sample.Now >= r.next {
+		r.next = sample.Now + time.Second
+		_ = json.NewEncoder(r.file).Encode(sample) // a recording is no reason to stop
+	}
+}
+
+func (r *recorder) close() {
+	if r != nil {
+		_ = r.file.Close()
+	}
+}

@@ -1,0 +1,63 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+// GetLoad implements Host.
+func (h *Host) GetLoad(ctx context.Context, _ *api.Empty) (*api.Load, error) {
+	load := h.currentLoad(ctx)
+	// The caller may have just started or ended sandboxes, which the governor's last sample would not show.
+	if memory, err := h.given.Ceiling.Memory(); err == nil {
+		load.MemoryUsed = memory.Private
+	}
+	needed, err := h.files.Needed(ctx)
+	needed.Merge(h.chunks.Needed())
+	load.Needed = needed
+	return load, err
+}
+
+// governedLoad is the part of the load that is known without asking anybody.
+func (h *Host) governedLoad() *api.Load {
+	load := h.governor.Load()
+	return &api.Load{
+		MemoryLimit: load.MemoryLimit, MemoryUsed: load.MemoryUsed, DiskFree: load.DiskFree,
+		MostSandboxes: uint32(load.MaxSandboxes), Busy: load.Busy, Draining: load.Draining,
+	}
+}
+
+func (h *Host) currentLoad(ctx context.Context) *api.Load {
+	load := h.governedLoad()
+	load.Slowness = h.runtime.Slowness()
+	for _, in := range h.instances() {
+		if in.Parked() {
+			load.Parked++
+		} else {
+			load.Resident++
+		}
+	}
+	if whole, err := h.given.Whole.Usage(); err == nil {
+		load.MemoryTotal, load.CpuUs = whole.Private, whole.CPUMicros
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	own := h.chunks.Stats()
+	files, _ := h.files.Stats(ctx) // counters can wait for the next report
+	load.StoreReads = uint64(own.StoreReads + files.Cache.StoreReads)
+	load.StoreReadBytes = uint64(own.StoreReadBytes + files.Cache.StoreReadBytes)
+	load.PeerReadBytes = uint64(own.PeerReadBytes + files.Cache.PeerReadBytes)
+	load.StoreWrittenBytes = h.written.Load()
+	return load
+}
+
+// report keeps the load fresh.
+func (h *Host) report() {
+	for h.life.Err() == nil {
+		h.load.Store(h.currentLoad(h.life))
+		sleep(h.life, ledger.RenewInterval/2)
+	}
+}

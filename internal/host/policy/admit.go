@@ -1,0 +1,306 @@
+package policy
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// A Kind says what a Request is for.
+type Kind int
+
+// The kinds of request.
+const (
+	// Command starts a command in a sandbox that is here.
+	Command Kind = iota
+	// Wake gives a parked sandbox its memory back.
+	Wake
+	// Resume brings sandboxes back from storage. They cannot finish otherwise, so it queues with those two.
+	Resume
+	// Branch forks a rollout that is running.
+	Branch
+	// Group makes any other new sandboxes.
+	Group
+)
+
+func (k Kind) String() string { return [...]string{"command", "wake", "resume", "branch", "group"}[k] }
+
+// rank orders the queue.
+func (k Kind) rank() Kind { return max(k, Resume) }
+
+// A Request asks for room, or for a turn.
+type Request struct {
+	Kind Kind
+	// Sandbox is for a Command or a Wake.
+	Sandbox ID
+	// Gap is how long a Command's sandbox has been idle, or zero if this is its first.
+	Gap time.Duration
+	// Bytes is the private memory that a Wake's sandbox had when it was parked.
+	Bytes uint64
+	// Count is how many sandboxes the other kinds bring.
+	Count int
+	// Displaced says that a Resume's sandboxes were moved to storage by this host. Files is then the size that theirs had.
+	Displaced bool
+	Files     uint64
+	// Waited is how long the caller has waited already, here or at other hosts. It keeps its place by that.
+	Waited time.Duration
+}
+
+// A Ticket names a Request from Ask until Finish.
+type Ticket uint64
+
+type request struct {
+	Request
+	ticket Ticket
+	// since orders the queue.
+	since                          time.Duration
+	askedAt, grantedAt, finishedAt time.Duration
+	finished                       bool
+	why                            Reason
+	pledge                         pledge
+}
+
+// A pledge is room that has been granted and does not show in samples yet.
+type pledge struct {
+	memory, workingSet, disk uint64
+	sandboxes                int
+}
+
+func (a *pledge) add(b pledge) {
+	a.memory += b.memory
+	a.workingSet += b.workingSet
+	a.disk += b.disk
+	a.sandboxes += b.sandboxes
+}
+
+type queue struct {
+	lastTicket Ticket
+	// waiting is in the order of service.
+	waiting []*request
+	// granted keeps a request for room until its pledge has lapsed, and a command until it has finished.
+	granted map[Ticket]*request
+	pledged pledge
+	// slots has the commands that count as using a core.
+	slots []*request
+	// protected is the memory of the sandboxes whose turn it is, as they are expected to hold it.
+	protected uint64
+	// lastTurn is when a turn was last given.
+	lastTurn time.Duration
+	// overloadedUntil is when new groups stop being charged a working set in advance.
+	overloadedUntil time.Duration
+	// longIdle estimates Settings.LongIdleQuantile of the gaps between commands.
+	longIdle time.Duration
+}
+
+// Ask queues a request. It returns the requests that may now go ahead, which may include this one.
+func (p *Policy) Ask(now time.Duration, asked Request) (ticket Ticket, granted []Ticket) {
+	q := &p.queue
+	q.lastTicket++
+	r := &request{Request: asked, ticket: q.lastTicket, askedAt: now, since: now - asked.Waited}
+	switch r.Kind {
+	case Command:
+		r.since -= min(p.historyOf(r.Sandbox).spent, p.settings.MaxHeadStart)
+		p.noteGap(r.Gap)
+	case Resume, Branch, Group:
+		r.pledge = pledge{memory: uint64(r.Count) * p.settings.StartCost, disk: r.Files, sandboxes: r.Count}
+	}
+	at, _ := slices.BinarySearchFunc(q.waiting, r, func(a, b *request) int {
+		return cmp.Or(cmp.Compare(a.Kind.rank(), b.Kind.rank()), cmp.Compare(a.since, b.since), cmp.Compare(a.ticket, b.ticket))
+	})
+	q.waiting = slices.Insert(q.waiting, at, r)
+	return r.ticket, p.grant(now)
+}
+
+// Finish ends a request, whether it was granted or has been given up. It returns those that may now go ahead.
+func (p *Policy) Finish(now time.Duration, ticket Ticket) (granted []Ticket) {
+	q := &p.queue
+	named := func(r *request) bool { return r.ticket == ticket }
+	switch r := q.granted[ticket]; {
+	case r == nil:
+		q.waiting = slices.DeleteFunc(q.waiting, named)
+	case r.Kind == Command:
+		h := p.historyOf(r.Sandbox)
+		h.spent += now - r.askedAt
+		h.commands = max(h.commands-1, 0)
+		h.turn.active = h.turn.active && h.commands > 0
+		q.slots = slices.DeleteFunc(q.slots, named)
+		delete(q.granted, ticket)
+	default:
+		r.finished = true
+		r.finishedAt = now
+	}
+	return p.grant(now)
+}
+
+// Why returns the reason for which a request waits, or last waited.
+func (p *Policy) Why(ticket Ticket) Reason {
+	if r := p.queue.granted[ticket]; r != nil {
+		return r.why
+	}
+	for _, r := range p.queue.waiting {
+		if r.ticket == ticket {
+			return r.why
+		}
+	}
+	return NoReason
+}
+
+// Waiting returns how many requests wait.
+func (p *Policy) Waiting() int { return len(p.queue.waiting) }
+
+// noteGap moves longIdle by steps that balance where the wanted share of the gaps is shorter.
+func (p *Policy) noteGap(gap time.Duration) {
+	const step = 0.05
+	q, quantile := &p.queue, p.settings.LongIdleQuantile
+	switch {
+	case gap == 0:
+	case gap > q.longIdle:
+		q.longIdle += time.Duration(float64(q.longIdle) * step * quantile)
+	default:
+		q.longIdle = max(p.settings.MinLongIdle, q.longIdle-time.Duration(float64(q.longIdle)*step*(1-quantile)))
+	}
+}
+
+// settle lets lapse the pledges that a new sample shows, and the slots of commands that no longer need a core.
+func (p *Policy) settle() {
+	q, now := &p.queue, p.sample.Now
+	q.pledged = pledge{}
+	for ticket, r := range q.granted {
+		left := r.pledge
+		if r.finished && r.finishedAt < now {
+			left = pledge{}
+			if now-r.finishedAt < p.settings.Window {
+				left.workingSet = r.pledge.workingSet
+			}
+			if left == (pledge{}) {
+				delete(q.granted, ticket)
+			}
+		}
+		q.pledged.add(left)
+	}
+	p.settleTurns()
+	q.slots = slices.DeleteFunc(q.slots, func(r *request) bool {
+		h := p.history[r.Sandbox]
+		return h == nil || now-r.grantedAt > p.settings.SlotTime || now-max(r.grantedAt, h.cpu.progressed) > p.settings.SlotIdle
+	})
+}
+
+// grant lets waiting requests go ahead, in order. Nobody passes one that waits for something that both need.
+func (p *Policy) grant(now time.Duration) (granted []Ticket) {
+	q := &p.queue
+	if p.memory.capacity == 0 {
+		return nil
+	}
+	slots := p.slotLimit()
+	// These are the reasons of the first that wait for a turn, and for room to start.
+	var turns, starts Reason
+	q.waiting = slices.DeleteFunc(q.waiting, func(r *request) bool {
+		var why Reason
+		switch {
+		case r.Kind == Command && len(q.slots) >= slots:
+			why = CoresBusy
+		case r.Kind == Command || r.Kind == Wake:
+			why = p.judgeTurn(now, r, turns)
+			turns = cmp.Or(turns, why)
+		default:
+			why = cmp.Or(starts, p.judgeHost(r))
+			if why == NoReason {
+				why = p.judgeMemory(now, r, turns)
+			}
+			if p.couldEverFit(r) {
+				starts = why
+			}
+		}
+		if why != NoReason {
+			r.why = why
+			return false
+		}
+		p.admit(now, r)
+		granted = append(granted, r.ticket)
+		return true
+	})
+	return granted
+}
+
+func (p *Policy) admit(now time.Duration, r *request) {
+	q := &p.queue
+	r.grantedAt = now
+	if r.Kind == Command {
+		q.slots = append(q.slots, r)
+		p.historyOf(r.Sandbox).commands++
+	}
+	if r.Kind == Command || r.Kind == Wake {
+		p.beginTurn(now, r)
+	}
+	// A group's working set shows only after some seconds. All who have waited would otherwise be let in at once.
+	if r.Kind == Group && now < q.overloadedUntil {
+		r.pledge.workingSet = uint64(r.Count) * p.memory.perSandbox
+	}
+	q.granted[r.ticket] = r
+	q.pledged.add(r.pledge)
+}
+
+// slotLimit is how many commands may use a core at once.
+//
+// On a full host commands miss pages, and when they outnumber the cores each miss waits for a core several times over.
+// So each takes longer, so more run together, and none is idle enough to be offloaded (journal/seats.md).
+func (p *Policy) slotLimit() int {
+	cores := max(4, p.sample.Cores)
+	queued := slices.ContainsFunc(p.queue.waiting, func(r *request) bool { return r.why == CoresBusy })
+	switch {
+	case !p.usedLately(Low):
+	case p.sample.Runnable > 1:
+		return cores
+	case queued || p.usedLately(Emergency):
+		return 2 * cores
+	}
+	return math.MaxInt
+}
+
+// judgeHost judges a request that brings sandboxes, by everything but memory.
+func (p *Policy) judgeHost(r *request) Reason {
+	sample, coming := &p.sample, p.queue.pledged.sandboxes+r.Count
+	switch {
+	case r.Kind != Resume && sample.Store != StoreHasRoom:
+		return StorageShort
+	case len(sample.Sandboxes)+coming > sample.MaxSandboxes:
+		return DescriptorsShort
+	case sample.Threads+uint64(coming)*p.settings.StartThreads > sample.MaxThreads*9/10:
+		return ThreadsShort
+	case p.diskShortfall(r) > 0:
+		return DiskShort
+	}
+	return NoReason
+}
+
+// judgeMemory judges a request that brings sandboxes. turns is why a sandbox that is here waits, if any does.
+func (p *Policy) judgeMemory(now time.Duration, r *request, turns Reason) Reason {
+	if r.Kind == Resume {
+		return p.judgeTurn(now, r, NoReason)
+	}
+	if turns != NoReason || p.pinned()+r.pledge.memory > p.ofCapacity(High) {
+		return PinnedMemory
+	}
+	// Offloading keeps pinned memory low however much work there is. A branch adds little to the working set, as it
+	// shares its family's.
+	why := NoReason
+	switch {
+	case r.Kind == Branch:
+	case p.overloaded():
+		why = WorkingSet
+	case p.memory.stall > p.settings.MaxStall:
+		why = MemoryStall
+	}
+	if why != NoReason {
+		p.queue.overloadedUntil = now + p.settings.Window
+	}
+	return why
+}
+
+// couldEverFit is false for a request that an empty host would refuse. Nobody need wait behind that.
+func (p *Policy) couldEverFit(r *request) bool {
+	return r.Count <= p.sample.MaxSandboxes &&
+		uint64(r.Count)*p.settings.StartThreads <= p.sample.MaxThreads*9/10 &&
+		r.pledge.memory <= p.ofCapacity(High)
+}

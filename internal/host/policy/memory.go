@@ -1,0 +1,312 @@
+package policy
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Sandboxes read their files through the page cache, and among hundreds of cgroups the kernel frees that more slowly than they
+// fill it. So the host frees memory before the kernel has to, and takes first what is cheapest to have back.
+
+// memoryState is what follows from the samples so far.
+type memoryState struct {
+	// capacity is what pinned memory is a share of.
+	capacity uint64
+	// usedUntil is when used memory stops counting as above each mark.
+	usedUntil [markCount]time.Duration
+	// evicted is shared memory that was dropped while in use, fading.
+	evicted float64
+	// stall is the share of recent time for which sandboxes stood still.
+	stall float64
+	// offloadable is the memory of idle sandboxes that is about to be offloaded, or could be.
+	offloadable uint64
+	// perSandbox is the working set of the average sandbox that has been called lately.
+	perSandbox    uint64
+	droppedCopies time.Duration
+	// overfullUntil is for overfull. typical is about how large sandboxes grow on an overfull host.
+	overfullUntil time.Duration
+	typical       uint64
+	// evicting says that a park, or a move to storage, is under way.
+	evicting bool
+}
+
+func (p *Policy) readMemory(previous Sample) {
+	now, m, state := p.sample.Now, p.sample.Memory, &p.memory
+	for mark := range markCount {
+		if m.Used > p.ofLimit(mark) {
+			state.usedUntil[mark] = now + p.settings.Window
+		}
+	}
+	if elapsed := now - previous.Now; elapsed > 0 {
+		kept := fade(elapsed, p.settings.Window)
+		stalled := min(1, (m.Stalled-previous.Memory.Stalled).Seconds()/elapsed.Seconds())
+		state.stall = kept*state.stall + (1-kept)*stalled
+		state.evicted = kept*state.evicted + float64(m.SharedEvicted-previous.Memory.SharedEvicted)
+	}
+
+	var largest, active, activeBytes uint64
+	state.offloadable = 0
+	for i := range p.sample.Sandboxes {
+		s := &p.sample.Sandboxes[i]
+		largest = max(largest, s.Private)
+		if !s.InCall {
+			state.offloadable += s.Offloadable
+		}
+		if p.idleFor(s) < p.activeWithin() {
+			active++
+			activeBytes += s.Private
+		}
+	}
+	state.perSandbox = (m.SharedInUse + activeBytes) / max(active, 1)
+
+	// The reserve gives way to one large sandbox, which could otherwise never reach its own limit.
+	reserve := min(p.settings.PauseReserve, m.Limit/8)
+	forLargest := uint64(float64(largest) / p.settings.Marks[High])
+	state.capacity = min(m.Ceiling, max(less(m.Limit, m.Services+reserve), m.Ceiling/2, forLargest))
+	if m.Private > p.ofCapacity(Critical) {
+		state.overfullUntil = now + p.settings.OverfullFor
+	}
+}
+
+func (p *Policy) hysteresis() uint64 {
+	return uint64(p.settings.Hysteresis * float64(p.memory.capacity))
+}
+
+func (p *Policy) ofLimit(mark Mark) uint64 {
+	return uint64(p.settings.Marks[mark] * float64(p.sample.Memory.Limit))
+}
+
+func (p *Policy) ofCapacity(mark Mark) uint64 {
+	return uint64(p.settings.Marks[mark] * float64(p.memory.capacity))
+}
+
+// usedLately is true for a while after used memory was above a mark, since freeing some does not end the shortage.
+func (p *Policy) usedLately(mark Mark) bool { return p.sample.Now < p.memory.usedUntil[mark] }
+
+func (p *Policy) activeWithin() time.Duration { return 2 * p.queue.longIdle }
+
+// pinned includes what has been granted and does not show yet.
+func (p *Policy) pinned() uint64 { return p.sample.Memory.Private + p.queue.pledged.memory }
+
+// workingSet is what the host would hold if it had evicted nothing that is in use.
+func (p *Policy) workingSet() uint64 {
+	m := p.sample.Memory
+	return m.Services + m.Private + m.SharedInUse
+}
+
+// hotSet is the working set once every idle sandbox has been offloaded. If this does not fit, nothing can help.
+func (p *Policy) hotSet() uint64 {
+	return less(p.workingSet(), p.memory.offloadable) + p.queue.pledged.workingSet
+}
+
+// overloaded reports whether the hot set leaves too little for files and for what is on its way to the disk. How much
+// those need depends on the work, so between High and Critical it goes by whether memory in use has had to be dropped.
+func (p *Policy) overloaded() bool {
+	margin := p.settings.Hysteresis * float64(p.sample.Memory.Limit)
+	return p.hotSet() > p.ofLimit(Critical) || p.hotSet() > p.ofLimit(High)+uint64(margin) && p.memory.evicted > margin
+}
+
+// short reports whether memory is worth disturbing sandboxes for even if they hold little.
+func (p *Policy) short() bool { return p.workingSet() > p.ofLimit(High) || p.usedLately(Critical) }
+
+func (p *Policy) readings() Readings {
+	limit := float64(p.sample.Memory.Limit)
+	return Readings{
+		Used:       float64(p.sample.Memory.Used) / limit,
+		WorkingSet: float64(p.workingSet()) / limit,
+		Pinned:     float64(p.pinned()) / float64(p.memory.capacity),
+		Stall:      p.memory.stall,
+	}
+}
+
+// pauses is at least one, since a pause is what frees memory in the end.
+func (p *Policy) pauses() int {
+	m := p.sample.Memory
+	return max(1, int(less(p.ofLimit(Emergency), m.Private+m.Services)/p.settings.PauseCost))
+}
+
+// reclaim returns the actions that free page cache for the host as a whole, cheapest first.
+func (p *Policy) reclaim() (actions []Action) {
+	for _, rung := range []struct {
+		verb  Verb
+		above Mark
+	}{{DropUnused, High}, {DropIdleFamily, Critical}, {DropFiles, Critical}, {DropActiveFamily, Emergency}} {
+		if target := p.ofLimit(rung.above); p.sample.Memory.Used > target {
+			actions = append(actions, Action{Verb: rung.verb, Why: UsedMemory, Bytes: target})
+		}
+	}
+	return actions
+}
+
+// workers is how many actions of one kind may run at once. They must leave cores for the sandboxes.
+func (p *Policy) workers() int { return max(2, p.sample.Cores/2) }
+
+// park frees pinned memory, and parks what is worth parking for other reasons.
+func (st *step) park() {
+	wanted, forTurns, waitingSince := st.wanted()
+	st.urgent = st.overfull() || st.pinned()+wanted > st.ofCapacity(High)
+	if st.pinned()+wanted > st.ofCapacity(Low) {
+		st.parkIdle(st.pinned() + wanted + st.hysteresis() - st.ofCapacity(Low))
+	}
+	if st.overfull() || forTurns > 0 {
+		st.parkBusy(less(st.pinned()+forTurns, st.ofCapacity(Critical)), st.sample.Now-waitingSince)
+	}
+	for _, s := range st.idleByWorth() {
+		why := NoReason
+		switch {
+		case s.WantsCompaction:
+			why = Compaction
+		case st.short() && st.idleFor(s) > st.queue.longIdle:
+			why = LongIdle
+		}
+		// These are not urgent, so they leave workers for the parks that are.
+		if why != NoReason && st.count[ParkIdle] < st.workers()/2 && st.diskFits(s.Private+s.Offloaded) {
+			st.start(s, ParkIdle, why)
+		}
+	}
+}
+
+// idleByWorth returns the sandboxes that may be parked as idle. The larger and the longer idle come first.
+func (st *step) idleByWorth() []*Sandbox {
+	idle := st.candidates(func(s *Sandbox) bool {
+		declined := st.doneSinceCall(s, ParkIdle) && st.triedLately(s, ParkIdle)
+		worthIt := s.Private >= st.settings.MinPark || s.WantsCompaction
+		return !s.Parked && !s.Queued && st.betweenCalls(s) && worthIt && !declined
+	})
+	worth := func(s *Sandbox) float64 { return float64(s.Private) * st.idleFor(s).Seconds() }
+	slices.SortStableFunc(idle, func(a, b *Sandbox) int { return cmp.Compare(worth(b), worth(a)) })
+	return idle
+}
+
+func (st *step) parkIdle(need uint64) {
+	for _, s := range st.idleByWorth() {
+		if st.freeing >= need {
+			return
+		}
+		st.evict(s, ParkIdle)
+	}
+}
+
+// parkBusy frees memory for requests that have waited that long for a turn, or because it is spent. It ends a turn early
+// only if sandboxes have grown beyond what was expected, and then the latest, so that the earlier ones finish.
+func (st *step) parkBusy(forTurns uint64, waited time.Duration) {
+	const (
+		betweenCalls = iota
+		turnIsOver
+		small // it has probably only just come back, and waits for its turn
+		inItsTurn
+	)
+	class := func(s *Sandbox) int {
+		switch {
+		case st.history[s.ID].protected(st.sample.Now):
+			return inItsTurn
+		case s.Private < st.settings.MinOffload:
+			return small
+		case s.InCall:
+			return turnIsOver
+		}
+		return betweenCalls
+	}
+	busy := st.candidates(func(s *Sandbox) bool {
+		return !s.Parked && s.Private >= st.settings.MinPark && !st.triedLately(s, ParkBusy)
+	})
+	slices.SortStableFunc(busy, func(a, b *Sandbox) int {
+		byAge := cmp.Compare(st.history[a.ID].turn.began, st.history[b.ID].turn.began)
+		if class(a) == inItsTurn {
+			byAge = -byAge
+		}
+		return cmp.Or(cmp.Compare(class(a), class(b)), byAge)
+	})
+	var spent uint64
+	if over := less(st.sample.Memory.Private, st.ofCapacity(Critical)); over > 0 {
+		spent = over + st.hysteresis()
+	}
+	for i, s := range busy {
+		need := spent
+		// A command that is parked loses time, so it has a while to end by itself.
+		if class(s) == betweenCalls || class(s) == turnIsOver && waited >= st.settings.Turn {
+			need = max(need, forTurns)
+		}
+		// Unless it is in somebody's way one goes on, whatever it holds.
+		last := i == len(busy)-1 && (class(s) == inItsTurn || forTurns == 0 && st.queue.protected == 0)
+		if st.freeing >= need || last {
+			return
+		}
+		if !st.evict(s, ParkBusy) && st.count[ParkBusy]+st.count[Displace] > 0 {
+			return // it is next, when a worker is free
+		}
+	}
+}
+
+// evict parks a sandbox for its memory, or if the disk has no room for that moves it to storage. It reports whether
+// it could do either now.
+func (st *step) evict(s *Sandbox, park Verb) bool {
+	// One that has only just come back from storage holds little, and its call is on its way.
+	worthMoving := s.Private >= st.settings.MinOffload || st.sample.Now-s.ResidentSince > st.settings.Turn && !s.Queued
+	switch fits := st.diskFits(s.Private + s.Offloaded); {
+	case fits && st.count[park] < st.workers():
+		st.start(s, park, PinnedMemory)
+	case !fits && st.urgent && worthMoving && st.mayDisplace(s):
+		st.start(s, Displace, MemoryAndDiskShort)
+	default:
+		return false
+	}
+	st.noteEviction(s)
+	return true
+}
+
+// offload moves to the disk what idle sandboxes have written, the largest first. The disk sets the pace, so it
+// begins well before memory is short.
+func (st *step) offload() {
+	why, need := WorkingSet, less(st.workingSet(), st.ofLimit(Low))
+	if over := less(st.sample.Memory.Used, st.ofLimit(Critical)); over > need {
+		why, need = UsedMemory, over
+	}
+	if need == 0 {
+		return
+	}
+	least := st.settings.MinOffload
+	if st.usedLately(Critical) {
+		least /= 2
+	}
+	written := st.candidates(func(s *Sandbox) bool {
+		declined := st.doneSinceCall(s, Offload) && st.triedLately(s, Offload)
+		worthIt := s.Offloadable > least
+		return !s.Parked && st.betweenCalls(s) && worthIt && !declined
+	})
+	slices.SortStableFunc(written, func(a, b *Sandbox) int { return cmp.Compare(b.Offloadable, a.Offloadable) })
+	for _, s := range written {
+		if st.freeing < need && st.count[Offload] < st.workers() && st.diskFits(s.Offloadable) {
+			st.start(s, Offload, why)
+		}
+	}
+}
+
+// dropCaches frees second copies, and what each sandbox's last call has left in the kernel's caches, once for each call.
+func (st *step) dropCaches() {
+	if !st.usedLately(Low) {
+		return
+	}
+	if st.sample.Now-st.memory.droppedCopies >= st.settings.Interval {
+		st.memory.droppedCopies = st.sample.Now
+		st.plan.Actions = append(st.plan.Actions, Action{Verb: DropCopies, Why: UsedMemory})
+	}
+	for _, s := range st.candidates(st.betweenCalls) {
+		if st.count[DropCache]+st.count[WriteBack]+st.count[DropNames] > st.workers() {
+			return
+		}
+		run := &st.history[s.ID].run
+		grown := s.Files > run.filesWritten+st.settings.MinOffload/2
+		readBack := min(s.Files, s.Cached) > st.settings.MinOffload && st.workingSet() > st.ofLimit(Low)
+		switch {
+		case (grown || readBack) && !st.doneSinceCall(s, WriteBack):
+			run.filesWritten = s.Files
+			st.start(s, WriteBack, UsedMemory)
+		case !st.doneSinceCall(s, DropCache):
+			st.start(s, DropCache, UsedMemory)
+		case st.short() && st.idleFor(s) > st.settings.MinLongIdle && !st.doneSinceCall(s, DropNames):
+			st.start(s, DropNames, UsedMemory)
+		}
+	}
+}

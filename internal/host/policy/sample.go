@@ -1,0 +1,104 @@
+package policy
+
+import "time"
+
+// An ID names a sandbox for as long as it is on the host. None is zero.
+type ID uint64
+
+// A Sample is the host at one moment. Sizes are in bytes, and moments count from any fixed start.
+type Sample struct {
+	Now    time.Duration
+	Memory Memory
+	// DiskFree leaves out what has been written but is not on the disk yet, and what pausing the largest sandbox needs.
+	DiskFree uint64
+	Store    Store
+
+	Cores int
+	// Runnable is the threads that want to run, for each core, averaged over a moment.
+	Runnable float64
+	// Threads are the sandboxes'.
+	Threads, MaxThreads uint64
+	// MaxSandboxes is how many the host has descriptors for.
+	MaxSandboxes int
+
+	Sandboxes []Sandbox
+}
+
+// Memory is the host's memory.
+type Memory struct {
+	// Used counts everything, page cache included.
+	Used, Limit uint64
+	// Private is the part of the sandboxes' memory that the kernel cannot reclaim. Ceiling is the most that it may be.
+	Private, Ceiling uint64
+	// Services is the anonymous memory of the host's own processes.
+	Services uint64
+	// SharedInUse is the memory that families share, for those that have been called lately. Each counts with the
+	// most that it has had loaded, whether or not that has since been dropped.
+	SharedInUse uint64
+	// SharedEvicted is how much such memory has ever been dropped.
+	SharedEvicted uint64
+	// Stalled is for how long, in all, sandboxes have stood still for want of memory.
+	Stalled time.Duration
+}
+
+// Store says whether the store has room for what a pause would write.
+type Store int
+
+// The states of the store.
+const (
+	// StoreHasRoom is the usual state.
+	StoreHasRoom Store = iota
+	// StoreShort: the host has been refused more, but has not used up what it had reserved.
+	StoreShort
+	// StoreSpent: it has.
+	StoreSpent
+)
+
+// Sandbox is one sandbox in a Sample. Its sizes are kept fresh only as far as Plan.Watch asks.
+type Sandbox struct {
+	ID     ID
+	Parked bool
+	// ResidentSince is when it last started or woke.
+	ResidentSince time.Duration
+	// Waking says that a wake is waiting or under way.
+	Waking bool
+	// InCall says that a call is under way, and Queued that one waits to begin. LastCall is when the last one ended.
+	InCall, Queued bool
+	LastCall       time.Duration
+	// Acting is the slow action that is under way, if any.
+	Acting Verb
+
+	// Private is its part of Memory.Private. Offloadable is what it has written since it was last offloaded, and
+	// Offloaded what it has on the disk from that, which a park must write again.
+	Private, Offloadable, Offloaded uint64
+	// Cached is the page cache that it has brought in.
+	Cached uint64
+	// Files is the size of the files that it has written. Local is all that it takes of the host's disk.
+	Files, Local uint64
+	// WantsCompaction says that most of its scratch is dead, and that parking would free that.
+	WantsCompaction bool
+	// Held is why it has been stopped from growing, if it has.
+	Held Reason
+
+	// CPU and RefusedForks are totals.
+	CPU          time.Duration
+	RefusedForks uint64
+	// ManyThreads says that it has over half of the threads that it may have.
+	ManyThreads bool
+	// Weight is its share of the CPU. The usual one is 100.
+	Weight   uint32
+	Priority Priority
+}
+
+// A Priority says how a sandbox competes for cores.
+type Priority int
+
+// The priorities.
+const (
+	// Normal has its full weight.
+	Normal Priority = iota
+	// Background has every core that no other sandbox wants.
+	Background
+	// Throttled is Background with a tiny quota, for a fork bomb.
+	Throttled
+)

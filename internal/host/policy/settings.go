@@ -1,0 +1,117 @@
+package policy
+
+import "time"
+
+// A Mark is a point on the scale of memory. The package comment says what happens above each.
+type Mark int
+
+// The marks, in rising order.
+const (
+	Low Mark = iota
+	High
+	Critical
+	Emergency
+	markCount
+)
+
+// Settings are all the numbers that decisions depend on. Sizes are in bytes.
+type Settings struct {
+	// Marks are shares of the memory that is available.
+	Marks [markCount]float64
+	// Hysteresis is how far below a mark parking goes on, so that it does not start again at once.
+	Hysteresis float64
+	// Window is how long evidence of pressure counts: a mark that was passed, an eviction, a stall.
+	Window time.Duration
+	// MaxStall is the share of time stalled for memory above which new groups wait.
+	MaxStall float64
+	// PauseReserve is kept from sandboxes, for the host to pause them with. It is never more than an eighth of the host.
+	PauseReserve uint64
+	// PauseCost is about what the host's own processes need to capture and upload one sandbox.
+	PauseCost uint64
+
+	// StartCost and StartThreads are what a new sandbox is taken to need until it has been measured.
+	StartCost, StartThreads uint64
+	// On an overfull host a sandbox may keep its memory for a Turn, or if it is large for as long as its size takes at
+	// TurnRate bytes a second. The host stays overfull until nothing has been parked for OverfullFor.
+	Turn, OverfullFor time.Duration
+	TurnRate          uint64
+	// Interval is the time between two rounds of the host's cheap actions, and between two commands on a host that is
+	// out of memory and has nothing that it can park.
+	Interval time.Duration
+
+	// SettleTime is how long after a call a sandbox is left alone, as calls often come in bursts.
+	SettleTime time.Duration
+	// RetryAfter is how long an action that did not work is not tried again.
+	RetryAfter time.Duration
+	// MinPark and MinOffload are the least memory for which those actions are worth their cost.
+	MinPark, MinOffload uint64
+	// A sandbox has probably finished once it has been idle for longer than this share of the gaps between commands.
+	// That time starts at FirstLongIdle, and is never less than MinLongIdle.
+	LongIdleQuantile           float64
+	FirstLongIdle, MinLongIdle time.Duration
+
+	// With less free disk than DiskLow, forks are refused. With less than DiskCritical, sandboxes that grow are held,
+	// and snapshots are refused. DiskCritical is also how far writers can get before they are seen.
+	DiskLow, DiskCritical uint64
+	// DiskMargin above DiskCritical is left by parks and offloads, so that sandboxes can come back from storage.
+	DiskMargin uint64
+	// MinGrowth is how much a sandbox must gain, once room is spent, to be held.
+	MinGrowth uint64
+	// DisplaceAfter is how long anybody waits for the disk before a sandbox is moved to storage.
+	DisplaceAfter time.Duration
+	// MinDisplace is the least of the disk for which that is done when it cannot end the shortage.
+	MinDisplace uint64
+
+	// On a full host a command has a core to itself for SlotTime at most, or until it has used none for SlotIdle.
+	SlotTime, SlotIdle time.Duration
+	// A group waits for its slowest rollout. So a command queues as if it had come earlier by the time that its
+	// sandbox's commands have taken so far, up to MaxHeadStart.
+	MaxHeadStart time.Duration
+
+	// A sandbox of the usual weight that has used more CPU time than CPUBurst, fading over CPUWindow, gives way to others.
+	CPUBurst, CPUWindow time.Duration
+	// ForkBomb is how many refused forks, fading likewise, show a program that retries without a pause.
+	ForkBomb float64
+}
+
+// Defaults returns the settings that hosts use. journal/policy.md says where they come from.
+func Defaults() Settings {
+	return Settings{
+		Marks:        [markCount]float64{Low: 0.60, High: 0.75, Critical: 0.88, Emergency: 0.95},
+		Hysteresis:   0.05,
+		Window:       5 * time.Second,
+		MaxStall:     0.25,
+		PauseReserve: 384 << 20,
+		PauseCost:    48 << 20,
+
+		StartCost:    2 << 20,
+		StartThreads: 4,
+		Turn:         5 * time.Second,
+		OverfullFor:  15 * time.Second,
+		TurnRate:     64 << 20,
+		Interval:     250 * time.Millisecond,
+
+		SettleTime:       100 * time.Millisecond,
+		RetryAfter:       2 * time.Second,
+		MinPark:          1 << 20,
+		MinOffload:       8 << 20,
+		LongIdleQuantile: 0.95,
+		FirstLongIdle:    10 * time.Second,
+		MinLongIdle:      2 * time.Second,
+
+		DiskLow:       2 << 30,
+		DiskCritical:  1 << 30,
+		DiskMargin:    256 << 20,
+		MinGrowth:     1 << 20,
+		DisplaceAfter: 2 * time.Second,
+		MinDisplace:   64 << 20,
+
+		SlotTime:     3 * time.Second,
+		SlotIdle:     400 * time.Millisecond,
+		MaxHeadStart: 6 * time.Second,
+
+		CPUBurst:  4 * time.Second,
+		CPUWindow: 30 * time.Second,
+		ForkBomb:  1000,
+	}
+}

@@ -1,0 +1,149 @@
+package policy
+
+import "time"
+
+// When the sandboxes that want to run do not fit in memory, they take turns. A turn promises a sandbox the memory that
+// it is expected to need, and protects it from being parked for a while. A turn begins only once its memory is
+// free, so that most calls end within theirs. Sandboxes whose turn it is not are parked to free it.
+
+// A turn is a sandbox's claim on memory.
+type turn struct {
+	began, until time.Duration
+	// bytes is what it is expected to hold.
+	bytes uint64
+	// active is false once its commands have ended. Until the turn is over, its next command need not queue.
+	active bool
+}
+
+func (h *history) protected(now time.Duration) bool { return h.turn.active && now < h.turn.until }
+
+// overfull reports whether pinned memory has reached Critical, and sandboxes have been parked for it ever since.
+func (p *Policy) overfull() bool { return p.sample.Now < p.memory.overfullUntil }
+
+// noteEviction ends a sandbox's turn.
+func (p *Policy) noteEviction(s *Sandbox) {
+	h := p.history[s.ID]
+	h.turn = turn{}
+	h.evictedBytes = s.Private
+	p.noteSize(s.Private)
+	if p.overfull() {
+		p.memory.overfullUntil = p.sample.Now + p.settings.OverfullFor
+	}
+}
+
+// noteSize learns how large sandboxes grow. It is quick to rise and slow to fall, since one that is parked in the
+// middle of a call has not finished growing, and too low a guess costs more parks.
+func (p *Policy) noteSize(bytes uint64) {
+	if typical := &p.memory.typical; bytes > *typical {
+		*typical += (bytes - *typical) / 2
+	} else {
+		*typical -= (*typical - bytes) / 16
+	}
+}
+
+// expected is the memory that a Command's or a Wake's sandbox will hold. It comes back with little, as its pages are on
+// the disk or in the store, so on an overfull host it is taken to grow as it has before, or as others have.
+func (p *Policy) expected(r *request) uint64 {
+	if !p.overfull() {
+		return r.Bytes
+	}
+	return max(r.Bytes, p.historyOf(r.Sandbox).evictedBytes, p.memory.typical)
+}
+
+// need is what a request would add to pinned memory.
+func (p *Policy) need(r *request) uint64 {
+	if r.Kind == Command || r.Kind == Wake {
+		return less(p.expected(r), p.historyOf(r.Sandbox).private)
+	}
+	return r.pledge.memory
+}
+
+// judgeTurn judges a Command, a Wake or a Resume by memory. ahead is why an earlier one waits, if any does.
+func (p *Policy) judgeTurn(now time.Duration, r *request, ahead Reason) Reason {
+	if r.Kind == Command && !p.overfull() {
+		return NoReason
+	}
+	spent := p.sample.Memory.Private > p.ofCapacity(Critical)
+	if r.Kind != Resume && p.overfull() && !spent {
+		// A command that starts late in a turn would be parked halfway.
+		if turn := p.historyOf(r.Sandbox).turn; now < turn.until && (r.Kind == Wake || now < (turn.began+turn.until)/2) {
+			return NoReason
+		}
+	}
+	// Some sandboxes cannot be parked, and some requests never fit. So the first goes ahead if nobody has for a while.
+	patience := p.settings.Interval
+	if p.memory.evicting || p.queue.protected > 0 {
+		patience = 2 * p.settings.Turn
+	}
+	overdue := now >= max(p.queue.lastTurn, r.askedAt)+patience
+	switch {
+	case spent && r.Kind == Command && overdue: // it may be the one that frees memory
+	case spent || ahead != NoReason:
+		return PinnedMemory
+	case p.pinned()+p.need(r) > p.ofCapacity(Critical) && !overdue:
+		return PinnedMemory
+	}
+	if r.Kind != Resume || overdue {
+		p.queue.lastTurn = now
+	}
+	return NoReason
+}
+
+// wanted returns the memory that waiting requests would take: all of them, and those that busy sandboxes must make way
+// for. A long queue must not have everything parked for it at once, so it counts only the first few.
+func (p *Policy) wanted() (all, turns uint64, since time.Duration) {
+	since = p.sample.Now
+	for _, r := range p.queue.waiting {
+		if r.why != PinnedMemory || !p.couldEverFit(r) || all > p.memory.capacity/8 {
+			continue
+		}
+		all += p.need(r)
+		if r.Kind.rank() == Resume {
+			turns = all
+			since = min(since, r.askedAt)
+		}
+	}
+	return all, turns, since
+}
+
+// beginTurn gives a large sandbox longer, as it takes longer to park and to bring back.
+func (p *Policy) beginTurn(now time.Duration, r *request) {
+	h, q := p.historyOf(r.Sandbox), &p.queue
+	if h.protected(now) {
+		q.protected = less(q.protected, max(h.turn.bytes, h.private))
+		q.pledged.memory = less(q.pledged.memory, less(h.turn.bytes, h.private))
+	}
+	// A command that has queued starts a new turn.
+	if now >= h.turn.until || r.Kind == Command && now >= (h.turn.began+h.turn.until)/2 {
+		h.turn = turn{began: now}
+	}
+	h.turn.active = true
+	h.turn.bytes = max(h.turn.bytes, p.expected(r))
+	length := time.Duration(float64(h.turn.bytes) / float64(p.settings.TurnRate) * float64(time.Second))
+	h.turn.until = h.turn.began + max(p.settings.Turn, length)
+	q.countTurn(h)
+}
+
+func (q *queue) countTurn(h *history) {
+	q.protected += max(h.turn.bytes, h.private)
+	q.pledged.memory += less(h.turn.bytes, h.private)
+}
+
+// settleTurns counts the turns afresh for a new sample.
+func (p *Policy) settleTurns() {
+	p.queue.protected = 0
+	for i := range p.sample.Sandboxes {
+		s := &p.sample.Sandboxes[i]
+		h := p.history[s.ID]
+		if s.Private > h.private && p.overfull() && s.Private > p.memory.typical {
+			p.noteSize(s.Private)
+		}
+		h.private = s.Private
+		if s.Parked && !s.Waking && h.commands == 0 && h.turn.began < p.sample.Now {
+			h.turn.active = false
+		}
+		if h.protected(p.sample.Now) {
+			p.queue.countTurn(h)
+		}
+	}
+}

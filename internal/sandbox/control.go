@@ -1,0 +1,97 @@
+package sandbox
+
+import (
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+)
+
+// These let a host measure a sandbox and ration what it gets. The decisions are the host's.
+
+// Activity says what a sandbox is doing.
+type Activity struct {
+	Parked, Waking, InCall bool
+	// LastCall is when its last call ended, and ResidentSince when it last started or woke.
+	LastCall, ResidentSince time.Time
+	Priority                jail.Priority
+}
+
+// Activity makes no system call.
+func (s *Sandbox) Activity() Activity {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a := Activity{Parked: s.run == nil, Waking: s.wakes > 0, InCall: s.calls > 0, LastCall: s.idleSince, ResidentSince: s.residentSince}
+	if s.run != nil {
+		a.Priority = s.run.jail.Priority()
+	}
+	return a
+}
+
+// Memory returns what its processes hold, which is nothing while it is parked.
+func (s *Sandbox) Memory() cgroup.Memory {
+	r := s.current()
+	if r == nil {
+		return cgroup.Memory{}
+	}
+	memory, _ := r.jail.Cgroup().Memory() // a group that is gone holds nothing
+	return memory
+}
+
+// CPUTime returns how much it has used since it came to this host.
+func (s *Sandbox) CPUTime() time.Duration {
+	s.mu.Lock()
+	r, micros := s.run, s.cpuMicros
+	s.mu.Unlock()
+	if r != nil {
+		micros += r.jail.Cgroup().CPUMicros()
+	}
+	return time.Duration(micros) * time.Microsecond
+}
+
+// RefusedForks counts the forks that its limit has refused since it last woke, and says whether it is anywhere near that limit now.
+func (s *Sandbox) RefusedForks() (refused uint64, manyThreads bool) {
+	r := s.current()
+	if r == nil {
+		return 0, false
+	}
+	group := r.jail.Cgroup()
+	refused = group.RefusedForks()
+	return refused, refused > 0 && group.Threads() > group.MaxProcesses()/2
+}
+
+// CPUWeight is its share of a busy host. The usual one is 100.
+func (s *Sandbox) CPUWeight() uint32 { return s.limits.CpuWeight }
+
+// SetPriority lasts until the sandbox is parked. It never waits.
+func (s *Sandbox) SetPriority(priority jail.Priority) {
+	if r := s.current(); r != nil {
+		r.jail.SetPriority(priority)
+	}
+}
+
+// Hold freezes the sandbox's processes, also after a wake, or lets them go. It can still be captured and destroyed.
+// Calls must not overlap.
+func (s *Sandbox) Hold(on bool) {
+	s.held.Store(on)
+	s.applyHold()
+}
+
+func (s *Sandbox) applyHold() {
+	s.holding.Lock()
+	defer s.holding.Unlock()
+	if r := s.current(); r != nil {
+		r.jail.Hold(s.held.Load())
+	}
+}
+
+// PaceDisk keeps a sandbox that has written much from crowding the host's disk. Call it now and then.
+func (s *Sandbox) PaceDisk() {
+	if d := s.currentDisk(); d != nil {
+		d.Pace()
+	}
+}
+
+// SlowFloods says whether a command's output is slowed once there has been much of it.
+// Carrying output costs the host far more than writing it costs the command.
+func (rt *Runtime) SlowFloods(on bool) { rt.slowFloods.Store(on) }

@@ -1,0 +1,102 @@
+package jail
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
+)
+
+// A Priority says how a jail competes for cores. See journal/long-jobs.md.
+type Priority int32
+
+const (
+	// Normal has its full weight.
+	Normal Priority = iota
+	// Background has every core that its siblings leave.
+	Background
+	// Throttled is Background with a tiny quota, for a fork bomb. A fork locks every file that its process maps, even
+	// a fork that is then refused, and neighbours map the same libc: they would queue behind hundreds who are seldom run.
+	Throttled
+
+	// unsettled is what a jail has after a change that has partly failed.
+	unsettled Priority = -1
+)
+
+const throttledCores = 0.02
+
+// SetPriority never waits, as a thaw may be under way.
+func (j *Jail) SetPriority(priority Priority) {
+	j.stall.priority.Store(int32(priority))
+	go j.changeStall(func(*stall) {})
+}
+
+// Priority returns what SetPriority has asked for.
+func (j *Jail) Priority() Priority { return Priority(j.stall.priority.Load()) }
+
+// After a failure the next change tries again.
+func (j *Jail) applyPriorityLocked() {
+	s := &j.stall
+	priority := j.Priority()
+	if s.spared > 0 || s.frozen { // mending a thaw needs its threads to run at once
+		priority = Normal
+	}
+	if priority == s.applied {
+		return
+	}
+	var cores float64
+	// Before Linux 6.18 a thread that has used up its quota stops with whatever locks it holds.
+	if _, version := kernel(); priority == Throttled && version >= 6018 {
+		cores = throttledCores
+	}
+	s.applied = priority
+	if errors.Join(j.group.SetCPUIdle(priority != Normal, cmp.Or(s.weight, 100)), j.factory.quotas.set(j.group, cores)) != nil {
+		s.applied = unsettled
+	}
+}
+
+// quotas keeps each jail's quota within that of all jails: cgroup v1 refuses any change, to either, that would not.
+type quotas struct {
+	mu     sync.Mutex
+	all    float64                   // zero for no limit
+	wanted map[*cgroup.Group]float64 // by the jails that have one
+}
+
+func (q *quotas) set(group *cgroup.Group, cores float64) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.wanted[group] = cores; cores == 0 {
+		delete(q.wanted, group)
+	}
+	return group.SetCPULimit(within(cores, q.all))
+}
+
+// within returns the quota to ask of the kernel. A jail needs none where the limit on all is as low.
+func within(cores, all float64) float64 {
+	if all != 0 && cores >= all {
+		return 0
+	}
+	return cores
+}
+
+// SetCPULimit lets all jails together use at most that many cores' time. Zero lifts the limit.
+func (f *Factory) SetCPULimit(cores float64) error {
+	q := &f.quotas
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	var errs []error
+	for group, own := range q.wanted {
+		if within(own, q.all) != 0 && within(own, cores) == 0 {
+			errs = append(errs, group.SetCPULimit(0))
+		}
+	}
+	errs = append(errs, f.group.SetCPULimit(cores))
+	for group, own := range q.wanted {
+		if within(own, q.all) == 0 && within(own, cores) != 0 {
+			errs = append(errs, group.SetCPULimit(own))
+		}
+	}
+	q.all = cores
+	return errors.Join(errs...)
+}

@@ -1,0 +1,132 @@
+package sandbox
+
+import (
+	"context"
+	"log/slog"
+	"time"
+)
+
+// A sandbox's memory limit counts all that its processes have, wherever it is. Its cgroup knows only of the private
+// pages that are present, so once any are shared or offloaded the rest is enforced from here, by the same means: the
+// largest process is killed. A program can pass the limit by what it allocates between two looks.
+// See journal/memory-limit.md.
+const (
+	// The next look comes before the room that is left can be filled at limitFillRate, in bytes a second.
+	limitFillRate           = 4 << 30
+	soonestLook, latestLook = time.Millisecond, 2 * time.Second
+	// An exact count stops the sandbox. So it is made again only after this much growth, and takes at most one part
+	// in countShare of the sandbox's time.
+	countAfter, countShare = 256 << 10, 5
+)
+
+// lookAtLimit has the run's memory looked at soon, because it may be about to grow or has been offloaded.
+func (r *run) lookAtLimit() {
+	select {
+	case r.limitLooks <- struct{}{}:
+	default:
+	}
+}
+
+// A limiter enforces the memory limit of one run.
+type limiter struct {
+	sandbox *Sandbox
+	run     *run
+	// counted is the estimate just after the last exact count, if that found the sandbox within its limit.
+	counted uint64
+	// raised is how far the cgroup's limit has been put above the sandbox's.
+	raised uint64
+}
+
+// watchLimit returns when the run has ended. It does nothing for as long as the kernel knows of all its memory.
+func (s *Sandbox) watchLimit(r *run) {
+	l := &limiter{sandbox: s, run: r}
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var wait time.Duration
+	var used uint64
+	for {
+		select {
+		case <-r.jail.Gone():
+			return
+		case <-timer.C:
+		case <-r.limitLooks:
+			wait = 0
+		}
+		if r.processes.AbsentBytes() == 0 && l.raised == 0 && r.memory.CopyableBytes() == 0 {
+			continue
+		}
+		next := l.look()
+		if next < latestLook && !s.inCall() {
+			// A sandbox that does not run does not grow.
+			before := used
+			if used = r.jail.Cgroup().CPUMicros(); used == before {
+				next = max(next, 2*wait)
+			}
+		}
+		wait = min(next, latestLook)
+		timer.Reset(wait)
+	}
+}
+
+// look returns how soon the sandbox could be over its limit.
+func (l *limiter) look() time.Duration {
+	limit := l.sandbox.memoryLimit()
+	l.allowForCopies(limit)
+	estimate := l.estimate(limit)
+	if estimate <= limit {
+		return max(time.Duration(float64(limit-estimate)/limitFillRate*float64(time.Second)), soonestLook)
+	}
+	if estimate < l.counted+countAfter {
+		l.counted = min(l.counted, estimate)
+		return soonestLook
+	}
+	began := time.Now()
+	killed, err := l.count(limit)
+	if err != nil {
+		slog.Debug("cannot count a sandbox's memory", "sandbox", l.sandbox.id, "err", err)
+		return latestLook
+	}
+	l.counted = 0
+	if !killed {
+		l.counted = l.estimate(limit)
+	}
+	return max((countShare-1)*time.Since(began), soonestLook)
+}
+
+// estimate returns at least the memory that the sandbox has.
+func (l *limiter) estimate(limit uint64) uint64 {
+	group, absent := l.run.jail.Cgroup(), l.run.processes.AbsentBytes()
+	if rough := group.MemoryTotal() + absent; rough < limit/2 {
+		return rough
+	}
+	memory, _ := group.Memory() // a group that is gone holds nothing
+	return memory.Private - min(memory.Private, memory.Kernel) + absent
+}
+
+// allowForCopies keeps the kernel from killing for pages that are private only because the pager brought them back.
+func (l *limiter) allowForCopies(limit uint64) {
+	if copies := l.run.memory.CopyableBytes(); copies > l.raised {
+		l.raised = copies
+		if err := l.run.jail.Cgroup().SetMemory(max(limit, min(limit+copies, l.sandbox.rt.mostMemory))); err != nil {
+			slog.Debug("cannot raise a sandbox's limit", "sandbox", l.sandbox.id, "err", err)
+		}
+	}
+}
+
+// count measures the sandbox exactly, and kills its largest process if it is over the limit.
+func (l *limiter) count(limit uint64) (killed bool, err error) {
+	s, r := l.sandbox, l.run
+	if err := s.acquire(s.life, wholeGate); err != nil {
+		return false, err
+	}
+	defer s.gate.Release(wholeGate)
+	if s.current() != r {
+		return false, context.Canceled
+	}
+	defer r.jail.Excuse()()
+	err = r.processes.EnforceLimit(s.life, limit, func() {
+		killed = true
+		s.limitKills.Add(1)
+	})
+	return killed, err
+}

@@ -1,0 +1,319 @@
+package pager
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// linger is how long a base outlives its last sandbox, as the next fork or wake of its family often follows.
+const linger = 10 * time.Second
+
+// A base is a tmpfs file that holds some of a blob's pages, each at its own offset.
+type base struct {
+	pager *Pager
+	hash  chunk.Hash
+	// Sandboxes map readOnly.
+	file, readOnly *os.File
+
+	bytes, mostBytes atomic.Int64
+	lastUsed         atomic.Pointer[time.Time]
+	// debugged counts the groups in which a debugger needs every page to stay.
+	debugged atomic.Int64
+
+	// Pager.mu guards these.
+	users int
+	timer *time.Timer
+
+	// mu is held for reading by whoever relies on a page being there, and for writing by eviction.
+	mu        sync.RWMutex
+	windowsMu sync.Mutex
+	windows   map[uint64]*baseWindow
+}
+
+type baseWindow struct {
+	// filling is held by the one sandbox that reads the store, so that its siblings need not.
+	filling chan struct{}
+	filled  bitmap // guarded by base.windowsMu
+}
+
+// errEvicted says that a page has left its base since it was filled.
+var errEvicted = errors.New("the base has been evicted")
+
+func (p *Pager) openBase(hash chunk.Hash) (*base, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	b := p.bases[hash]
+	if b == nil {
+		b = &base{pager: p, hash: hash, windows: map[uint64]*baseWindow{}}
+		if err := b.create(); err != nil {
+			return nil, fmt.Errorf("making a file for shared memory: %w", err)
+		}
+		p.bases[hash] = b
+	}
+	b.users++
+	b.touch(time.Now())
+	return b, nil
+}
+
+func (b *base) create() error {
+	fd, err := unix.MemfdCreate("memory", unix.MFD_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	b.file = os.NewFile(uintptr(fd), "base")
+	// A mapping can grow past its origin by as much as an address space holds.
+	err = errors.Join(b.file.Truncate(snapshot.MaxBlobSize), b.file.Chmod(0o400))
+	if err == nil {
+		b.readOnly, err = os.Open("/proc/self/fd/" + strconv.Itoa(fd))
+	}
+	if err != nil {
+		return errors.Join(err, b.file.Close())
+	}
+	return nil
+}
+
+func (p *Pager) releaseBase(b *base) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if b.users--; b.users > 0 {
+		return
+	}
+	if b.timer != nil {
+		b.timer.Stop()
+	}
+	b.timer = time.AfterFunc(linger, func() { p.closeIfUnused(b) })
+}
+
+// DropUnused frees the bases that no Group has.
+func (p *Pager) DropUnused() {
+	for _, b := range p.listBases() {
+		p.closeIfUnused(b)
+	}
+}
+
+func (p *Pager) closeIfUnused(b *base) {
+	p.mu.Lock()
+	unused := b.users == 0 && p.bases[b.hash] == b
+	if unused {
+		delete(p.bases, b.hash)
+	}
+	p.mu.Unlock()
+	if unused {
+		b.evict()
+		_ = errors.Join(b.file.Close(), b.readOnly.Close()) // nothing is buffered in these
+	}
+}
+
+func (p *Pager) listBases() []*base {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Collect(maps.Values(p.bases))
+}
+
+func (b *base) touch(at time.Time) {
+	if last := b.lastUsed.Load(); last == nil || at.After(*last) {
+		b.lastUsed.Store(&at)
+	}
+}
+
+// SharedBytes returns the memory that bases hold. It is charged to this process, and the kernel cannot reclaim it.
+func (p *Pager) SharedBytes() uint64 { return uint64(p.sharedBytes.Load()) }
+
+// SharedBytesUsedSince returns the size of the bases that have been used since then. Each counts with the most that
+// it has held since this last found it unused, so that evicting one that is in use does not hide it.
+func (p *Pager) SharedBytesUsedSince(since time.Time) (bytes uint64) {
+	for _, b := range p.listBases() {
+		var most int64
+		if b.lastUsed.Load().After(since) {
+			most = max(b.mostBytes.Load(), b.bytes.Load())
+		}
+		b.mostBytes.Store(most)
+		bytes += uint64(most)
+	}
+	return bytes
+}
+
+// Evict empties the base that has gone unused for longest, among those that hold at least that many bytes and have
+// not been used since then. It returns what that freed, and when the base was last used. Its sandboxes fetch again
+// what they touch.
+func (p *Pager) Evict(least uint64, since time.Time) (freed uint64, lastUsed time.Time) {
+	for _, b := range p.evictionOrder() {
+		lastUsed = *b.lastUsed.Load()
+		if uint64(b.bytes.Load()) >= least && lastUsed.Before(since) && b.debugged.Load() == 0 {
+			return b.evict(), lastUsed
+		}
+	}
+	return 0, time.Time{}
+}
+
+// Relieve evicts bases, in use or not, until they have made up for Config.Shortage.
+func (p *Pager) Relieve() {
+	shortage := p.cfg.Shortage()
+	if shortage == 0 {
+		return
+	}
+	for _, b := range p.evictionOrder() {
+		freed := b.evict()
+		if freed >= shortage {
+			return
+		}
+		shortage -= freed
+	}
+}
+
+func (p *Pager) evictionOrder() []*base {
+	type rank struct {
+		debugged int64
+		lastUsed time.Time
+	}
+	bases := slices.DeleteFunc(p.listBases(), func(b *base) bool { return b.bytes.Load() == 0 })
+	ranks := make(map[*base]rank, len(bases))
+	for _, b := range bases {
+		ranks[b] = rank{b.debugged.Load(), *b.lastUsed.Load()}
+	}
+	slices.SortFunc(bases, func(a, b *base) int {
+		return cmp.Or(cmp.Compare(ranks[a].debugged, ranks[b].debugged), ranks[a].lastUsed.Compare(ranks[b].lastUsed))
+	})
+	return bases
+}
+
+// evict also unmaps the pages from every process, but leaves the copies that they have made by writing.
+func (b *base) evict() (freed uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	const punch = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
+	if b.bytes.Load() == 0 || unix.Fallocate(int(b.file.Fd()), punch, 0, snapshot.MaxBlobSize) != nil {
+		return 0
+	}
+	b.windowsMu.Lock()
+	defer b.windowsMu.Unlock()
+	for _, w := range b.windows {
+		w.filled = bitmap{}
+	}
+	bytes := b.bytes.Swap(0)
+	b.pager.sharedBytes.Add(-bytes)
+	return uint64(bytes)
+}
+
+// partition sorts offsets by whether the file has their pages. The answer holds for as long as the caller holds mu.
+func (b *base) partition(offsets []uint64) (filled, missing []uint64) {
+	b.windowsMu.Lock()
+	defer b.windowsMu.Unlock()
+	var w *baseWindow
+	for i, offset := range offsets {
+		if i == 0 || offset/windowSize != offsets[i-1]/windowSize {
+			w = b.windows[offset/windowSize]
+		}
+		if w != nil && w.filled.has(offset) {
+			filled = append(filled, offset)
+		} else {
+			missing = append(missing, offset)
+		}
+	}
+	return filled, missing
+}
+
+// fill reads those of some pages that the file lacks, through one sandbox's locations for the blob.
+func (b *base) fill(ctx context.Context, blob snapshot.Blob, offsets []uint64) error {
+	_, missing := b.partition(offsets)
+	for len(missing) > 0 {
+		n, _ := slices.BinarySearch(missing, around(missing[0], windowSize).End)
+		if err := b.fillWindow(ctx, blob, missing[:n]); err != nil {
+			return err
+		}
+		missing = missing[n:]
+	}
+	return nil
+}
+
+func (b *base) window(offset uint64) *baseWindow {
+	b.windowsMu.Lock()
+	defer b.windowsMu.Unlock()
+	w := b.windows[offset/windowSize]
+	if w == nil {
+		w = &baseWindow{filling: make(chan struct{}, 1)}
+		b.windows[offset/windowSize] = w
+	}
+	return w
+}
+
+func (b *base) fillWindow(ctx context.Context, blob snapshot.Blob, offsets []uint64) error {
+	w := b.window(offsets[0])
+	select {
+	case w.filling <- struct{}{}:
+		defer func() { <-w.filling }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	_, missing := b.partition(offsets)
+	if len(missing) == 0 {
+		return nil
+	}
+	data, giveBack := borrow(len(missing))
+	defer giveBack()
+	if err := b.pager.readBlob(ctx, blob, missing, data); err != nil {
+		return err
+	}
+	b.touch(time.Now())
+	b.pager.Relieve()
+
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	for _, run := range runsOf(missing) {
+		if _, err := b.file.WriteAt(data[:run.Size()], int64(run.Start)); err != nil {
+			return fmt.Errorf("filling shared memory: %w", err)
+		}
+		data = data[run.Size():]
+	}
+	b.windowsMu.Lock()
+	defer b.windowsMu.Unlock()
+	for _, offset := range missing {
+		w.filled.set(offset)
+	}
+	b.bytes.Add(int64(len(missing)) * pageSize)
+	b.pager.sharedBytes.Add(int64(len(missing)) * pageSize)
+	return nil
+}
+
+// read copies pages of the file into data, end to end.
+func (b *base) read(offsets []uint64, data []byte) error {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	if _, missing := b.partition(offsets); len(missing) > 0 {
+		return errEvicted
+	}
+	for _, run := range runsOf(offsets) {
+		if _, err := b.file.ReadAt(data[:run.Size()], int64(run.Start)); err != nil {
+			return fmt.Errorf("reading shared memory: %w", err)
+		}
+		data = data[run.Size():]
+	}
+	return nil
+}
+
+// readTimeout bounds one try at the store.
+const readTimeout = 15 * time.Second
+
+// readBlob copies pages of a blob into data, end to end.
+func (p *Pager) readBlob(ctx context.Context, blob snapshot.Blob, offsets []uint64, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if _, err := excerpt(blob, offsets).ReadAt(ctx, p.cfg.Chunks, data, 0); err != nil {
+		return fmt.Errorf("reading memory at %#x: %w", offsets[0], err)
+	}
+	return nil
+}

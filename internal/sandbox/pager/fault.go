@@ -1,0 +1,354 @@
+package pager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+const (
+	// faultSize is how much around a faulting page is brought in with it: one chunk of a blob.
+	faultSize = snapshot.SlotSize
+	// patience is how long a program waits for the store. The price of giving up is a sandbox's unsaved work.
+	patience = 3 * time.Minute
+	// A damaged or missing page is not waited for, beyond a few tries.
+	permanentPatience = 300 * time.Millisecond
+	// maxTouched bounds the record of a process's first faults.
+	maxTouched = 128
+)
+
+// errStale says that the table has changed since pages were read for it, or is about to.
+var errStale = errors.New("the address space has changed")
+
+// A windowState says what has been done in a window. It is only advice, which saves work.
+type windowState struct {
+	// copied are the pages that have been given to the process as private ones.
+	copied bitmap
+	// loading is set while the window is being read ahead, and closed afterwards.
+	loading chan struct{}
+}
+
+// stateAt requires seenMu.
+func (s *Space) stateAt(addr uint64) *windowState {
+	start := around(addr, windowSize).Start
+	if s.seen[start] == nil {
+		s.seen[start] = new(windowState)
+	}
+	return s.seen[start]
+}
+
+// forget notes that the process no longer has the pages in r.
+func (s *Space) forget(r Range) {
+	s.seenMu.Lock()
+	defer s.seenMu.Unlock()
+	for _, start := range windowsIn(s.seen, r) {
+		state := s.seen[start]
+		part := common(r, around(start, windowSize))
+		for addr := part.Start; addr < part.End; addr += pageSize {
+			state.copied.unset(addr)
+		}
+		if *state == (windowState{}) {
+			delete(s.seen, start)
+		}
+	}
+}
+
+func (s *Space) pieceAt(addr uint64) piece {
+	s.group.mu.RLock()
+	defer s.group.mu.RUnlock()
+	return s.table.pieceAt(addr)
+}
+
+// answer resolves a fault, or else lets its thread fault again. If the page cannot be had, the thread waits on.
+func (s *Space) answer(addr uint64) {
+	g := s.group
+	var failingSince time.Time
+	for pause := 10 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+		err := s.resolve(addr)
+		if err == nil || errors.Is(err, errStale) {
+			s.uffd.wake(around(addr, windowSize))
+			return
+		}
+		if g.life.Err() != nil || s.uffd.condition() == dead {
+			return
+		}
+		if failingSince.IsZero() {
+			failingSince = time.Now()
+		}
+		permanent := errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, blob.ErrNotFound) || errors.Is(err, ErrDamaged)
+		if waited := time.Since(failingSince); waited > patience || permanent && waited > permanentPatience {
+			g.fail(err)
+		}
+		select {
+		case <-time.After(pause):
+		case <-g.life.Done():
+		}
+	}
+}
+
+func (s *Space) resolve(addr uint64) error {
+	p := s.pieceAt(addr)
+	k := p.leaf.at(addr).kind()
+	switch {
+	case k == none && p.segment != nil:
+		p.Range = pageAt(addr)
+		return s.copyPages(s.group.life, p, []uint64{addr})
+	case k == none, k == resident: // the kernel may drop a resident page after MADV_FREE
+		return s.mapZeros(p, addr)
+	}
+	if p.base != nil {
+		p.base.base.touch(time.Now())
+	}
+	if k == inBase {
+		if _, missing := p.base.base.partition([]uint64{p.origin(addr)}); missing == nil {
+			return s.mapBase(p)
+		}
+	}
+
+	// The page takes work, which others may be doing already.
+	s.readAhead(addr)
+	defer s.burst.end()
+	s.seenMu.Lock()
+	state := s.stateAt(addr)
+	loading := state.loading
+	state.copied.unset(addr)
+	if (k == inBase || k == inOwnBlob) && len(s.touched) < maxTouched {
+		s.touched = append(s.touched, common(p.Range, around(addr, faultSize)))
+	}
+	s.seenMu.Unlock()
+	if loading != nil {
+		<-loading
+		return nil
+	}
+	p.Range = common(p.Range, around(addr, faultSize))
+	return s.load(s.group.life, p)
+}
+
+// Touched returns the first addresses at which the sandbox's processes had to wait for a blob, in no order.
+func (g *Group) Touched() (ranges []Range) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	for _, s := range g.spaces {
+		s.seenMu.Lock()
+		ranges = append(ranges, s.touched...)
+		s.seenMu.Unlock()
+	}
+	return ranges
+}
+
+// load gives the process the pages of a piece that the table has.
+func (s *Space) load(ctx context.Context, p piece) error {
+	s.seenMu.Lock()
+	copied := s.stateAt(p.Start).copied
+	s.seenMu.Unlock()
+	var needed, private []uint64
+	for addr, e := range p.pages() {
+		switch k := e.kind(); {
+		case k == none, k == resident, copied.has(addr):
+		case k == inBase:
+			needed = append(needed, p.origin(addr))
+		case k == asDelta:
+			needed = append(needed, p.origin(addr))
+			private = append(private, addr)
+		default:
+			private = append(private, addr)
+		}
+	}
+	if needed != nil {
+		if err := p.base.base.fill(ctx, p.base.Blob, needed); err != nil {
+			return err
+		}
+		if err := s.mapBase(p); err != nil {
+			return err
+		}
+	}
+	return s.copyPages(ctx, p, private)
+}
+
+// whileCurrent runs install if a piece still describes the process, and keeps it so meanwhile.
+func (s *Space) whileCurrent(p piece, install func() error) error {
+	s.group.mu.RLock()
+	defer s.group.mu.RUnlock()
+	now := s.table.pieceAt(p.Start)
+	if len(s.pending) > 0 || now.leaf != p.leaf || now.backing != p.backing || now.End < p.End {
+		return errStale
+	}
+	return install()
+}
+
+// mapBase maps those of a piece's pages that are in its base now.
+func (s *Space) mapBase(p piece) error {
+	offsets := make([]uint64, 0, p.Size()/pageSize)
+	for addr, e := range p.pages() {
+		if e.kind() == inBase {
+			offsets = append(offsets, p.origin(addr))
+		}
+	}
+	return s.whileCurrent(p, func() error {
+		b := p.base.base
+		b.mu.RLock()
+		defer b.mu.RUnlock()
+		filled, _ := b.partition(offsets)
+		for _, run := range runsOf(filled) {
+			if err := installAll(Range{Start: run.Start + p.moved, End: run.End + p.moved}, s.uffd.mapFile); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// copyPages gives the process private copies of some pages of a piece.
+func (s *Space) copyPages(ctx context.Context, p piece, addrs []uint64) error {
+	if len(addrs) == 0 {
+		return nil
+	}
+	data, giveBack := borrow(len(addrs))
+	defer giveBack()
+	readErr := s.group.read(ctx, p, addrs, data)
+	return s.whileCurrent(p, func() error {
+		if readErr != nil { // only now is it known that the slots were still these pages'
+			return readErr
+		}
+		for _, run := range runsOf(addrs) {
+			err := installAll(run, func(r Range) (uint64, error) {
+				return s.uffd.copyIn(r.Start, data[r.Start-run.Start:][:r.Size()])
+			})
+			if err != nil {
+				return err
+			}
+			data = data[run.Size():]
+		}
+		s.seenMu.Lock()
+		defer s.seenMu.Unlock()
+		state := s.stateAt(p.Start)
+		for _, addr := range addrs {
+			state.copied.set(addr)
+		}
+		return nil
+	})
+}
+
+// mapZeros maps zeros at addr, and at the pages of a piece after it that the table does not have either.
+func (s *Space) mapZeros(p piece, addr uint64) error {
+	r := pageAt(addr)
+	for r.End < p.End && p.segment == nil && p.leaf.at(r.End).kind() == none {
+		r.End += pageSize
+	}
+	return s.whileCurrent(p, func() error {
+		// One request cannot leave the mapping that has faulted, and where that ends may not be known.
+		for {
+			// A protected page that was discarded leaves a marker, on which the request would fail for ever.
+			_ = s.uffd.unprotect(r) // whatever makes this fail does the same to the next
+			_, err := s.uffd.mapZeros(r)
+			if !errors.Is(err, unix.ENOENT) || r.Size() == pageSize {
+				return installError(err)
+			}
+			r.End = r.Start + r.Size()/pageSize/2*pageSize
+		}
+	})
+}
+
+// installAll calls install for the pages of r, and passes over those that are present or no longer registered.
+func installAll(r Range, install func(Range) (done uint64, err error)) error {
+	for size := r.Size(); r.Start < r.End; {
+		done, err := install(Range{Start: r.Start, End: min(r.Start+size, r.End)})
+		switch {
+		case errors.Is(err, unix.ENOENT) && size > pageSize: // it spans two mappings, as after an mprotect
+			size = size / pageSize / 2 * pageSize
+		case errors.Is(err, unix.ENOENT), errors.Is(err, unix.EEXIST):
+			r.Start += pageSize
+		case err != nil:
+			return installError(err)
+		default:
+			r.Start += done
+			size *= 2
+			size = min(size, windowSize)
+		}
+	}
+	return nil
+}
+
+func installError(err error) error {
+	switch {
+	case err == nil, errors.Is(err, unix.EEXIST), errors.Is(err, unix.ENOENT):
+		return nil
+	case errors.Is(err, unix.EAGAIN), errors.Is(err, unix.ESRCH):
+		return errStale
+	}
+	return fmt.Errorf("installing a page: %w", err)
+}
+
+// read copies some pages of a piece into data, end to end. None of them may be resident.
+func (g *Group) read(ctx context.Context, p piece, addrs []uint64, data []byte) error {
+	var fromBase, fromOwn []int
+	var fromDisk []slotRead
+	for i, addr := range addrs {
+		switch e := p.leaf.at(addr); e.kind() {
+		case inBase, asDelta:
+			fromBase = append(fromBase, i)
+		case inOwnBlob:
+			fromOwn = append(fromOwn, i)
+		case onDisk:
+			fromDisk = append(fromDisk, slotRead{e.value(), pageOf(data, i)})
+		default:
+			n, err := p.segment.File.ReadAt(pageOf(data, i), int64(p.fileOffset(addr)))
+			if err != nil && !errors.Is(err, io.EOF) {
+				return fmt.Errorf("reading a program's data: %w", err)
+			}
+			clear(pageOf(data, i)[n:])
+		}
+	}
+	// scatter reads the pages with those indexes by their origins, and puts each in its place.
+	scatter := func(indexes []int, read func(origins []uint64, data []byte) error) error {
+		origins := make([]uint64, len(indexes))
+		for k, i := range indexes {
+			origins[k] = p.origin(addrs[i])
+		}
+		if len(indexes) == len(addrs) {
+			return read(origins, data)
+		}
+		packed, giveBack := borrow(len(indexes))
+		defer giveBack()
+		err := read(origins, packed)
+		for k, i := range indexes {
+			copy(pageOf(data, i), pageOf(packed, k))
+		}
+		return err
+	}
+	if fromBase != nil {
+		err := scatter(fromBase, func(origins []uint64, data []byte) error {
+			if err := p.base.base.read(origins, data); !errors.Is(err, errEvicted) {
+				return err
+			}
+			return g.pager.readBlob(ctx, p.base.Blob, origins, data)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, i := range slices.DeleteFunc(fromBase, func(i int) bool { return p.leaf.at(addrs[i]).kind() != asDelta }) {
+		applyDelta(pageOf(data, i), p.leaf.delta(p.leaf.at(addrs[i])))
+	}
+	if fromOwn != nil {
+		err := scatter(fromOwn, func(origins []uint64, data []byte) error {
+			return g.pager.readBlob(ctx, p.own.Blob, origins, data)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if fromDisk != nil {
+		return g.disk.read(fromDisk)
+	}
+	return nil
+}

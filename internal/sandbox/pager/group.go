@@ -1,0 +1,314 @@
+package pager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// tidyDelay gathers the discards after which slots on disk may be free.
+const tidyDelay = time.Second
+
+// everything is all the addresses that a program can have.
+var everything = Range{End: tracee.UserTop}
+
+// A Group is the paged memory of one sandbox. It is safe for concurrent use.
+type Group struct {
+	pager *Pager
+	fail  func(error)
+	life  context.Context
+	end   context.CancelFunc
+	// work counts the goroutines that use its descriptors.
+	work sync.WaitGroup
+	disk *disk
+
+	offloadedBytes atomic.Uint64
+	// sources and segments are replaced, never changed.
+	sources atomic.Pointer[[]*Source]
+	onFork  atomic.Pointer[func()]
+
+	// offloading is held while slots are being written, or freed.
+	offloading sync.Mutex
+
+	// mu guards the rest, and the tables of all its spaces.
+	mu       sync.RWMutex
+	spaces   []*Space
+	views    []*View
+	segments []*Segment
+	// reapAt is the number of spaces at which to look for dead ones.
+	reapAt   int
+	tidying  *time.Timer
+	debugged []*base
+}
+
+// A Source is a blob of memory, by the locations that one sandbox has for it.
+type Source struct {
+	Blob snapshot.Blob
+	base *base // nil unless it came from Share
+}
+
+// NewSource returns a Source whose pages are copied into each process that touches them.
+func NewSource(blob snapshot.Blob) *Source { return &Source{Blob: blob} }
+
+// Share returns a Source whose pages are shared with every sandbox that has the same blob.
+func (g *Group) Share(blob snapshot.Blob) (*Source, error) {
+	b, err := g.pager.openBase(blob.Hash())
+	if err != nil {
+		return nil, err
+	}
+	source := &Source{Blob: blob, base: b}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.sources.Store(new(append(slices.Clone(g.shared()), source)))
+	return source, nil
+}
+
+func (g *Group) shared() []*Source {
+	if sources := g.sources.Load(); sources != nil {
+		return *sources
+	}
+	return nil
+}
+
+// File returns what a process maps, privately and at offsets that equal its addresses. It is nil unless the Source
+// came from Share, and stays open for as long as the Group.
+func (s *Source) File() *os.File {
+	if s.base == nil {
+		return nil
+	}
+	return s.base.readOnly
+}
+
+// Device returns DevicePath, open. No program may be left with it.
+func (g *Group) Device() *os.File { return g.pager.device }
+
+// A Segment is a private mapping of a file, such as a program's data, in whose place a base is mapped.
+type Segment struct {
+	// File has the pages that the process has not written, or has discarded. The Group closes it.
+	File *os.File
+	// Start is the address at which the file had Offset, and Header the one at which its first page is mapped.
+	Start, Offset, Header uint64
+}
+
+// Touch notes that the sandbox was in use at that time, which puts off the eviction of its bases.
+func (g *Group) Touch(at time.Time) {
+	for _, source := range g.shared() {
+		source.base.touch(at)
+	}
+}
+
+// InUse reports whether any process of the sandbox may have paged memory.
+func (g *Group) InUse() bool {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return len(g.spaces) > 0
+}
+
+// OnFork names a function to call whenever a paged process has forked. It must not block.
+func (g *Group) OnFork(f func()) { g.onFork.Store(&f) }
+
+// OffloadedBytes returns the size of the pages that are on local disk, or are kept as deltas.
+func (g *Group) OffloadedBytes() uint64 { return g.offloadedBytes.Load() }
+
+// DiskBytes returns the room that the Group takes up on local disk.
+func (g *Group) DiskBytes() uint64 { return g.disk.bytes() }
+
+// Close frees all that the Group holds. Its processes must have been killed.
+func (g *Group) Close() {
+	g.mu.Lock()
+	if g.life.Err() != nil {
+		g.mu.Unlock()
+		return
+	}
+	g.end()
+	spaces := slices.Clone(g.spaces)
+	g.mu.Unlock()
+	for _, s := range spaces {
+		s.interrupt()
+	}
+	g.work.Wait()
+
+	g.offloading.Lock()
+	defer g.offloading.Unlock()
+	g.disk.close()
+	g.endDebugging()
+	for _, segment := range g.segments {
+		_ = segment.File.Close() // it was only read
+	}
+	for _, source := range g.shared() {
+		g.pager.releaseBase(source.base)
+	}
+}
+
+// Attach takes over a userfaultfd that a process has made through Device.
+func (g *Group) Attach(fd int) (*Space, error) {
+	if err := handshake(fd); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s, err := g.newSpace(fd)
+	if err = errors.Join(err, g.life.Err()); err != nil {
+		s.closeDescriptor()
+		return nil, err
+	}
+	g.start(s, table{leaves: map[uint64]*leaf{}})
+	return s, nil
+}
+
+// newSpace returns a Space even if it fails, as the descriptor of a process that runs must not be closed.
+func (g *Group) newSpace(fd int) (*Space, error) {
+	s := &Space{group: g, id: g.pager.lastID.Add(1), seen: map[uint64]*windowState{}}
+	var err error
+	if keeper := g.pager.cfg.Keeper; keeper != nil {
+		if err = keeper.Hold(s.id, fd); err != nil {
+			err = fmt.Errorf("handing over a userfaultfd: %w", err)
+		}
+	}
+	s.uffd = newUserfault(fd)
+	return s, err
+}
+
+// start begins to serve a Space. The caller holds mu, and the Group has not been closed unless one of its
+// goroutines is the caller.
+func (g *Group) start(s *Space, t table) {
+	s.table = t
+	g.spaces = append(g.spaces, s)
+	g.work.Go(s.serve)
+}
+
+// reap interrupts the spaces whose processes have exited or called exec, which the kernel does not report. The
+// caller holds mu.
+func (g *Group) reap() {
+	g.spaces = slices.DeleteFunc(g.spaces, func(s *Space) bool {
+		if s.uffd.condition() != dead {
+			return false
+		}
+		s.interrupt()
+		return true
+	})
+	g.reapAt = 2*len(g.spaces) + 2
+}
+
+// Settle must be called once all the sandbox's processes have stopped, before Find. It returns how many address
+// spaces are paged.
+func (g *Group) Settle() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for i := 0; i < len(g.spaces); i++ { // a fork adds one
+		g.spaces[i].applyPending()
+	}
+	g.reap()
+	return len(g.spaces)
+}
+
+// Find returns the Space of a stopped process that has one. The kernel does not say which process a fork has made,
+// so unless there is only one Space, the caller must map anonymous memory at mark, where no other process has any.
+func (g *Group) Find(mark Range) (*Space, error) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if len(g.spaces) == 1 {
+		return g.spaces[0], nil
+	}
+	for _, s := range g.spaces {
+		if s.uffd.register(mark, trapWrites) == nil {
+			return s, s.uffd.unregister(mark)
+		}
+	}
+	return nil, fmt.Errorf("no userfaultfd belongs to the process: %w", tracee.ErrGone)
+}
+
+// CopyableBytes returns at most how much more the sandbox's processes can be charged than they would be if they had
+// never been paged: processes that share a page since a fork each get a copy of their own when it is brought back.
+func (g *Group) CopyableBytes() uint64 {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if len(g.spaces) < 2 {
+		return 0
+	}
+	counts := map[*leaf]uint64{}
+	var all, most uint64
+	for _, s := range g.spaces {
+		var pages uint64
+		for _, l := range s.table.leaves {
+			count, counted := counts[l]
+			if !counted {
+				count = l.count(inOwnBlob, asDelta, onDisk)
+				counts[l] = count
+			}
+			pages += count
+		}
+		all += pages
+		most = max(most, pages)
+	}
+	return (all - most) * pageSize
+}
+
+func (l *leaf) count(kinds ...kind) (n uint64) {
+	for _, e := range l.entries {
+		if slices.Contains(kinds, e.kind()) {
+			n++
+		}
+	}
+	return n
+}
+
+// tidySoon frees, in a moment, the slots that tables have let go of. The caller holds mu.
+func (g *Group) tidySoon() {
+	if g.tidying != nil || g.offloadedBytes.Load() == 0 {
+		return
+	}
+	g.tidying = time.AfterFunc(tidyDelay, func() {
+		g.offloading.Lock()
+		defer g.offloading.Unlock()
+		g.mu.Lock()
+		g.tidying = nil
+		g.mu.Unlock()
+		if g.life.Err() == nil {
+			g.sweepDisk()
+			g.disk.shrink()
+		}
+	})
+}
+
+// sweepDisk frees the slots that no table and no View refers to. The caller holds offloading.
+func (g *Group) sweepDisk() {
+	leaves := map[*leaf]bool{}
+	g.mu.RLock()
+	for _, s := range g.spaces {
+		for _, l := range s.table.leaves {
+			leaves[l] = true
+		}
+	}
+	for _, v := range g.views {
+		for _, l := range v.table.leaves {
+			leaves[l] = true
+		}
+	}
+	g.mu.RUnlock()
+	used := make([]bool, g.disk.size())
+	var pages uint64
+	for l := range leaves {
+		for _, e := range l.entries {
+			switch {
+			case e.kind() == asDelta:
+				pages++
+			case e.kind() == onDisk && !used[e.value()]:
+				used[e.value()] = true
+				pages++
+			}
+		}
+	}
+	g.disk.sweep(used)
+	g.offloadedBytes.Store(pages * pageSize)
+}

@@ -1,0 +1,209 @@
+package pager
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// A Stopped is a Space whose table has caught up with what its process has written. It is valid until any process
+// of the sandbox runs again.
+type Stopped struct {
+	space *Space
+	pid   int
+	// present are the process's private pages.
+	present []Range
+}
+
+// Scan finds what a stopped process has written. paged must be all its mappings that are registered with the Space.
+func (s *Space) Scan(pid int, paged []Range) (*Stopped, error) {
+	s.cancelSweep()
+	written, present, err := scanPrivate(pid, paged)
+	if err != nil {
+		// Pages may have been protected, and the table not told that they had been written.
+		for _, r := range paged {
+			if undoErr := s.uffd.unprotect(r); undoErr != nil && s.uffd.condition() != dead {
+				go s.group.fail(errors.Join(err, undoErr))
+			}
+		}
+		return nil, err
+	}
+	g := s.group
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, gap := range gaps(paged, everything) {
+		s.table.unmap(gap)
+	}
+	for _, r := range paged {
+		s.table.cover(r)
+	}
+	e := editor{table: &s.table}
+	for _, r := range written {
+		e.fill(r, resident)
+	}
+	e.finish()
+	g.tidySoon()
+	return &Stopped{space: s, pid: pid, present: present}, nil
+}
+
+// Held returns the pages that the process has not written since the pager was given them, and how many bytes of those
+// it has private copies of. It is not charged for the others.
+func (st *Stopped) Held() (held []Range, copied uint64) {
+	for _, p := range st.space.piecesIn([]Range{everything}) {
+		for addr, e := range p.pages() {
+			if k := e.kind(); k != none && k != resident {
+				held = extend(held, pageAt(addr))
+			}
+		}
+	}
+	for _, r := range held {
+		for _, present := range within(st.present, r) {
+			copied += present.Size()
+		}
+	}
+	return held, copied
+}
+
+// Offload frees the process's memory in some ranges. It stores the pages that only the process has, and then calls
+// drop, which must have the process discard the ranges that it is given. If ctx ends first, what has been stored is
+// not stored again the next time.
+func (st *Stopped) Offload(ctx context.Context, ranges []Range, drop func([]Range) error) error {
+	s, g := st.space, st.space.group
+	g.endDebugging()
+	if err := st.storeAll(ctx, ranges); err != nil {
+		return err
+	}
+	s.setDropping(true)
+	defer s.setDropping(false)
+	for _, r := range ranges {
+		s.forget(r)
+	}
+	return drop(ranges)
+}
+
+func (s *Space) setDropping(on bool) {
+	s.group.mu.Lock()
+	defer s.group.mu.Unlock()
+	s.dropping = on
+}
+
+func (st *Stopped) storeAll(ctx context.Context, ranges []Range) error {
+	g := st.space.group
+	g.offloading.Lock()
+	defer g.offloading.Unlock()
+	if err := g.life.Err(); err != nil {
+		return err
+	}
+	g.sweepDisk() // the slots of pages that have been written again are used first
+	err := eachPiece(ctx, st.space.piecesIn(ranges), func(_ context.Context, p piece) error { return st.store(p) })
+	g.sweepDisk()
+	g.disk.shrink()
+	return err
+}
+
+var zeroPage [pageSize]byte
+
+// A change is a new entry for a page.
+type change struct {
+	addr  uint64
+	entry entry
+	delta []byte
+}
+
+// store finds a place outside the process for each resident page of a piece.
+func (st *Stopped) store(p piece) error {
+	var addrs []uint64
+	for addr, e := range p.pages() {
+		if e.kind() == resident {
+			addrs = append(addrs, addr)
+		}
+	}
+	if addrs == nil {
+		return nil
+	}
+	data, giveBack := borrow(len(addrs))
+	defer giveBack()
+	if err := tracee.ReadRanges(st.pid, runsOf(addrs), data); err != nil {
+		return err
+	}
+	originals, giveOriginalsBack := p.originals(addrs)
+	defer giveOriginalsBack()
+
+	changes := make([]change, len(addrs))
+	var whole []*change // those that go to disk, whose pages are gathered at the start of data
+	for i, addr := range addrs {
+		c, page, original := &changes[i], pageOf(data, i), originals[addr]
+		c.addr = addr
+		flags := p.leaf.at(addr) & saved
+		if p.segment == nil && bytes.Equal(page, zeroPage[:]) {
+			continue
+		}
+		if bytes.Equal(page, original) {
+			c.entry = entryOf(inBase, 0) | flags
+			continue
+		}
+		if original != nil {
+			c.delta = encodeDelta(page, original)
+		}
+		c.entry = flags
+		if c.delta == nil {
+			copy(pageOf(data, len(whole)), page)
+			whole = append(whole, c)
+		}
+	}
+	if whole != nil {
+		slots, err := st.space.group.disk.write(data[:len(whole)*pageSize])
+		if err != nil {
+			return err
+		}
+		for i, c := range whole {
+			c.entry |= entryOf(onDisk, slots[i])
+		}
+	}
+	st.space.commit(changes)
+	return nil
+}
+
+// originals returns, by address, the base's pages for those of addrs that it has at hand.
+func (p piece) originals(addrs []uint64) (pages map[uint64][]byte, giveBack func()) {
+	offsets := p.filledOrigins(addrs)
+	data, giveBack := borrow(len(offsets))
+	if offsets == nil || p.base.base.read(offsets, data) != nil { // then they are stored whole
+		return nil, giveBack
+	}
+	pages = make(map[uint64][]byte, len(offsets))
+	for i, offset := range offsets {
+		pages[offset+p.moved] = pageOf(data, i)
+	}
+	return pages, giveBack
+}
+
+// filledOrigins returns the origins of those of addrs whose pages are in the base now.
+func (p piece) filledOrigins(addrs []uint64) []uint64 {
+	if p.base == nil {
+		return nil
+	}
+	offsets := slices.Clone(addrs)
+	for i := range offsets {
+		offsets[i] = p.origin(offsets[i])
+	}
+	filled, _ := p.base.base.partition(offsets)
+	return filled
+}
+
+func (s *Space) commit(changes []change) {
+	s.group.mu.Lock()
+	defer s.group.mu.Unlock()
+	e := editor{table: &s.table}
+	for _, c := range changes {
+		if c.delta != nil {
+			e.setDelta(c.addr, c.delta, c.entry)
+		} else {
+			e.set(c.addr, c.entry)
+		}
+	}
+	e.finish()
+}

@@ -1,0 +1,131 @@
+// Package pager serves the memory of restored and offloaded processes through userfaultfd.
+//
+// A restored area is one private mapping of a base: a sparse tmpfs file that holds a blob at its own addresses, and
+// that every sandbox with that blob shares. An area that was anonymous when it was first offloaded stays anonymous.
+// For each address space (a Space) the pager keeps a table that says where each page can be had: nowhere (it is
+// zero), in the base, in the process's own blob, as a small delta over the base, on local disk, or only in the
+// process. A Group is the spaces of one sandbox, and a Pager is what the groups of a host share.
+//
+// Invariants:
+//   - A page that is absent from a process, or present and write-protected, has the contents that the table gives it.
+//     The kernel lifts the protection at a write, and a scan of the stopped process then marks the page resident.
+//   - Pages are installed only while the table is current: the kernel refuses while an event is unread, and an event
+//     is read and applied under the exclusive lock.
+//   - A table's leaves never change. So a reader needs no lock, and finds out by a leaf's identity whether what it
+//     has read still applies.
+//   - A userfaultfd is closed only once its process is dead, because the kernel would then show the base in place
+//     of every absent page. The Keeper holds a second reference, in case this process dies first.
+//   - Every byte that is installed has been checked: a blob's by its hash, and the disk's by a checksum. A page that
+//     cannot be had makes its program wait, and then fails the Group.
+//
+// Lock order: Group.offloading, Group.mu, Space.seenMu; and Group.mu, Pager.mu, base.mu, base.windowsMu. No lock
+// but a base window's own is held while the store is read, and none while a process's memory is read.
+package pager
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+const (
+	pageSize = tracee.PageSize
+	// A window is the addresses that one leaf of a table covers, and the most that is moved at once.
+	windowPages = 512
+	windowSize  = windowPages * pageSize
+)
+
+// A Range is a run of whole pages. Lists of them are in order, and do not overlap.
+type Range = tracee.Range
+
+// A Keeper holds a second reference to descriptors, in a process that kills every sandbox before it lets them go.
+type Keeper interface {
+	// Hold returns once the reference exists.
+	Hold(id uint64, fd int) error
+	Release(id uint64)
+}
+
+// Config configures a Pager. Only Dir and Chunks are required.
+type Config struct {
+	// Dir holds offloaded pages, in files that have no names.
+	Dir    string
+	Chunks snapshot.Reader
+	Keeper Keeper
+	// Shortage returns how many bytes the host must free at once. The kernel cannot reclaim a base, so the pager
+	// asks before it adds to one, and evicts that much.
+	Shortage func() uint64
+	// MayReadAhead reports whether sandboxes have room for pages that they have not yet asked for.
+	MayReadAhead func() bool
+}
+
+// A Pager is safe for concurrent use.
+type Pager struct {
+	cfg    Config
+	device *os.File
+	// loaders bounds the windows that are being read ahead, and so the memory of their buffers.
+	loaders     *semaphore.Weighted
+	sharedBytes atomic.Int64
+	lastID      atomic.Uint64
+
+	mu    sync.Mutex
+	bases map[chunk.Hash]*base
+}
+
+// New returns a Pager that holds nothing.
+func New(cfg Config) (*Pager, error) {
+	device, err := os.OpenFile(DevicePath, os.O_RDWR, 0)
+	if err != nil {
+		return nil, fmt.Errorf("memory is paged through userfaultfd: %w", err)
+	}
+	if cfg.Shortage == nil {
+		cfg.Shortage = func() uint64 { return 0 }
+	}
+	if cfg.MayReadAhead == nil {
+		cfg.MayReadAhead = func() bool { return true }
+	}
+	loaders := semaphore.NewWeighted(int64(max(2*runtime.NumCPU(), 8)))
+	return &Pager{cfg: cfg, device: device, loaders: loaders, bases: map[chunk.Hash]*base{}}, nil
+}
+
+// Close frees the bases. Every Group must have been closed.
+func (p *Pager) Close() error {
+	p.DropUnused()
+	return p.device.Close()
+}
+
+// NewGroup returns the Group of a sandbox. fail is called, perhaps more than once and from any goroutine, when a
+// program waits for a page that cannot be had. The program waits until it is killed. fail must not wait for Close.
+func (p *Pager) NewGroup(fail func(error)) *Group {
+	g := &Group{pager: p, fail: fail, disk: &disk{dir: p.cfg.Dir}}
+	g.life, g.end = context.WithCancel(context.Background())
+	return g
+}
+
+// Buffers of both sizes are large enough for the runtime to align them to pages, as direct I/O needs.
+var (
+	smallBuffers = sync.Pool{New: func() any { return new([faultSize]byte) }}
+	largeBuffers = sync.Pool{New: func() any { return new([windowSize]byte) }}
+)
+
+// borrow returns room for at most a window's pages.
+func borrow(pages int) (data []byte, giveBack func()) {
+	size := pages * pageSize
+	if size <= faultSize {
+		buf := smallBuffers.Get().(*[faultSize]byte)
+		return buf[:size], func() { smallBuffers.Put(buf) }
+	}
+	buf := largeBuffers.Get().(*[windowSize]byte)
+	return buf[:size], func() { largeBuffers.Put(buf) }
+}
+
+// pageOf returns the i'th page of a buffer.
+func pageOf(data []byte, i int) []byte { return data[i*pageSize:][:pageSize] }

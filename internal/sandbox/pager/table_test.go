@@ -1,0 +1,175 @@
+package pager
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+	"pgregory.net/rapid"
+)
+
+func pagesFrom(first, end uint64) Range { return Range{Start: first * pageSize, End: end * pageSize} }
+
+func remap(first, end, to uint64) event {
+	return event{kind: eventRemap, Range: pagesFrom(first, end), to: to * pageSize}
+}
+
+func unmap(first, end uint64) event { return event{kind: eventUnmap, Range: pagesFrom(first, end)} }
+
+// numbered returns a table in which each page of ranges has its own number as its slot.
+func numbered(ranges ...Range) *table {
+	t := &table{leaves: map[uint64]*leaf{}}
+	e := editor{table: t}
+	for _, r := range ranges {
+		t.cover(r)
+		for addr := r.Start; addr < r.End; addr += pageSize {
+			e.set(addr, entryOf(onDisk, uint32(addr/pageSize)))
+		}
+	}
+	e.finish()
+	return t
+}
+
+// slots returns the slot of each page, by its number.
+func (t *table) slots() map[uint64]uint32 {
+	slots := map[uint64]uint32{}
+	for _, p := range t.pieces(everything) {
+		for addr, e := range p.pages() {
+			if e.kind() == onDisk {
+				slots[addr/pageSize] = e.value()
+			}
+		}
+	}
+	return slots
+}
+
+func TestEventsAreAppliedInTheOrderInWhichTheyHappened(t *testing.T) {
+	// One area is at page 10 and another at 20, with two pages each.
+	for name, c := range map[string]struct {
+		events     []event
+		registered []uint64
+		want       map[uint64]uint32
+	}{
+		"the echo of a move comes after another move into its place": {
+			[]event{remap(10, 12, 30), remap(20, 22, 10), unmap(10, 12), unmap(20, 22)},
+			[]uint64{10, 11, 30, 31}, map[uint64]uint32{10: 20, 11: 21, 30: 10, 31: 11},
+		},
+		"a move is heard of before the move that made room": {
+			[]event{remap(20, 22, 10), remap(10, 12, 30), unmap(10, 12), unmap(20, 22)},
+			[]uint64{10, 11, 30, 31}, map[uint64]uint32{10: 20, 11: 21, 30: 10, 31: 11},
+		},
+		"a move is heard of before the unmap that made room": {
+			[]event{remap(20, 22, 10), unmap(20, 22), unmap(10, 12)},
+			[]uint64{10, 11}, map[uint64]uint32{10: 20, 11: 21},
+		},
+		"the room was a part that had grown": {
+			[]event{remap(20, 22, 14), unmap(20, 22), unmap(10, 16)},
+			[]uint64{14, 15}, map[uint64]uint32{14: 20, 15: 21},
+		},
+		"one thread moves twice": {
+			[]event{remap(20, 22, 30), unmap(20, 22), remap(30, 32, 40), unmap(30, 32)},
+			[]uint64{10, 11, 40, 41}, map[uint64]uint32{10: 10, 11: 11, 40: 20, 41: 21},
+		},
+		"one thread moves, shrinks and grows": {
+			[]event{remap(20, 22, 30), unmap(20, 22), unmap(31, 32)},
+			[]uint64{10, 11, 30, 31}, map[uint64]uint32{10: 10, 11: 11, 30: 20},
+		},
+		"one thread moves, unmaps more than that, and grows over it": {
+			[]event{remap(20, 22, 12), unmap(20, 22), unmap(11, 14)},
+			[]uint64{10, 11, 12, 13}, map[uint64]uint32{10: 10},
+		},
+		"Linux 6.12 shrinks as it moves": {
+			[]event{unmap(10, 11), remap(20, 22, 10), unmap(21, 22), unmap(20, 21)},
+			[]uint64{10, 11}, map[uint64]uint32{10: 20, 11: 11},
+		},
+	} {
+		table := numbered(pagesFrom(10, 12), pagesFrom(20, 22))
+		table.apply(c.events, func(addr uint64) bool { return slices.Contains(c.registered, addr/pageSize) }, nil)
+		if got := table.slots(); !maps.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestTablesFollowAModel(t *testing.T) {
+	const size = 3 * windowPages
+	rapid.Check(t, func(t *rapid.T) {
+		table := numbered(pagesFrom(0, size))
+		model := table.slots()
+		for range 8 {
+			parent, parentsModel := table.clone(), maps.Clone(model)
+			first := rapid.Uint64Range(0, 2*size).Draw(t, "first")
+			end := first + rapid.Uint64Range(1, size).Draw(t, "length")
+			to := rapid.Uint64Range(0, 2*size).Draw(t, "to")
+			moves := rapid.Bool().Draw(t, "moves") && (to >= end || to+end-first <= first)
+			for page := first; page < end; page++ {
+				if moves {
+					delete(model, to+page-first)
+				}
+				if slot, found := model[page]; found && moves {
+					model[to+page-first] = slot
+				}
+				delete(model, page)
+			}
+			if moves {
+				table.move(pagesFrom(first, end), to*pageSize)
+			} else {
+				table.unmap(pagesFrom(first, end))
+			}
+			if !maps.Equal(table.slots(), model) || !maps.Equal(parent.slots(), parentsModel) {
+				t.Fatal("the table, or its copy, differs from the model")
+			}
+			for page, slot := range model {
+				if r, _ := table.regionAt(page * pageSize); r.origin(page*pageSize) != uint64(slot)*pageSize {
+					t.Fatalf("page %d has lost its origin", page)
+				}
+			}
+		}
+	})
+}
+
+func TestDeltasGiveBackTheirPages(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		base := bytes.Repeat([]byte{7}, pageSize)
+		page := bytes.Clone(base)
+		changes := rapid.SliceOfN(rapid.IntRange(0, pageSize-1), 0, 60).Draw(t, "changes")
+		for _, at := range changes {
+			page[at]++
+		}
+		delta := encodeDelta(page, base)
+		if delta == nil {
+			if len(changes) <= 16 {
+				t.Fatal("a small change has no delta")
+			}
+			return
+		}
+		if applyDelta(base, delta); !bytes.Equal(base, page) || len(delta) > maxDelta {
+			t.Fatal("the page differs")
+		}
+	})
+}
+
+func TestDamageToTheDiskIsFound(t *testing.T) {
+	d := &disk{dir: t.TempDir()}
+	defer d.close()
+	data, giveBack := borrow(2)
+	defer giveBack()
+	copy(data, bytes.Repeat([]byte{1}, 2*pageSize))
+	slots, err := d.write(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	data[0] = 2
+	if _, err := unix.Pwrite(*d.fd, pageOf(data, 0), int64(slots[1])*pageSize); err != nil {
+		t.Fatal(err)
+	}
+	if err := d.read([]slotRead{{slots[0], pageOf(data, 0)}}); err != nil || data[0] != 1 {
+		t.Errorf("a whole page gave %v", err)
+	}
+	if err := d.read([]slotRead{{slots[1], pageOf(data, 1)}}); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a damaged page gave %v", err)
+	}
+}

@@ -1,0 +1,149 @@
+package pager
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// A View is a process's paged memory at the moment of a capture. It stays readable while the process runs on.
+type View struct {
+	// Equal are the pages that are as a Source has them at the same addresses.
+	Equal map[*Source][]Range
+	// Private are its other pages. What is in neither is zero, or a Segment's.
+	Private []Range
+	// The private pages that the last View did not have as they are now are Resident or Offloaded. The caller reads
+	// the first from the process before it runs again, and the second through Read.
+	Resident, Offloaded []Range
+
+	group *Group
+	table table
+}
+
+// A Baseline says what a capture builds on.
+type Baseline int
+
+const (
+	// FromNothing asks for every private page.
+	FromNothing Baseline = iota
+	// FromLastView says that the caller has stored the Space's last View.
+	FromLastView
+)
+
+// View must be followed by Release.
+func (st *Stopped) View(ctx context.Context, baseline Baseline) (*View, error) {
+	s, g := st.space, st.space.group
+	if err := eachPiece(ctx, s.piecesIn([]Range{everything}), st.findUnchanged); err != nil {
+		return nil, err
+	}
+	v := &View{Equal: map[*Source][]Range{}, group: g}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	e := editor{table: &s.table}
+	for _, p := range s.table.pieces(everything) {
+		equalBase, equalOwn := v.Equal[p.base], v.Equal[p.own]
+		for addr, page := range p.pages() {
+			k := page.kind()
+			switch {
+			case k == none:
+				continue
+			case k == inBase && p.moved == 0:
+				equalBase = extend(equalBase, pageAt(addr))
+				continue
+			case k == inOwnBlob && p.moved == 0:
+				equalOwn = extend(equalOwn, pageAt(addr))
+				continue
+			case page&saved != 0 && baseline == FromLastView:
+			case k == resident:
+				v.Resident = extend(v.Resident, pageAt(addr))
+			default:
+				v.Offloaded = extend(v.Offloaded, pageAt(addr))
+			}
+			v.Private = extend(v.Private, pageAt(addr))
+			if page&saved == 0 {
+				e.open(addr).entries[indexOf(addr)] |= saved
+			}
+		}
+		if equalBase != nil {
+			v.Equal[p.base] = equalBase
+		}
+		if equalOwn != nil {
+			v.Equal[p.own] = equalOwn
+		}
+	}
+	e.finish()
+	v.table = s.table.clone()
+	g.views = append(g.views, v)
+	return v, nil
+}
+
+// findUnchanged gives back to the base the pages of a piece that have been written, and ended as they began. That
+// is the lot of most pages of an interpreter that counts references.
+func (st *Stopped) findUnchanged(_ context.Context, p piece) error {
+	var written []uint64
+	for addr, e := range p.pages() {
+		if e == entryOf(resident, 0) && p.moved == 0 {
+			written = append(written, addr)
+		}
+	}
+	addrs := p.filledOrigins(written)
+	if addrs == nil {
+		return nil
+	}
+	data, giveBack := borrow(len(addrs))
+	defer giveBack()
+	if err := tracee.ReadRanges(st.pid, runsOf(addrs), data); err != nil {
+		return err
+	}
+	originals, giveOriginalsBack := p.originals(addrs)
+	defer giveOriginalsBack()
+	var changes []change
+	for i, addr := range addrs {
+		if bytes.Equal(pageOf(data, i), originals[addr]) {
+			changes = append(changes, change{addr: addr, entry: entryOf(inBase, 0)})
+		}
+	}
+	st.space.commit(changes)
+	return nil
+}
+
+// Read copies Offloaded pages into data, end to end.
+func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
+	// Many ranges lie in one piece, and are best read together.
+	var p piece
+	var addrs []uint64
+	flush := func() error {
+		if addrs == nil {
+			return nil
+		}
+		aligned, giveBack := borrow(len(addrs))
+		defer giveBack()
+		err := v.group.read(ctx, p, addrs, aligned)
+		data = data[copy(data, aligned):]
+		addrs = nil
+		return err
+	}
+	for _, r := range ranges {
+		for addr := r.Start; addr < r.End; addr += pageSize {
+			if !contains(p.Range, addr) {
+				if err := flush(); err != nil {
+					return err
+				}
+				p = v.table.pieceAt(addr)
+			}
+			addrs = append(addrs, addr)
+		}
+	}
+	return flush()
+}
+
+// Release lets the View's slots on disk be used again.
+func (v *View) Release() {
+	g := v.group
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.views = slices.DeleteFunc(g.views, func(other *View) bool { return other == v })
+	g.tidySoon()
+}

@@ -1,0 +1,156 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// ServeNotices answers a seccomp listener until its filter has no users, and then closes it.
+//
+// Three calls could tell paged memory from the anonymous memory that it stands for, and the filter must report them:
+//   - madvise with MADV_FREE, which fails on a mapping of a base. We answer it, and the pages stay as they are.
+//   - madvise with MADV_WIPEONFORK, which would fail or leave a child its parent's pages. We first make the memory plain.
+//   - ptrace, when it starts to trace. A debugger cannot wait for the pager, so we first bring every page in.
+//
+// It also answers the calls that report the size of the machine; see Machine.
+//
+// The filter must have SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, so that a caller stays put meanwhile.
+// This is no security check. A program that outruns it can see only its own old memory.
+func ServeNotices(listener int) {
+	const receivers = 4 // looking at a mapping may have to wait for its process
+	_ = unix.IoctlSetInt(listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
+	var serving sync.WaitGroup
+	for range receivers {
+		serving.Go(func() { receiveNotices(listener, &serving) })
+	}
+	serving.Wait()
+	_ = unix.Close(listener)
+}
+
+// A notice is a struct seccomp_notif, and where to answer it.
+type notice struct {
+	id       uint64
+	tid, _   uint32
+	nr, _    uint32
+	ip       uint64
+	args     [6]uint64
+	listener int
+}
+
+func receiveNotices(listener int, serving *sync.WaitGroup) {
+	for {
+		n := &notice{listener: listener}
+		if _, err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, n); err != nil {
+			state := []unix.PollFd{{Fd: int32(listener)}}
+			if _, _ = unix.Poll(state, 0); state[0].Revents&(unix.POLLHUP|unix.POLLNVAL) != 0 {
+				return
+			}
+			continue
+		}
+		namespace, _ := namespaceOf(int(n.tid))
+		found, ok := sandboxes.Load(namespace)
+		if !ok {
+			n.proceed()
+			continue
+		}
+		switch s := found.(*Sandbox); {
+		case n.asksOfMachine():
+			serving.Go(func() { s.answerForMachine(n) }) // the caller's page may have to be fetched
+		case n.nr == unix.SYS_PTRACE:
+			serving.Go(func() { s.prepareForDebugger(n) })
+		case int32(n.args[2]) == unix.MADV_WIPEONFORK:
+			serving.Go(func() { s.prepareToWipe(n) })
+		default:
+			s.answerFree(n)
+		}
+	}
+}
+
+func (n *notice) reply(value uint64, errno unix.Errno, flags uint32) {
+	response := struct {
+		id, value uint64
+		errno     int32
+		flags     uint32
+	}{id: n.id, value: value, errno: -int32(errno), flags: flags}
+	_, _ = ioctl(n.listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &response) // fails only if the thread was killed
+}
+
+func (n *notice) proceed()              { n.reply(0, 0, unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE) }
+func (n *notice) fail(errno unix.Errno) { n.reply(0, errno, 0) }
+func (n *notice) succeed(value uint64)  { n.reply(value, 0, 0) }
+
+// restart has the thread make its call again. It must have been interrupted, or it would see this as an error.
+func (n *notice) restart() { n.fail(513) }
+
+// span returns the memory that a madvise is about, or nothing if the kernel will refuse its arguments.
+func (n *notice) span() span {
+	limits := span{Start: n.args[0], End: n.args[0] + roundUp(n.args[1])}
+	if limits.Start%pageSize != 0 || limits.End <= limits.Start {
+		return span{}
+	}
+	return limits
+}
+
+// standsFor sorts the part of a mapping of a base that lies in limits into anonymous memory and segments. Both are
+// empty for any other mapping.
+func (s *Sandbox) standsFor(m tracee.Mapping, limits span) (anonymous, segments pages) {
+	s.mu.Lock()
+	offsets, isBase := s.bases[fileID{m.Dev, m.Inode}]
+	s.mu.Unlock()
+	if !isBase {
+		return nil, nil
+	}
+	for _, run := range offsets.within(span{Start: m.Offset, End: m.Offset + m.Size()}) {
+		segments = segments.add(span{Start: run.Start - m.Offset + m.Start, End: run.End - m.Offset + m.Start})
+	}
+	return pages{m.Range}.minus(segments).within(limits), segments.within(limits)
+}
+
+// answerFree gives the result that MADV_FREE would have on the memory that a base stands for.
+func (s *Sandbox) answerFree(n *notice) {
+	maps, err := tracee.Open(int(n.tid), "maps", unix.O_RDONLY)
+	if err != nil {
+		n.proceed() // it has been killed
+		return
+	}
+	defer unix.Close(maps)
+	limits, onBase := n.span(), false
+	for m, err := queryMapping(maps, limits.Start); err == nil && m.Start < limits.End; m, err = queryMapping(maps, m.End) {
+		anonymous, segments := s.standsFor(m, limits)
+		if segments != nil {
+			n.fail(unix.EINVAL)
+			return
+		}
+		onBase = onBase || anonymous != nil
+	}
+	if onBase {
+		n.succeed(0)
+	} else {
+		n.proceed()
+	}
+}
+
+// debuggerPatience bounds the wait for a sandbox's memory. What is still absent then, a debugger cannot read.
+const debuggerPatience = time.Minute
+
+func (s *Sandbox) prepareForDebugger(n *notice) {
+	defer n.proceed()
+	if n.args[0] == unix.PTRACE_TRACEME {
+		// It is usually a debugger's own child, about to run another program.
+		if maps, _ := tracee.ReadSmaps(int(n.tid)); pagedRanges(maps) == nil {
+			return
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), debuggerPatience)
+	defer cancel()
+	if err := s.memory.PrepareForDebugger(ctx); err != nil && !errors.Is(err, context.Canceled) {
+		slog.Warn("cannot bring in all memory for a debugger", "thread", n.tid, "error", err)
+	}
+}

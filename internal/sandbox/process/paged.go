@@ -1,0 +1,104 @@
+package process
+
+import (
+	"strings"
+
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"golang.org/x/sys/unix"
+)
+
+// isPaged takes a mapping from smaps. Only the pager traps missing pages, as programs have no userfaultfd.
+func isPaged(m *tracee.Mapping) bool { return m.Has("um") }
+
+func pagedRanges(maps []tracee.Mapping) (paged pages) {
+	for i := range maps {
+		if isPaged(&maps[i]) {
+			paged = paged.add(maps[i].Range)
+		}
+	}
+	return paged
+}
+
+// waitsForPager reports whether a thread waits for a page. Its state is then that of any other sleep.
+func waitsForPager(tid int) bool {
+	function, _ := tracee.ReadFile(tid, "wchan") // empty if it is gone
+	return strings.Contains(function, "userfault")
+}
+
+// installScratch puts a scratch into a process, at an address that findPaged can tell it by.
+func (f *Frozen) installScratch(p *frozenProcess, all allMappings) (*tracee.Scratch, error) {
+	maps, err := all[p]()
+	if err != nil {
+		return nil, err
+	}
+	if f.sandbox.memory.Settle() > 1 && pagedRanges(maps) != nil && f.everyMapping == nil {
+		for _, read := range all {
+			theirs, err := read()
+			if err != nil {
+				return nil, err
+			}
+			var used pages
+			for _, m := range theirs {
+				used = used.add(m.Range)
+			}
+			f.everyMapping = f.everyMapping.union(used)
+		}
+	}
+	return tracee.Install(p.threads[0].Thread, maps, f.everyMapping...)
+}
+
+// findPaged returns the paged memory of the process that has those mappings and that scratch, or nil if it has none.
+func (f *Frozen) findPaged(maps []tracee.Mapping, scratch *tracee.Scratch) (*pager.Space, error) {
+	if pagedRanges(maps) == nil {
+		return nil, nil //nolint:nilnil // most processes have none
+	}
+	return f.sandbox.memory.Find(span{Start: scratch.Addr, End: scratch.Addr + scratch.Size})
+}
+
+// attach has the task make a userfaultfd through its descriptor for the device, and gives that to the pager. It
+// runs the calls that are queued, and leaves one queued that must run before the program does.
+func (t *task) attach(memory *pager.Group, device int) (*pager.Space, error) {
+	made := t.batch.Call(unix.SYS_IOCTL, device, pager.NewRequest, pager.NewFlags).Label("userfaultfd")
+	if err := t.flush(); err != nil {
+		return nil, err
+	}
+	t.batch.Call(unix.SYS_CLOSE, made.Result())
+	fd, err := tracee.BorrowFD(t.threads[0].TID, int(made.Result()))
+	if err != nil {
+		return nil, err
+	}
+	return memory.Attach(fd)
+}
+
+// exitPages returns what the kernel touches when a thread exits: the word that it clears for pthread_join, and the
+// robust mutexes that the thread holds. An exiting thread cannot wait for the pager, so these must stay present.
+func exitPages(tid int, clearTID, robustHead uint64) (needed pages) {
+	const mostEntries, wordSize = 2048, 8 // the kernel follows no more
+	add := func(addr, size uint64) {
+		if addr != 0 && addr < tracee.UserTop {
+			needed = append(needed, span{Start: addr &^ (pageSize - 1), End: roundUp(addr + size)})
+		}
+	}
+	add(clearTID, 4)
+	var head [robustHeadSize]byte
+	if robustHead == 0 || tracee.ReadMemory(tid, robustHead, head[:]) != nil {
+		return needed.union(nil)
+	}
+	add(robustHead, robustHeadSize)
+	// The lowest bit of a link says what kind of mutex it leads to.
+	entry, toFutex, pending := le.Uint64(head[:])&^1, le.Uint64(head[8:]), le.Uint64(head[16:])&^1
+	if pending != 0 {
+		add(pending+toFutex, 4)
+	}
+	var next [wordSize]byte
+	for range mostEntries {
+		if entry == robustHead || tracee.ReadMemory(tid, entry, next[:]) != nil {
+			break
+		}
+		add(entry, wordSize)
+		add(entry+toFutex, 4)
+		entry = le.Uint64(next[:]) &^ 1
+	}
+	return needed.union(nil)
+}
