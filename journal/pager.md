@@ -31,7 +31,7 @@ The study says that userfaultfd's events keep the table right. For `mremap` in a
 released the address space, so another can move memory into the range that it vacated, and be heard of first. Growth in place sends no event at all.
 
 - Applying events as they came lost pages in 3 runs of 3 of `moves_in_threads`.
-- Collecting events until the address space was quiet, and working out their order, lost pages in 1 run of 120. No rule can be exact: after one thread
+- Collecting events until the address space was quiet, and working out their order, lost pages in 1 run of 120 (7691dfb). No rule can be exact: after one thread
   has grown over a range that another has vacated, two different histories give the same events.
 - So the filter reports `mremap`, as it did before. With one thread, or memory that is not paged, the call goes through. Otherwise we stop the other threads and
   make the call, which copies nothing and took about 1.7 ms on a very busy machine. That lost nothing in 800 runs, of which 6 met an `ENOMEM` of ours that has since been fixed.
