@@ -88,11 +88,14 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	sample.Memory.SharedEvicted = l.sharedEvicted.Load()
 	sample.Memory.Stalled = l.runtime.Frozen() + l.config.Sandboxes.MemoryStall()
 
-	diskIsDue := !time.Now().Before(l.nextDisk)
+	// Growth is counted from the first sample in which room is short, so nothing in that one may be stale.
+	diskIsDue := !time.Now().Before(l.nextDisk) || sample.Store != policy.StoreHasRoom && !l.watch.Growth
 	if diskIsDue {
 		l.measureDisk(sample)
 	}
 	sample.DiskFree = l.disk.unclaimed()
+
+	watchGrowth := l.watch.Growth || sample.Store != policy.StoreHasRoom || sample.DiskFree < l.settings.DiskLow
 
 	members := l.list()
 	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.id, b.id) })
@@ -101,7 +104,7 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	cpuIsDue := l.cpuIsDue()
 	for i, m := range members {
 		l.sampleActivity(m)
-		measure := diskIsDue && l.watch.Growth || l.watch.Memory && l.mayHaveChanged(m)
+		measure := diskIsDue && watchGrowth || l.watch.Memory && l.mayHaveChanged(m)
 		if measure {
 			m.measureMemory()
 		}
