@@ -81,6 +81,16 @@ func (s *Sandbox) Hold(on bool) {
 		chores := slices.Clone(s.chores)
 		s.mu.Unlock()
 		callOff(chores)
+		s.awaitFreeze()
+	}
+}
+
+// awaitFreeze gives system calls that were under way a moment to end. A write can sleep in the kernel while the disk is slow.
+func (s *Sandbox) awaitFreeze() {
+	const patience, interval = time.Second, 5 * time.Millisecond
+	r := s.current()
+	for began := time.Now(); r != nil && r.jail.Cgroup().Freezing() && time.Since(began) < patience; {
+		time.Sleep(interval)
 	}
 }
 

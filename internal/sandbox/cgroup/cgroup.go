@@ -143,6 +143,17 @@ func (c *Group) setFrozen(v2, v1 string) error {
 	return c.write("freezer", "freezer.state", v1)
 }
 
+// Freezing reports whether c has been told to freeze, and some task of it has not stopped yet.
+func (c *Group) Freezing() bool {
+	if !c.v2 {
+		state, _ := c.read("freezer", "freezer.state")
+		return state == "FREEZING"
+	}
+	told, _ := c.read("freezer", "cgroup.freeze")
+	events, _ := c.read("freezer", "cgroup.events")
+	return told == "1" && field(events, "frozen") != 1
+}
+
 // Frozen reports whether c, or a group above it, has been told to freeze.
 func (c *Group) Frozen() bool {
 	if !c.v2 {
