@@ -102,17 +102,21 @@ func TestWritersAreHeldWhileStorageIsSpent(t *testing.T) {
 	usage := func() *api.Usage { return usageOf(t, writer) }
 	eventually(t, "the writer is held", func() bool { return strings.Contains(usage().Held, "storage") })
 	time.Sleep(200 * time.Millisecond) // for a write that was under way
-	size := usage().DiskBytes
+	// The file is measured, and not the disk's blocks: writing it back may take blocks for its extents, whenever the kernel does that.
+	written := func() uint64 { return must(writer.Stat(ctx, "/data"))(t).Size }
+	size := written()
 
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	if err := writer.Write(brief, "/more", make([]byte, 4*mib)); err == nil {
 		t.Error("a file call wrote to a sandbox that is held")
 	}
-	if now := usage().DiskBytes; now != size || size >= pieces*4*mib {
-		t.Errorf("it had %d MiB when it was held, and then %d", size/mib, now/mib)
+	if now := written(); now != size || size >= pieces*4*mib {
+		t.Errorf("it had written %d bytes when it was held, and then %d", size, now)
 	}
-	_, err := c.Create(ctx, "base")
+	_, err := writer.Stat(ctx, "/more")
+	wantKind(t, "the file that a held sandbox was sent", err, api.NotFound)
+	_, err = c.Create(ctx, "base")
 	wantKind(t, "a new sandbox", err, api.Refused)
 	if usage := usageOf(t, idle); usage.Held != "" {
 		t.Errorf("a sandbox that does not grow is held: %v", usage)
