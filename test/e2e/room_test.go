@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -102,9 +103,15 @@ func TestWritersAreHeldWhileStorageIsSpent(t *testing.T) {
 	usage := func() *api.Usage { return usageOf(t, writer) }
 	eventually(t, "the writer is held", func() bool { return strings.Contains(usage().Held, "storage") })
 	time.Sleep(200 * time.Millisecond) // for a write that was under way
-	// The file is measured, and not the disk's blocks: writing it back may take blocks for its extents, whenever the kernel does that.
 	written := func() uint64 { return must(writer.Stat(ctx, "/data"))(t).Size }
 	size := written()
+	// Writing the file back may take blocks for its extents, whenever the kernel does that. So that is done first.
+	for _, pid := range c.Processes() {
+		if file, err := os.Open(fmt.Sprintf("/proc/%d/root/data", pid)); err == nil {
+			check(t, errors.Join(file.Sync(), file.Close()))
+		}
+	}
+	blocks := usage().DiskBytes
 
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -113,6 +120,9 @@ func TestWritersAreHeldWhileStorageIsSpent(t *testing.T) {
 	}
 	if now := written(); now != size || size >= pieces*4*mib {
 		t.Errorf("it had written %d bytes when it was held, and then %d", size, now)
+	}
+	if now := usage().DiskBytes; now != blocks {
+		t.Errorf("its disk had %d bytes when it was held, and then %d", blocks, now)
 	}
 	_, err := writer.Stat(ctx, "/more")
 	wantKind(t, "the file that a held sandbox was sent", err, api.NotFound)

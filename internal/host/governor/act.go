@@ -206,10 +206,10 @@ func (m *member) setHold(h *hold) {
 		if was == want {
 			return
 		}
-		// It is frozen first, so that whoever is told of a hold finds it in force.
+		// Writes from outside wait at once. Then it is frozen, so that whoever is told of a hold finds it in force.
 		since := time.Now()
-		m.Hold(want != nil)
 		m.held.Store(want)
+		m.Hold(want != nil)
 		if want != nil {
 			cause := stall.Host
 			if want.selfInflicted {
