@@ -115,3 +115,14 @@ Of six runs of `.ci/run` between c8092cc and 697cf59, four failed: three as belo
 | `TestLossIsExplicit`: a process had outlived its host | The warden killed the sandboxes before the daemon, which in between reported them lost. | All are killed at once (f862bf1). |
 | `TestWritersAreHeldWhileStorageIsSpent`, twice | The test was wrong. A store that is measured before the host has reported an import counts it twice for 5 s, so the writer was held early and rightly let go. Our first guess was a stale measure of memory. | It waits for the account to settle (b42b008). |
 | `keeps_timers`: 315 ticks where 872 were due | **A wrong answer**, inferred from the kernel's source and then made to happen with a period of 1 ns. A timerfd that is due but has not fired shows no time left, and we saved it as not set. | A capture waits a millisecond for such a timer, or up to nine for a periodic one. One that the kernel fires later still is lost, unless it has unread ticks. |
+
+## After the pager and the policy
+| Test | Cause | What was done |
+|---|---|---|
+| `MoreThanTheHostHasIsOutOfMemory` hung | The pool of 48 jails had grown to 16 MiB. Under a ceiling of 256 MiB that froze a lone sandbox just short of its own limit. | A small host keeps fewer jails (4c7714f). |
+| `OwnHoldsCountAgainstTheDeadline` | Inferred: the test ended the command itself 2 s after its deadline, and a deadline may wait that long for a slow lazyfs. | Only the deadline ends it now (23a8010). |
+| `OverfillInOneCall`, once, at a load of about 60 | Not found. It did not recur. | Nothing. |
+| `TestWritersAreHeldWhileStorageIsSpent`: an idle sandbox was held, in 2 runs of 24 beside a heavy writer | Inferred from the code: growth was counted from a stale sample of its memory. | The first sample in a shortage is fresh (d528109). Then 0 of 56. |
+| The same test: the held writer's disk changed by under 1 MiB, in two whole runs | **Not proved**, and 35 tries did not bring it back. Either a write was still under way, or writing the file back took a block for its extents. A forced `sync` changed nothing in 8 tries, which speaks against the second. | A hold waits up to a second for the freeze to be complete (bebd8e0). The test also compares the file's size, and syncs the file before it counts blocks. |
+
+Our first change to that test only measured the file. An independent reader pointed out that this no longer caught other growth of the disk, and the count of blocks came back.
