@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // A span is a range of addresses, in whole pages.
@@ -116,15 +117,24 @@ func decodePages(counts []uint64, area span) (out pages, err error) {
 	return out, nil
 }
 
-// batches splits the set into parts of at most size bytes and count spans.
+// batches splits the set into parts of at most size bytes and count spans. Where it can, it cuts a span between two
+// chunks of a blob. The same bytes then give the same chunks in every capture, and are not stored again.
 func (p pages) batches(size uint64, count int) iter.Seq[pages] {
 	return func(yield func(pages) bool) {
 		part, room := pages(nil), size
 		for _, s := range p {
 			for s.Start < s.End {
-				n := min(room, s.Size())
-				part = append(part, span{Start: s.Start, End: s.Start + n})
-				if s.Start, room = s.Start+n, room-n; room == 0 || len(part) == count {
+				end := min(s.Start+room, s.End)
+				cut := end < s.End
+				if aligned := end - end%snapshot.SlotSize; cut && (aligned > s.Start || part != nil) {
+					end = max(aligned, s.Start)
+				}
+				if end > s.Start {
+					part = append(part, span{Start: s.Start, End: end})
+				}
+				room -= end - s.Start
+				s.Start = end
+				if cut || room == 0 || len(part) == count {
 					if !yield(part) {
 						return
 					}

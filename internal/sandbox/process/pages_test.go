@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 func pagesOf(bits uint64) (p pages) {
@@ -37,4 +39,15 @@ func TestPagesAgreeWithBitSets(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestBatchesAreCutBetweenChunks(t *testing.T) {
+	heap := span{Start: 1<<30 + 3*pageSize, End: 1<<30 + 10<<20}
+	for before := uint64(1); before <= bufferSize/pageSize; before++ {
+		for part := range (pages{{Start: 0, End: before * pageSize}, heap}).batches(bufferSize, maxIovecs) {
+			if end := part[len(part)-1].End; end > heap.Start && end%snapshot.SlotSize != 0 || part.bytes() > bufferSize {
+				t.Fatalf("after %d other pages there is the batch %v", before, part)
+			}
+		}
+	}
 }
