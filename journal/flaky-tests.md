@@ -126,3 +126,7 @@ Of six runs of `.ci/run` between c8092cc and 697cf59, four failed: three as belo
 | The same test: the held writer's disk changed by under 1 MiB, in two whole runs | **Not proved**, and 35 tries did not bring it back. Either a write was still under way, or writing the file back took a block for its extents. A forced `sync` changed nothing in 8 tries, which speaks against the second. | A hold waits up to a second for the freeze to be complete (bebd8e0). The test also compares the file's size, and syncs the file before it counts blocks. |
 
 Our first change to that test only measured the file. An independent reader pointed out that this no longer caught other growth of the disk, and the count of blocks came back.
+
+`TestForksShareAndDiverge` then stored 14 MiB for a change of 1 MiB, once in about six runs. Its parent had been offloaded between two snapshots, so the second read
+the whole heap again, in batches of 1 MiB that began at other addresses than the first's. One chunk at each boundary differed, and was stored again. Forcing an offload
+showed it in one try of two. Batches are now cut between chunks (9213c0a), and four such tries stored 1.6 to 1.7 MiB.
