@@ -58,7 +58,10 @@ print(fails(os.sched_setaffinity, child.pid, {1}))'`
 	b := y.create(t, nil)
 	b.must(&api.ExecRequest{Target: key("k"), Script: script, KeepStdin: true, Background: true})
 	b.sh("until [ -e /ready ]; do sleep 0.02; done")
+	const hostProcessors = "grep Cpus_allowed_list /proc/2/status"
+	before := b.sh(hostProcessors)
 	b = b.move(y)
+	equal(t, b.sh(hostProcessors), before)
 	check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 	r := b.attach("k")
 	equal(t, r.out()+r.stderr.String(), "True 1024\n{1} {0} b'1\\n'\nEINVAL ESRCH EPERM\n-1 0 True\nEPERM\n")

@@ -14,7 +14,7 @@ import (
 //
 // Programs are shown processors 0 to CPUs-1, but run on all of the host's. Each one that is shown stands for an equal
 // part of those (see cpuMap). So the kernel keeps and inherits affinities by itself, and we keep nothing for a thread.
-// A capture and a restore make the same calls, so a snapshot holds an affinity as it is shown, and fits any host.
+// A snapshot holds an affinity as it is shown, and fits any host.
 type Machine struct {
 	CPUs        int
 	MemoryBytes uint64
@@ -106,21 +106,51 @@ func (s *Sandbox) setAffinity(n *notice, cpus int) error {
 	if err := s.mayMove(int(n.tid), tid); err != nil {
 		return err
 	}
-	var wanted []int
-	for cpu := range min(cpus, 8*len(mask)) {
-		if mask[cpu/8]&(1<<(cpu%8)) != 0 {
-			wanted = append(wanted, cpu)
-		}
+	if err := n.check(); err != nil {
+		return err
 	}
+	return s.pin(tid, mask, cpus)
+}
+
+// pin confines a thread to the host's processors that stand for a mask of those that are shown.
+func (s *Sandbox) pin(tid int, mask []byte, cpus int) error {
 	var all unix.CPUSet
 	if err := unix.SchedGetaffinity(s.init, &all); err != nil {
 		return err
 	}
-	actual := newCPUMap(cpus, all).actual(wanted)
-	if err := n.check(); err != nil {
-		return err
-	}
+	actual := newCPUMap(cpus, all).actual(cpusIn(mask, cpus))
 	return unix.SchedSetaffinity(tid, &actual) // EINVAL for an empty set
+}
+
+// cpusIn returns the processors of a mask that are below a count.
+func cpusIn(mask []byte, count int) (cpus []int) {
+	for cpu := range min(count, 8*len(mask)) {
+		if mask[cpu/8]&(1<<(cpu%8)) != 0 {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus
+}
+
+// restoreAffinity sets a captured affinity, if there is one. The thread cannot do that itself: its calls bypass
+// seccomp while it is being restored, and the kernel would take the processors that are shown for the host's.
+func (s *Sandbox) restoreAffinity(tid int, mask []byte) (err error) {
+	if len(mask) == 0 {
+		return nil
+	}
+	if m := s.machine.Load(); m != nil {
+		err = s.pin(tid, mask, m.CPUs)
+	} else {
+		var actual unix.CPUSet
+		for _, cpu := range cpusIn(mask, 8*cpuSetSize) {
+			actual.Set(cpu)
+		}
+		err = unix.SchedSetaffinity(tid, &actual)
+	}
+	if errors.Is(err, unix.EINVAL) { // it now has none of them
+		return nil
+	}
+	return err
 }
 
 // mayMove applies the kernel's rule for a caller without CAP_SYS_NICE. Init's affinity is the measure of all others.

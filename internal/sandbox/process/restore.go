@@ -418,6 +418,9 @@ func (r *restorer) finishProcess(p *state.Process, t *task) error {
 		if err := t.scratch.Run(thread, b); err != nil {
 			return fmt.Errorf("thread %d: %w", in.Tid, err)
 		}
+		if err := r.sandbox.restoreAffinity(thread.TID, in.Affinity); err != nil {
+			return err
+		}
 		if err := r.loadRegisters(thread, &t.scratch, in); err != nil {
 			return err
 		}

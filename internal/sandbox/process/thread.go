@@ -116,9 +116,6 @@ func setThread(b *tracee.Batch, pid int32, in *state.Thread) {
 		le.PutUint32(attr, schedAttrSize)
 		b.Call(unix.SYS_SCHED_SETATTR, 0, attr, 0).Label("scheduling policy")
 	}
-	if len(in.Affinity) > 0 {
-		b.Call(unix.SYS_SCHED_SETAFFINITY, 0, len(in.Affinity), in.Affinity).MayFail() // this host may have none of them
-	}
 	for _, info := range in.Pending {
 		b.Call(unix.SYS_RT_TGSIGQUEUEINFO, pid, in.Tid, signalOf(info), info).Label("pending signal")
 	}
