@@ -26,7 +26,7 @@ func eachCase(t *testing.T, program string, run func(*testing.T, *box)) {
 // Wherever a case says "ready", it is captured while it runs on, perhaps shed, and moved twice.
 func TestStateSurvives(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"kernel.c", "memory.c", "paging.c", "kernel.c, shed", "memory.c, shed"} {
+	for _, name := range []string{"kernel.c", "memory.c", "paging.c", "captured.c", "kernel.c, shed", "memory.c, shed"} {
 		program, sheds := strings.CutSuffix(name, ", shed")
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -45,6 +45,8 @@ const (
 	statInRDX
 	statxInR8
 	entriesInRSI
+	// neverInterrupted is for a call that has no such numbers, and is made again after EINTR.
+	neverInterrupted
 )
 
 // An assembler builds code that is to lie at an address.
@@ -123,7 +125,7 @@ func (a *assembler) emitCopy(code []byte, from uint64) error {
 //	       the site's instructions before the call
 //	       cmp eax, NUMBER; jne next        for each call that may need translating
 //	again: mov eax, NUMBER; syscall
-//	       translate the answer
+//	       translate the answer, or after EINTR jump to again
 //	       jmp to the instruction after the call
 //	next:  jmp to the call, for any other; or, if the jump to here has replaced it,
 //	       the call and the site's instructions after it
@@ -153,9 +155,13 @@ func assemble(site *Site, original, address uint64) (*stub, error) {
 		again := a.here()
 		a.emit(le.AppendUint32([]byte{0xb8}, call.number)...) // mov eax, number
 		a.emit(syscallOpcode...)
-		if call.answer == entriesInRSI {
+		switch call.answer {
+		case neverInterrupted:
+			a.emit(0x48, 0x83, 0xf8, 0xfc) // cmp rax, -EINTR
+			a.emit(shortIfEqual, byte(again-a.here()-2))
+		case entriesInRSI:
 			a.translateEntries(header)
-		} else {
+		default:
 			a.translateStat(header, call.answer)
 			s.stats = append(s.stats, extent{again, a.here()})
 		}

@@ -56,9 +56,10 @@ func Redirect(process Process, code []Code, disk Disk) ([]*Page, *Obstacle, erro
 				break
 			}
 			err := r.plan(site, c)
-			if refusal := (*siteError)(nil); errors.As(err, &refusal) {
+			switch refusal, refused := errors.AsType[*siteError](err); {
+			case refused && callSet(site.Calls).namesFiles():
 				why = refusal.Error()
-			} else if err != nil {
+			case !refused && err != nil:
 				return nil, nil, err
 			}
 		}

@@ -91,6 +91,7 @@ func (s *search) consider(offset uint64, text extent) {
 	}
 	site := l.siteFor(call, floor)
 	switch {
+	case !calls.namesFiles() && (site == nil || len(s.found.Sites) == maxSites): // it is then as in a new process
 	case len(s.found.Sites) == maxSites:
 		s.found.Obstacle = fmt.Sprintf("it has over %d system calls that may be stat", maxSites)
 	case site == nil:

@@ -7,6 +7,9 @@
 // when the stub was installed. Stubs live as long as the memory that remembers the numbers: fork inherits them, and
 // exec drops them. journal/stubs.md has the reasons and the measurements.
 //
+// Stubs also repeat the calls that the host answers, when a signal has made one fail with EINTR before the host heard
+// of it. Elsewhere those calls never give that error.
+//
 // Search finds the sites of an ELF file. Redirect installs the stubs in a stopped process. A restore then writes
 // Header at the start of each Page, and nowhere else.
 //
@@ -17,7 +20,7 @@
 //     signal handler.
 //   - After every step of Redirect the process is fit to run, so a capture may fail at any point.
 //   - No thread is captured between a stat and the end of its translation: it makes the call again instead.
-//   - A site that cannot be redirected is reported. It is never passed over in silence.
+//   - A site that may be a stat or a getdents, and cannot be redirected, is reported. It is never passed over in silence.
 //   - Files, memory and snapshots are hostile. All work on them is bounded by a Budget or a constant.
 //
 // The package holds no locks, and makes no system calls.
@@ -35,7 +38,7 @@ var le = binary.LittleEndian
 // A callSet is a set of indexes into translated. It is stored in snapshots.
 type callSet uint32
 
-// A translatedCall is a system call whose answer holds numbers of files.
+// A translatedCall is a system call whose answer a stub may change.
 type translatedCall struct {
 	number uint32
 	answer answer
@@ -50,6 +53,11 @@ var translated = []translatedCall{
 	{unix.SYS_LSTAT, statInRSI},
 	{unix.SYS_GETDENTS64, entriesInRSI},
 	{unix.SYS_GETDENTS, entriesInRSI},
+	{unix.SYS_MREMAP, neverInterrupted},
+	{unix.SYS_MADVISE, neverInterrupted},
+	{unix.SYS_SYSINFO, neverInterrupted},
+	{unix.SYS_SCHED_GETAFFINITY, neverInterrupted},
+	{unix.SYS_SCHED_SETAFFINITY, neverInterrupted},
 }
 
 var anyCall = callSet(1)<<len(translated) - 1
@@ -61,6 +69,16 @@ func callsNumbered(number uint32) callSet {
 		}
 	}
 	return 0
+}
+
+// namesFiles reports whether any of the calls answers with numbers of files.
+func (set callSet) namesFiles() bool {
+	for i, call := range translated {
+		if set&(1<<i) != 0 && call.answer != neverInterrupted {
+			return true
+		}
+	}
+	return false
 }
 
 // Translates reports whether stubs translate the system call with that number.
