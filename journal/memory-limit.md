@@ -25,11 +25,24 @@ The pager brings the opposite error. Processes that shared pages since a fork ea
 a pool of workers that only read. So the cgroup's limit is raised by what can be copied in that way, and the exact count takes such pages once.
 `LimitSparesThoseWithinIt` covers both.
 
+## The raised limit
+At first the cgroup's limit was raised at each fork by all that the child might copy, and never lowered. So 100 idle children were worth 2 GiB of anything:
+an attack review held 1,000 MiB of page tables under a limit of 128. `ForksRaiseNoLimit` and `AllowanceEndsWithTheCopies` fail in that way.
+
+| Option | |
+|---|---|
+| Cap the raise, and kill beyond it | Kills an honest pool of workers that only read. Not built. |
+| Cap it, and offload beyond it | Such a pool would then fault on every access, and time out. Not built. |
+| **Raise it as copies are installed, and lower it to what is measured** | Chosen (`allowance.go`). Forks alone raise nothing, so the kernel enforces the limit. |
+
+While the limit is raised, the estimate includes the kernel's memory, and the exact count always includes page tables. What remains is that the copies themselves are
+real memory beyond the limit, which the host's policy offloads like any other.
+
 ## What is not exact
 - A program can pass the limit between two looks: by a few milliseconds of allocation, or by up to two seconds if it had been idle and no call is under way.
   One that passes the limit and exits within that time is not killed, where it would have been without the pager.
 - Absent pages at the same address in two processes count once, even if they differ. A restore does not know which were shared.
-- The exact count leaves out the kernel's memory. We thought that the cgroup's limit still covered that and shared memory, but it has been raised: an attack review
-  held 1,300 MiB in a memfd under a limit of 128. Shared memory is now counted. The kernel's is still bounded only by the raised limit.
+- The exact count leaves out the kernel's memory, but for page tables. The rest is bounded by the cgroup's limit. Cgroup v1 refuses to lower that below what the group
+  holds, so pipe buffers that were filled in the moment after copies were freed stay until they are closed.
 - A sandbox under a debugger cannot be stopped, and so is not counted.
 - Pages that `MADV_FREE` would have freed in restored memory still count. That is the only error towards killing that we know of.

@@ -63,10 +63,37 @@ given and is giving, and takes at most half of the room between two readings.
 An attack review took a host down from one sandbox of 128 MiB in three ways. 900 threads each sent a notice whose plan read a list of 60,000 mappings; a sandbox's
 notices are now planned one at a time. A process grew its heap to 16 TiB and read a byte in every 2 MiB, and the kernel charged the daemon for the page tables behind
 those zeros. And each fork copied a table of 55,000 regions. The last two now count against a limit of an eighth of the sandbox's memory, past which it ends as
-`OutOfMemory` (`overhead.go`). That bounds one sandbox, and not a dozen that act together. Only the page tables have a test.
+`OutOfMemory` (`overhead.go`). That bounds one sandbox, and not a dozen that act together. Each has a test, which fails without its fix (`PageTablesAreLimited`, `overhead_test.go`).
+
+## What mremap's event leaves out
+The event names the pages that moved, and not the addresses that were added. We took those to be zero and unknown to the table, which was wrong twice. A fork's child
+inherits entries for what `MADV_DONTFORK` kept from it, and showed them when it grew over the hole. A program's data should grow into more of its file.
+We could have had the filter report `MADV_DONTFORK`, but that is one more call that can fail with `EINTR`. Instead, when a mapping grows while some child's table is
+unchecked, or a segment is involved, we make the call ourselves and then correct the table (`remap.go`; `grows_over_unforked`, `data_grows`, `data_left_behind`).
+
+## What the kernel leaves no cure for
+Each try was a small C program, on Linux 7.3.
+
+**`EINTR` from calls that the host answers.** 50,000 `sysinfo` calls under 1,000 signals a second, on a busy machine.
+
+| Try | Result |
+|---|---|
+| A receiver that blocks, as ours do | 106, 85 and 72 fail |
+| A receiver that spins, to shorten the gap | 267, 167 and 277 fail: worse, since it loses the kernel's direct hand-over |
+| `SECCOMP_RET_TRAP` to a handler | None fails, but a thread that has its signals blocked is killed |
+| Making the call again at its site | None fails. **Built**, in the stubs (`answered_calls`), so it helps only a process that has been captured |
+
+A complete cure would report only calls that come from stubs, and give stubs to every paged process. But an `mremap` from generated code, or from a library that is loaded
+later, would then go unreported and could lose pages. An error that does nothing is the lesser harm.
+
+**`EFAULT` from futexes.** The kernel faults the word in by a way that may not wait, and the userfaultfd hears nothing. Without `FUTEX_PRIVATE_FLAG` both `WAKE_OP` and
+`TRYLOCK_PI` work, as the lookup of the key does wait; but we cannot clear that flag in a call. Touching the word first works too. To do that for the program the filter would have to report
+every such call, in every sandbox, and they could then fail with `EINTR`, which for a wake-up is worse.
+
+**`EIO` from `/proc/PID/mem`.** The userfaultfd hears nothing. To bring the pages in first we would have to hold up the `open`. fanotify refuses permission events on that
+file (`EINVAL`). inotify reports the `open`, but a read that follows at once has failed by then.
 
 ## What is left open
-- Reading `/proc/PID/mem` without attaching gives `EIO` for an absent page. It used to work, and the kernel offers no way to hear of it.
 - A fork's descriptor reaches the warden some microseconds after the child may run, and if the warden itself is killed the descriptors close as the
   sandboxes die. A program can then read a stale page. Nothing that it computes gets out, since output, connections and saves all pass through the dead daemon.
 - The pager's time is the daemon's, so a program that faults or discards in a loop uses cores that are not counted against it.

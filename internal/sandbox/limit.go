@@ -40,8 +40,6 @@ type limiter struct {
 	run     *run
 	// counted is the estimate just after the last exact count, if that found the sandbox within its limit.
 	counted uint64
-	// raised is how far the cgroup's limit has been put above the sandbox's.
-	raised uint64
 }
 
 // watchLimit returns when the run has ended. It does nothing for as long as the kernel knows of all its memory.
@@ -60,7 +58,7 @@ func (s *Sandbox) watchLimit(r *run) {
 		case <-r.limitLooks:
 			wait = 0
 		}
-		if r.processes.AbsentBytes() == 0 && l.raised == 0 && r.memory.CopyableBytes() == 0 {
+		if r.processes.AbsentBytes() == 0 && !r.allowance.inUse() {
 			continue
 		}
 		next := l.look()
@@ -79,7 +77,10 @@ func (s *Sandbox) watchLimit(r *run) {
 // look returns how soon the sandbox could be over its limit.
 func (l *limiter) look() time.Duration {
 	limit := l.sandbox.memoryLimit()
-	l.allowForCopies(limit)
+	if l.run.allowance.inUse() {
+		lowerTo := l.run.allowance.beginMeasuring()
+		lowerTo(l.processBytes())
+	}
 	estimate := l.estimate(limit)
 	if estimate <= limit {
 		return max(time.Duration(float64(limit-estimate)/limitFillRate*float64(time.Second)), soonestLook)
@@ -107,18 +108,16 @@ func (l *limiter) estimate(limit uint64) uint64 {
 	if rough := group.MemoryTotal() + absent; rough < limit/2 {
 		return rough
 	}
-	memory, _ := group.Memory() // a group that is gone holds nothing
-	return memory.Private - min(memory.Private, memory.Kernel) + absent
+	if l.run.allowance.inUse() { // the cgroup's limit then does not bound the kernel's memory
+		return l.run.privateBytes() + absent
+	}
+	return l.processBytes() + absent
 }
 
-// allowForCopies keeps the kernel from killing for pages that are private only because the pager brought them back.
-func (l *limiter) allowForCopies(limit uint64) {
-	if copies := l.run.memory.CopyableBytes(); copies > l.raised {
-		l.raised = copies
-		if err := l.run.jail.Cgroup().SetMemory(max(limit, min(limit+copies, l.sandbox.rt.mostMemory))); err != nil {
-			slog.Debug("cannot raise a sandbox's limit", "sandbox", l.sandbox.id, "err", err)
-		}
-	}
+// processBytes returns the cgroup's anonymous and shared memory.
+func (l *limiter) processBytes() uint64 {
+	memory, _ := l.run.jail.Cgroup().Memory() // a group that is gone holds nothing
+	return memory.Private - min(memory.Private, memory.Kernel)
 }
 
 // count measures the sandbox exactly, and kills its largest process if it is over the limit.
@@ -135,9 +134,13 @@ func (l *limiter) count(limit uint64) (killed bool, err error) {
 	// Shared memory belongs to no process. The cgroup's limit does not bound it once that has been raised.
 	memory, _ := r.jail.Cgroup().Memory() // a group that is gone holds nothing
 	shared := min(memory.Shared-min(memory.Shared, sharedSlack), limit)
-	err = r.processes.EnforceLimit(s.life, limit-shared, func() {
+	lowerTo := r.allowance.beginMeasuring()
+	copied, err := r.processes.EnforceLimit(s.life, limit-shared, func() {
 		killed = true
 		s.limitKills.Add(1)
 	})
+	if err == nil {
+		lowerTo(copied)
+	}
 	return killed, err
 }

@@ -111,3 +111,50 @@ func testSharedMemoryCounts(t *testing.T, y *yard) {
 	b.tell(`fd = os.memfd_create("x"); [(os.write(fd, bytes(1 << 20)), time.sleep(0.002)) for _ in range(400)]; time.sleep(20); os._exit(0)`)
 	wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
 }
+
+// startForked returns a sandbox of 128 MiB whose Python has 20 MiB of changed pages in the pager, and 30 children
+// that each evaluate an expression and then wait. The pager gives a copy of those pages to each child that reads them.
+func (y *yard) startForked(t *testing.T, inChild string) box {
+	b := y.startObeying(t, 128)
+	for _, step := range []string{"heap = bytearray(os.urandom(40 << 20))", "heap[: 20 << 20] = os.urandom(20 << 20)"} {
+		b.tell(step)
+		equal(t, b.sh("cat /out"), "done\n")
+		b = interludes["a pause"](b, y)
+	}
+	b.tell(fmt.Sprintf(`r, w = os.pipe(); children = [os.fork() or (%s, os.write(w, b"x"), time.sleep(100), os._exit(0)) for _ in range(30)]; `+
+		"[os.read(r, 1) for _ in children]", inChild))
+	equal(t, b.sh("timeout 60 cat /out"), "done\n")
+	return b
+}
+
+// pageTableHolder takes 400 MiB of page tables, and nothing else.
+const pageTableHolder = `python3 -c '
+import mmap, time
+area = mmap.mmap(-1, 200 << 30, mmap.MAP_PRIVATE | 0x4000)
+area.madvise(mmap.MADV_NOHUGEPAGE)
+area[::2 << 20]
+time.sleep(20)
+print("survived")'`
+
+func testForksRaiseNoLimit(t *testing.T, y *yard) {
+	for name, script := range map[string]string{
+		"page tables": pageTableHolder,
+		"a memfd":     `python3 -c 'import os; os.posix_fallocate(os.memfd_create("x"), 0, 400 << 20); print("survived", flush=True); os._exit(0)'`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := y.startForked(t, "0")
+			r, err := b.exec(&api.ExecRequest{Script: script})
+			wantKind(t, err, api.OutOfMemory)
+			equal(t, r.out(), "")
+		})
+	}
+}
+
+func testAllowanceEndsWithTheCopies(t *testing.T, y *yard) {
+	b := y.startForked(t, "hashlib.sha1(heap)")
+	b.tell("[(os.kill(child, 9), os.waitpid(child, 0)) for child in children]")
+	equal(t, b.sh("cat /out"), "done\n")
+	r, err := b.exec(&api.ExecRequest{Script: pageTableHolder})
+	wantKind(t, err, api.OutOfMemory)
+	equal(t, r.out(), "")
+}

@@ -13,6 +13,8 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"CeilingStallsAndNeverHarms": testCeilingStalls,
 	"PageTablesAreLimited":       testPageTablesAreLimited,
 	"SharedMemoryCounts":         testSharedMemoryCounts,
+	"ForksRaiseNoLimit":          testForksRaiseNoLimit,
+	"AllowanceEndsWithTheCopies": testAllowanceEndsWithTheCopies,
 	"LimitCountsAllMemory":       testMemoryLimitCountsAllMemory,
 	"LimitSparesThoseWithinIt":   testMemoryLimitKillsNobodyWithinIt,
 	"OverrunEndsWholeSandboxes":  testOverrun,

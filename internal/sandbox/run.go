@@ -25,6 +25,7 @@ type run struct {
 	processes  *process.Sandbox
 	memory     *pager.Group
 	limitLooks chan struct{} // see lookAtLimit
+	allowance  *allowance
 	// Scratch packs that it holds: those that its memory is paged from, and
 	// those that its next capture builds on.
 	mapped, captured []pack.ID
@@ -63,7 +64,8 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, limitLooks: make(chan struct{}, 1)}
 	r.memory = s.rt.pager.NewGroup(s.endUnreadable)
 	r.memory.LimitOverhead(max(s.memoryLimit()/overheadShare, leastOverhead))
-	r.memory.OnFork(r.lookAtLimit)
+	r.allowance = &allowance{sandbox: s, run: r}
+	r.memory.BeforeDuplicate(r.allowance.raise)
 	s.limitKills.Store(0)
 	s.rt.cfg.Scratch.Hold(r.mapped)
 	// From here on Destroy finds the jail, or we find that it has been called.

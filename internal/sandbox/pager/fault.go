@@ -223,7 +223,11 @@ func (s *Space) copyPages(ctx context.Context, p piece, addrs []uint64) error {
 		if readErr != nil { // only now is it known that the slots were still these pages'
 			return readErr
 		}
-		s.group.pager.copiedBytes.Add(uint64(len(data)))
+		g := s.group
+		g.pager.copiedBytes.Add(uint64(len(data)))
+		if len(g.spaces) > 1 && g.beforeDuplicate != nil {
+			defer g.beforeDuplicate(uint64(len(data)))()
+		}
 		for _, run := range runsOf(addrs) {
 			err := installAll(run, func(r Range) (uint64, error) {
 				return s.uffd.copyIn(r.Start, data[r.Start-run.Start:][:r.Size()])

@@ -35,8 +35,8 @@ type Group struct {
 	offloadedBytes atomic.Uint64
 	overhead       overhead
 	// sources and segments are replaced, never changed.
-	sources atomic.Pointer[[]*Source]
-	onFork  atomic.Pointer[func()]
+	sources         atomic.Pointer[[]*Source]
+	beforeDuplicate func(bytes uint64) (done func())
 
 	// offloading is held while slots are being written, or freed.
 	offloading sync.Mutex
@@ -115,8 +115,10 @@ func (g *Group) InUse() bool {
 	return len(g.spaces) > 0
 }
 
-// OnFork names a function to call whenever a paged process has forked. It must not block.
-func (g *Group) OnFork(f func()) { g.onFork.Store(&f) }
+// BeforeDuplicate names a function to call before one of several paged processes is given private pages. Processes that
+// have shared a page since a fork each get a copy of their own, which they would not be charged for without the pager.
+// done is called once the pages are installed. It must be named before any Space is attached.
+func (g *Group) BeforeDuplicate(f func(bytes uint64) (done func())) { g.beforeDuplicate = f }
 
 // OffloadedBytes returns the size of the pages that are on local disk, or are kept as deltas.
 func (g *Group) OffloadedBytes() uint64 { return g.offloadedBytes.Load() }
@@ -210,55 +212,32 @@ func (g *Group) Spaces() int {
 	return len(g.spaces)
 }
 
-// Find returns the Space of a stopped process that has one. The kernel does not say which process a fork has made,
-// so unless Spaces has just returned one, the caller must map anonymous memory at mark, where no other process has any.
+// ErrNoSpace says that a process has no paged memory.
+var ErrNoSpace = fmt.Errorf("no userfaultfd belongs to the process: %w", tracee.ErrGone)
+
+// Find returns the Space of a stopped process that has one. Unless Spaces has just returned one, it needs a mark as
+// FindMarked does.
 func (g *Group) Find(mark Range) (*Space, error) {
 	g.mu.RLock()
-	defer g.mu.RUnlock()
-	if len(g.spaces) == 1 {
-		return g.spaces[0], nil
+	spaces := slices.Clone(g.spaces)
+	g.mu.RUnlock()
+	if len(spaces) == 1 {
+		return spaces[0], nil
 	}
+	return g.FindMarked(mark)
+}
+
+// FindMarked returns the Space of a stopped process, or ErrNoSpace. The kernel does not say which process a fork has
+// made, so the caller must map anonymous memory at mark, where no other process has any.
+func (g *Group) FindMarked(mark Range) (*Space, error) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
 	for _, s := range g.spaces {
 		if s.uffd.register(mark, trapWrites) == nil {
 			return s, s.uffd.unregister(mark)
 		}
 	}
-	return nil, fmt.Errorf("no userfaultfd belongs to the process: %w", tracee.ErrGone)
-}
-
-// CopyableBytes returns at most how much more the sandbox's processes can be charged than they would be if they had
-// never been paged: processes that share a page since a fork each get a copy of their own when it is brought back.
-func (g *Group) CopyableBytes() uint64 {
-	g.mu.RLock()
-	defer g.mu.RUnlock()
-	if len(g.spaces) < 2 {
-		return 0
-	}
-	counts := map[*leaf]uint64{}
-	var all, most uint64
-	for _, s := range g.spaces {
-		var pages uint64
-		for _, l := range s.table.leaves {
-			count, counted := counts[l]
-			if !counted {
-				count = l.count(inOwnBlob, asDelta, onDisk)
-				counts[l] = count
-			}
-			pages += count
-		}
-		all += pages
-		most = max(most, pages)
-	}
-	return (all - most) * pageSize
-}
-
-func (l *leaf) count(kinds ...kind) (n uint64) {
-	for _, e := range l.entries {
-		if slices.Contains(kinds, e.kind()) {
-			n++
-		}
-	}
-	return n
+	return nil, ErrNoSpace
 }
 
 // tidySoon frees, in a moment, the slots that tables have let go of. The caller holds mu.

@@ -37,6 +37,7 @@ func (s *Space) Scan(pid int, paged []Range) (*Stopped, error) {
 	for _, gap := range gaps(paged, everything) {
 		s.table.unmap(gap)
 	}
+	s.inherited = false
 	for _, r := range paged {
 		s.table.cover(r)
 	}

@@ -31,6 +31,8 @@ type Space struct {
 	table table
 	// dropping is set while the stopped process discards pages for an offload, which the table must not forget.
 	dropping bool
+	// inherited is set from a fork until the next Scan. The table may then have ranges that the process has not.
+	inherited bool
 
 	seenMu sync.Mutex
 	seen   map[uint64]*windowState // by the start of the window
@@ -239,8 +241,6 @@ func (s *Space) fork(fd int) {
 	if len(g.spaces) >= g.reapAt {
 		g.reap()
 	}
+	child.inherited = true
 	g.start(child, s.table.clone())
-	if notify := g.onFork.Load(); notify != nil {
-		(*notify)()
-	}
 }

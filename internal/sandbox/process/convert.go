@@ -3,11 +3,14 @@ package process
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -26,6 +29,8 @@ type intervention struct {
 	needed bool
 	// convert is memory that is first made plain and anonymous.
 	convert []tracee.Mapping
+	// remapping is set for an mremap that the pager must be told of.
+	remapping *pager.Remapping
 }
 
 // A callPlanner says what a call needs.
@@ -92,7 +97,11 @@ func (s *Sandbox) planRemap(n *notice) (plan intervention, err error) {
 			return plan, errors.New("a program's data cannot shrink as it moves")
 		}
 	}
-	plan.needed = plan.convert != nil
+	remapping := pager.Remapping{From: from, NewSize: size, KeepsSource: flags&unix.MREMAP_DONTUNMAP != 0}
+	if paged && plan.convert == nil && s.memory.NeedsRemap(remapping) {
+		plan.remapping = &remapping
+	}
+	plan.needed = plan.convert != nil || plan.remapping != nil
 	if paged && !plan.needed {
 		status, err := tracee.ReadFields(tid, "status")
 		plan.needed = status.Uint("Threads", 10) != 1
@@ -189,7 +198,7 @@ func (st *stopper) callFor(ctx context.Context, n *notice, t *thread, planFor ca
 			return c.err
 		}
 	}
-	result, err := t.Syscall(n.ip-2, int(n.nr), n.args[:]...)
+	result, err := st.makeCall(n, t, plan)
 	if failed := (*tracee.CallError)(nil); errors.As(err, &failed) {
 		result, err = ^uint64(failed.Errno)+1, nil
 	}
@@ -197,6 +206,37 @@ func (st *stopper) callFor(ctx context.Context, n *notice, t *thread, planFor ca
 		t.Regs.Rax, t.sleep = result, sleep{}
 	}
 	return err
+}
+
+// makeCall makes the call of a notice in its stopped thread.
+func (st *stopper) makeCall(n *notice, t *thread, plan intervention) (uint64, error) {
+	call := func() (uint64, error) { return t.Syscall(n.ip-2, int(n.nr), n.args[:]...) }
+	if plan.remapping == nil {
+		return call()
+	}
+	c := &converter{Thread: t.Thread, ip: n.ip - 2}
+	space, err := c.findPaged(st.sandbox.memory)
+	if errors.Is(err, pager.ErrNoSpace) {
+		return call() // a tracker has the memory, and not the pager
+	} else if err != nil {
+		return 0, err
+	}
+	return space.Remap(*plan.remapping, call)
+}
+
+// findPaged returns the paged memory of the thread's process. Other processes are running, so it marks this one at
+// a random address, in a part of the address space that the kernel does not choose.
+func (c *converter) findPaged(memory *pager.Group) (*pager.Space, error) {
+	const lowest, count, tries = 1 << 44, 1 << 33, 16
+	for range tries {
+		mark := lowest + rand.Uint64N(count)*pageSize
+		c.err = nil
+		if free := c.reserve(mark, pageSize); c.err == nil {
+			defer free()
+			return memory.FindMarked(span{Start: mark, End: mark + pageSize})
+		}
+	}
+	return nil, fmt.Errorf("marking the process: %s", c.err.Error()) // not the error of the program's call
 }
 
 // A converter makes calls in a thread, until one fails.

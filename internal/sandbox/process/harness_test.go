@@ -47,6 +47,8 @@ type world struct {
 	disk    *jailtest.Disk
 	// otherKernel says whether the next move is to pass for one between kernels.
 	otherKernel func() bool
+	// pagerFailed, if set, hears of what would otherwise fail the test.
+	pagerFailed func(error)
 }
 
 func newPager(t testing.TB, chunks snapshot.Reader) *pager.Pager {
@@ -58,7 +60,7 @@ func newPager(t testing.TB, chunks snapshot.Reader) *pager.Pager {
 
 func newWorld(t testing.TB) *world {
 	env := lazyfstest.Start(t)
-	return &world{t, env, newPager(t, env.Chunks), jailtest.Factory(t, func(listener int) { go ServeNotices(listener) }), jailtest.NewDisk(t), func() bool { return rand.N(2) == 0 }}
+	return &world{t, env, newPager(t, env.Chunks), jailtest.Factory(t, func(listener int) { go ServeNotices(listener) }), jailtest.NewDisk(t), func() bool { return rand.N(2) == 0 }, nil}
 }
 
 // A box is a sandbox with one command, whose input and output the test holds.
@@ -76,7 +78,11 @@ func (w *world) empty(offsets jail.Clocks) *box {
 	w.Helper()
 	b := &box{world: w, offsets: offsets, jail: jailtest.StartOn(w, w.factory, w.disk, jail.Options{Offsets: offsets})}
 	var err error
-	b.Sandbox, err = Open(b.jail.PID(), w.pager.NewGroup(func(err error) { w.Error("the pager failed:", err) }))
+	fail := w.pagerFailed
+	if fail == nil {
+		fail = func(err error) { w.Error("the pager failed:", err) }
+	}
+	b.Sandbox, err = Open(b.jail.PID(), w.pager.NewGroup(fail))
 	check(w, err)
 	w.Cleanup(b.destroy)
 	return b

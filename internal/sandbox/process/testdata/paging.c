@@ -205,5 +205,64 @@ static void kernel_reads_case(void) {
 	CHECK(is_marked(mmap(0, 100 * PAGE, PROT_READ, MAP_SHARED, fd, 0), 100, 501));
 }
 
-MAIN(TEST(signals), TEST(remaps_pieces), TEST(moves_in_threads), TEST(shrinks_as_it_moves), TEST(exiting_thread), TEST(debugger),
+static int is_zero(char *a, long pages) {
+	for (long i = 0; i < pages; i++)
+		if (*(long *)(a + i * PAGE))
+			return 0;
+	return 1;
+}
+
+// A fork's event does not say what the child was not given, and no event says that a mapping has grown.
+static void grows_over_unforked_case(void) {
+	char *a = marked(1000, 1);
+	moved();
+	CHECK(!madvise(a + 400 * PAGE, 600 * PAGE, MADV_DONTFORK));
+	for (long moves = 0; moves < 2; moves++) {
+		int status;
+		if (!fork()) {
+			if (moves)
+				CHECK(mremap(a, 100 * PAGE, 500 * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, a + 500 * PAGE) == a + 500 * PAGE);
+			else
+				CHECK(mremap(a, 400 * PAGE, 1000 * PAGE, 0) == a);
+			CHECK(is_marked(a + moves * 500 * PAGE, 100, 1) && is_zero(a + 600 * PAGE, 400));
+			_exit(0);
+		}
+		CHECK(wait(&status) > 0 && status == 0);
+	}
+	CHECK(is_marked(a, 1000, 1));
+}
+
+// The file has 7 in every byte of this. The program writes 8.
+static char data[400 * PAGE] __attribute__((aligned(PAGE))) = {[0 ... 400 * PAGE - 1] = 7};
+
+static int holds(char *a, long pages, char byte) {
+	for (long i = 0; i < pages * PAGE; i++)
+		if (a[i] != byte)
+			return 0;
+	return 1;
+}
+
+static void data_grows_case(void) {
+	memset(data, 8, sizeof data);
+	moved();
+	char *a = mremap(data + 10 * PAGE, 20 * PAGE, 40 * PAGE, MREMAP_MAYMOVE);
+	CHECK(a != MAP_FAILED && holds(a, 20, 8) && holds(a + 20 * PAGE, 10, 7));
+	CHECK((a = mremap(a, 40 * PAGE, 60 * PAGE, MREMAP_MAYMOVE)) != MAP_FAILED && holds(a + 40 * PAGE, 10, 7));
+	CHECK(!munmap(data + 120 * PAGE, 20 * PAGE) && mremap(data + 100 * PAGE, 20 * PAGE, 40 * PAGE, 0) == data + 100 * PAGE);
+	CHECK(holds(data + 100 * PAGE, 20, 8) && holds(data + 120 * PAGE, 10, 7));
+	moved();
+	CHECK(holds(a, 20, 8) && holds(a + 20 * PAGE, 40, 7) && holds(data + 120 * PAGE, 20, 7) && holds(data + 140 * PAGE, 260, 8));
+}
+
+static void data_left_behind_case(void) {
+	memset(data, 8, sizeof data);
+	moved();
+	char *a = mremap(data + 10 * PAGE, 20 * PAGE, 20 * PAGE, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, 0);
+	CHECK(a != MAP_FAILED && holds(a, 20, 8) && holds(data + 10 * PAGE, 10, 7));
+	moved();
+	CHECK(holds(a, 20, 8) && holds(data + 10 * PAGE, 20, 7) && holds(data + 30 * PAGE, 370, 8));
+}
+
+MAIN(TEST(grows_over_unforked), TEST(data_grows), TEST(data_left_behind), TEST(signals), TEST(remaps_pieces),
+	TEST(moves_in_threads), TEST(shrinks_as_it_moves), TEST(exiting_thread), TEST(debugger),
 	TEST(inheriting_mutex), TEST(forks_differ), TEST(kernel_reads), TEST(events_among_faults))

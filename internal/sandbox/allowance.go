@@ -1,0 +1,72 @@
+package sandbox
+
+import (
+	"log/slog"
+	"sync"
+)
+
+// allowanceStep is how far ahead the cgroup's limit is raised, so that not every fault has to write it.
+const allowanceStep = 4 << 20
+
+// An allowance is how far a run's cgroup limit stands above its memory limit. It keeps the kernel from killing for
+// pages that are private only because the pager has brought them back to several processes. It rises as those pages
+// are installed, and falls when a measurement finds fewer, so that it cannot be spent on anything else.
+type allowance struct {
+	sandbox *Sandbox
+	run     *run
+
+	mu sync.Mutex
+	// needed is at least the size of those pages, and granted is what the cgroup has been told.
+	needed, granted uint64
+	// begun and finished count all the bytes that have ever been given to raise, and those that have been installed.
+	begun, finished uint64
+}
+
+func (a *allowance) inUse() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.granted > 0
+}
+
+// raise allows for pages that are about to be installed.
+func (a *allowance) raise(bytes uint64) (done func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.begun += bytes
+	a.needed += bytes
+	if a.needed > a.granted {
+		a.grantLocked(a.needed + allowanceStep)
+		a.run.lookAtLimit()
+	}
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.finished += bytes
+	}
+}
+
+// beginMeasuring returns a function that takes an upper bound on the size of the pages, measured after this call.
+// It allows for those that were installed meanwhile.
+func (a *allowance) beginMeasuring() (lowerTo func(measured uint64)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	seen := a.finished
+	return func(measured uint64) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.needed = min(a.needed, measured+a.begun-seen)
+		if a.needed+allowanceStep < a.granted || a.needed == 0 && a.granted > 0 {
+			a.grantLocked(a.needed)
+		}
+	}
+}
+
+// grantLocked fails on cgroup v1 if the group holds more than the new limit. The next measurement then tries again.
+func (a *allowance) grantLocked(bytes uint64) {
+	limit := a.sandbox.memoryLimit()
+	if err := a.run.jail.Cgroup().SetMemory(max(limit, min(limit+bytes, a.sandbox.rt.mostMemory))); err != nil {
+		slog.Debug("cannot change a sandbox's limit", "sandbox", a.sandbox.id, "err", err)
+		return
+	}
+	a.granted = bytes
+}
