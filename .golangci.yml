@@ -239,6 +239,15 @@ linters:
             - github.com/forkyard/forkyard/internal/image
             - github.com/forkyard/forkyard/internal/cpuclass
             - github.com/forkyard/forkyard/internal/gateway
+            - github.com/forkyard/forkyard/internal/builder
+        builder:
+          files: ["**/internal/builder/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/client
+            - github.com/forkyard/forkyard/internal/image
         e2b:
           files: ["**/internal/gateway/e2b/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -247,6 +256,7 @@ linters:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/internal/image
+            - github.com/forkyard/forkyard/internal/builder
         cli:
           files: ["**/internal/cli/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -255,6 +265,7 @@ linters:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/internal/image
+            - github.com/forkyard/forkyard/internal/builder
             - github.com/forkyard/forkyard/internal/cli
         bench:
           files: ["**/internal/bench/**", "!$test", "!**/*test/*.go"]

@@ -179,7 +179,7 @@ func (x Sandbox_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Sandbox_State.Descriptor instead.
 func (Sandbox_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Change_Kind int32
@@ -231,7 +231,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{27, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Empty struct {
@@ -686,7 +686,8 @@ type Spec struct {
 	StillBetweenCalls *bool  `protobuf:"varint,6,opt,name=still_between_calls,json=stillBetweenCalls,proto3,oneof" json:"still_between_calls,omitempty"`
 	Image             string `protobuf:"bytes,7,opt,name=image,proto3" json:"image,omitempty"`
 	// When its time to live is over the sandbox is paused, not destroyed.
-	PauseOnExpiry *bool `protobuf:"varint,8,opt,name=pause_on_expiry,json=pauseOnExpiry,proto3,oneof" json:"pause_on_expiry,omitempty"`
+	PauseOnExpiry *bool    `protobuf:"varint,8,opt,name=pause_on_expiry,json=pauseOnExpiry,proto3,oneof" json:"pause_on_expiry,omitempty"`
+	Startup       *Startup `protobuf:"bytes,60,opt,name=startup,proto3" json:"startup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +778,66 @@ func (x *Spec) GetPauseOnExpiry() bool {
 	return false
 }
 
+func (x *Spec) GetStartup() *Startup {
+	if x != nil {
+		return x.Startup
+	}
+	return nil
+}
+
+// Startup is an image's ENTRYPOINT and CMD. A sandbox does not run them unless its creator does.
+type Startup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entrypoint    []string               `protobuf:"bytes,1,rep,name=entrypoint,proto3" json:"entrypoint,omitempty"`
+	Cmd           []string               `protobuf:"bytes,2,rep,name=cmd,proto3" json:"cmd,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Startup) Reset() {
+	*x = Startup{}
+	mi := &file_api_yard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Startup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Startup) ProtoMessage() {}
+
+func (x *Startup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Startup.ProtoReflect.Descriptor instead.
+func (*Startup) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Startup) GetEntrypoint() []string {
+	if x != nil {
+		return x.Entrypoint
+	}
+	return nil
+}
+
+func (x *Startup) GetCmd() []string {
+	if x != nil {
+		return x.Cmd
+	}
+	return nil
+}
+
 type Sandbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -801,7 +862,7 @@ type Sandbox struct {
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_yard_proto_msgTypes[7]
+	mi := &file_api_yard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +874,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[7]
+	mi := &file_api_yard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +887,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{7}
+	return file_api_yard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sandbox) GetId() string {
@@ -931,7 +992,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1004,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1017,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{8}
+	return file_api_yard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Usage) GetParked() bool {
@@ -1030,7 +1091,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1103,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1116,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{9}
+	return file_api_yard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Snapshot) GetId() string {
@@ -1148,7 +1209,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1221,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1234,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{10}
+	return file_api_yard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Image) GetName() string {
@@ -1227,7 +1288,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1300,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1313,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{11}
+	return file_api_yard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Target) GetSandbox() string {
@@ -1292,7 +1353,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1365,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1378,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{12}
+	return file_api_yard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRequest) GetId() string {
@@ -1349,7 +1410,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1422,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1435,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{13}
+	return file_api_yard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForkRequest) GetKey() string {
@@ -1476,7 +1537,7 @@ type AbandonForkRequest struct {
 
 func (x *AbandonForkRequest) Reset() {
 	*x = AbandonForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1549,7 @@ func (x *AbandonForkRequest) String() string {
 func (*AbandonForkRequest) ProtoMessage() {}
 
 func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1562,7 @@ func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonForkRequest.ProtoReflect.Descriptor instead.
 func (*AbandonForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{14}
+	return file_api_yard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AbandonForkRequest) GetKey() string {
@@ -1521,7 +1582,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1594,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1607,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{15}
+	return file_api_yard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ForkResponse) GetSandboxes() []*Sandbox {
@@ -1574,7 +1635,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1647,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1660,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{16}
+	return file_api_yard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRequest) GetLabels() map[string]string {
@@ -1633,7 +1694,7 @@ type ListSandboxesResponse struct {
 
 func (x *ListSandboxesResponse) Reset() {
 	*x = ListSandboxesResponse{}
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1706,7 @@ func (x *ListSandboxesResponse) String() string {
 func (*ListSandboxesResponse) ProtoMessage() {}
 
 func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1719,7 @@ func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSandboxesResponse.ProtoReflect.Descriptor instead.
 func (*ListSandboxesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{17}
+	return file_api_yard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListSandboxesResponse) GetSandboxes() []*Sandbox {
@@ -1685,7 +1746,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1758,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1771,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{18}
+	return file_api_yard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -1739,7 +1800,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1812,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1825,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{19}
+	return file_api_yard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UpdateRequest) GetTarget() *Target {
@@ -1809,7 +1870,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1882,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1895,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{20}
+	return file_api_yard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BatchRequest) GetKey() string {
@@ -1906,7 +1967,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1979,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +1992,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{21}
+	return file_api_yard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Progress) GetTotal() uint64 {
@@ -1964,7 +2025,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2037,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2050,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{22}
+	return file_api_yard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outcome) GetId() string {
@@ -2046,7 +2107,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2119,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2132,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{23}
+	return file_api_yard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TakeSnapshotRequest) GetTarget() *Target {
@@ -2105,7 +2166,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2178,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2191,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{24}
+	return file_api_yard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RollbackRequest) GetTarget() *Target {
@@ -2157,7 +2218,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2230,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2243,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{25}
+	return file_api_yard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DiffRequest) GetFrom() string {
@@ -2208,7 +2269,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2281,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2294,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{26}
+	return file_api_yard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -2254,7 +2315,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2327,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2340,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{27}
+	return file_api_yard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -2315,7 +2376,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2388,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2401,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{28}
+	return file_api_yard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -2364,17 +2425,116 @@ func (x *ImportImageRequest) GetTar() []byte {
 	return nil
 }
 
+type BuildImageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All but the tar come in the first message.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The Dockerfile's text.
+	Dockerfile string            `protobuf:"bytes,2,opt,name=dockerfile,proto3" json:"dockerfile,omitempty"`
+	Args       map[string]string `protobuf:"bytes,3,rep,name=args,proto3" json:"args,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The stage to build; by default the last.
+	Target  string `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
+	NoCache bool   `protobuf:"varint,5,opt,name=no_cache,json=noCache,proto3" json:"no_cache,omitempty"`
+	// What RUN may reach; open by default. The image's own network is closed.
+	Network *Network `protobuf:"bytes,6,opt,name=network,proto3" json:"network,omitempty"`
+	// The next piece of an uncompressed tar of the build context.
+	Tar           []byte `protobuf:"bytes,7,opt,name=tar,proto3" json:"tar,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildImageRequest) Reset() {
+	*x = BuildImageRequest{}
+	mi := &file_api_yard_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildImageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildImageRequest) ProtoMessage() {}
+
+func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildImageRequest.ProtoReflect.Descriptor instead.
+func (*BuildImageRequest) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *BuildImageRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BuildImageRequest) GetDockerfile() string {
+	if x != nil {
+		return x.Dockerfile
+	}
+	return ""
+}
+
+func (x *BuildImageRequest) GetArgs() map[string]string {
+	if x != nil {
+		return x.Args
+	}
+	return nil
+}
+
+func (x *BuildImageRequest) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *BuildImageRequest) GetNoCache() bool {
+	if x != nil {
+		return x.NoCache
+	}
+	return false
+}
+
+func (x *BuildImageRequest) GetNetwork() *Network {
+	if x != nil {
+		return x.Network
+	}
+	return nil
+}
+
+func (x *BuildImageRequest) GetTar() []byte {
+	if x != nil {
+		return x.Tar
+	}
+	return nil
+}
+
 type NameImageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Snapshot      string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Snapshot string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// In place of a snapshot: an image, which gets a second name.
+	Image         string `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NameImageRequest) Reset() {
 	*x = NameImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2546,7 @@ func (x *NameImageRequest) String() string {
 func (*NameImageRequest) ProtoMessage() {}
 
 func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2559,7 @@ func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameImageRequest.ProtoReflect.Descriptor instead.
 func (*NameImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29}
+	return file_api_yard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NameImageRequest) GetName() string {
@@ -2416,6 +2576,58 @@ func (x *NameImageRequest) GetSnapshot() string {
 	return ""
 }
 
+func (x *NameImageRequest) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+type ListImagesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the images whose names begin with this.
+	Prefix        string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListImagesRequest) Reset() {
+	*x = ListImagesRequest{}
+	mi := &file_api_yard_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListImagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListImagesRequest) ProtoMessage() {}
+
+func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
+func (*ListImagesRequest) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListImagesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
 type ListImagesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Images        []*Image               `protobuf:"bytes,1,rep,name=images,proto3" json:"images,omitempty"`
@@ -2425,7 +2637,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2649,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2662,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{30}
+	return file_api_yard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -2474,7 +2686,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2698,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2711,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{31}
+	return file_api_yard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StatusRequest) GetQuick() bool {
@@ -2550,7 +2762,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2774,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2787,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{32}
+	return file_api_yard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -2688,7 +2900,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2912,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2925,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{33}
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HostStatus) GetName() string {
@@ -2808,7 +3020,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +3032,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +3045,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34}
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -2973,7 +3185,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3197,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3210,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{35}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -3024,7 +3236,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3248,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3261,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DrainRequest) GetHost() string {
@@ -3067,7 +3279,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3291,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3304,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 type CollectResponse struct {
@@ -3107,7 +3319,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3331,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3344,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -3173,7 +3385,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3397,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3410,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -3223,7 +3435,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3447,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3460,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -3302,7 +3514,7 @@ type GuestResponse struct {
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3526,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3539,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -3371,7 +3583,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3595,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3608,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -3528,7 +3740,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3752,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3765,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -3588,7 +3800,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3812,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3825,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -3700,7 +3912,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3712,7 +3924,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3725,7 +3937,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Started) GetCommand() string {
@@ -3772,7 +3984,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3996,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +4009,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -3867,7 +4079,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3879,7 +4091,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3892,7 +4104,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -3967,7 +4179,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4191,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4204,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -4049,7 +4261,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4061,7 +4273,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4074,7 +4286,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -4116,7 +4328,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4128,7 +4340,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4141,7 +4353,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -4176,7 +4388,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4400,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4413,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -4240,7 +4452,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4464,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4477,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -4328,7 +4540,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4552,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4565,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -4383,7 +4595,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4607,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4620,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -4449,7 +4661,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4673,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4686,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -4511,7 +4723,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4523,7 +4735,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4536,7 +4748,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -4606,7 +4818,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4618,7 +4830,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4631,7 +4843,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -4666,7 +4878,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4890,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4903,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -4733,7 +4945,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4745,7 +4957,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4758,7 +4970,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *FileInfo) GetName() string {
@@ -4827,7 +5039,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4839,7 +5051,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4852,7 +5064,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -4879,7 +5091,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4891,7 +5103,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4904,7 +5116,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -4933,7 +5145,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4945,7 +5157,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4958,7 +5170,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -4992,7 +5204,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5004,7 +5216,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5017,7 +5229,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -5087,7 +5299,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04cpus\x18\x06 \x01(\rR\x04cpus\"3\n" +
 	"\aNetwork\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x14\n" +
-	"\x05allow\x18\x02 \x03(\tR\x05allow\"\x9b\x03\n" +
+	"\x05allow\x18\x02 \x03(\tR\x05allow\"\xcb\x03\n" +
 	"\x04Spec\x12+\n" +
 	"\x06limits\x18\x01 \x01(\v2\x13.forkyard.v1.LimitsR\x06limits\x12.\n" +
 	"\anetwork\x18\x02 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12,\n" +
@@ -5096,12 +5308,18 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aworkdir\x18\x05 \x01(\tR\aworkdir\x123\n" +
 	"\x13still_between_calls\x18\x06 \x01(\bH\x00R\x11stillBetweenCalls\x88\x01\x01\x12\x14\n" +
 	"\x05image\x18\a \x01(\tR\x05image\x12+\n" +
-	"\x0fpause_on_expiry\x18\b \x01(\bH\x01R\rpauseOnExpiry\x88\x01\x01\x1a6\n" +
+	"\x0fpause_on_expiry\x18\b \x01(\bH\x01R\rpauseOnExpiry\x88\x01\x01\x12.\n" +
+	"\astartup\x18< \x01(\v2\x14.forkyard.v1.StartupR\astartup\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x16\n" +
 	"\x14_still_between_callsB\x12\n" +
-	"\x10_pause_on_expiry\"\xcc\x04\n" +
+	"\x10_pause_on_expiry\";\n" +
+	"\aStartup\x12\x1e\n" +
+	"\n" +
+	"entrypoint\x18\x01 \x03(\tR\n" +
+	"entrypoint\x12\x10\n" +
+	"\x03cmd\x18\x02 \x03(\tR\x03cmd\"\xcc\x04\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.forkyard.v1.Sandbox.StateR\x05state\x12\x1e\n" +
@@ -5255,10 +5473,26 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x12ImportImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x12\x10\n" +
-	"\x03tar\x18\x03 \x01(\fR\x03tar\"B\n" +
+	"\x03tar\x18\x03 \x01(\fR\x03tar\"\xb3\x02\n" +
+	"\x11BuildImageRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"dockerfile\x18\x02 \x01(\tR\n" +
+	"dockerfile\x12<\n" +
+	"\x04args\x18\x03 \x03(\v2(.forkyard.v1.BuildImageRequest.ArgsEntryR\x04args\x12\x16\n" +
+	"\x06target\x18\x04 \x01(\tR\x06target\x12\x19\n" +
+	"\bno_cache\x18\x05 \x01(\bR\anoCache\x12.\n" +
+	"\anetwork\x18\x06 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12\x10\n" +
+	"\x03tar\x18\a \x01(\fR\x03tar\x1a7\n" +
+	"\tArgsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"X\n" +
 	"\x10NameImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"@\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x14\n" +
+	"\x05image\x18\x03 \x01(\tR\x05image\"+\n" +
+	"\x11ListImagesRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"@\n" +
 	"\x12ListImagesResponse\x12*\n" +
 	"\x06images\x18\x01 \x03(\v2\x12.forkyard.v1.ImageR\x06images\"Y\n" +
 	"\rStatusRequest\x12\x14\n" +
@@ -5495,7 +5729,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\"\n" +
 	"\fDialResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\x8e\r\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xde\r\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
 	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +
@@ -5513,11 +5747,13 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rListSnapshots\x12\x18.forkyard.v1.ListRequest\x1a\".forkyard.v1.ListSnapshotsResponse\x12=\n" +
 	"\x0eDeleteSnapshot\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12=\n" +
 	"\x04Diff\x12\x18.forkyard.v1.DiffRequest\x1a\x19.forkyard.v1.DiffResponse0\x01\x12D\n" +
-	"\vImportImage\x12\x1f.forkyard.v1.ImportImageRequest\x1a\x12.forkyard.v1.Image(\x01\x12>\n" +
-	"\tNameImage\x12\x1d.forkyard.v1.NameImageRequest\x1a\x12.forkyard.v1.Image\x127\n" +
-	"\bGetImage\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Image\x12A\n" +
+	"\vImportImage\x12\x1f.forkyard.v1.ImportImageRequest\x1a\x12.forkyard.v1.Image(\x01\x12B\n" +
 	"\n" +
-	"ListImages\x12\x12.forkyard.v1.Empty\x1a\x1f.forkyard.v1.ListImagesResponse\x12:\n" +
+	"BuildImage\x12\x1e.forkyard.v1.BuildImageRequest\x1a\x12.forkyard.v1.Image(\x01\x12>\n" +
+	"\tNameImage\x12\x1d.forkyard.v1.NameImageRequest\x1a\x12.forkyard.v1.Image\x127\n" +
+	"\bGetImage\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Image\x12M\n" +
+	"\n" +
+	"ListImages\x12\x1e.forkyard.v1.ListImagesRequest\x1a\x1f.forkyard.v1.ListImagesResponse\x12:\n" +
 	"\vDeleteImage\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12A\n" +
 	"\x06Status\x12\x1a.forkyard.v1.StatusRequest\x1a\x1b.forkyard.v1.StatusResponse\x126\n" +
 	"\x05Evict\x12\x19.forkyard.v1.EvictRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +
@@ -5555,7 +5791,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),             // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),            // 1: forkyard.v1.Sandbox.State
@@ -5567,244 +5803,253 @@ var file_api_yard_proto_goTypes = []any{
 	(*Limits)(nil),                // 7: forkyard.v1.Limits
 	(*Network)(nil),               // 8: forkyard.v1.Network
 	(*Spec)(nil),                  // 9: forkyard.v1.Spec
-	(*Sandbox)(nil),               // 10: forkyard.v1.Sandbox
-	(*Usage)(nil),                 // 11: forkyard.v1.Usage
-	(*Snapshot)(nil),              // 12: forkyard.v1.Snapshot
-	(*Image)(nil),                 // 13: forkyard.v1.Image
-	(*Target)(nil),                // 14: forkyard.v1.Target
-	(*GetRequest)(nil),            // 15: forkyard.v1.GetRequest
-	(*ForkRequest)(nil),           // 16: forkyard.v1.ForkRequest
-	(*AbandonForkRequest)(nil),    // 17: forkyard.v1.AbandonForkRequest
-	(*ForkResponse)(nil),          // 18: forkyard.v1.ForkResponse
-	(*ListRequest)(nil),           // 19: forkyard.v1.ListRequest
-	(*ListSandboxesResponse)(nil), // 20: forkyard.v1.ListSandboxesResponse
-	(*ListSnapshotsResponse)(nil), // 21: forkyard.v1.ListSnapshotsResponse
-	(*UpdateRequest)(nil),         // 22: forkyard.v1.UpdateRequest
-	(*BatchRequest)(nil),          // 23: forkyard.v1.BatchRequest
-	(*Progress)(nil),              // 24: forkyard.v1.Progress
-	(*Outcome)(nil),               // 25: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),   // 26: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),       // 27: forkyard.v1.RollbackRequest
-	(*DiffRequest)(nil),           // 28: forkyard.v1.DiffRequest
-	(*DiffResponse)(nil),          // 29: forkyard.v1.DiffResponse
-	(*Change)(nil),                // 30: forkyard.v1.Change
-	(*ImportImageRequest)(nil),    // 31: forkyard.v1.ImportImageRequest
-	(*NameImageRequest)(nil),      // 32: forkyard.v1.NameImageRequest
-	(*ListImagesResponse)(nil),    // 33: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),         // 34: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),        // 35: forkyard.v1.StatusResponse
-	(*HostStatus)(nil),            // 36: forkyard.v1.HostStatus
-	(*Load)(nil),                  // 37: forkyard.v1.Load
-	(*EvictRequest)(nil),          // 38: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),          // 39: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),        // 40: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),       // 41: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),           // 42: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),          // 43: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),         // 44: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),           // 45: forkyard.v1.ExecRequest
-	(*Window)(nil),                // 46: forkyard.v1.Window
-	(*ExecEvent)(nil),             // 47: forkyard.v1.ExecEvent
-	(*Started)(nil),               // 48: forkyard.v1.Started
-	(*Exit)(nil),                  // 49: forkyard.v1.Exit
-	(*Stalled)(nil),               // 50: forkyard.v1.Stalled
-	(*AttachRequest)(nil),         // 51: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),          // 52: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),         // 53: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),         // 54: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),           // 55: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),  // 56: forkyard.v1.ListCommandsResponse
-	(*ReadFileRequest)(nil),       // 57: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),      // 58: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),      // 59: forkyard.v1.WriteFileRequest
-	(*PathRequest)(nil),           // 60: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),           // 61: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),              // 62: forkyard.v1.FileInfo
-	(*StatResponse)(nil),          // 63: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),       // 64: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),           // 65: forkyard.v1.DialRequest
-	(*DialResponse)(nil),          // 66: forkyard.v1.DialResponse
-	nil,                           // 67: forkyard.v1.Spec.EnvEntry
-	nil,                           // 68: forkyard.v1.Sandbox.LabelsEntry
-	nil,                           // 69: forkyard.v1.Snapshot.LabelsEntry
-	nil,                           // 70: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                           // 71: forkyard.v1.ListRequest.LabelsEntry
-	nil,                           // 72: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                           // 73: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                           // 74: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                           // 75: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                           // 76: forkyard.v1.ExecRequest.EnvEntry
-	nil,                           // 77: forkyard.v1.CommandInfo.EnvEntry
-	nil,                           // 78: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                           // 79: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),   // 80: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 81: google.protobuf.Timestamp
+	(*Startup)(nil),               // 10: forkyard.v1.Startup
+	(*Sandbox)(nil),               // 11: forkyard.v1.Sandbox
+	(*Usage)(nil),                 // 12: forkyard.v1.Usage
+	(*Snapshot)(nil),              // 13: forkyard.v1.Snapshot
+	(*Image)(nil),                 // 14: forkyard.v1.Image
+	(*Target)(nil),                // 15: forkyard.v1.Target
+	(*GetRequest)(nil),            // 16: forkyard.v1.GetRequest
+	(*ForkRequest)(nil),           // 17: forkyard.v1.ForkRequest
+	(*AbandonForkRequest)(nil),    // 18: forkyard.v1.AbandonForkRequest
+	(*ForkResponse)(nil),          // 19: forkyard.v1.ForkResponse
+	(*ListRequest)(nil),           // 20: forkyard.v1.ListRequest
+	(*ListSandboxesResponse)(nil), // 21: forkyard.v1.ListSandboxesResponse
+	(*ListSnapshotsResponse)(nil), // 22: forkyard.v1.ListSnapshotsResponse
+	(*UpdateRequest)(nil),         // 23: forkyard.v1.UpdateRequest
+	(*BatchRequest)(nil),          // 24: forkyard.v1.BatchRequest
+	(*Progress)(nil),              // 25: forkyard.v1.Progress
+	(*Outcome)(nil),               // 26: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),   // 27: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),       // 28: forkyard.v1.RollbackRequest
+	(*DiffRequest)(nil),           // 29: forkyard.v1.DiffRequest
+	(*DiffResponse)(nil),          // 30: forkyard.v1.DiffResponse
+	(*Change)(nil),                // 31: forkyard.v1.Change
+	(*ImportImageRequest)(nil),    // 32: forkyard.v1.ImportImageRequest
+	(*BuildImageRequest)(nil),     // 33: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),      // 34: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),     // 35: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),    // 36: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),         // 37: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),        // 38: forkyard.v1.StatusResponse
+	(*HostStatus)(nil),            // 39: forkyard.v1.HostStatus
+	(*Load)(nil),                  // 40: forkyard.v1.Load
+	(*EvictRequest)(nil),          // 41: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),          // 42: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),        // 43: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),       // 44: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),           // 45: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),          // 46: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),         // 47: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),           // 48: forkyard.v1.ExecRequest
+	(*Window)(nil),                // 49: forkyard.v1.Window
+	(*ExecEvent)(nil),             // 50: forkyard.v1.ExecEvent
+	(*Started)(nil),               // 51: forkyard.v1.Started
+	(*Exit)(nil),                  // 52: forkyard.v1.Exit
+	(*Stalled)(nil),               // 53: forkyard.v1.Stalled
+	(*AttachRequest)(nil),         // 54: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),          // 55: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),         // 56: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),         // 57: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),           // 58: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),  // 59: forkyard.v1.ListCommandsResponse
+	(*ReadFileRequest)(nil),       // 60: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),      // 61: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),      // 62: forkyard.v1.WriteFileRequest
+	(*PathRequest)(nil),           // 63: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),           // 64: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),              // 65: forkyard.v1.FileInfo
+	(*StatResponse)(nil),          // 66: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),       // 67: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),           // 68: forkyard.v1.DialRequest
+	(*DialResponse)(nil),          // 69: forkyard.v1.DialResponse
+	nil,                           // 70: forkyard.v1.Spec.EnvEntry
+	nil,                           // 71: forkyard.v1.Sandbox.LabelsEntry
+	nil,                           // 72: forkyard.v1.Snapshot.LabelsEntry
+	nil,                           // 73: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                           // 74: forkyard.v1.ListRequest.LabelsEntry
+	nil,                           // 75: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                           // 76: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                           // 77: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                           // 78: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                           // 79: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                           // 80: forkyard.v1.ExecRequest.EnvEntry
+	nil,                           // 81: forkyard.v1.CommandInfo.EnvEntry
+	nil,                           // 82: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                           // 83: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),   // 84: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 85: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	80,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	84,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	5,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
-	49,  // 3: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	52,  // 3: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	4,   // 4: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	81,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	85,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	7,   // 6: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	8,   // 7: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	67,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
-	1,   // 9: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
-	9,   // 10: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	68,  // 11: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
-	5,   // 12: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	81,  // 13: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	81,  // 14: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
-	11,  // 15: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	9,   // 16: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	69,  // 17: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	81,  // 18: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	81,  // 19: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
-	6,   // 20: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
-	9,   // 21: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	81,  // 22: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	9,   // 23: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	70,  // 24: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	80,  // 25: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	80,  // 26: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	10,  // 27: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	6,   // 28: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	71,  // 29: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	10,  // 30: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	12,  // 31: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	14,  // 32: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	80,  // 33: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	8,   // 34: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	72,  // 35: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	80,  // 36: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	25,  // 37: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	4,   // 38: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	6,   // 39: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	14,  // 40: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	73,  // 41: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	80,  // 42: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	14,  // 43: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	30,  // 44: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 45: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	9,   // 46: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	13,  // 47: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	36,  // 48: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	74,  // 49: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	75,  // 50: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	37,  // 51: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	14,  // 52: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	76,  // 53: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	80,  // 54: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	46,  // 55: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	48,  // 56: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	49,  // 57: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	50,  // 58: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	12,  // 59: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	6,   // 60: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	50,  // 61: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	14,  // 62: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	14,  // 63: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	14,  // 64: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	14,  // 65: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	46,  // 66: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	77,  // 67: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	55,  // 68: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	14,  // 69: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	14,  // 70: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	78,  // 71: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	14,  // 72: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	14,  // 73: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	81,  // 74: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	79,  // 75: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	62,  // 76: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	62,  // 77: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	14,  // 78: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	16,  // 79: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	17,  // 80: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	15,  // 81: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	19,  // 82: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	22,  // 83: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	23,  // 84: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	23,  // 85: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	23,  // 86: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	23,  // 87: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	26,  // 88: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	27,  // 89: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	15,  // 90: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	19,  // 91: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	15,  // 92: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	28,  // 93: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	31,  // 94: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	32,  // 95: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	15,  // 96: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	3,   // 97: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.Empty
-	15,  // 98: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	34,  // 99: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	38,  // 100: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	39,  // 101: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	15,  // 102: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	40,  // 103: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	42,  // 104: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	45,  // 105: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	51,  // 106: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	52,  // 107: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	53,  // 108: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	54,  // 109: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	14,  // 110: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	57,  // 111: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	59,  // 112: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	60,  // 113: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	60,  // 114: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	60,  // 115: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	60,  // 116: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	61,  // 117: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	65,  // 118: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	18,  // 119: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	3,   // 120: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	10,  // 121: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	20,  // 122: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	10,  // 123: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	24,  // 124: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	24,  // 125: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	24,  // 126: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	24,  // 127: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	12,  // 128: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	10,  // 129: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	12,  // 130: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	21,  // 131: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	3,   // 132: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	29,  // 133: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	13,  // 134: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	13,  // 135: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	13,  // 136: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	33,  // 137: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	3,   // 138: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	35,  // 139: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	3,   // 140: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	24,  // 141: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	3,   // 142: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	41,  // 143: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	43,  // 144: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	47,  // 145: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	47,  // 146: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	44,  // 147: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	44,  // 148: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	44,  // 149: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	56,  // 150: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	58,  // 151: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	44,  // 152: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	63,  // 153: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	64,  // 154: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	44,  // 155: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	44,  // 156: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	44,  // 157: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	66,  // 158: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	119, // [119:159] is the sub-list for method output_type
-	79,  // [79:119] is the sub-list for method input_type
-	79,  // [79:79] is the sub-list for extension type_name
-	79,  // [79:79] is the sub-list for extension extendee
-	0,   // [0:79] is the sub-list for field type_name
+	70,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	10,  // 9: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
+	1,   // 10: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
+	9,   // 11: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	71,  // 12: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	5,   // 13: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	85,  // 14: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	85,  // 15: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	12,  // 16: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
+	9,   // 17: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	72,  // 18: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	85,  // 19: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	85,  // 20: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	6,   // 21: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
+	9,   // 22: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
+	85,  // 23: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	9,   // 24: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	73,  // 25: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	84,  // 26: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	84,  // 27: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	11,  // 28: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	6,   // 29: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	74,  // 30: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	11,  // 31: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	13,  // 32: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	15,  // 33: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	84,  // 34: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	8,   // 35: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	75,  // 36: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	84,  // 37: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	26,  // 38: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	4,   // 39: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	6,   // 40: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	15,  // 41: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	76,  // 42: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	84,  // 43: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	15,  // 44: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	31,  // 45: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 46: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	9,   // 47: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	77,  // 48: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	8,   // 49: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	14,  // 50: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	39,  // 51: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	78,  // 52: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	79,  // 53: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	40,  // 54: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	15,  // 55: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	80,  // 56: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	84,  // 57: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	49,  // 58: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	51,  // 59: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	52,  // 60: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	53,  // 61: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	13,  // 62: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	6,   // 63: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	53,  // 64: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	15,  // 65: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	15,  // 66: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	15,  // 67: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	15,  // 68: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	49,  // 69: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	81,  // 70: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	58,  // 71: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	15,  // 72: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	15,  // 73: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	82,  // 74: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	15,  // 75: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	15,  // 76: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	85,  // 77: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	83,  // 78: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	65,  // 79: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	65,  // 80: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	15,  // 81: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	17,  // 82: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	18,  // 83: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	16,  // 84: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	20,  // 85: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	23,  // 86: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	24,  // 87: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	24,  // 88: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	24,  // 89: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	24,  // 90: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	27,  // 91: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	28,  // 92: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	16,  // 93: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	20,  // 94: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	16,  // 95: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	29,  // 96: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	32,  // 97: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	33,  // 98: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	34,  // 99: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	16,  // 100: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	35,  // 101: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	16,  // 102: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	37,  // 103: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	41,  // 104: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	42,  // 105: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	16,  // 106: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	43,  // 107: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	45,  // 108: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	48,  // 109: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	54,  // 110: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	55,  // 111: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	56,  // 112: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	57,  // 113: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	15,  // 114: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	60,  // 115: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	62,  // 116: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	63,  // 117: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	63,  // 118: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	63,  // 119: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	63,  // 120: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	64,  // 121: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	68,  // 122: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	19,  // 123: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	3,   // 124: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	11,  // 125: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	21,  // 126: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	11,  // 127: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	25,  // 128: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	25,  // 129: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	25,  // 130: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	25,  // 131: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	13,  // 132: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	11,  // 133: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	13,  // 134: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	22,  // 135: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	3,   // 136: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	30,  // 137: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	14,  // 138: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	14,  // 139: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	14,  // 140: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	14,  // 141: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	36,  // 142: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	3,   // 143: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	38,  // 144: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	3,   // 145: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	25,  // 146: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	3,   // 147: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	44,  // 148: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	46,  // 149: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	50,  // 150: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	50,  // 151: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	47,  // 152: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	47,  // 153: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	47,  // 154: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	59,  // 155: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	61,  // 156: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	47,  // 157: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	66,  // 158: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	67,  // 159: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	47,  // 160: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	47,  // 161: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	47,  // 162: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	69,  // 163: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	123, // [123:164] is the sub-list for method output_type
+	82,  // [82:123] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -5813,11 +6058,11 @@ func file_api_yard_proto_init() {
 		return
 	}
 	file_api_yard_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[13].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[14].OneofWrappers = []any{
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[44].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[47].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
@@ -5829,7 +6074,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   77,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

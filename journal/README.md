@@ -87,3 +87,4 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Linux 6.12, and testing on a stock distribution](stock-machines.md)
 - [Keys that can be operated](keys.md)
 - [An E2B layer with no state and no agent](e2b-layer.md)
+- [Builds are a client of the public API](image-builds.md)

@@ -74,6 +74,8 @@ const (
 	YardDiffProcedure = "/forkyard.v1.Yard/Diff"
 	// YardImportImageProcedure is the fully-qualified name of the Yard's ImportImage RPC.
 	YardImportImageProcedure = "/forkyard.v1.Yard/ImportImage"
+	// YardBuildImageProcedure is the fully-qualified name of the Yard's BuildImage RPC.
+	YardBuildImageProcedure = "/forkyard.v1.Yard/BuildImage"
 	// YardNameImageProcedure is the fully-qualified name of the Yard's NameImage RPC.
 	YardNameImageProcedure = "/forkyard.v1.Yard/NameImage"
 	// YardGetImageProcedure is the fully-qualified name of the Yard's GetImage RPC.
@@ -155,10 +157,12 @@ type YardClient interface {
 	Diff(context.Context, *api.DiffRequest) (*connect.ServerStreamForClient[api.DiffResponse], error)
 	// ImportImage reads a tar of a root file system, or of its layers as image.Open stacks them.
 	ImportImage(context.Context) (*connect.ClientStreamForClientSimple[api.ImportImageRequest, api.Image], error)
+	// BuildImage builds a Dockerfile. Each step is cached, so a call that is repeated carries on where the last one stopped.
+	BuildImage(context.Context) (*connect.ClientStreamForClientSimple[api.BuildImageRequest, api.Image], error)
 	// NameImage publishes a snapshot, processes and all, under an image name.
 	NameImage(context.Context, *api.NameImageRequest) (*api.Image, error)
 	GetImage(context.Context, *api.GetRequest) (*api.Image, error)
-	ListImages(context.Context, *api.Empty) (*api.ListImagesResponse, error)
+	ListImages(context.Context, *api.ListImagesRequest) (*api.ListImagesResponse, error)
 	DeleteImage(context.Context, *api.GetRequest) (*api.Empty, error)
 	Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error)
 	// Evict empties hosts' disk and page caches, except of images.
@@ -280,6 +284,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("ImportImage")),
 			connect.WithClientOptions(opts...),
 		),
+		buildImage: connect.NewClient[api.BuildImageRequest, api.Image](
+			httpClient,
+			baseURL+YardBuildImageProcedure,
+			connect.WithSchema(yardMethods.ByName("BuildImage")),
+			connect.WithClientOptions(opts...),
+		),
 		nameImage: connect.NewClient[api.NameImageRequest, api.Image](
 			httpClient,
 			baseURL+YardNameImageProcedure,
@@ -292,7 +302,7 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("GetImage")),
 			connect.WithClientOptions(opts...),
 		),
-		listImages: connect.NewClient[api.Empty, api.ListImagesResponse](
+		listImages: connect.NewClient[api.ListImagesRequest, api.ListImagesResponse](
 			httpClient,
 			baseURL+YardListImagesProcedure,
 			connect.WithSchema(yardMethods.ByName("ListImages")),
@@ -361,9 +371,10 @@ type yardClient struct {
 	deleteSnapshot *connect.Client[api.GetRequest, api.Empty]
 	diff           *connect.Client[api.DiffRequest, api.DiffResponse]
 	importImage    *connect.Client[api.ImportImageRequest, api.Image]
+	buildImage     *connect.Client[api.BuildImageRequest, api.Image]
 	nameImage      *connect.Client[api.NameImageRequest, api.Image]
 	getImage       *connect.Client[api.GetRequest, api.Image]
-	listImages     *connect.Client[api.Empty, api.ListImagesResponse]
+	listImages     *connect.Client[api.ListImagesRequest, api.ListImagesResponse]
 	deleteImage    *connect.Client[api.GetRequest, api.Empty]
 	status         *connect.Client[api.StatusRequest, api.StatusResponse]
 	evict          *connect.Client[api.EvictRequest, api.Empty]
@@ -493,6 +504,11 @@ func (c *yardClient) ImportImage(ctx context.Context) (*connect.ClientStreamForC
 	return c.importImage.CallClientStreamSimple(ctx)
 }
 
+// BuildImage calls forkyard.v1.Yard.BuildImage.
+func (c *yardClient) BuildImage(ctx context.Context) (*connect.ClientStreamForClientSimple[api.BuildImageRequest, api.Image], error) {
+	return c.buildImage.CallClientStreamSimple(ctx)
+}
+
 // NameImage calls forkyard.v1.Yard.NameImage.
 func (c *yardClient) NameImage(ctx context.Context, req *api.NameImageRequest) (*api.Image, error) {
 	response, err := c.nameImage.CallUnary(ctx, connect.NewRequest(req))
@@ -512,7 +528,7 @@ func (c *yardClient) GetImage(ctx context.Context, req *api.GetRequest) (*api.Im
 }
 
 // ListImages calls forkyard.v1.Yard.ListImages.
-func (c *yardClient) ListImages(ctx context.Context, req *api.Empty) (*api.ListImagesResponse, error) {
+func (c *yardClient) ListImages(ctx context.Context, req *api.ListImagesRequest) (*api.ListImagesResponse, error) {
 	response, err := c.listImages.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -610,10 +626,12 @@ type YardHandler interface {
 	Diff(context.Context, *api.DiffRequest, *connect.ServerStream[api.DiffResponse]) error
 	// ImportImage reads a tar of a root file system, or of its layers as image.Open stacks them.
 	ImportImage(context.Context, *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error)
+	// BuildImage builds a Dockerfile. Each step is cached, so a call that is repeated carries on where the last one stopped.
+	BuildImage(context.Context, *connect.ClientStream[api.BuildImageRequest]) (*api.Image, error)
 	// NameImage publishes a snapshot, processes and all, under an image name.
 	NameImage(context.Context, *api.NameImageRequest) (*api.Image, error)
 	GetImage(context.Context, *api.GetRequest) (*api.Image, error)
-	ListImages(context.Context, *api.Empty) (*api.ListImagesResponse, error)
+	ListImages(context.Context, *api.ListImagesRequest) (*api.ListImagesResponse, error)
 	DeleteImage(context.Context, *api.GetRequest) (*api.Empty, error)
 	Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error)
 	// Evict empties hosts' disk and page caches, except of images.
@@ -731,6 +749,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(yardMethods.ByName("ImportImage")),
 		connect.WithHandlerOptions(opts...),
 	)
+	yardBuildImageHandler := connect.NewClientStreamHandlerSimple(
+		YardBuildImageProcedure,
+		svc.BuildImage,
+		connect.WithSchema(yardMethods.ByName("BuildImage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	yardNameImageHandler := connect.NewUnaryHandlerSimple(
 		YardNameImageProcedure,
 		svc.NameImage,
@@ -825,6 +849,8 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardDiffHandler.ServeHTTP(w, r)
 		case YardImportImageProcedure:
 			yardImportImageHandler.ServeHTTP(w, r)
+		case YardBuildImageProcedure:
+			yardBuildImageHandler.ServeHTTP(w, r)
 		case YardNameImageProcedure:
 			yardNameImageHandler.ServeHTTP(w, r)
 		case YardGetImageProcedure:
@@ -918,6 +944,10 @@ func (UnimplementedYardHandler) ImportImage(context.Context, *connect.ClientStre
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.ImportImage is not implemented"))
 }
 
+func (UnimplementedYardHandler) BuildImage(context.Context, *connect.ClientStream[api.BuildImageRequest]) (*api.Image, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.BuildImage is not implemented"))
+}
+
 func (UnimplementedYardHandler) NameImage(context.Context, *api.NameImageRequest) (*api.Image, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.NameImage is not implemented"))
 }
@@ -926,7 +956,7 @@ func (UnimplementedYardHandler) GetImage(context.Context, *api.GetRequest) (*api
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.GetImage is not implemented"))
 }
 
-func (UnimplementedYardHandler) ListImages(context.Context, *api.Empty) (*api.ListImagesResponse, error) {
+func (UnimplementedYardHandler) ListImages(context.Context, *api.ListImagesRequest) (*api.ListImagesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.ListImages is not implemented"))
 }
 

@@ -79,7 +79,7 @@ func (b *barriers) part(ctx context.Context) error {
 }
 
 func (r *run) images(ctx context.Context, prefix string) (found []*api.Image, err error) {
-	all, err := client.Call(ctx, r.yard, r.yard.Yard.ListImages, &api.Empty{})
+	all, err := client.Call(ctx, r.yard, r.yard.Yard.ListImages, &api.ListImagesRequest{})
 	for _, image := range all.GetImages() {
 		if strings.HasPrefix(image.Name, prefix) {
 			found = append(found, image)

@@ -184,7 +184,7 @@ func snapshotIDs(ctx context.Context, c *client.Client) (ids []string) {
 }
 
 func imageNames(ctx context.Context, c *client.Client) (names []string) {
-	res, _ := c.Yard.ListImages(ctx, &api.Empty{})
+	res, _ := c.Yard.ListImages(ctx, &api.ListImagesRequest{})
 	for _, image := range res.GetImages() {
 		names = append(names, image.Name)
 	}

@@ -15,8 +15,8 @@ import (
 )
 
 func imageCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "image", Short: "Import, list and remove images"}
-	cmd.AddCommand(define(&cobra.Command{
+	cmd := &cobra.Command{Use: "image", Short: "Build, import, list and remove images"}
+	cmd.AddCommand(buildCommand(), define(&cobra.Command{
 		Use: "import SOURCE [NAME]", Short: "Import an image from a registry, a tar or a directory",
 		Long: "Import an image, with its ENV, USER and WORKDIR, and print its name. The source is a registry's reference\n" +
 			"(read with the credentials of `docker login`), an OCI or docker tar, a tar or directory of a root file system,\n" +
@@ -40,7 +40,7 @@ func imageCommand() *cobra.Command {
 	}), define(&cobra.Command{
 		Use: "ls", Aliases: []string{"list"}, Short: "List images", Args: cobra.NoArgs,
 	}, func(ctx context.Context, s *session, _ []string) error {
-		res, err := client.Call(ctx, s.Client, s.Yard.ListImages, &api.Empty{})
+		res, err := client.Call(ctx, s.Client, s.Yard.ListImages, &api.ListImagesRequest{})
 		if err != nil {
 			return err
 		}

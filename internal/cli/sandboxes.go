@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +27,7 @@ func createCommand() *cobra.Command {
 		Args:    cobra.MaximumNArgs(1), ValidArgsFunction: complete(imageNames),
 	}
 	options := startFlags(cmd)
+	start := cmd.Flags().Bool("start", false, "run the image's ENTRYPOINT and CMD in the background, as docker run -d does")
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
 		box, err := s.Create(ctx, append(args, image.BaseName)[0], options())
 		if api.KindOf(err) == api.NotFound {
@@ -33,8 +35,26 @@ func createCommand() *cobra.Command {
 		} else if err != nil {
 			return err
 		}
+		if *start {
+			if err := runStartup(ctx, box); err != nil {
+				return errors.Join(err, box.Destroy(ctx))
+			}
+		}
 		return s.print(started(box), row(box.ID))
 	})
+}
+
+func runStartup(ctx context.Context, box *client.Sandbox) error {
+	info, err := box.Get(ctx)
+	if err != nil {
+		return err
+	}
+	argv := slices.Concat(info.Spec.GetStartup().GetEntrypoint(), info.Spec.GetStartup().GetCmd())
+	if len(argv) == 0 {
+		return errors.New("the image has no ENTRYPOINT or CMD to start")
+	}
+	_, err = box.Exec(ctx, &api.ExecRequest{Argv: argv, Background: true}, client.Output{})
+	return err
 }
 
 func started(box *client.Sandbox) any {

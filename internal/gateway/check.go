@@ -121,10 +121,13 @@ func checkSpec(spec *api.Spec) error {
 
 // inherit returns base with the fields that are set in change replaced.
 func inherit(base, change *api.Spec) *api.Spec {
-	spec := &api.Spec{Limits: &api.Limits{Cpus: api.DefaultCPUs, MemoryMb: 2048, DiskMb: 10240}}
+	spec := &api.Spec{Limits: &api.Limits{Cpus: api.DefaultCPUs, MemoryMb: api.DefaultMemoryMB, DiskMb: api.DefaultDiskMB}}
 	for _, from := range []*api.Spec{base, change} {
 		if from.GetNetwork() != nil {
 			spec.Network = nil // an empty Network closes it, so the two are not merged
+		}
+		if from.GetStartup() != nil {
+			spec.Startup = nil // merging would join the lists
 		}
 		if from != nil {
 			proto.Merge(spec, from)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/builder"
 	"github.com/forkyard/forkyard/internal/gateway/e2b"
 	"github.com/forkyard/forkyard/internal/wire"
 )
@@ -15,8 +16,8 @@ import (
 // selfPatience outlasts a failover, and leaves E2B's SDKs an answer before their own timeout.
 const selfPatience = 25 * time.Second
 
-// startE2B makes the E2B layer. It calls the gateway as any client does, on a
-// loopback port of its own, so it gets the same checks and the same retries.
+// startE2B makes the E2B layer and the image builder. They call the gateway as any client
+// does, on a loopback port of their own, so they get the same checks and the same retries.
 func (g *Gateway) startE2B(ctx context.Context, keys []string, options e2b.Options) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -31,7 +32,8 @@ func (g *Gateway) startE2B(ctx context.Context, keys []string, options e2b.Optio
 		listener.Close()
 		return err
 	}
-	g.e2b = e2b.New(ctx, e2b.Config{Client: self, APIKeys: keys, Options: options})
+	g.builder = builder.New(self)
+	g.e2b = e2b.New(ctx, e2b.Config{Client: self, Builder: g.builder, APIKeys: keys, Options: options})
 	go func() {
 		defer self.Close()
 		// It has no other gateway to turn to, so its calls wait for etcd.

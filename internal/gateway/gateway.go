@@ -20,6 +20,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/builder"
 	"github.com/forkyard/forkyard/internal/gateway/console"
 	"github.com/forkyard/forkyard/internal/gateway/e2b"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -43,6 +44,7 @@ type Gateway struct {
 	keys    map[[sha256.Size]byte]bool
 	placer  *placer
 	e2b     http.Handler
+	builder *builder.Builder
 	contact contact
 	// routes remembers each sandbox's host, so that a call needs no etcd read.
 	routes *otter.Cache[string, *peer]

@@ -203,8 +203,8 @@ func (g *Gateway) GetImage(ctx context.Context, req *api.GetRequest) (*api.Image
 }
 
 // ListImages implements Yard.
-func (g *Gateway) ListImages(ctx context.Context, _ *api.Empty) (*api.ListImagesResponse, error) {
-	records, err := g.ledger.ListImages(ctx)
+func (g *Gateway) ListImages(ctx context.Context, req *api.ListImagesRequest) (*api.ListImagesResponse, error) {
+	records, err := g.ledger.ListImagesWithPrefix(ctx, req.Prefix)
 	res := &api.ListImagesResponse{}
 	for _, record := range records {
 		res.Images = append(res.Images, record.API())
@@ -218,16 +218,30 @@ func (g *Gateway) NameImage(ctx context.Context, req *api.NameImageRequest) (*ap
 		return nil, err
 	}
 	for {
-		snap, err := g.snapshot(ctx, req.Snapshot)
-		if err != nil {
-			return nil, err
-		}
 		image, err := g.ledger.ImageToReplace(ctx, req.Name)
 		if err != nil {
 			return nil, err
 		}
-		image.Spec, image.LogicalBytes, image.Root, image.Needs = snap.Spec, snap.LogicalBytes, snap.Root, snap.Needs
-		err = g.ledger.Commit(ctx, ledger.Commit{Holders: []ledger.Record{snap}, Put: []ledger.Record{image}})
+		var holder ledger.Record
+		if req.Image == "" {
+			snap, err := g.snapshot(ctx, req.Snapshot)
+			if err != nil {
+				return nil, err
+			}
+			holder = snap
+			image.Spec, image.LogicalBytes, image.Root, image.Needs = snap.Spec, snap.LogicalBytes, snap.Root, snap.Needs
+		} else {
+			other, err := g.image(ctx, req.Image)
+			if err != nil {
+				return nil, err
+			}
+			if other.Name == image.Name {
+				return other.API(), nil
+			}
+			holder = other
+			image.Spec, image.LogicalBytes, image.Root, image.Needs = other.Spec, other.LogicalBytes, other.Root, other.Needs
+		}
+		err = g.ledger.Commit(ctx, ledger.Commit{Holders: []ledger.Record{holder}, Put: []ledger.Record{image}})
 		if !errors.Is(err, ledger.ErrConflict) {
 			return image.API(), err
 		}

@@ -164,6 +164,9 @@ func specOf(img v1.Image) (*api.Spec, error) {
 	}
 	spec := plainSpec()
 	spec.User, spec.Workdir = file.Config.User, file.Config.WorkingDir
+	if len(file.Config.Entrypoint)+len(file.Config.Cmd) > 0 {
+		spec.Startup = &api.Startup{Entrypoint: file.Config.Entrypoint, Cmd: file.Config.Cmd}
+	}
 	for _, pair := range file.Config.Env {
 		if key, value, ok := strings.Cut(pair, "="); ok {
 			spec.Env[key] = value

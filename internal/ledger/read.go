@@ -300,7 +300,12 @@ func (l *Ledger) ListSnapshots(ctx context.Context, labels map[string]string, pa
 
 // ListImages returns every image, in order of name.
 func (l *Ledger) ListImages(ctx context.Context) ([]*Image, error) {
-	reply, err := l.readOne(ctx, kv.Prefix(imagePrefix))
+	return l.ListImagesWithPrefix(ctx, "")
+}
+
+// ListImagesWithPrefix returns the images whose names begin with prefix, in order of name.
+func (l *Ledger) ListImagesWithPrefix(ctx context.Context, prefix string) ([]*Image, error) {
+	reply, err := l.readOne(ctx, kv.Prefix(imagePrefix+prefix))
 	if err != nil {
 		return nil, err
 	}

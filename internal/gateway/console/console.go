@@ -22,7 +22,7 @@ var static embed.FS
 type Yard interface {
 	ListSandboxes(context.Context, *api.ListRequest) (*api.ListSandboxesResponse, error)
 	ListSnapshots(context.Context, *api.ListRequest) (*api.ListSnapshotsResponse, error)
-	ListImages(context.Context, *api.Empty) (*api.ListImagesResponse, error)
+	ListImages(context.Context, *api.ListImagesRequest) (*api.ListImagesResponse, error)
 }
 
 // Handler serves the page, and behind guard a survey of the cluster.

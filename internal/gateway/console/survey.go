@@ -86,7 +86,7 @@ func take(ctx context.Context, yard Yard) (*survey, error) {
 	}
 
 	sizes := map[string]uint64{} // by snapshot id or image name
-	images, err := yard.ListImages(ctx, &api.Empty{})
+	images, err := yard.ListImages(ctx, &api.ListImagesRequest{})
 	if err != nil {
 		return nil, err
 	}

@@ -11,17 +11,15 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/builder"
 	"github.com/forkyard/forkyard/internal/image"
 )
 
 const (
-	building, ready, failed = "building", "ready", "error"
+	waiting, building, ready, failed = "waiting", "building", "ready", "error"
 
-	buildTimeout = 2 * time.Hour
 	readyTimeout = 10 * time.Minute
 	// The whole log is written each time that it grows, so it is kept small.
 	maxLogBytes = 1 << 20
@@ -37,7 +35,7 @@ type recipe struct {
 }
 
 type progress struct {
-	Status  string `json:"status"` // first, for claimScript
+	Status  string
 	Written time.Time
 	Reason  *reason
 	Log     []logEntry
@@ -54,16 +52,17 @@ type logEntry struct {
 	Message   string    `json:"message"`
 }
 
-// A build runs a recipe in a sandbox, and publishes that, processes and all, as an image.
+// A build runs a recipe's steps, and publishes the result, with the start command's processes, as an image.
 type build struct {
 	*Handler
 	request buildRequest
 	recipe  recipe
-	desk    *client.Sandbox
-	file    string
+	record  *client.Sandbox
 
-	box  *client.Sandbox
-	spec *api.Spec // the user, directory and variables so far
+	layer builder.Layer
+	spec  *api.Spec // the user, directory and variables so far, and the image's limits
+	// noCache is set from the first step that is forced.
+	noCache bool
 	// args are build arguments: steps see them, and the image does not.
 	args map[string]string
 	step string
@@ -98,34 +97,45 @@ func (b *build) Write(data []byte) (int, error) {
 func (b *build) run(ctx context.Context) {
 	done := make(chan error, 1)
 	go func() {
-		ctx, cancel := context.WithTimeout(ctx, buildTimeout)
+		ctx, cancel := context.WithTimeout(ctx, builder.Timeout)
 		defer cancel()
 		done <- b.make(ctx)
 	}()
-	saved := b.snapshotProgress()
-	for saved.Status == building {
-		now := progress{}
+	saved := b.currentProgress()
+	for {
 		select {
 		case err := <-done:
-			if now = b.snapshotProgress(); err == nil {
-				now.Status = ready
-			} else {
-				now.Status, now.Reason = failed, &reason{api.FailureOf(err).Message, b.step}
-			}
+			b.end(ctx, err)
+			return
 		case <-time.After(500 * time.Millisecond):
-			if now = b.snapshotProgress(); len(now.Log) == len(saved.Log) && time.Since(saved.Written) < heartbeat {
-				continue
-			}
 		}
-		if saved = now; ctx.Err() == nil {
-			if err := b.putJSON(ctx, b.desk, b.file, now); err != nil {
-				slog.Warn("cannot record the progress of a template build", "build", b.file, "error", err)
-			}
+		now := b.currentProgress()
+		if len(now.Log) == len(saved.Log) && time.Since(saved.Written) < heartbeat {
+			continue
+		}
+		saved = now
+		if err := b.save(ctx, now); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot record the progress of a template build", "record", b.record.ID, "error", err)
 		}
 	}
 }
 
-func (b *build) snapshotProgress() progress {
+// end records the build's outcome. If it cannot, the record goes stale, which readers take for a failure.
+func (b *build) end(ctx context.Context, outcome error) {
+	last, result := b.currentProgress(), ""
+	if outcome == nil {
+		last.Status = ready
+		result = b.layer.Snapshot()
+	} else {
+		last.Status = failed
+		last.Reason = &reason{api.FailureOf(outcome).Message, b.step}
+	}
+	if err := b.finish(ctx, last, result); err != nil && ctx.Err() == nil {
+		slog.Warn("cannot record the end of a template build", "record", b.record.ID, "error", err)
+	}
+}
+
+func (b *build) currentProgress() progress {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.progress.Written = time.Now()
@@ -133,107 +143,99 @@ func (b *build) snapshotProgress() progress {
 }
 
 func (b *build) make(ctx context.Context) error {
-	b.step = "base"
-	from, err := b.base(ctx)
-	if err != nil {
-		return err
-	}
 	template, _, images := b.request.names()
-	labels := map[string]string{labelHelper: "build of " + template, labelSource: ""}
-	boxes, err := b.start(ctx, from, &api.ForkRequest{
-		Key: client.NewKey(), Count: 1, Labels: labels, Ttl: durationpb.New(buildTimeout),
-		Spec: &api.Spec{Network: &api.Network{Open: true}, Limits: &api.Limits{Cpus: b.request.CPUCount, MemoryMb: b.request.MemoryMB}, PauseOnExpiry: new(false)},
-	})
+	b.step = "base"
+	if err := b.recipe.adaptStartCommand(template); err != nil {
+		return err
+	}
+	base, err := b.base(ctx)
 	if err != nil {
 		return err
 	}
-	b.box, b.spec = b.yard.SandboxAt(boxes[0].Id, boxes[0].Generation), boxes[0].Spec
-	defer func() { _ = b.box.Destroy(b.life) }()
-	if err := b.prepare(ctx); err != nil {
+	if err := b.prepare(ctx, base); err != nil {
 		return err
 	}
 	for i, s := range b.recipe.Steps {
 		b.step = strconv.Itoa(i + 1)
 		b.log("[%d/%d] %s %q", i+1, len(b.recipe.Steps), s.Type, s.Args)
+		b.noCache = b.noCache || s.Force
 		if err := b.apply(ctx, s); err != nil {
 			return err
 		}
 	}
 
-	// A spec is set only by a fork, and the image must carry the one that the steps made.
 	b.step = "finalize"
 	b.args = nil
-	// As with Docker, what a step left running does not reach the image. Its environment holds the build arguments.
-	if err := b.asRoot(ctx, "ending the steps' processes", "kill -KILL -1 2>/dev/null || true"); err != nil {
-		return err
+	if b.recipe.recordsOwnEnv(template) {
+		b.spec.Env = nil
 	}
-	if err := b.withSnapshot(ctx, func(snap *client.Snapshot) error {
-		b.spec.Network = &api.Network{Open: b.recipe.StartCmd != ""}
-		forks, err := snap.Fork(ctx, 1, client.Options{Spec: b.spec, TTL: buildTimeout, Queue: queueFor})
-		if err == nil {
-			_ = b.box.Destroy(ctx) // or else it expires
-			b.box = forks[0]
-		}
-		return err
-	}); err != nil {
-		return err
-	}
-	if err := b.boot(ctx); err != nil {
-		return err
-	}
-	// Only the start command had egress. Each user of the image chooses its own.
-	closing := &api.UpdateRequest{Target: b.box.Target(), Network: &api.Network{}}
-	if _, err := client.Call(ctx, b.yard, b.yard.Yard.Update, closing); err != nil {
-		return err
-	}
-	return b.withSnapshot(ctx, func(snap *client.Snapshot) error {
-		for _, name := range images {
-			if err := b.publish(ctx, snap, name); err != nil {
+	// A spec is set only by a fork, and the image must carry the one that the steps made.
+	b.spec.Network = &api.Network{Open: b.recipe.StartCmd != ""}
+	err = b.addLayer(ctx, builder.Step{
+		Identity: []any{"e2b start", b.spec, b.recipe.StartCmd, b.recipe.ReadyCmd},
+		Spec:     b.spec, KeepProcesses: true,
+		Run: func(ctx context.Context, box *client.Sandbox) error {
+			if err := b.boot(ctx, box); err != nil {
 				return err
 			}
-			b.log("Published %s", name)
-		}
-		return nil
+			// Only the start command had egress. Each user of the image chooses its own.
+			_, err := client.Call(ctx, b.yard, b.yard.Yard.Update, &api.UpdateRequest{Target: box.Target(), Network: &api.Network{}})
+			return err
+		},
 	})
-}
-
-func (b *build) withSnapshot(ctx context.Context, use func(*client.Snapshot) error) error {
-	snap, err := b.box.Snapshot(ctx, client.Options{TTL: time.Hour})
 	if err != nil {
 		return err
 	}
-	defer func() { _ = snap.Delete(ctx) }()
-	return use(snap)
+	for _, name := range images {
+		if _, err := b.builder.Publish(ctx, b.layer, name); err != nil {
+			return err
+		}
+		b.log("Published %s", name)
+	}
+	return nil
+}
+
+func (b *build) addLayer(ctx context.Context, s builder.Step) (err error) {
+	template, _, _ := b.request.names()
+	s.Labels = map[string]string{labelHelper: "build of " + template, labelSource: ""}
+	s.NoCache = b.noCache
+	s.Log = b
+	b.layer, err = b.builder.Apply(ctx, b.layer, s)
+	return err
 }
 
 // base returns the image to start from. A registry's image is imported under its reference, once.
-func (b *build) base(ctx context.Context) (string, error) {
+func (b *build) base(ctx context.Context) (*api.Image, error) {
 	from := b.recipe.FromImage
-	if from == "" || from == "e2bdev/base" {
-		return cmp.Or(b.recipe.FromTemplate, image.BaseName), nil
-	}
-	if _, err := b.image(ctx, from); api.KindOf(err) != api.NotFound && (!b.recipe.Force || from == image.BaseName) {
-		return from, err
+	if from == "" || from == "e2bdev/base" || from == image.BaseName {
+		return b.baseTemplate(ctx, cmp.Or(b.recipe.FromTemplate, image.BaseName))
 	}
 	var login *image.Login
 	if registry := b.recipe.FromImageRegistry; registry != nil {
 		if registry.Type != "registry" {
-			return "", unsupported("logging in to " + registry.Type + " (give a user name and password)")
+			return nil, unsupported("logging in to " + registry.Type + " (give a user name and password)")
 		}
 		login = &image.Login{Username: registry.Username, Password: registry.Password}
 	}
-	b.log("Pulling %s", from)
-	tar, spec, err := image.Pull(ctx, from, login)
-	if err != nil {
-		return "", err
+	if b.recipe.Force {
+		return b.builder.Pull(ctx, from, login, b)
 	}
-	defer tar.Close()
-	_, err = b.yard.ImportImage(ctx, from, spec, tar)
-	return from, err
+	return b.builder.Image(ctx, from, login, b)
+}
+
+func (b *build) baseTemplate(ctx context.Context, reference string) (*api.Image, error) {
+	sources, err := b.sourcesOf(ctx, reference)
+	if err != nil {
+		return nil, err
+	}
+	if sources[0].image == "" {
+		return nil, unsupported("building from a build's id (name one of its tags)")
+	}
+	return b.image(ctx, sources[0].image)
 }
 
 // boot runs the start command, and waits until the ready command succeeds.
-func (b *build) boot(ctx context.Context) error {
+func (b *build) boot(ctx context.Context, box *client.Sandbox) error {
 	ctx, stop := context.WithTimeoutCause(ctx, readyTimeout, errors.New("the ready command did not succeed in time"))
 	defer stop()
 	ctx, fail := context.WithCancelCause(ctx)
@@ -242,18 +244,18 @@ func (b *build) boot(ctx context.Context) error {
 		b.log("Starting %s", b.recipe.StartCmd)
 		start := b.shell(b.recipe.StartCmd, b.spec.User)
 		start.Background = true
-		started, err := b.box.Exec(ctx, start, client.Output{})
+		started, err := box.Exec(ctx, start, client.Output{})
 		if err != nil {
 			return err
 		}
-		go func(box *client.Sandbox) {
+		go func() {
 			if result, err := box.Attach(ctx, started.Command, client.Output{Stdout: b, Stderr: b}); err == nil && result.Exit.Code != 0 {
 				fail(fmt.Errorf("the start command failed with exit status %d", result.Exit.Code))
 			}
-		}(b.box)
+		}()
 	}
 	for b.recipe.ReadyCmd != "" {
-		result, err := b.box.Exec(ctx, b.shell(b.recipe.ReadyCmd, b.spec.User), client.Output{Stdout: b, Stderr: b})
+		result, err := box.Exec(ctx, b.shell(b.recipe.ReadyCmd, b.spec.User), client.Output{Stdout: b, Stderr: b})
 		if err != nil || result.Exit.Code == 0 {
 			return cmp.Or(context.Cause(ctx), err)
 		}

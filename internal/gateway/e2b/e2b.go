@@ -24,6 +24,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/builder"
 )
 
 const (
@@ -37,6 +38,8 @@ const (
 type Config struct {
 	// Client reaches the cluster with a key of its own.
 	Client *client.Client
+	// Builder runs the steps of template builds.
+	Builder *builder.Builder
 	// APIKeys let callers in, and sign tokens. With none, everybody is let in.
 	APIKeys []string
 	Options
@@ -56,6 +59,7 @@ type Options struct {
 type Handler struct {
 	life          context.Context // of builds, which outlive their requests
 	yard          *client.Client
+	builder       *builder.Builder
 	keys          []string
 	options       Options
 	anonymous     *anonymousChecks
@@ -68,7 +72,7 @@ type Handler struct {
 func New(ctx context.Context, config Config) *Handler {
 	h := &Handler{
 		life: ctx, yard: config.Client, keys: config.APIKeys, control: http.NewServeMux(), envd: http.NewServeMux(),
-		options: config.Options, anonymous: newAnonymousChecks(),
+		builder: config.Builder, options: config.Options, anonymous: newAnonymousChecks(),
 		guests: otter.Must(&otter.Options[grant, *guestFacts]{MaximumSize: 20_000}),
 	}
 	for pattern, serve := range map[string]endpoint{
@@ -90,6 +94,9 @@ func New(ctx context.Context, config Config) *Handler {
 		"GET /snapshots":                               h.listSnapshots,
 		"DELETE /templates/{template}":                 h.deleteTemplate,
 		"GET /templates/aliases/{template}":            h.templateExists,
+		"GET /templates/{template}/{what}":             h.listTags, // "tags" in its place would conflict with the line above
+		"POST /templates/tags":                         h.assignTags,
+		"DELETE /templates/tags":                       h.removeTags,
 		"POST /v3/templates":                           h.requestBuild,
 		"GET /templates/{template}/files/{hash}":       h.uploadLink,
 		"POST /v2/templates/{template}/builds/{id}":    h.startBuild,

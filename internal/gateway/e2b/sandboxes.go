@@ -18,6 +18,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/builder"
 	"github.com/forkyard/forkyard/internal/image"
 )
 
@@ -29,6 +30,9 @@ const (
 	labelSource   = "e2b.source"   // the sandbox that a snapshot is of
 	labelName     = "e2b.name"     // a snapshot's name
 	labelHelper   = "e2b.helper"   // the sandbox serves builds of this template
+	labelBuild    = "e2b.build"    // the build that a sandbox or a snapshot is the record of
+	labelResult   = "e2b.result"   // the snapshot that a finished build has published
+	labelUpload   = "e2b.upload"   // the upload that a snapshot holds
 )
 
 const (
@@ -77,21 +81,24 @@ func keyOf(r *http.Request) string {
 	return client.NewKey()
 }
 
-// imageName drops the tag that E2B gives to whatever has none.
-func imageName(template string) string { return strings.TrimSuffix(template, ":default") }
-
-// start forks a template, which is an image's name or a snapshot's id.
+// start forks a template, which is an image's name, a build or a snapshot's id.
 func (h *Handler) start(ctx context.Context, template string, req *api.ForkRequest) ([]*api.Sandbox, error) {
-	req.Source, req.Queue = &api.ForkRequest_Image{Image: imageName(template)}, durationpb.New(queueFor)
-	res, err := client.Call(ctx, h.yard, h.yard.Yard.Fork, req)
-	if api.KindOf(err) == api.NotFound {
-		req.Source = &api.ForkRequest_Snapshot{Snapshot: imageName(template)}
-		res, err = client.Call(ctx, h.yard, h.yard.Yard.Fork, req)
+	sources, err := h.sourcesOf(ctx, template)
+	if err != nil {
+		return nil, err
 	}
-	if api.KindOf(err) == api.NotFound {
-		err = api.Errorf(api.NotFound, "template '%s' not found; `forkyard image import` adds an image", template)
+	req.Queue = durationpb.New(queueFor)
+	for _, from := range sources {
+		req.Source = &api.ForkRequest_Image{Image: from.image}
+		if from.image == "" {
+			req.Source = &api.ForkRequest_Snapshot{Snapshot: from.snapshot}
+		}
+		res, err := client.Call(ctx, h.yard, h.yard.Yard.Fork, req)
+		if api.KindOf(err) != api.NotFound {
+			return res.GetSandboxes(), err
+		}
 	}
-	return res.GetSandboxes(), err
+	return nil, errNoTemplate(template)
 }
 
 func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
@@ -206,7 +213,9 @@ func keepsMemory(memory *bool) error {
 func metadata(labels map[string]string) map[string]string {
 	visible := map[string]string{}
 	maps.Copy(visible, labels)
-	maps.DeleteFunc(visible, func(key, _ string) bool { return strings.HasPrefix(key, ownLabels) })
+	maps.DeleteFunc(visible, func(key, _ string) bool {
+		return strings.HasPrefix(key, ownLabels) || strings.HasPrefix(key, builder.LabelStep)
+	})
 	return visible
 }
 

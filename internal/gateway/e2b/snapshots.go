@@ -8,6 +8,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/builder"
 )
 
 func describeSnapshot(snap *api.Snapshot) object {
@@ -58,7 +59,8 @@ func (h *Handler) listSnapshots(w http.ResponseWriter, r *http.Request) error {
 		res, err := client.Call(r.Context(), h.yard, h.yard.Yard.ListSnapshots, req)
 		for _, snap := range res.GetSnapshots() {
 			// An empty source marks one that we took for our own use.
-			if source, marked := snap.Labels[labelSource]; source != "" || !marked {
+			source, marked := snap.Labels[labelSource]
+			if source != "" || !marked && snap.Labels[builder.LabelStep] == "" {
 				items = append(items, newListed(snap.Created.AsTime(), snap.Id, describeSnapshot(snap)))
 			}
 		}
@@ -68,14 +70,6 @@ func (h *Handler) listSnapshots(w http.ResponseWriter, r *http.Request) error {
 
 func (h *Handler) image(ctx context.Context, template string) (*api.Image, error) {
 	return client.Call(ctx, h.yard, h.yard.Yard.GetImage, &api.GetRequest{Id: imageName(template)})
-}
-
-func (h *Handler) templateExists(w http.ResponseWriter, r *http.Request) error {
-	image, err := h.image(r.Context(), r.PathValue("template"))
-	if err != nil {
-		return err
-	}
-	return reply(w, http.StatusOK, object{"templateID": image.Name, "public": false})
 }
 
 // deleteTemplate removes a snapshot, an image, or both if one is the other's name.

@@ -14,12 +14,14 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/builder"
 )
 
 type step struct {
 	Type      string
 	Args      []string
 	FilesHash string
+	Force     bool
 }
 
 // addUserScript gives any image the user $1, who may sudo if the image has that.
@@ -65,26 +67,49 @@ func (b *build) variables() map[string]string {
 	return all
 }
 
-func (b *build) exec(ctx context.Context, what string, req *api.ExecRequest) error {
-	result, err := b.box.Exec(ctx, req, client.Output{Stdout: b, Stderr: b})
-	if err == nil && result.Exit.Code != 0 {
-		err = fmt.Errorf("failed to run %s: exit status %d", what, result.Exit.Code)
-	}
-	return err
+// runStep adds the layer that one command makes. If uploadHash is not empty, that upload is first put at archiveFile.
+func (b *build) runStep(ctx context.Context, what string, req *api.ExecRequest, uploadHash string) error {
+	return b.addLayer(ctx, builder.Step{
+		Identity: []any{"e2b run", req, uploadHash},
+		Spec:     &api.Spec{Network: &api.Network{Open: true}, Limits: builder.StepLimits(b.spec.Limits), PauseOnExpiry: new(false)},
+		Run: func(ctx context.Context, box *client.Sandbox) error {
+			if uploadHash != "" {
+				template, _, _ := b.request.names()
+				err := b.withUpload(ctx, template, uploadHash, func(from *client.Sandbox) error { return deliver(ctx, from, box) })
+				if err != nil {
+					return err
+				}
+			}
+			if err := builder.Exec(ctx, box, req, b); err != nil {
+				return fmt.Errorf("failed to run %s: %s", what, api.FailureOf(err).Message)
+			}
+			return nil
+		},
+	})
 }
 
-// asRoot runs one of our own scripts.
-func (b *build) asRoot(ctx context.Context, what, script string, args ...string) error {
-	return b.exec(ctx, what, &api.ExecRequest{Argv: append([]string{"sh", "-ec", script, what}, args...), User: "0", Workdir: "/"})
+// asRoot is one of our own scripts.
+func asRoot(what, script string, args ...string) *api.ExecRequest {
+	return &api.ExecRequest{Argv: append([]string{"sh", "-ec", script, what}, args...), User: "0", Workdir: "/"}
 }
 
-func (b *build) prepare(ctx context.Context) error {
-	if b.spec.Env == nil {
-		b.spec.Env = map[string]string{}
+func (b *build) addUser(ctx context.Context, user string) error {
+	if user == "root" {
+		return nil
 	}
+	return b.runStep(ctx, "USER", asRoot("USER", addUserScript, user), "")
+}
+
+func (b *build) prepare(ctx context.Context, base *api.Image) error {
+	b.layer = builder.ImageLayer(base)
+	b.noCache = b.recipe.Force
 	b.args = map[string]string{}
-	b.spec.User = cmp.Or(b.spec.User, defaultUser)
-	return b.asRoot(ctx, "USER", addUserScript, defaultUser)
+	b.spec = &api.Spec{
+		Env: map[string]string{}, User: cmp.Or(base.Spec.GetUser(), defaultUser), Workdir: base.Spec.GetWorkdir(),
+		Limits: builder.ImageLimits(base, &api.Limits{Cpus: b.request.CPUCount, MemoryMb: b.request.MemoryMB}),
+	}
+	maps.Copy(b.spec.Env, base.Spec.GetEnv())
+	return b.addUser(ctx, defaultUser)
 }
 
 func (b *build) apply(ctx context.Context, s step) error {
@@ -99,7 +124,7 @@ func (b *build) apply(ctx context.Context, s step) error {
 
 	switch strings.ToUpper(s.Type) {
 	case "RUN":
-		return b.exec(ctx, "command '"+args[0]+"'", b.shell(args[0], cmp.Or(args[1], b.spec.User)))
+		return b.runStep(ctx, "command '"+args[0]+"'", b.shell(args[0], cmp.Or(args[1], b.spec.User)), "")
 	case "ENV", "ARG":
 		into := b.spec.Env
 		if strings.EqualFold(s.Type, "ARG") {
@@ -111,31 +136,32 @@ func (b *build) apply(ctx context.Context, s step) error {
 		return nil
 	case "USER":
 		b.spec.User = args[0]
-		return b.asRoot(ctx, "USER", addUserScript, args[0])
+		return b.addUser(ctx, args[0])
 	case "WORKDIR":
 		b.spec.Workdir = who.resolve(expand(args[0]))
-		return b.asRoot(ctx, "WORKDIR", `[ -d "$1" ] || { mkdir -p "$1"; chown "$2" "$1"; }`, b.spec.Workdir, b.spec.User)
+		const script = `[ -d "$1" ] || { mkdir -p "$1"; chown "$2" "$1"; }`
+		return b.runStep(ctx, "WORKDIR", asRoot("WORKDIR", script, b.spec.Workdir, b.spec.User), "")
 	case "COPY", "ADD":
 		if !plainName.MatchString(s.FilesHash) {
 			return invalid("the step names no uploaded files")
 		}
-		archive, to := "/.e2b-upload", who.resolve(expand(args[1]))
+		to := who.resolve(expand(args[1]))
 		if strings.HasSuffix(args[1], "/") {
 			to += "/"
 		}
-		if err := b.deliver(ctx, "/files/"+s.FilesHash, archive); err != nil {
-			return err
-		}
-		return b.asRoot(ctx, "COPY", copyScript, archive, args[0], to, cmp.Or(args[2], b.spec.User), args[3])
+		return b.runStep(ctx, "COPY", asRoot("COPY", copyScript, archiveFile, args[0], to, cmp.Or(args[2], b.spec.User), args[3]), s.FilesHash)
 	}
 	return unsupported("the build step " + s.Type)
 }
 
-// deliver copies an archive from the desk, decompressed, as the image may have no gzip.
-func (b *build) deliver(ctx context.Context, from, to string) (err error) {
+// archiveFile is where a COPY step finds its upload.
+const archiveFile = "/.e2b-upload"
+
+// deliver copies an upload to a step's sandbox, decompressed, as the image may have no gzip.
+func deliver(ctx context.Context, from, to *client.Sandbox) (err error) {
 	source, sink := io.Pipe()
 	defer source.Close()
-	go func() { sink.CloseWithError(b.desk.Download(ctx, from, sink)) }()
+	go func() { sink.CloseWithError(from.Download(ctx, uploadFile, sink)) }()
 	buffered := bufio.NewReader(source)
 	magic, err := buffered.Peek(2)
 	var archive io.Reader = buffered
@@ -145,7 +171,7 @@ func (b *build) deliver(ctx context.Context, from, to string) (err error) {
 	if err != nil {
 		return err
 	}
-	return b.box.Upload(ctx, to, archive, 0)
+	return to.Upload(ctx, archiveFile, archive, 0)
 }
 
 // expandVariables replaces $NAME, ${NAME} and ${NAME:-default}, as a Dockerfile does.

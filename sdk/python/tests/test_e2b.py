@@ -184,11 +184,54 @@ def test_template_builds_are_merged(tmp_path):
 
     assert Template.exists("web") and not Template.exists("other")
     with Sandbox.create("web") as sandbox:
-        assert all(sandbox.files.read("stamp").rstrip("\n") in log for log in logs)
+        stamp = sandbox.files.read("stamp")
+        assert sum(stamp.rstrip("\n") in log for log in logs) == 1
+        for build in builds:
+            with Sandbox.create(f"web:{build.build_id}") as same:
+                assert same.files.read("stamp") == stamp
         script = "curl -s localhost:8000/deep/page; cat /data/one.txt; echo $PWD $TOOLS"
         assert sandbox.commands.run(script).stdout == "hello1/app /opt/tools\n"
         assert sandbox.get_info().memory_mb == 512
         assert (sandbox.get_info().cpu_count, sandbox.commands.run("nproc").stdout) == (4, "4\n")
+
+
+def stamp_of(template):
+    with Sandbox.create(template) as sandbox:
+        return sandbox.commands.run("cat stamp note").stdout.split()
+
+
+def test_unchanged_builds_are_reused_and_leave_no_sandbox(tmp_path):
+    def build(note, **options):
+        (tmp_path / "note").write_text(note)
+        template = Template(file_context_path=tmp_path).from_base_image()
+        template = template.run_cmd("cat /proc/sys/kernel/random/uuid >stamp").copy("note", "note")
+        Template.build(template, "reused", **options)
+        return stamp_of("reused")
+
+    stamp, _ = build("one")
+    assert build("one") == [stamp, "one"]
+    assert build("two") == [stamp, "two"]
+    assert build("two", skip_cache=True)[0] != stamp
+    with Client() as yard:
+        assert [box.labels for box in yard.sandboxes() if box.labels.get("e2b.helper")] == []
+
+
+def test_template_tags(tmp_path):
+    def build(name, note):
+        Template.build(Template().from_base_image().run_cmd(f"echo {note} | tee stamp >note"), name)
+
+    build("tagged:v1", "one")
+    build("tagged:v2", "two")
+    build("tagged-too", "three")
+    builds = {tag.tag: tag.build_id for tag in Template.get_tags("tagged")}
+    assert sorted(builds) == ["v1", "v2"] and Template.exists("tagged")
+    assert stamp_of(f"tagged:{builds['v1']}") == ["one", "one"]
+
+    assert Template.assign_tags("tagged:v2", "stable").build_id == builds["v2"]
+    Template.remove_tags("tagged", ["v1", "v2"])
+    assert stamp_of("tagged:stable") == ["two", "two"]
+    with pytest.raises(e2b.SandboxException, match="not found"):
+        Sandbox.create(f"tagged:{builds['v1']}")
 
 
 def test_metadata_sets_limits():

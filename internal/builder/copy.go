@@ -1,0 +1,284 @@
+package builder
+
+import (
+	"archive/tar"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+// transferFile is where an archive lies in a sandbox on its way in or out.
+const transferFile = "/.forkyard-build.tar"
+
+// A destination says where a COPY or an ADD puts its sources. It is part of the step's identity.
+type destination struct {
+	// Path is absolute and clean.
+	Path string
+	// IsDir is set if it was written as a directory. It may also turn out to be one.
+	IsDir bool
+	Chown string
+	Mode  *int64
+}
+
+type owner struct{ uid, gid int }
+
+// copier puts sources into one sandbox.
+type copier struct {
+	yard *client.Client
+	box  *client.Sandbox
+	log  io.Writer
+	to   destination
+	// owner is nil without --chown.
+	owner *owner
+}
+
+func (c *copier) copy(ctx context.Context, sources []source) (err error) {
+	if c.to.Chown != "" {
+		if c.owner, err = lookUpOwner(ctx, c.box, c.to.Chown); err != nil {
+			return err
+		}
+	}
+	for _, from := range sources {
+		existsAsDir, err := isDirectory(ctx, c.box, c.to.Path)
+		if err != nil {
+			return err
+		}
+		switch {
+		case from.isDir():
+			err = c.extract(ctx, c.to.Path, from.contents(), from.keepOwners)
+		case c.to.IsDir || existsAsDir:
+			err = c.extract(ctx, c.to.Path, map[string]*entry{from.name: from.entry()}, from.keepOwners)
+		default:
+			err = c.extract(ctx, path.Dir(c.to.Path), map[string]*entry{path.Base(c.to.Path): from.entry()}, from.keepOwners)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// extract puts entries beneath dir, which it makes if need be.
+func (c *copier) extract(ctx context.Context, dir string, entries map[string]*entry, keepOwners bool) error {
+	user := "0"
+	if c.owner != nil {
+		user = fmt.Sprintf("%d:%d", c.owner.uid, c.owner.gid)
+	}
+	if _, err := client.Call(ctx, c.yard, c.yard.Guest.MakeDir, &api.PathRequest{Target: c.box.Target(), Path: dir, User: user}); err != nil {
+		return err
+	}
+	if err := c.spareLinkedDirectories(ctx, dir, entries); err != nil {
+		return err
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	archive, w := io.Pipe()
+	defer archive.Close()
+	go func() { w.CloseWithError(c.writeTar(w, entries, keepOwners)) }()
+	if err := c.box.UploadFile(ctx, client.File{Path: transferFile, User: "0"}, archive); err != nil {
+		return err
+	}
+	if err := runTar(ctx, c.box, c.log, "-xpf", transferFile, "-C", dir); err != nil {
+		return err
+	}
+	return c.box.Remove(ctx, transferFile)
+}
+
+// spareLinkedDirectories drops the entry of each directory whose place is taken by a link to a directory, such as /bin.
+// Docker copies through such a link, and tar would replace it.
+func (c *copier) spareLinkedDirectories(ctx context.Context, dir string, entries map[string]*entry) error {
+	exists := map[string]bool{".": true}
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		if entries[name].header.Typeflag != tar.TypeDir || !exists[path.Dir(name)] {
+			continue
+		}
+		var err error
+		if exists[name], err = isDirectory(ctx, c.box, path.Join(dir, name)); err != nil {
+			return err
+		}
+		if !exists[name] {
+			continue
+		}
+		info, err := c.box.Stat(ctx, path.Join(dir, name))
+		if err != nil {
+			return err
+		}
+		if info.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+			delete(entries, name)
+		}
+	}
+	return nil
+}
+
+func (c *copier) writeTar(w io.Writer, entries map[string]*entry, keepOwners bool) error {
+	archive := tar.NewWriter(w)
+	firstName := map[*entry]string{}
+	for _, name := range slices.SortedFunc(maps.Keys(entries), compareByDirectory) {
+		e := entries[name]
+		header := &tar.Header{
+			Typeflag: e.header.Typeflag, Name: name, Linkname: e.header.Linkname,
+			Size: e.header.Size, Mode: e.header.Mode & 0o7777, ModTime: e.header.ModTime, Format: tar.FormatGNU,
+		}
+		if c.to.Mode != nil {
+			header.Mode = *c.to.Mode
+		}
+		switch {
+		case c.owner != nil:
+			header.Uid, header.Gid = c.owner.uid, c.owner.gid
+		case keepOwners:
+			header.Uid, header.Gid = e.header.Uid, e.header.Gid
+		}
+		first, isHardLink := firstName[e]
+		if isHardLink {
+			header.Typeflag = tar.TypeLink
+			header.Linkname = first
+			header.Size = 0
+		}
+		if err := archive.WriteHeader(header); err != nil {
+			return err
+		}
+		if isHardLink {
+			continue
+		}
+		firstName[e] = name
+		if err := e.writeTo(archive); err != nil {
+			return err
+		}
+	}
+	return archive.Close()
+}
+
+// compareByDirectory puts what is in a directory right after it, as tar expects.
+func compareByDirectory(a, b string) int {
+	return slices.Compare(strings.Split(a, "/"), strings.Split(b, "/"))
+}
+
+// runTar runs the image's own tar, whatever the image has done to PATH.
+func runTar(ctx context.Context, box *client.Sandbox, log io.Writer, args ...string) error {
+	return Exec(ctx, box, &api.ExecRequest{
+		Argv: append([]string{"tar"}, args...), User: "0", Workdir: "/",
+		Env: map[string]string{"PATH": "/usr/local/bin:/usr/bin:/bin", "TAR_OPTIONS": ""},
+	}, log)
+}
+
+// isDirectory follows links.
+func isDirectory(ctx context.Context, box *client.Sandbox, name string) (bool, error) {
+	_, err := box.Stat(ctx, name+"/.")
+	if kind := api.KindOf(err); kind == api.NotFound || kind == api.Invalid {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// lookUpOwner understands USER and USER:GROUP, by name or number.
+func lookUpOwner(ctx context.Context, box *client.Sandbox, spec string) (*owner, error) {
+	user, group, hasGroup := strings.Cut(spec, ":")
+	uid, gid, err := lookUpID(ctx, box, "/etc/passwd", user)
+	if err == nil && hasGroup {
+		gid, _, err = lookUpID(ctx, box, "/etc/group", group)
+	}
+	return &owner{uid, gid}, err
+}
+
+// lookUpID returns the third and fourth fields of name's line in a table. A number stands for both.
+func lookUpID(ctx context.Context, box *client.Sandbox, table, name string) (id, group int, err error) {
+	if id, err := strconv.Atoi(name); err == nil {
+		return id, id, nil
+	}
+	text, err := box.Read(ctx, table)
+	if err != nil {
+		return 0, 0, err
+	}
+	for line := range strings.Lines(string(text)) {
+		fields := strings.Split(line, ":")
+		if len(fields) < 4 || fields[0] != name {
+			continue
+		}
+		if id, err = strconv.Atoi(fields[2]); err == nil {
+			group, _ = strconv.Atoi(fields[3]) // in /etc/group it is no number, and not used
+			return id, group, nil
+		}
+	}
+	return 0, 0, invalid("%s has no %q", table, name)
+}
+
+// fetchSources reads what patterns name in another stage's sandbox. The caller closes each source's files, even after an error.
+func fetchSources(ctx context.Context, box *client.Sandbox, patterns []string, log io.Writer) (sources []source, err error) {
+	for _, pattern := range patterns {
+		names, err := glob(ctx, box, path.Join("/", pattern))
+		if err != nil {
+			return sources, err
+		}
+		for _, name := range names {
+			fetched, err := fetchSource(ctx, box, name, log)
+			if err != nil {
+				return sources, err
+			}
+			sources = append(sources, fetched)
+		}
+	}
+	return sources, nil
+}
+
+func fetchSource(ctx context.Context, box *client.Sandbox, name string, log io.Writer) (source, error) {
+	if _, err := box.Stat(ctx, name); err != nil {
+		return source{}, err
+	}
+	isDir, err := isDirectory(ctx, box, name)
+	if err != nil {
+		return source{}, err
+	}
+	fetched := source{path: path.Base(name), name: path.Base(name), keepOwners: true}
+	args := []string{"-chf", transferFile, "-C", path.Dir(name), "./" + path.Base(name)}
+	if isDir {
+		fetched.path = "."
+		args = []string{"-cf", transferFile, "-C", name, "."}
+	}
+	if name == "/" {
+		args = append([]string{"--exclude=./proc", "--exclude=./sys", "--exclude=./dev", "--exclude=." + transferFile}, args...)
+	}
+	if err := runTar(ctx, box, log, args...); err != nil {
+		return source{}, err
+	}
+	archive, w := io.Pipe()
+	defer archive.Close()
+	go func() { w.CloseWithError(box.Download(ctx, transferFile, w)) }()
+	fetched.files, err = readTar(archive)
+	return fetched, err
+}
+
+// glob returns the paths in a sandbox that match an absolute pattern. One without wildcards is returned as it is.
+func glob(ctx context.Context, box *client.Sandbox, pattern string) ([]string, error) {
+	if !hasWildcard(pattern) {
+		return []string{pattern}, nil
+	}
+	dirs, err := glob(ctx, box, path.Dir(pattern))
+	if err != nil {
+		return nil, err
+	}
+	var matches []string
+	for _, dir := range dirs {
+		entries, err := box.ListDir(ctx, dir)
+		if kind := api.KindOf(err); err != nil && kind != api.NotFound && kind != api.Invalid {
+			return nil, err
+		}
+		for _, e := range entries {
+			name := path.Join(dir, e.Name)
+			if matched, _ := path.Match(path.Base(pattern), e.Name); matched && name != transferFile {
+				matches = append(matches, name)
+			}
+		}
+	}
+	slices.Sort(matches)
+	return matches, nil
+}

@@ -1,0 +1,290 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/moby/buildkit/frontend/dockerfile/instructions"
+	"github.com/moby/buildkit/frontend/dockerfile/parser"
+	"github.com/moby/buildkit/frontend/dockerfile/shell"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// A Request asks for a Dockerfile to be built.
+type Request struct {
+	Dockerfile string
+	Context    *Files
+	// Args are the values of `docker build --build-arg`.
+	Args map[string]string
+	// Target is the stage to build; by default the last.
+	Target  string
+	NoCache bool
+	// Network is what RUN may reach; open by default.
+	Network *api.Network
+	// Log gets each instruction, and its output.
+	Log io.Writer
+}
+
+// dockerBuild is one build of a Dockerfile.
+type dockerBuild struct {
+	*Builder
+	Request
+	lex    *shell.Lex
+	stages []instructions.Stage
+	// globalArgs are the predefined arguments, and those declared before the first FROM.
+	globalArgs variables
+	built      map[int]*stage
+}
+
+// Build builds a Dockerfile, and returns the layer to publish. An error names the line that it is about.
+func (b *Builder) Build(ctx context.Context, req Request) (Layer, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, Timeout, api.Errorf(api.CommandTimeout, "the build has taken %v", Timeout))
+	defer cancel()
+	if req.Network == nil {
+		req.Network = &api.Network{Open: true}
+	}
+	d := &dockerBuild{Builder: b, Request: req, built: map[int]*stage{}}
+	if err := d.parse(); err != nil {
+		return Layer{}, err
+	}
+	target := len(d.stages) - 1
+	if req.Target != "" {
+		var found bool
+		if target, found = instructions.HasStage(d.stages, req.Target); !found {
+			return Layer{}, invalid("the Dockerfile has no stage %q", req.Target)
+		}
+	}
+	last, err := d.buildStage(ctx, target)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		return Layer{}, err
+	}
+
+	// Only a fork can change a spec, so the image's own takes one more step.
+	spec := &api.Spec{
+		Env: last.env, User: last.user, Workdir: last.workdir,
+		Startup: &api.Startup{Entrypoint: last.entrypoint, Cmd: last.cmd},
+		Limits:  last.limits, Network: &api.Network{},
+	}
+	return b.Apply(ctx, last.layer, Step{Identity: []any{"configure", spec}, Spec: spec, Log: io.Discard})
+}
+
+// parse reads the Dockerfile, and refuses what is unsupported before any step has run.
+func (d *dockerBuild) parse() error {
+	parsed, err := parser.Parse(strings.NewReader(d.Dockerfile))
+	if err != nil {
+		return syntaxError(err)
+	}
+	d.lex = shell.NewLex(parsed.EscapeToken)
+	var globals []instructions.ArgCommand
+	if d.stages, globals, err = instructions.Parse(parsed.AST, nil); err != nil {
+		return syntaxError(err)
+	}
+	if len(d.stages) == 0 {
+		return invalid("the Dockerfile has no FROM")
+	}
+
+	d.globalArgs = variables{}
+	for _, side := range []string{"BUILD", "TARGET"} {
+		d.globalArgs[side+"PLATFORM"] = platform
+		d.globalArgs[side+"OS"] = "linux"
+		d.globalArgs[side+"ARCH"] = runtime.GOARCH
+		d.globalArgs[side+"VARIANT"] = ""
+	}
+	for _, command := range globals {
+		for _, arg := range command.Args {
+			if err := d.declare(arg, d.globalArgs, func() variables { return d.globalArgs }); err != nil {
+				return atLine(command.Location(), err)
+			}
+		}
+	}
+	for _, s := range d.stages {
+		for _, command := range s.Commands {
+			if err := checkSupported(command); err != nil {
+				return atLine(command.Location(), err)
+			}
+		}
+	}
+	return nil
+}
+
+const platform = "linux/" + runtime.GOARCH
+
+// declare carries out one ARG. Its value is the caller's, or else its default, or else that of the global one.
+func (d *dockerBuild) declare(arg instructions.KeyValuePairOptional, into variables, scope func() variables) (err error) {
+	given, isGiven := d.Args[arg.Key]
+	global, isGlobal := d.globalArgs[arg.Key]
+	switch {
+	case isGiven:
+		into[arg.Key] = given
+	case arg.Value != nil:
+		into[arg.Key], err = d.expand(*arg.Value, scope())
+	case isGlobal:
+		into[arg.Key] = global
+	}
+	return err
+}
+
+func (d *dockerBuild) expand(word string, scope variables) (string, error) {
+	expanded, _, err := d.lex.ProcessWord(word, scope)
+	if err != nil {
+		return "", invalid("%v", err)
+	}
+	return expanded, nil
+}
+
+func checkSupported(command instructions.Command) error {
+	switch c := command.(type) {
+	case *instructions.OnbuildCommand:
+		return unsupported("ONBUILD")
+	case *instructions.RunCommand:
+		switch {
+		case instructions.GetSecurity(c) == instructions.SecurityInsecure:
+			return unsupported("RUN --security=insecure")
+		case instructions.GetNetwork(c) == instructions.NetworkHost:
+			return unsupported("RUN --network=host")
+		case len(instructions.GetDevices(c)) > 0:
+			return unsupported("RUN --device")
+		}
+	case *instructions.CopyCommand:
+		if c.Parents || len(c.ExcludePatterns) > 0 {
+			return unsupported("COPY with --parents or --exclude")
+		}
+	case *instructions.AddCommand:
+		if len(c.ExcludePatterns) > 0 || c.Checksum != "" {
+			return unsupported("ADD with --checksum or --exclude")
+		}
+	}
+	return nil
+}
+
+// buildStage builds a stage, and the earlier ones that it needs, each only once.
+func (d *dockerBuild) buildStage(ctx context.Context, index int) (*stage, error) {
+	if done := d.built[index]; done != nil {
+		return done, nil
+	}
+	definition := d.stages[index]
+	s, err := d.from(ctx, index)
+	if err != nil {
+		return nil, atLine(definition.Location, err)
+	}
+	for _, command := range definition.Commands {
+		firstLine, _, _ := strings.Cut(fmt.Sprint(command), "\n")
+		fmt.Fprintf(d.Log, "Line %d: %s\n", command.Location()[0].Start.Line, firstLine)
+		if err := s.apply(ctx, command); err != nil {
+			return nil, atLine(command.Location(), err)
+		}
+	}
+	d.built[index] = s
+	return s, nil
+}
+
+// from returns the state that a stage begins in.
+func (d *dockerBuild) from(ctx context.Context, index int) (*stage, error) {
+	definition := d.stages[index]
+	fmt.Fprintf(d.Log, "Line %d: %s\n", definition.Location[0].Start.Line, definition.SourceCode)
+	wanted, err := d.expand(definition.Platform, d.globalArgs)
+	if err != nil {
+		return nil, err
+	}
+	if wanted != "" && wanted != platform && wanted != "linux/x86_64" {
+		return nil, unsupported("the platform " + wanted)
+	}
+	name, err := d.expand(definition.BaseName, d.globalArgs)
+	if err != nil {
+		return nil, err
+	}
+	parent, err := d.stageOrImage(ctx, name, index)
+	if err != nil {
+		return nil, err
+	}
+	s := *parent
+	s.index = index
+	s.env = maps.Clone(parent.env)
+	s.args = maps.Clone(parent.args)
+	s.hasOwnCmd = false
+	return &s, nil
+}
+
+// stageOrImage returns the end of the stage with that name among those before index, or else the image.
+func (d *dockerBuild) stageOrImage(ctx context.Context, name string, index int) (*stage, error) {
+	if name == "" {
+		return nil, invalid("the image's name is empty")
+	}
+	if earlier, found := instructions.HasStage(d.stages[:index], name); found {
+		return d.buildStage(ctx, earlier)
+	}
+	if name == "scratch" {
+		return nil, unsupported("FROM scratch, as a stage needs sh and tar")
+	}
+	base, err := d.Image(ctx, name, nil, d.Log)
+	if err != nil {
+		return nil, err
+	}
+	s := &stage{
+		build: d, layer: ImageLayer(base), limits: ImageLimits(base, nil),
+		env: variables{}, args: variables{}, shell: []string{"/bin/sh", "-c"},
+		user: base.Spec.GetUser(), workdir: base.Spec.GetWorkdir(),
+		entrypoint: base.Spec.GetStartup().GetEntrypoint(), cmd: base.Spec.GetStartup().GetCmd(),
+	}
+	maps.Copy(s.env, base.Spec.GetEnv())
+	return s, nil
+}
+
+// copySource returns what COPY --from names in the stage at index.
+func (d *dockerBuild) copySource(ctx context.Context, name string, index int) (*stage, error) {
+	number, err := strconv.Atoi(name)
+	if later, found := instructions.HasStage(d.stages, name); found {
+		number, err = later, nil
+	}
+	if err != nil {
+		return d.stageOrImage(ctx, name, index)
+	}
+	if number < 0 || number >= index {
+		return nil, invalid("stage %s does not come before this one", name)
+	}
+	return d.buildStage(ctx, number)
+}
+
+// variables are an environment, as BuildKit's lexer wants it.
+type variables map[string]string
+
+func (v variables) Get(name string) (string, bool) {
+	value, ok := v[name]
+	return value, ok
+}
+
+func (v variables) Keys() []string { return slices.Sorted(maps.Keys(v)) }
+
+func invalid(format string, args ...any) error { return api.Errorf(api.Invalid, format, args...) }
+
+func unsupported(what string) error { return invalid("Forkyard does not support %s", what) }
+
+const linePrefix = "Dockerfile line "
+
+// atLine says where an error arose, and keeps its kind. One from an earlier stage already says so.
+func atLine(location []parser.Range, err error) error {
+	failure := api.FailureOf(err)
+	if len(location) == 0 || strings.HasPrefix(failure.Message, linePrefix) {
+		return err
+	}
+	return api.Errorf(failure.Kind, "%s%d: %s", linePrefix, location[0].Start.Line, failure.Message)
+}
+
+func syntaxError(err error) error {
+	located, ok := errors.AsType[*parser.LocationError](err)
+	if !ok || len(located.Locations) == 0 {
+		return invalid("the Dockerfile: %v", err)
+	}
+	return atLine(located.Locations[0], invalid("%v", err))
+}

@@ -1,0 +1,338 @@
+package builder
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/moby/buildkit/frontend/dockerfile/instructions"
+	"github.com/moby/buildkit/frontend/dockerfile/parser"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+// stage is the state of one stage of a Dockerfile after some of its instructions.
+type stage struct {
+	build *dockerBuild
+	index int
+	layer Layer
+
+	// These reach the image.
+	env             variables
+	user, workdir   string
+	entrypoint, cmd []string
+	limits          *api.Limits
+
+	// These do not.
+	args  variables
+	shell []string
+	// hasOwnCmd is false while cmd is inherited. ENTRYPOINT drops an inherited one.
+	hasOwnCmd bool
+}
+
+// scope returns the variables that an instruction sees. ENV overrules ARG.
+func (s *stage) scope() variables {
+	all := maps.Clone(s.args)
+	maps.Copy(all, s.env)
+	return all
+}
+
+func (s *stage) expand(word string) (string, error) { return s.build.expand(word, s.scope()) }
+
+func (s *stage) apply(ctx context.Context, command instructions.Command) error {
+	// Each default of one ARG may use those before it, whereas ENV sees only earlier instructions.
+	if c, ok := command.(*instructions.ArgCommand); ok {
+		for _, arg := range c.Args {
+			if err := s.build.declare(arg, s.args, s.scope); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if err := s.expandCommand(command); err != nil {
+		return invalid("%s", api.FailureOf(err).Message)
+	}
+
+	switch c := command.(type) {
+	case *instructions.RunCommand:
+		return s.run(ctx, c)
+	case *instructions.CopyCommand:
+		return s.copy(ctx, c)
+	case *instructions.AddCommand:
+		return s.add(ctx, c)
+	case *instructions.WorkdirCommand:
+		s.workdir = s.absolute(c.Path)
+		return s.makeDirs(ctx, s.user, s.workdir)
+	case *instructions.VolumeCommand:
+		return s.makeDirs(ctx, "0", c.Volumes...)
+	case *instructions.EnvCommand:
+		for _, pair := range c.Env {
+			s.env[pair.Key] = pair.Value
+		}
+	case *instructions.UserCommand:
+		s.user = c.User
+	case *instructions.ShellCommand:
+		s.shell = c.Shell
+	case *instructions.CmdCommand:
+		s.cmd = s.argv(c.ShellDependantCmdLine)
+		s.hasOwnCmd = true
+	case *instructions.EntrypointCommand:
+		s.entrypoint = s.argv(c.ShellDependantCmdLine)
+		if !s.hasOwnCmd {
+			s.cmd = nil
+		}
+	case *instructions.LabelCommand, *instructions.MaintainerCommand, *instructions.ExposeCommand,
+		*instructions.HealthCheckCommand, *instructions.StopSignalCommand:
+		// These change nothing that a program can see.
+	default:
+		return unsupported(strings.ToUpper(command.Name()))
+	}
+	return nil
+}
+
+// expandCommand replaces the variables in a command's arguments and here-documents.
+func (s *stage) expandCommand(command instructions.Command) error {
+	if c, ok := command.(instructions.SupportsSingleWordExpansion); ok {
+		if err := c.Expand(s.expand); err != nil {
+			return err
+		}
+	}
+	if c, ok := command.(instructions.SupportsSingleWordExpansionRaw); ok {
+		raw := *s.build.lex
+		raw.SkipProcessQuotes = true
+		return c.ExpandRaw(func(word string) (string, error) {
+			expanded, _, err := raw.ProcessWord(word, s.scope())
+			return expanded, err
+		})
+	}
+	return nil
+}
+
+func (s *stage) absolute(name string) string {
+	if path.IsAbs(name) {
+		return path.Clean(name)
+	}
+	return path.Join("/", s.workdir, name)
+}
+
+func (s *stage) argv(line instructions.ShellDependantCmdLine) []string {
+	if !line.PrependShell {
+		return line.CmdLine
+	}
+	return append(slices.Clone(s.shell), strings.Join(line.CmdLine, " "))
+}
+
+// step adds a layer.
+func (s *stage) step(ctx context.Context, identity any, network *api.Network, run func(context.Context, *client.Sandbox) error) (err error) {
+	s.layer, err = s.build.Apply(ctx, s.layer, Step{
+		Identity: identity, Run: run, NoCache: s.build.NoCache, Log: s.build.Log,
+		Spec: &api.Spec{Limits: StepLimits(s.limits), Network: network},
+	})
+	return err
+}
+
+func (s *stage) makeDirs(ctx context.Context, user string, dirs ...string) error {
+	return s.step(ctx, []any{"mkdir", user, dirs}, &api.Network{}, func(ctx context.Context, box *client.Sandbox) error {
+		return s.makeDirsIn(ctx, box, user, dirs)
+	})
+}
+
+func (s *stage) makeDirsIn(ctx context.Context, box *client.Sandbox, user string, dirs []string) error {
+	yard := s.build.yard
+	for _, dir := range dirs {
+		req := &api.PathRequest{Target: box.Target(), Path: s.absolute(dir), User: cmp.Or(user, "0")}
+		if _, err := client.Call(ctx, yard, yard.Guest.MakeDir, req); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scriptFile holds a here-document that names its own interpreter, while it runs.
+const scriptFile = "/.forkyard-build-script"
+
+// proxyArgs need no ARG, and do not spoil the cache.
+var proxyArgs = []string{"HTTP_PROXY", "HTTPS_PROXY", "FTP_PROXY", "ALL_PROXY", "NO_PROXY"}
+
+func (s *stage) run(ctx context.Context, c *instructions.RunCommand) error {
+	var caches []string
+	for _, mount := range instructions.GetMounts(c) {
+		if mount.Type != instructions.MountTypeCache || mount.From != "" {
+			return unsupported("RUN --mount, except for an empty type=cache")
+		}
+		caches = append(caches, mount.Target)
+	}
+	network := s.build.Network
+	if instructions.GetNetwork(c) == instructions.NetworkNone {
+		network = &api.Network{}
+	}
+	line, script := joinHereDocuments(c.ShellDependantCmdLine)
+	req := &api.ExecRequest{Argv: s.argv(line), User: cmp.Or(s.user, "0"), Workdir: s.absolute(""), Env: s.scope()}
+	identity := []any{"run", req.Argv, req.User, req.Workdir, s.scope(), script, caches, network}
+	for name, value := range s.build.Args {
+		if _, set := req.Env[name]; !set && slices.Contains(proxyArgs, strings.ToUpper(name)) {
+			req.Env[name] = value
+		}
+	}
+
+	return s.step(ctx, identity, network, func(ctx context.Context, box *client.Sandbox) error {
+		if err := s.makeDirsIn(ctx, box, s.user, caches); err != nil {
+			return err
+		}
+		if script == "" {
+			return Exec(ctx, box, req, s.build.Log)
+		}
+		if err := box.Upload(ctx, scriptFile, strings.NewReader(script), 0o755); err != nil {
+			return err
+		}
+		if err := Exec(ctx, box, req, s.build.Log); err != nil {
+			return err
+		}
+		return box.Remove(ctx, scriptFile)
+	})
+}
+
+// joinHereDocuments returns a command that needs no here-documents of the Dockerfile's, and the text of scriptFile if it runs that.
+func joinHereDocuments(line instructions.ShellDependantCmdLine) (_ instructions.ShellDependantCmdLine, script string) {
+	if len(line.Files) == 0 {
+		return line, ""
+	}
+	text := line.CmdLine[0]
+	if parser.MustParseHeredoc(text) == nil {
+		// The shell reads them itself.
+		for _, file := range line.Files {
+			text += "\n" + file.Data + file.Name
+		}
+	} else {
+		// The document is the command.
+		text = line.Files[0].Data
+		if line.Files[0].Chomp {
+			text = parser.ChompHeredocContent(text)
+		}
+		if strings.HasPrefix(text, "#!") {
+			script = text
+			text = scriptFile
+		}
+	}
+	return instructions.ShellDependantCmdLine{CmdLine: []string{text}, PrependShell: true}, script
+}
+
+func (s *stage) destination(to, chown, chmod string) (destination, error) {
+	d := destination{Path: s.absolute(to), IsDir: strings.HasSuffix(to, "/") || path.Base(to) == ".", Chown: chown}
+	if chmod != "" {
+		mode, err := strconv.ParseInt(chmod, 8, 32)
+		if err != nil || mode < 0 || mode > 0o7777 {
+			return d, unsupported("--chmod=" + chmod + ", which is not an octal mode")
+		}
+		d.Mode = &mode
+	}
+	return d, nil
+}
+
+// contextSources returns what an instruction names in the build context, and their digests.
+func (s *stage) contextSources(named instructions.SourcesAndDest) (sources []source, digests []string, err error) {
+	for _, pattern := range named.SourcePaths {
+		matched, err := s.build.Context.match(pattern)
+		if err != nil {
+			return nil, nil, err
+		}
+		sources = append(sources, matched...)
+	}
+	for _, inline := range named.SourceContents {
+		sources = append(sources, inlineSource(inline.Path, inline.Data))
+	}
+	for _, from := range sources {
+		digest, err := from.digest()
+		if err != nil {
+			return nil, nil, invalid("%v", err)
+		}
+		digests = append(digests, digest)
+	}
+	return sources, digests, nil
+}
+
+func (s *stage) copyInto(ctx context.Context, box *client.Sandbox, sources []source, to destination) error {
+	c := copier{yard: s.build.yard, box: box, log: s.build.Log, to: to}
+	return c.copy(ctx, sources)
+}
+
+func (s *stage) copy(ctx context.Context, c *instructions.CopyCommand) error {
+	to, err := s.destination(c.DestPath, c.Chown, c.Chmod)
+	if err != nil {
+		return err
+	}
+	if c.From != "" {
+		return s.copyFromStage(ctx, c, to)
+	}
+	sources, digests, err := s.contextSources(c.SourcesAndDest)
+	if err != nil {
+		return err
+	}
+	return s.step(ctx, []any{"copy", digests, to}, &api.Network{}, func(ctx context.Context, box *client.Sandbox) error {
+		return s.copyInto(ctx, box, sources, to)
+	})
+}
+
+func (s *stage) copyFromStage(ctx context.Context, c *instructions.CopyCommand, to destination) error {
+	if len(c.SourceContents) > 0 {
+		return unsupported("COPY --from with a here-document")
+	}
+	from, err := s.build.copySource(ctx, c.From, s.index)
+	if err != nil {
+		return err
+	}
+	identity := []any{"copy from", from.layer.identity(), c.SourcePaths, to}
+	return s.step(ctx, identity, &api.Network{}, func(ctx context.Context, box *client.Sandbox) error {
+		options := client.Options{
+			Labels: map[string]string{LabelStep: "source"},
+			Spec:   &api.Spec{Limits: StepLimits(from.limits), Network: &api.Network{}},
+		}
+		return s.build.withSandbox(ctx, from.layer, options, func(other *client.Sandbox) error {
+			sources, err := fetchSources(ctx, other, c.SourcePaths, s.build.Log)
+			for _, fetched := range sources {
+				defer fetched.files.Close()
+			}
+			if err != nil {
+				return err
+			}
+			return s.copyInto(ctx, box, sources, to)
+		})
+	})
+}
+
+var remoteSource = regexp.MustCompile(`^([a-z]+://|git@)`)
+
+// add is copy, except that it unpacks archives.
+func (s *stage) add(ctx context.Context, c *instructions.AddCommand) error {
+	if slices.ContainsFunc(c.SourcePaths, remoteSource.MatchString) {
+		return unsupported("ADD from a URL (fetch it with RUN)")
+	}
+	to, err := s.destination(c.DestPath, c.Chown, c.Chmod)
+	if err != nil {
+		return err
+	}
+	sources, digests, err := s.contextSources(c.SourcesAndDest)
+	if err != nil {
+		return err
+	}
+	unpacks := c.Unpack == nil || *c.Unpack
+	return s.step(ctx, []any{"add", digests, to, unpacks}, &api.Network{}, func(ctx context.Context, box *client.Sandbox) error {
+		for i := 0; unpacks && i < len(sources); i++ {
+			contents, err := sources[i].entry().unpack()
+			if err != nil {
+				return invalid("unpacking %s: %s", sources[i].name, api.FailureOf(err).Message)
+			}
+			if contents != nil {
+				defer contents.Close()
+				sources[i] = source{files: contents, path: ".", keepOwners: true}
+			}
+		}
+		return s.copyInto(ctx, box, sources, to)
+	})
+}

@@ -1,0 +1,50 @@
+package e2b
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// E2B's SDKs change a Dockerfile's meaning before we see it. This file recognises the
+// frameworks whose tasks were written for Docker, and keeps that from changing a reward.
+
+// dockerTaskTemplate matches the names that Harbor and Inspect give to a task's template.
+var dockerTaskTemplate = regexp.MustCompile(`^(harbor-[0-9a-f]{32}|inspect-[0-9a-f]{12})$`)
+
+// idleCommand matches the commands that only keep a container alive, or that end at once without a terminal.
+var idleCommand = regexp.MustCompile(`^(/usr)?(/local)?(/bin/)?(` +
+	`(bash|sh|zsh|python[0-9.]*|node)( -l| --login| -i)*|` +
+	`((ba)?sh -c ')?(sleep (infinity|[0-9]+[dh]?)|tail -[fF] /dev/null)'?)$`)
+
+// readyAfterDockerfile is the ready command that the SDKs add to a Dockerfile's CMD or ENTRYPOINT.
+const readyAfterDockerfile = "sleep 20"
+
+// adaptStartCommand deals with a start command that the SDK has made of a task's CMD or ENTRYPOINT.
+//
+// With Docker these frameworks replace CMD, so it never runs, but do run ENTRYPOINT. We cannot tell which
+// of the two we were given, and either guess can make a correct solution score 0. So it is refused, unless it does nothing.
+func (r *recipe) adaptStartCommand(template string) error {
+	if r.StartCmd == "" || r.ReadyCmd != readyAfterDockerfile || !dockerTaskTemplate.MatchString(template) {
+		return nil
+	}
+	if !idleCommand.MatchString(strings.TrimSpace(r.StartCmd)) {
+		return invalid("E2B's SDK would run the Dockerfile's CMD or ENTRYPOINT (%.200s) during the build and keep its processes, "+
+			"which Docker does not, so the task could score wrongly. Remove that line, or use Forkyard's own provider for this framework",
+			r.StartCmd)
+	}
+	r.StartCmd = ""
+	r.ReadyCmd = ""
+	return nil
+}
+
+// harborEnvFile is where Harbor's last steps record the image's ENV without its ARG. It passes that to each command.
+const harborEnvFile = "/var/lib/harbor/image-env"
+
+// recordsOwnEnv reports whether the image needs none of the steps' variables. The SDKs send ARG
+// as ENV, so leaving them all out is the only way to keep build arguments from the sandbox.
+func (r *recipe) recordsOwnEnv(template string) bool {
+	return dockerTaskTemplate.MatchString(template) && slices.ContainsFunc(r.Steps, func(s step) bool {
+		return s.Type == "RUN" && len(s.Args) > 0 && strings.Contains(s.Args[0], "> "+harborEnvFile)
+	})
+}
