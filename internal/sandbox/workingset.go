@@ -71,13 +71,13 @@ func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, image *pro
 	return fetched
 }
 
-// AwaitWarm waits a while for the shared memory that the sandbox is known to use all over, which loads once it has started.
+// AwaitWarm loads the shared memory that the sandbox is known to use all over, and waits a while for that.
 func (s *Sandbox) AwaitWarm(ctx context.Context) {
 	defer phase.Enter(ctx, phase.Fetch)()
 	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
 	defer cancel()
 	if r := s.current(); r != nil {
-		r.processes.AwaitLoaded(ctx)
+		r.processes.LoadShared(ctx)
 	}
 }
 

@@ -39,7 +39,9 @@ type base struct {
 	timer *time.Timer
 
 	// mu is held for reading by whoever relies on a page being there, and for writing by eviction.
-	mu        sync.RWMutex
+	mu sync.RWMutex
+	// evictedAt is Pager.evictions after its last one.
+	evictedAt uint64
 	windowsMu sync.Mutex
 	windows   map[uint64]*baseWindow
 }
@@ -199,6 +201,7 @@ func (b *base) evict() (freed uint64) {
 	if b.bytes.Load() == 0 || unix.Fallocate(int(b.file.Fd()), punch, 0, snapshot.MaxBlobSize) != nil {
 		return 0
 	}
+	b.evictedAt = b.pager.evictions.Add(1)
 	b.windowsMu.Lock()
 	defer b.windowsMu.Unlock()
 	for _, w := range b.windows {

@@ -33,6 +33,10 @@ var errStale = errors.New("the address space has changed")
 type windowState struct {
 	// copied are the pages that have been given to the process as private ones.
 	copied bitmap
+	// mapped are the pages of a base that it has been given, since Pager.evictions was mappedAt. The kernel would
+	// refuse them one request at a time.
+	mapped   bitmap
+	mappedAt uint64
 	// loading is set while the window is being read ahead, and closed afterwards.
 	loading chan struct{}
 }
@@ -55,8 +59,9 @@ func (s *Space) forget(r Range) {
 		part := common(r, around(start, windowSize))
 		for addr := part.Start; addr < part.End; addr += pageSize {
 			state.copied.unset(addr)
+			state.mapped.unset(addr)
 		}
-		if *state == (windowState{}) {
+		if state.copied == (bitmap{}) && state.mapped == (bitmap{}) && state.loading == nil {
 			delete(s.seen, start)
 		}
 	}
@@ -108,6 +113,11 @@ func (s *Space) resolve(addr uint64) error {
 	if p.base != nil {
 		p.base.base.touch(time.Now())
 	}
+	s.seenMu.Lock()
+	state := s.stateAt(addr)
+	state.copied.unset(addr)
+	state.mapped.unset(addr)
+	s.seenMu.Unlock()
 	if k == inBase {
 		if _, missing := p.base.base.partition([]uint64{p.origin(addr)}); missing == nil {
 			return s.mapBase(p)
@@ -121,9 +131,7 @@ func (s *Space) resolve(addr uint64) error {
 	s.readAhead(addr)
 	defer s.burst.end()
 	s.seenMu.Lock()
-	state := s.stateAt(addr)
-	loading := state.loading
-	state.copied.unset(addr)
+	loading := s.stateAt(addr).loading
 	if (k == inBase || k == inOwnBlob) && len(s.touched) < maxTouched {
 		s.touched = append(s.touched, common(p.Range, around(addr, faultSize)))
 	}
@@ -191,21 +199,37 @@ func (s *Space) whileCurrent(p piece, install func() error) error {
 
 // mapBase maps those of a piece's pages that are in its base now.
 func (s *Space) mapBase(p piece) error {
-	offsets := make([]uint64, 0, p.Size()/pageSize)
-	for addr, e := range p.pages() {
-		if e.kind() == inBase {
-			offsets = append(offsets, p.origin(addr))
-		}
-	}
 	return s.whileCurrent(p, func() error {
 		b := p.base.base
 		b.mu.RLock()
 		defer b.mu.RUnlock()
+		s.seenMu.Lock()
+		state := s.stateAt(p.Start)
+		if state.mappedAt < b.evictedAt {
+			state.mapped = bitmap{}
+		}
+		if state.mapped == (bitmap{}) {
+			state.mappedAt = b.pager.evictions.Load()
+		}
+		mapped := state.mapped
+		s.seenMu.Unlock()
+
+		offsets := make([]uint64, 0, p.Size()/pageSize)
+		for addr, e := range p.pages() {
+			if e.kind() == inBase && !mapped.has(addr) {
+				offsets = append(offsets, p.origin(addr))
+			}
+		}
 		filled, _ := b.partition(offsets)
 		for _, run := range runsOf(filled) {
 			if err := installAll(Range{Start: run.Start + p.moved, End: run.End + p.moved}, s.uffd.mapFile); err != nil {
 				return err
 			}
+		}
+		s.seenMu.Lock()
+		defer s.seenMu.Unlock()
+		for _, offset := range filled {
+			state.mapped.set(offset + p.moved)
 		}
 		return nil
 	})

@@ -21,7 +21,7 @@
 //   - Every byte that is installed has been checked: a blob's by its hash, and the disk's by a checksum. A page that
 //     cannot be had makes its program wait, and then fails the Group.
 //
-// Lock order: Group.offloading, Group.mu, Space.seenMu; and Group.mu, Pager.mu, base.mu, base.windowsMu. No lock
+// Lock order: Group.offloading, Group.mu, Pager.mu, base.mu, and then Space.seenMu or base.windowsMu. No lock
 // but a base window's own is held while the store is read, and none while a process's memory is read.
 package pager
 
@@ -83,6 +83,7 @@ type Pager struct {
 	aheadBytes  atomic.Int64
 	copiedBytes atomic.Uint64
 	lastID      atomic.Uint64
+	evictions   atomic.Uint64
 
 	mu    sync.Mutex
 	bases map[chunk.Hash]*base

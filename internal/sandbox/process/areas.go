@@ -216,7 +216,7 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 	if err := c.ctx.Err(); err != nil {
 		return err
 	}
-	previous, trusted := c.sandbox.takeBaseline(space.tracker)
+	previous, trusted, captured := c.sandbox.takeBaseline(space.tracker)
 	private, dirty, err := space.scan(trusted, c.options.RunsOn)
 	if err != nil {
 		return err
@@ -226,7 +226,7 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 	if previous != nil {
 		space.untracked = space.untracked.intersect(previous.written)
 	}
-	view, err := c.viewPaged(space, trusted)
+	view, err := c.viewPaged(space, captured)
 	if err != nil {
 		return err
 	}
@@ -259,8 +259,8 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 	return c.store.add(space, previous, base, dirty.union(view.Resident), view)
 }
 
-// viewPaged returns the process's paged memory, which may be none. trusted says that its last capture was finished.
-func (c *capture) viewPaged(space *addressSpace, trusted bool) (*pager.View, error) {
+// viewPaged returns the process's paged memory, which may be none. captured is what its last capture holds.
+func (c *capture) viewPaged(space *addressSpace, captured *pager.Space) (*pager.View, error) {
 	if space.paged == nil {
 		return &pager.View{}, nil
 	}
@@ -269,7 +269,7 @@ func (c *capture) viewPaged(space *addressSpace, trusted bool) (*pager.View, err
 		return nil, err
 	}
 	baseline := pager.FromNothing
-	if trusted && space.tracker.captured == space.paged { // or else its pid was another's then
+	if captured == space.paged { // or else that capture failed, or its pid was another's then
 		baseline = pager.FromLastView
 	}
 	view, err := stopped.View(c.ctx, baseline)

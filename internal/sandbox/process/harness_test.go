@@ -162,6 +162,7 @@ type shot struct {
 	unread    string
 	stopped   time.Duration
 	nextTimer time.Duration
+	stored    int64 // the bytes that it wrote
 }
 
 // fromOtherKernel makes the capture look as if it was taken under another vDSO, unless it needs this one.
@@ -212,6 +213,7 @@ func (b *box) tryCapture(runsOn bool) (*shot, error) {
 	if s.Image, err = pending.Finish(); err == nil {
 		b.hold(s)
 	}
+	s.stored = sink.Bytes()
 	return s, err
 }
 

@@ -2,6 +2,7 @@ package process
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -216,6 +217,22 @@ for line in sys.stdin:
 	}
 }
 
+// A capture of a restored process stores what was written since the last one, and not all that ever was.
+func TestCapturesStoreOnlyWhatIsNew(t *testing.T) {
+	t.Parallel()
+	b := newWorld(t).startServer(64).move(Forking)
+	b.ask("write 4000")
+	b.capture(true)
+	for round := range 4 {
+		if b.ask("write 100"); round == 2 {
+			b.offload()
+		}
+		if stored := b.capture(true).stored; stored > 3<<20 {
+			t.Errorf("round %d: 100 pages took %d bytes", round, stored)
+		}
+	}
+}
+
 func TestOffloadsReuseTheirDisk(t *testing.T) {
 	t.Parallel()
 	const heap = 32 << 20
@@ -294,6 +311,38 @@ func BenchmarkCaptureOffloaded(bench *testing.B) {
 		stopped += b.capture(true).stopped
 	}
 	bench.ReportMetric(stopped.Seconds()*1000/float64(bench.N), "stopped-ms/op")
+}
+
+// BenchmarkTurns is a resumed rollout on a full host: it is offloaded after each call, and at last reads all its heap.
+func BenchmarkTurns(bench *testing.B) {
+	w := newWorld(bench)
+	parent := w.startServer(128).capture(true)
+	sibling := w.fork(parent)
+	sibling.ask("sum")
+	spent := map[string]time.Duration{}
+	timed := func(name string, f func()) {
+		var before, after unix.Rusage
+		began := time.Now()
+		check(bench, unix.Getrusage(unix.RUSAGE_SELF, &before))
+		f()
+		check(bench, unix.Getrusage(unix.RUSAGE_SELF, &after))
+		spent[name] += time.Since(began)
+		spent["cpu"] += time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
+	}
+	for bench.Loop() {
+		b := w.fork(parent)
+		timed("write", func() { b.ask("write 2000") })
+		timed("offload", b.offload)
+		timed("move", func() { b = b.move(Resuming) })
+		for _, call := range []string{"write 1000", "write 1000", "sum"} {
+			timed(strings.Fields(call)[0], func() { b.ask(call) })
+			timed("offload", b.offload)
+		}
+		b.destroy()
+	}
+	for name, d := range spent {
+		bench.ReportMetric(d.Seconds()*1000/float64(bench.N), name+"-ms/op")
+	}
 }
 
 func BenchmarkRestore(bench *testing.B) {

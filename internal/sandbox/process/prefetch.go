@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"golang.org/x/sync/errgroup"
@@ -120,28 +121,36 @@ func (r *restorer) warm(guesses []snapshot.Hint) {
 	}
 }
 
-// warmBases loads the bases that have been written all over, and so will be again.
-func (r *restorer) warmBases() {
-	const reach = 1 << 20 // of each changed run
-	s := r.sandbox
-	for _, p := range r.state.Processes {
-		l := r.layouts[p.Pid]
-		if l.private.bytes() <= resumeLoadBudget || uint64(len(l.private))*reach < l.base.bytes() {
-			continue
-		}
-		// Siblings have written other pages, and need these.
-		done := s.memory.Fill(r.sources[p.Memory.Base], l.base.union(l.private))
-		s.mu.Lock()
-		s.loading = append(s.loading, done)
-		s.mu.Unlock()
-	}
+// A load is a part of a base that is worth reading before it is touched.
+type load struct {
+	source *pager.Source
+	ranges pages
 }
 
-// AwaitLoaded waits for the shared memory that the sandbox is known to use all over, which loads once it has started.
-func (s *Sandbox) AwaitLoaded(ctx context.Context) {
+// planLoads finds the bases that have been written all over, and so will be again.
+func (r *restorer) planLoads() (loads []load) {
+	const reach = 1 << 20 // of each changed run
+	for _, p := range r.state.Processes {
+		l := r.layouts[p.Pid]
+		if l.private.bytes() > resumeLoadBudget && uint64(len(l.private))*reach >= l.base.bytes() {
+			// Siblings have written other pages, and need these.
+			loads = append(loads, load{r.sources[p.Memory.Base], l.base.union(l.private)})
+		}
+	}
+	return loads
+}
+
+// LoadShared loads the shared memory that the sandbox is known to use all over, and waits for that until ctx ends.
+// It is for a family that comes back together. One sandbox alone does better to fault in what it touches.
+func (s *Sandbox) LoadShared(ctx context.Context) {
 	s.mu.Lock()
-	loading := s.loading
+	loads := s.loads
+	s.loads = nil
 	s.mu.Unlock()
+	var loading []<-chan struct{}
+	for _, l := range loads {
+		loading = append(loading, s.memory.Fill(l.source, l.ranges))
+	}
 	for _, done := range loading {
 		select {
 		case <-done:

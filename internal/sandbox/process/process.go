@@ -103,11 +103,11 @@ type Sandbox struct {
 	// bases are the pager's files that are mapped, each with the offsets at which it stands for a program's data.
 	// The map is replaced, never changed.
 	bases     map[fileID]pages
-	loading   []<-chan struct{} // see AwaitLoaded
-	trackers  map[int]*tracker  // by process
-	sleeps    map[int]sleep     // by thread: the calls that restart_syscall stands for
-	quiet     map[int]uint64    // by thread: how often it had blocked when Idle last said yes
-	copies    map[uint64]int    // by inode number: see keepsRetrying
+	loads     []load           // see LoadShared
+	trackers  map[int]*tracker // by process
+	sleeps    map[int]sleep    // by thread: the calls that restart_syscall stands for
+	quiet     map[int]uint64   // by thread: how often it had blocked when Idle last said yes
+	copies    map[uint64]int   // by inode number: see keepsRetrying
 	lastFiles *fds.State
 	empties   map[uint64]bool      // for fds, under the gate
 	readings  map[int]clockReading // by thread, under the gate

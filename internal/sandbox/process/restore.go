@@ -213,7 +213,6 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.remember(); err != nil {
 		return external, err
 	}
-	r.warmBases()
 	defer phase.Enter(r.ctx, phase.Fetch)()
 	<-warmed
 	return external, nil

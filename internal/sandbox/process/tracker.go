@@ -33,7 +33,7 @@ type tracker struct {
 	last    *content
 	// protected says that every protected page is as last has it.
 	protected bool
-	// captured is the paged memory that last includes.
+	// captured is the paged memory whose last View is in last. That does not depend on uffd.
 	captured *pager.Space
 }
 
@@ -66,13 +66,14 @@ func (t *tracker) close() {
 	t.uffd, t.protected = nil, false
 }
 
-// takeBaseline returns the last content, and whether protected pages match it. They no longer count as matching,
-// since the scan that follows protects more of them and the capture may yet fail.
-func (s *Sandbox) takeBaseline(t *tracker) (last *content, trusted bool) {
+// takeBaseline returns the last content, whether protected pages match it, and which paged memory does. They no
+// longer count as matching, since the scans that follow protect more pages and the capture may yet fail.
+func (s *Sandbox) takeBaseline(t *tracker) (last *content, trusted bool, captured *pager.Space) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	last, trusted, t.protected = t.last, t.protected, false
-	return last, trusted
+	last, trusted, captured = t.last, t.protected, t.captured
+	t.protected, t.captured = false, nil
+	return last, trusted, captured
 }
 
 // A stretch is the mappings of one area that are not paged. They are tracked and scanned as one.
@@ -81,6 +82,8 @@ type stretch struct {
 	anonymous bool  // all of it
 	written   pages // its mappings that may have pages of their own
 	tracked   pages // those that are registered
+	// privateBytes is the size of its own pages.
+	privateBytes uint64
 }
 
 func (space *addressSpace) addToStretches(m *tracee.Mapping, sameArea bool) {
@@ -90,7 +93,7 @@ func (space *addressSpace) addToStretches(m *tracee.Mapping, sameArea bool) {
 	s := &space.private[len(space.private)-1]
 	s.End, s.anonymous = m.End, s.anonymous && isAnonymous(m)
 	if m.Private {
-		s.written = s.written.add(m.Range)
+		s.written, s.privateBytes = s.written.add(m.Range), s.privateBytes+m.PrivateBytes
 	}
 	if m.Has("uw") {
 		s.tracked = s.tracked.add(m.Range)
@@ -102,7 +105,7 @@ func (space *addressSpace) startTracking(t *tracee.Thread, scratch *tracee.Scrat
 	status := space.threads[0].status
 	if kib := status.Uint("RssAnon", 10) + status.Uint("VmSwap", 10); kib<<10 < minTrackedProcess ||
 		slices.ContainsFunc(space.private, func(s stretch) bool { return s.tracked != nil }) ||
-		!slices.ContainsFunc(space.private, func(s stretch) bool { return s.Size() >= minTrackedArea }) {
+		!slices.ContainsFunc(space.private, func(s stretch) bool { return s.privateBytes >= minTrackedArea }) {
 		return nil
 	}
 	const userModeOnly = 1

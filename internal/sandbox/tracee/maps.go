@@ -27,7 +27,9 @@ type Mapping struct {
 	// The rest is set only by ReadSmaps.
 	Flags   string // VmFlags
 	Private bool   // it may have anonymous pages, in memory or in swap
-	Key     int    // protection key
+	// PrivateBytes is the size of those.
+	PrivateBytes uint64
+	Key          int // protection key
 }
 
 // Has reports whether the mapping has one of the two-letter VmFlags.
@@ -214,7 +216,9 @@ func (p *parser) parseDetail(line []byte) {
 	m := &p.maps[len(p.maps)-1]
 	switch {
 	case hasKey(line, "Anonymous:"), hasKey(line, "Swap:"):
-		m.Private = m.Private || !bytes.HasSuffix(line, []byte(" 0 kB"))
+		_, size, _ := bytes.Cut(bytes.TrimSuffix(line, []byte(" kB")), []byte(":"))
+		kib, err := strconv.ParseUint(string(bytes.TrimSpace(size)), 10, 64)
+		m.Private, m.PrivateBytes = m.Private || kib > 0 || err != nil, m.PrivateBytes+kib<<10
 	case hasKey(line, "ProtectionKey:"):
 		m.Key, _ = strconv.Atoi(string(bytes.TrimSpace(line[len("ProtectionKey:"):])))
 	case hasKey(line, "VmFlags:"):

@@ -21,4 +21,7 @@ while True:
         elif verb == "dirty":
             for page in random.sample(range(len(heap) // PAGE), int(args[0])):
                 heap[page * PAGE + 100] ^= random.randrange(1, 256)
+        elif verb == "write":  # whole pages of the buffer, which does not start on one of the kernel's
+            for page in random.sample(range(len(heap) // PAGE), int(args[0])):
+                heap[page * PAGE : (page + 1) * PAGE] = os.urandom(PAGE)
         client.sendall(answer.encode() + b"\n")
