@@ -15,14 +15,14 @@ GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 google.golang.org/protobuf
 	connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 
 RUN_PACKAGES := mmdebstrap debian-archive-keyring e2fsprogs
-TEST_PACKAGES := $(RUN_PACKAGES) chromium gcc libc6-dev git python3 python3-venv postgresql redis-tools tmux vim make nodejs openjdk-17-jdk-headless
+TEST_PACKAGES := $(RUN_PACKAGES) chromium gcc libc6-dev git python3 python3-venv postgresql redis-tools tmux vim make nodejs default-jdk-headless
 TEST_PACKAGES += gdb valgrind musl-tools python3-psutil python3-pytest python3-ipykernel python3-numpy $(if $(shell command -v npm),,npm)
 TORTURE_PACKAGES := $(TEST_PACKAGES) cargo inotify-tools jupyter-notebook openssh-client screen strace
 FAULT_PACKAGES := $(TEST_PACKAGES) nftables iproute2
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock quick test test-go test-python demo faults torture model lint generate clean run-deps test-deps
+.PHONY: build release stock upgrade quick test test-go test-python demo faults torture model lint generate clean run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -58,6 +58,12 @@ faults-slow: build
 stock:
 	@scripts/install.sh debian $(STOCK_PACKAGES)
 	test/stock/run.sh $(STOCK)
+
+# Upgrades a gateway and a host under load from the commit or tag FROM, and then rotates every key.
+upgrade: build
+	rm -rf .cache/older && git clone -q . .cache/older && git -C .cache/older checkout -q $$(git rev-parse '$(FROM)^{commit}')
+	$(MAKE) -C .cache/older build
+	go test -count=1 -v ./test/e2e -run EveryKeyIsRotated -upgrade-from $(CURDIR)/.cache/older/bin/forkyard
 
 release:
 	@scripts/install.sh debian python3 python3-venv

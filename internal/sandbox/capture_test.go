@@ -231,6 +231,12 @@ assert os.path.exists("/stop")'`})
 	},
 	"ShortCommandsSurviveTorture": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
+		// Parks come at all stages of a command, however slow the machine. Gaps that are all shorter than a wake would starve it.
+		b.sh("echo | cat")
+		check(t, b.Park(t.Context()))
+		began := time.Now()
+		b.sh("echo | cat")
+		step := max(time.Since(began)/10, time.Millisecond)
 		stop, stopped := make(chan struct{}), make(chan error)
 		go func() {
 			for i := 0; ; i++ {
@@ -238,7 +244,7 @@ assert os.path.exists("/stop")'`})
 				case <-stop:
 					stopped <- nil
 					return
-				case <-time.After(time.Duration(i%7) * time.Millisecond):
+				case <-time.After(time.Duration(i%7) * step):
 				}
 				if err := b.Park(t.Context()); err != nil {
 					t.Error(err)

@@ -42,20 +42,22 @@ func testPriorities(t *testing.T, y *yard) {
 	equal(t, givesWay(other), false)
 
 	b.SetPriority(jail.Throttled)
-	eventually(t, "it has a quota", func() bool { return hasQuota(b) })
+	throttles := jail.QuotasAreSafe()
+	eventually(t, "it has a quota, where that is safe", func() bool { return hasQuota(b) == throttles })
 	equal(t, hasQuota(other), false)
 	equal(t, b.sh("echo still"), "still\n")
 
 	// The guard can still slow all sandboxes to less than one's quota.
 	check(t, y.jails.SetCPULimit(0.01))
 	check(t, y.jails.SetCPULimit(0))
-	equal(t, hasQuota(b), true)
+	equal(t, hasQuota(b), throttles)
 
 	done := b.current().jail.Excuse() // as for a capture
 	equal(t, givesWay(b), false)
 	equal(t, hasQuota(b), false)
 	done()
-	equal(t, givesWay(b) && hasQuota(b), true)
+	equal(t, givesWay(b), true)
+	equal(t, hasQuota(b), throttles)
 
 	b.SetPriority(jail.Normal)
 	eventually(t, "it has its weight back", func() bool { return !givesWay(b) && !hasQuota(b) })

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,11 +26,15 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
+var upgradeFrom = flag.String("upgrade-from", "", "an older forkyard binary, on which the rotation test's cluster starts")
+
 // A fleet is a cluster whose every member has a key for its own role alone, and can be restarted by itself.
 type fleet struct {
 	t       *testing.T
 	dir     string
 	members []*member // etcd first
+	// binary is what a member runs when it is next started.
+	binary string
 }
 
 type member struct {
@@ -38,11 +44,7 @@ type member struct {
 
 func (f *fleet) authority() string { return filepath.Join(f.dir, "authority") }
 
-func (f *fleet) command(args ...string) *exec.Cmd {
-	binary, err := clustertest.Binary()
-	check(f.t, err)
-	return exec.Command(binary, args...)
-}
+func (f *fleet) command(args ...string) *exec.Cmd { return exec.Command(f.binary, args...) }
 
 func (f *fleet) keygen(args ...string) string {
 	f.t.Helper()
@@ -53,8 +55,8 @@ func (f *fleet) keygen(args ...string) string {
 	return strings.TrimSpace(string(out))
 }
 
-func newFleet(t *testing.T) *fleet {
-	f := &fleet{t: t, dir: t.TempDir()}
+func newFleet(t *testing.T, binary string) *fleet {
+	f := &fleet{t: t, dir: t.TempDir(), binary: binary}
 	f.keygen(f.authority())
 	for i, role := range []string{"etcd", "gateway", "gateway", "janitor", "host", "host"} {
 		// Nobody else uses this address of loopback, so the port stays free across a restart.
@@ -73,9 +75,11 @@ func newFleet(t *testing.T) *fleet {
 	return f
 }
 
-// restartEach issues each member new keys and restarts it, one at a time, as docs/operations.md says.
-func (f *fleet) restartEach() {
-	for _, m := range f.members {
+func (f *fleet) restartEach() { f.restart(f.members...) }
+
+// restart issues members new keys and restarts them, one at a time, as docs/operations.md says.
+func (f *fleet) restart(members ...*member) {
+	for _, m := range members {
 		keys := filepath.Join(f.dir, m.name, "keys")
 		m.stop()
 		f.keygen("issue", f.authority(), keys, "--role", m.role)
@@ -150,9 +154,32 @@ func (f *fleet) client(key string) *client.Client {
 	return yard
 }
 
-// Every role is restarted three times while sandboxes count in their memory, and none may miss or repeat a number.
+// expectVersion checks that the cluster's status shows a gateway and a host as running the fleet's present binary.
+func (f *fleet) expectVersion(yard *client.Client, gateway, host *member) {
+	out, err := f.command("version").Output()
+	check(f.t, err)
+	want := strings.Fields(string(out))[1]
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		status, err := yard.Status(f.t.Context(), true)
+		check(f.t, err)
+		isHost := func(h *api.HostStatus) bool { return h.Name == host.name && h.Answering && h.Version == want }
+		if status.GatewayVersions[gateway.address] == want && slices.ContainsFunc(status.Hosts, isHost) {
+			f.t.Logf("%s and %s run %s; the gateways run %v", gateway.name, host.name, want, status.GatewayVersions)
+			return
+		}
+		if time.Now().After(deadline) {
+			f.t.Fatalf("%s and %s are not shown as running %s: %v", gateway.name, host.name, want, status)
+		}
+	}
+}
+
+// One gateway and one host are upgraded, and then every role is restarted three times. Meanwhile sandboxes count in
+// their memory, and none may miss or repeat a number. Without -upgrade-from, the upgrade is to the same build.
 func TestEveryKeyIsRotatedUnderLoad(t *testing.T) {
-	f := newFleet(t)
+	current, err := clustertest.Binary()
+	check(t, err)
+	older := cmp.Or(*upgradeFrom, current)
+	f := newFleet(t, older)
 	oldKey, err := os.ReadFile(filepath.Join(f.authority(), wire.APIKeyFile))
 	check(t, err)
 	var yard atomic.Pointer[client.Client]
@@ -187,6 +214,16 @@ func TestEveryKeyIsRotatedUnderLoad(t *testing.T) {
 			}
 		})
 	}
+
+	gateway, host, otherHost := f.members[1], f.members[4], f.members[5]
+	f.expectVersion(yard.Load(), gateway, host)
+	f.binary = current
+	f.restart(gateway, host)
+	f.expectVersion(yard.Load(), gateway, host)
+	// The other host now has every sandbox. Its restart moves them to the new build, and the first rotation moves them back.
+	f.binary = older
+	f.restart(otherHost)
+	f.binary = current
 
 	newKey := f.keygen("api-key", f.authority())
 	f.keygen("rotate", f.authority(), "trust-new")

@@ -29,10 +29,10 @@ var long = flag.Int("long", 0, "torture each program for this many cycles, and a
 type program struct{ name, packages string }
 
 var usual = []program{
-	{"destroy", "openjdk-17-jdk-headless"},
+	{"destroy", "default-jdk-headless"},
 	{"go", ""},
 	{"ipython", "python3-ipykernel python3-numpy"},
-	{"java", "openjdk-17-jdk-headless"},
+	{"java", "default-jdk-headless"},
 	{"make", ""},
 	{"node", "nodejs"},
 	{"npm", "nodejs npm"},

@@ -7,12 +7,13 @@
 #   guest.sh DIR run COMMAND       runs a command there as root
 #   guest.sh DIR down
 #
-# CPU (QEMU's name of a model), CPUS and MEMORY change the machine.
+# CPU (QEMU's name of a model), CPUS and MEMORY change the machine. MORE_PACKAGES, a list with commas, makes another image.
 set -euo pipefail
 
 suite=trixie
 packages=systemd-sysv,udev,dbus,libpam-systemd,apparmor,kmod,initramfs-tools,zstd,linux-image-amd64,openssh-server
 packages+=,e2fsprogs,procps,iproute2,etcd-server,python3,gcc,libc6-dev,git,make
+packages+=${MORE_PACKAGES:+,$MORE_PACKAGES}
 cache=${FORKYARD_CACHE:-${XDG_CACHE_HOME:-$HOME/.cache}/forkyard}
 
 build() {

@@ -15,6 +15,7 @@ timeout=12m
 if [[ ${1-} == all ]]; then
 	packages=(internal/host/warden internal/sandbox/...)
 	timeout=40m
+	export MORE_PACKAGES=gdb,nodejs,default-jdk-headless
 fi
 
 # prepare leaves in $work/payload the .deb, and each package's tests with their data.

@@ -26,6 +26,13 @@ const (
 
 const throttledCores = 0.02
 
+// QuotasAreSafe reports whether Throttled has its quota. Before Linux 6.18 a thread that has used up
+// a quota stops with whatever locks it holds. Nothing but the version shows that.
+func QuotasAreSafe() bool {
+	_, version := kernel()
+	return version >= 6018
+}
+
 // SetPriority never waits, as a thaw may be under way.
 func (j *Jail) SetPriority(priority Priority) {
 	j.stall.priority.Store(int32(priority))
@@ -46,8 +53,7 @@ func (j *Jail) applyPriorityLocked() {
 		return
 	}
 	var cores float64
-	// Before Linux 6.18 a thread that has used up its quota stops with whatever locks it holds.
-	if _, version := kernel(); priority == Throttled && version >= 6018 {
+	if priority == Throttled && QuotasAreSafe() {
 		cores = throttledCores
 	}
 	s.applied = priority

@@ -11,7 +11,7 @@ class Parent {
     }
 }
 END
-/usr/lib/jvm/java-17-*/bin/java -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xmx128m Parent.java &
+/usr/lib/jvm/default-java/bin/java -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xmx128m Parent.java &
 await test -e begun
 midway
 sleep 0.2
