@@ -125,9 +125,12 @@ func (o *output) take(e *api.ExecEvent) error {
 	return nil
 }
 
+// patience ends a test that hangs. On an emulated machine one case takes minutes to set itself up.
+const patience = 5 * time.Minute
+
 func (b box) exec(req *api.ExecRequest) *output {
 	b.t.Helper()
-	ctx, cancel := context.WithTimeout(b.t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(b.t.Context(), patience)
 	defer cancel()
 	o := &output{}
 	if err := b.Exec(ctx, req, o.take); err != nil || o.code != 0 {
@@ -155,7 +158,7 @@ func (b box) await(condition string) {
 // wait returns all that a command has written, once it has ended.
 func (b box) wait(command string) string {
 	b.t.Helper()
-	ctx, cancel := context.WithTimeout(b.t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(b.t.Context(), patience)
 	defer cancel()
 	o := &output{}
 	if err := b.Attach(ctx, &api.AttachRequest{Command: command}, o.take); err != nil {
