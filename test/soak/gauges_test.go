@@ -1,6 +1,7 @@
 package soak
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"io/fs"
@@ -29,7 +30,7 @@ var slack = map[string]int64{
 	"descriptors": 12,
 	"goroutines":  24,
 	"heap KiB":    24 << 10,
-	// A host keeps these for reuse until it has been idle for a minute. The other hierarchies must be exact.
+	// A host keeps these for reuse until it has been idle for a minute. The other hierarchies must have exactly as many.
 	"cgroups memory": 32,
 	// Each of three mounts keeps up to 16 idle readers. This is on top of the slack for goroutines.
 	"lazyfs goroutines": 24,
@@ -110,10 +111,15 @@ func (g gauges) addKernel(c *clustertest.Cluster) {
 		g["mounts"] += int64(strings.Count(read("/proc/%d/mountinfo", daemon), "\n"))
 		g["scratch files"] += countBelow(filepath.Join(c.Dir, "hosts", host, "scratch"), false)
 		g["scratch files"] += countBelow(filepath.Join(c.Dir, "hosts", host, "run"), false)
+		groups := map[string]int64{} // by hierarchy; that of v2 has no name
 		for line := range strings.FieldsSeq(read("/proc/%d/cgroup", daemon)) {
 			if f := strings.Split(line, ":"); strings.HasSuffix(f[2], "/services") {
-				g["cgroups "+f[1]] += countBelow(filepath.Join("/sys/fs/cgroup", f[1], filepath.Dir(f[2])), true)
+				groups[cmp.Or(f[1], "memory")] = countBelow(filepath.Join("/sys/fs/cgroup", f[1], filepath.Dir(f[2])), true)
 			}
+		}
+		g["cgroups memory"] += groups["memory"]
+		for hierarchy, count := range groups {
+			g["cgroups that differ in "+hierarchy] += max(count-groups["memory"], groups["memory"]-count)
 		}
 	}
 	for name, pid := range pids {

@@ -214,7 +214,7 @@ func (c *Group) CPUMicros() uint64 {
 		stat, _ := c.read("cpu", "cpu.stat") // a removed group has used none
 		return less(field(stat, "usage_usec"), c.inherited.cpuMicros)
 	}
-	return c.number("cpuacct", "cpuacct.usage") / 1000
+	return less(c.number("cpuacct", "cpuacct.usage")/1000, c.inherited.cpuMicros)
 }
 
 // OOMKills counts the processes of c that were killed for want of memory.

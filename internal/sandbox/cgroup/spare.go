@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"sync"
 	"time"
 )
@@ -19,14 +18,13 @@ const maxSpares = 512
 // Once no jail has been made for spareLife, spares are removed, one in each trimEvery.
 const spareLife, trimEvery = time.Minute, 100 * time.Millisecond
 
-// Spares are the memory groups of closed jails, kept for new ones. The zero value is ready for use.
+// Spares are the groups of closed jails, kept for new ones, with their settings put back and their counters
+// subtracted. The zero value is ready for use.
 //
 // Removing a memory group visits every superblock of the machine under the lock
 // that all cgroup changes take. Each sandbox has several, so among thousands one
 // removal stalls every fork for tens of milliseconds (journal/scale-kernel.md).
-//
-// On v1 a spare is only the group of the memory hierarchy. On v2 it is the whole
-// group, with its settings put back and its counters subtracted.
+// Making and removing the four other groups of v1 takes a millisecond of CPU (journal/start-cost.md).
 type Spares struct {
 	mu     sync.Mutex
 	groups []*Group // oldest first, since the kernel frees namespaces late
@@ -36,21 +34,12 @@ type Spares struct {
 // Child returns a group beneath parent that is as good as new. All calls must name the same parent.
 func (s *Spares) Child(parent *Group, name string) (*Group, error) {
 	spare := s.take()
-	switch {
-	case spare == nil:
+	if spare == nil {
 		return parent.Child(name)
-	case spare.v2:
-		spare.parent = parent
-		spare.inherited = counters{cpuMicros: spare.CPUMicros(), refusedForks: spare.RefusedForks()}
-		return spare, nil
 	}
-	group, err := parent.without("memory").Child(name)
-	if err != nil {
-		s.put(spare)
-		return nil, err
-	}
-	group.dirs["memory"] = spare.dirs["memory"]
-	return group, nil
+	spare.parent = parent
+	spare.inherited = counters{cpuMicros: spare.CPUMicros(), refusedForks: spare.RefusedForks()}
+	return spare, nil
 }
 
 // Release disposes of a group that holds no process. From then on it behaves as if it had been removed.
@@ -70,45 +59,47 @@ func (s *Spares) Release(group *Group) error {
 	return nil
 }
 
-// v2Defaults has every setting that a Group changes, as it is in a new group. An idle group takes no weight, so order matters.
-var v2Defaults = []struct{ file, value string }{
-	{"cgroup.freeze", "0"},
-	{"memory.max", "max"},
-	{"memory.high", "max"},
-	{"pids.max", "max"},
-	{"cpu.idle", "0"},
-	{"cpu.weight", "100"},
-	{"cpu.max", "max 100000"},
-}
+// A setting is what a controller's file holds in a new group.
+type setting struct{ controller, file, value string }
 
-// reset returns the part of c that can be used again, with the settings of a new group, and removes the rest.
+// These have every setting that a Group changes. An idle group takes no weight, so order matters.
+var (
+	v1Defaults = []setting{
+		{"freezer", "freezer.state", "THAWED"},
+		{"memory", "memory.limit_in_bytes", "-1"},
+		{"pids", "pids.max", "max"},
+		{"cpu", "cpu.idle", "0"},
+		{"cpu", "cpu.shares", "1024"},
+		{"cpu", "cpu.cfs_quota_us", "-1"},
+	}
+	v2Defaults = []setting{
+		{"freezer", "cgroup.freeze", "0"},
+		{"memory", "memory.max", "max"},
+		{"memory", "memory.high", "max"},
+		{"pids", "pids.max", "max"},
+		{"cpu", "cpu.idle", "0"},
+		{"cpu", "cpu.weight", "100"},
+		{"cpu", "cpu.max", "max 100000"},
+	}
+)
+
+// reset returns another Group for c's directories, with the settings of a new one.
 func (c *Group) reset() (*Group, error) {
+	spare, defaults := &Group{v2: c.v2, dirs: c.dirs}, v1Defaults
 	if c.v2 {
-		spare := unified(c.dirs["memory"])
-		for _, setting := range v2Defaults {
-			value, err := spare.read("memory", setting.file)
-			if err == nil && value != setting.value {
-				err = spare.write("memory", setting.file, setting.value)
-			}
-			if err != nil {
-				return nil, err
-			}
+		defaults = v2Defaults
+	}
+	for _, s := range defaults {
+		// Some writes take a lock of the whole machine even if they change nothing.
+		value, err := spare.read(s.controller, s.file)
+		if err == nil && value != s.value {
+			err = spare.write(s.controller, s.file, s.value)
 		}
-		return spare, nil
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a kernel may lack a setting
+			return nil, err
+		}
 	}
-	rest := c.without("memory")
-	if len(rest.distinct()) == len(c.distinct()) {
-		return nil, errors.New("memory is mounted with another controller")
-	}
-	spare := &Group{dirs: map[string]string{"memory": c.dirs["memory"]}}
-	// That the rest could be removed shows that no task is left.
-	return spare, errors.Join(rest.Remove(), spare.write("memory", "memory.limit_in_bytes", "-1"))
-}
-
-func (c *Group) without(controller string) *Group {
-	rest := &Group{v2: c.v2, dirs: maps.Clone(c.dirs)}
-	delete(rest.dirs, controller)
-	return rest
+	return spare, nil
 }
 
 func (s *Spares) put(spare *Group) {
@@ -135,7 +126,7 @@ func (s *Spares) take() *Group {
 		memory, err := spare.Memory()
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
-		case err == nil && memory.Private <= maxLeftover && (!spare.v2 || spare.Threads() == 0):
+		case err == nil && memory.Private <= maxLeftover && spare.Threads() == 0:
 			return spare
 		case tooMany:
 			go func() { _ = spare.Remove() }() // or else clearing the parent does
