@@ -26,7 +26,7 @@ import (
 )
 
 var (
-	parts  = flag.String("parts", "forks,resumes,calls,memory", "what to measure, after preparing a task")
+	parts  = flag.String("parts", "forks,resumes,empty,calls,memory", "what to measure, after preparing a task")
 	rounds = flag.Int("rounds", 40, "groups of forks; the other parts scale with it")
 	seed   = flag.Uint64("seed", rand.Uint64(), "decides the task and its calls")
 )
@@ -47,7 +47,7 @@ func main() {
 	r := &rig{ctx: context.Background(), yard: yard, task: work.NewJob(work.Weight, *seed).Task(0)}
 	defer r.task.Hold()()
 	r.prepare()
-	measures := map[string]func(){"forks": r.forks, "resumes": r.resumes, "calls": r.calls, "memory": r.memory}
+	measures := map[string]func(){"forks": r.forks, "resumes": r.resumes, "calls": r.calls, "empty": r.empty, "memory": r.memory}
 	for part := range strings.SplitSeq(*parts, ",") {
 		if measures[part] == nil {
 			log.Fatalf("there is no part %q", part)
@@ -139,19 +139,30 @@ func (r *rig) resumes() {
 			must(r.call(box, call))
 		})
 	}
-	var resident, parked, empty []time.Duration
+	var resident, parked []time.Duration
 	for range 5 * *rounds {
 		resident = append(resident, resume())
-		empty = append(empty, timed(func() { must(r.call(box, work.Call{Script: ":"})) }))
 	}
 	for range *rounds {
 		must(box.Park(r.ctx))
 		time.Sleep(20 * time.Millisecond)
 		parked = append(parked, resume())
 	}
-	report("empty", empty...)
 	report("resident", resident...)
 	report("parked", parked...)
+	must(box.Destroy(r.ctx))
+}
+
+// empty is what any call costs: a shell that does nothing.
+func (r *rig) empty() {
+	box := r.forkAndCall(1, r.task.Rollout("empty", 0).Answer)[0]
+	var times []time.Duration
+	before := machineCPU()
+	for range 40 * *rounds {
+		times = append(times, timed(func() { must(r.call(box, work.Call{Script: ":"})) }))
+	}
+	report("empty-cpu", (machineCPU()-before)/time.Duration(len(times)))
+	report("empty", times...)
 	must(box.Destroy(r.ctx))
 }
 

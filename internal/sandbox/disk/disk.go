@@ -196,6 +196,7 @@ func (d *Disk) Shrink(room int64) error {
 	if d.upper == nil {
 		return ErrClosed
 	}
+	d.upper.shrunk.Store(true)
 	var st unix.Statfs_t
 	if err := unix.Fstatfs(d.upper.mount, &st); err != nil {
 		return fmt.Errorf("disk: shrink: %w", err)

@@ -2,7 +2,9 @@ package disk_test
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -254,5 +256,100 @@ func TestAHeavyWriterGetsAShortQueue(t *testing.T) {
 	}
 	if b.RestoreQueue(); string(must(b.QueueLength())) != was {
 		t.Errorf("the queue has length %q, and had %q", must(b.QueueLength()), was)
+	}
+}
+
+// What a new disk shows of its upper layer must not depend on what was done with that before.
+func TestAReusedLayerLooksNew(t *testing.T) {
+	h := newHost(t)
+	parent := h.attach(snapshot.Tree{})
+	parent.populate("inherited", 100)
+	tree, _ := parent.capture()
+	h.Scratch.Hold(tree.Packs())
+	describe := func(b *box) map[string]string {
+		seen := b.list()
+		var space unix.Statfs_t
+		check(unix.Statfs(b.path(""), &space))
+		seen["free"] = fmt.Sprint(space.Bfree, space.Bavail, space.Ffree, b.Used())
+		for i := range 200 {
+			name := fmt.Sprint("new/", i)
+			b.write(name, "")
+			check(os.Truncate(b.path(name), 8192))
+			var st unix.Stat_t
+			check(unix.Stat(b.path(name), &st))
+			seen[name] = fmt.Sprintf("%d %x", st.Ino, sha256.Sum256(must(os.ReadFile(b.path(name)))))
+		}
+		return seen
+	}
+	first := h.attach(tree)
+	want := describe(first)
+
+	first.populate("secret", 50)
+	first.write("inherited/d0/f0", "changed")
+	check(os.RemoveAll(first.path("inherited/d1")), os.Chmod(first.path(""), 0o700), unix.Setxattr(first.path(""), "user.secret", []byte("x"), 0))
+	check(unix.Mkfifo(first.path("pipe"), 0), os.Symlink("/etc", first.path("link")))
+	const secret = "known only to the first user"
+	first.write(secret, secret)
+	check(first.Sync())
+	layer, image := first.Layer(), first.Image()
+	if !holds(image, secret) {
+		t.Fatal("the first user's file has not reached the image")
+	}
+	h.pool.Settle()
+	first.close()
+	h.pool.Settle()
+	time.Sleep(1100 * time.Millisecond) // ext4 does not take an inode for deleted until the next second
+	second := h.attach(tree)
+	if second.Layer() != layer {
+		t.Fatal("the layer was not used again")
+	}
+	if holds(image, secret) {
+		t.Error("the image still has the name or the contents of the first user's file")
+	}
+	compare(t, want, describe(second))
+}
+
+// holds searches a sparse file.
+func holds(file *os.File, text string) bool {
+	for at := int64(0); ; {
+		start, err := file.Seek(at, unix.SEEK_DATA)
+		if err != nil {
+			return false
+		}
+		at = must(file.Seek(start, unix.SEEK_HOLE))
+		data := make([]byte, at-start)
+		must(file.ReadAt(data, start))
+		if strings.Contains(string(data), text) {
+			return true
+		}
+	}
+}
+
+func TestALayerIsNotReusedIfAnythingIsLeftOfItsUser(t *testing.T) {
+	for name, leave := range map[string]func(*testing.T, *box){
+		"a mount": func(t *testing.T, b *box) {
+			mount := must(b.Mount())
+			t.Cleanup(func() { check(mount.Close()) })
+		},
+		"an open file": func(t *testing.T, b *box) {
+			file := must(b.OpenWritten("file"))
+			t.Cleanup(func() { check(file.Close()) })
+		},
+		"an error":      func(_ *testing.T, b *box) { check(b.Break()) },
+		"a lower limit": func(_ *testing.T, b *box) { check(b.Shrink(1 << 20)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			first := h.attach(snapshot.Tree{})
+			first.write("file", "secret")
+			leave(t, first)
+			layer := first.Layer()
+			h.pool.Settle()
+			first.close()
+			h.pool.Settle()
+			if h.attach(snapshot.Tree{}).Layer() == layer {
+				t.Error("the layer was used again")
+			}
+		})
 	}
 }

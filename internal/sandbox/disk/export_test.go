@@ -1,6 +1,10 @@
 package disk
 
-import "os"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
 
 // Break has ext4 act as it does after a failed write of metadata.
 func (d *Disk) Break() error { return d.upper.tune("trigger_fs_error", 1) }
@@ -14,3 +18,22 @@ func (d *Disk) QueueLength() ([]byte, error) {
 
 // RestoreQueue does what closing does to the device, which here stays ours to look at.
 func (d *Disk) RestoreQueue() { d.upper.queue.restore() }
+
+// Layer identifies the disk's upper layer.
+func (d *Disk) Layer() any { return d.upper }
+
+// Image is the file behind the disk's upper layer.
+func (d *Disk) Image() *os.File { return d.upper.image }
+
+// Sync writes the upper layer out to its image.
+func (d *Disk) Sync() error {
+	root, err := os.Open(d.upper.path(""))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return unix.Syncfs(int(root.Fd()))
+}
+
+// Settle waits until the pool has nothing more to do. Nothing else may use it meanwhile.
+func (p *Pool) Settle() { p.background.Wait() }

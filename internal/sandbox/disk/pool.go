@@ -193,16 +193,45 @@ func (p *Pool) refillLocked(s *stock) {
 	}
 }
 
-// discard unmounts u in the background, and the overlay on it unless that is -1.
+// discard disposes of u in the background. If it has an overlay, which is otherwise -1, that is unmounted and u may be used again.
 func (p *Pool) discard(u *upper, overlay int) {
 	p.background.Go(func() {
 		p.discarding <- struct{}{}
 		defer func() { <-p.discarding }()
 		if overlay >= 0 {
 			p.mounts.release(overlay)
+			if p.reuse(u) {
+				return
+			}
 		}
 		if err := u.close(); err != nil {
 			slog.Warn("disk: cannot discard an upper layer", "err", err)
 		}
 	})
+}
+
+// reuse reports whether it has put u back in its stock. A stock takes twice as many as it would make, so that
+// sandboxes which come and go in groups need no new ones.
+func (p *Pool) reuse(u *upper) bool {
+	stockWithRoomLocked := func() *stock {
+		for _, s := range p.stocks {
+			if s.shape == u.template.shape && len(s.ready) < 2*s.want {
+				return s
+			}
+		}
+		return nil
+	}
+	p.mu.Lock()
+	wanted := stockWithRoomLocked() != nil
+	p.mu.Unlock()
+	if !wanted || u.empty() != nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := stockWithRoomLocked()
+	if s != nil {
+		s.ready = append(s.ready, u)
+	}
+	return s != nil
 }

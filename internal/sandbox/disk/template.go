@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -40,8 +41,9 @@ func shapeFor(size int64, taken uint64) shape {
 
 // A template is an empty ext4, held as the few blocks that are not zero.
 type template struct {
-	size int64
-	runs []run
+	shape shape
+	size  int64
+	runs  []run
 }
 
 type run struct {
@@ -82,7 +84,7 @@ func format(dir string, s shape) (*template, error) {
 		return nil, fmt.Errorf("mkfs.ext4: %w: %s", err, bytes.TrimSpace(output))
 	}
 
-	t := &template{size: size / blockSize * blockSize}
+	t := &template{shape: s, size: size / blockSize * blockSize}
 	zeros := make([]byte, blockSize)
 	err = dataRanges(int(image.Fd()), t.size, blockSize, func(start, end int64) error {
 		for at := start; at < end; at += blockSize {
@@ -101,6 +103,12 @@ func format(dir string, s shape) (*template, error) {
 		return nil
 	})
 	return t, err
+}
+
+// inodeTables returns where the first inode table begins. Before it lie the superblock, the groups' descriptors and their bitmaps.
+func (t *template) inodeTables() int64 {
+	const inDescriptor = 8 // bg_inode_table_lo; the first descriptor follows the superblock's block
+	return int64(binary.LittleEndian.Uint32(t.runs[0].data[blockSize+inDescriptor:])) * blockSize
 }
 
 // copyTo returns a new image of t in dir.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,7 +27,10 @@ type upper struct {
 	image     *os.File
 	device    string // such as loop7
 	inodes    uint64
-	emptyFree uint64 // blocks
+	template  *template
+	bare      free   // before it has its directories
+	emptyFree uint64 // blocks, once it has them
+	shrunk    atomic.Bool
 	queue     queue
 }
 
@@ -52,28 +56,57 @@ func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error)
 	if err != nil {
 		return nil, err
 	}
-	u := &upper{mount: mount, mounts: mounts, image: image, device: device}
+	u := &upper{mount: mount, mounts: mounts, image: image, device: device, template: t}
 	// Keeping to one group's bitmaps saves memory, and no more than that if it fails.
-	_ = errors.Join(u.tune("mb_prefetch", 1), u.tune("inode_goal", 1))
+	_ = u.tune("mb_prefetch", 1)
 	var st unix.Statfs_t
-	err = errors.Join(mounts.attach(mount), unix.Mkdirat(mount, upperDir, 0o755), unix.Mkdirat(mount, workDir, 0o700), unix.Fstatfs(mount, &st))
-	if err != nil {
+	if err := errors.Join(mounts.attach(mount), unix.Fstatfs(mount, &st), u.makeDirectories()); err != nil {
 		return nil, errors.Join(err, u.close())
 	}
-	u.inodes, u.emptyFree = st.Files, st.Bfree
+	u.inodes, u.bare = st.Files, freeIn(&st)
 	return u, nil
+}
+
+func (u *upper) makeDirectories() error {
+	_ = u.tune("inode_goal", 1) // this too only saves memory
+	var st unix.Statfs_t
+	err := errors.Join(unix.Mkdirat(u.mount, upperDir, 0o755), unix.Mkdirat(u.mount, workDir, 0o700), unix.Fstatfs(u.mount, &st))
+	u.emptyFree = st.Bfree
+	return err
 }
 
 func (u *upper) path(name string) string { return fdPath(u.mount) + "/" + name }
 
+// openKnob avoids package os, which would register the file with the poller.
+func (u *upper) openKnob(knob string, flags int) (int, error) {
+	path := "/sys/fs/ext4/" + u.device + "/" + knob
+	fd, err := unix.Open(path, flags|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return -1, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	return fd, nil
+}
+
 func (u *upper) tune(knob string, value uint64) error {
-	return os.WriteFile("/sys/fs/ext4/"+u.device+"/"+knob, strconv.AppendUint(nil, value, 10), 0)
+	fd, err := u.openKnob(knob, unix.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	defer closeFD(fd)
+	_, err = unix.Write(fd, strconv.AppendUint(nil, value, 10))
+	return os.NewSyscallError("set "+knob, err)
 }
 
 // broken reports whether ext4 has met an error, such as a failed write of metadata, and so become read-only.
 func (u *upper) broken() bool {
-	count, err := os.ReadFile("/sys/fs/ext4/" + u.device + "/errors_count")
-	return err == nil && string(count) != "0\n"
+	fd, err := u.openKnob("errors_count", unix.O_RDONLY)
+	if err != nil {
+		return false
+	}
+	defer closeFD(fd)
+	var count [16]byte
+	n, err := unix.Read(fd, count[:])
+	return err == nil && string(count[:n]) != "0\n"
 }
 
 func (u *upper) used() int64 {

@@ -104,6 +104,7 @@ func TestPolicy(t *testing.T) {
 		{unix.EPERM, []int{unix.SYS_CLONE, unix.CLONE_NEWUSER}},
 		{unix.EPERM, []int{unix.SYS_PTRACE, unix.PTRACE_SEIZE, 1}},
 		{unix.EPERM, []int{unix.SYS_IOCTL, 0, unix.TIOCSTI}},
+		{unix.EOPNOTSUPP, []int{unix.SYS_IOCTL, 99, 0xc020660b}}, // FS_IOC_FIEMAP
 		{unix.EPERM, []int{unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_TCP}},
 		{unix.EPERM, []int{unix.SYS_SOCKET, unix.AF_INET6, unix.SOCK_RAW | unix.SOCK_CLOEXEC, unix.IPPROTO_ICMPV6}},
 		{unix.EPERM, []int{unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_PACKET}},

@@ -39,6 +39,7 @@ func policy(key uint64, supervised bool) filter {
 		madvGuardInstall = 102
 		archRequestAMX   = 0x1023
 		archShadowStack  = 0x5001
+		fileExtents      = 0xc020660b // FS_IOC_FIEMAP
 	)
 	sockets := choose(arg(0), fail(unix.EAFNOSUPPORT),
 		is(allow, unix.AF_UNIX),
@@ -55,7 +56,10 @@ func policy(key uint64, supervised bool) filter {
 		is(report, unix.SYS_SYSINFO, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SCHED_SETAFFINITY),
 		is(report, unix.SYS_MREMAP),
 		is(choose(arg(0), allow, is(report, unix.PTRACE_TRACEME, unix.PTRACE_ATTACH, unix.PTRACE_SEIZE)), unix.SYS_PTRACE),
-		is(choose(arg(1), allow, is(fail(unix.EPERM), unix.TIOCSTI, unix.TIOCSETD, unix.TIOCLINUX)), unix.SYS_IOCTL),
+		is(choose(arg(1), allow,
+			is(fail(unix.EPERM), unix.TIOCSTI, unix.TIOCSETD, unix.TIOCLINUX),
+			// Where a file's blocks lie could tell of a disk's earlier users. Inherited files give the same error.
+			is(fail(unix.EOPNOTSUPP), fileExtents)), unix.SYS_IOCTL),
 		is(choose(arg(0), allow, has(fail(unix.EPERM), namespaces)), unix.SYS_CLONE),
 		is(choose(arg(0), allow, has(initOnly(unix.EPERM), namespaces|unix.CLONE_NEWTIME)), unix.SYS_UNSHARE),
 		// Root has init's uid, which is all that the kernel asks of whoever lowers its limits.
