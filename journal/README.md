@@ -74,6 +74,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [The gates on time, one by one](latency.md)
 - [How long a snapshot stops a sandbox: a missed gate](stopping.md)
 - [Cold starts: a missed gate](cold-start.md)
+- [What a start and a call cost](start-cost.md)
 - [One policy](policy.md)
 - [A full host](full-host.md) (its rules are replaced by [one policy](policy.md))
 - [Cold files](cold-files.md)
