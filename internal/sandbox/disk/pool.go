@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -23,6 +24,8 @@ const (
 	defaultWarm = 32
 	// maxStocks is how many sizes are kept ready. A cluster seldom uses more than one.
 	maxStocks = 4
+	// surplusLife is how long reused layers are kept beyond what a stock wants, once no more arrive.
+	surplusLife = 5 * time.Second
 )
 
 // Config says where a Pool keeps and finds things.
@@ -60,6 +63,8 @@ type stock struct {
 	ready    []*upper
 	filling  int // goroutines
 	want     int // grows with use, so that an odd size costs little
+	// trimming discards what is ready beyond want. It is nil until a layer has been reused.
+	trimming *time.Timer
 }
 
 // NewPool returns an empty pool. It fills as sizes are asked for.
@@ -166,10 +171,17 @@ func (p *Pool) stockLocked(sh shape) *stock {
 }
 
 func (p *Pool) emptyLocked(s *stock) {
-	for _, u := range s.ready {
+	s.want = 0
+	p.trimLocked(s, 0)
+}
+
+// trimLocked leaves at most keep layers ready.
+func (p *Pool) trimLocked(s *stock, keep int) {
+	keep = min(keep, len(s.ready))
+	for _, u := range s.ready[keep:] {
 		p.discard(u, -1)
 	}
-	s.ready, s.want = nil, 0
+	s.ready = s.ready[:keep]
 }
 
 func (p *Pool) refillLocked(s *stock) {
@@ -230,8 +242,17 @@ func (p *Pool) reuse(u *upper) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := stockWithRoomLocked()
-	if s != nil {
-		s.ready = append(s.ready, u)
+	if s == nil {
+		return false
 	}
-	return s != nil
+	s.ready = append(s.ready, u)
+	if s.trimming != nil {
+		s.trimming.Stop()
+	}
+	s.trimming = time.AfterFunc(surplusLife, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.trimLocked(s, s.want)
+	})
+	return true
 }
