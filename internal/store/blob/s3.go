@@ -92,7 +92,7 @@ func openS3(ctx context.Context, rest string) (Store, error) {
 	transport.DialContext = newDialer().DialContext
 	s := &s3Store{
 		bucket: cfg.bucket, endpoints: &endpoints{}, window: sendWindow{size: firstWindow},
-		reads: newPace(30 * time.Millisecond), other: newPace(200 * time.Millisecond),
+		reads: newReadPace(), other: newPace(200 * time.Millisecond),
 	}
 	for _, host := range cfg.hosts {
 		client, err := minio.NewCore(host, &minio.Options{

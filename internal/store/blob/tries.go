@@ -80,6 +80,8 @@ func (es *endpoints) judge(e *endpoint, answered bool) {
 // pace learns how long one kind of request takes.
 type pace struct {
 	floor time.Duration // nothing sooner is late
+	// reads says that a program waits for each request, and that one which is lost leaves the store no work.
+	reads bool
 
 	mu     sync.Mutex
 	mean   time.Duration
@@ -90,6 +92,12 @@ type pace struct {
 }
 
 func newPace(floor time.Duration) *pace { return &pace{floor: floor, hedges: maxHedges} }
+
+func newReadPace() *pace {
+	p := newPace(30 * time.Millisecond)
+	p.reads = true
+	return p
+}
 
 func (p *pace) observe(d time.Duration) {
 	p.mu.Lock()
@@ -133,8 +141,11 @@ func (p *pace) spend(cost float64) bool {
 func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try func(context.Context, *minio.Core) (T, error)) (T, error) {
 	ctx, cancel := untilSilent(ctx, callTimeout, errSilent)
 	defer cancel()
+	progress := NewProgress()
+	ctx = progress.Watch(ctx)
 	type attempt struct {
 		endpoint *endpoint
+		paid     float64
 		began    time.Time
 		value    T
 		err      error
@@ -142,6 +153,7 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 	var (
 		none    T
 		last    *endpoint
+		patient *attempt // the try that waits as long as a slow store may need
 		lastErr error
 		units   = time.Duration(1 + size/sizeUnit)
 		cost    = min(float64(units*units), maxHedges)
@@ -168,20 +180,30 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 			if len(running) > 1 {
 				continue
 			}
-			if len(running) == 1 && !p.spend(cost) {
-				next.Reset(p.late() * units)
-				continue
+			// A read that is both silent and late has probably been lost, and does not wait for a hedge to be earned.
+			a, late := &attempt{began: time.Now()}, p.late()*units
+			if lost := p.reads && progress.Silence() >= max(tryTimeout, late); len(running) == 1 && !lost {
+				if !p.spend(cost) {
+					next.Reset(late)
+					continue
+				}
+				a.paid = cost
+			}
+			limit := p.patience(timeout) * units
+			if p.reads && running[patient] {
+				limit = max(timeout, late)
+			} else {
+				patient = a
 			}
 			last = es.pick(last)
-			a, limit := &attempt{endpoint: last, began: time.Now()}, p.patience(timeout)*units
-			running[a] = true
+			a.endpoint, running[a] = last, true
 			go func() {
 				ctx, cancel := untilSilent(ctx, limit, context.DeadlineExceeded)
 				defer cancel()
 				a.value, a.err = try(ctx, a.endpoint.client)
 				ended <- a
 			}()
-			next.Reset(p.late() * units)
+			next.Reset(late)
 
 		case a := <-ended:
 			delete(running, a)
@@ -189,7 +211,7 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 				for other := range running {
 					if other.began.Before(a.began) {
 						es.judge(other.endpoint, false)
-						p.spend(-cost)
+						p.spend(-a.paid)
 					}
 				}
 				es.judge(a.endpoint, true)

@@ -109,3 +109,46 @@ func TestTheWindowFollowsTheLink(t *testing.T) {
 		})
 	}
 }
+
+// After a slow spell the hedges are spent and tries are given long. A read whose first tries went to a machine that
+// has just died must not wait that long for each, and a store that is only slow must not get each read many times.
+func TestAReadGivesUpOnLostTries(t *testing.T) {
+	read := func(t *testing.T, p *pace, answerAfter func(try int64) time.Duration) (took time.Duration, tries int64) {
+		var count atomic.Int64
+		began := time.Now()
+		_, err := call(t.Context(), &endpoints{all: []*endpoint{{}, {}}}, p, 4<<20, func(ctx context.Context, _ *minio.Core) (struct{}, error) {
+			select {
+			case <-time.After(answerAfter(count.Add(1))):
+			case <-ctx.Done():
+			}
+			return struct{}{}, ctx.Err()
+		})
+		if err != nil {
+			t.Error(err)
+		}
+		return time.Since(began), count.Load()
+	}
+	synctest.Test(t, func(t *testing.T) {
+		p := newReadPace()
+		p.observe(8 * time.Second)
+		p.hedges = 0
+		took, _ := read(t, p, func(try int64) time.Duration {
+			if try <= 2 {
+				return time.Hour
+			}
+			return time.Millisecond
+		})
+		if took > 5*time.Second {
+			t.Errorf("two lost tries cost %v", took)
+		}
+
+		// It takes some answers to learn that the store has become slow.
+		const learning = 20
+		for i := range 5 * learning {
+			_, tries := read(t, p, func(int64) time.Duration { return 9 * time.Second })
+			if tries > 4 || i >= learning && tries > 1 {
+				t.Errorf("a slow store got %d tries for read %d", tries, i)
+			}
+		}
+	})
+}

@@ -130,9 +130,11 @@ func (w *sendWindow) silence() time.Duration {
 	return time.Since(w.movedAt)
 }
 
-// newDialer is the S3 client's usual one, with mostUnsent.
+// newDialer sets mostUnsent, and finds a dead machine within seconds. Its kernel answers a dial or a probe however slow
+// the store is. Without the probes each idle connection to it would cost one more try its whole timeout.
 func newDialer() *net.Dialer {
-	return &net.Dialer{Timeout: 30 * time.Second, KeepAlive: 30 * time.Second, Control: func(_, _ string, conn syscall.RawConn) error {
+	probes := net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 4}
+	return &net.Dialer{Timeout: 5 * time.Second, KeepAliveConfig: probes, Control: func(_, _ string, conn syscall.RawConn) error {
 		return conn.Control(func(fd uintptr) {
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, mostUnsent) // without it, progress is only coarser
 		})
