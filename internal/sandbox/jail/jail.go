@@ -23,7 +23,7 @@ const Hostname = "sandbox"
 
 // teardownTimeout bounds the wait for killed processes. One that waits for
 // FUSE outlives SIGKILL until it is answered.
-const teardownTimeout = 30 * time.Second
+var teardownTimeout = 30 * time.Second
 
 // Clocks are readings of the two clocks that a time namespace shifts.
 type Clocks struct{ Monotonic, Boottime time.Duration }
@@ -222,14 +222,29 @@ func (j *Jail) free() error {
 	if j.pidfd != nil {
 		defer j.pidfd.Close()
 		// Init is the last of its namespace to exit.
-		raw, _ := j.pidfd.SyscallConn() // fails only for a nil file
-		err := errors.Join(j.pidfd.SetReadDeadline(time.Now().Add(teardownTimeout)), raw.Read(func(fd uintptr) bool {
-			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-			return n > 0
-		}))
-		if err != nil {
+		if err := j.awaitInit(); err != nil {
 			return err
 		}
 	}
 	return j.factory.spares.Release(j.group)
+}
+
+// awaitInit waits for a killed init to exit. On cgroup v1 it cannot while the fence has all jails frozen, so that time does not count.
+func (j *Jail) awaitInit() error {
+	const looks = 10
+	raw, _ := j.pidfd.SyscallConn() // fails only for a nil file
+	for left := looks; ; left-- {
+		err := errors.Join(j.pidfd.SetReadDeadline(time.Now().Add(teardownTimeout/looks)), raw.Read(func(fd uintptr) bool {
+			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			return n > 0
+		}))
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		if j.factory.group.Frozen() {
+			left = looks + 1
+		} else if left == 1 {
+			return err
+		}
+	}
 }

@@ -190,6 +190,27 @@ func TestNothingIsLeftBehind(t *testing.T) {
 	})
 }
 
+// The fence freezes the group above all jails, for as long as etcd is away.
+func TestAJailThatIsClosedWhileFrozenIsFreed(t *testing.T) {
+	const timeout = 3 * time.Second
+	jail.SetTeardownTimeout(t, timeout)
+	ceiling := jailtest.Ceiling(t, 1<<30)
+	f, err := jail.NewFactory(t.Context(), jail.Config{Parent: ceiling})
+	check(t, err)
+	j := jailtest.StartOn(t, f, jailtest.NewDisk(t), jail.Options{})
+	check(t, ceiling.Freeze())
+	eventually(t, "it is frozen", func() bool { return !ceiling.Freezing() })
+	thawed := make(chan error)
+	time.AfterFunc(timeout+time.Second, func() { thawed <- ceiling.Thaw() })
+	j.Close()
+	check(t, <-thawed)
+	if err := j.Cgroup().SetProcesses(10); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("its group has not been released: %v", err)
+	}
+	jail.SetTeardownTimeout(t, time.Minute)
+	check(t, f.Close())
+}
+
 func TestCheckFindsNothingMissing(t *testing.T) {
 	for _, f := range append(jail.Inspect(), jail.Try(t.Context())...) {
 		if f.Err != nil {
