@@ -307,6 +307,6 @@ func (h *Host) watchForOutage(ctx context.Context) *atomic.Bool {
 
 // inOutage reports whether the fence or the store may be to blame for a capture that has just failed.
 func (h *Host) inOutage(ctx context.Context) bool {
-	theirs, _ := h.files.StoreSilence(ctx) // if lazyfs is gone, so is the host
-	return !h.given.Fence.Open() || max(theirs, h.chunks.StoreSilence()) > stall.Tolerated
+	theirs, _ := h.files.StoreWaits(ctx) // if lazyfs is gone, so is the host
+	return !h.given.Fence.Open() || theirs.Join(h.chunks.StoreWaits()).Silent > stall.Tolerated
 }

@@ -9,14 +9,15 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/store/cache"
 )
 
 // When the store or lazyfs does not answer, only the sandboxes that need them are held up. Their requests
 // do not say which those are: siblings that want the same page send one request, and the others wait
 // for it inside the kernel. So for as long as an outage lasts, and only then, we look at their threads.
 //
-// A sandbox cannot bring about the first half, a read that gets no byte for a second. So neither
-// heavy loading nor a thread that blocks on purpose passes for a fault.
+// A sandbox cannot bring about the first half, a read that gets no byte for a second while the store's queue
+// does not move either. So neither heavy loading nor a thread that blocks on purpose passes for a fault.
 
 const (
 	outageInterval = 100 * time.Millisecond
@@ -66,6 +67,9 @@ func (rt *Runtime) watchOutages(ctx context.Context) {
 				waiting[s] = w
 			}
 			lastLook = time.Now()
+		} else {
+			// A busy store can turn silent for a read that is already old. Nobody is known to have waited that long.
+			lastLook = time.Now().Add(-suspectAfter)
 		}
 		for s, w := range waits {
 			if waiting[s] == nil {
@@ -102,26 +106,26 @@ func later(a, b time.Time) time.Time {
 type filesProbe struct {
 	rt      *Runtime
 	asked   time.Time
-	answers chan time.Duration // nil unless a question is open
+	answers chan cache.StoreWaits // nil unless a question is open
 }
 
 // outage returns the outage that has lasted longest, if any has for suspectAfter.
 func (p *filesProbe) outage(ctx context.Context) outage {
 	if p.answers == nil {
-		answers := make(chan time.Duration, 1)
+		answers := make(chan cache.StoreWaits, 1)
 		p.asked = time.Now()
 		p.answers = answers
 		go func() {
-			silence, _ := p.rt.cfg.Files.StoreSilence(ctx) // if lazyfs is gone, so is the host
-			answers <- silence
+			waits, _ := p.rt.cfg.Files.StoreWaits(ctx) // if lazyfs is gone, so is the host
+			answers <- waits
 		}()
 	}
-	silence := p.rt.cfg.Chunks.StoreSilence()
+	var silence time.Duration
 	select {
 	case theirs := <-p.answers:
 		p.answers = nil
-		silence = max(silence, theirs)
-	case <-time.After(time.Until(p.asked.Add(suspectAfter))):
+		silence = theirs.Join(p.rt.cfg.Chunks.StoreWaits()).Outage()
+	case <-time.After(max(time.Until(p.asked.Add(suspectAfter)), time.Millisecond)): // an answer that has come must win
 		return outage{p.asked, stall.Host, "its host's file server did not answer"}
 	}
 	if silence < suspectAfter {

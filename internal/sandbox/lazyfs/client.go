@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -248,11 +247,11 @@ func (c *Client) call(ctx context.Context, method string, args, reply any) error
 // Failures reports reads that cannot be served. It is closed when the server is gone.
 func (c *Client) Failures() <-chan Failure { return c.failures }
 
-// StoreSilence returns the server's cache.Cache.StoreSilence.
-func (c *Client) StoreSilence(ctx context.Context) (time.Duration, error) {
-	silence := new(time.Duration)
-	if err := c.call(ctx, "Control.StoreSilence", struct{}{}, silence); err != nil {
-		return 0, err
+// StoreWaits returns those of the server's cache.
+func (c *Client) StoreWaits(ctx context.Context) (cache.StoreWaits, error) {
+	waits := new(cache.StoreWaits)
+	if err := c.call(ctx, "Control.StoreWaits", struct{}{}, waits); err != nil {
+		return cache.StoreWaits{}, err
 	}
-	return *silence, nil
+	return *waits, nil
 }

@@ -2,7 +2,6 @@ package lazyfs
 
 import (
 	"context"
-	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/store/cache"
@@ -97,8 +96,8 @@ func (c *controller) Needed(_ struct{}, needed *api.Sketch) error {
 	return nil
 }
 
-func (c *controller) StoreSilence(_ struct{}, silence *time.Duration) error {
-	*silence = c.chunks.StoreSilence()
+func (c *controller) StoreWaits(_ struct{}, waits *cache.StoreWaits) error {
+	*waits = c.chunks.StoreWaits()
 	return nil
 }
 

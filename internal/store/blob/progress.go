@@ -10,6 +10,9 @@ import (
 // Progress notes when one transfer last got further. It tells a slow store from one that is away.
 // Bytes that a second try moves again are no progress.
 type Progress struct {
+	// OnMove, if it is set before the transfer, is told of each silence that has ended.
+	OnMove func(silence time.Duration)
+
 	mu       sync.Mutex
 	furthest int64
 	movedAt  time.Time
@@ -27,10 +30,14 @@ func (p *Progress) Silence() time.Duration {
 
 func (p *Progress) reach(offset int64) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if offset > p.furthest {
+	moved, silence := offset > p.furthest, time.Since(p.movedAt)
+	if moved {
 		p.furthest = offset
 		p.movedAt = time.Now()
+	}
+	p.mu.Unlock()
+	if moved && p.OnMove != nil {
+		p.OnMove(silence)
 	}
 }
 

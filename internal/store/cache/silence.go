@@ -2,14 +2,41 @@ package cache
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
-// failureLife is how long a failed read counts as silence. Those who need the chunk try again sooner.
-const failureLife = 2 * time.Second
+const (
+	// failureLife is how long a failed read counts as silence. Those who need the chunk try again sooner.
+	failureLife = 2 * time.Second
+	// answerLife is how long an answer shows that the store's queue moves.
+	answerLife = time.Second
+)
+
+// StoreWaits says how long reads wait for the store. Time in the cache's own queues does not count.
+type StoreWaits struct {
+	// Silent is the longest that any read now waiting has gone without a byte.
+	Silent time.Duration
+	// Answered is the longest wait that has ended with a byte in the last second.
+	Answered time.Duration
+}
+
+// Join returns the waits of two caches that read from one store.
+func (w StoreWaits) Join(other StoreWaits) StoreWaits {
+	return StoreWaits{max(w.Silent, other.Silent), max(w.Answered, other.Answered)}
+}
+
+// Outage returns for how long some part of the store has not answered. That is zero if it is only busy: it then answers
+// reads that have waited about as long as the silent one. Any reader can make it busy. See journal/earned-excuses.md.
+func (w StoreWaits) Outage() time.Duration {
+	if w.Answered > w.Silent/2 {
+		return 0
+	}
+	return w.Silent
+}
 
 // storeReads tells a store that does not answer from one that is merely busy.
 type storeReads struct {
@@ -17,10 +44,18 @@ type storeReads struct {
 	open map[*blob.Progress]struct{}
 	// Every read since failingSince has failed, the last one at lastFailure.
 	failingSince, lastFailure time.Time
+	// answers is in order of time. Each waited longer than all that follow it.
+	answers []answer
+}
+
+type answer struct {
+	at     time.Time
+	waited time.Duration
 }
 
 func (r *storeReads) begin() *blob.Progress {
 	progress := blob.NewProgress()
+	progress.OnMove = r.noteAnswer
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.open == nil {
@@ -30,11 +65,23 @@ func (r *storeReads) begin() *blob.Progress {
 	return progress
 }
 
+func (r *storeReads) noteAnswer(waited time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	r.answers = slices.DeleteFunc(r.answers, func(a answer) bool { return a.waited <= waited || now.Sub(a.at) > answerLife })
+	r.answers = append(r.answers, answer{now, waited})
+}
+
 func (r *storeReads) end(progress *blob.Progress, err error) {
+	answered := err == nil || errors.Is(err, blob.ErrNotFound)
+	if answered {
+		r.noteAnswer(progress.Silence())
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.open, progress)
-	if err == nil || errors.Is(err, blob.ErrNotFound) {
+	if answered {
 		r.lastFailure = time.Time{}
 		return
 	}
@@ -44,18 +91,21 @@ func (r *storeReads) end(progress *blob.Progress, err error) {
 	r.lastFailure = time.Now()
 }
 
-// StoreSilence returns the longest that any read now waiting for the store has gone without a byte.
-// Time in the cache's own queues does not count.
-func (c *Cache) StoreSilence() time.Duration {
+// StoreWaits returns the waits of this cache's reads.
+func (c *Cache) StoreWaits() (waits StoreWaits) {
 	r := &c.storeReads
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var longest time.Duration
 	if time.Since(r.lastFailure) < failureLife {
-		longest = time.Since(r.failingSince)
+		waits.Silent = time.Since(r.failingSince)
 	}
 	for progress := range r.open {
-		longest = max(longest, progress.Silence())
+		waits.Silent = max(waits.Silent, progress.Silence())
 	}
-	return longest
+	for _, a := range r.answers {
+		if time.Since(a.at) <= answerLife {
+			waits.Answered = max(waits.Answered, a.waited)
+		}
+	}
+	return waits
 }
