@@ -49,6 +49,8 @@ type Cluster struct {
 
 	t     testing.TB
 	flags []string
+
+	acceptsInterrupted bool
 	// wrapper is a command that runs `up` in its own place.
 	wrapper []string
 	up      *exec.Cmd
@@ -123,9 +125,29 @@ func (c *Cluster) Start() {
 		case <-time.After(20 * time.Millisecond):
 		}
 	}
-	if c.Client, err = client.New(c.URL, c.Key, client.WithPatience(time.Minute), client.AcceptInterrupted()); err != nil {
+	c.connect()
+}
+
+func (c *Cluster) connect() {
+	c.t.Helper()
+	options := []client.Option{client.WithPatience(time.Minute)}
+	if c.acceptsInterrupted {
+		options = append(options, client.AcceptInterrupted())
+	}
+	var err error
+	if c.Client, err = client.New(c.URL, c.Key, options...); err != nil {
 		c.t.Fatal(err)
 	}
+}
+
+// AcceptInterrupted is for a test that breaks or overfills a host while commands run. In any other, an interrupted
+// command is an error. Call it before the cluster's client is used.
+func (c *Cluster) AcceptInterrupted() *Cluster {
+	c.t.Helper()
+	c.Close()
+	c.acceptsInterrupted = true
+	c.connect()
+	return c
 }
 
 func (c *Cluster) readEnv() bool {

@@ -334,7 +334,7 @@ func TestOwnersWithMappedLayers(t *testing.T) {
 // Its own processes once had only half of so small a host's memory, and stalled.
 func TestASmallHostSurvivesBeingFull(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "256MiB")
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "256MiB").AcceptInterrupted()
 	var boxes []*client.Sandbox
 	sums := map[*client.Sandbox]string{}
 	for range 6 {

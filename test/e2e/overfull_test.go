@@ -41,7 +41,7 @@ def rewrite():
 func TestAnOverfullHostMakesProgress(t *testing.T) {
 	t.Parallel()
 	const heapMiB, leastRounds = 64, 3
-	c := clustertest.StartOnSmallDisk(t, 3**overfullMiB, "--hosts", "1", "--host-memory", fmt.Sprint(*overfullMiB, "MiB"), "--monitor")
+	c := clustertest.StartOnSmallDisk(t, 3**overfullMiB, "--hosts", "1", "--host-memory", fmt.Sprint(*overfullMiB, "MiB"), "--monitor").AcceptInterrupted()
 	ctx := t.Context()
 	parent := must(c.Create(ctx, "base"))(t)
 	serve(t, parent, fmt.Sprintf(rewriter, heapMiB))

@@ -13,7 +13,7 @@ import (
 // A host whose memory is mostly shared sheds what siblings have written, and leaves them running.
 func TestAFullHostShedsWrittenMemory(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB")
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB").AcceptInterrupted()
 	parent := must(c.Create(t.Context(), "base", client.Options{}))(t)
 	serve(t, parent, `
 heap = bytearray(os.urandom(1 << 20)) * 360

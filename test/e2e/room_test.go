@@ -31,7 +31,7 @@ func fill(i, mib int) string { return fmt.Sprintf("yes sandbox%08d | head -c %dM
 
 func TestHostDisk(t *testing.T) {
 	t.Parallel()
-	c := clustertest.StartOnSmallDisk(t, 2400, "--hosts", "1", "--host-memory", "1GiB")
+	c := clustertest.StartOnSmallDisk(t, 2400, "--hosts", "1", "--host-memory", "1GiB").AcceptInterrupted()
 	ctx := t.Context()
 	create := func(n int) (boxes []*client.Sandbox) {
 		for range n {

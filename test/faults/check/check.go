@@ -165,7 +165,10 @@ func (c *checker) outcome(op record.Op) {
 	c.Limit = max(c.Limit, op.Limit)
 	fromSnapshot := op.Kind == record.Fork || op.Kind == record.Rollback
 	switch op.Error {
-	case "", record.Lost, record.Uncapturable, record.GivenUp:
+	case "", record.Lost, record.GivenUp:
+	case record.Uncapturable:
+		// That blames the program. No workload has state that cannot be captured, and an outage is Unavailable.
+		c.violate(Unscored, "a sandbox that can be captured was said not to be", op)
 	case record.Refused:
 		if op.Message == "" {
 			c.violate(Explicit, "a refusal gave no reason", op)

@@ -120,4 +120,10 @@ func serveDNS(conn net.PacketConn) {
 }
 
 // TimesOutScript prints "timed out" if a connection to ServerAddr is neither made nor refused, as with egress closed.
-const TimesOutScript = "timeout 1 bash -c 'exec 3<>/dev/tcp/" + ServerAddr + "/7'; [ $? != 124 ] || echo timed out"
+// Its packets must have gone to eth0, which drops them. A slow relay gets them by another route, and so does not pass for that.
+const TimesOutScript = `before=$(grep eth0 /proc/net/dev)
+for try in 1 2 4 8; do
+	timeout $try bash -c 'exec 3<>/dev/tcp/` + ServerAddr + `/7'
+	[ $? = 124 ] || break
+	if [ "$(grep eth0 /proc/net/dev)" != "$before" ]; then echo timed out; break; fi
+done`
