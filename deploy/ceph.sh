@@ -213,13 +213,16 @@ if [[ ${1:-} == fetch ]]; then
 	exit
 fi
 (($# >= 2)) || die "usage: $0 fetch | DIR up|create|start|run|stop|replace|wait|url|cli [NAME...]"
-[[ -d $root ]] || die "Ceph is not in $root: run '$0 fetch', or copy that directory from a machine that did"
 open_dir "$1"
 shift
+if [[ $1 == url ]]; then
+	echo "s3://$access:$secret@$(join '' rgw)/${2:-forkyard}?tls=0"
+	exit
+fi
+[[ -d $root ]] || die "Ceph is not in $root: run '$0 fetch', or copy that directory from a machine that did"
 [[ ceph.conf -nt layout ]] || configure
 ceph_env
 case $1 in
-url) echo "s3://$access:$secret@$(join '' rgw)/${2:-forkyard}?tls=0" ;;
 cli) ceph "${@:2}" ;;
 *) dispatch "$@" ;;
 esac

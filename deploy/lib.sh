@@ -56,7 +56,7 @@ spawn() {
 }
 
 stop() {
-	local name end=$((SECONDS + 10))
+	local name end=$((SECONDS + ${stop_patience:-10}))
 	for name; do
 		if running "$name"; then kill -TERM "$(<"$dir/$name.pid")" && kill -CONT "$(<"$dir/$name.pid")" || true; fi
 	done

@@ -1,0 +1,67 @@
+#!/bin/bash
+# Runs Forkyard's gateways, janitors and hosts from a layout file that also has etcd and Ceph. See README.md.
+set -euo pipefail
+kinds='gateway|janitor|host'
+# shellcheck source=deploy/lib.sh
+. "$(dirname "$0")/lib.sh"
+forkyard=$(realpath -m "${FORKYARD:-$here/../bin/forkyard}")
+export FORKYARD=$forkyard
+[[ -z ${KEYS:-} ]] || KEYS=$(realpath "$KEYS")
+# A host that is stopping pauses its sandboxes first.
+stop_patience=$patience
+
+default_layout() { die "$dir/layout has no gateway, janitor or host"; }
+format() { :; }
+reformat() { :; }
+
+kind_of() { echo "${1%%[0-9]*}"; }
+
+# The monitor asks for no key, so it stays on loopback.
+monitor() {
+	local at
+	at=$(address "$1")
+	[[ $at == 127.* ]] || at=127.0.0.1
+	echo "$at:$(($(port "$1") + 10))"
+}
+
+answers() { curl -sf --noproxy '*' -m 2 -o /dev/null "$1"; }
+
+store_answers() {
+	local name
+	for name in $(members rgw); do
+		if answers "http://$(address "$name"):$(port "$name")"; then return; fi
+	done
+	return 1
+}
+
+serve() {
+	[[ -x $forkyard ]] || die "$forkyard is missing: run 'make build'"
+	local kind more flags
+	kind=$(kind_of "$1")
+	flags=(--listen "$(address "$1"):$(port "$1")" --monitor "$(monitor "$1")" --etcd "$("$here/etcd.sh" "$dir" url)")
+	if [[ -n ${KEYS:-} ]]; then flags+=(--keys "$KEYS"); else flags+=(--insecure); fi
+	if [[ $kind != gateway ]]; then
+		flags+=(--name "$1")
+		FORKYARD_STORE=$("$here/ceph.sh" "$dir" url)
+		export FORKYARD_STORE
+		retry store_answers
+	fi
+	if [[ $kind == host ]]; then
+		flags+=(--dir "$dir/$1/data")
+		ulimit -n 1048576 2>/dev/null || ulimit -n "$(ulimit -Hn)"
+	fi
+	more=FORKYARD_${kind^^}_FLAGS
+	read -ra more <<<"${!more:-}"
+	exec "$forkyard" "$kind" "${flags[@]}" "${more[@]}"
+}
+
+# Unlike etcd and Ceph, it waits only for the $names that dispatch was given.
+await() {
+	local name
+	for name in $names; do retry answers "http://$(monitor "$name")/healthz"; done
+}
+
+(($# >= 2)) || die "usage: $0 DIR up|start|run|stop|replace|wait [NAME...]"
+open_dir "$1"
+shift
+dispatch "$@"
