@@ -45,6 +45,8 @@ type paperFleet struct {
 
 	mu       sync.Mutex
 	renewals []time.Duration
+	// late counts those that ended after their host's term had run out. Its sandboxes would have been frozen.
+	late int
 }
 
 // BenchmarkSimulatedFleet has a real etcd, ledger and janitor serve SIMULATED
@@ -119,18 +121,29 @@ func (f *paperFleet) renew(ctx context.Context, h *paperHost) {
 			time.Sleep(8 * time.Second)
 		}
 	}()
-	for time.Sleep(rand.N(ledger.RenewInterval)); ; time.Sleep(ledger.RenewInterval) {
+	deadline := time.Now().Add(h.inc.Term)
+	time.Sleep(rand.N(ledger.RenewInterval))
+	h.KeepRenewing(ctx, h.inc, func() (*api.Load, func(error)) {
 		sent := time.Now()
-		if err := h.Renew(ctx, h.inc, &api.Load{Resident: 750, MemoryUsed: rand.Uint64N(1 << 36)}); err != nil {
+		return &api.Load{Resident: 750, MemoryUsed: rand.Uint64N(1 << 36)}, func(err error) {
+			if ctx.Err() != nil {
+				return
+			}
 			if errors.Is(err, ledger.ErrDead) {
 				f.b.Error("a healthy host was marked dead")
+				h.stop()
 			}
-			return
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.renewals = append(f.renewals, time.Since(sent))
+			if time.Now().After(deadline) {
+				f.late++
+			}
+			if err == nil && sent.Add(h.inc.Term).After(deadline) {
+				deadline = sent.Add(h.inc.Term)
+			}
 		}
-		f.mu.Lock()
-		f.renewals = append(f.renewals, time.Since(sent))
-		f.mu.Unlock()
-	}
+	})
 }
 
 func (f *paperFleet) phase(name string, do func()) {
@@ -139,9 +152,9 @@ func (f *paperFleet) phase(name string, do func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	took := slices.Sorted(slices.Values(append(f.renewals, 0)))
-	fmt.Printf("simulated: %-52s %8.3f s; renewals: median %.3f s, p99 %.3f s, slowest %.3f s\n", name, time.Since(began).Seconds(),
-		took[len(took)/2].Seconds(), took[len(took)*99/100].Seconds(), took[len(took)-1].Seconds())
-	f.renewals = nil
+	fmt.Printf("simulated: %-52s %8.3f s; renewals: median %.3f s, p99 %.3f s, slowest %.3f s, %d late\n", name, time.Since(began).Seconds(),
+		took[len(took)/2].Seconds(), took[len(took)*99/100].Seconds(), took[len(took)-1].Seconds(), f.late)
+	f.renewals, f.late = nil, 0
 }
 
 func (f *paperFleet) each(n int, do func(int) error) {
