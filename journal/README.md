@@ -63,6 +63,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [A failover beside a second fault](second-faults.md)
 - [Clocks that jump](clocks.md)
 - [Time that commands lose, and whose fault it is](lost-time.md)
+- [Rewards that placement decided, and excuses that a sandbox could earn](earned-excuses.md)
 - [A pause at any speed of the store, and a host that stops](slow-pauses.md)
 - [A host's three processes, and what a crash of one costs](host-processes.md)
 - [The path of a fork, and of a call](fork-path.md)

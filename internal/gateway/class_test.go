@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,4 +49,25 @@ func TestPlacementPrefersAHostWithEnoughCores(t *testing.T) {
 		}
 	}
 	must(snap.Fork(t.Context(), 1, with(128))) // no host has that many
+}
+
+func TestPlacementPrefersAHostThatCanHonourTheMemoryLimit(t *testing.T) {
+	y := newYard(t)
+	for name, most := range map[string]uint64{"small": 1 << 30, "large": 3 << 30} {
+		y.addMember(ledger.Member{Name: name, Cores: 1024, Class: "-1"}, &api.Load{MemoryLimit: 4 << 30, MostSandboxMemory: most})
+	}
+	isLarge := func(s ledger.Status) bool { return s.Load.GetMostSandboxMemory() == 3<<30 }
+	for len(y.gateway.members.List()) < len(y.hosts) || !slices.ContainsFunc(y.gateway.members.List(), isLarge) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	snap := y.save(&ledger.Snapshot{ID: "s", Spec: &api.Spec{}, Needs: "-1"})
+	with := func(memoryMB uint64) client.Options {
+		return client.Options{Spec: &api.Spec{Limits: &api.Limits{MemoryMb: memoryMB}}}
+	}
+	for range 20 {
+		if host := y.record(must(snap.Fork(t.Context(), 1, with(2048)))[0]).Incarnation; host != y.hosts["large"].self.ID {
+			t.Fatalf("it was placed on %s", host)
+		}
+	}
+	must(snap.Fork(t.Context(), 1, with(8192))) // no host has that much
 }

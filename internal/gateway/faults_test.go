@@ -28,6 +28,7 @@ func (c *clerk) Fetch(_ context.Context, req *api.FetchRequest) (*api.Empty, err
 }
 
 func (c *clerk) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
+	c.waited.Store(int64(req.Waited.AsDuration()))
 	return c.each(ctx, req, func(s *ledger.Sandbox) ledger.Commit {
 		if !s.Paused() {
 			s.Generation++
@@ -215,6 +216,16 @@ func TestLostSandboxesGoWhereTheirStateWasFetched(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestLostSandboxesKeepTheirPlaceInAHostsQueue(t *testing.T) {
+	y := newYard(t)
+	boxes, fence := y.doomed(1)
+	fence()
+	must(y.Resume(t.Context(), client.Batch{Sandboxes: boxes}))
+	if waited := time.Duration(max(y.hosts["a"].waited.Load(), y.hosts["b"].waited.Load())); waited < 2*ledger.DefaultTerm {
+		t.Errorf("it was said to have waited %v", waited)
+	}
 }
 
 func TestLostSandboxesAvoidHostsThatCannotStartThem(t *testing.T) {

@@ -116,7 +116,7 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 	for at := 0; at < len(children); at += groupSize {
 		groups = append(groups, &group{children: children[at:min(at+groupSize, len(children))]})
 	}
-	from.wish.cpus = spec.GetLimits().GetCpus()
+	from.wish.limits = spec.GetLimits()
 	err = g.reserve(ctx, groups, from.wish, deadline)
 	timing.QueueUs += lap(&began)
 	repeated := false

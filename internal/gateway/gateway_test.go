@@ -71,6 +71,8 @@ type clerk struct {
 	deaf    atomic.Bool
 	fetched sync.Map
 	updates atomic.Int64
+	// waited is how long the last resume was said to have.
+	waited atomic.Int64
 }
 
 func must[T any](v T, err error) T {

@@ -16,6 +16,9 @@ import (
 // proofTimeout is how long a host has to show that it can take a lost sandbox, if there is another to ask.
 const proofTimeout = 500 * time.Millisecond
 
+// failoverWait is about how long a sandbox's callers have waited when its dead host is fenced.
+const failoverWait = 13 * time.Second
+
 // heir returns the host that a sandbox should go to once its own has died.
 // Gateways agree on it without talking, and it is the same for siblings.
 func (g *Gateway) heir(s *ledger.Sandbox) (heir ledger.Status, ok bool) {
@@ -24,7 +27,7 @@ func (g *Gateway) heir(s *ledger.Sandbox) (heir ledger.Status, ok bool) {
 	}
 	hosts, _ := g.candidates(wish{needs: s.Needs}) // without any there is no heir
 	var best string
-	for _, host := range slices.DeleteFunc(hosts, g.placer.isCrowded) {
+	for _, host := range g.preferLarge(slices.DeleteFunc(hosts, g.placer.isCrowded), s.Spec.GetLimits()) {
 		if score := ledger.DeriveID(cmp.Or(s.Parent, s.ID), string(host.ID)); score > best {
 			heir, best = host, score
 		}

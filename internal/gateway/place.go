@@ -24,8 +24,8 @@ type wish struct {
 	count int
 	// parent is their snapshot, if any; needs is what its CPU and kernel must offer.
 	parent, needs string
-	// cpus is what each is shown.
-	cpus uint32
+	// limits are those of each.
+	limits *api.Limits
 	// home is where parent was taken, if that is known, or the heir of lost sandboxes.
 	home ledger.IncarnationID
 	// packs is how many of parent's are not an image's.
@@ -63,7 +63,21 @@ func (g *Gateway) place(ctx context.Context, w wish) (*contest, error) {
 	if hosts = slices.DeleteFunc(hosts, func(s ledger.Status) bool { return w.refused[s.ID] }); len(hosts) == 0 {
 		return nil, err
 	}
-	return g.placer.choose(preferCores(hosts, w.cpus), w), nil
+	return g.placer.choose(g.preferLarge(hosts, w.limits), w), nil
+}
+
+func (g *Gateway) preferLarge(hosts []ledger.Status, limits *api.Limits) []ledger.Status {
+	return preferCores(g.preferMemory(hosts, limits.GetMemoryMb()<<20), limits.GetCpus())
+}
+
+// preferMemory leaves out the hosts that could not give a sandbox all of its limit, as long as another has room.
+// Few sandboxes reach their limit, so a small host is better than none. One that outgrows it there is lost.
+func (g *Gateway) preferMemory(hosts []ledger.Status, limit uint64) []ledger.Status {
+	tooSmall := func(s ledger.Status) bool { return s.Load.GetMostSandboxMemory() < limit }
+	if !slices.ContainsFunc(hosts, func(s ledger.Status) bool { return !tooSmall(s) && !g.placer.isCrowded(s) }) {
+		return hosts
+	}
+	return slices.DeleteFunc(hosts, tooSmall)
 }
 
 // preferCores leaves out the hosts that have fewer cores than a sandbox has asked for, unless that would be all of them.

@@ -87,7 +87,7 @@ func (g *Gateway) resumeOne(ctx context.Context, record *ledger.Sandbox) *api.Ou
 func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w wish, key string, recoverLost bool, deadline time.Time) (outcomes []*api.Outcome) {
 	ids := idsOf(records)
 	w.count, w.parent, w.needs, w.packs = len(ids), records[0].Parent, records[0].Needs, ownPacks(records[0].Root)
-	w.cpus = records[0].Spec.GetLimits().GetCpus()
+	w.limits = records[0].Spec.GetLimits()
 	w.returning = len(ids) > 1
 	lost := slices.IndexFunc(records, func(s *ledger.Sandbox) bool { return !s.Paused() })
 	if lost >= 0 {
@@ -95,13 +95,18 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 			w.home, w.fresh = heir.ID, true
 		}
 	}
+	// On a full host they would otherwise queue behind every call that has come since theirs died.
+	var waited time.Duration
+	if lost >= 0 && records[lost].Failed == nil {
+		waited = failoverWait
+	}
 	var chosen *peer
 	err := g.findRoom(ctx, w, deadline, func(ctx context.Context, p *peer, on terms) error {
 		if lost >= 0 && on.mostBusy > 0 && !p.canTake(ctx, records[lost]) {
 			return tooBusy(slowBusy * on.mostBusy)
 		}
 		res, err := p.host.Resume(ctx, &api.HostBatch{
-			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(on.waited),
+			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),
 		})
 		chosen, outcomes = p, res.GetOutcomes()
 		return err

@@ -107,6 +107,7 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 				return err
 			}
 			if err = h.ensureLocked(ctx, b); err == nil {
+				h.governor.NoteResume(b.live.Load().Sandbox, req.Waited.AsDuration())
 				return b.live.Load().Wake(ctx)
 			}
 			if tried && api.KindOf(err) != api.Moved {

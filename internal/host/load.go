@@ -24,6 +24,7 @@ func (h *Host) governedLoad() *api.Load {
 	return &api.Load{
 		MemoryLimit: load.MemoryLimit, MemoryUsed: load.MemoryUsed, DiskFree: load.DiskFree,
 		MostSandboxes: uint32(load.MaxSandboxes), Busy: load.Busy, Draining: load.Draining,
+		MostSandboxMemory: h.runtime.MostMemory(),
 	}
 }
 

@@ -126,11 +126,21 @@ func (g *guard) step(private, capacity uint64) {
 }
 
 // report tells running commands why they stand still (rule 9). It is the host's fault, except for a sandbox that has
-// more than all the others together.
+// more than all the others together, or has lately grown by more.
 func (g *guard) report(private uint64) {
 	for _, s := range g.order {
-		if r := s.current(); r != nil && r.jail.Cgroup().MemoryTotal() > private/2 && r.privateBytes() > private/2 {
+		// Only the total is cheap enough to read of all. The governor keeps up with those that are between calls.
+		r := s.current()
+		if r == nil || !s.stalls.Charging() && r.jail.Cgroup().MemoryTotal() <= private/2 {
+			continue
+		}
+		if s.Memory().Private > private/2 {
 			g.endStalls = append(g.endStalls, s.stalls.Begin(stall.Own, "it has most of its host's memory, and that is spent"))
+		}
+	}
+	for _, s := range g.order {
+		if s.CauseOf(MemoryShortage) == stall.Growth {
+			g.endStalls = append(g.endStalls, s.stalls.Begin(stall.Growth, "it has grown by more than its host had free"))
 		}
 	}
 	g.endStalls = append(g.endStalls, g.rt.stalls.Begin(stall.Host, "its host is short of memory"))

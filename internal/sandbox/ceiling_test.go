@@ -2,13 +2,17 @@ package sandbox
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
 // growInKernel takes 200 MiB through system calls, which fail at a bare v1 limit where a page fault would wait.
@@ -52,6 +56,44 @@ func testCeilingStalls(t *testing.T, y *yard) {
 		}
 		r := b.attach("grow")
 		equal(t, r.out()+r.stderr.String(), "True\n")
+	}
+}
+
+// A small sandbox grows until a host that others have nearly filled must freeze them all. They are interrupted, and
+// it is not. It is within its limit, so its deadline stops too.
+func testTippingAHostOver(t *testing.T, y *yard) {
+	const ceiling = 600 << 20
+	const hold = `python3 -c 'heap = b"x" * (%d << 20); open("/ready", "w"); input()'`
+	y = y.another(t, ceiling, Config{})
+	start := func(b box, mib int, timeout *durationpb.Duration) {
+		b.must(&api.ExecRequest{Target: key("k"), Script: fmt.Sprintf(hold, mib), KeepStdin: true, Background: true, Timeout: timeout})
+	}
+	finish := func(b box) *api.Stalled {
+		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+		exit := b.attach("k").exit
+		equal(t, exit.Code, 0)
+		return exit.Stalled
+	}
+	var others []box
+	for range 3 {
+		b := y.create(t, nil)
+		start(b, 150, nil)
+		b.sh("until [ -e /ready ]; do sleep 0.02; done")
+		b.Memory() // as the governor would
+		others = append(others, b)
+	}
+	time.Sleep(3 * growthFade)
+	grower := y.create(t, nil)
+	start(grower, 150, durationpb.New(time.Minute))
+	eventually(t, "they have been frozen for long", func() bool {
+		return y.Stalls().Stalled(2*stall.Tolerated) != ""
+	})
+	check(t, others[0].Park(t.Context()))
+	if stalled := finish(grower); stalled.Interrupted || stalled.QueueUs < 1e6 || stalled.OwnUs > 0 {
+		t.Errorf("the one that grew: %v", stalled)
+	}
+	if stalled := finish(others[1]); !stalled.Interrupted {
+		t.Errorf("one that did not: %v", stalled)
 	}
 }
 

@@ -85,8 +85,8 @@ func lostOf(stalled *api.Stalled) stall.Lost {
 	return lost
 }
 
-func causeFields(s *api.Stalled) []*int64 {
-	return []*int64{
+func causeFields(s *api.Stalled) map[stall.Cause]*int64 {
+	return map[stall.Cause]*int64{
 		stall.Fence: &s.FenceUs, stall.Store: &s.StoreUs, stall.Own: &s.OwnUs,
 		stall.Host: &s.HostUs, stall.Pause: &s.PauseUs, stall.Queue: &s.QueueUs,
 	}

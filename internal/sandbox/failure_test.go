@@ -63,13 +63,21 @@ var failureTests = map[string]func(*testing.T, *yard){
 		_, err := y.Start(t.Context(), b.snapshot(), Options{Child: true})
 		wantKind(t, err, api.Incompatible)
 	},
-	"MoreThanTheHostHasIsOutOfMemory": func(t *testing.T, y *yard) {
-		b := y.another(t, 256<<20, Config{}).create(t, nil)
-		_, err := b.exec(&api.ExecRequest{Script: `python3 -c 'x = b"x" * (400 << 20)'`})
-		if wantKind(t, err, api.OutOfMemory); !strings.Contains(err.Error(), "its host") {
-			t.Error(err)
+	"AHostBelowTheLimitLosesTheSandbox": func(t *testing.T, y *yard) {
+		const grow = `python3 -c 'x = b"x" * (400 << 20)'`
+		y = y.another(t, 256<<20, Config{})
+		// In the second the shell gets over the kill, so its exit code would pass for a result.
+		for _, script := range []string{grow, grow + " || exit 1"} {
+			r, err := y.create(t, nil).exec(&api.ExecRequest{Script: script})
+			if wantKind(t, err, api.SandboxLost); !strings.Contains(err.Error(), "its host can give") {
+				t.Error(err)
+			}
+			equal(t, r.exit, nil)
 		}
-		equal(t, b.sh("echo fine"), "fine\n")
+		small := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 64}})
+		_, err := small.exec(&api.ExecRequest{Script: grow})
+		wantKind(t, err, api.OutOfMemory)
+		equal(t, small.sh("echo fine"), "fine\n")
 	},
 	"AFullHostDiskFailsTheSandbox": func(t *testing.T, y *yard) {
 		dir := t.TempDir()

@@ -11,6 +11,7 @@ import (
 
 var limitTests = map[string]func(*testing.T, *yard){
 	"CeilingStallsAndNeverHarms": testCeilingStalls,
+	"TippingAHostOverIsNoExcuse": testTippingAHostOver,
 	"PageTablesAreLimited":       testPageTablesAreLimited,
 	"SharedMemoryCounts":         testSharedMemoryCounts,
 	"ForksRaiseNoLimit":          testForksRaiseNoLimit,

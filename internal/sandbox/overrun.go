@@ -16,11 +16,29 @@ import (
 // Call it between making a result and giving it out.
 func (s *Sandbox) checkOverrun() error {
 	r := s.current()
-	if r == nil || !r.kills.FromOutside() {
+	switch {
+	case r == nil:
+		return nil
+	case r.kills.FromOutside():
+		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as its host ran out of memory and killed one of its processes"))
+	case s.hostIsTooSmall() && r.jail.Cgroup().OOMKills()+s.limitKills.Load() > 0:
+		s.end(s.outgrewHost())
+	default:
 		return nil
 	}
-	s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as its host ran out of memory and killed one of its processes"))
 	return s.Err()
+}
+
+// MostMemory is the highest memory limit that this host can honour.
+func (rt *Runtime) MostMemory() uint64 { return rt.mostMemory }
+
+// hostIsTooSmall reports whether the sandbox is kept below its own limit. It has then done nothing wrong by reaching
+// the lower one, and on a larger host it might have gone on.
+func (s *Sandbox) hostIsTooSmall() bool { return s.limits.MemoryMb<<20 > s.rt.mostMemory }
+
+func (s *Sandbox) outgrewHost() error {
+	return api.Errorf(api.SandboxLost, "the sandbox was stopped, as its host can give one only %d MiB of memory and its limit is %d MiB; "+
+		"use larger hosts, or a lower limit", s.rt.mostMemory>>20, s.limits.MemoryMb)
 }
 
 const killsInterval = 250 * time.Millisecond

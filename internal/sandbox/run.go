@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"sync/atomic"
 	"time"
@@ -130,11 +129,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 func (s *Sandbox) memoryLimit() uint64 { return min(s.limits.MemoryMb<<20, s.rt.mostMemory) }
 
 func (s *Sandbox) outOfMemory() *api.Failure {
-	why := "the sandbox passed its memory limit"
-	if most := s.memoryLimit() >> 20; most < s.limits.MemoryMb {
-		why = fmt.Sprintf("the sandbox needed more than the %d MiB that its host can give to one", most)
-	}
-	return &api.Failure{Kind: api.OutOfMemory, Message: "a process was killed, as " + why}
+	return &api.Failure{Kind: api.OutOfMemory, Message: "a process was killed, as the sandbox passed its memory limit"}
 }
 
 // retire ends the current run. The caller holds the whole gate.

@@ -85,6 +85,7 @@ type Runtime struct {
 	overruns *cgroup.Overruns
 	budget   *budget.Pool
 	stalls   *stall.Tracker
+	grown    hostGrowth
 	// capacity is for LimitMemory, frozen for Frozen in nanoseconds, and slowFloods for SlowFloods.
 	capacity   atomic.Uint64
 	frozen     atomic.Int64
@@ -253,6 +254,10 @@ func (rt *Runtime) failOwner(f lazyfs.Failure) {
 
 // endUnreadable ends a sandbox that waits for data which cannot be had.
 func (s *Sandbox) endUnreadable(why error) {
+	if errors.Is(why, pager.ErrOverhead) && s.hostIsTooSmall() {
+		s.end(s.outgrewHost())
+		return
+	}
 	if errors.Is(why, pager.ErrOverhead) {
 		s.end(api.Errorf(api.OutOfMemory, "the sandbox was stopped, as %v", why))
 		return

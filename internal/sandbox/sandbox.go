@@ -62,6 +62,7 @@ type Sandbox struct {
 
 	// mayAwaitOutage is set while it is too early to say whether a thread waits for an outage (outage.go).
 	mayAwaitOutage atomic.Bool
+	grown          ownGrowth
 	// booting is set while Start restores it.
 	booting atomic.Bool
 
@@ -387,7 +388,9 @@ func (s *Sandbox) DiskBytes() uint64 {
 // Footprint is what its files mean for the host's disk.
 func (s *Sandbox) Footprint() disk.Footprint {
 	if d := s.currentDisk(); d != nil {
-		return d.Footprint()
+		footprint := d.Footprint()
+		s.noteFiles(footprint.Used)
+		return footprint
 	}
 	return disk.Footprint{}
 }

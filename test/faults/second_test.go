@@ -23,6 +23,8 @@ func TestFailoverBesideASecondFault(t *testing.T) {
 		{"GatewayWithoutHosts", rig.NoHosts, r.Gateways[:1]},
 		{"HostsWithoutStore", rig.NoStore, r.Hosts[1:3]},
 		{"HostsWithoutGateways", rig.NoGateways, r.Hosts[2:]},
+		{"SilentStorageNode", rig.CutOff, r.Stores[2:3]},
+		{"SilentEtcdMember", rig.CutOff, r.Etcd[:1]},
 	} {
 		t.Run(second.name, func(t *testing.T) {
 			hold(t, func(t *trial) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
@@ -211,7 +212,7 @@ func (m *member) setHold(h *hold) {
 		m.held.Store(want)
 		m.Hold(want != nil)
 		if want != nil {
-			cause := stall.Host
+			cause := m.CauseOf(sandbox.StorageShortage)
 			if want.selfInflicted {
 				cause = stall.Own
 			}

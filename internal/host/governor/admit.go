@@ -148,6 +148,8 @@ func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox) (done f
 		request.Gap = max(time.Since(s.IdleSince()), 1)
 	} else if !m.waitingSince.IsZero() {
 		request.Waited = time.Since(m.waitingSince)
+	} else {
+		request.Waited = time.Duration(m.waited.Load())
 	}
 	m.queued.Add(1)
 	defer m.queued.Add(-1)
@@ -158,12 +160,17 @@ func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox) (done f
 	return func() { g.finish(w) }, nil
 }
 
+// NoteResume lets a sandbox's first command keep the place in the queue of a resume that had waited that long.
+func (g *Governor) NoteResume(s *sandbox.Sandbox, waited time.Duration) {
+	g.member(s).waited.Store(int64(waited))
+}
+
 // AdmitWake suits sandbox.Config.
 func (g *Governor) AdmitWake(ctx context.Context, s *sandbox.Sandbox) (done func(), err error) {
 	w := g.ask(policy.Request{Kind: policy.Wake, Sandbox: g.member(s).id, Bytes: s.WakeBytes()})
 	if !isClosed(w.granted) {
 		// A sandbox that is parked while busy asks to wake at once, so this covers its commands' whole wait (rule 9).
-		cause := stall.Host
+		cause := s.CauseOf(sandbox.MemoryShortage)
 		if w.Bytes > g.limits.Memory.Ceiling/2 {
 			cause = stall.Own
 		}

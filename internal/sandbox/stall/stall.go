@@ -29,6 +29,9 @@ const (
 	Store
 	// Own: the sandbox is held for what it did itself. Its deadlines run on.
 	Own
+	// Growth: the sandbox is held for a shortage that its growth has just caused, though others have most of the room.
+	// It is charged as Queue, so its deadlines stop, and it is not interrupted.
+	Growth
 	// Host: the host stands still, or holds the sandbox for what others did.
 	Host
 	// Pause: the sandbox is being captured, or is paused.
@@ -40,6 +43,14 @@ const (
 )
 
 func (c Cause) isFault() bool { return c == Fence || c == Store || c == Host }
+
+// chargedAs returns the cause under which the time is reported.
+func (c Cause) chargedAs() Cause {
+	if c == Growth {
+		return Queue
+	}
+	return c
+}
 
 // Tolerated is how long a fault may hold a command up at a stretch without interrupting it.
 const Tolerated = time.Second
@@ -242,7 +253,7 @@ func (a *Account) chargeLocked(until time.Time) {
 	a.through = until
 	h := a.meter.inForceLocked()
 	if h.cause != none {
-		a.lost.By[h.cause] += elapsed
+		a.lost.By[h.cause.chargedAs()] += elapsed
 	}
 	if !h.cause.isFault() {
 		a.stretch = 0

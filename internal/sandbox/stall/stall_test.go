@@ -52,6 +52,13 @@ func TestCharges(t *testing.T) {
 			},
 			by{Pause: time.Hour, Queue: time.Hour}, false,
 		},
+		"a sandbox that tips its host over only queues": {
+			func(host *Tracker, m *Meter) {
+				defer host.Begin(Host, "held")()
+				holdFor(m, Growth, time.Minute)
+			},
+			by{Queue: time.Minute}, false,
+		},
 		"a sandbox that stalls its host earns nothing": {
 			func(host *Tracker, m *Meter) {
 				defer host.Begin(Host, "held")()
