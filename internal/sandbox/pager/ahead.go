@@ -190,15 +190,20 @@ func (s *Space) loadWindow(ctx context.Context, p piece) error {
 	return s.load(ctx, p)
 }
 
-// LoadOwn gives a process that has not yet run all the pages that are in its own blob.
+// LoadOwn gives a process that has not yet run all the pages that are in its own blob, and those with deltas for
+// which the base need not be filled.
 func (s *Space) LoadOwn(ctx context.Context) error {
 	return eachPiece(ctx, s.piecesIn([]Range{everything}), func(ctx context.Context, p piece) error {
-		var addrs []uint64
+		var addrs, patched []uint64
 		for addr, e := range p.pages() {
-			if e.kind() == inOwnBlob {
+			if k := e.kind(); k == inOwnBlob {
 				addrs = append(addrs, addr)
+			} else if k == asDelta {
+				patched = append(patched, addr)
 			}
 		}
+		addrs = append(addrs, p.filledOrigins(patched)...) // nothing has moved yet
+		slices.Sort(addrs)
 		return s.copyPages(ctx, p, addrs)
 	})
 }
@@ -215,12 +220,13 @@ func (s *Space) piecesIn(ranges []Range) (pieces []piece) {
 // Fill reads ranges of a shared Source into its base, in the background. The
 // channel is closed when that is over.
 func (g *Group) Fill(source *Source, ranges []Range) <-chan struct{} {
-	missing := func(p piece) []uint64 {
-		var offsets []uint64
+	missing := func(p piece) (offsets []uint64) {
+		filled := source.base.filledPages()
 		for offset := range p.pages() {
-			offsets = append(offsets, offset)
+			if !filled.has(offset) {
+				offsets = append(slices.Grow(offsets, int((p.End-offset)/pageSize)), offset)
+			}
 		}
-		_, offsets = source.base.partition(offsets)
 		return offsets
 	}
 	done := make(chan struct{})

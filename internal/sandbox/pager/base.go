@@ -212,27 +212,41 @@ func (b *base) evict() (freed uint64) {
 	return uint64(bytes)
 }
 
-// partition sorts offsets by whether the file has their pages. The answer holds for as long as the caller holds mu.
-func (b *base) partition(offsets []uint64) (filled, missing []uint64) {
-	b.windowsMu.Lock()
-	defer b.windowsMu.Unlock()
-	var w *baseWindow
-	for i, offset := range offsets {
-		if i == 0 || offset/windowSize != offsets[i-1]/windowSize {
-			w = b.windows[offset/windowSize]
-		}
-		if w != nil && w.filled.has(offset) {
-			filled = append(filled, offset)
-		} else {
-			missing = append(missing, offset)
+// A filledPages says which pages a base's file has. An answer holds for as long as the caller holds base.mu.
+type filledPages struct {
+	base   *base
+	window Range // the last that was asked about
+	filled bitmap
+}
+
+func (b *base) filledPages() *filledPages { return &filledPages{base: b} }
+
+func (f *filledPages) has(offset uint64) bool {
+	if !contains(f.window, offset) {
+		f.window, f.filled = around(offset, windowSize), bitmap{}
+		f.base.windowsMu.Lock()
+		defer f.base.windowsMu.Unlock()
+		if w := f.base.windows[offset/windowSize]; w != nil {
+			f.filled = w.filled
 		}
 	}
-	return filled, missing
+	return f.filled.has(offset)
+}
+
+// missing returns those of offsets whose pages the file lacks.
+func (b *base) missing(offsets []uint64) (missing []uint64) {
+	filled := b.filledPages()
+	for i, offset := range offsets {
+		if !filled.has(offset) {
+			missing = append(slices.Grow(missing, len(offsets)-i), offset)
+		}
+	}
+	return missing
 }
 
 // fill reads those of some pages that the file lacks, through one sandbox's locations for the blob.
 func (b *base) fill(ctx context.Context, blob snapshot.Blob, offsets []uint64) error {
-	_, missing := b.partition(offsets)
+	missing := b.missing(offsets)
 	for len(missing) > 0 {
 		n, _ := slices.BinarySearch(missing, around(missing[0], windowSize).End)
 		if err := b.fillWindow(ctx, blob, missing[:n]); err != nil {
@@ -262,7 +276,7 @@ func (b *base) fillWindow(ctx context.Context, blob snapshot.Blob, offsets []uin
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	_, missing := b.partition(offsets)
+	missing := b.missing(offsets)
 	if len(missing) == 0 {
 		return nil
 	}
@@ -296,7 +310,7 @@ func (b *base) fillWindow(ctx context.Context, blob snapshot.Blob, offsets []uin
 func (b *base) read(offsets []uint64, data []byte) error {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	if _, missing := b.partition(offsets); len(missing) > 0 {
+	if b.missing(offsets) != nil {
 		return errEvicted
 	}
 	for _, run := range runsOf(offsets) {

@@ -1,6 +1,9 @@
 package pager
 
-import "bytes"
+import (
+	"bytes"
+	"errors"
+)
 
 // A delta says how a page differs from the base's. It is its own length, and then runs of changed words: the index
 // of the first, their number, and the words. Those three numbers take two bytes each.
@@ -10,7 +13,52 @@ const (
 	wordSize    = 8
 	deltaHeader = 2
 	runHeader   = 4
+	// MaxViewDeltas bounds the deltas that one capture of a process keeps as such. They are stored again at every
+	// capture that changes one, and a restore reads them all. Further pages are saved whole.
+	MaxViewDeltas = 1 << 20
 )
+
+// A Delta is that of the page at an address.
+type Delta struct {
+	Addr  uint64
+	bytes []byte
+}
+
+// Apply turns the page that the Delta was made against into the one that it stands for.
+func (d Delta) Apply(page []byte) { applyDelta(page, d.bytes) }
+
+var errBadDelta = errors.New("a malformed delta")
+
+// ParseDeltas takes what a View had in Patched and Deltas, and does not trust them.
+func ParseDeltas(patched []Range, data []byte) (deltas []Delta, err error) {
+	for _, r := range patched {
+		for addr := r.Start; addr < r.End; addr += pageSize {
+			if len(data) < deltaHeader {
+				return nil, errBadDelta
+			}
+			size := int(le.Uint16(data))
+			if size < deltaHeader || size > min(maxDelta, len(data)) || !validRuns(data[deltaHeader:size]) {
+				return nil, errBadDelta
+			}
+			deltas, data = append(deltas, Delta{addr, data[:size]}), data[size:]
+		}
+	}
+	if len(data) > 0 {
+		return nil, errBadDelta
+	}
+	return deltas, nil
+}
+
+func validRuns(runs []byte) bool {
+	for len(runs) >= runHeader {
+		at, size := int(le.Uint16(runs))*wordSize, int(le.Uint16(runs[2:]))*wordSize
+		if at+size > pageSize || runHeader+size > len(runs) {
+			return false
+		}
+		runs = runs[runHeader+size:]
+	}
+	return len(runs) == 0
+}
 
 // encodeDelta returns nil if the pages differ too much.
 func encodeDelta(page, base []byte) []byte {

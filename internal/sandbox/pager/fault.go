@@ -50,19 +50,21 @@ func (s *Space) stateAt(addr uint64) *windowState {
 	return s.seen[start]
 }
 
-// forget notes that the process no longer has the pages in r.
-func (s *Space) forget(r Range) {
+// forget notes that the process no longer has some pages.
+func (s *Space) forget(ranges ...Range) {
 	s.seenMu.Lock()
 	defer s.seenMu.Unlock()
-	for _, start := range windowsIn(s.seen, r) {
-		state := s.seen[start]
-		part := common(r, around(start, windowSize))
-		for addr := part.Start; addr < part.End; addr += pageSize {
-			state.copied.unset(addr)
-			state.mapped.unset(addr)
-		}
-		if state.copied == (bitmap{}) && state.mapped == (bitmap{}) && state.loading == nil {
-			delete(s.seen, start)
+	for _, r := range ranges {
+		for _, start := range windowsIn(s.seen, r) {
+			state := s.seen[start]
+			part := common(r, around(start, windowSize))
+			for addr := part.Start; addr < part.End; addr += pageSize {
+				state.copied.unset(addr)
+				state.mapped.unset(addr)
+			}
+			if state.copied == (bitmap{}) && state.mapped == (bitmap{}) && state.loading == nil {
+				delete(s.seen, start)
+			}
 		}
 	}
 }
@@ -115,13 +117,16 @@ func (s *Space) resolve(addr uint64) error {
 	}
 	s.seenMu.Lock()
 	state := s.stateAt(addr)
+	// Mapping a window costs as much as several faults, so a process that touches little gets it at the second.
+	lone := state.mapped == (bitmap{}) && len(s.seen) <= windowsForSweep
 	state.copied.unset(addr)
 	state.mapped.unset(addr)
 	s.seenMu.Unlock()
-	if k == inBase {
-		if _, missing := p.base.base.partition([]uint64{p.origin(addr)}); missing == nil {
-			return s.mapBase(p)
+	if k == inBase && p.base.base.filledPages().has(p.origin(addr)) {
+		if lone {
+			p.Range = common(p.Range, around(addr, faultSize))
 		}
+		return s.mapBase(p)
 	}
 
 	// The page takes work, which may be in vain, or which others may be doing already.
@@ -132,7 +137,7 @@ func (s *Space) resolve(addr uint64) error {
 	defer s.burst.end()
 	s.seenMu.Lock()
 	loading := s.stateAt(addr).loading
-	if (k == inBase || k == inOwnBlob) && len(s.touched) < maxTouched {
+	if k != onDisk && len(s.touched) < maxTouched {
 		s.touched = append(s.touched, common(p.Range, around(addr, faultSize)))
 	}
 	s.seenMu.Unlock()
@@ -161,21 +166,27 @@ func (s *Space) load(ctx context.Context, p piece) error {
 	s.seenMu.Lock()
 	copied := s.stateAt(p.Start).copied
 	s.seenMu.Unlock()
-	var needed, private []uint64
+	var unfilled, private []uint64
+	var filled *filledPages
 	for addr, e := range p.pages() {
-		switch k := e.kind(); {
-		case k == none, k == resident, copied.has(addr):
-		case k == inBase:
-			needed = append(needed, p.origin(addr))
-		case k == asDelta:
-			needed = append(needed, p.origin(addr))
-			private = append(private, addr)
-		default:
+		k := e.kind()
+		if k == none || k == resident || copied.has(addr) {
+			continue
+		}
+		if k != inBase {
 			private = append(private, addr)
 		}
+		if k == inBase || k == asDelta {
+			if filled == nil {
+				filled = p.base.base.filledPages()
+			}
+			if !filled.has(p.origin(addr)) {
+				unfilled = append(slices.Grow(unfilled, int((p.End-addr)/pageSize)), p.origin(addr))
+			}
+		}
 	}
-	if needed != nil {
-		if err := p.base.base.fill(ctx, p.base.Blob, needed); err != nil {
+	if filled != nil {
+		if err := p.base.base.fill(ctx, p.base.Blob, unfilled); err != nil {
 			return err
 		}
 		if err := s.mapBase(p); err != nil {
@@ -214,23 +225,28 @@ func (s *Space) mapBase(p piece) error {
 		mapped := state.mapped
 		s.seenMu.Unlock()
 
-		offsets := make([]uint64, 0, p.Size()/pageSize)
+		var given bitmap
+		var run Range
+		flush := func() error { return installAll(run, s.uffd.mapFile) }
+		filled := b.filledPages()
 		for addr, e := range p.pages() {
-			if e.kind() == inBase && !mapped.has(addr) {
-				offsets = append(offsets, p.origin(addr))
+			if e.kind() != inBase || mapped.has(addr) || !filled.has(p.origin(addr)) {
+				continue
 			}
+			if given.set(addr); addr != run.End {
+				if err := flush(); err != nil {
+					return err
+				}
+				run.Start = addr
+			}
+			run.End = addr + pageSize
 		}
-		filled, _ := b.partition(offsets)
-		for _, run := range runsOf(filled) {
-			if err := installAll(Range{Start: run.Start + p.moved, End: run.End + p.moved}, s.uffd.mapFile); err != nil {
-				return err
-			}
+		if err := flush(); err != nil {
+			return err
 		}
 		s.seenMu.Lock()
 		defer s.seenMu.Unlock()
-		for _, offset := range filled {
-			state.mapped.set(offset + p.moved)
-		}
+		state.mapped.add(given)
 		return nil
 	})
 }

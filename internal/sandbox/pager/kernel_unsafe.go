@@ -38,6 +38,7 @@ const (
 	trapMissing = 1 << iota
 	trapWrites
 	trapMinor
+	trapAll = trapMissing | trapWrites | trapMinor
 )
 
 // dontWake has the same value in the modes of the three requests that install pages.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
@@ -68,21 +69,43 @@ func (st *Stopped) Held() (held []Range, copied uint64) {
 	return held, copied
 }
 
+// ErrUnserved says that some of a process's memory is no longer served. It must not run again.
+var ErrUnserved = errors.New("paged memory could not be registered again")
+
 // Offload frees the process's memory in some ranges. It stores the pages that only the process has, and then calls
 // drop, which must have the process discard the ranges that it is given. If ctx ends first, what has been stored is
 // not stored again the next time.
-func (st *Stopped) Offload(ctx context.Context, ranges []Range, drop func([]Range) error) error {
+//
+// ofBases are its mappings of bases, whole. Their shared pages stay mapped, as mapping them again would cost the
+// next call more than all else. For that they are not served while drop runs, and the process must die if we do.
+func (st *Stopped) Offload(ctx context.Context, ranges, ofBases []Range, drop func([]Range) error) (err error) {
 	s, g := st.space, st.space.group
 	g.endDebugging()
 	if err := st.storeAll(ctx, ranges); err != nil {
 		return err
 	}
+	var dropped []Range
+	for _, r := range ranges {
+		dropped = append(dropped, gaps(ofBases, r)...)
+		for _, part := range within(ofBases, r) {
+			dropped = append(dropped, within(st.present, part)...)
+		}
+	}
 	s.setDropping(true)
 	defer s.setDropping(false)
-	for _, r := range ranges {
-		s.forget(r)
+	defer s.forget(dropped...)
+	// Each discard of registered memory would wait for us to read of it, and there are thousands.
+	for _, r := range ofBases {
+		defer func() {
+			if cause := s.uffd.register(r, trapAll); cause != nil && !s.uffd.isDead() {
+				err = errors.Join(err, ErrUnserved, cause)
+			}
+		}()
+		if err := s.uffd.unregister(r); err != nil {
+			return fmt.Errorf("unregistering memory at %#x: %w", r.Start, err)
+		}
 	}
-	return drop(ranges)
+	return drop(dropped)
 }
 
 func (s *Space) setDropping(on bool) {
@@ -114,6 +137,19 @@ type change struct {
 	delta []byte
 }
 
+// compare returns the change that puts a page in terms of the base's, if that is at hand and near enough.
+func compare(addr uint64, page, original []byte) (c change, near bool) {
+	c.addr = addr
+	if bytes.Equal(page, original) {
+		c.entry = entryOf(inBase, 0)
+		return c, true
+	}
+	if original != nil {
+		c.delta = encodeDelta(page, original)
+	}
+	return c, c.delta != nil
+}
+
 // store finds a place outside the process for each resident page of a piece.
 func (st *Stopped) store(p piece) error {
 	var addrs []uint64
@@ -142,18 +178,12 @@ func (st *Stopped) store(p piece) error {
 		if p.segment == nil && bytes.Equal(page, zeroPage[:]) {
 			continue
 		}
-		if bytes.Equal(page, original) {
-			c.entry = entryOf(inBase, 0) | flags
-			continue
-		}
-		if original != nil {
-			c.delta = encodeDelta(page, original)
-		}
-		c.entry = flags
-		if c.delta == nil {
+		var near bool
+		if *c, near = compare(addr, page, original); !near {
 			copy(pageOf(data, len(whole)), page)
 			whole = append(whole, c)
 		}
+		c.entry |= flags
 	}
 	if whole != nil {
 		slots, err := st.space.group.disk.write(data[:len(whole)*pageSize])
@@ -187,12 +217,14 @@ func (p piece) filledOrigins(addrs []uint64) []uint64 {
 	if p.base == nil {
 		return nil
 	}
-	offsets := slices.Clone(addrs)
-	for i := range offsets {
-		offsets[i] = p.origin(offsets[i])
+	var offsets []uint64
+	filled := p.base.base.filledPages()
+	for i, addr := range addrs {
+		if filled.has(p.origin(addr)) {
+			offsets = append(slices.Grow(offsets, len(addrs)-i), p.origin(addr))
+		}
 	}
-	filled, _ := p.base.base.partition(offsets)
-	return filled
+	return offsets
 }
 
 func (s *Space) commit(changes []change) {

@@ -29,6 +29,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/bits"
 	"os"
 	"runtime"
 	"sync"
@@ -122,21 +123,19 @@ func (p *Pager) NewGroup(fail func(error)) *Group {
 	return g
 }
 
-// Buffers of both sizes are large enough for the runtime to align them to pages, as direct I/O needs.
-var (
-	smallBuffers = sync.Pool{New: func() any { return new([faultSize]byte) }}
-	largeBuffers = sync.Pool{New: func() any { return new([windowSize]byte) }}
-)
+// buffers has a pool for each power of two from faultSize to windowSize. All are large enough for the runtime to
+// align them to pages, as direct I/O needs.
+var buffers [6]sync.Pool
 
 // borrow returns room for at most a window's pages.
 func borrow(pages int) (data []byte, giveBack func()) {
 	size := pages * pageSize
-	if size <= faultSize {
-		buf := smallBuffers.Get().(*[faultSize]byte)
-		return buf[:size], func() { smallBuffers.Put(buf) }
+	class := bits.Len(uint(max(size-1, 0) / faultSize))
+	buf, ok := buffers[class].Get().(*[]byte)
+	if !ok {
+		buf = new(make([]byte, faultSize<<class))
 	}
-	buf := largeBuffers.Get().(*[windowSize]byte)
-	return buf[:size], func() { largeBuffers.Put(buf) }
+	return (*buf)[:size], func() { buffers[class].Put(buf) }
 }
 
 // pageOf returns the i'th page of a buffer.

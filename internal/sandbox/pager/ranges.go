@@ -94,3 +94,9 @@ func indexOf(addr uint64) uint64 { return addr / pageSize % windowPages }
 func (b *bitmap) has(addr uint64) bool { return b[indexOf(addr)/64]&(1<<(indexOf(addr)%64)) != 0 }
 func (b *bitmap) set(addr uint64)      { b[indexOf(addr)/64] |= 1 << (indexOf(addr) % 64) }
 func (b *bitmap) unset(addr uint64)    { b[indexOf(addr)/64] &^= 1 << (indexOf(addr) % 64) }
+
+func (b *bitmap) add(other bitmap) {
+	for i := range b {
+		b[i] |= other[i]
+	}
+}

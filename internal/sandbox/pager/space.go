@@ -52,7 +52,9 @@ type Area struct {
 	// Base has the pages InBase, and Own the pages InOwn. The others are zero, or the Segment's.
 	Base, Own     *Source
 	InBase, InOwn []Range
-	Segment       *Segment
+	// Deltas lie over some of the pages InBase.
+	Deltas  []Delta
+	Segment *Segment
 }
 
 // Add begins to serve areas.
@@ -70,6 +72,9 @@ func (s *Space) Add(areas []Area) error {
 		for _, r := range a.InOwn {
 			e.fill(r, inOwnBlob)
 		}
+		for _, d := range a.Deltas {
+			e.setDelta(d.Addr, d.bytes, 0)
+		}
 		if a.Segment != nil {
 			g.segments = append(g.segments, a.Segment)
 		}
@@ -77,7 +82,7 @@ func (s *Space) Add(areas []Area) error {
 	}
 	e.finish()
 	for _, r := range mapped {
-		if err := s.uffd.register(r, trapMissing|trapMinor|trapWrites); err != nil {
+		if err := s.uffd.register(r, trapAll); err != nil {
 			return fmt.Errorf("registering memory at %#x: %w", r.Start, err)
 		}
 	}

@@ -20,7 +20,7 @@ const (
 	resident // only the process has it
 )
 
-// An entry is a kind, a value, and whether the last capture holds the page at this address.
+// An entry is a kind, a value, and whether the last capture holds the page whole at this address.
 type entry uint32
 
 const (

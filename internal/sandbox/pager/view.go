@@ -1,7 +1,6 @@
 package pager
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -12,6 +11,9 @@ import (
 type View struct {
 	// Equal are the pages that are as a Source has them at the same addresses.
 	Equal map[*Source][]Range
+	// The Patched pages are among those, but differ by Deltas, which lie end to end.
+	Patched []Range
+	Deltas  []byte
 	// Private are its other pages. What is in neither is zero, or a Segment's.
 	Private []Range
 	// The private pages that the last View did not have as they are now are Resident or Offloaded. The caller reads
@@ -35,7 +37,7 @@ const (
 // View must be followed by Release.
 func (st *Stopped) View(ctx context.Context, baseline Baseline) (*View, error) {
 	s, g := st.space, st.space.group
-	if err := eachPiece(ctx, s.piecesIn([]Range{everything}), st.findUnchanged); err != nil {
+	if err := eachPiece(ctx, s.piecesIn([]Range{everything}), st.compareWritten); err != nil {
 		return nil, err
 	}
 	v := &View{Equal: map[*Source][]Range{}, group: g}
@@ -51,6 +53,10 @@ func (st *Stopped) View(ctx context.Context, baseline Baseline) (*View, error) {
 				continue
 			case k == inBase && p.moved == 0:
 				equalBase = extend(equalBase, pageAt(addr))
+				continue
+			case k == asDelta && p.moved == 0 && page&saved == 0 && len(v.Deltas)+maxDelta <= MaxViewDeltas:
+				equalBase = extend(equalBase, pageAt(addr))
+				v.Patched, v.Deltas = extend(v.Patched, pageAt(addr)), append(v.Deltas, p.leaf.delta(page)...)
 				continue
 			case k == inOwnBlob && p.moved == 0:
 				equalOwn = extend(equalOwn, pageAt(addr))
@@ -79,9 +85,9 @@ func (st *Stopped) View(ctx context.Context, baseline Baseline) (*View, error) {
 	return v, nil
 }
 
-// findUnchanged gives back to the base the pages of a piece that have been written, and ended as they began. That
-// is the lot of most pages of an interpreter that counts references.
-func (st *Stopped) findUnchanged(_ context.Context, p piece) error {
+// compareWritten gives back to the base the pages of a piece that have been written, and ended as they began or
+// within a delta of that. Such is the lot of most pages of an interpreter that counts references.
+func (st *Stopped) compareWritten(_ context.Context, p piece) error {
 	var written []uint64
 	for addr, e := range p.pages() {
 		if e == entryOf(resident, 0) && p.moved == 0 {
@@ -101,8 +107,8 @@ func (st *Stopped) findUnchanged(_ context.Context, p piece) error {
 	defer giveOriginalsBack()
 	var changes []change
 	for i, addr := range addrs {
-		if bytes.Equal(pageOf(data, i), originals[addr]) {
-			changes = append(changes, change{addr: addr, entry: entryOf(inBase, 0)})
+		if c, near := compare(addr, pageOf(data, i), originals[addr]); near {
+			changes = append(changes, c)
 		}
 	}
 	st.space.commit(changes)

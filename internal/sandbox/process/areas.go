@@ -95,6 +95,9 @@ type addressSpace struct {
 	pagedRanges []span
 	// untracked are the pages that are read again only because their areas are too small to track.
 	untracked pages
+	// What a capture makes beside content: the blob that it shares with its relatives, if any, and its deltas.
+	base   *snapshot.Blob
+	deltas snapshot.Blob
 }
 
 // saveAreas records the layout of a process. Paged mappings count as the memory that they stand for,
@@ -240,23 +243,23 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 			shared = source
 		}
 	}
-	var base *snapshot.Blob
 	var inherited pages
 	if shared != nil && c.worthKeeping(shared.Blob, next.equal[shared].bytes()) {
-		base, inherited = &shared.Blob, next.equal[shared]
+		space.base, inherited = &shared.Blob, next.equal[shared]
 	}
 	changed := next.held.minus(inherited)
 	for _, area := range space.out.Areas {
 		if limits := (span{Start: area.Start, End: area.End}); area.Kernel == "" {
 			area.Changed = changed.within(limits).encode(area.Start)
 			area.Inherited = inherited.within(limits).encode(area.Start)
+			area.Patched = pages(view.Patched).within(limits).encode(area.Start)
 		}
 	}
 	space.content = next
 	if previous == nil && parent != nil {
 		previous = parent.content // a child that has not called exec is much like its parent
 	}
-	return c.store.add(space, previous, base, dirty.union(view.Resident), view)
+	return c.store.add(space, previous, dirty.union(view.Resident), view)
 }
 
 // viewPaged returns the process's paged memory, which may be none. captured is what its last capture holds.

@@ -85,7 +85,8 @@ func checkZombie(p *state.Process) error {
 
 func checkLive(p *state.Process, blobs int) error {
 	m := p.Memory
-	if m == nil || len(m.Landmarks) != landmarks || m.Own == 0 || int(m.Own) > blobs || int(m.Base) > blobs || len(p.Limits) != 2*resources {
+	if m == nil || len(m.Landmarks) != landmarks || m.Own == 0 || int(m.Own) > blobs || int(m.Base) > blobs || int(m.Deltas) > blobs ||
+		len(p.Limits) != 2*resources {
 		return corrupt("malformed process")
 	}
 	if p.LeaderExited && len(p.Threads) < 2 || p.StopSignal != 0 && (p.StopSignal < uint32(unix.SIGSTOP) || p.StopSignal > uint32(unix.SIGTTOU)) {

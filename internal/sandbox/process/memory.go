@@ -36,6 +36,8 @@ type layout struct {
 	areas []areaLayout
 	// Its pages are shared through its base or its own blob, are given to it as private ones by the pager, or are copied.
 	base, own, private, copied pages
+	// patched are those of them that have deltas. None is private.
+	patched pages
 	// loadsPrivate says that its private pages are few enough to give it at once.
 	loadsPrivate bool
 }
@@ -44,7 +46,7 @@ func (l *layout) paged() pages { return l.base.union(l.own).union(l.private) }
 
 type areaLayout struct {
 	*state.Area
-	base, own, private, copied pages
+	base, own, private, copied, patched pages
 }
 
 func (a areaLayout) isPaged() bool { return a.base != nil || a.own != nil }
@@ -74,10 +76,17 @@ func planArea(area *state.Area, occasion Occasion) (areaLayout, error) {
 	}
 	inherited = inherited.minus(changed)
 	all := inherited.union(changed)
+	if a.patched, err = decodePages(area.Patched, limits); err != nil {
+		return a, err
+	}
 	switch {
+	case a.patched.minus(all) != nil:
+		return a, corrupt("deltas outside the contents of the area at %#x", area.Start)
 	case !mayBePaged(area, all.bytes()):
 		a.copied = all
 	case inherited == nil, occasion == Forking && 4*inherited.bytes() < all.bytes(): // siblings have more in common than cousins
+		a.own = all
+	case a.patched.minus(inherited) != nil: // the pager lays deltas only over what is mapped
 		a.own = all
 	default:
 		a.base, a.private = inherited, changed
@@ -107,14 +116,15 @@ func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error
 		for i := range l.areas {
 			a := &l.areas[i]
 			if paged < smallProcess && a.isPaged() {
-				*a = areaLayout{Area: a.Area, copied: a.base.union(a.own).union(a.private)}
+				*a = areaLayout{Area: a.Area, copied: a.base.union(a.own).union(a.private), patched: a.patched}
 			}
 			l.base = l.base.addAll(a.base)
 			l.own = l.own.addAll(a.own)
 			l.private = l.private.addAll(a.private)
 			l.copied = l.copied.addAll(a.copied)
+			l.patched = l.patched.addAll(a.patched)
 		}
-		if size := l.private.bytes(); size > 0 && size <= budget {
+		if size := l.private.bytes() + l.patched.bytes(); size > 0 && size <= budget {
 			l.loadsPrivate = true
 			budget -= size
 		}
@@ -163,10 +173,14 @@ func (r *restorer) loadMemory(p *state.Process, t *task) error {
 			r.mapArea(b, p.Memory, a)
 		}
 	}
-	if err := r.startPaging(p, t); err != nil {
+	deltas, err := r.readDeltas(p.Memory, l.patched)
+	if err != nil {
 		return err
 	}
-	if err := r.copyIn(t.threads[0].TID, r.blobs[p.Memory.Own-1], l.copied); err != nil {
+	if err := r.startPaging(p, t, deltas); err != nil {
+		return err
+	}
+	if err := r.copyIn(t.threads[0].TID, r.blobs[p.Memory.Own-1], l.copied, deltas); err != nil {
 		return err
 	}
 	for _, a := range l.areas {
@@ -228,7 +242,7 @@ func (r *restorer) mapArea(b *tracee.Batch, memory *state.Memory, a areaLayout) 
 }
 
 // startPaging runs the calls that are queued, and hands the paged areas that they map to the pager.
-func (r *restorer) startPaging(p *state.Process, t *task) error {
+func (r *restorer) startPaging(p *state.Process, t *task, deltas []pager.Delta) error {
 	l := r.layouts[p.Pid]
 	if l.base == nil && l.own == nil {
 		return t.flush()
@@ -252,6 +266,7 @@ func (r *restorer) startPaging(p *state.Process, t *task) error {
 			Base:  r.sources[a.blobNumber(p.Memory)], InBase: a.base.union(a.own),
 			Own: r.own[p.Pid], InOwn: a.private,
 		}
+		area.Deltas = deltasIn(deltas, area.Range)
 		if a.File != 0 {
 			var file int
 			if file, err = tracee.BorrowFD(r.sandbox.init, r.files.FD(a.File)); err != nil {
@@ -283,21 +298,29 @@ func (r *restorer) pinPages(tid int, p *state.Process) error {
 		if !a.isPaged() || a.Protection&readWrite != readWrite {
 			continue
 		}
-		for part := range needed.within(span{Start: a.Start, End: a.End}).batches(pageSize, 1) {
-			var first [1]byte
-			if err := tracee.ReadMemory(tid, part[0].Start, first[:]); err != nil {
-				return err
-			}
-			if err := tracee.WriteMemory(tid, part[0].Start, first[:]); err != nil {
-				return err
-			}
+		if err := pin(tid, needed.within(span{Start: a.Start, End: a.End})); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// copyIn writes pages of a blob into a process.
-func (r *restorer) copyIn(pid int, blob snapshot.Blob, where pages) error {
+// pin gives a stopped process private copies of some pages, which no eviction takes away.
+func pin(tid int, where pages) error {
+	for part := range where.batches(pageSize, 1) {
+		var first [1]byte
+		if err := tracee.ReadMemory(tid, part[0].Start, first[:]); err != nil {
+			return err
+		}
+		if err := tracee.WriteMemory(tid, part[0].Start, first[:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyIn writes pages of a blob into a process, with their deltas.
+func (r *restorer) copyIn(pid int, blob snapshot.Blob, where pages, deltas []pager.Delta) error {
 	group, ctx := errgroup.WithContext(r.ctx)
 	reader := r.options.Reader
 	if r.options.Occasion == Forking && where.bytes() <= resumeLoadBudget {
@@ -315,6 +338,7 @@ func (r *restorer) copyIn(pid int, blob snapshot.Blob, where pages) error {
 			if _, err := (snapshot.Excerpt{Blob: blob, Selection: snapshot.Select(part.ranges())}).ReadAt(ctx, reader, data, 0); err != nil {
 				return fmt.Errorf("reading memory at %#x: %w", part[0].Start, err)
 			}
+			applyDeltas(deltas, part, data)
 			return tracee.WriteRanges(pid, part, data)
 		})
 	}

@@ -233,6 +233,80 @@ func TestCapturesStoreOnlyWhatIsNew(t *testing.T) {
 	}
 }
 
+// Pages that differ little from their base are saved as deltas, and are right wherever and however they come back.
+func TestDeltasAreSavedAsSuch(t *testing.T) {
+	t.Parallel()
+	const pages = 3000
+	w := newWorld(t)
+	parent := w.startServer(32).capture(true)
+	for _, occasion := range []Occasion{Forking, Resuming, Waking} {
+		b := w.fork(parent)
+		for round := range 4 {
+			b.ask("sum") // a page is compared only if the base has been filled there
+			b.ask(fmt.Sprint("dirty ", pages))
+			want := b.ask("sum")
+			if round%2 == 1 {
+				b.shed()
+			}
+			s := b.capture(true)
+			if s.stored > pages*pageSize/4 {
+				t.Errorf("occasion %d, round %d: a byte in each of %d pages took %d", occasion, round, pages, s.stored)
+			}
+			child := w.fork(s)
+			if b = b.move(occasion); b.ask("sum") != want || child.ask("sum") != want {
+				t.Fatalf("occasion %d, round %d: the heap changed", occasion, round)
+			}
+			child.destroy()
+		}
+		b.destroy()
+	}
+}
+
+// Deltas beyond the limit of one capture are saved whole, and pages pass from either kind to the other.
+func TestMoreDeltasThanACaptureKeeps(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	b := w.start(`exec python3 -uc '
+import hashlib, os, sys
+heap = bytearray(os.urandom(48 << 20))
+print("ready")
+for line in sys.stdin:
+    first, end = map(int, line.split())
+    for at in range(first << 20, end << 20, 4096): heap[at+1024:at+1200] = os.urandom(176)
+    print(hashlib.sha1(heap).hexdigest())'`)
+	b.expect("ready")
+	b = b.move(Forking)
+	for round, part := range []string{"30 48", "0 30", "0 0", "20 40", "0 48", "0 0"} {
+		want := b.ask(part)
+		if round%3 == 1 {
+			b.shed()
+		}
+		child := w.fork(b.capture(true))
+		if round%2 == 1 {
+			b = b.move(Resuming)
+		}
+		if child.ask("0 0") != want || b.ask("0 0") != want {
+			t.Fatalf("round %d: the heap changed", round)
+		}
+		child.destroy()
+	}
+}
+
+// An offload takes a process's own pages, and leaves it those that it shares.
+func TestOffloadsLeaveTheBaseMapped(t *testing.T) {
+	t.Parallel()
+	b := newWorld(t).startServer(32).move(Forking)
+	b.ask("write 1000")
+	want := b.ask("sum")
+	b.offload()
+	if own, all := b.sum("Anonymous"), b.sum("Rss"); own > 1<<20 || all < 24<<20 {
+		t.Errorf("it has %d bytes mapped, of which %d are its own", all, own)
+	}
+	if b.ask("sum") != want {
+		t.Error("the heap changed")
+	}
+}
+
 func TestOffloadsReuseTheirDisk(t *testing.T) {
 	t.Parallel()
 	const heap = 32 << 20

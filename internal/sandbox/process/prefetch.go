@@ -62,6 +62,7 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 		}
 		fetch(p, p.GetMemory().GetOwn(), l.own.union(l.private), certain)
 		fetch(p, p.GetMemory().GetBase(), l.base, nil)
+		fetch(p, p.GetMemory().GetDeltas(), nil, pages{{End: pager.MaxViewDeltas}})
 	}
 	err = parts.Wait()
 	return guesses, err
@@ -132,7 +133,7 @@ func (r *restorer) planLoads() (loads []load) {
 	const reach = 1 << 20 // of each changed run
 	for _, p := range r.state.Processes {
 		l := r.layouts[p.Pid]
-		if l.private.bytes() > resumeLoadBudget && uint64(len(l.private))*reach >= l.base.bytes() {
+		if written := l.private.union(l.patched); l.base != nil && written.bytes() > resumeLoadBudget && uint64(len(written))*reach >= l.base.bytes() {
 			// Siblings have written other pages, and need these.
 			loads = append(loads, load{r.sources[p.Memory.Base], l.base.union(l.private)})
 		}

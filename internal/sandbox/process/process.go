@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	stateVersion = 2
+	stateVersion = 3
 	pageSize     = tracee.PageSize
 )
 

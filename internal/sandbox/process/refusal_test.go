@@ -184,6 +184,8 @@ func TestForgedImagesAreRefused(t *testing.T) {
 		"bearer":     func(_ *state.State, p *state.Process) { p.ParentThread = 99 },
 		"blob":       func(_ *state.State, p *state.Process) { p.Memory.Own = 99 },
 		"pages":      func(_ *state.State, p *state.Process) { p.Memory.Areas[0].Changed = []uint64{0, 1 << 60} },
+		"deltas":     func(_ *state.State, p *state.Process) { p.Memory.Deltas = p.Memory.Own },
+		"patched":    func(_ *state.State, p *state.Process) { p.Memory.Areas[0].Patched = []uint64{0, 1} },
 		"file":       func(_ *state.State, p *state.Process) { p.Cwd = 9999 },
 		"registers":  func(_ *state.State, p *state.Process) { p.Threads[0].Registers = nil },
 		"nice":       func(_ *state.State, p *state.Process) { p.Threads[0].Scheduling = []byte{unix.SCHED_FIFO} },

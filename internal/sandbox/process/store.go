@@ -43,7 +43,6 @@ type store struct {
 	started    chan struct{}
 	start      func()
 	spaces     []*addressSpace
-	bases      []*snapshot.Blob // by space
 	views      []*pager.View
 }
 
@@ -72,8 +71,8 @@ func (s *store) reserve(size int64) error {
 
 // add copies the dirty pages out of a process, and arranges for space.content.blob to be made from previous. It
 // reads the view's offloaded pages later, when the sandbox no longer waits.
-func (s *store) add(space *addressSpace, previous *content, base *snapshot.Blob, dirty pages, view *pager.View) error {
-	s.spaces, s.bases = append(s.spaces, space), append(s.bases, base)
+func (s *store) add(space *addressSpace, previous *content, dirty pages, view *pager.View) error {
+	s.spaces = append(s.spaces, space)
 	next := space.content
 	next.ready = make(chan struct{})
 	editor := sync.OnceValues(func() (*snapshot.BlobEditor, error) {
@@ -91,6 +90,9 @@ func (s *store) add(space *addressSpace, previous *content, base *snapshot.Blob,
 		}
 		if err == nil {
 			next.blob, err = e.Finish(s.ctx)
+		}
+		if err == nil && view.Deltas != nil {
+			space.deltas, err = s.writeDeltas(view.Deltas)
 		}
 		return err
 	})
@@ -121,6 +123,14 @@ func (s *store) add(space *addressSpace, previous *content, base *snapshot.Blob,
 		})
 	}
 	return nil
+}
+
+func (s *store) writeDeltas(deltas []byte) (snapshot.Blob, error) {
+	e := snapshot.Edit(nil, s.options.Sink, snapshot.Blob{})
+	if err := e.Write(s.ctx, 0, deltas); err != nil {
+		return snapshot.Blob{}, err
+	}
+	return e.Finish(s.ctx)
 }
 
 // writeOffloaded stores the pages of a view that are not in the process.
@@ -244,9 +254,12 @@ func (s *store) finish(blobs []snapshot.Blob) ([]snapshot.Blob, error) {
 		}
 		return uint32(i + 1)
 	}
-	for i, space := range s.spaces {
-		if space.out.Own = index(space.content.blob); s.bases[i] != nil {
-			space.out.Base = index(*s.bases[i])
+	for _, space := range s.spaces {
+		if space.out.Own = index(space.content.blob); space.base != nil {
+			space.out.Base = index(*space.base)
+		}
+		if space.deltas.Size() > 0 {
+			space.out.Deltas = index(space.deltas)
 		}
 	}
 	return blobs, nil

@@ -944,14 +944,16 @@ func (x *Timer) GetWall() bool {
 type Memory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Areas []*Area                `protobuf:"bytes,1,rep,name=areas,proto3" json:"areas,omitempty"`
-	// Everything that no file holds.
+	// Everything that no file holds, but for the deltas.
 	Own uint32 `protobuf:"varint,2,opt,name=own,proto3" json:"own,omitempty"`
 	// An older blob that relatives map too. It is equal to own on each area's
 	// inherited pages, less its changed ones.
 	Base uint32 `protobuf:"varint,3,opt,name=base,proto3" json:"base,omitempty"`
 	// The start of struct prctl_mm_map.
-	Landmarks     []uint64      `protobuf:"varint,4,rep,packed,name=landmarks,proto3" json:"landmarks,omitempty"`
-	Auxv          []byte        `protobuf:"bytes,5,opt,name=auxv,proto3" json:"auxv,omitempty"`
+	Landmarks []uint64 `protobuf:"varint,4,rep,packed,name=landmarks,proto3" json:"landmarks,omitempty"`
+	Auxv      []byte   `protobuf:"bytes,5,opt,name=auxv,proto3" json:"auxv,omitempty"`
+	// The blob that has, end to end, how each patched page differs from own's; or 0.
+	Deltas        uint32        `protobuf:"varint,8,opt,name=deltas,proto3" json:"deltas,omitempty"`
 	Stubs         []*stubs.Page `protobuf:"bytes,20,rep,name=stubs,proto3" json:"stubs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1020,6 +1022,13 @@ func (x *Memory) GetAuxv() []byte {
 		return x.Auxv
 	}
 	return nil
+}
+
+func (x *Memory) GetDeltas() uint32 {
+	if x != nil {
+		return x.Deltas
+	}
+	return 0
 }
 
 func (x *Memory) GetStubs() []*stubs.Page {
@@ -1112,8 +1121,10 @@ type Area struct {
 	// It is the data of a program or library.
 	Segment bool `protobuf:"varint,9,opt,name=segment,proto3" json:"segment,omitempty"`
 	// Sets of pages, as alternating counts of those outside and inside.
-	Inherited     []uint64 `protobuf:"varint,10,rep,packed,name=inherited,proto3" json:"inherited,omitempty"`
-	Changed       []uint64 `protobuf:"varint,11,rep,packed,name=changed,proto3" json:"changed,omitempty"`
+	Inherited []uint64 `protobuf:"varint,10,rep,packed,name=inherited,proto3" json:"inherited,omitempty"`
+	Changed   []uint64 `protobuf:"varint,11,rep,packed,name=changed,proto3" json:"changed,omitempty"`
+	// Those of the inherited and changed pages that have a delta.
+	Patched       []uint64 `protobuf:"varint,12,rep,packed,name=patched,proto3" json:"patched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1221,6 +1232,13 @@ func (x *Area) GetInherited() []uint64 {
 func (x *Area) GetChanged() []uint64 {
 	if x != nil {
 		return x.Changed
+	}
+	return nil
+}
+
+func (x *Area) GetPatched() []uint64 {
+	if x != nil {
+		return x.Patched
 	}
 	return nil
 }
@@ -1345,20 +1363,21 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\vinterval_ns\x18\t \x01(\x03R\n" +
 	"intervalNs\x12\x12\n" +
 	"\x04wall\x18\n" +
-	" \x01(\bR\x04wall\"\xc6\x01\n" +
+	" \x01(\bR\x04wall\"\xde\x01\n" +
 	"\x06Memory\x12,\n" +
 	"\x05areas\x18\x01 \x03(\v2\x16.forkyard.process.AreaR\x05areas\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\rR\x03own\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\rR\x04base\x12\x1c\n" +
 	"\tlandmarks\x18\x04 \x03(\x04R\tlandmarks\x12\x12\n" +
-	"\x04auxv\x18\x05 \x01(\fR\x04auxv\x12*\n" +
+	"\x04auxv\x18\x05 \x01(\fR\x04auxv\x12\x16\n" +
+	"\x06deltas\x18\b \x01(\rR\x06deltas\x12*\n" +
 	"\x05stubs\x18\x14 \x03(\v2\x14.forkyard.stubs.PageR\x05stubsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x8d\x01\n" +
 	"\fSearchedFile\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\rR\x05inode\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1d\n" +
 	"\n" +
 	"changed_ns\x18\x03 \x01(\x03R\tchangedNs\x124\n" +
-	"\bfindings\x18\x04 \x01(\v2\x18.forkyard.stubs.FindingsR\bfindings\"\x92\x02\n" +
+	"\bfindings\x18\x04 \x01(\v2\x18.forkyard.stubs.FindingsR\bfindings\"\xac\x02\n" +
 	"\x04Area\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x1e\n" +
@@ -1373,7 +1392,8 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\asegment\x18\t \x01(\bR\asegment\x12\x1c\n" +
 	"\tinherited\x18\n" +
 	" \x03(\x04R\tinherited\x12\x18\n" +
-	"\achanged\x18\v \x03(\x04R\achangedB=Z;github.com/forkyard/forkyard/internal/sandbox/process/stateb\x06proto3"
+	"\achanged\x18\v \x03(\x04R\achanged\x12\x18\n" +
+	"\apatched\x18\f \x03(\x04R\apatchedB=Z;github.com/forkyard/forkyard/internal/sandbox/process/stateb\x06proto3"
 
 var (
 	file_internal_sandbox_process_state_state_proto_rawDescOnce sync.Once
