@@ -39,21 +39,25 @@ type base struct {
 	timer *time.Timer
 
 	// mu is held for reading by whoever relies on a page being there, and for writing by eviction.
-	mu sync.RWMutex
-	// evictedAt is Pager.evictions after its last one.
-	evictedAt uint64
+	mu        sync.RWMutex
 	windowsMu sync.Mutex
-	windows   map[uint64]*baseWindow
+	windows   map[uint64]*baseWindow // by their starts
 }
 
 type baseWindow struct {
 	// filling is held by the one sandbox that reads the store, so that its siblings need not.
 	filling chan struct{}
-	filled  bitmap // guarded by base.windowsMu
+	// base.windowsMu guards this.
+	windowContents
 }
 
-// errEvicted says that a page has left its base since it was filled.
-var errEvicted = errors.New("the base has been evicted")
+type windowContents struct {
+	filled bitmap
+	// emptiedAt is Pager.evictions after pages last left the window, and so every process.
+	emptiedAt uint64
+	// whole is our own mapping of a window that was filled at once. It lasts while base.mu is held.
+	whole []byte
+}
 
 func (p *Pager) openBase(hash chunk.Hash) (*base, error) {
 	p.mu.Lock()
@@ -71,14 +75,36 @@ func (p *Pager) openBase(hash chunk.Hash) (*base, error) {
 	return b, nil
 }
 
+// mountShared returns a tmpfs that is mounted nowhere, and whose files get huge pages where we ask for them.
+func mountShared() (*os.File, error) {
+	context, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(context)
+	_ = unix.FsconfigSetString(context, "huge", "advise") // a kernel without huge pages is only slower
+	const unlimited = "0"
+	if err := errors.Join(unix.FsconfigSetString(context, "size", unlimited), unix.FsconfigCreate(context)); err != nil {
+		return nil, err
+	}
+	fd, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), "tmpfs"), nil
+}
+
+// create requires Pager.mu, as every base has the same name for a moment. Programs see that in their maps.
 func (b *base) create() error {
-	fd, err := unix.MemfdCreate("memory", unix.MFD_CLOEXEC)
+	const name = "memory"
+	dir := int(b.pager.shared.Fd())
+	fd, err := unix.Openat(dir, name, unix.O_CREAT|unix.O_EXCL|unix.O_RDWR|unix.O_CLOEXEC, 0o400)
 	if err != nil {
 		return err
 	}
 	b.file = os.NewFile(uintptr(fd), "base")
 	// A mapping can grow past its origin by as much as an address space holds.
-	err = errors.Join(b.file.Truncate(snapshot.MaxBlobSize), b.file.Chmod(0o400))
+	err = errors.Join(unix.Unlinkat(dir, name, 0), b.file.Truncate(snapshot.MaxBlobSize))
 	if err == nil {
 		b.readOnly, err = os.Open("/proc/self/fd/" + strconv.Itoa(fd))
 	}
@@ -197,40 +223,60 @@ func (p *Pager) evictionOrder() []*base {
 func (b *base) evict() (freed uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	const punch = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
-	if b.bytes.Load() == 0 || unix.Fallocate(int(b.file.Fd()), punch, 0, snapshot.MaxBlobSize) != nil {
+	if b.bytes.Load() == 0 {
 		return 0
 	}
-	b.evictedAt = b.pager.evictions.Add(1)
+	freed, _ = b.empty(Range{End: snapshot.MaxBlobSize}) // a failure frees nothing
+	return freed
+}
+
+// empty frees some whole windows. The caller holds mu for writing.
+func (b *base) empty(r Range) (freed uint64, err error) {
+	const punch = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
+	if err := unix.Fallocate(int(b.file.Fd()), punch, int64(r.Start), int64(r.Size())); err != nil {
+		return 0, fmt.Errorf("freeing shared memory: %w", err)
+	}
+	now := b.pager.evictions.Add(1)
 	b.windowsMu.Lock()
 	defer b.windowsMu.Unlock()
-	for _, w := range b.windows {
-		w.filled = bitmap{}
+	for _, start := range windowsIn(b.windows, r) {
+		w := b.windows[start]
+		if w.whole != nil {
+			_ = unix.Munmap(w.whole) // at worst the addresses stay in use
+		}
+		freed += w.filled.count() * pageSize
+		w.windowContents = windowContents{emptiedAt: now}
 	}
-	bytes := b.bytes.Swap(0)
-	b.pager.sharedBytes.Add(-bytes)
-	return uint64(bytes)
+	b.account(-int64(freed))
+	return freed, nil
+}
+
+func (b *base) account(bytes int64) {
+	b.bytes.Add(bytes)
+	b.pager.sharedBytes.Add(bytes)
 }
 
 // A filledPages says which pages a base's file has. An answer holds for as long as the caller holds base.mu.
 type filledPages struct {
-	base   *base
-	window Range // the last that was asked about
-	filled bitmap
+	base     *base
+	window   Range // the last that was asked about
+	contents windowContents
 }
 
 func (b *base) filledPages() *filledPages { return &filledPages{base: b} }
 
-func (f *filledPages) has(offset uint64) bool {
+func (f *filledPages) has(offset uint64) bool { return f.at(offset).filled.has(offset) }
+
+func (f *filledPages) at(offset uint64) *windowContents {
 	if !contains(f.window, offset) {
-		f.window, f.filled = around(offset, windowSize), bitmap{}
+		f.window, f.contents = around(offset, windowSize), windowContents{}
 		f.base.windowsMu.Lock()
 		defer f.base.windowsMu.Unlock()
-		if w := f.base.windows[offset/windowSize]; w != nil {
-			f.filled = w.filled
+		if w := f.base.windows[f.window.Start]; w != nil {
+			f.contents = w.windowContents
 		}
 	}
-	return f.filled.has(offset)
+	return &f.contents
 }
 
 // missing returns those of offsets whose pages the file lacks.
@@ -260,10 +306,11 @@ func (b *base) fill(ctx context.Context, blob snapshot.Blob, offsets []uint64) e
 func (b *base) window(offset uint64) *baseWindow {
 	b.windowsMu.Lock()
 	defer b.windowsMu.Unlock()
-	w := b.windows[offset/windowSize]
+	start := around(offset, windowSize).Start
+	w := b.windows[start]
 	if w == nil {
 		w = &baseWindow{filling: make(chan struct{}, 1)}
-		b.windows[offset/windowSize] = w
+		b.windows[start] = w
 	}
 	return w
 }
@@ -280,6 +327,14 @@ func (b *base) fillWindow(ctx context.Context, blob snapshot.Blob, offsets []uin
 	if len(missing) == 0 {
 		return nil
 	}
+	all := around(missing[0], windowSize)
+	whole := len(missing) >= windowPages/2 && all.End <= uint64(blob.Size())
+	if whole {
+		missing = missing[:0]
+		for offset := all.Start; offset < all.End; offset += pageSize {
+			missing = append(missing, offset)
+		}
+	}
 	data, giveBack := borrow(len(missing))
 	defer giveBack()
 	if err := b.pager.readBlob(ctx, blob, missing, data); err != nil {
@@ -287,39 +342,94 @@ func (b *base) fillWindow(ctx context.Context, blob snapshot.Blob, offsets []uin
 	}
 	b.touch(time.Now())
 	b.pager.Relieve()
+	if whole {
+		if err := b.makeWayFor(all); err != nil {
+			return err
+		}
+	}
 
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	for _, run := range runsOf(missing) {
+	var mapping []byte
+	if whole && b.filledPages().at(all.Start).filled == (bitmap{}) {
+		mapping = b.mapHuge(all)
+	}
+	if mapping != nil {
+		copy(mapping, data)
+	} else if err := b.write(missing, data); err != nil {
+		return err
+	}
+	b.windowsMu.Lock()
+	defer b.windowsMu.Unlock()
+	before := w.filled.count()
+	for _, offset := range missing {
+		w.filled.set(offset)
+	}
+	w.whole = mapping
+	b.account(int64(w.filled.count()-before) * pageSize)
+	return nil
+}
+
+// makeWayFor frees the few pages that a window has, as they would keep a huge page out.
+func (b *base) makeWayFor(window Range) error {
+	if b.filledPages().at(window.Start).filled == (bitmap{}) {
+		return nil
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.debugged.Load() > 0 {
+		return nil
+	}
+	_, err := b.empty(window)
+	return err
+}
+
+// mapHuge allocates an empty window, as one huge page if the kernel has one, and maps it. It returns nil if it cannot.
+// Mapping, scanning and unmapping a process's pages all wait for the kernel's record of each, and those of a huge
+// page lie together.
+func (b *base) mapHuge(window Range) []byte {
+	mapping, err := unix.Mmap(int(b.file.Fd()), int64(window.Start), windowSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil
+	}
+	_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) // small pages will do
+	// A lack of memory must be an error here, and not a signal later.
+	if unix.Madvise(mapping, unix.MADV_POPULATE_WRITE) != nil {
+		_ = unix.Munmap(mapping)
+		return nil
+	}
+	return mapping
+}
+
+// write puts pages into the file. They lie end to end in data.
+func (b *base) write(offsets []uint64, data []byte) error {
+	for _, run := range runsOf(offsets) {
 		if _, err := b.file.WriteAt(data[:run.Size()], int64(run.Start)); err != nil {
 			return fmt.Errorf("filling shared memory: %w", err)
 		}
 		data = data[run.Size():]
 	}
-	b.windowsMu.Lock()
-	defer b.windowsMu.Unlock()
-	for _, offset := range missing {
-		w.filled.set(offset)
-	}
-	b.bytes.Add(int64(len(missing)) * pageSize)
-	b.pager.sharedBytes.Add(int64(len(missing)) * pageSize)
 	return nil
 }
 
-// read copies pages of the file into data, end to end.
-func (b *base) read(offsets []uint64, data []byte) error {
+// view calls use with the file's page at each of offsets, or nil where it has none. A page lasts only for that call.
+func (b *base) view(offsets []uint64, use func(i int, page []byte)) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	if b.missing(offsets) != nil {
-		return errEvicted
-	}
-	for _, run := range runsOf(offsets) {
-		if _, err := b.file.ReadAt(data[:run.Size()], int64(run.Start)); err != nil {
-			return fmt.Errorf("reading shared memory: %w", err)
+	room, giveBack := borrow(1)
+	defer giveBack()
+	filled := b.filledPages()
+	for i, offset := range offsets {
+		var page []byte
+		if w := filled.at(offset); w.whole != nil {
+			page = pageOf(w.whole, int(indexOf(offset)))
+		} else if w.filled.has(offset) {
+			if _, err := b.file.ReadAt(room, int64(offset)); err == nil { // or else the blob has it
+				page = room
+			}
 		}
-		data = data[run.Size():]
+		use(i, page)
 	}
-	return nil
 }
 
 // readTimeout bounds one try at the store.

@@ -214,9 +214,13 @@ func (s *Space) mapBase(p piece) error {
 		b := p.base.base
 		b.mu.RLock()
 		defer b.mu.RUnlock()
+		filled := b.filledPages()
+		// A piece that has been moved may lie in two of the base's windows.
+		emptiedAt := filled.at(p.origin(p.End - 1)).emptiedAt
+		emptiedAt = max(emptiedAt, filled.at(p.origin(p.Start)).emptiedAt)
 		s.seenMu.Lock()
 		state := s.stateAt(p.Start)
-		if state.mappedAt < b.evictedAt {
+		if state.mappedAt < emptiedAt {
 			state.mapped = bitmap{}
 		}
 		if state.mapped == (bitmap{}) {
@@ -228,7 +232,6 @@ func (s *Space) mapBase(p piece) error {
 		var given bitmap
 		var run Range
 		flush := func() error { return installAll(run, s.uffd.mapFile) }
-		filled := b.filledPages()
 		for addr, e := range p.pages() {
 			if e.kind() != inBase || mapped.has(addr) || !filled.has(p.origin(addr)) {
 				continue
@@ -357,43 +360,43 @@ func (g *Group) read(ctx context.Context, p piece, addrs []uint64, data []byte) 
 			clear(pageOf(data, i)[n:])
 		}
 	}
-	// scatter reads the pages with those indexes by their origins, and puts each in its place.
-	scatter := func(indexes []int, read func(origins []uint64, data []byte) error) error {
+	origins := func(indexes []int) []uint64 {
 		origins := make([]uint64, len(indexes))
 		for k, i := range indexes {
 			origins[k] = p.origin(addrs[i])
 		}
-		if len(indexes) == len(addrs) {
-			return read(origins, data)
+		return origins
+	}
+	// scatter reads the pages with those indexes from a blob, and puts each in its place.
+	scatter := func(source *Source, indexes []int) error {
+		if len(indexes) == 0 {
+			return nil
+		}
+		if first, n := indexes[0], len(indexes); indexes[n-1]-first < n {
+			return g.pager.readBlob(ctx, source.Blob, origins(indexes), data[first*pageSize:][:n*pageSize])
 		}
 		packed, giveBack := borrow(len(indexes))
 		defer giveBack()
-		err := read(origins, packed)
+		err := g.pager.readBlob(ctx, source.Blob, origins(indexes), packed)
 		for k, i := range indexes {
 			copy(pageOf(data, i), pageOf(packed, k))
 		}
 		return err
 	}
+	var evicted []int
 	if fromBase != nil {
-		err := scatter(fromBase, func(origins []uint64, data []byte) error {
-			if err := p.base.base.read(origins, data); !errors.Is(err, errEvicted) {
-				return err
+		p.base.base.view(origins(fromBase), func(k int, page []byte) {
+			if copy(pageOf(data, fromBase[k]), page) == 0 {
+				evicted = append(evicted, fromBase[k])
 			}
-			return g.pager.readBlob(ctx, p.base.Blob, origins, data)
 		})
-		if err != nil {
-			return err
-		}
 	}
-	for _, i := range slices.DeleteFunc(fromBase, func(i int) bool { return p.leaf.at(addrs[i]).kind() != asDelta }) {
-		applyDelta(pageOf(data, i), p.leaf.delta(p.leaf.at(addrs[i])))
+	if err := errors.Join(scatter(p.base, evicted), scatter(p.own, fromOwn)); err != nil {
+		return err
 	}
-	if fromOwn != nil {
-		err := scatter(fromOwn, func(origins []uint64, data []byte) error {
-			return g.pager.readBlob(ctx, p.own.Blob, origins, data)
-		})
-		if err != nil {
-			return err
+	for _, i := range fromBase {
+		if e := p.leaf.at(addrs[i]); e.kind() == asDelta {
+			applyDelta(pageOf(data, i), p.leaf.delta(e))
 		}
 	}
 	if fromDisk != nil {

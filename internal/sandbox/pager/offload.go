@@ -137,17 +137,27 @@ type change struct {
 	delta []byte
 }
 
-// compare returns the change that puts a page in terms of the base's, if that is at hand and near enough.
-func compare(addr uint64, page, original []byte) (c change, near bool) {
-	c.addr = addr
-	if bytes.Equal(page, original) {
-		c.entry = entryOf(inBase, 0)
-		return c, true
+// near reports whether the change puts its page in terms of the base's.
+func (c *change) near() bool { return c.delta != nil || c.entry.kind() == inBase }
+
+// compare returns a change for each of some pages, which lie end to end in data. It is empty unless the base's page
+// is at hand and near enough.
+func (p piece) compare(addrs []uint64, data []byte) []change {
+	changes, origins := make([]change, len(addrs)), make([]uint64, len(addrs))
+	for i, addr := range addrs {
+		changes[i].addr, origins[i] = addr, p.origin(addr)
 	}
-	if original != nil {
-		c.delta = encodeDelta(page, original)
+	if p.base == nil {
+		return changes
 	}
-	return c, c.delta != nil
+	p.base.base.view(origins, func(i int, original []byte) {
+		if page := pageOf(data, i); bytes.Equal(page, original) {
+			changes[i].entry = entryOf(inBase, 0)
+		} else if original != nil {
+			changes[i].delta = encodeDelta(page, original)
+		}
+	})
+	return changes
 }
 
 // store finds a place outside the process for each resident page of a piece.
@@ -166,24 +176,19 @@ func (st *Stopped) store(p piece) error {
 	if err := tracee.ReadRanges(st.pid, runsOf(addrs), data); err != nil {
 		return err
 	}
-	originals, giveOriginalsBack := p.originals(addrs)
-	defer giveOriginalsBack()
-
-	changes := make([]change, len(addrs))
+	changes := p.compare(addrs, data)
 	var whole []*change // those that go to disk, whose pages are gathered at the start of data
 	for i, addr := range addrs {
-		c, page, original := &changes[i], pageOf(data, i), originals[addr]
-		c.addr = addr
-		flags := p.leaf.at(addr) & saved
+		c, page := &changes[i], pageOf(data, i)
 		if p.segment == nil && bytes.Equal(page, zeroPage[:]) {
+			*c = change{addr: addr}
 			continue
 		}
-		var near bool
-		if *c, near = compare(addr, page, original); !near {
+		if !c.near() {
 			copy(pageOf(data, len(whole)), page)
 			whole = append(whole, c)
 		}
-		c.entry |= flags
+		c.entry |= p.leaf.at(addr) & saved
 	}
 	if whole != nil {
 		slots, err := st.space.group.disk.write(data[:len(whole)*pageSize])
@@ -196,20 +201,6 @@ func (st *Stopped) store(p piece) error {
 	}
 	st.space.commit(changes)
 	return nil
-}
-
-// originals returns, by address, the base's pages for those of addrs that it has at hand.
-func (p piece) originals(addrs []uint64) (pages map[uint64][]byte, giveBack func()) {
-	offsets := p.filledOrigins(addrs)
-	data, giveBack := borrow(len(offsets))
-	if offsets == nil || p.base.base.read(offsets, data) != nil { // then they are stored whole
-		return nil, giveBack
-	}
-	pages = make(map[uint64][]byte, len(offsets))
-	for i, offset := range offsets {
-		pages[offset+p.moved] = pageOf(data, i)
-	}
-	return pages, giveBack
 }
 
 // filledOrigins returns the origins of those of addrs whose pages are in the base now.

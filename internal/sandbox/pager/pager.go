@@ -27,6 +27,7 @@ package pager
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/bits"
@@ -77,6 +78,8 @@ type Config struct {
 type Pager struct {
 	cfg    Config
 	device *os.File
+	// shared is the root of the file system that holds the bases.
+	shared *os.File
 	// loaders bounds the windows that are being read ahead, and so the memory of their buffers.
 	loaders     *semaphore.Weighted
 	sharedBytes atomic.Int64
@@ -96,6 +99,10 @@ func New(cfg Config) (*Pager, error) {
 	if err != nil {
 		return nil, fmt.Errorf("memory is paged through userfaultfd: %w", err)
 	}
+	shared, err := mountShared()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("mounting a tmpfs for shared memory: %w", err), device.Close())
+	}
 	if cfg.Shortage == nil {
 		cfg.Shortage = func() uint64 { return 0 }
 	}
@@ -103,13 +110,13 @@ func New(cfg Config) (*Pager, error) {
 		cfg.Room = func() uint64 { return math.MaxInt64 }
 	}
 	loaders := semaphore.NewWeighted(int64(max(2*runtime.NumCPU(), 8)))
-	return &Pager{cfg: cfg, device: device, loaders: loaders, bases: map[chunk.Hash]*base{}}, nil
+	return &Pager{cfg: cfg, device: device, shared: shared, loaders: loaders, bases: map[chunk.Hash]*base{}}, nil
 }
 
 // Close frees the bases. Every Group must have been closed.
 func (p *Pager) Close() error {
 	p.DropUnused()
-	return p.device.Close()
+	return errors.Join(p.device.Close(), p.shared.Close())
 }
 
 // CopiedBytes returns how much private memory the pager has ever given to processes.

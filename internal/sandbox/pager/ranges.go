@@ -2,6 +2,7 @@ package pager
 
 import (
 	"iter"
+	"math/bits"
 	"sort"
 
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -94,6 +95,13 @@ func indexOf(addr uint64) uint64 { return addr / pageSize % windowPages }
 func (b *bitmap) has(addr uint64) bool { return b[indexOf(addr)/64]&(1<<(indexOf(addr)%64)) != 0 }
 func (b *bitmap) set(addr uint64)      { b[indexOf(addr)/64] |= 1 << (indexOf(addr) % 64) }
 func (b *bitmap) unset(addr uint64)    { b[indexOf(addr)/64] &^= 1 << (indexOf(addr) % 64) }
+
+func (b *bitmap) count() (n uint64) {
+	for _, word := range b {
+		n += uint64(bits.OnesCount64(word))
+	}
+	return n
+}
 
 func (b *bitmap) add(other bitmap) {
 	for i := range b {

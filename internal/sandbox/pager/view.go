@@ -103,15 +103,7 @@ func (st *Stopped) compareWritten(_ context.Context, p piece) error {
 	if err := tracee.ReadRanges(st.pid, runsOf(addrs), data); err != nil {
 		return err
 	}
-	originals, giveOriginalsBack := p.originals(addrs)
-	defer giveOriginalsBack()
-	var changes []change
-	for i, addr := range addrs {
-		if c, near := compare(addr, pageOf(data, i), originals[addr]); near {
-			changes = append(changes, c)
-		}
-	}
-	st.space.commit(changes)
+	st.space.commit(slices.DeleteFunc(p.compare(addrs, data), func(c change) bool { return !c.near() }))
 	return nil
 }
 
