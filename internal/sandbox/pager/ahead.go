@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -141,16 +142,21 @@ func (s *Space) cancelSweep() {
 }
 
 // eachPiece calls f for a few pieces at a time, in order, until one call fails.
-func eachPiece(ctx context.Context, pieces []piece, f func(context.Context, piece) error) error {
+func eachPiece[P any](ctx context.Context, pieces []P, f func(context.Context, P) error) error {
 	workers, working := errgroup.WithContext(ctx)
-	workers.SetLimit(sweepers)
-	for _, p := range pieces {
-		workers.Go(func() error {
-			if err := working.Err(); err != nil {
-				return err
+	var next atomic.Int64
+	for range min(sweepers, len(pieces)) {
+		workers.Go(panics.Guard(func() error {
+			for i := int(next.Add(1)) - 1; i < len(pieces); i = int(next.Add(1)) - 1 {
+				if err := working.Err(); err != nil {
+					return err
+				}
+				if err := f(working, pieces[i]); err != nil {
+					return err
+				}
 			}
-			return panics.Catch(func() error { return f(working, p) })
-		})
+			return nil
+		}))
 	}
 	return workers.Wait()
 }
@@ -194,16 +200,13 @@ func (s *Space) loadWindow(ctx context.Context, p piece) error {
 // which the base need not be filled.
 func (s *Space) LoadOwn(ctx context.Context) error {
 	return eachPiece(ctx, s.piecesIn([]Range{everything}), func(ctx context.Context, p piece) error {
-		var addrs, patched []uint64
+		var addrs []uint64
+		var filled filledPages
 		for addr, e := range p.pages() {
-			if k := e.kind(); k == inOwnBlob {
+			if k := e.kind(); k == inOwnBlob || k == asDelta && filled.has(p, addr) {
 				addrs = append(addrs, addr)
-			} else if k == asDelta {
-				patched = append(patched, addr)
 			}
 		}
-		addrs = append(addrs, p.filledOrigins(patched)...) // nothing has moved yet
-		slices.Sort(addrs)
 		return s.copyPages(ctx, p, addrs)
 	})
 }
@@ -221,7 +224,7 @@ func (s *Space) piecesIn(ranges []Range) (pieces []piece) {
 // channel is closed when that is over.
 func (g *Group) Fill(source *Source, ranges []Range) <-chan struct{} {
 	missing := func(p piece) (offsets []uint64) {
-		filled := source.base.filledPages()
+		filled := source.base.contentsAt(p.Start).filled
 		for offset := range p.pages() {
 			if !filled.has(offset) {
 				offsets = append(slices.Grow(offsets, int((p.End-offset)/pageSize)), offset)

@@ -256,34 +256,40 @@ func (b *base) account(bytes int64) {
 	b.pager.sharedBytes.Add(bytes)
 }
 
-// A filledPages says which pages a base's file has. An answer holds for as long as the caller holds base.mu.
+// A filledPages says which pages bases have, and remembers the last window that it was asked about. An answer holds
+// for as long as the caller holds base.mu.
 type filledPages struct {
 	base     *base
-	window   Range // the last that was asked about
+	window   Range
 	contents windowContents
 }
 
-func (b *base) filledPages() *filledPages { return &filledPages{base: b} }
+// has reports whether a piece's base has the origin of one of its pages.
+func (f *filledPages) has(p piece, addr uint64) bool {
+	return p.base != nil && f.at(p.base.base, p.origin(addr)).filled.has(p.origin(addr))
+}
 
-func (f *filledPages) has(offset uint64) bool { return f.at(offset).filled.has(offset) }
-
-func (f *filledPages) at(offset uint64) *windowContents {
-	if !contains(f.window, offset) {
-		f.window, f.contents = around(offset, windowSize), windowContents{}
-		f.base.windowsMu.Lock()
-		defer f.base.windowsMu.Unlock()
-		if w := f.base.windows[f.window.Start]; w != nil {
-			f.contents = w.windowContents
-		}
+func (f *filledPages) at(b *base, offset uint64) *windowContents {
+	if f.base != b || !contains(f.window, offset) {
+		f.base, f.window, f.contents = b, around(offset, windowSize), b.contentsAt(offset)
 	}
 	return &f.contents
 }
 
+func (b *base) contentsAt(offset uint64) windowContents {
+	b.windowsMu.Lock()
+	defer b.windowsMu.Unlock()
+	if w := b.windows[around(offset, windowSize).Start]; w != nil {
+		return w.windowContents
+	}
+	return windowContents{}
+}
+
 // missing returns those of offsets whose pages the file lacks.
 func (b *base) missing(offsets []uint64) (missing []uint64) {
-	filled := b.filledPages()
+	var filled filledPages
 	for i, offset := range offsets {
-		if !filled.has(offset) {
+		if !filled.at(b, offset).filled.has(offset) {
 			missing = append(slices.Grow(missing, len(offsets)-i), offset)
 		}
 	}
@@ -351,7 +357,7 @@ func (b *base) fillWindow(ctx context.Context, blob snapshot.Blob, offsets []uin
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	var mapping []byte
-	if whole && b.filledPages().at(all.Start).filled == (bitmap{}) {
+	if whole && b.contentsAt(all.Start).filled == (bitmap{}) {
 		mapping = b.mapHuge(all)
 	}
 	if mapping != nil {
@@ -372,7 +378,7 @@ func (b *base) fillWindow(ctx context.Context, blob snapshot.Blob, offsets []uin
 
 // makeWayFor frees the few pages that a window has, as they would keep a huge page out.
 func (b *base) makeWayFor(window Range) error {
-	if b.filledPages().at(window.Start).filled == (bitmap{}) {
+	if b.contentsAt(window.Start).filled == (bitmap{}) {
 		return nil
 	}
 	b.mu.Lock()
@@ -418,10 +424,10 @@ func (b *base) view(offsets []uint64, use func(i int, page []byte)) {
 	defer b.mu.RUnlock()
 	room, giveBack := borrow(1)
 	defer giveBack()
-	filled := b.filledPages()
+	var filled filledPages
 	for i, offset := range offsets {
 		var page []byte
-		if w := filled.at(offset); w.whole != nil {
+		if w := filled.at(b, offset); w.whole != nil {
 			page = pageOf(w.whole, int(indexOf(offset)))
 		} else if w.filled.has(offset) {
 			if _, err := b.file.ReadAt(room, int64(offset)); err == nil { // or else the blob has it

@@ -122,7 +122,7 @@ func (s *Space) resolve(addr uint64) error {
 	state.copied.unset(addr)
 	state.mapped.unset(addr)
 	s.seenMu.Unlock()
-	if k == inBase && p.base.base.filledPages().has(p.origin(addr)) {
+	if k == inBase && new(filledPages).has(p, addr) {
 		if lone {
 			p.Range = common(p.Range, around(addr, faultSize))
 		}
@@ -167,7 +167,8 @@ func (s *Space) load(ctx context.Context, p piece) error {
 	copied := s.stateAt(p.Start).copied
 	s.seenMu.Unlock()
 	var unfilled, private []uint64
-	var filled *filledPages
+	var filled filledPages
+	needsBase := false
 	for addr, e := range p.pages() {
 		k := e.kind()
 		if k == none || k == resident || copied.has(addr) {
@@ -177,15 +178,12 @@ func (s *Space) load(ctx context.Context, p piece) error {
 			private = append(private, addr)
 		}
 		if k == inBase || k == asDelta {
-			if filled == nil {
-				filled = p.base.base.filledPages()
-			}
-			if !filled.has(p.origin(addr)) {
+			if needsBase = true; !filled.has(p, addr) {
 				unfilled = append(slices.Grow(unfilled, int((p.End-addr)/pageSize)), p.origin(addr))
 			}
 		}
 	}
-	if filled != nil {
+	if needsBase {
 		if err := p.base.base.fill(ctx, p.base.Blob, unfilled); err != nil {
 			return err
 		}
@@ -214,10 +212,8 @@ func (s *Space) mapBase(p piece) error {
 		b := p.base.base
 		b.mu.RLock()
 		defer b.mu.RUnlock()
-		filled := b.filledPages()
 		// A piece that has been moved may lie in two of the base's windows.
-		emptiedAt := filled.at(p.origin(p.End - 1)).emptiedAt
-		emptiedAt = max(emptiedAt, filled.at(p.origin(p.Start)).emptiedAt)
+		emptiedAt := max(b.contentsAt(p.origin(p.Start)).emptiedAt, b.contentsAt(p.origin(p.End-1)).emptiedAt)
 		s.seenMu.Lock()
 		state := s.stateAt(p.Start)
 		if state.mappedAt < emptiedAt {
@@ -230,10 +226,11 @@ func (s *Space) mapBase(p piece) error {
 		s.seenMu.Unlock()
 
 		var given bitmap
+		var filled filledPages
 		var run Range
 		flush := func() error { return installAll(run, s.uffd.mapFile) }
 		for addr, e := range p.pages() {
-			if e.kind() != inBase || mapped.has(addr) || !filled.has(p.origin(addr)) {
+			if e.kind() != inBase || mapped.has(addr) || !filled.has(p, addr) {
 				continue
 			}
 			if given.set(addr); addr != run.End {

@@ -122,7 +122,8 @@ func (st *Stopped) storeAll(ctx context.Context, ranges []Range) error {
 		return err
 	}
 	g.sweepDisk() // the slots of pages that have been written again are used first
-	err := eachPiece(ctx, st.space.piecesIn(ranges), func(_ context.Context, p piece) error { return st.store(p) })
+	isResident := func(_ piece, _ uint64, e entry) bool { return e.kind() == resident }
+	err := eachPiece(ctx, selectPages(st.space.piecesIn(ranges), isResident), st.store)
 	g.sweepDisk()
 	g.disk.shrink()
 	return err
@@ -140,55 +141,97 @@ type change struct {
 // near reports whether the change puts its page in terms of the base's.
 func (c *change) near() bool { return c.delta != nil || c.entry.kind() == inBase }
 
-// compare returns a change for each of some pages, which lie end to end in data. It is empty unless the base's page
-// is at hand and near enough.
-func (p piece) compare(addrs []uint64, data []byte) []change {
-	changes, origins := make([]change, len(addrs)), make([]uint64, len(addrs))
-	for i, addr := range addrs {
-		changes[i].addr, origins[i] = addr, p.origin(addr)
+// A selection is some pages of a piece.
+type selection struct {
+	piece
+	addrs []uint64
+}
+
+// A batch is at most a window's worth of pages. Scattered ones then take few requests of the kernel and the disk.
+type batch []selection
+
+// selectPages returns the pages of some pieces that are wanted.
+func selectPages(pieces []piece, wanted func(piece, uint64, entry) bool) (batches []batch) {
+	size := windowPages
+	found := make([]uint64, 0, windowPages)
+	for _, p := range pieces {
+		found = found[:0]
+		for addr, e := range p.pages() {
+			if wanted(p, addr, e) {
+				found = append(found, addr)
+			}
+		}
+		if len(found) == 0 {
+			continue
+		}
+		if size += len(found); size > windowPages {
+			batches, size = append(batches, nil), len(found)
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], selection{p, slices.Clone(found)})
 	}
-	if p.base == nil {
-		return changes
+	return batches
+}
+
+// read copies a batch out of the process. It returns a change for each page, which is empty unless the base's page is
+// at hand and near enough.
+func (st *Stopped) read(b batch) (data []byte, changes []change, giveBack func(), err error) {
+	var addrs []uint64
+	for _, s := range b {
+		addrs = append(addrs, s.addrs...)
 	}
-	p.base.base.view(origins, func(i int, original []byte) {
+	data, giveBack = borrow(len(addrs))
+	if err := tracee.ReadRanges(st.pid, runsOf(addrs), data); err != nil {
+		return nil, nil, giveBack, err
+	}
+	changes = make([]change, len(addrs))
+	first := 0
+	for _, s := range b {
+		s.compare(data[first*pageSize:], changes[first:])
+		first += len(s.addrs)
+	}
+	return data, changes, giveBack, nil
+}
+
+func (s selection) compare(data []byte, changes []change) {
+	origins := make([]uint64, len(s.addrs))
+	for i, addr := range s.addrs {
+		changes[i].addr, origins[i] = addr, s.origin(addr)
+	}
+	if s.base == nil {
+		return
+	}
+	s.base.base.view(origins, func(i int, original []byte) {
 		if page := pageOf(data, i); bytes.Equal(page, original) {
 			changes[i].entry = entryOf(inBase, 0)
 		} else if original != nil {
 			changes[i].delta = encodeDelta(page, original)
 		}
 	})
-	return changes
 }
 
-// store finds a place outside the process for each resident page of a piece.
-func (st *Stopped) store(p piece) error {
-	var addrs []uint64
-	for addr, e := range p.pages() {
-		if e.kind() == resident {
-			addrs = append(addrs, addr)
-		}
-	}
-	if addrs == nil {
-		return nil
-	}
-	data, giveBack := borrow(len(addrs))
+// store finds a place outside the process for each page of a batch.
+func (st *Stopped) store(_ context.Context, b batch) error {
+	data, changes, giveBack, err := st.read(b)
 	defer giveBack()
-	if err := tracee.ReadRanges(st.pid, runsOf(addrs), data); err != nil {
+	if err != nil {
 		return err
 	}
-	changes := p.compare(addrs, data)
 	var whole []*change // those that go to disk, whose pages are gathered at the start of data
-	for i, addr := range addrs {
-		c, page := &changes[i], pageOf(data, i)
-		if p.segment == nil && bytes.Equal(page, zeroPage[:]) {
-			*c = change{addr: addr}
-			continue
+	i := 0
+	for _, s := range b {
+		for _, addr := range s.addrs {
+			c, page := &changes[i], pageOf(data, i)
+			i++
+			if s.segment == nil && bytes.Equal(page, zeroPage[:]) {
+				*c = change{addr: addr}
+				continue
+			}
+			if !c.near() {
+				copy(pageOf(data, len(whole)), page)
+				whole = append(whole, c)
+			}
+			c.entry |= s.leaf.at(addr) & saved
 		}
-		if !c.near() {
-			copy(pageOf(data, len(whole)), page)
-			whole = append(whole, c)
-		}
-		c.entry |= p.leaf.at(addr) & saved
 	}
 	if whole != nil {
 		slots, err := st.space.group.disk.write(data[:len(whole)*pageSize])
@@ -201,21 +244,6 @@ func (st *Stopped) store(p piece) error {
 	}
 	st.space.commit(changes)
 	return nil
-}
-
-// filledOrigins returns the origins of those of addrs whose pages are in the base now.
-func (p piece) filledOrigins(addrs []uint64) []uint64 {
-	if p.base == nil {
-		return nil
-	}
-	var offsets []uint64
-	filled := p.base.base.filledPages()
-	for i, addr := range addrs {
-		if filled.has(p.origin(addr)) {
-			offsets = append(slices.Grow(offsets, len(addrs)-i), p.origin(addr))
-		}
-	}
-	return offsets
 }
 
 func (s *Space) commit(changes []change) {

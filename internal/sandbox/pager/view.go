@@ -3,8 +3,6 @@ package pager
 import (
 	"context"
 	"slices"
-
-	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 // A View is a process's paged memory at the moment of a capture. It stays readable while the process runs on.
@@ -37,7 +35,11 @@ const (
 // View must be followed by Release.
 func (st *Stopped) View(ctx context.Context, baseline Baseline) (*View, error) {
 	s, g := st.space, st.space.group
-	if err := eachPiece(ctx, s.piecesIn([]Range{everything}), st.compareWritten); err != nil {
+	var filled filledPages
+	mayBeNear := func(p piece, addr uint64, e entry) bool {
+		return e == entryOf(resident, 0) && p.moved == 0 && filled.has(p, addr)
+	}
+	if err := eachPiece(ctx, selectPages(s.piecesIn([]Range{everything}), mayBeNear), st.compareWritten); err != nil {
 		return nil, err
 	}
 	v := &View{Equal: map[*Source][]Range{}, group: g}
@@ -85,26 +87,13 @@ func (st *Stopped) View(ctx context.Context, baseline Baseline) (*View, error) {
 	return v, nil
 }
 
-// compareWritten gives back to the base the pages of a piece that have been written, and ended as they began or
-// within a delta of that. Such is the lot of most pages of an interpreter that counts references.
-func (st *Stopped) compareWritten(_ context.Context, p piece) error {
-	var written []uint64
-	for addr, e := range p.pages() {
-		if e == entryOf(resident, 0) && p.moved == 0 {
-			written = append(written, addr)
-		}
-	}
-	addrs := p.filledOrigins(written)
-	if addrs == nil {
-		return nil
-	}
-	data, giveBack := borrow(len(addrs))
-	defer giveBack()
-	if err := tracee.ReadRanges(st.pid, runsOf(addrs), data); err != nil {
-		return err
-	}
-	st.space.commit(slices.DeleteFunc(p.compare(addrs, data), func(c change) bool { return !c.near() }))
-	return nil
+// compareWritten gives back to the base the pages that have been written, and ended as they began or within a delta
+// of that. Such is the lot of most pages of an interpreter that counts references.
+func (st *Stopped) compareWritten(_ context.Context, b batch) error {
+	_, changes, giveBack, err := st.read(b)
+	giveBack()
+	st.space.commit(slices.DeleteFunc(changes, func(c change) bool { return !c.near() }))
+	return err
 }
 
 // Read copies Offloaded pages into data, end to end.

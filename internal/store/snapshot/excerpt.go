@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sort"
 
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -58,6 +59,9 @@ func (x Excerpt) Source(off int64) Range {
 
 // scan is Blob.scan, with the excerpt's offsets. fn may not stop it.
 func (x Excerpt) scan(ctx context.Context, r Reader, from, to int64, fn func(extent) error) error {
+	if x.Selection != nil {
+		r = &pathReader{Reader: r}
+	}
 	for from, to = max(from, 0), min(to, x.Size()); from < to; {
 		source := x.Source(from)
 		if source.Offset+min(source.Length, to-from) > x.Blob.size {
@@ -73,6 +77,25 @@ func (x Excerpt) scan(ctx context.Context, r Reader, from, to int64, fn func(ext
 		}
 	}
 	return nil
+}
+
+// A pathReader remembers the last nodes that one scan has loaded, as the next range mostly lies below the same ones.
+type pathReader struct {
+	Reader
+	refs  [2 * topLevel]pack.Ref
+	nodes [2 * topLevel]*node
+	next  int
+}
+
+func (p *pathReader) load(ctx context.Context, l link) (*node, error) {
+	if i := slices.Index(p.refs[:], l.Ref); i >= 0 {
+		return p.nodes[i], nil
+	}
+	n, err := load(ctx, p.Reader, l)
+	if err == nil {
+		p.refs[p.next], p.nodes[p.next], p.next = l.Ref, n, (p.next+1)%len(p.refs)
+	}
+	return n, err
 }
 
 // ReadAt is like io.ReaderAt: it returns io.EOF if the excerpt ends before p is full. Holes read as zeros.

@@ -87,6 +87,9 @@ func load(ctx context.Context, r Reader, l link) (*node, error) {
 	if !l.Hash.IsNode() {
 		return nil, corrupt("%s is not a node", l.Hash)
 	}
+	if p, ok := r.(*pathReader); ok {
+		return p.load(ctx, l)
+	}
 	if c, ok := r.(cachingReader); ok {
 		n, err := c.Decoded(ctx, l.Ref, func(data []byte) (any, error) { return decodeNode(data) })
 		if err != nil {
