@@ -92,7 +92,7 @@ func (s *store) add(space *addressSpace, previous *content, dirty pages, view *p
 			next.blob, err = e.Finish(s.ctx)
 		}
 		if err == nil && view.Deltas != nil {
-			space.deltas, err = s.writeDeltas(view.Deltas)
+			space.deltas, err = snapshot.WriteBytes(s.ctx, s.options.Sink, view.Deltas)
 		}
 		return err
 	})
@@ -123,14 +123,6 @@ func (s *store) add(space *addressSpace, previous *content, dirty pages, view *p
 		})
 	}
 	return nil
-}
-
-func (s *store) writeDeltas(deltas []byte) (snapshot.Blob, error) {
-	e := snapshot.Edit(nil, s.options.Sink, snapshot.Blob{})
-	if err := e.Write(s.ctx, 0, deltas); err != nil {
-		return snapshot.Blob{}, err
-	}
-	return e.Finish(s.ctx)
 }
 
 // writeOffloaded stores the pages of a view that are not in the process.

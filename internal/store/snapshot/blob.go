@@ -31,6 +31,7 @@ func span(level int) int64 { return 1 << (bottomBits + fanoutBits*level) }
 //
 // It is a radix tree by offset, just tall enough for its size, with lists of extents at level 0. Where such a list
 // would hold one whole chunk at its start, the link leads straight to the chunk, so a small file has no nodes.
+// A branch at level 1 may buffer extents that replace parts of its children's: see buffer.go.
 type Blob struct {
 	size int64
 	root link
@@ -102,6 +103,11 @@ func (x extent) clip(from, to int64) extent {
 	return x
 }
 
+func (x extent) shift(by int64) extent {
+	x.from, x.to = x.from+by, x.to+by
+	return x
+}
+
 func (x extent) read(ctx context.Context, r Reader) ([]byte, error) {
 	data, err := r.Get(ctx, x.chunk.Ref)
 	if err != nil {
@@ -148,8 +154,17 @@ func loadExtents(ctx context.Context, r Reader, l link) ([]extent, error) {
 	return n.extents, nil
 }
 
-func encodeExtents(extents []extent) (e encoder, dataBytes int64) {
-	e = encoder{kind: kindExtents, links: make([]link, 0, len(extents)), body: make([]byte, 0, 8*len(extents))}
+func loadBranch(ctx context.Context, r Reader, l link, level int) (*node, error) {
+	n, err := load(ctx, r, l)
+	if err == nil && n.kind != kindBranch && (n.kind != kindBuffered || level != 1) {
+		return nil, corrupt("node %s is of kind %d, and no branch at level %d", l.Hash, n.kind, level)
+	}
+	return n, err
+}
+
+// extents adds a list of them to a node, and returns their size.
+func (e *encoder) extents(extents []extent) (dataBytes int64) {
+	e.links, e.body = slices.Grow(e.links, len(extents)), slices.Grow(e.body, 8*len(extents))
 	e.uint(uint64(len(extents)))
 	index := make(map[chunk.Hash]int, len(extents))
 	var end int64
@@ -162,7 +177,7 @@ func encodeExtents(extents []extent) (e encoder, dataBytes int64) {
 		e.uint(uint64(x.from-end), uint64(x.to-x.from), uint64(len(e.links)-1-i)<<1|bit(!seen), uint64(x.skip))
 		end, dataBytes = x.to, dataBytes+x.to-x.from
 	}
-	return e, dataBytes
+	return dataBytes
 }
 
 func bit(b bool) uint64 {
@@ -172,13 +187,13 @@ func bit(b bool) uint64 {
 	return 0
 }
 
-func decodeExtents(d *decoder) []extent {
+func decodeExtents(d *decoder, size int64) []extent {
 	links := d.links
 	count := d.count(4)
 	extents := make([]extent, 0, min(count, 4*len(links))) // the count is untrusted, and an extent is large
 	var end int64
 	for range count {
-		x := extent{from: end + int64(d.uint(uint64(span(0))))}
+		x := extent{from: end + int64(d.uint(uint64(size)))}
 		x.to = x.from + int64(d.uint(SlotSize))
 		which := d.uint(2 * uint64(len(links)))
 		if which&1 == 1 {
@@ -186,7 +201,7 @@ func decodeExtents(d *decoder) []extent {
 		}
 		at := len(links) - len(d.links) - 1 - int(which>>1)
 		x.skip = int64(d.uint(SlotSize))
-		if d.err != nil || at < 0 || links[at].Hash.IsNode() || x.from == x.to || x.to > span(0) ||
+		if d.err != nil || at < 0 || links[at].Hash.IsNode() || x.from == x.to || x.to > size ||
 			x.from/SlotSize != (x.to-1)/SlotSize || x.skip+x.to-x.from > links[at].bytes {
 			d.fail("an impossible extent")
 			return nil
@@ -197,9 +212,9 @@ func decodeExtents(d *decoder) []extent {
 	return extents
 }
 
-func decodeBranch(d *decoder) []int {
+func decodeBranch(d *decoder, count int) []int {
 	var indexes []int
-	for at := -1; len(d.links) > 0 && d.err == nil; d.link() {
+	for at := -1; len(indexes) < count && d.err == nil; d.link() {
 		at = d.index(at+1, fanout)
 		indexes = append(indexes, at)
 	}
@@ -211,36 +226,58 @@ var errStop = errors.New("stop")
 
 // scan calls fn, in order, with the parts of the blob's extents that lie in [from, to).
 func (b Blob) scan(ctx context.Context, r Reader, from, to int64, fn func(extent) error) error {
-	from, to = max(from, 0), min(to, b.size)
-	var visit func(l link, level int, base int64) error
-	visit = func(l link, level int, base int64) error {
-		if level == 0 {
-			extents, err := loadExtents(ctx, r, l)
-			for i, j := overlapping(extents, from-base, to-base); i < j && err == nil; i++ {
-				x := extents[i]
-				x.from, x.to = x.from+base, x.to+base
-				err = fn(x.clip(from, to))
-			}
-			return err
-		}
-		n, err := loadKind(ctx, r, l, kindBranch)
-		if err != nil {
-			return err
-		}
-		step := span(level - 1)
-		i, _ := slices.BinarySearch(n.indexes, int(max(from-base, 0)/step))
-		for ; i < len(n.links) && base+int64(n.indexes[i])*step < to && err == nil; i++ {
-			err = visit(n.links[i], level-1, base+int64(n.indexes[i])*step)
-		}
-		return err
-	}
-	if from >= to || b.root.isZero() {
+	if from, to = max(from, 0), min(to, b.size); from >= to || b.root.isZero() {
 		return nil
 	}
-	if err := visit(b.root, b.level(), 0); !errors.Is(err, errStop) {
+	if err := (scanner{ctx, r, fn}).visit(b.root, b.level(), 0, from, to); !errors.Is(err, errStop) {
 		return err
 	}
 	return nil
+}
+
+// A scanner is one scan. Its methods take the offset at which a node starts, and the part of the blob that is wanted.
+type scanner struct {
+	ctx    context.Context
+	reader Reader
+	fn     func(extent) error
+}
+
+func (s scanner) visit(l link, level int, base, from, to int64) error {
+	if level == 0 {
+		extents, err := loadExtents(s.ctx, s.reader, l)
+		for i, j := overlapping(extents, from-base, to-base); i < j && err == nil; i++ {
+			err = s.fn(extents[i].shift(base).clip(from, to))
+		}
+		return err
+	}
+	n, err := loadBranch(s.ctx, s.reader, l, level)
+	if err != nil {
+		return err
+	}
+	i, j := overlapping(n.extents, from-base, to-base)
+	if i < j {
+		s.reader = &pathReader{Reader: s.reader} // a child is visited once for each gap
+	}
+	for ; i < j; i++ {
+		x := n.extents[i].shift(base).clip(from, to)
+		if err := s.visitChildren(n, level, base, from, x.from); err != nil {
+			return err
+		}
+		if err := s.fn(x); err != nil {
+			return err
+		}
+		from = x.to
+	}
+	return s.visitChildren(n, level, base, from, to)
+}
+
+func (s scanner) visitChildren(n *node, level int, base, from, to int64) (err error) {
+	step := span(level - 1)
+	i, _ := slices.BinarySearch(n.indexes, int(max(from-base, 0)/step))
+	for ; from < to && i < len(n.indexes) && base+int64(n.indexes[i])*step < to && err == nil; i++ {
+		err = s.visit(n.links[i], level-1, base+int64(n.indexes[i])*step, from, to)
+	}
+	return err
 }
 
 // ReadAt is Excerpt.ReadAt for all of b.

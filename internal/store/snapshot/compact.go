@@ -38,6 +38,13 @@ type liveLeaf struct {
 // FindLive reads those nodes of blobs that reach a pack for which within is true. It reads no data.
 func FindLive(ctx context.Context, r Reader, blobs []Blob, within func(pack.ID) bool) (*Liveness, error) {
 	live := &Liveness{blobs: blobs, leaves: map[pack.Ref]liveLeaf{}, nodes: map[pack.Ref]bool{}}
+	note := func(extents []extent) {
+		for _, x := range extents {
+			if within(x.chunk.Pack) {
+				live.leaves[x.chunk.Ref] = liveLeaf{x.chunk.bytes, live.leaves[x.chunk.Ref].pages | pagesOf(x)}
+			}
+		}
+	}
 	var visit func(d *draft) error
 	visit = func(d *draft) error {
 		if d.stored.isZero() || !d.stored.reaches(within) || live.nodes[d.stored.Ref] {
@@ -49,13 +56,10 @@ func FindLive(ctx context.Context, r Reader, blobs []Blob, within func(pack.ID) 
 		if err := d.open(ctx, r); err != nil {
 			return err
 		}
-		for _, x := range d.extents {
-			if within(x.chunk.Pack) {
-				live.leaves[x.chunk.Ref] = liveLeaf{x.chunk.bytes, live.leaves[x.chunk.Ref].pages | pagesOf(x)}
-			}
-		}
+		note(d.extents)
 		for _, child := range d.children {
-			if err := visit(child); err != nil {
+			note(child.buffered) // what they replace stays in use, as another blob may have the same child
+			if err := visit(&draft{level: child.level, stored: child.stored}); err != nil {
 				return err
 			}
 		}
@@ -93,6 +97,15 @@ func (live *Liveness) Compact(ctx context.Context, r Reader, sink pack.Sink, mov
 		return nil, err
 	}
 	rebuilt := map[pack.Ref]link{} // the blobs of one process share nodes
+	relocate := func(extents []extent) {
+		for i, x := range extents {
+			if c, moved := copies[x.chunk.Ref]; moved {
+				below := live.leaves[x.chunk.Ref].pages & pageSet(1<<(x.skip/PageSize)-1)
+				extents[i].skip = int64(bits.OnesCount16(uint16(below)))*PageSize + x.skip%PageSize
+				extents[i].chunk = c
+			}
+		}
+	}
 	var rebuild func(d *draft) error
 	rebuild = func(d *draft) error {
 		old := d.stored
@@ -106,20 +119,17 @@ func (live *Liveness) Compact(ctx context.Context, r Reader, sink pack.Sink, mov
 		if err := d.open(ctx, r); err != nil {
 			return err
 		}
-		for i, x := range d.extents {
-			if c, moved := copies[x.chunk.Ref]; moved {
-				below := live.leaves[x.chunk.Ref].pages & pageSet(1<<(x.skip/PageSize)-1)
-				d.extents[i].skip = int64(bits.OnesCount16(uint16(below)))*PageSize + x.skip%PageSize
-				d.extents[i].chunk = c
-			}
-		}
+		relocate(d.extents)
 		for _, child := range d.children {
-			if err := rebuild(child); err != nil {
+			relocate(child.buffered)
+			beneath := &draft{level: child.level, stored: child.stored}
+			if err := rebuild(beneath); err != nil {
 				return err
 			}
+			child.stored = beneath.stored
 		}
 		d.stored = link{} // or a node whose hash has not changed would stay where it is
-		l, err := d.store(ctx, sink)
+		l, err := d.store(ctx, r, sink)
 		rebuilt[old.Ref] = l
 		return err
 	}

@@ -14,10 +14,20 @@ import (
 type draft struct {
 	level  int
 	stored link // what it was made from
-	opened bool // children or extents are filled in, and may differ from stored
+	// buffered are the extents that its parent lays over stored, at level 0.
+	buffered []extent
+	opened   bool // children or extents are filled in, and may differ from stored
 
 	children map[int]*draft
 	extents  []extent
+	// beneath are the extents of stored, once opened. They are shared.
+	beneath []extent
+}
+
+// same reports whether two drafts are known to have the same contents, without reading them.
+func (d *draft) same(other *draft) bool {
+	return !d.opened && !other.opened && d.stored.Hash == other.stored.Hash &&
+		slices.EqualFunc(d.buffered, other.buffered, func(a, b extent) bool { return a.from == b.from && a.to == b.to && sameBytes(a, b) })
 }
 
 // draftOf returns a blob as a tree of full height, so that blobs of different sizes line up.
@@ -35,18 +45,22 @@ func (d *draft) open(ctx context.Context, r Reader) error {
 	}
 	if d.level == 0 {
 		extents, err := loadExtents(ctx, r, d.stored)
-		// With some room, as the first write would have them all copied again.
-		d.extents, d.opened = append(make([]extent, 0, len(extents)*9/8+4), extents...), err == nil
+		d.beneath, d.extents, d.opened = extents, overlay(extents, d.buffered), err == nil
 		return err
 	}
 	d.children = map[int]*draft{}
 	if !d.stored.isZero() {
-		n, err := loadKind(ctx, r, d.stored, kindBranch)
+		n, err := loadBranch(ctx, r, d.stored, d.level)
 		if err != nil {
 			return err
 		}
-		for i, l := range n.links {
-			d.children[n.indexes[i]] = &draft{level: d.level - 1, stored: l}
+		for i, index := range n.indexes {
+			d.children[index] = &draft{level: d.level - 1, stored: n.links[i]}
+		}
+		for _, x := range n.extents {
+			index := x.from / span(0)
+			child := d.child(int(index))
+			child.buffered = append(child.buffered, x.shift(-index*span(0)))
 		}
 	}
 	d.opened = true
@@ -102,10 +116,11 @@ func openPair(ctx context.Context, r Reader, a, b *draft, from, to int64) ([]int
 
 // copyFrom gives [from, to) the contents that it has in src, taking over whole subtrees unread.
 func (d *draft) copyFrom(ctx context.Context, r Reader, src *draft, from, to int64) error {
-	if !src.opened && (from <= 0 && to >= span(d.level) || !d.opened && d.stored.Hash == src.stored.Hash) {
-		if d.opened || d.stored.Hash != src.stored.Hash {
-			*d = draft{level: d.level, stored: src.stored}
-		}
+	if d.same(src) {
+		return nil
+	}
+	if !src.opened && from <= 0 && to >= span(d.level) {
+		*d = draft{level: d.level, stored: src.stored, buffered: src.buffered}
 		return nil
 	}
 	indexes, err := openPair(ctx, r, d, src, from, to)
@@ -120,33 +135,29 @@ func (d *draft) copyFrom(ctx context.Context, r Reader, src *draft, from, to int
 	return err
 }
 
-// store writes whatever has changed, and closes the draft.
-func (d *draft) store(ctx context.Context, sink pack.Sink) (link, error) {
-	if !d.opened {
+// store writes whatever has changed or is buffered for it, and closes the draft.
+func (d *draft) store(ctx context.Context, r Reader, sink pack.Sink) (link, error) {
+	if !d.opened && d.buffered == nil {
 		return d.stored, nil
 	}
-	var e encoder
+	if err := d.open(ctx, r); err != nil {
+		return link{}, err
+	}
+	e := encoder{kind: kindExtents}
 	var dataBytes int64
 	if d.level == 0 {
 		d.extents = rejoin(d.extents)
-		e, dataBytes = encodeExtents(d.extents)
+		dataBytes = e.extents(d.extents)
 	} else {
-		e.kind = kindBranch
 		indexes := slices.Sorted(maps.Keys(d.children))
-		changed := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return !d.children[i].opened })
+		changed := d.bufferChanges(indexes)
 		if err := inParallel(ctx, len(changed), runtime.GOMAXPROCS(0), 4, func(k int) error {
-			_, err := d.children[changed[k]].store(ctx, sink)
+			_, err := changed[k].store(ctx, r, sink)
 			return err
 		}); err != nil {
 			return link{}, err
 		}
-		next := 0
-		for _, i := range indexes {
-			if l := d.children[i].stored; !l.isZero() {
-				e.uint(uint64(i - next))
-				e.links, next, dataBytes = append(e.links, l), i+1, dataBytes+l.bytes
-			}
-		}
+		dataBytes = e.branch(d, indexes)
 	}
 	var l link
 	if len(d.extents) == 1 && d.extents[0].from == 0 && d.extents[0].isWholeChunk() {
@@ -159,6 +170,31 @@ func (d *draft) store(ctx context.Context, sink pack.Sink) (link, error) {
 	}
 	*d = draft{level: d.level, stored: l}
 	return l, nil
+}
+
+// branch makes the node of a draft whose children are closed, and returns the size of their data.
+func (e *encoder) branch(d *draft, indexes []int) (dataBytes int64) {
+	var buffered []extent
+	for _, i := range indexes {
+		for _, x := range d.children[i].buffered {
+			buffered = append(buffered, x.shift(int64(i)*span(0)))
+		}
+	}
+	indexes = slices.DeleteFunc(indexes, func(i int) bool { return d.children[i].stored.isZero() })
+	if e.kind = kindBranch; buffered != nil {
+		e.kind = kindBuffered
+		e.uint(uint64(len(indexes)))
+	}
+	next := 0
+	for _, i := range indexes {
+		l := d.children[i].stored
+		e.uint(uint64(i - next))
+		e.links, next, dataBytes = append(e.links, l), i+1, dataBytes+l.bytes
+	}
+	if buffered != nil {
+		e.extents(buffered) // they only replace data
+	}
+	return dataBytes
 }
 
 // rejoin merges neighbouring parts of one chunk, so that cutting a blob up and pasting it back keeps its hash.
@@ -185,7 +221,7 @@ func Diff(ctx context.Context, r Reader, a, b Blob) ([]Range, error) {
 	var ranges []Range
 	var visit func(a, b *draft, base int64) error
 	visit = func(a, b *draft, base int64) error {
-		if !a.opened && !b.opened && a.stored.Hash == b.stored.Hash {
+		if a.same(b) {
 			return nil
 		}
 		indexes, err := openPair(ctx, r, a, b, 0, span(a.level))

@@ -87,7 +87,7 @@ func (e *BlobEditor) Finish(ctx context.Context) (Blob, error) {
 		}
 	}
 	if e.err == nil {
-		b.root, e.err = d.store(ctx, e.sink)
+		b.root, e.err = d.store(ctx, e.reader, e.sink)
 	}
 	if e.err != nil {
 		return Blob{}, e.err
@@ -296,6 +296,15 @@ func (e *BlobEditor) WriteFrom(ctx context.Context, off int64, src io.Reader) (i
 func WriteBlob(ctx context.Context, sink pack.Sink, src io.Reader) (Blob, error) {
 	e := Edit(nil, sink, Blob{})
 	if _, err := e.WriteFrom(ctx, 0, src); err != nil {
+		return Blob{}, err
+	}
+	return e.Finish(ctx)
+}
+
+// WriteBytes stores data as a new blob.
+func WriteBytes(ctx context.Context, sink pack.Sink, data []byte) (Blob, error) {
+	e := Edit(nil, sink, Blob{})
+	if err := e.Write(ctx, 0, data); err != nil {
 		return Blob{}, err
 	}
 	return e.Finish(ctx)

@@ -28,6 +28,7 @@ const (
 	kindBranch        // the levels above
 	kindEntries       // a directory, or a page of a large one
 	kindPages         // a large directory
+	kindBuffered      // a branch just above the extents, with some that are newer than its children's
 )
 
 // link leads to a chunk. The zero link leads nowhere: to a hole, or to an empty directory.
@@ -77,8 +78,8 @@ type node struct {
 	hints   []Hint
 
 	manifest *manifestBody
-	extents  []extent // kindExtents
-	indexes  []int    // kindBranch: of each link
+	extents  []extent // kindExtents and kindBuffered
+	indexes  []int    // kindBranch and kindBuffered: of each child, whose links come first
 	entries  []Entry  // kindEntries
 	firsts   []string // kindPages: the first name under each link
 }
@@ -130,9 +131,12 @@ func decodeNode(data []byte) (*node, error) {
 	case kindManifest:
 		n.manifest = decodeManifest(d)
 	case kindExtents:
-		n.extents = decodeExtents(d)
+		n.extents = decodeExtents(d, span(0))
 	case kindBranch:
-		n.indexes = decodeBranch(d)
+		n.indexes = decodeBranch(d, len(d.links))
+	case kindBuffered:
+		n.indexes = decodeBranch(d, d.count(1))
+		n.extents = decodeExtents(d, span(1))
 	case kindEntries:
 		n.entries = decodeEntries(d)
 	case kindPages:

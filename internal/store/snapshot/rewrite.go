@@ -246,18 +246,19 @@ func (j *rewrite) offer(links []link) {
 	}
 }
 
-// overlapping returns the unsaved memory blobs of a manifest, if it has several. A process that has been parked has
+// overlapping returns the unsaved memory blobs of a manifest that are as long as another such. A process that has been parked has
 // two, one made from the other. Where the older is saved already, only below its saved copy are the chunks that the
 // newer shares with it.
 func (j *rewrite) overlapping(m *manifestBody) map[pack.Ref]bool {
-	refs := map[pack.Ref]bool{}
+	refs, bySize := map[pack.Ref]bool{}, map[int64]pack.Ref{}
 	for _, b := range m.memory {
-		if b.root.reaches(j.move) {
-			refs[b.root.Ref] = true
+		if !b.root.reaches(j.move) {
+			continue
 		}
-	}
-	if len(refs) < 2 {
-		return nil
+		if other, found := bySize[b.size]; found && other != b.root.Ref {
+			refs[other], refs[b.root.Ref] = true, true
+		}
+		bySize[b.size] = b.root.Ref
 	}
 	return refs
 }

@@ -11,7 +11,6 @@
 package snapshot
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -183,7 +182,7 @@ func Write(ctx context.Context, sink pack.Sink, m *Manifest) (Root, error) {
 	if len(m.State) > MaxStateSize {
 		return Root{}, fmt.Errorf("%d bytes of state are over the limit of %d", len(m.State), MaxStateSize)
 	}
-	state, err := WriteBlob(ctx, sink, bytes.NewReader(m.State))
+	state, err := WriteBytes(ctx, sink, m.State)
 	if err != nil {
 		return Root{}, err
 	}
