@@ -26,8 +26,9 @@ const (
 	fetchTimeout = time.Minute
 	// A family waits no longer than this for its memory to load.
 	warmTimeout = time.Minute
-	// A read with no other this near, and data all around it, was a random one in something large.
+	// Reads of less than leastCluster, with no other this near and data all around, were random ones in something large.
 	neighbourhood = 256 << 10
+	leastCluster  = 4 * snapshot.SlotSize
 )
 
 type fetchKey struct {
@@ -132,18 +133,17 @@ func (s *Sandbox) workingSet(ctx context.Context, memory []snapshot.Blob) []snap
 	defer cancel()
 	hints, _ := s.disk.Lower().Touched(ctx)
 	// Offsets in a blob are addresses, so a range belongs to whichever blobs have data there.
-	room, hot := int64(maxHintedMemory), s.hotMemory
+	room, clusters := int64(maxHintedMemory), clustersOf(s.hotMemory)
 	for i, blob := range memory {
 		hint := snapshot.Hint{Memory: i}
-		for k := 0; k < len(hot) && room > 0; k++ {
-			r := hot[k]
-			alone := r.Length <= snapshot.SlotSize &&
-				(k == 0 || hot[k-1].End()+neighbourhood < r.Offset) && (k == len(hot)-1 || r.End()+neighbourhood < hot[k+1].Offset)
-			if around := r.Length + 2*neighbourhood; alone && s.dataBytes(ctx, blob, r.Offset-neighbourhood, around) == around {
+		for _, cluster := range clusters {
+			if room <= 0 || s.wasRandom(ctx, blob, cluster) {
 				continue
 			}
-			if size := s.dataBytes(ctx, blob, r.Offset, r.Length); size > 0 {
-				hint.Ranges, room = append(hint.Ranges, r), room-size
+			for _, r := range cluster {
+				if size := s.dataBytes(ctx, blob, r.Offset, r.Length); size > 0 && room > 0 {
+					hint.Ranges, room = append(hint.Ranges, r), room-size
+				}
 			}
 		}
 		if len(hint.Ranges) > 0 {
@@ -151,6 +151,26 @@ func (s *Sandbox) workingSet(ctx context.Context, memory []snapshot.Blob) []snap
 		}
 	}
 	return hints
+}
+
+// clustersOf groups the ranges that are neighbours.
+func clustersOf(ranges []snapshot.Range) (clusters [][]snapshot.Range) {
+	for i, r := range ranges {
+		if i == 0 || ranges[i-1].End()+neighbourhood < r.Offset {
+			clusters = append(clusters, nil)
+		}
+		clusters[len(clusters)-1] = append(clusters[len(clusters)-1], r)
+	}
+	return clusters
+}
+
+func (s *Sandbox) wasRandom(ctx context.Context, blob snapshot.Blob, cluster []snapshot.Range) bool {
+	var size int64
+	for _, r := range cluster {
+		size += r.Length
+	}
+	from, to := cluster[0].Offset-neighbourhood, cluster[len(cluster)-1].End()+neighbourhood
+	return size < leastCluster && s.dataBytes(ctx, blob, from, to-from) == to-from
 }
 
 // usualFiles returns the small files that the sandbox and its relatives read. The caller holds the whole gate.

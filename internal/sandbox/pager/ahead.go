@@ -196,19 +196,25 @@ func (s *Space) loadWindow(ctx context.Context, p piece) error {
 	return s.load(ctx, p)
 }
 
-// LoadOwn gives a process that has not yet run all the pages that are in its own blob, and those with deltas for
-// which the base need not be filled.
-func (s *Space) LoadOwn(ctx context.Context) error {
-	return eachPiece(ctx, s.piecesIn([]Range{everything}), func(ctx context.Context, p piece) error {
+// LoadOwn gives a process that has not yet run those of some pages that are in its own blob, or have deltas for which
+// the base need not be filled.
+func (s *Space) LoadOwn(ctx context.Context, ranges []Range) error {
+	var selections []selection
+	var filled filledPages
+	for _, p := range s.piecesIn([]Range{everything}) {
 		var addrs []uint64
-		var filled filledPages
-		for addr, e := range p.pages() {
-			if k := e.kind(); k == inOwnBlob || k == asDelta && filled.has(p, addr) {
-				addrs = append(addrs, addr)
+		for _, r := range within(ranges, p.Range) {
+			for addr := r.Start; addr < r.End; addr += pageSize {
+				if k := p.leaf.at(addr).kind(); k == inOwnBlob || k == asDelta && filled.has(p, addr) {
+					addrs = append(addrs, addr)
+				}
 			}
 		}
-		return s.copyPages(ctx, p, addrs)
-	})
+		if addrs != nil {
+			selections = append(selections, selection{p, addrs})
+		}
+	}
+	return eachPiece(ctx, selections, func(ctx context.Context, some selection) error { return s.copyPages(ctx, some.piece, some.addrs) })
 }
 
 func (s *Space) piecesIn(ranges []Range) (pieces []piece) {

@@ -38,8 +38,8 @@ type layout struct {
 	base, own, private, copied pages
 	// patched are those of them that have deltas. None is private.
 	patched pages
-	// loadsPrivate says that its private pages are few enough to give it at once.
-	loadsPrivate bool
+	// early are the private and patched pages that it is given at once: if they are few, those that it is likely to touch.
+	early pages
 }
 
 func (l *layout) paged() pages { return l.base.union(l.own).union(l.private) }
@@ -124,9 +124,9 @@ func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error
 			l.copied = l.copied.addAll(a.copied)
 			l.patched = l.patched.addAll(a.patched)
 		}
-		if size := l.private.bytes() + l.patched.bytes(); size > 0 && size <= budget {
-			l.loadsPrivate = true
-			budget -= size
+		if written := l.private.union(l.patched); written.bytes() <= budget {
+			l.early = written.minus(middles(p))
+			budget -= l.early.bytes()
 		}
 		layouts[p.Pid] = l
 	}
@@ -277,10 +277,10 @@ func (r *restorer) startPaging(p *state.Process, t *task, deltas []pager.Delta) 
 		areas = append(areas, area)
 	}
 	// Even after a failure, as the pager is to close the segments' files.
-	if err := errors.Join(err, space.Add(areas)); err != nil || !l.loadsPrivate {
+	if err := errors.Join(err, space.Add(areas)); err != nil {
 		return err
 	}
-	return space.LoadOwn(r.ctx)
+	return space.LoadOwn(r.ctx, l.early)
 }
 
 // pinPages gives a restored process private copies of the pages for which the kernel could not wait.

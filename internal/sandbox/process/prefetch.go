@@ -45,12 +45,14 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 		}
 		parts.Go(func() error {
 			blob := image.Memory[number-1]
-			guessed := snapshot.Bargains(ctx, chunks, blob, edges(p, mapped).ranges(), guessBudget/int64(len(saved.Processes)))
+			likely, known := edges(p, mapped), hotPages(workingSet, number, mapped).union(copied)
+			blob.LoadNodes(ctx, chunks, known.union(likely).ranges())
+			guessed := snapshot.Bargains(ctx, chunks, blob, likely.ranges(), guessBudget/int64(len(saved.Processes)))
 			mu.Lock()
 			kept := guessed[:min(len(guessed), room)]
 			guesses, room = append(guesses, snapshot.Hint{Memory: int(number) - 1, Ranges: kept}), room-len(kept)
 			mu.Unlock()
-			hints := []snapshot.Hint{{Ranges: guessed}, {Ranges: hotPages(workingSet, number, mapped).union(copied).ranges()}}
+			hints := []snapshot.Hint{{Ranges: guessed}, {Ranges: known.ranges()}}
 			return snapshot.Prefetch(ctx, chunks, &snapshot.Manifest{Memory: []snapshot.Blob{blob}}, hints)
 		})
 	}
@@ -58,7 +60,7 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 		l := layouts[p.Pid]
 		certain := l.copied
 		if l.private.bytes() <= resumeLoadBudget { // each fault there would fetch a chunk for one page
-			certain = certain.union(l.private)
+			certain = certain.union(l.private.minus(middles(p)))
 		}
 		fetch(p, p.GetMemory().GetOwn(), l.own.union(l.private), certain)
 		fetch(p, p.GetMemory().GetBase(), l.base, nil)
@@ -68,15 +70,19 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 	return guesses, err
 }
 
-// edges returns, in pieces, the part of mapped that lies near either end of one of p's areas.
-func edges(p *state.Process, mapped pages) (pieces pages) {
-	var middles pages
-	for _, area := range p.Memory.Areas {
+// middles returns what lies far from both ends of one of p's areas.
+func middles(p *state.Process) (far pages) {
+	for _, area := range p.GetMemory().GetAreas() {
 		if area.End-area.Start > 2*guessEdge {
-			middles = middles.add(span{Start: area.Start + guessEdge, End: area.End - guessEdge})
+			far = far.add(span{Start: area.Start + guessEdge, End: area.End - guessEdge})
 		}
 	}
-	for _, run := range mapped.minus(middles) {
+	return far
+}
+
+// edges returns the rest of mapped, in pieces.
+func edges(p *state.Process, mapped pages) (pieces pages) {
+	for _, run := range mapped.minus(middles(p)) {
 		for at := run.Start; at < run.End && len(pieces) < guessPieces; at += guessPiece {
 			pieces = append(pieces, span{Start: at, End: min(at+guessPiece, run.End)})
 		}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -83,6 +84,7 @@ func Prefetch(ctx context.Context, p Prefetcher, m *Manifest, hints []Hint) erro
 			return err
 		}
 		ranges := hints[i].Ranges
+		b.LoadNodes(ctx, p, ranges)
 		return inParallel(ctx, len(ranges), maxFetchers, 16, func(j int) error {
 			refs, err := b.Refs(ctx, p, ranges[j].Offset, ranges[j].Length)
 			mu.Lock()
@@ -92,6 +94,31 @@ func Prefetch(ctx context.Context, p Prefetcher, m *Manifest, hints []Hint) erro
 		})
 	})
 	return errors.Join(err, p.Prefetch(ctx, all))
+}
+
+// LoadNodes brings the nodes above some ranges, which are in order, into the cache. It waits for the store once for
+// each level, where reading the ranges would wait for each node in turn. A failure shows when they are read.
+func (b Blob) LoadNodes(ctx context.Context, r Reader, ranges []Range) {
+	links, bases := []link{b.root}, []int64{0}
+	for level := b.level(); level > 0 && len(ranges) > 0 && !b.root.isZero(); level-- {
+		var below []link
+		var starts []int64
+		for k, l := range links {
+			n, err := loadBranch(ctx, r, l, level)
+			if err != nil {
+				return
+			}
+			for i, index := range n.indexes {
+				start := bases[k] + int64(index)*span(level-1)
+				j := sort.Search(len(ranges), func(j int) bool { return ranges[j].End() > start })
+				if j < len(ranges) && ranges[j].Offset < start+span(level-1) {
+					below, starts = append(below, n.links[i]), append(starts, start)
+				}
+			}
+		}
+		links, bases = below, starts
+		preload(ctx, r, refsOf(links))
+	}
 }
 
 // Bargains returns those of ranges whose chunks are stored in a third of their size or less, up to budget stored
