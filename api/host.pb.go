@@ -334,7 +334,9 @@ type HostBatch struct {
 	// For Pause and Resume. A sandbox that this key has paused or resumed is left as it is.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// For Pause: as in BatchRequest.
-	Hold          bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
+	Hold bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
+	// For Park: as in BatchRequest.
+	Offload       bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (x *HostBatch) GetHold() bool {
 	return false
 }
 
+func (x *HostBatch) GetOffload() bool {
+	if x != nil {
+		return x.Offload
+	}
+	return false
+}
+
 type HostOutcomes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -478,14 +487,15 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc1\x01\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xdb\x01\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
 	"\x05queue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x121\n" +
 	"\x06waited\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
-	"\x04hold\x18\x14 \x01(\bR\x04hold\"F\n" +
+	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
+	"\aoffload\x18\x19 \x01(\bR\aoffload\"F\n" +
 	"\fHostOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x9c\a\n" +
 	"\x04Host\x12D\n" +

@@ -1863,7 +1863,10 @@ type BatchRequest struct {
 	// For Resume: hosts that will not do, unless named by `host`.
 	Avoid []string `protobuf:"bytes,7,rep,name=avoid,proto3" json:"avoid,omitempty"`
 	// For Pause: only Resume ends the pause. Calls that would resume a sandbox wait for that.
-	Hold          bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
+	Hold bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
+	// For Park: move only the memory that has been written, and let the processes run on, as a
+	// host does to idle sandboxes when it is short of memory. It is for testing programs under that.
+	Offload       bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1950,6 +1953,13 @@ func (x *BatchRequest) GetAvoid() []string {
 func (x *BatchRequest) GetHold() bool {
 	if x != nil {
 		return x.Hold
+	}
+	return false
+}
+
+func (x *BatchRequest) GetOffload() bool {
+	if x != nil {
+		return x.Offload
 	}
 	return false
 }
@@ -5430,7 +5440,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rUpdateRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12+\n" +
 	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12.\n" +
-	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\"\xbe\x02\n" +
+	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\"\xd8\x02\n" +
 	"\fBatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12=\n" +
@@ -5439,7 +5449,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05queue\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12!\n" +
 	"\for_elsewhere\x18\x06 \x01(\bR\vorElsewhere\x12\x14\n" +
 	"\x05avoid\x18\a \x03(\tR\x05avoid\x12\x12\n" +
-	"\x04hold\x18\x14 \x01(\bR\x04hold\x1a9\n" +
+	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
+	"\aoffload\x18\x19 \x01(\bR\aoffload\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +

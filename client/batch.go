@@ -23,6 +23,8 @@ type Batch struct {
 	Avoid       []string
 	// Hold is for Pause: only Resume then ends it, and calls that would resume a sandbox wait for that.
 	Hold bool
+	// Offload is for Park: only written memory moves, and the processes run on. It is for testing programs under that.
+	Offload bool
 	// Progress, if set, hears of each sandbox once, when its outcome is final.
 	Progress func(outcome *api.Outcome, done, total int)
 }
@@ -104,7 +106,7 @@ func (c *Client) batch(ctx context.Context, method batchMethod, b Batch) ([]*api
 
 // follow repeats a batch until each of its outcomes is final.
 func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*api.Outcome, error) {
-	req := &api.BatchRequest{Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue), OrElsewhere: b.OrElsewhere, Avoid: b.Avoid, Hold: b.Hold}
+	req := &api.BatchRequest{Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue), OrElsewhere: b.OrElsewhere, Avoid: b.Avoid, Hold: b.Hold, Offload: b.Offload}
 	for _, s := range b.Sandboxes {
 		req.Ids = append(req.Ids, s.ID)
 	}

@@ -53,7 +53,11 @@ func (g *Gateway) Pause(ctx context.Context, req *api.BatchRequest, out *connect
 
 // Park implements Yard.
 func (g *Gateway) Park(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
-	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.onHosts(apiconnect.HostClient.Park), out.Send)
+	park := func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
+		batch.Offload = req.Offload
+		return host.Park(ctx, batch)
+	}
+	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.onHosts(park), out.Send)
 }
 
 // Resume implements Yard.

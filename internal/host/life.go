@@ -223,6 +223,9 @@ func (h *Host) Park(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes,
 				return err
 			}
 			defer func() { <-h.saving }()
+			if req.Offload {
+				return b.live.Load().OffloadNow(ctx)
+			}
 			return b.live.Load().Park(ctx)
 		}), nil
 	})

@@ -68,6 +68,27 @@ func (s *Sandbox) Offload(ctx context.Context) (tried bool, err error) {
 	if idle, _, err := r.processes.Idle(); err != nil || !idle {
 		return false, nil //nolint:nilerr // a process has just ended, so it is not idle
 	}
+	return s.offload(ctx, r)
+}
+
+// OffloadNow is Offload for a sandbox that need not be idle. It waits for calls and captures.
+func (s *Sandbox) OffloadNow(ctx context.Context) error {
+	ctx, cancel := s.bind(ctx)
+	defer cancel()
+	if err := s.acquire(ctx, wholeGate); err != nil {
+		return s.explain(err)
+	}
+	defer s.gate.Release(wholeGate)
+	r := s.current()
+	if r == nil {
+		return nil // it is parked
+	}
+	_, err := s.offload(ctx, r)
+	return err
+}
+
+// offload gives way to a call. The caller holds the whole gate.
+func (s *Sandbox) offload(ctx context.Context, r *run) (tried bool, err error) {
 	if admit := s.rt.cfg.AdmitCapture; admit != nil {
 		done, err := admit(r.privateBytes())
 		if err != nil {

@@ -9,9 +9,11 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -23,7 +25,10 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
-var long = flag.Int("long", 0, "torture each program for this many cycles, and add the less usual programs")
+var (
+	long   = flag.Int("long", 0, "torture each program for this many cycles, and add the less usual programs")
+	packed = flag.String("packed", "", "a directory with what pack.sh and musl.sh wrote on another machine, as pack.tar and musl.tar")
+)
 
 // A program is testdata/NAME.sh, and the Debian packages that it needs beyond the base image.
 type program struct{ name, packages string }
@@ -59,9 +64,14 @@ var lessUsual = []program{
 	{"debuggers", "gdb libboost-regex1.74.0 strace"},
 	{"git", ""},
 	{"jupyter", "jupyter-notebook"},
+	{"maven", "maven libsurefire-java junit4 openjdk-17-jdk-headless"},
+	{musl, ""},
 	{"screen", "screen"},
 	{"watchers", "inotify-tools nodejs"},
 }
+
+// musl is the one program that runs in an image of its own, which has musl and BusyBox and no glibc.
+const musl = "musl"
 
 const (
 	shortCycles = 8
@@ -95,7 +105,11 @@ func TestPrograms(t *testing.T) {
 	for _, p := range programs {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
-			undisturbed := start(t, installed, p, "touch /tmp/stop")
+			installed := installed
+			if p.name == musl {
+				installed = importMusl(t, cluster)
+			}
+			undisturbed := start(t, cluster.Client, installed, p, "touch /tmp/stop")
 			began := time.Now()
 			want := undisturbed.finish()
 			round := time.Since(began)
@@ -103,8 +117,8 @@ func TestPrograms(t *testing.T) {
 				t.Fatalf("undisturbed, it printed:\n%s", want)
 			}
 			t.Logf("undisturbed, a round takes %v and prints %q", round.Round(time.Millisecond), want)
-			t.Run("generations", func(t *testing.T) { testGenerations(start(t, installed, p, "touch /tmp/hold"), round, want) })
-			t.Run("torture", func(t *testing.T) { testTorture(start(t, installed, p, ""), round, want) })
+			t.Run("generations", func(t *testing.T) { testGenerations(start(t, cluster.Client, installed, p, "touch /tmp/hold"), round, want) })
+			t.Run("torture", func(t *testing.T) { testTorture(start(t, cluster.Client, installed, p, ""), round, want) })
 		})
 	}
 }
@@ -134,6 +148,10 @@ func testTorture(r *run, round time.Duration, want string) {
 	for cycle := range cycles {
 		time.Sleep(rand.N(gap))
 		var err error
+		if rand.N(3) == 0 { // the program then brings some of its memory back, and the capture finds the rest offloaded
+			check(r, r.offload())
+			time.Sleep(rand.N(gap))
+		}
 		if rand.N(4) == 0 { // the next capture is then of changes only
 			err = r.snapshot(func(*client.Snapshot) error { return nil })
 		}
@@ -174,21 +192,47 @@ func sh(t testing.TB, box *client.Sandbox, script string) string {
 func install(t *testing.T, cluster *clustertest.Cluster, programs []program) *client.Snapshot {
 	box, err := cluster.Create(t.Context(), "base")
 	check(t, err)
-	pack := exec.CommandContext(t.Context(), "./pack.sh")
+	var packages []string
 	for _, p := range programs {
-		pack.Args = append(pack.Args, strings.Fields(p.packages)...)
+		packages = append(packages, strings.Fields(p.packages)...)
 	}
-	pack.Stdin, pack.Stderr = strings.NewReader(sh(t, box, `dpkg-query -Wf '${Package}\n'`)), os.Stderr
-	archive, err := pack.StdoutPipe()
-	check(t, err)
-	check(t, pack.Start())
-	check(t, box.Upload(t.Context(), "/archive", archive, 0))
-	check(t, pack.Wait())
+	there := sh(t, box, `dpkg-query -Wf '${Package}\n'`)
+	readArchive(t, "pack", packages, there, func(archive io.Reader) error {
+		return box.Upload(t.Context(), "/archive", archive, 0)
+	})
 	sh(t, box, "tar -C / -xif /archive --skip-old-files --keep-directory-symlink --no-same-owner; rm /archive; ldconfig")
 	snapshot, err := box.Snapshot(t.Context())
 	check(t, err)
 	check(t, box.Destroy(t.Context()))
 	return snapshot
+}
+
+func importMusl(t *testing.T, cluster *clustertest.Cluster) *client.Snapshot {
+	readArchive(t, musl, nil, "", func(archive io.Reader) error {
+		_, err := cluster.ImportImage(t.Context(), musl, nil, archive)
+		return err
+	})
+	box, err := cluster.Create(t.Context(), musl)
+	check(t, err)
+	snapshot, err := box.Snapshot(t.Context())
+	check(t, err)
+	check(t, box.Destroy(t.Context()))
+	return snapshot
+}
+
+// readArchive passes to use the tar that the script NAME.sh writes.
+func readArchive(t *testing.T, name string, args []string, stdin string, use func(io.Reader) error) {
+	script := exec.CommandContext(t.Context(), "./"+name+".sh", args...)
+	if *packed != "" {
+		script = exec.CommandContext(t.Context(), "cat", filepath.Join(*packed, name+".tar"))
+	}
+	script.Stdin = strings.NewReader(stdin)
+	script.Stderr = os.Stderr
+	archive, err := script.StdoutPipe()
+	check(t, err)
+	check(t, script.Start())
+	check(t, use(archive))
+	check(t, script.Wait())
 }
 
 // collectMeanwhile keeps the store small, and moves what the programs run on from under them.
@@ -213,17 +257,18 @@ func collectMeanwhile(t *testing.T, cluster *clustertest.Cluster) {
 type run struct {
 	*testing.T
 	program
+	cluster *client.Client
 	box     *client.Sandbox
 	command string
 }
 
-func start(t *testing.T, installed *client.Snapshot, p program, setUp string) *run {
+func start(t *testing.T, cluster *client.Client, installed *client.Snapshot, p program, setUp string) *run {
 	boxes, err := installed.Fork(t.Context(), 1, client.Options{Queue: patience})
 	check(t, err)
-	r := &run{T: t, program: p, box: boxes[0]}
+	r := &run{T: t, program: p, cluster: cluster, box: boxes[0]}
 	t.Cleanup(func() { check(t, r.box.Destroy(context.Background())) })
 	sh(t, r.box, setUp)
-	script := fmt.Sprintf("LONG=%d bash /guest/run.sh %s", *long, p.name)
+	script := fmt.Sprintf("LONG=%d $(command -v bash || echo sh) /guest/run.sh %s", *long, p.name)
 	res, err := r.box.Exec(t.Context(), &api.ExecRequest{Script: script, Background: true}, client.Output{})
 	check(t, err)
 	r.command = res.Command
@@ -305,5 +350,10 @@ func (r *run) park() error {
 		return err
 	}
 	_, err := r.box.Stat(r.Context(), "/") // any call wakes it
+	return err
+}
+
+func (r *run) offload() error {
+	_, err := r.cluster.Park(r.Context(), client.Batch{Sandboxes: []*client.Sandbox{r.box}, Offload: true})
 	return err
 }
