@@ -16,7 +16,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -96,7 +95,7 @@ func TestPrograms(t *testing.T) {
 		client.WithRetryHook(func(err error) { retrying("retrying:", err) }))
 	check(t, err)
 	installed := install(t, cluster, programs)
-	collectMeanwhile(t, cluster)
+	cluster.CollectMeanwhile()
 	t.Run("size", func(t *testing.T) {
 		t.Parallel()
 		testSize(t, installed)
@@ -117,7 +116,9 @@ func TestPrograms(t *testing.T) {
 				t.Fatalf("undisturbed, it printed:\n%s", want)
 			}
 			t.Logf("undisturbed, a round takes %v and prints %q", round.Round(time.Millisecond), want)
-			t.Run("generations", func(t *testing.T) { testGenerations(start(t, cluster.Client, installed, p, "touch /tmp/hold"), round, want) })
+			t.Run("generations", func(t *testing.T) {
+				testGenerations(start(t, cluster.Client, installed, p, "touch /tmp/hold"), round, want)
+			})
 			t.Run("torture", func(t *testing.T) { testTorture(start(t, cluster.Client, installed, p, ""), round, want) })
 		})
 	}
@@ -128,12 +129,12 @@ func testGenerations(r *run, round time.Duration, want string) {
 	script, err := os.ReadFile("testdata/" + r.name + ".sh")
 	check(r, err)
 	if bytes.Contains(script, []byte("\nmidway\n")) {
-		sh(r, r.box, "until [ -e /tmp/midway ]; do sleep 0.01; done")
+		sh(r, r.Box, "until [ -e /tmp/midway ]; do sleep 0.01; done")
 		round = 100 * time.Millisecond
 	}
 	for range 3 {
 		time.Sleep(rand.N(round / 4))
-		check(r, r.fork())
+		check(r, r.Fork(r.Context()))
 	}
 	r.expect(want)
 }
@@ -143,20 +144,20 @@ func testTorture(r *run, round time.Duration, want string) {
 	if *long > 0 {
 		cycles, gap = *long, 100*time.Millisecond
 	}
-	moves := []func() error{r.fork, r.park, r.pause}
+	moves := []func(context.Context) error{r.Fork, r.Park, r.Pause}
 	began := time.Now()
 	for cycle := range cycles {
 		time.Sleep(rand.N(gap))
 		var err error
 		if rand.N(3) == 0 { // the program then brings some of its memory back, and the capture finds the rest offloaded
-			check(r, r.offload())
+			check(r, r.Offload(r.Context()))
 			time.Sleep(rand.N(gap))
 		}
-		if rand.N(4) == 0 { // the next capture is then of changes only
-			err = r.snapshot(func(*client.Snapshot) error { return nil })
+		if rand.N(4) == 0 {
+			err = r.Snapshot(r.Context())
 		}
 		if err == nil {
-			err = moves[rand.N(len(moves))]()
+			err = moves[rand.N(len(moves))](r.Context())
 		}
 		if api.KindOf(err) == api.Uncapturable {
 			r.Errorf("cycle %d: %v", cycle, err)
@@ -235,41 +236,22 @@ func readArchive(t *testing.T, name string, args []string, stdin string, use fun
 	check(t, script.Wait())
 }
 
-// collectMeanwhile keeps the store small, and moves what the programs run on from under them.
-func collectMeanwhile(t *testing.T, cluster *clustertest.Cluster) {
-	var collecting sync.WaitGroup
-	t.Cleanup(collecting.Wait)
-	collecting.Go(func() {
-		for {
-			select {
-			case <-t.Context().Done():
-				return
-			case <-time.After(20 * time.Second):
-			}
-			if _, err := cluster.Collect(t.Context()); err != nil && t.Context().Err() == nil {
-				t.Errorf("collecting: %v", err)
-			}
-		}
-	})
-}
-
 // A run is a program at work, and the sandbox that it has got to.
 type run struct {
 	*testing.T
 	program
-	cluster *client.Client
-	box     *client.Sandbox
+	clustertest.Mover
 	command string
 }
 
 func start(t *testing.T, cluster *client.Client, installed *client.Snapshot, p program, setUp string) *run {
 	boxes, err := installed.Fork(t.Context(), 1, client.Options{Queue: patience})
 	check(t, err)
-	r := &run{T: t, program: p, cluster: cluster, box: boxes[0]}
-	t.Cleanup(func() { check(t, r.box.Destroy(context.Background())) })
-	sh(t, r.box, setUp)
+	r := &run{T: t, program: p, Mover: clustertest.Mover{Client: cluster, Box: boxes[0]}}
+	t.Cleanup(func() { check(t, r.Box.Destroy(context.Background())) })
+	sh(t, r.Box, setUp)
 	script := fmt.Sprintf("LONG=%d $(command -v bash || echo sh) /guest/run.sh %s", *long, p.name)
-	res, err := r.box.Exec(t.Context(), &api.ExecRequest{Script: script, Background: true}, client.Output{})
+	res, err := r.Box.Exec(t.Context(), &api.ExecRequest{Script: script, Background: true}, client.Output{})
 	check(t, err)
 	r.command = res.Command
 	return r
@@ -280,80 +262,18 @@ func (r *run) finish() string {
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
 	var output strings.Builder
-	if _, err := r.box.Attach(ctx, r.command, client.Output{Stdout: &output, Stderr: &output}); err != nil {
-		r.Fatalf("%v, after:\n%s\n%s", err, &output, sh(r, r.box, "ps -eLo pid,ppid,stat,wchan:20,args"))
+	if _, err := r.Box.Attach(ctx, r.command, client.Output{Stdout: &output, Stderr: &output}); err != nil {
+		r.Fatalf("%v, after:\n%s\n%s", err, &output, sh(r, r.Box, "ps -eLo pid,ppid,stat,wchan:20,args"))
 	}
 	return output.String()
 }
 
 // expect lets the round under way be the last, checks every round, and returns how many there were.
 func (r *run) expect(want string) (rounds int) {
-	sh(r, r.box, "touch /tmp/stop; rm -f /tmp/hold")
+	sh(r, r.Box, "touch /tmp/stop; rm -f /tmp/hold")
 	got := r.finish()
 	if rounds = strings.Count(got, want); rounds == 0 || got != strings.Repeat(want, rounds) {
 		r.Errorf("undisturbed, it printed:\n%sbut here, with those rounds as dots:\n%s", want, strings.ReplaceAll(got, want, "."))
 	}
 	return rounds
-}
-
-func (r *run) elsewhere() client.Options {
-	return client.Options{Host: map[string]string{"host0": "host1", "host1": "host0"}[r.box.Host()], Queue: patience}
-}
-
-func (r *run) snapshot(use func(*client.Snapshot) error) error {
-	snapshot, err := r.box.Snapshot(r.Context())
-	if err != nil {
-		return err
-	}
-	if err := use(snapshot); err != nil {
-		return err
-	}
-	return snapshot.Delete(r.Context())
-}
-
-// fork carries on in a child on the other host, with neither its parent nor its snapshot left.
-func (r *run) fork() error {
-	return r.snapshot(func(snapshot *client.Snapshot) error {
-		if err := r.box.Destroy(r.Context()); err != nil {
-			return err
-		}
-		return r.mustMove(func() error {
-			children, err := snapshot.Fork(r.Context(), 1, r.elsewhere())
-			if err == nil {
-				r.box = children[0]
-			}
-			return err
-		})
-	})
-}
-
-func (r *run) pause() error {
-	if err := r.box.Pause(r.Context()); err != nil {
-		return err
-	}
-	return r.mustMove(func() error { return r.box.Resume(r.Context(), r.elsewhere()) })
-}
-
-func (r *run) mustMove(move func() error) error {
-	from := r.box.Host()
-	if err := move(); err != nil {
-		return err
-	}
-	if r.box.Host() == from {
-		return fmt.Errorf("it is still on %q", from)
-	}
-	return nil
-}
-
-func (r *run) park() error {
-	if err := r.box.Park(r.Context()); err != nil {
-		return err
-	}
-	_, err := r.box.Stat(r.Context(), "/") // any call wakes it
-	return err
-}
-
-func (r *run) offload() error {
-	_, err := r.cluster.Park(r.Context(), client.Batch{Sandboxes: []*client.Sandbox{r.box}, Offload: true})
-	return err
 }
