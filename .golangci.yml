@@ -108,9 +108,10 @@ linters:
             - github.com/forkyard/forkyard/internal/store/chunk
             - github.com/forkyard/forkyard/internal/store/pack
             - github.com/forkyard/forkyard/internal/store/snapshot
+            - github.com/forkyard/forkyard/internal/sandbox/devices
             - github.com/forkyard/forkyard/internal/image
         leaves:
-          files: ["**/internal/sandbox/{budget,cgroup,egress,sockopt,tracee}/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/sandbox/{budget,cgroup,devices,egress,sockopt,tracee}/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
@@ -122,6 +123,7 @@ linters:
           allow:
             - github.com/forkyard/forkyard/internal/sandbox/cgroup
             - github.com/forkyard/forkyard/internal/sandbox/egress
+            - github.com/forkyard/forkyard/internal/sandbox/devices
             - github.com/forkyard/forkyard/internal/sandbox/sockopt
             - github.com/forkyard/forkyard/internal/sandbox/tracee
             - github.com/forkyard/forkyard/internal/sandbox/jail
@@ -162,6 +164,7 @@ linters:
             - github.com/forkyard/forkyard/internal/store/pack
             - github.com/forkyard/forkyard/internal/store/snapshot
             - github.com/forkyard/forkyard/internal/sandbox/budget
+            - github.com/forkyard/forkyard/internal/sandbox/devices
             - github.com/forkyard/forkyard/internal/sandbox/sockopt
             - github.com/forkyard/forkyard/internal/sandbox/tracee
             - github.com/forkyard/forkyard/internal/sandbox/egress

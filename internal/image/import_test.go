@@ -109,7 +109,7 @@ func TestImportKeepsFilesAndAttributes(t *testing.T) {
 	large := make([]byte, 3*smallFile+17)
 	rand.NewChaCha8([32]byte{}).Read(large)
 	tool := file("usr/bin/tool", "tool")
-	tool.Mode, tool.Uid, tool.Gid, tool.ModTime = 0o4750, 7, 1<<20, time.Unix(1700000000, 0)
+	tool.Mode, tool.Uid, tool.Gid, tool.ModTime = 0o4750, 197609, 1<<31, time.Unix(1700000000, 0)
 	tool.PAXRecords = map[string]string{
 		xattrRecord + "user.note": "kept", xattrRecord + "trusted.overlay.redirect": "/etc", xattrRecord + "user.overlay.opaque": "y",
 	}
@@ -120,7 +120,7 @@ func TestImportKeepsFilesAndAttributes(t *testing.T) {
 	)))
 	img.expect(t, map[string]string{"usr/bin/alias": "tool", "large": string(large), "old": "2", ".wh.old": "plain", "dev/mem": ""})
 	got := img.entries["usr/bin/tool"]
-	if got.Mode != syscall.S_IFREG|0o4750 || got.UID != 7 || got.GID != nobody || got.Nlink != 2 || !got.Mtime.Equal(tool.ModTime) ||
+	if got.Mode != syscall.S_IFREG|0o4750 || got.UID != 197609 || got.GID != nobody || got.Nlink != 2 || !got.Mtime.Equal(tool.ModTime) ||
 		len(got.Xattrs) != 1 || string(got.Xattrs["user.note"]) != "kept" {
 		t.Errorf("tool is %+v", got)
 	}

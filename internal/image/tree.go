@@ -2,6 +2,7 @@ package image
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"path"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/sandbox/devices"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -54,9 +56,11 @@ func newTree() *tree {
 	return t
 }
 
-func newDir(mode uint32) *inode {
+func newDir(mode uint32) *inode { return newInode(syscall.S_IFDIR | mode) }
+
+func newInode(mode uint32) *inode {
 	epoch := time.Unix(0, 0)
-	return &inode{Entry: snapshot.Entry{Mode: syscall.S_IFDIR | mode, Mtime: epoch, Ctime: epoch, Atime: epoch}}
+	return &inode{Entry: snapshot.Entry{Mode: mode, Mtime: epoch, Ctime: epoch, Atime: epoch}}
 }
 
 // charge counts bytes of names, links and attributes.
@@ -166,15 +170,25 @@ func (t *tree) hideLower(dir *inode) {
 // addMountPoints makes the directories that every sandbox needs, which an image of one static program lacks.
 // It drops links in their place, which a jail refuses to mount on.
 func (t *tree) addMountPoints() error {
-	for name, mode := range map[string]uint32{"dev": 0o755, "proc": 0o555, "sys": 0o555, "tmp": 0o1777} {
+	for name, mode := range map[string]uint32{"proc": 0o555, "sys": 0o555, "tmp": 0o1777} {
 		if n := t.root.children[name].inode; n == nil || !n.isDir() && name != "tmp" {
 			if err := t.put(t.root, name, newDir(mode)); err != nil {
 				return err
 			}
 		}
 	}
-	// Container engines mount a new /dev/shm that anybody may write to, whatever the image has there.
-	return t.put(t.root.children["dev"].inode, "shm", newDir(0o1777))
+	// Container engines mount a new /dev, whatever the image has there. A jail would make what this one has, but at every start.
+	dev := newDir(0o755)
+	errs := []error{t.put(t.root, "dev", dev), t.put(dev, "pts", newDir(0o755)), t.put(dev, "shm", newDir(0o1777))}
+	for name := range devices.Numbers {
+		errs = append(errs, t.put(dev, name, newInode(syscall.S_IFREG)))
+	}
+	for name, target := range devices.Links {
+		link := newInode(syscall.S_IFLNK | 0o777)
+		link.Link = target
+		errs = append(errs, t.put(dev, name, link))
+	}
+	return errors.Join(errs...)
 }
 
 // write numbers the inodes in the order of their paths, so that equal images get equal digests, and stores the tree.

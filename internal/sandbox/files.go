@@ -187,7 +187,7 @@ func (root rootFS) describeFile(fd int, name string) (*api.FileInfo, error) {
 	}
 	// Protobuf strings must be UTF-8, and file names need not be.
 	info := &api.FileInfo{
-		Name: strings.ToValidUTF8(name, "\uFFFD"), Mode: st.Mode, Size: uint64(st.Size), Uid: st.Uid - root.firstID, Gid: st.Gid - root.firstID,
+		Name: strings.ToValidUTF8(name, "\uFFFD"), Mode: st.Mode, Size: uint64(st.Size), Uid: root.ids.Inner(st.Uid), Gid: root.ids.Inner(st.Gid),
 		Modified: timestamppb.New(time.Unix(st.Mtim.Unix())),
 	}
 	if st.Mode&unix.S_IFMT == unix.S_IFREG {

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path"
@@ -12,8 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/devices"
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 // maxDepth bounds the descriptors that one recursive call holds.
@@ -25,15 +28,17 @@ const maxDepth = 256
 // resolved by the kernel, confined to the root, and then used by descriptor.
 type rootFS struct {
 	fd int
-	// firstID is what the sandbox's root is called on it: zero, unless it has an owner.
-	firstID uint32
+	// ids is how the sandbox's ids appear on it: unchanged, unless it has an owner.
+	ids tracee.IDMap
 }
+
+var unchangedIDs = tracee.ParseIDMap(fmt.Sprint(0, 0, jail.AllIDs))
 
 // files needs the gate.
 func (s *Sandbox) files() rootFS {
-	root := rootFS{fd: int(s.root.Fd())}
+	root := rootFS{fd: int(s.root.Fd()), ids: unchangedIDs}
 	if s.owner != nil {
-		root.firstID = uint32(s.owner.FirstID())
+		root.ids = s.owner.IDs()
 	}
 	return root
 }
@@ -103,7 +108,10 @@ func (root rootFS) inParent(name string, f func(dir int, base string) error) err
 // isMountPoint goes by inode, since a link can lead anywhere. The kernel would let us remove what is mounted
 // on only in the jail, and unmount it there.
 func (root rootFS) isMountPoint(dir int, base string) bool {
-	parent, ok := map[string]string{"dev": ".", "proc": ".", "sys": ".", "shm": "dev"}[base]
+	parent, ok := ".", base == "dev" || base == "proc" || base == "sys"
+	if devices.IsMountPoint(base) {
+		parent, ok = "dev", true
+	}
 	var is, want unix.Stat_t
 	return ok && unix.Fstat(dir, &is) == nil && unix.Fstatat(root.fd, parent, &want, unix.AT_SYMLINK_NOFOLLOW) == nil &&
 		is.Dev == want.Dev && is.Ino == want.Ino
@@ -142,7 +150,7 @@ func (root rootFS) makeDirs(name string, owner user, mode uint32) error {
 }
 
 func (root rootFS) own(fd int, owner user, mode uint32) error {
-	if err := unix.Fchown(fd, int(root.firstID+owner.uid), int(root.firstID+owner.gid)); err != nil {
+	if err := unix.Fchown(fd, int(root.ids.Outer(owner.uid)), int(root.ids.Outer(owner.gid))); err != nil {
 		return err
 	}
 	return unix.Fchmod(fd, mode)
@@ -272,7 +280,7 @@ func (root rootFS) lookUpUser(spec string) (user, error) {
 
 func parseID(s string) (uint32, bool) {
 	id, err := strconv.ParseUint(s, 10, 32)
-	return uint32(id), err == nil && id < jail.IDs
+	return uint32(id), err == nil && id < jail.AllIDs
 }
 
 // readTable returns the lines of a file like /etc/passwd that have enough fields.

@@ -80,7 +80,7 @@ while True: signal.pause()'`)
 	"MountPointsStayPut": func(t *testing.T, c *clustertest.Cluster) {
 		box := create(t, c, nil)
 		sh(t, box, "ln -s / /link")
-		for _, name := range []string{"proc", "sys", "dev/shm", "dev"} {
+		for _, name := range []string{"proc", "sys", "dev/shm", "dev/pts", "dev/null", "dev"} {
 			wantKind(t, box.Remove(soon(t), "/link/"+name), api.Invalid)
 			_, err := c.Guest.Move(soon(t), &api.MoveRequest{Target: box.Target(), From: "/link/" + name, To: "/moved"})
 			wantKind(t, err, api.Invalid)

@@ -297,7 +297,7 @@ func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) 
 	if err := f.forkInit(ctx, j); err != nil {
 		return nil, err
 	}
-	ids := fmt.Sprintf("0 %d %d", j.firstID, IDs)
+	ids := idMapText(j.firstID)
 	if err := errors.Join(writeFile(j.proc("uid_map"), ids), writeFile(j.proc("gid_map"), ids),
 		writeFile(j.proc("oom_score_adj"), victimScore())); err != nil {
 		return nil, err

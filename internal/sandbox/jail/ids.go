@@ -6,15 +6,27 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-// IDs is how many user and group ids a jail has.
-const IDs = 1 << 16
+const (
+	// OwnIDs is how many user and group ids, from zero, a jail shares with no other.
+	OwnIDs = 1 << 16
+	// AllIDs is how many it has. The host has too few to give each jail that many, so the rest are the same for all jails,
+	// from sharedFirstID up. They are there for the owners of files from elsewhere; see docs/security.md.
+	AllIDs = 1 << 31
+
+	sharedFirstID = 1 << 31
+)
+
+// idMapText returns the uid_map, which is also the gid_map, of a jail whose own range begins at first.
+func idMapText(first int) string {
+	return fmt.Sprintf("0 %d %d\n%d %d %d\n", first, OwnIDs, OwnIDs, sharedFirstID, AllIDs-OwnIDs)
+}
 
 const (
 	// The ranges lie above those that useradd hands out, and below 2^31.
@@ -57,7 +69,7 @@ func (a *idAllocator) claim() (int, error) {
 		}
 		if err := a.lock(a.next, unix.F_WRLCK); err == nil {
 			a.used[a.next] = 1
-			return firstID + a.next*IDs, nil
+			return firstID + a.next*OwnIDs, nil
 		} else if !errors.Is(err, unix.EAGAIN) {
 			return 0, fmt.Errorf("claim ids: %w", err)
 		}
@@ -69,13 +81,13 @@ func (a *idAllocator) claim() (int, error) {
 func (a *idAllocator) share(first int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.used[(first-firstID)/IDs]++
+	a.used[(first-firstID)/OwnIDs]++
 }
 
 func (a *idAllocator) release(first int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	i := (first - firstID) / IDs
+	i := (first - firstID) / OwnIDs
 	if a.used[i]--; a.used[i] > 0 {
 		return
 	}
@@ -95,12 +107,4 @@ func (a *idAllocator) lock(i int, kind int16) error {
 }
 
 // FirstIDOf returns the FirstID of the jail that a thread of the host runs in, or zero.
-func FirstIDOf(tid int) int {
-	status, _ := os.ReadFile("/proc/" + strconv.Itoa(tid) + "/status") // a thread that is gone is in none
-	_, rest, _ := strings.Cut(string(status), "\nUid:\t")
-	first, _, _ := strings.Cut(rest, "\t")
-	if uid, _ := strconv.Atoi(first); uid >= firstID {
-		return uid - uid%IDs
-	}
-	return 0
-}
+func FirstIDOf(tid int) int { return int(tracee.ReadIDMap(tid).Outer(0)) }

@@ -55,7 +55,7 @@ func TestRootInsideIsNobodyOutside(t *testing.T) {
 	a, b := jailtest.StartOn(t, factory, disk, jail.Options{}), jailtest.StartOn(t, factory, disk, jail.Options{})
 	// Jails that share a disk may have to share their ids.
 	other := jailtest.StartOn(t, factory, jailtest.NewDisk(t), jail.Options{})
-	if a.FirstID() == other.FirstID() || a.FirstID() < jail.IDs {
+	if a.FirstID() == other.FirstID() || a.FirstID() < jail.OwnIDs {
 		t.Fatalf("the jails' ids begin at %d and %d", a.FirstID(), other.FirstID())
 	}
 	equal(t, jail.FirstIDOf(a.PID()), a.FirstID())

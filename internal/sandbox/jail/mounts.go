@@ -8,28 +8,20 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/devices"
 )
 
 // The zygote's root, the stage, is a small read-only tmpfs, so that copying its
 // mount namespace is cheap and shows nothing of the host:
 //
-//	/dev    a jail's /dev
+//	/dev    the devices and terminals that a jail mounts in its disk's /dev
 //	/sys    a jail's /sys: copies of the few files that programs read
 //	/proc   where a waiting jail keeps its proc
 //	/root   where its disk arrives
 //	/empty  covers directories
 //
 // and /machines, which has what differs with a jail's limits (machine.go).
-
-var devices = map[string]uint64{
-	"null": unix.Mkdev(1, 3), "zero": unix.Mkdev(1, 5), "full": unix.Mkdev(1, 7),
-	"random": unix.Mkdev(1, 8), "urandom": unix.Mkdev(1, 9), "tty": unix.Mkdev(5, 0),
-}
-
-var deviceLinks = map[string]string{
-	"fd": "/proc/self/fd", "stdin": "/proc/self/fd/0", "stdout": "/proc/self/fd/1", "stderr": "/proc/self/fd/2",
-	"ptmx": "pts/ptmx",
-}
 
 var sysFiles = []string{
 	"/sys/kernel/mm/transparent_hugepage/enabled", "/sys/kernel/mm/transparent_hugepage/hpage_pmd_size",
@@ -78,15 +70,12 @@ func fillTemplate(root string) error {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	var errs []error
-	for _, dir := range []string{"dev/pts", "dev/shm", "sys/fs/cgroup", cpuDir, machinesDir, "proc", "root", "empty"} {
+	for _, dir := range []string{"dev/pts", "sys/fs/cgroup", cpuDir, machinesDir, "proc", "root", "empty"} {
 		errs = append(errs, os.MkdirAll(root+dir, 0o755))
 	}
-	for name, number := range devices {
+	for name, number := range devices.Numbers {
 		path := root + "dev/" + name
 		errs = append(errs, unix.Mknod(path, unix.S_IFCHR, int(number)), os.Chmod(path, 0o666))
-	}
-	for name, target := range deviceLinks {
-		errs = append(errs, os.Symlink(target, root+"dev/"+name))
 	}
 	for _, pattern := range sysFiles {
 		paths, _ := filepath.Glob(pattern) // the patterns are valid
@@ -150,7 +139,9 @@ func (t *table) attachProc(proc int) {
 
 // stageMounts makes every other mount that does not depend on the disk.
 func (t *table) stageMounts() {
-	t.mount("dev", "dev", "", unix.MS_BIND, "")
+	for name := range devices.Numbers {
+		t.mount("dev/"+name, "dev/"+name, "", unix.MS_BIND, "")
+	}
 	t.mount("sys", "sys", "", unix.MS_BIND, "")
 	t.mount("devpts", "dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "ptmxmode=0666,mode=0620,gid=5,max=128")
 	// clone3 hides its flags from seccomp.
@@ -181,9 +172,20 @@ func (t *table) enterDisk(disk int) {
 	mkdir("/proc", 0o555)
 	mkdir("/sys", 0o555)
 	mkdir("/dev/shm", 0o1777)
-	t.mount("root/dev/shm", "dev/shm", "", unix.MS_BIND, "")
-	for _, name := range []string{"dev", "proc", "sys"} {
-		t.mount(name, "root/"+name, "", unix.MS_MOVE, "")
+	// As mounts, these cannot be renamed.
+	t.mount("root/dev", "root/dev", "", unix.MS_BIND, "")
+	t.mount("root/dev/shm", "root/dev/shm", "", unix.MS_BIND, "")
+	t.call("mkdir /dev/pts", unix.SYS_MKDIR, "root/dev/pts", 0o755).tolerate(unix.EEXIST)
+	staged := []string{"proc", "sys", "dev/pts"}
+	for name := range devices.Numbers {
+		t.call("make /dev/"+name, unix.SYS_MKNOD, "root/dev/"+name, unix.S_IFREG).tolerate(unix.EEXIST)
+		staged = append(staged, "dev/"+name)
+	}
+	for name, target := range devices.Links {
+		t.call("link /dev/"+name, unix.SYS_SYMLINK, target, "root/dev/"+name).tolerate(unix.EEXIST)
+	}
+	for _, path := range staged {
+		t.privileged("mount /"+path, unix.SYS_MOVE_MOUNT, unix.AT_FDCWD, path, unix.AT_FDCWD, "root/"+path, 0) // follows no link at the end
 	}
 	t.call("enter disk", unix.SYS_CHDIR, "root")
 	t.mount(".", "/", "", unix.MS_MOVE, "")

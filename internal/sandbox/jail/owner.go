@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 // ErrCannotMap says that the kernel cannot idmap a jail's disk. Linux 6.18
@@ -24,7 +26,7 @@ type Owner struct {
 }
 
 // NewOwner returns an Owner, and a user namespace to idmap its disk's layers
-// with, for the caller to close. That also maps id IDs to the host's root, who
+// with, for the caller to close. That also maps id AllIDs to the host's root, who
 // could otherwise create nothing in them. Nothing ever runs in it.
 func (f *Factory) NewOwner(ctx context.Context) (*Owner, *os.File, error) {
 	j, err := f.take(ctx)
@@ -56,15 +58,15 @@ func (f *Factory) mapping(ctx context.Context, like *Jail) (*os.File, error) {
 	if err := f.forkInit(ctx, maker); err != nil {
 		return nil, err
 	}
-	ids := fmt.Sprintf("0 %d %d\n%d 0 1\n", like.firstID, IDs, IDs)
+	ids := idMapText(like.firstID) + fmt.Sprintf("%d 0 1\n", AllIDs)
 	if err := errors.Join(writeFile(maker.proc("uid_map"), ids), writeFile(maker.proc("gid_map"), ids)); err != nil {
 		return nil, err
 	}
 	return os.Open(maker.proc("ns/user"))
 }
 
-// FirstID returns the host's uid and gid for the root of the owner's jails.
-func (o *Owner) FirstID() int { return o.firstID }
+// IDs returns the map of the owner's jails.
+func (o *Owner) IDs() tracee.IDMap { return tracee.ParseIDMap(idMapText(o.firstID)) }
 
 // Close gives the range up, once the owner's jails are closed too.
 func (o *Owner) Close() {

@@ -145,7 +145,7 @@ func (c *capture) askAttributes(q *question, leader *thread, scratch *tracee.Scr
 			out.OomScoreAdj = new(int32(n.oomScore))
 		}
 		if n.loginUID != c.initNumbers.loginUID {
-			out.LoginUid = new(uint32(n.loginUID) - uint32(c.init.Uint("Uid", 10)))
+			out.LoginUid = new(tracee.ReadIDMap(c.sandbox.init).Inner(uint32(n.loginUID)))
 		}
 		return err
 	})

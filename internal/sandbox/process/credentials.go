@@ -42,11 +42,11 @@ func askCredentials(q *question, status tracee.Fields) *state.Credentials {
 	return out
 }
 
-// zombieCredentials returns the ids of a process that can make no calls. Init is root in the sandbox.
-func zombieCredentials(status, init tracee.Fields) *state.Credentials {
+// zombieCredentials returns the ids of a process that can make no calls.
+func zombieCredentials(status tracee.Fields, mapped tracee.IDMap) *state.Credentials {
 	inside := func(key string) (ids []uint32) {
 		for _, id := range status.Uints(key, 10) {
-			ids = append(ids, uint32(id-init.Uint(key, 10)))
+			ids = append(ids, mapped.Inner(uint32(id)))
 		}
 		return ids
 	}

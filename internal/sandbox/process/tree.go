@@ -26,7 +26,7 @@ func (c *capture) saveKin(p *frozenProcess, parent *state.Process) (*state.Proce
 			return nil, err
 		}
 		out.WaitStatus = uint32(stat.Field(52))
-		out.Threads = []*state.Thread{{Tid: int32(status.Uint("NSpid", 10)), Name: []byte(stat.Comm), Credentials: zombieCredentials(status, c.init)}}
+		out.Threads = []*state.Thread{{Tid: int32(status.Uint("NSpid", 10)), Name: []byte(stat.Comm), Credentials: zombieCredentials(status, tracee.ReadIDMap(c.sandbox.init))}}
 	} else {
 		status = p.threads[0].status
 	}

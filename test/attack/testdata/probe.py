@@ -76,13 +76,15 @@ for path in "kcore", "kmsg", "kpageflags", "slabinfo", "vmallocinfo", "timer_lis
 for path in "kallsyms", "cmdline", "keys":
     if open("/proc/" + path).read(1):
         print("unmasked:", path)
-for path in "/dev/x", "/sys/x":
+for path in "/dev/pts/x", "/sys/x":
     denied("create", os.mkdir, path)
+denied("remove", os.unlink, "/dev/null")
+denied("rename", os.rename, "/dev", "/elsewhere")
 denied("chmod", os.chmod, "/dev/null", 0o666)
 denied("device", os.mknod, "/device", 0o20600, os.makedev(1, 3))
 denied("whiteout", os.mknod, "/whiteout", 0o20600, 0)
 denied("overlay mark", os.setxattr, "/tmp", "trusted.overlay.redirect", b"/etc")
-denied("host's root", os.chown, "/tmp", 65536, 65536)
+denied("host's root", os.chown, "/tmp", 1 << 31, 1 << 31)
 denied("rename", os.rename, "/proc", "/elsewhere")
 if os.path.dirname(canary) in open("/proc/self/mountinfo").read():
     print("host paths in mountinfo")

@@ -1,50 +1,29 @@
 package fds
 
 import (
-	"fmt"
-
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-// An idMap translates user and group ids between the host and a sandbox, which has one range of each.
+// An idMap is that of a sandbox's init, read when first needed.
 type idMap struct {
-	pid      int
-	loaded   bool
-	uid, gid idRange
+	pid int
+	ids tracee.IDMap
 }
 
-type idRange struct{ inner, outer, count uint32 }
-
-func (m *idMap) load() {
-	if m.loaded {
-		return
+func (m *idMap) load() tracee.IDMap {
+	if m.ids == nil {
+		m.ids = tracee.ReadIDMap(m.pid) // only a dead init has none, and then the caller is about to fail anyway
 	}
-	m.loaded = true
-	for name, r := range map[string]*idRange{"uid_map": &m.uid, "gid_map": &m.gid} {
-		// Only a dead init has no map, and then the caller is about to fail anyway.
-		text, _ := tracee.ReadFile(m.pid, name)
-		_, _ = fmt.Sscan(text, &r.inner, &r.outer, &r.count)
-	}
-}
-
-// shift moves an id from one side of the range to the other. Ids outside it become the sandbox's root.
-func (r idRange) shift(id, from, to uint32) uint32 {
-	if id-from >= r.count {
-		return to
-	}
-	return id - from + to
+	return m.ids
 }
 
 func (m *idMap) inner(uid, gid uint32) (uint32, uint32) {
-	m.load()
-	return m.uid.shift(uid, m.uid.outer, m.uid.inner), m.gid.shift(gid, m.gid.outer, m.gid.inner)
+	return m.load().Inner(uid), m.load().Inner(gid)
 }
-
 func (m *idMap) outer(uid, gid uint32) (uint32, uint32) {
-	m.load()
-	return m.uid.shift(uid, m.uid.inner, m.uid.outer), m.gid.shift(gid, m.gid.inner, m.gid.outer)
+	return m.load().Outer(uid), m.load().Outer(gid)
 }
 
 func (c *Capture) attributes(st *unix.Stat_t) *Attributes {

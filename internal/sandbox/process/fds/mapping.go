@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/devices"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -128,7 +129,9 @@ func (c *Capture) copyUpWritten() error {
 }
 
 func isOnDisk(path string) bool {
-	return path != "" && !strings.HasPrefix(path, "/proc/") && (!strings.HasPrefix(path, "/dev/") || strings.HasPrefix(path, "/dev/shm/"))
+	name, inDev := strings.CutPrefix(path, "/dev/")
+	isDevice := inDev && (devices.Numbers[name] != 0 || strings.HasPrefix(name, "pts/"))
+	return path != "" && !strings.HasPrefix(path, "/proc/") && !isDevice
 }
 
 // inUpperLayer reports whether a file's data is in the upper layer, whose file system alone keeps birth times.

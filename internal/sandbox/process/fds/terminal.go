@@ -178,7 +178,7 @@ func (r *Restorer) openTerminals() {
 }
 
 func (r *Restorer) openMaster() int {
-	slot := r.hold(r.call(unix.SYS_OPEN, "/dev/ptmx", unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK).Label("opening a pty"))
+	slot := r.hold(r.call(unix.SYS_OPEN, "/dev/pts/ptmx", unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK).Label("opening a pty"))
 	r.call(unix.SYS_IOCTL, slot, unix.TIOCSPTLCK, ints(0))
 	return slot
 }

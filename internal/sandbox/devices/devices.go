@@ -1,0 +1,23 @@
+// Package devices lists what a sandbox has in /dev.
+//
+// That is a directory of the sandbox's disk, so that programs can add to it, as a syslog daemon adds /dev/log, and a
+// capture keeps what they add. No device can be opened on the disk, so a jail mounts each over an empty file.
+// journal/dev-and-ids.md has the alternatives.
+package devices
+
+import "golang.org/x/sys/unix"
+
+// Numbers has the character devices, by name.
+var Numbers = map[string]uint64{
+	"null": unix.Mkdev(1, 3), "zero": unix.Mkdev(1, 5), "full": unix.Mkdev(1, 7),
+	"random": unix.Mkdev(1, 8), "urandom": unix.Mkdev(1, 9), "tty": unix.Mkdev(5, 0),
+}
+
+// Links has the targets of the symbolic links, by name.
+var Links = map[string]string{
+	"fd": "/proc/self/fd", "stdin": "/proc/self/fd/0", "stdout": "/proc/self/fd/1", "stderr": "/proc/self/fd/2",
+	"ptmx": "pts/ptmx",
+}
+
+// IsMountPoint reports whether a jail mounts something on that name in /dev.
+func IsMountPoint(name string) bool { return Numbers[name] != 0 || name == "pts" || name == "shm" }
