@@ -23,6 +23,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"OuterLimitIsALoss":          testOuterLimitIsALoss,
 	"ProgramsSeeTheirLimits":     testProgramsSeeTheirLimits,
 	"LimitFilesSurviveAMove":     testLimitFilesAndAffinitySurviveAMove,
+	"MonitorsFindWhatTheyExpect": testMonitorsFindWhatTheyExpect,
 	"StallsGoUnnoticed":          testStallsGoUnnoticed,
 	"StallsAmidDiscards":         testStallsAmidDiscards,
 	"ScratchStaysWithinItsBound": testScratchIsCompacted,

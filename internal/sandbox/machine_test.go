@@ -49,7 +49,7 @@ open("/ready", "w")
 input()
 print(all(head + f.read() == open(f.name, "rb").read() for head, f in zip(heads, files)), open("pids.max").read().strip())
 print(os.sched_getaffinity(0), os.sched_getaffinity(child.pid), subprocess.check_output("nproc"))
-print(fails(os.sched_setaffinity, 0, {2}), fails(os.sched_getaffinity, 99999), fails(os.sched_setaffinity, 1, {0}))
+print(fails(os.sched_setaffinity, 0, {1000}), fails(os.sched_getaffinity, 99999), fails(os.sched_setaffinity, 1, {0}))
 libc, info = ctypes.CDLL(None), (ctypes.c_long * 14)()
 print(libc.sysinfo(libc.sysinfo), libc.sysinfo(info), abs(info[0] - time.clock_gettime(time.CLOCK_BOOTTIME)) < 30)
 child.kill()
@@ -65,4 +65,12 @@ print(fails(os.sched_setaffinity, child.pid, {1}))'`
 	check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 	r := b.attach("k")
 	equal(t, r.out()+r.stderr.String(), "True 1024\n{1} {0} b'1\\n'\nEINVAL ESRCH EPERM\n-1 0 True\nEPERM\n")
+}
+
+func testMonitorsFindWhatTheyExpect(t *testing.T, y *yard) {
+	b := y.create(t, &api.Spec{Limits: &api.Limits{Cpus: 1}})
+	// sched_getcpu could name any of these.
+	const pin = `last=$(sed -n 's/^Cpus_allowed_list:.*[^0-9]//p' /proc/self/status); taskset -c $last nproc`
+	equal(t, b.sh(pin), "1\n")
+	equal(t, b.sh(`read major minor name rest </proc/diskstats; ls -d /sys/block/$name`), "/sys/block/vda\n")
 }

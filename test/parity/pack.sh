@@ -21,7 +21,7 @@ for project; do
 	fetch "$project" &
 	fetches+=($!)
 done
-../programs/debian.sh openjdk-17-jre-headless nodejs
+../programs/debian.sh default-jre-headless nodejs
 for pid in "${fetches[@]}"; do wait "$pid"; done
 for project; do
 	tar -c -C "$(fetched "$project")" --transform "s,^\.,projects/$project,S" .

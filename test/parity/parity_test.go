@@ -46,7 +46,6 @@ var projects = []project{
 	{"pexpect", 0, 1},
 	{"psutil", 1, 1},
 	{"requests", 0, 1},
-	{"resolve", 1, 1},
 	{"sonic-boom", 0, 1},
 	{"tar-fs", 1, 1},
 	{"tornado", 1, 1},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -27,9 +28,17 @@ var sysFiles = []string{
 	"/sys/kernel/mm/transparent_hugepage/enabled", "/sys/kernel/mm/transparent_hugepage/hpage_pmd_size",
 }
 
+// diskFiles show one disk that is never used. Monitoring libraries fail on a machine that has none.
+var diskFiles = map[string]string{
+	diskStats:            " 254       0 vda" + strings.Repeat(" 0", 17),
+	"sys/block/vda/stat": strings.Repeat(" 0", 17),
+}
+
+const diskStats = "diskstats"
+
 // What /proc would tell anybody about the host. The rest of its secrets need the real root.
 var (
-	maskedFiles = []string{"cmdline", "config.gz", "diskstats", "interrupts", "kallsyms", "key-users", "keys", "modules", "partitions", "softirqs"}
+	maskedFiles = []string{"cmdline", "config.gz", "interrupts", "kallsyms", "key-users", "keys", "modules", "partitions", "softirqs"}
 	maskedDirs  = []string{"acpi", "asound", "bus", "fs", "irq", "scsi"}
 )
 
@@ -86,8 +95,10 @@ func fillTemplate(root string) error {
 			}
 		}
 	}
-	for path, text := range networkFiles {
-		errs = append(errs, os.MkdirAll(filepath.Dir(root+path), 0o755), os.WriteFile(root+path, []byte(text+"\n"), 0o444))
+	for _, files := range []map[string]string{networkFiles, diskFiles} {
+		for path, text := range files {
+			errs = append(errs, os.MkdirAll(filepath.Dir(root+path), 0o755), os.WriteFile(root+path, []byte(text+"\n"), 0o444))
+		}
 	}
 	// Undo the daemon's umask.
 	errs = append(errs, filepath.WalkDir(root, func(path string, d os.DirEntry, err error) error {
@@ -152,6 +163,7 @@ func (t *table) stageMounts() {
 	for _, name := range maskedFiles {
 		t.mount("dev/null", "proc/"+name, "", unix.MS_BIND, "").tolerate(unix.ENOENT)
 	}
+	t.mount(diskStats, "proc/"+diskStats, "", unix.MS_BIND, "").tolerate(unix.ENOENT)
 	for _, name := range maskedDirs {
 		t.mount("empty", "proc/"+name, "", unix.MS_BIND, "").tolerate(unix.ENOENT)
 	}

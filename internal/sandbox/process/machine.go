@@ -95,7 +95,7 @@ func (s *Sandbox) getAffinity(n *notice, cpus int) (size int, err error) {
 }
 
 func (s *Sandbox) setAffinity(n *notice, cpus int) error {
-	mask := make([]byte, min(int(uint32(n.args[1])), (cpus+7)/8))
+	mask := make([]byte, min(int(uint32(n.args[1])), max((cpus+7)/8, cpuSetSize)))
 	if err := n.transfer(unix.ProcessVMReadv, n.args[2], mask); err != nil {
 		return err
 	}
@@ -118,8 +118,20 @@ func (s *Sandbox) pin(tid int, mask []byte, cpus int) error {
 	if err := unix.SchedGetaffinity(s.init, &all); err != nil {
 		return err
 	}
-	actual := newCPUMap(cpus, all).actual(cpusIn(mask, cpus))
+	m := newCPUMap(cpus, all)
+	shown := cpusIn(mask, cpus)
+	if len(shown) == 0 { // sched_getcpu gives the host's numbers, and programs pin themselves to what it says
+		shown = m.shown(cpuSetOf(mask))
+	}
+	actual := m.actual(shown)
 	return unix.SchedSetaffinity(tid, &actual) // EINVAL for an empty set
+}
+
+func cpuSetOf(mask []byte) (set unix.CPUSet) {
+	for _, cpu := range cpusIn(mask, 8*cpuSetSize) {
+		set.Set(cpu)
+	}
+	return set
 }
 
 // cpusIn returns the processors of a mask that are below a count.
@@ -138,14 +150,12 @@ func (s *Sandbox) restoreAffinity(tid int, mask []byte) (err error) {
 	if len(mask) == 0 {
 		return nil
 	}
-	if m := s.machine.Load(); m != nil {
+	if m := s.machine.Load(); m != nil && len(cpusIn(mask, m.CPUs)) == 0 { // it is now shown none of them
+		return nil
+	} else if m != nil {
 		err = s.pin(tid, mask, m.CPUs)
 	} else {
-		var actual unix.CPUSet
-		for _, cpu := range cpusIn(mask, 8*cpuSetSize) {
-			actual.Set(cpu)
-		}
-		err = unix.SchedSetaffinity(tid, &actual)
+		err = unix.SchedSetaffinity(tid, new(cpuSetOf(mask)))
 	}
 	if errors.Is(err, unix.EINVAL) { // it now has none of them
 		return nil

@@ -32,7 +32,7 @@ npm_source() {
 # run_tap runs files that print TAP.
 run_tap() {
 	for file; do
-		if node "$file"; then
+		if TAP_TIMEOUT=0 node "$file"; then
 			echo "ok 0 - the exit status"
 		else
 			echo "not ok 0 - the exit status"
@@ -61,9 +61,12 @@ maven_jars() {
 	rm lib/*-tests.jar
 }
 
+# run_junit ENGINE OPTION...
 run_junit() {
-	/usr/lib/jvm/java-17-*/bin/java -Xmx1g -cp 'target/test-classes:lib/*' org.junit.platform.console.ConsoleLauncher \
-		execute --details summary --disable-banner --reports-dir /results "$@"
+	local engine=$1
+	shift
+	/usr/lib/jvm/default-java/bin/java -Xmx1g -cp 'target/test-classes:lib/*' org.junit.platform.console.ConsoleLauncher \
+		execute --include-engine $engine --details summary --disable-banner --reports-dir /results "$@"
 }
 
 . "$(dirname "$0")/projects/$2.sh"

@@ -6,8 +6,8 @@ fetch() {
 
 run() {
 	if $LONG; then
-		run_junit --select-package org.apache.commons.io
+		run_junit junit-jupiter --select-package org.apache.commons.io
 	else
-		run_junit --select-package org.apache.commons.io.file
+		run_junit junit-jupiter --select-package org.apache.commons.io.file
 	fi
 }
