@@ -16,13 +16,14 @@ GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 google.golang.org/protobuf
 
 RUN_PACKAGES := mmdebstrap debian-archive-keyring e2fsprogs
 TEST_PACKAGES := $(RUN_PACKAGES) chromium gcc libc6-dev git python3 python3-venv postgresql redis-tools tmux vim make nodejs default-jdk-headless
+TEST_PACKAGES += iproute2 maven python3-pip runc unzip
 TEST_PACKAGES += gdb valgrind musl-tools python3-psutil python3-pytest python3-ipykernel python3-numpy $(if $(shell command -v npm),,npm)
-TORTURE_PACKAGES := $(TEST_PACKAGES) bzip2 cargo inotify-tools junit4 jupyter-notebook libsurefire-java maven openssh-client screen strace
-FAULT_PACKAGES := $(TEST_PACKAGES) nftables iproute2
+TORTURE_PACKAGES := $(TEST_PACKAGES) bzip2 cargo inotify-tools junit4 jupyter-notebook libsurefire-java openssh-client screen strace
+FAULT_PACKAGES := $(TEST_PACKAGES) nftables
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock upgrade quick test test-go test-python demo faults torture model lint generate clean run-deps test-deps
+.PHONY: build release stock upgrade quick test test-go test-python demo faults torture parity zdtm model lint generate clean run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -73,6 +74,16 @@ release:
 torture: build
 	@scripts/install.sh debian $(TORTURE_PACKAGES)
 	go test -count=1 -v -timeout 90m ./test/programs -long 450
+
+# The test suites of real projects, in a container and in sandboxes. `make test` has a short form.
+parity: test-deps build
+	go test -count=1 -v -timeout 90m -parallel $$((($$(nproc) + 1) / 2)) ./test/parity -long
+
+# CRIU's tests, from a checkout of its source at CRIU. Those that need more libraries are left out.
+zdtm: test-deps build
+	@scripts/install.sh debian libaio-dev libcap-dev pkg-config
+	-$(MAKE) -k -C '$(CRIU)/test/zdtm/static'
+	go test -tags slow -count=1 -v -timeout 60m ./test/zdtm -static '$(abspath $(CRIU))/test/zdtm/static'
 
 model:
 	@scripts/install.sh debian spin gcc libc6-dev

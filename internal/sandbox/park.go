@@ -71,7 +71,8 @@ func (s *Sandbox) Offload(ctx context.Context) (tried bool, err error) {
 	return s.offload(ctx, r)
 }
 
-// OffloadNow is Offload for a sandbox that need not be idle. It waits for calls and captures.
+// OffloadNow is Offload for a sandbox that need not be idle. It waits for calls and captures, and tries again
+// for a while if it is refused.
 func (s *Sandbox) OffloadNow(ctx context.Context) error {
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
@@ -83,8 +84,12 @@ func (s *Sandbox) OffloadNow(ctx context.Context) error {
 	if r == nil {
 		return nil // it is parked
 	}
-	_, err := s.offload(ctx, r)
-	return err
+	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		_, err := s.offload(ctx, r)
+		if api.KindOf(err) != api.Uncapturable || time.Since(began) > transientPatience {
+			return err
+		}
+	}
 }
 
 // offload gives way to a call. The caller holds the whole gate.

@@ -63,7 +63,7 @@ var lessUsual = []program{
 	{"debuggers", "gdb libboost-regex1.74.0 strace"},
 	{"git", ""},
 	{"jupyter", "jupyter-notebook"},
-	{"maven", "maven libsurefire-java junit4 openjdk-17-jdk-headless"},
+	{"maven", "maven libsurefire-java junit4 default-jdk-headless"},
 	{musl, ""},
 	{"screen", "screen"},
 	{"watchers", "inotify-tools nodejs"},

@@ -95,7 +95,7 @@ func (s *Sandbox) getAffinity(n *notice, cpus int) (size int, err error) {
 }
 
 func (s *Sandbox) setAffinity(n *notice, cpus int) error {
-	mask := make([]byte, min(int(uint32(n.args[1])), max((cpus+7)/8, cpuSetSize)))
+	mask := make([]byte, min(int(uint32(n.args[1])), cpuSetSize))
 	if err := n.transfer(unix.ProcessVMReadv, n.args[2], mask); err != nil {
 		return err
 	}

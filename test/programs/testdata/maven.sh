@@ -1,5 +1,5 @@
 # Surefire 2.22 ends its tests if Maven's age, by ps, goes backwards. It looks once a second.
-export JAVA_HOME=$(echo /usr/lib/jvm/java-17-*) MAVEN_OPTS='-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xmx256m'
+export JAVA_HOME=/usr/lib/jvm/default-java MAVEN_OPTS='-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xmx256m'
 mkdir -p target/test-classes
 cat >pom.xml <<'END'
 <project>
