@@ -540,7 +540,7 @@ type Limits struct {
 	DiskMb    uint64                 `protobuf:"varint,2,opt,name=disk_mb,json=diskMb,proto3" json:"disk_mb,omitempty"`          // 10240
 	Processes uint32                 `protobuf:"varint,3,opt,name=processes,proto3" json:"processes,omitempty"`                  // 1024, threads included
 	CpuWeight uint32                 `protobuf:"varint,4,opt,name=cpu_weight,json=cpuWeight,proto3" json:"cpu_weight,omitempty"` // 100
-	OpenFiles uint32                 `protobuf:"varint,5,opt,name=open_files,json=openFiles,proto3" json:"open_files,omitempty"` // 4096, which a program may raise to 16384
+	OpenFiles uint32                 `protobuf:"varint,5,opt,name=open_files,json=openFiles,proto3" json:"open_files,omitempty"` // 4096, which a program may raise to 65536
 	// The processors that programs are shown, and size themselves by. It is no cap: idle cores are never withheld.
 	Cpus          uint32 `protobuf:"varint,6,opt,name=cpus,proto3" json:"cpus,omitempty"` // 2
 	unknownFields protoimpl.UnknownFields

@@ -179,7 +179,10 @@ func (t *tree) addMountPoints() error {
 	}
 	// Container engines mount a new /dev, whatever the image has there. A jail would make what this one has, but at every start.
 	dev := newDir(0o755)
-	errs := []error{t.put(t.root, "dev", dev), t.put(dev, "pts", newDir(0o755)), t.put(dev, "shm", newDir(0o1777))}
+	errs := []error{t.put(t.root, "dev", dev)}
+	for name, mode := range devices.Directories {
+		errs = append(errs, t.put(dev, name, newDir(mode)))
+	}
 	for name := range devices.Numbers {
 		errs = append(errs, t.put(dev, name, newInode(syscall.S_IFREG)))
 	}

@@ -26,3 +26,39 @@ print(*(log.recv(999).split()[-1].decode() for _ in range(2)))`
 		"fd full log net null ptmx pts random shm stderr stdin stdout tty urandom zero\ncharacter special file\n")
 	equal(t, y.create(t, nil).sh("[ ! -e /dev/log ] && [ ! -e /dev/net ]"), "")
 }
+
+// glibc before 2.34, as in Ubuntu 20.04 and Debian 11, keeps semaphores and shared memory only on a tmpfs. If /dev/shm
+// is none, it takes the first in /proc/mounts. This does as its sem_open does.
+func TestOlderGlibcFindsSharedMemory(t *testing.T) {
+	const program = `import mmap, os, subprocess
+mounts = ["/dev/shm"] + [line.split()[1] for line in open("/proc/mounts") if line.split()[2] == "tmpfs"]
+os.chdir(next(m for m in mounts if subprocess.check_output(["stat", "-fc%T", m]) == b"tmpfs\n"))
+def make(name):
+    fd = os.open("temporary", os.O_CREAT | os.O_EXCL | os.O_RDWR, 0o640)
+    os.write(fd, b"old")
+    memory = mmap.mmap(fd, 3)
+    os.link("temporary", name); os.unlink("temporary"); os.close(fd)
+    return memory
+named, unlinked = make("sem.named"), make("sem.unlinked")
+make("sem.closed").close()
+os.unlink("sem.unlinked"); os.link("sem.named", "sem.twin")
+open("/tmp/ready", "w").write(os.getcwd())
+input()
+named[:] = b"new"
+print(unlinked[:].decode(), *(open(name).read() for name in sorted(os.listdir())))`
+	y := newYard(t)
+	b := y.create(t, nil)
+	b.must(&api.ExecRequest{Target: key("k"), Argv: []string{"python3", "-c", program}, User: "nobody", KeepStdin: true, Background: true})
+	b.sh("timeout 60 sh -c 'until [ -s /tmp/ready ]; do sleep 0.02; done'")
+	b = b.replaceByChild(y)
+	check(t, b.Park(t.Context()))
+	b = b.move(y)
+	check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+	equal(t, b.attach("k").out(), "old old new new\n")
+
+	b = b.replaceByChild(y) // with no process left
+	b.sh("cd $(cat /tmp/ready); mkdir directory")
+	equal(t, b.sh("cd $(cat /tmp/ready); stat -c '%n %U %a %h' sem.*"), "sem.closed nobody 640 1\nsem.named nobody 640 2\nsem.twin nobody 640 2\n")
+	_, err := b.Snapshot(t.Context())
+	wantKind(t, err, api.Uncapturable)
+}

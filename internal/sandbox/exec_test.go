@@ -5,15 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
 // numbers is what `seq -f %099.0f` prints: a hundred bytes for each.
@@ -171,4 +174,23 @@ dpkg-deb -Znone -b p >&2; apt-get install -y ./p.deb >&2; su agent -c 'as-mail -
 		}
 		equal(t, r.out(), numbers(120000))
 	},
+}
+
+// Scripts that raise these under set -e work in a container.
+func TestSoftLimitsCanBeRaised(t *testing.T) {
+	b := newYard(t).create(t, nil)
+	b.sh(fmt.Sprint("ulimit -n ", min(65536, jail.MaxOpenFiles())))
+	equal(t, b.sh(`cd /tmp; sh -c 'kill -SEGV $$' 2>/dev/null; ls`), "")
+	pattern, err := os.ReadFile("/proc/sys/kernel/core_pattern")
+	check(t, err)
+	var own unix.Rlimit
+	check(t, unix.Getrlimit(unix.RLIMIT_CORE, &own))
+	if pattern[0] == '|' || pattern[0] == '@' || own.Max != unix.RLIM_INFINITY {
+		equal(t, b.sh("ulimit -c unlimited 2>/dev/null || echo denied"), "denied\n")
+		return
+	}
+	b.sh("ulimit -c unlimited")
+	if !bytes.Contains(pattern, []byte("/")) {
+		equal(t, b.sh(`cd /tmp; ulimit -c unlimited; sh -c 'kill -SEGV $$' 2>/dev/null; head -c 4 * | tail -c 3`), "ELF")
+	}
 }

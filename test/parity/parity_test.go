@@ -42,6 +42,7 @@ type project struct {
 var projects = []project{
 	{"commons-io", 1, 1},
 	{"commons-net", 0, 1},
+	{"cpython", 0, 1},
 	{"fastify", 0, 1},
 	{"pexpect", 0, 1},
 	{"psutil", 1, 1},
@@ -210,9 +211,10 @@ func runInSandbox(t *testing.T, cluster *clustertest.Cluster, installed *client.
 	moves := 0
 	if way == captured {
 		moves = moveUntilEnded(ctx, t, m)
+	} else {
+		_, err = m.Box.Attach(ctx, started.Command, client.Output{})
+		check(t, err)
 	}
-	_, err = m.Box.Attach(ctx, started.Command, client.Output{})
-	check(t, err)
 	took := time.Since(began)
 
 	dir := t.TempDir()

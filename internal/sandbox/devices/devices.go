@@ -19,5 +19,14 @@ var Links = map[string]string{
 	"ptmx": "pts/ptmx",
 }
 
+// MemoryDir is a tmpfs. /dev/shm is on the disk, so that forks share its files, but glibc before 2.34 keeps semaphores
+// and shared memory only on a tmpfs. It takes the first that /proc/mounts lists, and this must be that.
+const MemoryDir = "/dev/" + memoryName
+
+const memoryName = ".shm"
+
+// Directories has the modes of the directories, by name. Each is a mount point.
+var Directories = map[string]uint32{"pts": 0o755, "shm": 0o1777, memoryName: 0o755}
+
 // IsMountPoint reports whether a jail mounts something on that name in /dev.
-func IsMountPoint(name string) bool { return Numbers[name] != 0 || name == "pts" || name == "shm" }
+func IsMountPoint(name string) bool { return Numbers[name] != 0 || Directories[name] != 0 }

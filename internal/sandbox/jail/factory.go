@@ -1,6 +1,7 @@
 package jail
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -190,7 +191,7 @@ func (f *Factory) prepareZygote(ctx context.Context, notify func(int)) error {
 	t.call("hide signalfd", unix.SYS_FCNTL, signalFD, unix.F_SETFD, unix.FD_CLOEXEC)
 	t.setLimit(unix.RLIMIT_NOFILE, MaxOpenFiles(), MaxOpenFiles())
 	// Zero would still let a crash start the host's core_pattern helper. One does not.
-	t.setLimit(unix.RLIMIT_CORE, 1, 1).tolerate(unix.EPERM)
+	t.setLimit(unix.RLIMIT_CORE, 1, highestCoreLimit()).tolerate(unix.EPERM)
 	if _, err := f.zygote.run(ctx, t, nil); err != nil {
 		return err
 	}
@@ -228,6 +229,16 @@ func (f *Factory) prepareZygote(ctx context.Context, notify func(int)) error {
 }
 
 const secureNoSetuidFixup = 1 << 2
+
+// highestCoreLimit lets programs ask for core files if the kernel would write them in the jail, and not hand them to the host.
+func highestCoreLimit() uint64 {
+	pattern, err := os.ReadFile("/proc/sys/kernel/core_pattern")
+	var own unix.Rlimit
+	if err != nil || bytes.IndexAny(pattern, "|@") == 0 || unix.Getrlimit(unix.RLIMIT_CORE, &own) != nil {
+		return 1
+	}
+	return max(own.Max, 1)
+}
 
 // MaxOpenFiles is the highest limit on descriptors that a command can have.
 func MaxOpenFiles() uint64 {

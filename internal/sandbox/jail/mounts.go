@@ -24,6 +24,8 @@ import (
 //
 // and /machines, which has what differs with a jail's limits (machine.go).
 
+var memoryDir = strings.TrimPrefix(devices.MemoryDir, "/")
+
 var sysFiles = []string{
 	"/sys/kernel/mm/transparent_hugepage/enabled", "/sys/kernel/mm/transparent_hugepage/hpage_pmd_size",
 }
@@ -79,7 +81,7 @@ func fillTemplate(root string) error {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	var errs []error
-	for _, dir := range []string{"dev/pts", "sys/fs/cgroup", cpuDir, machinesDir, "proc", "root", "empty"} {
+	for _, dir := range []string{"dev/pts", memoryDir, "sys/fs/cgroup", cpuDir, machinesDir, "proc", "root", "empty"} {
 		errs = append(errs, os.MkdirAll(root+dir, 0o755))
 	}
 	for name, number := range devices.Numbers {
@@ -150,6 +152,7 @@ func (t *table) attachProc(proc int) {
 
 // stageMounts makes every other mount that does not depend on the disk.
 func (t *table) stageMounts() {
+	t.mount("shm", memoryDir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=1777,nr_inodes=8192") // before any other tmpfs
 	for name := range devices.Numbers {
 		t.mount("dev/"+name, "dev/"+name, "", unix.MS_BIND, "")
 	}
@@ -183,12 +186,13 @@ func (t *table) enterDisk(disk int) {
 	mkdir("/dev", 0o755)
 	mkdir("/proc", 0o555)
 	mkdir("/sys", 0o555)
-	mkdir("/dev/shm", 0o1777)
+	for name, mode := range devices.Directories {
+		mkdir("/dev/"+name, int(mode))
+	}
 	// As mounts, these cannot be renamed.
 	t.mount("root/dev", "root/dev", "", unix.MS_BIND, "")
 	t.mount("root/dev/shm", "root/dev/shm", "", unix.MS_BIND, "")
-	t.call("mkdir /dev/pts", unix.SYS_MKDIR, "root/dev/pts", 0o755).tolerate(unix.EEXIST)
-	staged := []string{"proc", "sys", "dev/pts"}
+	staged := []string{"proc", "sys", "dev/pts", memoryDir}
 	for name := range devices.Numbers {
 		t.call("make /dev/"+name, unix.SYS_MKNOD, "root/dev/"+name, unix.S_IFREG).tolerate(unix.EEXIST)
 		staged = append(staged, "dev/"+name)

@@ -35,8 +35,8 @@ type Command struct {
 }
 
 // raisableOpenFiles is how far a program may raise its own limit on descriptors, as servers do. A restore must set
-// the same limit again, so it is low enough for any host. The descriptors count towards the sandbox's memory.
-const raisableOpenFiles = 16384
+// the same limit again, so it is far below what hosts usually have. The descriptors count towards the sandbox's memory.
+const raisableOpenFiles = 65536
 
 // NullInput, as a Command's first file, stands for the jail's /dev/null.
 const NullInput = -1

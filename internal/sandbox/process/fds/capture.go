@@ -130,7 +130,7 @@ func (c *Capture) Finish() (*State, []snapshot.Blob, error) {
 	}
 	// These need to know every description.
 	for _, step := range []func() error{
-		c.checkSize, c.copyUpWritten, c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.linkTCP, c.finishTerminals,
+		c.checkSize, c.captureMemoryDir, c.copyUpWritten, c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.linkTCP, c.finishTerminals,
 		c.findAdjustments, c.refuseHiddenLocks, c.recountTimers, c.takeEvents,
 	} {
 		if err := step(); err != nil {

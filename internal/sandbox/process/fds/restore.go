@@ -107,7 +107,7 @@ func (s *State) slots() int {
 func (r *Restorer) Open(tasks func(pid int) Task) error {
 	r.tasks = tasks
 	for _, step := range []func(){
-		r.openPaths, r.openProc, r.openGhosts, r.openPipes, r.openEvents, r.openPidfds, r.restoreIPC, r.openNetlink, r.openUDP,
+		r.fillMemoryDir, r.openPaths, r.openProc, r.openGhosts, r.openPipes, r.openEvents, r.openPidfds, r.restoreIPC, r.openNetlink, r.openUDP,
 		r.openTCP, r.openUnix, r.setFlags, r.fillEpolls, r.settleTerminals,
 	} {
 		step()

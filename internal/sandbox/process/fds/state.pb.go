@@ -122,7 +122,7 @@ func (x UnixSocket_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UnixSocket_Phase.Descriptor instead.
 func (UnixSocket_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type TCPSocket_Phase int32
@@ -183,7 +183,7 @@ func (x TCPSocket_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TCPSocket_Phase.Descriptor instead.
 func (TCPSocket_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // State is every descriptor and shared object of a sandbox. Messages refer to
@@ -201,6 +201,7 @@ type State struct {
 	Segments      []*Segment             `protobuf:"bytes,8,rep,name=segments,proto3" json:"segments,omitempty"`
 	Semaphores    []*Semaphores          `protobuf:"bytes,9,rep,name=semaphores,proto3" json:"semaphores,omitempty"`
 	MessageQueues []*MessageQueue        `protobuf:"bytes,10,rep,name=message_queues,json=messageQueues,proto3" json:"message_queues,omitempty"`
+	MemoryFiles   []*MemoryFile          `protobuf:"bytes,11,rep,name=memory_files,json=memoryFiles,proto3" json:"memory_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +302,13 @@ func (x *State) GetSemaphores() []*Semaphores {
 func (x *State) GetMessageQueues() []*MessageQueue {
 	if x != nil {
 		return x.MessageQueues
+	}
+	return nil
+}
+
+func (x *State) GetMemoryFiles() []*MemoryFile {
+	if x != nil {
+		return x.MemoryFiles
 	}
 	return nil
 }
@@ -1300,6 +1308,59 @@ func (x *Ghost) GetTarget() []byte {
 	return nil
 }
 
+// MemoryFile is a file of the sandbox's one tmpfs, which has no directories.
+type MemoryFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         [][]byte               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Contents      *Ghost                 `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemoryFile) Reset() {
+	*x = MemoryFile{}
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemoryFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemoryFile) ProtoMessage() {}
+
+func (x *MemoryFile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemoryFile.ProtoReflect.Descriptor instead.
+func (*MemoryFile) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MemoryFile) GetNames() [][]byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *MemoryFile) GetContents() *Ghost {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
 type Pipe struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Fifo       []byte                 `protobuf:"bytes,1,opt,name=fifo,proto3" json:"fifo,omitempty"` // its path, if it has one
@@ -1315,7 +1376,7 @@ type Pipe struct {
 
 func (x *Pipe) Reset() {
 	*x = Pipe{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1388,7 @@ func (x *Pipe) String() string {
 func (*Pipe) ProtoMessage() {}
 
 func (x *Pipe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1401,7 @@ func (x *Pipe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipe.ProtoReflect.Descriptor instead.
 func (*Pipe) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pipe) GetFifo() []byte {
@@ -1408,7 +1469,7 @@ type Terminal struct {
 
 func (x *Terminal) Reset() {
 	*x = Terminal{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1481,7 @@ func (x *Terminal) String() string {
 func (*Terminal) ProtoMessage() {}
 
 func (x *Terminal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1494,7 @@ func (x *Terminal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
 func (*Terminal) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Terminal) GetIndex() uint32 {
@@ -1538,7 +1599,7 @@ type TerminalEnd struct {
 
 func (x *TerminalEnd) Reset() {
 	*x = TerminalEnd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1611,7 @@ func (x *TerminalEnd) String() string {
 func (*TerminalEnd) ProtoMessage() {}
 
 func (x *TerminalEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1624,7 @@ func (x *TerminalEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminalEnd.ProtoReflect.Descriptor instead.
 func (*TerminalEnd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TerminalEnd) GetTerminal() uint32 {
@@ -1597,7 +1658,7 @@ type Eventfd struct {
 
 func (x *Eventfd) Reset() {
 	*x = Eventfd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1670,7 @@ func (x *Eventfd) String() string {
 func (*Eventfd) ProtoMessage() {}
 
 func (x *Eventfd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1683,7 @@ func (x *Eventfd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eventfd.ProtoReflect.Descriptor instead.
 func (*Eventfd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Eventfd) GetCount() uint64 {
@@ -1648,7 +1709,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1721,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1734,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Epoll) GetWatches() []*Epoll_Watch {
@@ -1696,7 +1757,7 @@ type Timerfd struct {
 
 func (x *Timerfd) Reset() {
 	*x = Timerfd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1769,7 @@ func (x *Timerfd) String() string {
 func (*Timerfd) ProtoMessage() {}
 
 func (x *Timerfd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1782,7 @@ func (x *Timerfd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timerfd.ProtoReflect.Descriptor instead.
 func (*Timerfd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Timerfd) GetClock() int32 {
@@ -1769,7 +1830,7 @@ type Inotify struct {
 
 func (x *Inotify) Reset() {
 	*x = Inotify{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1842,7 @@ func (x *Inotify) String() string {
 func (*Inotify) ProtoMessage() {}
 
 func (x *Inotify) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1855,7 @@ func (x *Inotify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inotify.ProtoReflect.Descriptor instead.
 func (*Inotify) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Inotify) GetWatches() []*Inotify_Watch {
@@ -1822,7 +1883,7 @@ type Option struct {
 
 func (x *Option) Reset() {
 	*x = Option{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1895,7 @@ func (x *Option) String() string {
 func (*Option) ProtoMessage() {}
 
 func (x *Option) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1908,7 @@ func (x *Option) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Option.ProtoReflect.Descriptor instead.
 func (*Option) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Option) GetLevel() int32 {
@@ -1883,7 +1944,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1956,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1969,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Credentials) GetPid() int32 {
@@ -1952,7 +2013,7 @@ type Packet struct {
 
 func (x *Packet) Reset() {
 	*x = Packet{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2025,7 @@ func (x *Packet) String() string {
 func (*Packet) ProtoMessage() {}
 
 func (x *Packet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2038,7 @@ func (x *Packet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Packet.ProtoReflect.Descriptor instead.
 func (*Packet) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Packet) GetData() []byte {
@@ -2037,7 +2098,7 @@ type UnixSocket struct {
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2110,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2123,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -2208,7 +2269,7 @@ type TCPSocket struct {
 
 func (x *TCPSocket) Reset() {
 	*x = TCPSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2281,7 @@ func (x *TCPSocket) String() string {
 func (*TCPSocket) ProtoMessage() {}
 
 func (x *TCPSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2294,7 @@ func (x *TCPSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TCPSocket.ProtoReflect.Descriptor instead.
 func (*TCPSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TCPSocket) GetFamily() int32 {
@@ -2352,7 +2413,7 @@ type UDPSocket struct {
 
 func (x *UDPSocket) Reset() {
 	*x = UDPSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2425,7 @@ func (x *UDPSocket) String() string {
 func (*UDPSocket) ProtoMessage() {}
 
 func (x *UDPSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2438,7 @@ func (x *UDPSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UDPSocket.ProtoReflect.Descriptor instead.
 func (*UDPSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UDPSocket) GetFamily() int32 {
@@ -2449,7 +2510,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2522,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2535,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -2526,7 +2587,7 @@ type IPCObject struct {
 
 func (x *IPCObject) Reset() {
 	*x = IPCObject{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2599,7 @@ func (x *IPCObject) String() string {
 func (*IPCObject) ProtoMessage() {}
 
 func (x *IPCObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2612,7 @@ func (x *IPCObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IPCObject.ProtoReflect.Descriptor instead.
 func (*IPCObject) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IPCObject) GetId() int32 {
@@ -2601,7 +2662,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2674,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2687,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Segment) GetObject() *IPCObject {
@@ -2669,7 +2730,7 @@ type Semaphores struct {
 
 func (x *Semaphores) Reset() {
 	*x = Semaphores{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2742,7 @@ func (x *Semaphores) String() string {
 func (*Semaphores) ProtoMessage() {}
 
 func (x *Semaphores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2755,7 @@ func (x *Semaphores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Semaphores.ProtoReflect.Descriptor instead.
 func (*Semaphores) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Semaphores) GetObject() *IPCObject {
@@ -2736,7 +2797,7 @@ type MessageQueue struct {
 
 func (x *MessageQueue) Reset() {
 	*x = MessageQueue{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2809,7 @@ func (x *MessageQueue) String() string {
 func (*MessageQueue) ProtoMessage() {}
 
 func (x *MessageQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2822,7 @@ func (x *MessageQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageQueue.ProtoReflect.Descriptor instead.
 func (*MessageQueue) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MessageQueue) GetObject() *IPCObject {
@@ -2797,7 +2858,7 @@ type Epoll_Watch struct {
 
 func (x *Epoll_Watch) Reset() {
 	*x = Epoll_Watch{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2870,7 @@ func (x *Epoll_Watch) String() string {
 func (*Epoll_Watch) ProtoMessage() {}
 
 func (x *Epoll_Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2883,7 @@ func (x *Epoll_Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll_Watch.ProtoReflect.Descriptor instead.
 func (*Epoll_Watch) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Epoll_Watch) GetFile() uint32 {
@@ -2865,7 +2926,7 @@ type Inotify_Watch struct {
 
 func (x *Inotify_Watch) Reset() {
 	*x = Inotify_Watch{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2938,7 @@ func (x *Inotify_Watch) String() string {
 func (*Inotify_Watch) ProtoMessage() {}
 
 func (x *Inotify_Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2951,7 @@ func (x *Inotify_Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inotify_Watch.ProtoReflect.Descriptor instead.
 func (*Inotify_Watch) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Inotify_Watch) GetNumber() int32 {
@@ -2933,7 +2994,7 @@ type Inotify_Event struct {
 
 func (x *Inotify_Event) Reset() {
 	*x = Inotify_Event{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3006,7 @@ func (x *Inotify_Event) String() string {
 func (*Inotify_Event) ProtoMessage() {}
 
 func (x *Inotify_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3019,7 @@ func (x *Inotify_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inotify_Event.ProtoReflect.Descriptor instead.
 func (*Inotify_Event) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16, 1}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *Inotify_Event) GetWatch() int32 {
@@ -3002,7 +3063,7 @@ type TCPSocket_Pending struct {
 
 func (x *TCPSocket_Pending) Reset() {
 	*x = TCPSocket_Pending{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3075,7 @@ func (x *TCPSocket_Pending) String() string {
 func (*TCPSocket_Pending) ProtoMessage() {}
 
 func (x *TCPSocket_Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3088,7 @@ func (x *TCPSocket_Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TCPSocket_Pending.ProtoReflect.Descriptor instead.
 func (*TCPSocket_Pending) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *TCPSocket_Pending) GetClient() uint32 {
@@ -3077,7 +3138,7 @@ type Semaphores_Adjustment struct {
 
 func (x *Semaphores_Adjustment) Reset() {
 	*x = Semaphores_Adjustment{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3150,7 @@ func (x *Semaphores_Adjustment) String() string {
 func (*Semaphores_Adjustment) ProtoMessage() {}
 
 func (x *Semaphores_Adjustment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3163,7 @@ func (x *Semaphores_Adjustment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Semaphores_Adjustment.ProtoReflect.Descriptor instead.
 func (*Semaphores_Adjustment) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Semaphores_Adjustment) GetPid() int32 {
@@ -3130,7 +3191,7 @@ var File_internal_sandbox_process_fds_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xe9\x03\n" +
+	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xa6\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.forkyard.fds.FileR\x05files\x12+\n" +
@@ -3144,7 +3205,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"semaphores\x18\t \x03(\v2\x18.forkyard.fds.SemaphoresR\n" +
 	"semaphores\x12A\n" +
 	"\x0emessage_queues\x18\n" +
-	" \x03(\v2\x1a.forkyard.fds.MessageQueueR\rmessageQueues\"\x9b\x01\n" +
+	" \x03(\v2\x1a.forkyard.fds.MessageQueueR\rmessageQueues\x12;\n" +
+	"\fmemory_files\x18\v \x03(\v2\x18.forkyard.fds.MemoryFileR\vmemoryFiles\"\x9b\x01\n" +
 	"\x05Table\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12:\n" +
 	"\vdescriptors\x18\x02 \x03(\v2\x18.forkyard.fds.DescriptorR\vdescriptors\x12(\n" +
@@ -3231,7 +3293,11 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04blob\x18\a \x01(\rR\x04blob\x12\x12\n" +
 	"\x04name\x18\b \x01(\fR\x04name\x12\x16\n" +
-	"\x06target\x18\t \x01(\fR\x06target\"\xb7\x01\n" +
+	"\x06target\x18\t \x01(\fR\x06target\"S\n" +
+	"\n" +
+	"MemoryFile\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\fR\x05names\x12/\n" +
+	"\bcontents\x18\x02 \x01(\v2\x13.forkyard.fds.GhostR\bcontents\"\xb7\x01\n" +
 	"\x04Pipe\x12\x12\n" +
 	"\x04fifo\x18\x01 \x01(\fR\x04fifo\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x12\n" +
@@ -3429,7 +3495,7 @@ func file_internal_sandbox_process_fds_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_sandbox_process_fds_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_sandbox_process_fds_state_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_sandbox_process_fds_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_sandbox_process_fds_state_proto_goTypes = []any{
 	(Lock_Kind)(0),                // 0: forkyard.fds.Lock.Kind
 	(UnixSocket_Phase)(0),         // 1: forkyard.fds.UnixSocket.Phase
@@ -3444,83 +3510,86 @@ var file_internal_sandbox_process_fds_state_proto_goTypes = []any{
 	(*Path)(nil),                  // 10: forkyard.fds.Path
 	(*Attributes)(nil),            // 11: forkyard.fds.Attributes
 	(*Ghost)(nil),                 // 12: forkyard.fds.Ghost
-	(*Pipe)(nil),                  // 13: forkyard.fds.Pipe
-	(*Terminal)(nil),              // 14: forkyard.fds.Terminal
-	(*TerminalEnd)(nil),           // 15: forkyard.fds.TerminalEnd
-	(*Eventfd)(nil),               // 16: forkyard.fds.Eventfd
-	(*Epoll)(nil),                 // 17: forkyard.fds.Epoll
-	(*Timerfd)(nil),               // 18: forkyard.fds.Timerfd
-	(*Inotify)(nil),               // 19: forkyard.fds.Inotify
-	(*Option)(nil),                // 20: forkyard.fds.Option
-	(*Credentials)(nil),           // 21: forkyard.fds.Credentials
-	(*Packet)(nil),                // 22: forkyard.fds.Packet
-	(*UnixSocket)(nil),            // 23: forkyard.fds.UnixSocket
-	(*TCPSocket)(nil),             // 24: forkyard.fds.TCPSocket
-	(*UDPSocket)(nil),             // 25: forkyard.fds.UDPSocket
-	(*NetlinkSocket)(nil),         // 26: forkyard.fds.NetlinkSocket
-	(*IPCObject)(nil),             // 27: forkyard.fds.IPCObject
-	(*Segment)(nil),               // 28: forkyard.fds.Segment
-	(*Semaphores)(nil),            // 29: forkyard.fds.Semaphores
-	(*MessageQueue)(nil),          // 30: forkyard.fds.MessageQueue
-	(*Epoll_Watch)(nil),           // 31: forkyard.fds.Epoll.Watch
-	(*Inotify_Watch)(nil),         // 32: forkyard.fds.Inotify.Watch
-	(*Inotify_Event)(nil),         // 33: forkyard.fds.Inotify.Event
-	(*TCPSocket_Pending)(nil),     // 34: forkyard.fds.TCPSocket.Pending
-	(*Semaphores_Adjustment)(nil), // 35: forkyard.fds.Semaphores.Adjustment
+	(*MemoryFile)(nil),            // 13: forkyard.fds.MemoryFile
+	(*Pipe)(nil),                  // 14: forkyard.fds.Pipe
+	(*Terminal)(nil),              // 15: forkyard.fds.Terminal
+	(*TerminalEnd)(nil),           // 16: forkyard.fds.TerminalEnd
+	(*Eventfd)(nil),               // 17: forkyard.fds.Eventfd
+	(*Epoll)(nil),                 // 18: forkyard.fds.Epoll
+	(*Timerfd)(nil),               // 19: forkyard.fds.Timerfd
+	(*Inotify)(nil),               // 20: forkyard.fds.Inotify
+	(*Option)(nil),                // 21: forkyard.fds.Option
+	(*Credentials)(nil),           // 22: forkyard.fds.Credentials
+	(*Packet)(nil),                // 23: forkyard.fds.Packet
+	(*UnixSocket)(nil),            // 24: forkyard.fds.UnixSocket
+	(*TCPSocket)(nil),             // 25: forkyard.fds.TCPSocket
+	(*UDPSocket)(nil),             // 26: forkyard.fds.UDPSocket
+	(*NetlinkSocket)(nil),         // 27: forkyard.fds.NetlinkSocket
+	(*IPCObject)(nil),             // 28: forkyard.fds.IPCObject
+	(*Segment)(nil),               // 29: forkyard.fds.Segment
+	(*Semaphores)(nil),            // 30: forkyard.fds.Semaphores
+	(*MessageQueue)(nil),          // 31: forkyard.fds.MessageQueue
+	(*Epoll_Watch)(nil),           // 32: forkyard.fds.Epoll.Watch
+	(*Inotify_Watch)(nil),         // 33: forkyard.fds.Inotify.Watch
+	(*Inotify_Event)(nil),         // 34: forkyard.fds.Inotify.Event
+	(*TCPSocket_Pending)(nil),     // 35: forkyard.fds.TCPSocket.Pending
+	(*Semaphores_Adjustment)(nil), // 36: forkyard.fds.Semaphores.Adjustment
 }
 var file_internal_sandbox_process_fds_state_proto_depIdxs = []int32{
 	8,  // 0: forkyard.fds.State.files:type_name -> forkyard.fds.File
 	4,  // 1: forkyard.fds.State.tables:type_name -> forkyard.fds.Table
 	7,  // 2: forkyard.fds.State.host_ends:type_name -> forkyard.fds.HostEnd
-	13, // 3: forkyard.fds.State.pipes:type_name -> forkyard.fds.Pipe
-	14, // 4: forkyard.fds.State.terminals:type_name -> forkyard.fds.Terminal
+	14, // 3: forkyard.fds.State.pipes:type_name -> forkyard.fds.Pipe
+	15, // 4: forkyard.fds.State.terminals:type_name -> forkyard.fds.Terminal
 	12, // 5: forkyard.fds.State.ghosts:type_name -> forkyard.fds.Ghost
-	28, // 6: forkyard.fds.State.segments:type_name -> forkyard.fds.Segment
-	29, // 7: forkyard.fds.State.semaphores:type_name -> forkyard.fds.Semaphores
-	30, // 8: forkyard.fds.State.message_queues:type_name -> forkyard.fds.MessageQueue
-	5,  // 9: forkyard.fds.Table.descriptors:type_name -> forkyard.fds.Descriptor
-	6,  // 10: forkyard.fds.Table.locks:type_name -> forkyard.fds.Lock
-	0,  // 11: forkyard.fds.Lock.kind:type_name -> forkyard.fds.Lock.Kind
-	9,  // 12: forkyard.fds.File.owner:type_name -> forkyard.fds.SignalOwner
-	10, // 13: forkyard.fds.File.path:type_name -> forkyard.fds.Path
-	15, // 14: forkyard.fds.File.terminal:type_name -> forkyard.fds.TerminalEnd
-	16, // 15: forkyard.fds.File.eventfd:type_name -> forkyard.fds.Eventfd
-	17, // 16: forkyard.fds.File.epoll:type_name -> forkyard.fds.Epoll
-	18, // 17: forkyard.fds.File.timerfd:type_name -> forkyard.fds.Timerfd
-	19, // 18: forkyard.fds.File.inotify:type_name -> forkyard.fds.Inotify
-	23, // 19: forkyard.fds.File.unix:type_name -> forkyard.fds.UnixSocket
-	24, // 20: forkyard.fds.File.tcp:type_name -> forkyard.fds.TCPSocket
-	25, // 21: forkyard.fds.File.udp:type_name -> forkyard.fds.UDPSocket
-	26, // 22: forkyard.fds.File.netlink:type_name -> forkyard.fds.NetlinkSocket
-	11, // 23: forkyard.fds.Ghost.attributes:type_name -> forkyard.fds.Attributes
-	11, // 24: forkyard.fds.Pipe.attributes:type_name -> forkyard.fds.Attributes
-	11, // 25: forkyard.fds.Terminal.attributes:type_name -> forkyard.fds.Attributes
-	31, // 26: forkyard.fds.Epoll.watches:type_name -> forkyard.fds.Epoll.Watch
-	32, // 27: forkyard.fds.Inotify.watches:type_name -> forkyard.fds.Inotify.Watch
-	33, // 28: forkyard.fds.Inotify.events:type_name -> forkyard.fds.Inotify.Event
-	21, // 29: forkyard.fds.Packet.credentials:type_name -> forkyard.fds.Credentials
-	1,  // 30: forkyard.fds.UnixSocket.phase:type_name -> forkyard.fds.UnixSocket.Phase
-	11, // 31: forkyard.fds.UnixSocket.attributes:type_name -> forkyard.fds.Attributes
-	21, // 32: forkyard.fds.UnixSocket.peer_credentials:type_name -> forkyard.fds.Credentials
-	22, // 33: forkyard.fds.UnixSocket.queue:type_name -> forkyard.fds.Packet
-	20, // 34: forkyard.fds.UnixSocket.options:type_name -> forkyard.fds.Option
-	21, // 35: forkyard.fds.UnixSocket.own_credentials:type_name -> forkyard.fds.Credentials
-	23, // 36: forkyard.fds.UnixSocket.unaccepted:type_name -> forkyard.fds.UnixSocket
-	2,  // 37: forkyard.fds.TCPSocket.phase:type_name -> forkyard.fds.TCPSocket.Phase
-	34, // 38: forkyard.fds.TCPSocket.pending:type_name -> forkyard.fds.TCPSocket.Pending
-	20, // 39: forkyard.fds.TCPSocket.options:type_name -> forkyard.fds.Option
-	22, // 40: forkyard.fds.UDPSocket.queue:type_name -> forkyard.fds.Packet
-	20, // 41: forkyard.fds.UDPSocket.options:type_name -> forkyard.fds.Option
-	20, // 42: forkyard.fds.NetlinkSocket.options:type_name -> forkyard.fds.Option
-	27, // 43: forkyard.fds.Segment.object:type_name -> forkyard.fds.IPCObject
-	27, // 44: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
-	35, // 45: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
-	27, // 46: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	29, // 6: forkyard.fds.State.segments:type_name -> forkyard.fds.Segment
+	30, // 7: forkyard.fds.State.semaphores:type_name -> forkyard.fds.Semaphores
+	31, // 8: forkyard.fds.State.message_queues:type_name -> forkyard.fds.MessageQueue
+	13, // 9: forkyard.fds.State.memory_files:type_name -> forkyard.fds.MemoryFile
+	5,  // 10: forkyard.fds.Table.descriptors:type_name -> forkyard.fds.Descriptor
+	6,  // 11: forkyard.fds.Table.locks:type_name -> forkyard.fds.Lock
+	0,  // 12: forkyard.fds.Lock.kind:type_name -> forkyard.fds.Lock.Kind
+	9,  // 13: forkyard.fds.File.owner:type_name -> forkyard.fds.SignalOwner
+	10, // 14: forkyard.fds.File.path:type_name -> forkyard.fds.Path
+	16, // 15: forkyard.fds.File.terminal:type_name -> forkyard.fds.TerminalEnd
+	17, // 16: forkyard.fds.File.eventfd:type_name -> forkyard.fds.Eventfd
+	18, // 17: forkyard.fds.File.epoll:type_name -> forkyard.fds.Epoll
+	19, // 18: forkyard.fds.File.timerfd:type_name -> forkyard.fds.Timerfd
+	20, // 19: forkyard.fds.File.inotify:type_name -> forkyard.fds.Inotify
+	24, // 20: forkyard.fds.File.unix:type_name -> forkyard.fds.UnixSocket
+	25, // 21: forkyard.fds.File.tcp:type_name -> forkyard.fds.TCPSocket
+	26, // 22: forkyard.fds.File.udp:type_name -> forkyard.fds.UDPSocket
+	27, // 23: forkyard.fds.File.netlink:type_name -> forkyard.fds.NetlinkSocket
+	11, // 24: forkyard.fds.Ghost.attributes:type_name -> forkyard.fds.Attributes
+	12, // 25: forkyard.fds.MemoryFile.contents:type_name -> forkyard.fds.Ghost
+	11, // 26: forkyard.fds.Pipe.attributes:type_name -> forkyard.fds.Attributes
+	11, // 27: forkyard.fds.Terminal.attributes:type_name -> forkyard.fds.Attributes
+	32, // 28: forkyard.fds.Epoll.watches:type_name -> forkyard.fds.Epoll.Watch
+	33, // 29: forkyard.fds.Inotify.watches:type_name -> forkyard.fds.Inotify.Watch
+	34, // 30: forkyard.fds.Inotify.events:type_name -> forkyard.fds.Inotify.Event
+	22, // 31: forkyard.fds.Packet.credentials:type_name -> forkyard.fds.Credentials
+	1,  // 32: forkyard.fds.UnixSocket.phase:type_name -> forkyard.fds.UnixSocket.Phase
+	11, // 33: forkyard.fds.UnixSocket.attributes:type_name -> forkyard.fds.Attributes
+	22, // 34: forkyard.fds.UnixSocket.peer_credentials:type_name -> forkyard.fds.Credentials
+	23, // 35: forkyard.fds.UnixSocket.queue:type_name -> forkyard.fds.Packet
+	21, // 36: forkyard.fds.UnixSocket.options:type_name -> forkyard.fds.Option
+	22, // 37: forkyard.fds.UnixSocket.own_credentials:type_name -> forkyard.fds.Credentials
+	24, // 38: forkyard.fds.UnixSocket.unaccepted:type_name -> forkyard.fds.UnixSocket
+	2,  // 39: forkyard.fds.TCPSocket.phase:type_name -> forkyard.fds.TCPSocket.Phase
+	35, // 40: forkyard.fds.TCPSocket.pending:type_name -> forkyard.fds.TCPSocket.Pending
+	21, // 41: forkyard.fds.TCPSocket.options:type_name -> forkyard.fds.Option
+	23, // 42: forkyard.fds.UDPSocket.queue:type_name -> forkyard.fds.Packet
+	21, // 43: forkyard.fds.UDPSocket.options:type_name -> forkyard.fds.Option
+	21, // 44: forkyard.fds.NetlinkSocket.options:type_name -> forkyard.fds.Option
+	28, // 45: forkyard.fds.Segment.object:type_name -> forkyard.fds.IPCObject
+	28, // 46: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
+	36, // 47: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
+	28, // 48: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_fds_state_proto_init() }
@@ -3554,7 +3623,7 @@ func file_internal_sandbox_process_fds_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_process_fds_state_proto_rawDesc), len(file_internal_sandbox_process_fds_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

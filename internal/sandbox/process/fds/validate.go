@@ -44,6 +44,10 @@ func validate(s *State, blobs int) (err error) {
 	for _, ghost := range s.Ghosts {
 		blob(ghost.Blob)
 	}
+	for _, file := range s.MemoryFiles {
+		check(file.isValid(), "a file in memory")
+		blob(file.Contents.GetBlob())
+	}
 	for _, segment := range s.Segments {
 		blob(segment.Blob)
 	}
