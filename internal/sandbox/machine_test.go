@@ -72,5 +72,5 @@ func testMonitorsFindWhatTheyExpect(t *testing.T, y *yard) {
 	// sched_getcpu could name any of these.
 	const pin = `last=$(sed -n 's/^Cpus_allowed_list:.*[^0-9]//p' /proc/self/status); taskset -c $last nproc`
 	equal(t, b.sh(pin), "1\n")
-	equal(t, b.sh(`read major minor name rest </proc/diskstats; ls -d /sys/block/$name`), "/sys/block/vda\n")
+	equal(t, b.sh(`read major minor name rest </proc/diskstats; ls -d /sys/block/$name /sys/class/power_supply`), "/sys/block/vda\n/sys/class/power_supply\n")
 }

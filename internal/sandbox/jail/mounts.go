@@ -81,7 +81,7 @@ func fillTemplate(root string) error {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	var errs []error
-	for _, dir := range []string{"dev/pts", memoryDir, "sys/fs/cgroup", cpuDir, machinesDir, "proc", "root", "empty"} {
+	for _, dir := range []string{"dev/pts", memoryDir, "sys/class/power_supply", "sys/fs/cgroup", cpuDir, machinesDir, "proc", "root", "empty"} {
 		errs = append(errs, os.MkdirAll(root+dir, 0o755))
 	}
 	for name, number := range devices.Numbers {
