@@ -77,8 +77,8 @@ for line in open("/maps"):
         memory.seek(at)
         page = memory.read(4096)
         if page.startswith(b"fy stubs"):
-            print(hex(at), "header", page[:48].hex())
-            page = page[48:]
+            print(hex(at), "header", page[:168].hex())
+            page = page[168:]
         print(hex(at), hashlib.md5(page).hexdigest())'`
 
 const untranslatable = `

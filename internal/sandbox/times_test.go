@@ -67,3 +67,44 @@ func TestStartTimesSurvive(t *testing.T) {
 		t.Errorf("mounts have outlived their processes:\n%s", mounts)
 	}
 }
+
+// watchCPU reads its CPU time in every way without a pause, so that captures find it in the middle of doing so.
+const watchCPU = `import os, resource, subprocess, sys, time
+def stat(): return [int(n) / 100 for n in open("/proc/self/stat").read().split()[13:17]]
+def read():
+    own, children = resource.getrusage(resource.RUSAGE_SELF), resource.getrusage(resource.RUSAGE_CHILDREN)
+    return [time.process_time(), own.ru_utime, own.ru_stime, children.ru_utime, children.ru_stime, *os.times()[:4]]
+subprocess.run([sys.executable, "-c", "import time\nwhile time.process_time() < 0.3: pass"])
+while time.process_time() < 0.5: pass
+print("began", flush=True)
+last = read()
+while not os.path.exists("/stop"):
+    for _ in range(100):
+        now = read()
+        assert all(a <= b for a, b in zip(last, now)), (last, now)
+        last = now
+    assert open("/proc/self/stat").read().split()[2] == "R"
+before, now, after = stat(), read(), stat()
+for clock in now[0], now[1] + now[2], now[5] + now[6]:
+    assert sum(before[:2]) - 0.05 < clock < sum(after[:2]) + 0.05, (before, now, after)
+assert 0.3 <= now[3] + now[4] < sum(after[2:]) + 0.05, (now, after)
+if os.fork() == 0: os._exit(max(read()) > 0.25)
+assert os.wait()[1] == 0, "a new child has its parent's time"`
+
+func TestCPUTimesCarryOn(t *testing.T) {
+	y := newYard(t)
+	b := y.create(t, nil)
+	b.inFlight(&api.ExecRequest{Target: key("watch"), Argv: []string{"python3", "-c", watchCPU}})
+	for i := range 30 {
+		if i%2 == 0 {
+			b = b.move(y)
+		} else {
+			check(t, b.Park(t.Context()))
+		}
+		b.sh("sleep 0.02")
+	}
+	b.sh("touch /stop")
+	r := b.attach("watch")
+	equal(t, r.stderr.String(), "")
+	equal(t, r.exit.Code, 0)
+}

@@ -125,6 +125,7 @@ func setLoginUID(b *tracee.Batch, in *state.Process) {
 
 func (c *capture) askAttributes(q *question, leader *thread, scratch *tracee.Scratch, out *state.Process) {
 	out.Umask = uint32(leader.status.Uint("Umask", 8))
+	askCPU(q, out)
 	out.Settings = askSettings(q, slices.Concat(processSettings, memorySettings))
 	// Only mlockall(MCL_FUTURE) would have locked our own new mapping, and locked memory refuses this advice.
 	probe := q.Call(unix.SYS_MADVISE, scratch.Addr, pageSize, unix.MADV_COLD).MayFail()

@@ -63,8 +63,10 @@ func (c *capture) installStubs() error {
 		if entry, emulates := emulatorEntry(p.pid); emulates {
 			code = onlyFileAt(code, entry)
 		}
+		patient := &patient{frozenProcess: p, budget: searcher.budget}
 		var obstacle *stubs.Obstacle
-		if p.stubs, obstacle, err = stubs.Redirect(&patient{frozenProcess: p, budget: searcher.budget}, code, disk); err != nil {
+		p.stubs, obstacle, err = stubs.Redirect(patient, code, disk)
+		if err = cmp.Or(err, patient.moveClockReaders()); err != nil {
 			return fmt.Errorf("redirecting the calls of process %d: %w", p.pid, err)
 		}
 		if obstacle != nil && c.untranslated == nil {
@@ -234,14 +236,34 @@ func moveThread(t *thread, move func(uint64) uint64) {
 	r.Rip = to
 }
 
-// renumber tells a restored process's stubs about its new disk.
-func (r *restorer) renumber(tid int, memory *state.Memory) error {
-	for _, page := range memory.Stubs {
-		if err := tracee.WriteMemory(tid, page.Address, stubs.Header(page, r.disk)); err != nil {
+// tellStubs tells a restored process's stubs about its new disk, and the CPU time that it has used.
+func (r *restorer) tellStubs(p *state.Process, t *task) error {
+	write := func(address uint64, data []byte) error { return tracee.WriteMemory(t.threads[0].TID, address, data) }
+	for _, page := range p.Memory.Stubs {
+		if err := write(page.Address, stubs.Header(page, r.disk, usedBy(p))); err != nil {
 			return fmt.Errorf("its stubs: %w", err)
 		}
 	}
+	if site := clockSite(); site != nil && r.vdsos[p.Pid] != 0 {
+		if err := site.Redirect(write, r.vdsos[p.Pid], usedBy(p)); err != nil {
+			return fmt.Errorf("its vDSO: %w", err)
+		}
+	}
 	return nil
+}
+
+// moveClockReaders keeps any thread from being captured between a reading of its CPU clock and the stub's addition.
+func (p *patient) moveClockReaders() error {
+	site := clockSite()
+	if site == nil || !slices.ContainsFunc(p.threads, func(t *thread) bool { return t.tie.vdso }) {
+		return nil
+	}
+	maps, err := tracee.ReadMaps(p.pid)
+	i := slices.IndexFunc(maps, func(m tracee.Mapping) bool { return m.Path == vdsoName && isKernelArea(&m) })
+	if i < 0 {
+		return err
+	}
+	return p.MoveThreads(func(address uint64) uint64 { return site.Move(maps[i].Start, address) })
 }
 
 // isPrivateMemory reports whether a page of stubs can lie at an address. Anywhere else might be the code that

@@ -192,7 +192,7 @@ func (r *restorer) loadMemory(p *state.Process, t *task) error {
 		}
 		a.setFlags(t.batch)
 	}
-	return r.loadVDSO(p.Memory, t, parked, low)
+	return r.loadVDSO(p, t, parked, low)
 }
 
 func (a areaLayout) setFlags(b *tracee.Batch) {

@@ -64,7 +64,8 @@ type restorer struct {
 	own     map[int32]*pager.Source  // by pid
 	files   *fds.Restorer
 	disk    stubs.Disk
-	tasks   map[int32]*task // by pid
+	tasks   map[int32]*task  // by pid
+	vdsos   map[int32]uint64 // by pid: where the kernel's vDSO goes
 	bearers map[int32]*tracee.Thread
 	keeper  *task // of init's descriptor table, if there are bearers
 }
@@ -92,7 +93,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 		return map[uint64]*os.File{}, nil
 	}
 	r := &restorer{sandbox: s, ctx: ctx, options: options, blobs: image.Memory, tasks: map[int32]*task{},
-		bearers: map[int32]*tracee.Thread{}}
+		vdsos: map[int32]uint64{}, bearers: map[int32]*tracee.Thread{}}
 	if r.init, err = tracee.ReadFields(s.init, "status"); err != nil {
 		return nil, err
 	}
@@ -381,7 +382,7 @@ func (r *restorer) loadProcess(p *state.Process, t *task) error {
 		}
 	}
 	tid := t.threads[0].TID
-	return errors.Join(r.renumber(tid, p.Memory), r.pinPages(tid, p), setOOMScore(tid, p))
+	return errors.Join(r.tellStubs(p, t), r.pinPages(tid, p), setOOMScore(tid, p))
 }
 
 func (r *restorer) isInitRoot(id fds.ID) bool {

@@ -9,11 +9,12 @@ import (
 
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 // A restored process shows its old start time and CPU times in /proc/PID/stat, because a restore covers that file
-// with one of package procstat.
+// with one of package procstat. Stubs add the CPU times to the answers of system calls.
 
 // ClockTick is the unit of those times. The offset of a sandbox's CLOCK_BOOTTIME must be a multiple of it, or a start
 // time that we read from outside could be rounded otherwise than one that a program reads inside.
@@ -22,33 +23,66 @@ const ClockTick = 10 * time.Millisecond
 // maxCovered bounds the mounts of one restore. The processes nearest to init get them.
 const maxCovered = 1024
 
-// A covering is what has been mounted over the stat of a process.
+// A covering is what a restored process is shown in place of the kernel's times.
 type covering struct {
 	realStart int64 // tells the process from a later one with its pid
-	procstat.Times
+	start     uint64
+	used      stubs.Used
 }
 
-// saveTimes takes the process's pid on the host.
+// coveringOf takes the process's pid on the host. One that was never restored is shown the kernel's times.
+func (c *capture) coveringOf(pid int, stat tracee.Stat) covering {
+	start := stat.Field(procstat.StartField)
+	if before, covered := c.sandbox.coverings[pid]; covered && before.realStart == start {
+		return before
+	}
+	return covering{start: uint64(max(start+c.clocks.boottime/int64(ClockTick), 0))}
+}
+
+// saveTimes takes the process's pid on the host. For one that lives, it leaves the CPU time since its restore to askCPU.
 func (c *capture) saveTimes(pid int, out *state.Process) error {
 	stat, err := tracee.ReadProcessStat(pid)
 	if err != nil {
 		return err
 	}
-	start := stat.Field(procstat.StartField)
-	before, covered := c.sandbox.coverings[pid]
-	if !covered || before.realStart != start {
-		before.Times = procstat.Times{Start: uint64(max(start+c.clocks.boottime/int64(ClockTick), 0))}
-	}
-	out.StartTicks = before.Start
-	for i, used := range before.CPU {
-		out.CpuTicks = append(out.CpuTicks, used+uint64(stat.Field(procstat.FirstCPUField+i)))
+	before := c.coveringOf(pid, stat)
+	out.StartTicks = before.start
+	for i, used := range before.used.Times {
+		if out.Zombie {
+			used += time.Duration(stat.Field(procstat.FirstCPUField+i)) * ClockTick
+		}
+		out.CpuNs = append(out.CpuNs, int64(used))
 	}
 	return nil
 }
 
+// askCPU has the process report its times, since /proc has only ticks.
+func askCPU(q *question, out *state.Process) {
+	const usageSize = 144
+	for i, who := range []int{unix.RUSAGE_SELF, unix.RUSAGE_CHILDREN} {
+		usage := q.Out(usageSize)
+		q.Call(unix.SYS_GETRUSAGE, who, usage)
+		q.then(func() error {
+			out.CpuNs[2*i] += decodeTime(usage.Word(0), usage.Word(1), time.Microsecond)
+			out.CpuNs[2*i+1] += decodeTime(usage.Word(2), usage.Word(3), time.Microsecond)
+			return nil
+		})
+	}
+}
+
+func usedBy(p *state.Process) stubs.Used {
+	used := stubs.Used{PID: p.Pid}
+	for i, ns := range p.CpuNs[:min(len(p.CpuNs), len(used.Times))] {
+		used.Times[i] = time.Duration(max(ns, 0))
+	}
+	return used
+}
+
 func timesOf(p *state.Process) procstat.Times {
 	times := procstat.Times{Start: p.StartTicks}
-	copy(times.CPU[:], p.CpuTicks)
+	for i, used := range usedBy(p).Times {
+		times.CPU[i] = uint64(used / ClockTick)
+	}
 	return times
 }
 
@@ -79,13 +113,15 @@ func (r *restorer) openStats(files map[uint32]int) error {
 func (r *restorer) coverStats() error {
 	init := r.tasks[initPID]
 	r.sandbox.coverings = map[int]covering{}
-	for _, p := range r.coveredProcesses() {
+	for _, p := range r.state.Processes {
 		pid := r.tasks[p.Pid].threads[0].TID
 		stat, err := tracee.ReadStat(pid)
 		if err != nil {
 			return err
 		}
-		r.sandbox.coverings[pid] = covering{stat.Field(procstat.StartField), timesOf(p)}
+		r.sandbox.coverings[pid] = covering{stat.Field(procstat.StartField), p.StartTicks, usedBy(p)}
+	}
+	for _, p := range r.coveredProcesses() {
 		target := fmt.Sprintf("/proc/%d/stat", p.Pid)
 		init.batch.Call(unix.SYS_MOVE_MOUNT, r.passed[statNumber(p)], "", unix.AT_FDCWD, target, unix.MOVE_MOUNT_F_EMPTY_PATH).Label("covering " + target)
 	}

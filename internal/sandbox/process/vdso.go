@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"golang.org/x/sys/unix"
 )
@@ -75,6 +76,20 @@ var hostVDSO = sync.OnceValue(func() *state.VDSO {
 	return v
 })
 
+// clockSite is that of this kernel's vDSO, if it has one.
+var clockSite = sync.OnceValue(func() *stubs.ClockSite {
+	maps, _ := tracee.ReadMaps(os.Getpid())
+	for _, m := range maps {
+		if m.Path != vdsoName {
+			continue
+		}
+		if image := make([]byte, m.Size()); tracee.ReadMemory(os.Getpid(), m.Start, image) == nil {
+			return stubs.FindClockSite(image)
+		}
+	}
+	return nil
+})
+
 // clearAddressSpace appends the calls that unmap all of init but the scratch and the kernel's areas. It leaves
 // those just below the scratch, where no process has anything, and returns them.
 func (r *restorer) clearAddressSpace(b *tracee.Batch, scratch uint64) (parked map[string]span, low uint64) {
@@ -94,9 +109,11 @@ func moveArea(b *tracee.Batch, from span, to uint64) {
 }
 
 // loadVDSO follows clearAddressSpace and the loading of all other memory.
-func (r *restorer) loadVDSO(memory *state.Memory, t *task, parked map[string]span, low uint64) error {
+func (r *restorer) loadVDSO(p *state.Process, t *task, parked map[string]span, low uint64) error {
+	memory := p.Memory
 	i := slices.IndexFunc(memory.Areas, func(area *state.Area) bool { return area.Kernel == vdsoName })
 	if r.state.Vdso.GetBuild() != hostVDSO().Build && i >= 0 {
+		r.vdsos[p.Pid] = parked[vdsoName].Start
 		return r.proxyVDSO(memory, i, t, parked[vdsoName].Start)
 	}
 	for _, area := range memory.Areas {
@@ -105,6 +122,9 @@ func (r *restorer) loadVDSO(memory *state.Memory, t *task, parked map[string]spa
 		} else if area.Kernel != "" && i >= 0 {
 			return corrupt("%.20s has %d bytes", area.Kernel, area.End-area.Start)
 		}
+	}
+	if i >= 0 {
+		r.vdsos[p.Pid] = memory.Areas[i].Start
 	}
 	if low < t.scratch.Addr {
 		t.batch.Call(unix.SYS_MUNMAP, low, t.scratch.Addr-low)

@@ -119,9 +119,9 @@ func (f File) hostPID() (int, error) {
 	return int(pid), nil
 }
 
-// text returns what a user, given by the host's id, is to read. The sandbox's own copy of the real file is covered.
+// text returns what a thread, with the host's ids, is to read. The sandbox's own copy of the real file is covered.
 // So the sums over all threads come from the host's copy, and the pids from the sandbox's file for the first thread.
-func (f File) text(hostPID int, reader uint32) ([]byte, error) {
+func (f File) text(hostPID int, reader fuse.Caller) ([]byte, error) {
 	whole, err := readStat(fmt.Sprintf("/proc/%d/stat", hostPID))
 	if err != nil {
 		return nil, err
@@ -142,7 +142,10 @@ func (f File) text(hostPID int, reader uint32) ([]byte, error) {
 		since, _ := strconv.ParseUint(string(*field), 10, 64)
 		*field = strconv.AppendUint(nil, before+since, 10)
 	}
-	if reader != whole.owner && !f.isRoot(reader) {
+	if int(reader.Pid) == hostPID { // it sleeps only because it waits for us
+		*whole.field(firstAfterName) = []byte("R")
+	}
+	if reader.Uid != whole.owner && !f.isRoot(reader.Uid) {
 		for n, hidden := range guardedFields {
 			*whole.field(n) = []byte(hidden)
 		}
@@ -269,7 +272,7 @@ func (s *server) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.ReadRe
 		s.readers <- struct{}{}
 		defer func() { <-s.readers }()
 		var err error
-		if text, err = s.file(in.NodeId).text(int(in.Fh&(1<<pidBits-1)), in.Uid); err != nil {
+		if text, err = s.file(in.NodeId).text(int(in.Fh&(1<<pidBits-1)), in.Caller); err != nil {
 			return nil, fuse.Status(unix.ESRCH)
 		}
 		s.texts.Set(in.Fh, text)

@@ -215,9 +215,10 @@ type Process struct {
 	LoginUid     *uint32 `protobuf:"varint,23,opt,name=login_uid,json=loginUid,proto3,oneof" json:"login_uid,omitempty"` // unset if it is init's
 	// The thread of its parent whose end it is to be told of, unless that is the first.
 	ParentThread int32 `protobuf:"varint,24,opt,name=parent_thread,json=parentThread,proto3" json:"parent_thread,omitempty"`
-	// As /proc/PID/stat shows them; see procstat.Times.
-	StartTicks    uint64   `protobuf:"varint,40,opt,name=start_ticks,json=startTicks,proto3" json:"start_ticks,omitempty"`
-	CpuTicks      []uint64 `protobuf:"varint,41,rep,packed,name=cpu_ticks,json=cpuTicks,proto3" json:"cpu_ticks,omitempty"`
+	// As /proc/PID/stat shows it.
+	StartTicks uint64 `protobuf:"varint,40,opt,name=start_ticks,json=startTicks,proto3" json:"start_ticks,omitempty"`
+	// See stubs.Used.
+	CpuNs         []int64 `protobuf:"varint,42,rep,packed,name=cpu_ns,json=cpuNs,proto3" json:"cpu_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,9 +428,9 @@ func (x *Process) GetStartTicks() uint64 {
 	return 0
 }
 
-func (x *Process) GetCpuTicks() []uint64 {
+func (x *Process) GetCpuNs() []int64 {
 	if x != nil {
-		return x.CpuTicks
+		return x.CpuNs
 	}
 	return nil
 }
@@ -1263,7 +1264,7 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\tfunctions\x18\x02 \x03(\v2%.forkyard.process.VDSO.FunctionsEntryR\tfunctions\x1a<\n" +
 	"\x0eFunctionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc7\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc1\a\n" +
 	"\aProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x05R\x06parent\x12\x14\n" +
@@ -1294,8 +1295,8 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\tlogin_uid\x18\x17 \x01(\rH\x01R\bloginUid\x88\x01\x01\x12#\n" +
 	"\rparent_thread\x18\x18 \x01(\x05R\fparentThread\x12\x1f\n" +
 	"\vstart_ticks\x18( \x01(\x04R\n" +
-	"startTicks\x12\x1b\n" +
-	"\tcpu_ticks\x18) \x03(\x04R\bcpuTicks\x1a;\n" +
+	"startTicks\x12\x15\n" +
+	"\x06cpu_ns\x18* \x03(\x03R\x05cpuNs\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +

@@ -16,7 +16,8 @@ const (
 	deviceBirthAt  = 24
 	statxVariant   = 8
 	highestInodeAt = 40
-	headerSize     = 48
+	usedAt         = 48
+	headerSize     = usedAt + usedSize
 )
 
 // A Disk is the mount that holds a sandbox's files.
@@ -27,17 +28,18 @@ type Disk struct {
 }
 
 // Header returns what the start of a page must hold while the process runs on a disk.
-func Header(page *Page, disk Disk) []byte {
+func Header(page *Page, disk Disk, used Used) []byte {
 	header := []byte(magic)
 	for _, device := range []uint64{disk.Device, page.BirthDevice} {
 		header = le.AppendUint64(header, device)
 		header = le.AppendUint64(header, uint64(unix.Minor(device))<<32|uint64(unix.Major(device)))
 	}
 	// When the newest files have been deleted, their numbers are given to new ones.
-	return le.AppendUint64(header, uint64(min(page.HighestInode, disk.HighestInode)))
+	header = le.AppendUint64(header, uint64(min(page.HighestInode, disk.HighestInode)))
+	return append(header, used.encode()...)
 }
 
-// An answer says where a call leaves the numbers of files.
+// An answer says where a call leaves the numbers of files, or CPU times.
 type answer int
 
 const (
@@ -47,6 +49,9 @@ const (
 	entriesInRSI
 	// neverInterrupted is for a call that has no such numbers, and is made again after EINTR.
 	neverInterrupted
+	usageInRSI
+	ticksInRDI
+	timespecInRSI
 )
 
 // An assembler builds code that is to lie at an address.
@@ -74,6 +79,9 @@ func (a *assembler) distance(from, to uint64) uint32 {
 
 const (
 	jumpOpcode      = 0xe9
+	loadOpcode      = 0xb8
+	farIfNotEqual   = 0x85
+	farIfNegative   = 0x88
 	shortJump       = 0xeb
 	shortIfBelow    = 0x72
 	shortIfEqual    = 0x74
@@ -89,6 +97,15 @@ func (a *assembler) skip(opcode byte) (land func()) {
 	from := len(a.code)
 	return func() { a.code[from-1] = byte(len(a.code) - from) }
 }
+
+// skipFar is skip for any distance.
+func (a *assembler) skipFar(opcode ...byte) (land func()) {
+	a.emitRelative(a.here(), opcode...)
+	from := len(a.code)
+	return func() { le.PutUint32(a.code[from-4:], uint32(len(a.code)-from)) }
+}
+
+func (a *assembler) loadNumber(number uint32) { a.emit(le.AppendUint32([]byte{loadOpcode}, number)...) } // mov eax, number
 
 // emitCopy emits instructions that were at an address. Each keeps its offset, since only the last may grow.
 func (a *assembler) emitCopy(code []byte, from uint64) error {
@@ -133,8 +150,8 @@ type stub struct {
 	code []byte
 	// movedCall is the address of the copy of the call, if the original has been replaced.
 	movedCall uint64
-	// stats are the stretches from each "again" to the end of its translation.
-	stats []extent
+	// repeated are the stretches from an "again" to the end of its translation, for the calls that change nothing.
+	repeated []extent
 }
 
 // assemble returns the stub at an address for a site whose code is at another.
@@ -151,19 +168,15 @@ func assemble(site *Site, original, address uint64) (*stub, error) {
 			continue
 		}
 		a.emit(le.AppendUint32([]byte{0x3d}, call.number)...) // cmp eax, number
-		next := a.skip(shortIfNotEqual)
+		next := a.skipFar(0x0f, farIfNotEqual)
 		again := a.here()
-		a.emit(le.AppendUint32([]byte{0xb8}, call.number)...) // mov eax, number
-		a.emit(syscallOpcode...)
-		switch call.answer {
-		case neverInterrupted:
-			a.emit(0x48, 0x83, 0xf8, 0xfc) // cmp rax, -EINTR
-			a.emit(shortIfEqual, byte(again-a.here()-2))
-		case entriesInRSI:
-			a.translateEntries(header)
-		default:
-			a.translateStat(header, call.answer)
-			s.stats = append(s.stats, extent{again, a.here()})
+		if call.answer == usageInRSI || call.answer == ticksInRDI {
+			a.callForCPU(call, header+usedAt)
+		} else {
+			a.callAndTranslate(call, header)
+		}
+		if call.answer != neverInterrupted && call.answer != entriesInRSI {
+			s.repeated = append(s.repeated, extent{again, a.here()})
 		}
 		a.emit(jumpOpcode, 0, 0, 0, 0)
 		returns = append(returns, len(a.code))
@@ -189,6 +202,21 @@ func assemble(site *Site, original, address uint64) (*stub, error) {
 	}
 	s.code = a.code
 	return s, nil
+}
+
+func (a *assembler) callAndTranslate(call translatedCall, header uint64) {
+	again := a.here()
+	a.loadNumber(call.number)
+	a.emit(syscallOpcode...)
+	switch call.answer {
+	case neverInterrupted:
+		a.emit(0x48, 0x83, 0xf8, 0xfc) // cmp rax, -EINTR
+		a.emit(shortIfEqual, byte(again-a.here()-2))
+	case entriesInRSI:
+		a.translateEntries(header)
+	default:
+		a.translateStat(header, call.answer)
+	}
 }
 
 // translateStat emits this:

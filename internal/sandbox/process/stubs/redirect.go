@@ -166,7 +166,7 @@ func (r *redirection) plan(site *Site, c Code) error {
 			return err
 		}
 		r.pages[address] = &Page{Address: address, BirthDevice: r.disk.Device, HighestInode: r.disk.HighestInode}
-		r.fresh = append(r.fresh, &assembler{address: address, code: Header(r.pages[address], r.disk)})
+		r.fresh = append(r.fresh, &assembler{address: address, code: Header(r.pages[address], r.disk, Used{})})
 	}
 }
 
@@ -238,9 +238,9 @@ func (r *redirection) move(address uint64) uint64 {
 				known, _ := assemble(p.Site, p.original, p.address) // if that fails, it is no stub of ours
 				p.stub = cmp.Or(known, new(stub))
 			}
-			for _, stat := range p.stats {
-				if stat.start <= address && address < stat.end {
-					return stat.start
+			for _, call := range p.repeated {
+				if call.start <= address && address < call.end {
+					return call.start
 				}
 			}
 		}

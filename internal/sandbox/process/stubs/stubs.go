@@ -8,10 +8,10 @@
 // exec drops them. journal/stubs.md has the reasons and the measurements.
 //
 // Stubs also repeat the calls that the host answers, when a signal has made one fail with EINTR before the host heard
-// of it. Elsewhere those calls never give that error.
+// of it. Elsewhere those calls never give that error. And they keep CPU times from beginning again (cpu.go).
 //
 // Search finds the sites of an ELF file. Redirect installs the stubs in a stopped process. A restore then writes
-// Header at the start of each Page, and nowhere else.
+// Header at the start of each Page, and nowhere else but in the vDSO.
 //
 // Invariants:
 //
@@ -58,6 +58,8 @@ var translated = []translatedCall{
 	{unix.SYS_SYSINFO, neverInterrupted},
 	{unix.SYS_SCHED_GETAFFINITY, neverInterrupted},
 	{unix.SYS_SCHED_SETAFFINITY, neverInterrupted},
+	{unix.SYS_GETRUSAGE, usageInRSI},
+	{unix.SYS_TIMES, ticksInRDI},
 }
 
 var anyCall = callSet(1)<<len(translated) - 1
@@ -74,7 +76,7 @@ func callsNumbered(number uint32) callSet {
 // namesFiles reports whether any of the calls answers with numbers of files.
 func (set callSet) namesFiles() bool {
 	for i, call := range translated {
-		if set&(1<<i) != 0 && call.answer != neverInterrupted {
+		if set&(1<<i) != 0 && call.answer <= entriesInRSI {
 			return true
 		}
 	}

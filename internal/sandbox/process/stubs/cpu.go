@@ -1,0 +1,165 @@
+package stubs
+
+import (
+	"bytes"
+	"debug/elf"
+	"encoding/binary"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The kernel cannot set a process's CPU times, so stubs add what it had used before it was restored. A child that
+// inherits them has another pid, and gets the kernel's answers.
+
+// Used is the CPU time of a process from before its last restore. The zero value belongs to no process.
+type Used struct {
+	PID int32
+	// Times are the user and system time of the process, and then those of the children that it has waited for.
+	Times [4]time.Duration
+}
+
+// Where the parts of a Used lie in its encoding.
+const (
+	pidAt      = 0
+	timevalsAt = 8  // as getrusage has them
+	ticksAt    = 72 // as times does
+	timespecAt = 104
+	usedSize   = 120
+
+	timeSize = 16
+)
+
+func (u Used) encode() []byte {
+	const tick = 10 * time.Millisecond
+	b := le.AppendUint64(nil, uint64(u.PID))
+	appendTime := func(d, unit time.Duration) {
+		b = le.AppendUint64(le.AppendUint64(b, uint64(d/time.Second)), uint64(d%time.Second/unit))
+	}
+	for _, d := range u.Times {
+		appendTime(d, time.Microsecond)
+	}
+	for _, d := range u.Times {
+		b = le.AppendUint64(b, uint64(d/tick))
+	}
+	appendTime(u.Times[0]+u.Times[1], time.Nanosecond)
+	return b
+}
+
+// callForCPU emits a call whose answer has the Used at an address added to it:
+//
+//	if getpid() == used.pid: make the call; if it succeeded, add
+//	else:                    make the call
+func (a *assembler) callForCPU(call translatedCall, used uint64) {
+	a.loadNumber(unix.SYS_GETPID)
+	a.emit(syscallOpcode...)
+	a.emitRelative(used+pidAt, 0x3b, 0x05) // cmp eax, [pid]
+	a.loadNumber(call.number)
+	own := a.skip(shortIfEqual)
+	a.emit(syscallOpcode...)
+	inherited := a.skipFar(jumpOpcode)
+	own()
+	a.emit(syscallOpcode...)
+	a.emit(0x48, 0x85, 0xc0) // test rax, rax
+	failed := a.skipFar(0x0f, farIfNegative)
+	switch call.answer {
+	case usageInRSI:
+		a.pointR11(used + timevalsAt)
+		a.emit(0x85, 0xff) // test edi, edi
+		self := a.skip(shortIfEqual)
+		a.pointR11(used + timevalsAt + 2*timeSize)
+		a.emit(0x83, 0xff, 0xff) // cmp edi, RUSAGE_CHILDREN
+		thread := a.skip(shortIfNotEqual)
+		self()
+		a.addTime(0, 1e6)
+		a.addTime(timeSize, 1e6)
+		thread()
+	case ticksInRDI:
+		a.emit(0x48, 0x85, 0xff) // test rdi, rdi
+		nowhere := a.skip(shortIfEqual)
+		a.pointR11(used + ticksAt)
+		for at := byte(0); at < 32; at += 8 {
+			a.emit(0x49, 0x8b, 0x4b, at) // mov rcx, [r11+at]
+			a.emit(0x48, 0x01, 0x4f, at) // add [rdi+at], rcx
+		}
+		nowhere()
+	default:
+		a.pointR11(used + timespecAt)
+		a.addTime(0, 1e9)
+	}
+	inherited()
+	failed()
+}
+
+func (a *assembler) pointR11(address uint64) { a.emitRelative(address, 0x4c, 0x8d, 0x1d) } // lea r11, [address]
+
+// addTime adds the seconds and their fraction at r11+at to those at rsi+at.
+func (a *assembler) addTime(at byte, perSecond uint32) {
+	a.emit(0x49, 0x8b, 0x4b, at)                                    // mov rcx, [r11+at]
+	a.emit(0x48, 0x01, 0x4e, at)                                    // add [rsi+at], rcx
+	a.emit(0x49, 0x8b, 0x4b, at+8)                                  // mov rcx, [r11+at+8]
+	a.emit(0x48, 0x03, 0x4e, at+8)                                  // add rcx, [rsi+at+8]
+	a.emit(le.AppendUint32([]byte{0x48, 0x81, 0xf9}, perSecond)...) // cmp rcx, perSecond
+	noCarry := a.skip(shortIfBelow)
+	a.emit(le.AppendUint32([]byte{0x48, 0x81, 0xe9}, perSecond)...) // sub rcx, perSecond
+	a.emit(0x48, 0xff, 0x46, at)                                    // inc qword [rsi+at]
+	noCarry()
+	a.emit(0x48, 0x89, 0x4e, at+8) // mov [rsi+at+8], rcx
+}
+
+// A ClockSite is the system call with which a vDSO reads the clocks that it cannot work out itself. Programs read
+// CLOCK_PROCESS_CPUTIME_ID through it. Every restore gives a process a new vDSO, and so redirects it again, to a stub in
+// the padding at the vDSO's end. Only one instruction is replaced, so no thread can be in the middle of the jump.
+type ClockSite struct {
+	// These are offsets in the vDSO: of the instruction that loads the call's number, and of the stub's data.
+	load, used uint64
+	end        uint64
+}
+
+// FindClockSite returns nil if a vDSO does not make the call in the usual way, or has no room for a stub.
+func FindClockSite(vdso []byte) *ClockSite {
+	call := append(le.AppendUint32([]byte{loadOpcode}, unix.SYS_CLOCK_GETTIME), syscallOpcode...)
+	var header elf.Header64
+	if _, err := binary.Decode(vdso, le, &header); err != nil || bytes.Count(vdso, call) != 1 {
+		return nil
+	}
+	// The section headers come last.
+	site := &ClockSite{load: uint64(bytes.Index(vdso, call)), used: header.Shoff + uint64(header.Shnum)*uint64(header.Shentsize)}
+	site.end = site.used + uint64(len(site.stub(Used{})))
+	if site.end > uint64(len(vdso)) || len(bytes.TrimRight(vdso, "\x00")) > int(site.used) {
+		return nil
+	}
+	return site
+}
+
+// stub returns the data and then the code. Both refer to the vDSO only by distance.
+func (s *ClockSite) stub(used Used) []byte {
+	a := &assembler{address: s.used, code: used.encode()}
+	a.emit(0x83, 0xff, unix.CLOCK_PROCESS_CPUTIME_ID) // cmp edi, CLOCK_PROCESS_CPUTIME_ID
+	process := a.skip(shortIfEqual)
+	a.loadNumber(unix.SYS_CLOCK_GETTIME)
+	a.emitRelative(s.load+jumpLength, jumpOpcode)
+	process()
+	a.callForCPU(translatedCall{unix.SYS_CLOCK_GETTIME, timespecInRSI}, s.used)
+	a.emitRelative(s.load+jumpLength+syscallLength, jumpOpcode)
+	return a.code
+}
+
+// Redirect writes to the vDSO at an address, in a process that is stopped.
+func (s *ClockSite) Redirect(write func(address uint64, p []byte) error, vdso uint64, used Used) error {
+	if err := write(vdso+s.used, s.stub(used)); err != nil {
+		return err
+	}
+	jump := &assembler{address: s.load}
+	jump.emitRelative(s.used+usedSize, jumpOpcode)
+	return write(vdso+s.load, jump.code)
+}
+
+// Move returns where a thread that is captured at an address must carry on, so that it reads the clock wholly before
+// or wholly after a restore.
+func (s *ClockSite) Move(vdso, address uint64) uint64 {
+	if offset := address - vdso; offset == s.load+jumpLength || s.used <= offset && offset < s.end {
+		return vdso + s.load
+	}
+	return address
+}
