@@ -26,8 +26,8 @@ func decode(image *Image, capabilities uint64) (*state.State, error) {
 	if s.Version > stateVersion {
 		return nil, &IncompatibleError{What: fmt.Sprintf("a newer Forkyard, for process state of version %d", s.Version)}
 	}
-	if s.Version == 1 {
-		return nil, &IncompatibleError{What: "an older Forkyard, for process state of version 1"}
+	if s.Version != 0 && s.Version < stateVersion {
+		return nil, &IncompatibleError{What: fmt.Sprintf("an older Forkyard, for process state of version %d", s.Version)}
 	}
 	if s.Version == 0 || s.Files == nil || int(s.FileBlobs) > len(image.Memory) {
 		return nil, corrupt("malformed header")
