@@ -50,6 +50,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Hogs give way](hogs.md) (its quota is overturned by the next)
 - [Long jobs keep the idle cores](long-jobs.md)
 - [Egress through a relay, with no device and no rule on the host](egress.md)
+- [A `/dev` on the disk, a tmpfs for older glibc, and ids above 65,535](dev-and-ids.md)
 - [An eth0 that leads nowhere](eth0.md)
 - [Attack review](attack-review.md)
 - [An independent check on sixteen machines, with the pager and rule 9](independent-check-2.md)

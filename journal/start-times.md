@@ -29,9 +29,18 @@ We feared the teardown, since removing a mount waits for a grace period. It does
 
 `TestStartTimesSurvive` failed before. `test/programs` now has psutil, Java's `destroyForcibly`, and the `ps -o etimes` that Surefire relies on. We ran Maven once by hand, with Surefire 2.22.2 and a test that sleeps through a pause, a park and a fork. The build failed without the mounts, and passed with them.
 
-## CPU times outside `/proc`: no cure
-The served file adds the CPU times from before. `getrusage` and the CPU clocks still begin again. Two tries, as root on Linux 7.3:
+## CPU times outside `/proc`
+The served file adds the CPU times from before. The kernel cannot set those of `getrusage` and the CPU clocks. Two tries, as root on Linux 7.3:
 - `clock_settime(CLOCK_PROCESS_CPUTIME_ID)` fails with `EINVAL`.
 - Writing an offset for that clock to `timens_offsets` fails with `EINVAL`; only the two monotonic clocks have one.
 
-Stubs could add to `getrusage` and `times`. But a forked child inherits the page and must start from zero, and the clock is read by a system call inside the vDSO, which we do not patch. Not built.
+At first we left it at that. Then `make parity` showed that we had made it worse: psutil's `test_cpu_times_2` compares the file with `times`, and found 2.59 s against 0.12.
+
+1. **Answer the calls from the host**, as for `sysinfo`. Threads' clocks could then be kept too. But solvers and profilers make these calls in tight loops, and each would take tens of microseconds,
+   and could fail with `EINTR`, in every sandbox. Not built.
+2. **Add in the [stubs](stubs.md).** Chosen. A forked child inherits the page and must start from zero, so the stub first compares `getpid` with the pid in the page.
+
+`CLOCK_PROCESS_CPUTIME_ID`, which is C's `clock` and Python's `process_time`, is read by a system call inside the vDSO. A restore redirects that one instruction to a stub in the vDSO's own padding. On a kernel
+whose vDSO has no such instruction or no room, that clock begins again. A capture moves a thread that is inside either stub back to its start, or it would add the same time twice.
+
+`TestCPUTimesCarryOn` reads all three in a tight loop through 30 restores, and failed before. A single thread's time still begins again: it would take a table of threads in the page.
