@@ -19,6 +19,13 @@ The rank lies in the high bits of the stored mode, so other trees keep their byt
 Two things needed care. An overlay goes on listing the names that a directory had when the listing began, so the next name is the first that still exists.
 And `/` and `/usr` are normally cut into three layers, which an overlay lists one after another; a tree with ranks there is shown whole.
 
+**Every other directory still changes its order at a fork.** Two tries at an order that needs no storing, on Linux 7.3:
+1. **Give every upper layer one hash seed, and have lazyfs list by that hash.** Two file systems with one seed did agree (`d a b c`). But an overlay lists its layers one after another. With four more files it gave
+   `d a b c e g f h`, where the next fork would give `d e a g f h b c`.
+2. **Make the upper layer without `dir_index`, so that the order is that of creation**, which inode numbers would tell. A new name takes the place of a deleted one: `q w e r`, less `w`, and then `t`, gave `q t e r`.
+
+A test that passes in a container cannot depend on the order, as ext4's seed differs from host to host. What is hit is a program that lists a directory twice, on both sides of a fork, and compares the lists unsorted.
+
 ## Debuggers: still refused
 A capture needs to trace every thread. Two tries, on Linux 7.3, with a tracee that its tracer had stopped on entry to a `write`:
 
