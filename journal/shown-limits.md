@@ -20,6 +20,11 @@ mask, and the shown one is worked out from it. A capture asks through the same c
 
 The host's other processors stay *possible*, but offline. `sched_getcpu` returns their numbers, and programs use it to index arrays that they size by that file.
 
+At first /proc/stat stayed the host's, as a constant copy would break every measure of CPU use. `make parity` then showed psutil counting 2 processors and giving times for 32. Node's `os.cpus()` counts
+them there too, and test runners start that many workers. Now the server of [restored processes' files](start-times.md) serves it: one line for each processor that is shown, with the mean times of its part.
+
+A thread that pinned itself to what `sched_getcpu` said got `EINVAL`. A mask that names none of the processors shown is now taken for the host's.
+
 ## Memory
 1. **Mount the sandbox's real cgroup**, as a container does. Its layout would change with a move between v1 and v2 hosts, and its limit is lower than the sandbox's on a small host.
 2. **Files of our own in /sys/fs/cgroup.** Scripts and joblib read those. But the JVM and Go look in `mountinfo` for a file system of type `cgroup`, and do not find ours.
@@ -36,5 +41,6 @@ Both were measured on a shared machine at a load of 30, so they are rough.
 
 ## What is left
 - A signal without `SA_RESTART` that arrives before the host has taken a call makes it fail with `EINTR`. The kernel offers no way round that.
-- /proc/stat lists the host's processors, and so can Node's `os.cpus()`. A constant copy would break every measure of CPU use.
+- `sched_getcpu`, `nproc --all`, and the processors named in `/proc/PID/status` and `stat` are the host's. The first is read from the processor or from rseq, with no system call to answer; the second must cover it, as above.
+  The last would take a mount for every process that starts. Four of psutil's tests notice.
 - Placement prefers a host with at least `cpus` cores, if that is above the default. Where there is none, a host with fewer shows the same number.

@@ -3,12 +3,13 @@ package sandbox
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
 )
 
-// showSize asks for the processors in six ways, and for the memory in MiB in four.
-const showSize = `echo $(nproc; getconf _NPROCESSORS_ONLN; grep -c ^processor /proc/cpuinfo
+// showSize asks for the processors in seven ways, and for the memory in MiB in four.
+const showSize = `echo $(nproc; getconf _NPROCESSORS_ONLN; grep -c ^processor /proc/cpuinfo; grep -c "^cpu[0-9]" /proc/stat
 	python3 -c 'import os; print(len(os.sched_getaffinity(os.getpid())))'
 	sort -u /sys/devices/system/cpu/cpu[0-9]*/topology/core_cpus_list | wc -l
 	read quota period </sys/fs/cgroup/cpu.max; echo $((quota / period))
@@ -17,7 +18,7 @@ const showSize = `echo $(nproc; getconf _NPROCESSORS_ONLN; grep -c ^processor /p
 	cat /sys/fs/cgroup/pids.max)`
 
 func size(cpus, memory, processes string) string {
-	return strings.Repeat(cpus+" ", 6) + strings.Repeat(memory+" ", 4) + processes + "\n"
+	return strings.Repeat(cpus+" ", 7) + strings.Repeat(memory+" ", 4) + processes + "\n"
 }
 
 func testProgramsSeeTheirLimits(t *testing.T, y *yard) {
@@ -41,12 +42,14 @@ def fails(call, *args):
     except OSError as e: return errno.errorcode[e.errno]
 files = [open(name, "rb", 0) for name in ("/proc/meminfo", "/proc/cpuinfo", "/sys/fs/cgroup/memory.max", "/sys/devices/system/cpu/online")]
 heads = [f.read(2) for f in files]
+stat = open("/proc/stat", "rb", 0)
 os.chdir("/sys/fs/cgroup")
 child = subprocess.Popen(["sleep", "1000"])
 os.sched_setaffinity(child.pid, {0})
 os.sched_setaffinity(0, {1, 7})
 open("/ready", "w")
 input()
+assert stat.read().count(b"cpu") == 3
 print(all(head + f.read() == open(f.name, "rb").read() for head, f in zip(heads, files)), open("pids.max").read().strip())
 print(os.sched_getaffinity(0), os.sched_getaffinity(child.pid), subprocess.check_output("nproc"))
 print(fails(os.sched_setaffinity, 0, {1000}), fails(os.sched_getaffinity, 99999), fails(os.sched_setaffinity, 1, {0}))
@@ -72,5 +75,10 @@ func testMonitorsFindWhatTheyExpect(t *testing.T, y *yard) {
 	// sched_getcpu could name any of these.
 	const pin = `last=$(sed -n 's/^Cpus_allowed_list:.*[^0-9]//p' /proc/self/status); taskset -c $last nproc`
 	equal(t, b.sh(pin), "1\n")
+	const booted = `python3 -c 'import time
+print(0 <= time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) - int(open("/proc/stat").read().split("btime")[1].split()[0]) + 0.5 < 2)'`
+	root := b.snapshot()
+	time.Sleep(2 * time.Second) // which its clock misses
+	equal(t, y.start(t, root, Options{Child: true}).sh(booted), "True\n")
 	equal(t, b.sh(`read major minor name rest </proc/diskstats; ls -d /sys/block/$name /sys/class/power_supply`), "/sys/block/vda\n/sys/class/power_supply\n")
 }

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -47,8 +49,8 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		CPUs: int(s.limits.Cpus), MemoryBytes: s.limits.MemoryMb << 20, Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	}
 	j, err := s.rt.jails.Start(ctx, jail.Options{
-		Shown: shown,
-		Root:  int(root.Fd()), Owner: s.owner, Offsets: s.offsets, OnExit: s.commands.hearExits(),
+		Shown: shown, Stat: filepath.Join(s.rt.cfg.Files.StatDir(), procstat.MachineName(shown.CPUs)),
+		Root: int(root.Fd()), Owner: s.owner, Offsets: s.offsets, OnExit: s.commands.hearExits(),
 		MemoryBytes: s.memoryLimit(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
 	if err != nil {

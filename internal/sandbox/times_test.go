@@ -63,7 +63,7 @@ func TestStartTimesSurvive(t *testing.T) {
 	r := b.attach("watch")
 	equal(t, r.stderr.String(), "")
 	equal(t, r.exit.Code, 0)
-	if mounts := b.sh("cat /proc/mounts"); strings.Contains(mounts, "/stat ") {
+	if mounts := b.sh("cat /proc/mounts"); strings.Count(mounts, "/stat ") > strings.Count(mounts, "/proc/stat ") {
 		t.Errorf("mounts have outlived their processes:\n%s", mounts)
 	}
 }

@@ -28,6 +28,7 @@ import (
 
 var (
 	long   = flag.Bool("long", false, "run every project, and all of its tests")
+	every  = flag.Duration("every", time.Second, "how long a suite runs between two moves")
 	packed = flag.String("packed", "", "what pack.sh wrote on another machine")
 )
 
@@ -226,17 +227,20 @@ func runInSandbox(t *testing.T, cluster *clustertest.Cluster, installed *client.
 	return r
 }
 
-// moveUntilEnded lets the suite run for a second between two moves, and returns how many it made. The first comes
+// moveUntilEnded lets the suite run between two moves, and returns how many it made. The first comes
 // sooner, so that a short suite has one too.
 func moveUntilEnded(ctx context.Context, t *testing.T, m *clustertest.Mover) (count int) {
 	moves := []func(context.Context) error{m.Fork, m.Park, m.Pause}
-	for gap := rand.N(200 * time.Millisecond); ; gap = time.Second {
+	for gap := rand.N(200 * time.Millisecond); ; gap = *every {
 		time.Sleep(gap)
 		if strings.TrimSpace(string(guest(t, m.Box, "ls /ended 2>/dev/null || true"))) != "" {
 			return count
 		}
+		if ctx.Err() != nil {
+			t.Fatalf("it has not ended:\n%s", guest(t, m.Box, "ps -eLo pid,ppid,stat,wchan:20,args; tail -c 1000 /log"))
+		}
 		count++
-		if err := moves[rand.N(len(moves))](ctx); api.KindOf(err) == api.Uncapturable {
+		if err := moves[rand.N(len(moves))](t.Context()); api.KindOf(err) == api.Uncapturable {
 			t.Errorf("move %d: %v", count, err)
 		} else if err != nil {
 			t.Fatalf("move %d: %v", count, err)

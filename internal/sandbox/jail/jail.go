@@ -62,6 +62,8 @@ type Options struct {
 
 	// Shown is the size that programs are shown. The zero value shows the host's memory and processors.
 	Shown Machine
+	// Stat, unless empty, is the path of a file to mount over /proc/stat.
+	Stat string
 
 	// OnExit hears of every child that init reaps, orphans included, in order.
 	// It must not wait for any call on the jail.
@@ -139,7 +141,18 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	j.shown = shown
 	t := j.factory.newTable()
 	t.showMachine(shown)
-	t.enterDisk(t.pass(opts.Root))
+	disk := t.pass(opts.Root)
+	if opts.Stat != "" {
+		stat, err := unix.OpenTree(unix.AT_FDCWD, opts.Stat, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+		if err != nil {
+			return fmt.Errorf("open the jail's /proc/stat: %w", err)
+		}
+		defer closeAll(stat)
+		passed := t.pass(stat)
+		t.privileged("attach /proc/stat", unix.SYS_MOVE_MOUNT, passed, "", unix.AT_FDCWD, "proc/stat", unix.MOVE_MOUNT_F_EMPTY_PATH)
+		t.call("close /proc/stat", unix.SYS_CLOSE, passed)
+	}
+	t.enterDisk(disk)
 	_, err := j.run(ctx, t, nil)
 	return err
 }

@@ -70,7 +70,7 @@ func TestHostAndInitAreOutOfReach(t *testing.T) {
 	for _, attempt := range []string{
 		"cat /proc/1/environ", "ls /proc/1/fd", "ls /proc/1/root/", "echo 1000 >/proc/1/oom_score_adj",
 		"echo 1 >/proc/sys/net/ipv4/ip_forward", "echo 9 >/proc/sys/user/max_user_namespaces", "echo h >/proc/sysrq-trigger",
-		"grep . /proc/kallsyms", "grep . /proc/cmdline", "ls /sys/fs/cgroup/cgroup.procs", "grep -w -e cgroup -e cgroup2 <(cut -d' ' -f3 /proc/mounts)", "echo 1 >/sys/fs/cgroup/pids.max", "touch /dev/new", "chmod 0 /dev/null",
+		"grep . /proc/kallsyms", "grep . /proc/cmdline", "ls /sys/fs/cgroup/cgroup.procs", "grep -w -e cgroup -e cgroup2 <(cut -d' ' -f3 /proc/mounts)", "echo 1 >/sys/fs/cgroup/pids.max", "rm /dev/null", "chmod 0 /dev/null",
 		"mknod /disk b 254 0", "umount /proc/keys", "mount -t tmpfs x /mnt", "unshare -U true", "hostname other",
 	} {
 		if out, status := j.Run(t, attempt); status == 0 {

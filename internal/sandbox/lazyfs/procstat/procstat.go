@@ -1,4 +1,4 @@
-// Package procstat serves /proc/PID/stat for restored processes.
+// Package procstat serves /proc/PID/stat for restored processes, and /proc/stat for every sandbox (machine.go).
 //
 // The kernel cannot set a process's start time or CPU times. Programs take the pid and the start time together as a
 // process's identity, so after a restore Java and psutil would take their children for strangers. A restore therefore
@@ -59,6 +59,8 @@ type File struct {
 	PID  int // in the sandbox
 	// Times are the process's start time, and what it had used before it was restored.
 	Times
+	// cpus makes it stand for /proc/stat instead.
+	cpus int
 }
 
 const nameFormat = "%d-%d-%d-%d-%d-%d-%d"
@@ -69,6 +71,9 @@ func (f File) Name() string {
 }
 
 func parseName(name string) (f File, ok bool) {
+	if _, err := fmt.Sscanf(name, machineFormat, &f.cpus); err == nil {
+		return f, f.cpus > 0
+	}
 	_, err := fmt.Sscanf(name, nameFormat, &f.Init, &f.PID, &f.Start, &f.CPU[0], &f.CPU[1], &f.CPU[2], &f.CPU[3])
 	return f, err == nil
 }
@@ -106,6 +111,9 @@ func readStat(path string) (*stat, error) {
 func (s *stat) field(n int) *[]byte { return &s.fields[n-firstAfterName] }
 
 func (f File) hostPID() (int, error) {
+	if f.cpus > 0 {
+		return 0, nil
+	}
 	const fromNamespace = 0x8004b706 // NS_GET_PID_FROM_PIDNS
 	namespace, err := unix.Open(fmt.Sprintf("/proc/%d/ns/pid", f.Init), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -122,6 +130,9 @@ func (f File) hostPID() (int, error) {
 // text returns what a thread, with the host's ids, is to read. The sandbox's own copy of the real file is covered.
 // So the sums over all threads come from the host's copy, and the pids from the sandbox's file for the first thread.
 func (f File) text(hostPID int, reader fuse.Caller) ([]byte, error) {
+	if f.cpus > 0 {
+		return machineText(f.cpus, int(reader.Pid))
+	}
 	whole, err := readStat(fmt.Sprintf("/proc/%d/stat", hostPID))
 	if err != nil {
 		return nil, err
@@ -163,7 +174,7 @@ const (
 	// A read of the real file waits while its process is in an exec, and takes a thread of ours meanwhile.
 	maxReaders = 64
 	// maxTexts bounds the open files whose text is remembered. One that is forgotten reads as the text is now.
-	maxTexts = 16 << 10
+	maxTexts, maxText = 16 << 10, 4 << 10
 	// A handle is a serial number and the process's pid on the host.
 	pidBits = 22
 	forever = 1 << 30 // seconds
@@ -207,7 +218,7 @@ func attributes(node uint64) fuse.Attr {
 	return fuse.Attr{Ino: node, Mode: unix.S_IFREG | 0o444, Nlink: 1, Blksize: 1024}
 }
 
-// Lookup lets the name expire at once, so that the kernel forgets the node as soon as its mount is gone.
+// Lookup lets a process's name expire at once, so that the kernel forgets the node as soon as its mount is gone.
 func (s *server) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	file, ok := parseName(name)
 	if !ok {
@@ -224,6 +235,9 @@ func (s *server) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *f
 	}
 	s.files[node].lookups++
 	out.NodeId, out.Attr, out.AttrValid = node, attributes(node), forever
+	if file.cpus > 0 {
+		out.EntryValid = forever
+	}
 	return fuse.OK
 }
 
@@ -275,7 +289,9 @@ func (s *server) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.ReadRe
 		if text, err = s.file(in.NodeId).text(int(in.Fh&(1<<pidBits-1)), in.Caller); err != nil {
 			return nil, fuse.Status(unix.ESRCH)
 		}
-		s.texts.Set(in.Fh, text)
+		if len(text) <= maxText {
+			s.texts.Set(in.Fh, text)
+		}
 	}
 	text = text[min(in.Offset, uint64(len(text))):]
 	return fuse.ReadResultData(text[:min(int(in.Size), len(text))]), fuse.OK
