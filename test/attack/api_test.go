@@ -161,7 +161,7 @@ func (f filler) fill(m protoreflect.Message) {
 		switch field := fields.Get(i); {
 		case field.Name() == "sandbox":
 			m.Set(field, protoreflect.ValueOfString(f.sandbox))
-		case field.Name() == "target" && f.IntN(10) > 0:
+		case field.Name() == "target" && field.Message() != nil && f.IntN(10) > 0:
 			f.fill(m.Mutable(field).Message())
 		case f.IntN(3) > 0 || field.Name() == "generation":
 		case field.IsMap():
