@@ -30,8 +30,8 @@ const (
 const (
 	// Files up to this size are read whole and stored in the background. Larger ones use several cores by themselves.
 	smallFile = 1 << 20
-	// A sandbox has the ids below 2^31. Files of any other belong to nobody.
-	maxID, nobody = 1<<31 - 1, 65534
+	// A sandbox has the ids up to this. Files of any other belong to nobody.
+	maxID, nobody = 1<<31 + 1<<15 - 1, 65534
 
 	whiteoutPrefix = ".wh."
 	opaqueMarker   = ".wh..wh..opq"

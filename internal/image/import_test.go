@@ -109,7 +109,7 @@ func TestImportKeepsFilesAndAttributes(t *testing.T) {
 	large := make([]byte, 3*smallFile+17)
 	rand.NewChaCha8([32]byte{}).Read(large)
 	tool := file("usr/bin/tool", "tool")
-	tool.Mode, tool.Uid, tool.Gid, tool.ModTime = 0o4750, 197609, 1<<31, time.Unix(1700000000, 0)
+	tool.Mode, tool.Uid, tool.Gid, tool.ModTime = 0o4750, 197609, 3<<30, time.Unix(1700000000, 0)
 	tool.PAXRecords = map[string]string{
 		xattrRecord + "user.note": "kept", xattrRecord + "trusted.overlay.redirect": "/etc", xattrRecord + "user.overlay.opaque": "y",
 	}

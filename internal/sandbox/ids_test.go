@@ -23,7 +23,7 @@ open("/tmp/ready", "w")
 input()
 print(os.getresuid(), owner(os.fstat(memory)), os.waitid(os.P_PID, zombie, os.WEXITED).si_uid, owner(os.stat("/tmp/ready")))
 print(memoryview(pair[0].getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)).cast("I")[1:].tolist())`
-			b.must(&api.ExecRequest{Target: key("k"), Argv: []string{"python3", "-c", program}, User: "65536:2147483647", KeepStdin: true, Background: true})
+			b.must(&api.ExecRequest{Target: key("k"), Argv: []string{"python3", "-c", program}, User: "65536:2147483648", KeepStdin: true, Background: true})
 			b.sh("until [ -e /tmp/ready ]; do sleep 0.02; done")
 			check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/d/written", User: "100000:5"}))
 
@@ -33,8 +33,8 @@ print(memoryview(pair[0].getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)).
 			check(t, err)
 			equal(t, [2]uint32{stat.Info.Uid, stat.Info.Gid}, [2]uint32{197609, 1516583083})
 			check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
-			equal(t, b.attach("k").out(), "(65536, 65536, 65536) (65536, 2147483647) 65536 (65536, 2147483647)\n[65536, 2147483647]\n")
-			equal(t, b.sh("chown 2147483648 /d/f 2>/dev/null || echo refused"), "refused\n")
+			equal(t, b.attach("k").out(), "(65536, 65536, 65536) (65536, 2147483648) 65536 (65536, 2147483648)\n[65536, 2147483648]\n")
+			equal(t, b.sh("chown 3000000000 /d/f 2>/dev/null || echo refused"), "refused\n")
 		})
 	}
 }

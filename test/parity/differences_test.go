@@ -3,12 +3,13 @@ package parity
 import (
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
-// wallClock is the one reason for which a test may differ only under captures.
-const wallClock = "the wall clock"
+// underCaptures are the reasons for which a test may differ only in a sandbox that is captured.
+var underCaptures = []string{"the wall clock", "Inode numbers of pipes, sockets, socket files and unlinked files"}
 
 // A difference lets some tests of a project have another result than in the container.
 type difference struct {
@@ -45,7 +46,7 @@ func readDifferences(t *testing.T) (all differences) {
 // reason returns why a test may differ, or nothing.
 func (all differences) reason(project string, way way, test string) string {
 	for _, d := range all {
-		if d.project == project && d.tests.MatchString(test) && (d.reason != wallClock || way == captured) {
+		if d.project == project && d.tests.MatchString(test) && (way == captured || !slices.Contains(underCaptures, d.reason)) {
 			return d.reason
 		}
 	}

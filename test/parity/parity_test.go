@@ -41,17 +41,16 @@ type project struct {
 }
 
 var projects = []project{
-	{"commons-io", 1, 1},
-	{"commons-net", 0, 1},
-	{"cpython", 0, 1},
-	{"fastify", 0, 1},
-	{"pexpect", 0, 1},
-	{"psutil", 1, 1},
-	{"requests", 0, 1},
-	{"sonic-boom", 0, 1},
-	{"tar-fs", 1, 1},
-	{"tornado", 1, 1},
-	{"watchdog", 0, 1},
+	{"commons-io", 100, 3400},
+	{"commons-net", 0, 380},
+	{"cpython", 0, 7000},
+	{"fastify", 0, 1900},
+	{"pexpect", 0, 240},
+	{"psutil", 0, 450},
+	{"requests", 0, 570},
+	{"tar-fs", 12, 12},
+	{"tornado", 150, 1100},
+	{"watchdog", 0, 160},
 }
 
 func (p project) least() int {

@@ -18,7 +18,8 @@ const (
 	OwnIDs = 1 << 16
 	// AllIDs is how many it has. The host has too few to give each jail that many, so the rest are the same for all jails,
 	// from sharedFirstID up. They are there for the owners of files from elsewhere; see docs/security.md.
-	AllIDs = 1 << 31
+	// The number passes 2^31, which test suites try.
+	AllIDs = 1<<31 + 1<<15
 
 	sharedFirstID = 1 << 31
 )

@@ -2,6 +2,7 @@ package jail
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"sync"
 
@@ -31,7 +32,7 @@ func (t *table) makeNetwork() error {
 		return err
 	}
 	t.writeFile("proc/sys/net/ipv4/ip_unprivileged_port_start", "0")
-	t.writeFile("proc/sys/net/ipv4/ping_group_range", fmt.Sprint(0, AllIDs-1))
+	t.writeFile("proc/sys/net/ipv4/ping_group_range", fmt.Sprint(0, math.MaxInt32))
 	if hasIPv6() {
 		// This leaves loopback its ::1. A link-local address on eth0 would tell programs that IPv6 leads somewhere.
 		t.writeFile("proc/sys/net/ipv6/conf/default/disable_ipv6", "1")

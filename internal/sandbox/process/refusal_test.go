@@ -177,7 +177,7 @@ func TestForgedImagesAreRefused(t *testing.T) {
 	good := w.startPython("").capture(false)
 	for name, forge := range map[string]func(*state.State, *state.Process){
 		"capability": func(_ *state.State, p *state.Process) { p.Threads[0].Credentials.Permitted |= 1 << unix.CAP_SYS_ADMIN },
-		"uid":        func(_ *state.State, p *state.Process) { p.Threads[0].Credentials.Uids[0] = 1 << 31 },
+		"uid":        func(_ *state.State, p *state.Process) { p.Threads[0].Credentials.Uids[0] = 3 << 30 },
 		"no ids":     func(_ *state.State, p *state.Process) { p.Threads[0].Credentials = nil },
 		"pid":        func(_ *state.State, p *state.Process) { p.Pid, p.Threads[0].Tid = 1, 1 },
 		"parent":     func(_ *state.State, p *state.Process) { p.Parent = p.Pid },

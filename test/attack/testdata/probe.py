@@ -84,7 +84,7 @@ denied("chmod", os.chmod, "/dev/null", 0o666)
 denied("device", os.mknod, "/device", 0o20600, os.makedev(1, 3))
 denied("whiteout", os.mknod, "/whiteout", 0o20600, 0)
 denied("overlay mark", os.setxattr, "/tmp", "trusted.overlay.redirect", b"/etc")
-denied("host's root", os.chown, "/tmp", 1 << 31, 1 << 31)
+denied("host's root", os.chown, "/tmp", (1 << 31) + (1 << 15), (1 << 31) + (1 << 15))
 denied("rename", os.rename, "/proc", "/elsewhere")
 if os.path.dirname(canary) in open("/proc/self/mountinfo").read():
     print("host paths in mountinfo")

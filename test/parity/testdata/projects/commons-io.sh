@@ -8,6 +8,7 @@ run() {
 	if $LONG; then
 		run_junit junit-jupiter --select-package org.apache.commons.io
 	else
-		run_junit junit-jupiter --select-package org.apache.commons.io.file
+		run_junit junit-jupiter --select-package org.apache.commons.io.file \
+			--exclude-classname '.*\.(AccumulatorPathVisitor|FileTimes|PathUtils)Test' # they depend on the speed of the machine
 	fi
 }

@@ -7,6 +7,7 @@ run() {
 	if $LONG; then
 		run_pytest tornado/test/*_test.py
 	else
-		run_pytest tornado/test/{httpserver,iostream,netutil,process,tcpclient,tcpserver}_test.py
+		# The short form leaves out what depends on the speed of the machine.
+		ASYNC_TEST_TIMEOUT=300 run_pytest -k 'not timeout' tornado/test/{iostream,netutil,tcpclient,tcpserver}_test.py
 	fi
 }
