@@ -11,7 +11,7 @@ All sandboxes shared one read-only `/dev`, so `rsyslogd` could not bind `/dev/lo
 | A tmpfs for each jail | A capture would have to save a second tree, with sockets, links and directories. Not built |
 | **The disk's own `/dev`, with each device mounted over an empty file** | Chosen. What programs add is captured like any file |
 
-An import makes the empty files and the links, so that a start writes nothing. COST
+An import makes the empty files and the links, so that a start writes nothing.
 
 ## Semaphores under glibc before 2.34
 `/dev/shm` is on the disk, so that forks share its files. We found by reading glibc that its versions up to 2.33 take `/dev/shm` only if `statfs` says that it is a tmpfs. Otherwise they take the first tmpfs
