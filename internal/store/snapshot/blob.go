@@ -88,7 +88,7 @@ func (b Blob) level() int {
 // extent says that the bytes [from, to) are those of a chunk from skip on. In a node, offsets count from its start.
 type extent struct {
 	from, to int64
-	chunk    link
+	chunk    *link // shared, and never changed
 	skip     int64
 }
 
@@ -145,7 +145,7 @@ func loadExtents(ctx context.Context, r Reader, l link) ([]extent, error) {
 		return nil, nil
 	}
 	if !l.Hash.IsNode() {
-		return []extent{{to: l.bytes, chunk: l}}, nil
+		return []extent{{to: l.bytes, chunk: new(l)}}, nil
 	}
 	n, err := loadKind(ctx, r, l, kindExtents)
 	if err != nil {
@@ -172,7 +172,7 @@ func (e *encoder) extents(extents []extent) (dataBytes int64) {
 		i, seen := index[x.chunk.Hash]
 		if !seen {
 			i, index[x.chunk.Hash] = len(e.links), len(e.links)
-			e.links = append(e.links, x.chunk)
+			e.links = append(e.links, *x.chunk)
 		}
 		e.uint(uint64(x.from-end), uint64(x.to-x.from), uint64(len(e.links)-1-i)<<1|bit(!seen), uint64(x.skip))
 		end, dataBytes = x.to, dataBytes+x.to-x.from
@@ -206,7 +206,7 @@ func decodeExtents(d *decoder, size int64) []extent {
 			d.fail("an impossible extent")
 			return nil
 		}
-		x.chunk, end = links[at], x.to
+		x.chunk, end = &links[at], x.to
 		extents = append(extents, x)
 	}
 	return extents

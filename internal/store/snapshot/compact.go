@@ -102,7 +102,7 @@ func (live *Liveness) Compact(ctx context.Context, r Reader, sink pack.Sink, mov
 			if c, moved := copies[x.chunk.Ref]; moved {
 				below := live.leaves[x.chunk.Ref].pages & pageSet(1<<(x.skip/PageSize)-1)
 				extents[i].skip = int64(bits.OnesCount16(uint16(below)))*PageSize + x.skip%PageSize
-				extents[i].chunk = c
+				extents[i].chunk = &c
 			}
 		}
 	}

@@ -161,7 +161,7 @@ func (d *draft) store(ctx context.Context, r Reader, sink pack.Sink) (link, erro
 	}
 	var l link
 	if len(d.extents) == 1 && d.extents[0].from == 0 && d.extents[0].isWholeChunk() {
-		l = d.extents[0].chunk
+		l = *d.extents[0].chunk
 	} else if len(e.links) > 0 {
 		var err error
 		if l, err = e.store(ctx, sink, d.stored, dataBytes); err != nil {

@@ -260,7 +260,7 @@ func (p *piece) fill(ctx context.Context, sink pack.Sink, kept []extent) ([]exte
 			return nil, err
 		}
 		l := link{Ref: pack.Ref{Hash: hash, Location: loc}, bytes: to - from}
-		extents, from = append(extents, extent{from: from, to: to, chunk: l}), to
+		extents, from = append(extents, extent{from: from, to: to, chunk: &l}), to
 	}
 	return extents, nil
 }

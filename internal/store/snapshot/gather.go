@@ -63,7 +63,7 @@ func (e *BlobEditor) writeGroup(ctx context.Context, group []extent, data []byte
 	d, err := e.top.bottom(ctx, e.reader, base)
 	if err == nil {
 		if i, j := overlapping(d.extents, group[0].from-base, group[0].to-base); i < j && d.extents[i].chunk.Hash == l.Hash {
-			l = d.extents[i].chunk
+			l = *d.extents[i].chunk
 		}
 	}
 	e.mu.Unlock()
@@ -77,7 +77,7 @@ func (e *BlobEditor) writeGroup(ctx context.Context, group []extent, data []byte
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, x := range group {
-		x.from, x.to, x.chunk = x.from-base, x.to-base, l
+		x.from, x.to, x.chunk = x.from-base, x.to-base, &l
 		d.replace(x.from, x.to, []extent{x})
 	}
 	return nil

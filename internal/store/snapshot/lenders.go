@@ -29,27 +29,24 @@ type Sample []uint64
 func SampleUnsaved(ctx context.Context, r Reader, root Root) (Sample, error) {
 	var sample Sample
 	seen := map[chunk.Hash]bool{}
-	for level := []link{root.link()}; len(level) > 0; {
+	for level := []*node{{links: []link{root.link()}}}; len(level) > 0; {
 		var read []link
-		for _, l := range level {
-			if !l.reaches(pack.ID.IsScratch) {
-				continue
-			}
-			if !l.Hash.IsNode() {
-				if int64(binary.LittleEndian.Uint32(l.Hash[8:])%sampleBytes) < l.bytes {
-					sample = append(sample, binary.LittleEndian.Uint64(l.Hash[:]))
+		for _, n := range level {
+			for i := range n.links {
+				switch l := &n.links[i]; {
+				case !l.reaches(pack.ID.IsScratch):
+				case !l.Hash.IsNode():
+					if int64(binary.LittleEndian.Uint32(l.Hash[8:])%sampleBytes) < l.bytes {
+						sample = append(sample, binary.LittleEndian.Uint64(l.Hash[:]))
+					}
+				case !seen[l.Hash]:
+					read, seen[l.Hash] = append(read, *l), true
 				}
-			} else if !seen[l.Hash] {
-				read, seen[l.Hash] = append(read, l), true
 			}
 		}
-		nodes, err := loadAll(ctx, r, read, len(read))
-		if err != nil {
+		var err error
+		if level, err = loadAll(ctx, r, read, len(read)); err != nil {
 			return nil, err
-		}
-		level = nil
-		for _, n := range nodes {
-			level = append(level, n.links...)
 		}
 	}
 	slices.Sort(sample)
