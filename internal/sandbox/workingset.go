@@ -150,6 +150,9 @@ func (s *Sandbox) workingSet(ctx context.Context, memory []snapshot.Blob) []snap
 			hints = append(hints, hint)
 		}
 	}
+	if ctx.Err() == nil {
+		s.hotMemory = hintedMemory(hints) // the rest need not be looked at again
+	}
 	return hints
 }
 

@@ -29,7 +29,7 @@ func (d Delta) Apply(page []byte) { applyDelta(page, d.bytes) }
 
 var errBadDelta = errors.New("a malformed delta")
 
-// ParseDeltas takes what a View had in Patched and Deltas, and does not trust them.
+// ParseDeltas takes the Patched and Deltas of some Contents, and does not trust them.
 func ParseDeltas(patched []Range, data []byte) (deltas []Delta, err error) {
 	for _, r := range patched {
 		for addr := r.Start; addr < r.End; addr += pageSize {

@@ -196,56 +196,100 @@ func parseMessage(m []byte) event {
 	}
 }
 
-// scanPrivate write-protects the private pages of a process in some registered ranges. It returns those that were
-// not protected yet, and all that are present.
-func scanPrivate(pid int, ranges []Range) (written, present []Range, err error) {
-	const (
-		isWritten = 1 << (iota + 1)
-		isOfFile
-		isPresent
-		isSwapped
-		isZero
-	)
-	const protectMatching, orFail = 1, 2
-	pagemap, err := tracee.Open(pid, "pagemap", unix.O_RDONLY)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer unix.Close(pagemap)
-	type run struct {
-		Range
-		categories uint64
-	}
-	runs := make([]run, 512)
+// The categories of a page, and the flags of a scan.
+const (
+	isWritten = 1 << (iota + 1)
+	isOfFile
+	isPresent
+	isSwapped
+	isZero
+
+	protectMatching, orFail = 1, 2
+)
+
+// A pageQuery selects the pages that are present or swapped, have the required categories and lack the excluded ones.
+type pageQuery struct{ flags, required, excluded, reported uint64 }
+
+// A pageRun is a struct page_region.
+type pageRun struct {
+	Range
+	categories uint64
+}
+
+// A pagemap is that file of one process.
+type pagemap struct {
+	fd   int
+	runs [512]pageRun
+}
+
+func (m *pagemap) scan(q pageQuery, ranges []Range, use func(pageRun)) error {
 	for _, r := range ranges {
 		arg := struct {
 			size, flags, start, end, walkEnd    uint64
-			vec                                 *run // the kernel writes at most vecLen of them
+			vec                                 *pageRun // the kernel writes at most vecLen of them
 			vecLen, maxPages                    uint64
 			inverted, required, anyOf, reported uint64
 		}{
-			size: 96, flags: protectMatching | orFail, start: r.Start, end: r.End, vec: &runs[0], vecLen: uint64(len(runs)),
-			inverted: isOfFile | isZero, required: isOfFile | isZero, anyOf: isPresent | isSwapped, reported: isPresent | isWritten,
+			size: 96, flags: q.flags, start: r.Start, end: r.End, vec: &m.runs[0], vecLen: uint64(len(m.runs)),
+			inverted: q.excluded, required: q.required | q.excluded, anyOf: isPresent | isSwapped, reported: q.reported,
 		}
 		for arg.start < r.End {
-			n, err := ioctl(uintptr(pagemap), requestScan, &arg)
+			n, err := ioctl(uintptr(m.fd), requestScan, &arg)
 			if err != nil {
-				return nil, nil, fmt.Errorf("scanning pages at %#x: %w", arg.start, err)
+				return fmt.Errorf("scanning pages at %#x: %w", arg.start, err)
 			}
-			// A protected page that was dropped leaves a marker, which shows as swapped and not written.
-			for _, found := range runs[:n] {
-				if found.categories&isWritten != 0 {
-					written = extend(written, found.Range)
-				}
-				if found.categories != 0 {
-					present = extend(present, found.Range)
-				}
+			for _, found := range m.runs[:n] {
+				use(found)
 			}
 			arg.start = arg.walkEnd
 			if n > 0 {
-				arg.start = max(arg.start, runs[n-1].End) // walkEnd may lag behind what was reported
+				arg.start = max(arg.start, m.runs[n-1].End) // walkEnd may lag behind what was reported
 			}
 		}
 	}
-	return written, present, nil
+	return nil
+}
+
+// scanPrivate write-protects the private pages of a process in some registered ranges. It returns those that were
+// not protected yet, and all that are present.
+func (m *pagemap) scanPrivate(ranges []Range) (written, present []Range, err error) {
+	q := pageQuery{flags: protectMatching | orFail, excluded: isOfFile | isZero, reported: isPresent | isWritten}
+	err = m.scan(q, ranges, func(found pageRun) {
+		// A protected page that was dropped leaves a marker, which shows as swapped and not written.
+		if found.categories&isWritten != 0 {
+			written = extend(written, found.Range)
+		}
+		if found.categories != 0 {
+			present = extend(present, found.Range)
+		}
+	})
+	return written, present, err
+}
+
+// scanWritten is scanPrivate for a process that is scanned again and again. Telling a file's page from a private one
+// costs a cache miss, so it asks that only of the pages that are not protected, and protects both kinds.
+func (m *pagemap) scanWritten(ranges []Range) (written []Range, err error) {
+	const worthSkipping = 8 * pageSize
+	for _, r := range ranges {
+		var unprotected []Range
+		err := m.scan(pageQuery{flags: orFail, required: isWritten, excluded: isZero, reported: isWritten}, []Range{r}, func(found pageRun) {
+			if n := len(unprotected); n > 0 && found.Start-unprotected[n-1].End < worthSkipping {
+				found.Start = unprotected[n-1].End
+			}
+			unprotected = extend(unprotected, found.Range)
+		})
+		if err != nil {
+			return nil, err
+		}
+		q := pageQuery{flags: protectMatching | orFail, required: isWritten, excluded: isZero, reported: isOfFile | isWritten}
+		err = m.scan(q, unprotected, func(found pageRun) {
+			if found.categories&isOfFile == 0 {
+				written = extend(written, found.Range)
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return written, nil
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -19,10 +21,30 @@ type Stopped struct {
 	present []Range
 }
 
+// A Purpose says what a Scan is for.
+type Purpose int
+
+const (
+	// ForAnything suits all the methods of Stopped.
+	ForAnything Purpose = iota
+	// ForViews suits only View. It is quicker, from the second time on.
+	ForViews
+)
+
 // Scan finds what a stopped process has written. paged must be all its mappings that are registered with the Space.
-func (s *Space) Scan(pid int, paged []Range) (*Stopped, error) {
+func (s *Space) Scan(pid int, paged []Range, purpose Purpose) (*Stopped, error) {
 	s.cancelSweep()
-	written, present, err := scanPrivate(pid, paged)
+	fd, err := tracee.Open(pid, "pagemap", unix.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(fd)
+	var written, present []Range
+	if m := (&pagemap{fd: fd}); purpose == ForViews {
+		written, err = m.scanWritten(paged)
+	} else {
+		written, present, err = m.scanPrivate(paged)
+	}
 	if err != nil {
 		// Pages may have been protected, and the table not told that they had been written.
 		for _, r := range paged {

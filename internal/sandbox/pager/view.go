@@ -7,6 +7,17 @@ import (
 
 // A View is a process's paged memory at the moment of a capture. It stays readable while the process runs on.
 type View struct {
+	// The private pages that the last View did not have as they are now are Resident or Offloaded. The caller reads
+	// the first from the process before it runs again, and the second through Read.
+	Resident, Offloaded []Range
+
+	group *Group
+	// In table, the private pages are marked as saved.
+	table table
+}
+
+// Contents says what a View consists of.
+type Contents struct {
 	// Equal are the pages that are as a Source has them at the same addresses.
 	Equal map[*Source][]Range
 	// The Patched pages are among those, but differ by Deltas, which lie end to end.
@@ -14,12 +25,6 @@ type View struct {
 	Deltas  []byte
 	// Private are its other pages. What is in neither is zero, or a Segment's.
 	Private []Range
-	// The private pages that the last View did not have as they are now are Resident or Offloaded. The caller reads
-	// the first from the process before it runs again, and the second through Read.
-	Resident, Offloaded []Range
-
-	group *Group
-	table table
 }
 
 // A Baseline says what a capture builds on.
@@ -42,49 +47,62 @@ func (st *Stopped) View(ctx context.Context, baseline Baseline) (*View, error) {
 	if err := eachPiece(ctx, selectPages(s.piecesIn([]Range{everything}), mayBeNear), st.compareWritten); err != nil {
 		return nil, err
 	}
-	v := &View{Equal: map[*Source][]Range{}, group: g}
+	v := &View{group: g}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	e := editor{table: &s.table}
+	room := MaxViewDeltas
 	for _, p := range s.table.pieces(everything) {
-		equalBase, equalOwn := v.Equal[p.base], v.Equal[p.own]
 		for addr, page := range p.pages() {
-			k := page.kind()
-			switch {
-			case k == none:
+			switch k := page.kind(); {
+			case k == none, (k == inBase || k == inOwnBlob) && p.moved == 0, page&saved != 0 && baseline == FromLastView:
 				continue
-			case k == inBase && p.moved == 0:
-				equalBase = extend(equalBase, pageAt(addr))
+			case k == asDelta && p.moved == 0 && page&saved == 0 && room >= maxDelta:
+				room -= len(p.leaf.delta(page))
 				continue
-			case k == asDelta && p.moved == 0 && page&saved == 0 && len(v.Deltas)+maxDelta <= MaxViewDeltas:
-				equalBase = extend(equalBase, pageAt(addr))
-				v.Patched, v.Deltas = extend(v.Patched, pageAt(addr)), append(v.Deltas, p.leaf.delta(page)...)
-				continue
-			case k == inOwnBlob && p.moved == 0:
-				equalOwn = extend(equalOwn, pageAt(addr))
-				continue
-			case page&saved != 0 && baseline == FromLastView:
 			case k == resident:
 				v.Resident = extend(v.Resident, pageAt(addr))
 			default:
 				v.Offloaded = extend(v.Offloaded, pageAt(addr))
 			}
-			v.Private = extend(v.Private, pageAt(addr))
 			if page&saved == 0 {
 				e.open(addr).entries[indexOf(addr)] |= saved
 			}
-		}
-		if equalBase != nil {
-			v.Equal[p.base] = equalBase
-		}
-		if equalOwn != nil {
-			v.Equal[p.own] = equalOwn
 		}
 	}
 	e.finish()
 	v.table = s.table.clone()
 	g.views = append(g.views, v)
 	return v, nil
+}
+
+// Contents takes a while, and does not need the process to stand still.
+func (v *View) Contents() Contents {
+	c := Contents{Equal: map[*Source][]Range{}}
+	for _, p := range v.table.pieces(everything) {
+		equalBase, equalOwn := c.Equal[p.base], c.Equal[p.own]
+		for addr, page := range p.pages() {
+			switch k := page.kind(); {
+			case k == none:
+			case k == inBase && p.moved == 0:
+				equalBase = extend(equalBase, pageAt(addr))
+			case k == inOwnBlob && p.moved == 0:
+				equalOwn = extend(equalOwn, pageAt(addr))
+			case page&saved != 0:
+				c.Private = extend(c.Private, pageAt(addr))
+			default:
+				equalBase = extend(equalBase, pageAt(addr))
+				c.Patched, c.Deltas = extend(c.Patched, pageAt(addr)), append(c.Deltas, p.leaf.delta(page)...)
+			}
+		}
+		if equalBase != nil {
+			c.Equal[p.base] = equalBase
+		}
+		if equalOwn != nil {
+			c.Equal[p.own] = equalOwn
+		}
+	}
+	return c
 }
 
 // compareWritten gives back to the base the pages that have been written, and ended as they began or within a delta

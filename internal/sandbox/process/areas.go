@@ -214,7 +214,7 @@ func setLandmarks(b *tracee.Batch, in *state.Memory, exe int) {
 	b.Call(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, arg, 8*len(words)).Label("executable and memory layout")
 }
 
-// saveContents copies out the pages that have changed since the last capture, and describes the rest.
+// saveContents copies out the pages that have changed since the last capture. The rest is described later.
 func (c *capture) saveContents(space, parent *addressSpace) error {
 	if err := c.ctx.Err(); err != nil {
 		return err
@@ -234,9 +234,19 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 		return err
 	}
 
-	next := &content{held: private.union(view.Private), written: private, equal: map[*pager.Source]pages{}}
+	space.content = &content{written: private}
+	if previous == nil && parent != nil {
+		previous = parent.content // a child that has not called exec is much like its parent
+	}
+	return c.store.add(space, previous, dirty.union(view.Resident), view)
+}
+
+// describe says, in the space's content and areas, which pages it has and where from. It returns its deltas.
+func (s *store) describe(space *addressSpace, view *pager.View) (deltas []byte) {
+	next, paged := space.content, view.Contents()
+	next.held, next.equal = next.written.union(paged.Private), map[*pager.Source]pages{}
 	var shared *pager.Source // the one that it has most of
-	for source, equal := range view.Equal {
+	for source, equal := range paged.Equal {
 		next.held = next.held.union(equal)
 		next.equal[source] = equal
 		if source.File() != nil && next.equal[source].bytes() > next.equal[shared].bytes() {
@@ -244,7 +254,7 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 		}
 	}
 	var inherited pages
-	if shared != nil && c.worthKeeping(shared.Blob, next.equal[shared].bytes()) {
+	if shared != nil && s.worthKeeping(shared.Blob, next.equal[shared].bytes()) {
 		space.base, inherited = &shared.Blob, next.equal[shared]
 	}
 	changed := next.held.minus(inherited)
@@ -252,14 +262,10 @@ func (c *capture) saveContents(space, parent *addressSpace) error {
 		if limits := (span{Start: area.Start, End: area.End}); area.Kernel == "" {
 			area.Changed = changed.within(limits).encode(area.Start)
 			area.Inherited = inherited.within(limits).encode(area.Start)
-			area.Patched = pages(view.Patched).within(limits).encode(area.Start)
+			area.Patched = pages(paged.Patched).within(limits).encode(area.Start)
 		}
 	}
-	space.content = next
-	if previous == nil && parent != nil {
-		previous = parent.content // a child that has not called exec is much like its parent
-	}
-	return c.store.add(space, previous, dirty.union(view.Resident), view)
+	return paged.Deltas
 }
 
 // viewPaged returns the process's paged memory, which may be none. captured is what its last capture holds.
@@ -267,7 +273,11 @@ func (c *capture) viewPaged(space *addressSpace, captured *pager.Space) (*pager.
 	if space.paged == nil {
 		return &pager.View{}, nil
 	}
-	stopped, err := space.paged.Scan(space.pid, space.pagedRanges)
+	purpose := pager.ForAnything
+	if c.options.RunsOn {
+		purpose = pager.ForViews
+	}
+	stopped, err := space.paged.Scan(space.pid, space.pagedRanges, purpose)
 	if err != nil {
 		return nil, err
 	}
@@ -284,8 +294,8 @@ func (c *capture) viewPaged(space *addressSpace, captured *pager.Space) (*pager.
 
 // worthKeeping reports whether enough of a base is in use to pay for all the room that it takes. That is
 // a quarter of one that relatives share, and more of one that is this sandbox's alone.
-func (c *capture) worthKeeping(base snapshot.Blob, used uint64) bool {
-	if unshared := c.store.options.Unshared; unshared != nil && slices.ContainsFunc(base.Packs(), unshared) {
+func (s *store) worthKeeping(base snapshot.Blob, used uint64) bool {
+	if unshared := s.options.Unshared; unshared != nil && slices.ContainsFunc(base.Packs(), unshared) {
 		return 4*used >= 3*uint64(base.DataBytes())
 	}
 	return 4*used >= uint64(base.DataBytes())

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -34,7 +35,7 @@ func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing func()
 		size := rollup.Uint("Pss_Anon", 10) << 10
 		present += size + v.process.threads[0].status.Uint("VmPTE", 10)<<10
 		if v.paged != nil {
-			stopped, err := v.paged.Scan(v.process.pid, pagedRanges(v.maps))
+			stopped, err := v.paged.Scan(v.process.pid, pagedRanges(v.maps), pager.ForAnything)
 			if err != nil {
 				return err
 			}

@@ -133,7 +133,7 @@ func (v *visit) offload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stopped, err := v.paged.Scan(v.process.pid, paged.union(adopted))
+	stopped, err := v.paged.Scan(v.process.pid, paged.union(adopted), pager.ForAnything)
 	if err != nil {
 		return err
 	}

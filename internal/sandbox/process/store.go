@@ -75,8 +75,10 @@ func (s *store) add(space *addressSpace, previous *content, dirty pages, view *p
 	s.spaces = append(s.spaces, space)
 	next := space.content
 	next.ready = make(chan struct{})
+	var deltas []byte
 	editor := sync.OnceValues(func() (*snapshot.BlobEditor, error) {
 		<-s.started
+		deltas = s.describe(space, view)
 		return s.edit(previous, next)
 	})
 	gathers := len(dirty)+len(view.Offloaded) > gatherAbove
@@ -91,8 +93,8 @@ func (s *store) add(space *addressSpace, previous *content, dirty pages, view *p
 		if err == nil {
 			next.blob, err = e.Finish(s.ctx)
 		}
-		if err == nil && view.Deltas != nil {
-			space.deltas, err = snapshot.WriteBytes(s.ctx, s.options.Sink, view.Deltas)
+		if err == nil && deltas != nil {
+			space.deltas, err = snapshot.WriteBytes(s.ctx, s.options.Sink, deltas)
 		}
 		return err
 	})

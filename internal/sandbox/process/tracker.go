@@ -17,7 +17,7 @@ type content struct {
 	held    pages                   // it is zero elsewhere
 	written pages                   // where the process had pages of its own, if known
 	equal   map[*pager.Source]pages // where it equals a blob that is paged from
-	// ready is closed once a capture has set blob or failed. It is nil for a restored one.
+	// ready is closed once a capture has set blob, held and equal, or has failed. It is nil for a restored one.
 	ready chan struct{}
 }
 
