@@ -55,7 +55,7 @@ type windowContents struct {
 	filled bitmap
 	// emptiedAt is Pager.evictions after pages last left the window, and so every process.
 	emptiedAt uint64
-	// whole is our own mapping of a window that was filled at once. It lasts while base.mu is held.
+	// whole, if set, is our own mapping of a window that was filled at once. It lasts while base.mu is held.
 	whole []byte
 }
 
@@ -242,7 +242,7 @@ func (b *base) empty(r Range) (freed uint64, err error) {
 	for _, start := range windowsIn(b.windows, r) {
 		w := b.windows[start]
 		if w.whole != nil {
-			_ = unix.Munmap(w.whole) // at worst the addresses stay in use
+			b.pager.unmap(w.whole)
 		}
 		freed += w.filled.count() * pageSize
 		w.windowContents = windowContents{emptiedAt: now}
@@ -334,7 +334,7 @@ func (b *base) fillWindow(ctx context.Context, blob snapshot.Blob, offsets []uin
 		return nil
 	}
 	all := around(missing[0], windowSize)
-	whole := len(missing) >= windowPages/2 && all.End <= uint64(blob.Size())
+	whole := len(missing) >= windowPages/2 && b.pager.isDense(ctx, blob, all)
 	if whole {
 		missing = missing[:0]
 		for offset := all.Start; offset < all.End; offset += pageSize {
@@ -362,6 +362,10 @@ func (b *base) fillWindow(ctx context.Context, blob snapshot.Blob, offsets []uin
 	}
 	if mapping != nil {
 		copy(mapping, data)
+		if b.pager.mappings.Add(1) > maxMappings {
+			b.pager.unmap(mapping)
+			mapping = nil
+		}
 	} else if err := b.write(missing, data); err != nil {
 		return err
 	}
@@ -374,6 +378,26 @@ func (b *base) fillWindow(ctx context.Context, blob snapshot.Blob, offsets []uin
 	w.whole = mapping
 	b.account(int64(w.filled.count()-before) * pageSize)
 	return nil
+}
+
+// isDense reports whether a blob has data in nearly all of a window, so that filling it whole wastes little.
+func (p *Pager) isDense(ctx context.Context, blob snapshot.Blob, window Range) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	ranges, _ := blob.DataRanges(ctx, p.cfg.Chunks, int64(window.Start), windowSize) // the read that follows reports
+	var size int64
+	for _, r := range ranges {
+		size += r.Length
+	}
+	return 8*size >= 7*windowSize && window.End <= uint64(blob.Size())
+}
+
+// maxMappings keeps this process far from the kernel's limit, at which Go's runtime would end it.
+const maxMappings = 16384
+
+func (p *Pager) unmap(window []byte) {
+	_ = unix.Munmap(window) // at worst the addresses stay in use
+	p.mappings.Add(-1)
 }
 
 // makeWayFor frees the few pages that a window has, as they would keep a huge page out.

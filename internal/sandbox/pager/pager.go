@@ -1,7 +1,8 @@
 // Package pager serves the memory of restored and offloaded processes through userfaultfd.
 //
 // A restored area is one private mapping of a base: a sparse tmpfs file that holds a blob at its own addresses, and
-// that every sandbox with that blob shares. An area that was anonymous when it was first offloaded stays anonymous.
+// that every sandbox with that blob shares. Where a base is filled densely it has huge pages.
+// An area that was anonymous when it was first offloaded stays anonymous.
 // For each address space (a Space) the pager keeps a table that says where each page can be had: nowhere (it is
 // zero), in the base, in the process's own blob, as a small delta over the base, on local disk, or only in the
 // process. A Group is the spaces of one sandbox, and a Pager is what the groups of a host share.
@@ -16,6 +17,8 @@
 //     and that none shrinks it as it moves, which Linux 6.12 reports with the old length. See also remap.go.
 //   - A table's leaves never change. So a reader needs no lock, and finds out by a leaf's identity whether what it
 //     has read still applies.
+//   - Memory is registered whenever its process can run. An offload lifts that for a moment, in a process that is
+//     stopped and dies if this one does.
 //   - A userfaultfd is closed only once its process is dead, because the kernel would then show the base in place
 //     of every absent page. The Keeper holds a second reference, in case this process dies first.
 //   - Every byte that is installed has been checked: a blob's by its hash, and the disk's by a checksum. A page that
@@ -87,7 +90,9 @@ type Pager struct {
 	aheadBytes  atomic.Int64
 	copiedBytes atomic.Uint64
 	lastID      atomic.Uint64
-	evictions   atomic.Uint64
+	// evictions counts the times that pages have left a base, and mappings the windows that this process has mapped.
+	evictions atomic.Uint64
+	mappings  atomic.Int64
 
 	mu    sync.Mutex
 	bases map[chunk.Hash]*base
