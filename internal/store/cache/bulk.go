@@ -16,7 +16,7 @@ import (
 // diskGap is what one read of the disk may skip: a request costs as much as that many bytes do.
 const diskGap = 32 << 10
 
-// A reader of fewChunks or less has probably had only parts of them, and will be back for the rest.
+// A reader of fewChunks or less that has had only a part of one will probably be back for the rest.
 const fewChunks = 3
 
 // buffers keep bulk reads from making garbage, which would double the heap of whoever serves them.
@@ -39,7 +39,7 @@ func borrow(size int64) (buf []byte, free func()) {
 
 // Each gives use the chunk of each ref, in any order and only for the length of the call. It makes few reads. The
 // chunks are taken to be on their way into memory elsewhere, so what comes from disk leaves nothing in the page cache.
-func (c *Cache) Each(ctx context.Context, refs []pack.Ref, use func(i int, data []byte)) error {
+func (c *Cache) Each(ctx context.Context, refs []pack.Ref, use func(i int, data []byte) (partly bool)) error {
 	b := &bulk{Cache: c, refs: refs, use: use, done: make([]bool, len(refs))}
 	if missing := b.readLocal(); len(missing) > 1 && c.Load(ctx, missing) == nil { // a failure shows below
 		b.readLocal()
@@ -78,13 +78,13 @@ func (b *bulk) pending() (wanted []int) {
 type bulk struct {
 	*Cache
 	refs []pack.Ref
-	use  func(int, []byte)
+	use  func(int, []byte) (partly bool)
 	done []bool
 }
 
-func (b *bulk) give(i int, data []byte) {
+func (b *bulk) give(i int, data []byte) (partly bool) {
 	b.done[i] = true
-	b.use(i, data)
+	return b.use(i, data)
 }
 
 // readLocal gives out the chunks that are at hand, and returns the others' refs.
@@ -152,8 +152,8 @@ func (b *bulk) readPack(wanted []int) {
 			} else if k == 0 || b.refs[i] != b.refs[wanted[k-1]] {
 				data = b.unpack(b.refs[i], records[at.from-s.from:at.to-s.from], room)
 			}
-			if data != nil {
-				b.give(i, data)
+			if data != nil && b.give(i, data) && len(b.refs) <= fewChunks && !id.IsScratch() {
+				b.memory.Set(key{Ref: b.refs[i]}, entry{data: bytes.Clone(data), weight: len(data)})
 			}
 		}
 		free()
@@ -169,8 +169,5 @@ func (b *bulk) unpack(ref pack.Ref, record, room []byte) []byte {
 	}
 	b.needed.add(ref)
 	b.diskHits.Add(1)
-	if len(b.refs) <= fewChunks {
-		b.memory.Set(key{Ref: ref}, entry{data: bytes.Clone(data), weight: len(data)})
-	}
 	return data
 }

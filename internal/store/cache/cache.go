@@ -66,6 +66,7 @@ type Cache struct {
 	scratchDir string
 	store      blob.Store
 	memory     *otter.Cache[key, entry]
+	decoding   sync.Map // by pack.Ref: a channel that is closed when that is over
 	mirror     *mirror
 	flights    flights
 	storeReads storeReads
@@ -130,8 +131,26 @@ func (c *Cache) Get(ctx context.Context, ref pack.Ref) ([]byte, error) {
 
 // Decoded returns decode's result for a chunk, and remembers it. A chunk must always be given the same decode.
 func (c *Cache) Decoded(ctx context.Context, ref pack.Ref, decode func([]byte) (any, error)) (any, error) {
-	if e, ok := c.memory.GetIfPresent(key{ref, true}); ok {
-		c.memoryHits.Add(1)
+	// Those who look up many paths at once all want the same nodes, so they wait for the first. If it fails, the next tries.
+	done := make(chan struct{})
+	for {
+		if e, ok := c.memory.GetIfPresent(key{ref, true}); ok {
+			c.memoryHits.Add(1)
+			return e.decoded, nil
+		}
+		other, busy := c.decoding.LoadOrStore(ref, done)
+		if !busy {
+			break
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	defer close(done)
+	defer c.decoding.Delete(ref)
+	if e, ok := c.memory.GetIfPresent(key{ref, true}); ok { // another has finished since we looked
 		return e.decoded, nil
 	}
 	data, err := c.read(ctx, ref)

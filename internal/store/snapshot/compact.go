@@ -152,9 +152,10 @@ func (live *Liveness) copyLeaves(ctx context.Context, r Reader, sink pack.Sink, 
 	for batch := range slices.Chunk(refs, compactBatch) {
 		kept := make([][]byte, len(batch))
 		sizes := make([]int64, len(batch))
-		err := each(ctx, r, batch, func(i int, data []byte) {
+		err := each(ctx, r, batch, func(i int, data []byte) bool {
 			kept[i] = live.leaves[batch[i]].pages.cut(data)
 			sizes[i] = int64(len(data))
+			return false
 		})
 		if err != nil {
 			return nil, err

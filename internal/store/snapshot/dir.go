@@ -58,7 +58,7 @@ func totalBytes(links []link) (n int64) {
 	return n
 }
 
-// ReadDir returns a directory's entries, sorted by name. The slice is the caller's, but not the Xattrs in it.
+// ReadDir returns a directory's entries, sorted by name. They may be shared, and must not be changed.
 func ReadDir(ctx context.Context, r Reader, t Tree) ([]Entry, error) {
 	pages, _, err := t.pages(ctx, r)
 	if err != nil {
@@ -70,6 +70,9 @@ func ReadDir(ctx context.Context, r Reader, t Tree) ([]Entry, error) {
 		page, err := loadKind(ctx, r, l, kindEntries)
 		if err != nil {
 			return nil, err
+		}
+		if len(pages) == 1 {
+			return slices.Clip(page.entries), nil
 		}
 		if n := len(entries); n > 0 && (entries[n-1].Name >= page.entries[0].Name || n+len(page.entries) > maxEntries) {
 			return nil, corrupt("directory %s is out of order or too large", t.Hash())

@@ -157,10 +157,10 @@ func (g *gather) read(ctx context.Context, r Reader) error {
 		refs[i] = e.chunk.Ref
 	}
 	var misfit error
-	err := each(ctx, r, refs, func(i int, data []byte) {
-		data, err := g.extents[i].cut(data)
+	err := each(ctx, r, refs, func(i int, data []byte) (partly bool) {
+		part, err := g.extents[i].cut(data)
 		misfit = cmp.Or(misfit, err)
-		copy(g.places[i], data)
+		return copy(g.places[i], part) < len(data)
 	})
 	return cmp.Or(err, misfit)
 }

@@ -325,7 +325,10 @@ func (j *rewrite) copyBatch(ctx context.Context, batch []link) error {
 	size := max(4, len(batch)/16)
 	parts := slices.Collect(slices.Chunk(batch, size))
 	err := inParallel(ctx, len(parts), runtime.GOMAXPROCS(0), 1, func(i int) error {
-		return each(ctx, j.reader, refsOf(parts[i]), func(k int, data []byte) { encoded[i*size+k] = j.encode(data) })
+		return each(ctx, j.reader, refsOf(parts[i]), func(k int, data []byte) bool {
+			encoded[i*size+k] = j.encode(data)
+			return false
+		})
 	})
 	if err != nil {
 		return err

@@ -31,7 +31,7 @@ type Reader interface {
 type cachingReader interface {
 	Decoded(ctx context.Context, ref pack.Ref, decode func([]byte) (any, error)) (any, error)
 	Load(ctx context.Context, refs []pack.Ref) error
-	Each(ctx context.Context, refs []pack.Ref, use func(i int, data []byte)) error
+	Each(ctx context.Context, refs []pack.Ref, use func(i int, data []byte) (partly bool)) error
 }
 
 // Retaining returns r, but for chunks that others are about to read too: they stay in its memory, however many.
@@ -47,13 +47,14 @@ type retaining struct {
 	cachingReader
 }
 
-func (r retaining) Each(ctx context.Context, refs []pack.Ref, use func(i int, data []byte)) error {
+func (r retaining) Each(ctx context.Context, refs []pack.Ref, use func(i int, data []byte) (partly bool)) error {
 	preload(ctx, r, refs)
 	return each(ctx, struct{ Reader }{r.Reader}, refs, use)
 }
 
-// each gives use the chunk of each ref, in any order and only for the length of the call.
-func each(ctx context.Context, r Reader, refs []pack.Ref, use func(i int, data []byte)) error {
+// each gives use the chunk of each ref, in any order and only for the length of the call. A chunk that it has used only
+// partly is worth keeping in memory.
+func each(ctx context.Context, r Reader, refs []pack.Ref, use func(i int, data []byte) (partly bool)) error {
 	if c, ok := r.(cachingReader); ok {
 		return c.Each(ctx, refs, use)
 	}

@@ -191,7 +191,7 @@ func (d *decoder) attributes(e *Entry) {
 }
 
 func decodeEntries(d *decoder) []Entry {
-	var entries []Entry
+	entries := make([]Entry, 0, len(d.links)) // most entries have one
 	for len(d.rest) > 0 {
 		e := Entry{Name: d.string()}
 		if !validName(e.Name) || len(entries) > 0 && entries[len(entries)-1].Name >= e.Name {
