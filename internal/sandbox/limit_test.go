@@ -121,9 +121,9 @@ func (y *yard) startForked(t *testing.T, inChild string) box {
 		equal(t, b.sh("cat /out"), "done\n")
 		b = interludes["a pause"](b, y)
 	}
-	b.tell(fmt.Sprintf(`r, w = os.pipe(); children = [os.fork() or (%s, os.write(w, b"x"), time.sleep(100), os._exit(0)) for _ in range(30)]; `+
+	b.tell(fmt.Sprintf(`r, w = os.pipe(); children = [os.fork() or (%s, os.write(w, b"x"), time.sleep(600), os._exit(0)) for _ in range(30)]; `+
 		"[os.read(r, 1) for _ in children]", inChild))
-	equal(t, b.sh("timeout 60 cat /out"), "done\n")
+	equal(t, b.sh("cat /out"), "done\n")
 	return b
 }
 
