@@ -115,7 +115,7 @@ type Runtime struct {
 	deny      []netip.Prefix
 }
 
-// poolSize is how many jails to keep ready: at least one group of siblings, unless the host is very small. They take
+// poolSize is how many jails and disks to keep ready: at least one group of siblings, unless the host is very small. Jails take
 // memory under the ceiling, and a sandbox alone beside them must still reach its own limit before it is frozen.
 func poolSize(ceiling uint64) int {
 	const jailBytes = 512 << 10 // about 340 KiB on 32 cores
@@ -125,16 +125,19 @@ func poolSize(ceiling uint64) int {
 
 // NewRuntime kills whatever an earlier Runtime left beneath the ceiling, and starts a new one.
 func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
+	ready := poolSize(cfg.Ceiling.Ceiling())
 	jails, err := jail.NewFactory(ctx, jail.Config{
 		Parent: cfg.Ceiling,
 		Fenced: cfg.Fenced,
-		Pool:   poolSize(cfg.Ceiling.Ceiling()),
+		Pool:   ready,
 		Notify: func(listener int) { go process.ServeNotices(listener) },
 	})
 	if err != nil {
 		return nil, err
 	}
-	disks, err := disk.NewPool(disk.Config{Dir: filepath.Join(cfg.Dir, "disks"), Files: cfg.Files, Chunks: cfg.Chunks, Scratch: cfg.Scratch})
+	disks, err := disk.NewPool(disk.Config{
+		Dir: filepath.Join(cfg.Dir, "disks"), Files: cfg.Files, Chunks: cfg.Chunks, Scratch: cfg.Scratch, Warm: max(ready, 1),
+	})
 	if err != nil {
 		return nil, errors.Join(err, jails.Close())
 	}
