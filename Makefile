@@ -52,7 +52,7 @@ faults: build
 # What takes too long for CI: the chain 1,000 deep, a bug planted for each promise, clocks that jump, double faults, twelve hours later, and the S3 client on Ceph.
 faults-slow: build
 	@scripts/install.sh debian $(FAULT_PACKAGES)
-	go test -tags ceph,slow -count=1 -v -timeout 90m ./test/faults -run 'ClocksJump|SecondFault|LongPause|DeepChain|Planted|TwelveHours'
+	go test -tags ceph,slow -count=1 -v -timeout 90m ./test/faults -run 'ClocksJump|SecondFault|SlowingTheStore|LongPause|DeepChain|Planted|TwelveHours'
 	go test -tags ceph -count=1 -timeout 30m ./internal/store/blob/...
 
 # The .deb on Debian 13's own kernels, with systemd and cgroup v2, under QEMU. STOCK=all adds every test of internal/sandbox.

@@ -1,7 +1,7 @@
 # Rewards that placement decided, and excuses that a sandbox could earn
 
 An [independent check](independent-check-2.md) left three ways in which a score did not follow from the program alone (its findings b and e).
-None of the options below was timed. We chose by what each gets wrong.
+We chose among the options by what each gets wrong. Only the last part was measured.
 
 ## A host that is smaller than a sandbox's limit
 A sandbox of 2,048 MiB on a host of 2 GiB was killed at 1,382 MiB, and the trainer scored `OutOfMemory`.
@@ -38,3 +38,15 @@ each keeps the last waiting for 1.6 s. One sandbox with many threads can bring t
 
 In a queue that moves, the reads that are answered have waited about as long as those that are not. Beside a silent node they have hardly waited.
 So each cache reports both waits, and the daemon takes the longer of its own and lazyfs's, since their reads share one queue.
+
+**That was not enough.** We had assumed that reads take turns. On a full link they do not: packets are dropped, and one connection backs off for seconds while the
+others flow. So a silence is no outage either within 3 s of a read whose bytes took over half a second to arrive. A store that is slow to answer does not cause that, since its
+bytes come quickly once they come. In `TestSlowingTheStoreEarnsNoExcuse`, on Ceph, with 64 readers and two links of 20 Mbit/s:
+
+| | Runs that earned `Interrupted` | Time said to be lost, of about 22 s |
+|---|---|---|
+| Any silent read | 2 of 2 | 10 and 13 s |
+| Unless the queue moves | 3 of 4 | 1 to 8 s |
+| **Or the link is full** | 0 of 8 | |
+
+The price is that a silent storage node goes unnoticed on a host that keeps its link full. A timer inside a program can then fire, as it can for the loading itself.

@@ -69,6 +69,8 @@ a fork bomb, 60,000 mappings, 300 readers of cold files, and as much memory, sha
 Then twelve sandboxes of 400 MiB, and three of 1,200, grew together on hosts that give 1.6 GiB. All ended with the right answer within 13 s, eleven of them as `Interrupted`.
 
 ## Findings
+Since then (b) and (e) have been [changed](earned-excuses.md), and so have [(c) and (d)](second-faults.md). For (f), time under the fence no longer counts against a jail's teardown. They are left here as they were found.
+
 - (a) **Fixed in 6ebe8ca: an outage of the store was blamed on the program.** In run 2 the store was away for 130 s. A pause that began 17 s into that failed for five sandboxes,
   7 s after the store was back: `UNCAPTURABLE: it was not captured within 2m0s`. The host looked for an outage only at the moment of the timeout.
   Run 3 had an outage as long and no such error, but the timing is a matter of chance, so that does not prove the fix. The recorder's checker accepts `Uncapturable` always,

@@ -55,6 +55,19 @@ On real machines calls stalled for 4 to 13 s around some faults of one etcd memb
 member. So a slow try had every member asked for something that needs no leader, and those that did not answer were passed over (2f99c92). On the rig, over 15 cuts of one member each, the slowest read took 2.1 s
 with and without. In the worst real case every host stopped answering, 15 s after another member had come back, so we now suppose that etcd itself had no quorum. Its logs were not kept.
 
+## Reads that waited for a dead machine
+A later [check](independent-check-2.md) saw reads wait one or two minutes while the store served others. A try was given four times the slowest recent answer, up to 30 s, times its size in MiB;
+a second try had to be paid for with hedges, which an outage uses up; and two that were both lost left no room for a third. The connections to a dead machine also stayed idle in the pool for a minute, for further
+tries to pick. On a fake clock, a read of 4 MiB whose first two tries are lost failed after 120 s.
+
+Now a read that has been silent for 2 s, and is late by the recent mean, gets a second try free. Only one of the two waits as long as a slow store may need, and the other is replaced
+after 2, 4 and 8 s. That read takes under 5 s. A store that becomes slow for everybody gets up to four tries for each of the first reads, until the mean has caught up. Connections are probed
+after 2 s, so those to a dead machine are gone after 6. That these caused the waits on real machines is inferred.
+
+## A full host's queue
+A lost sandbox joined the queue of its new host behind every call that had come since its own host died. It is now counted as having waited those 13 s, and so is its first command.
+Only the gateway's half has a test, and the gain has not been measured.
+
 ## Left
 - After an outage of etcd, a silent host is spared for as long again, up to 30 s. One that died during a freeze of 20 s was lost 26 s after that ended.
 - A sandbox of 144 MiB still took 10 s to read itself in, once, from a Ceph that was short of CPU.

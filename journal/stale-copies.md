@@ -16,7 +16,7 @@ the fence whether a successor will come.
 
 ## Running for a moment: not closed
 When a machine wakes, the kernel makes every thread runnable at once. Whatever stops the sandboxes must itself be scheduled, and they have the
-other cores meanwhile. These were reasoned about, and none was built:
+other cores meanwhile. These were reasoned about first:
 
 | Option | Why not |
 |---|---|
@@ -25,6 +25,18 @@ other cores meanwhile. These were reasoned about, and none was built:
 | A real-time priority for the warden | It shortens the moment to a wake-up and a write, and does not remove it. |
 | A CPU quota as a lease | The kernel refills it by itself each period. |
 | A scheduler class in BPF that reads the deadline | It would work, but needs a program that declares a GPL-compatible licence, and Linux built with `sched_ext`. |
+
+Then two were tried, in a small C program on an idle VM of 4 cores with Linux 7.3. Eight processes spin and read the clock, and a warden freezes them at a deadline
+on `CLOCK_BOOTTIME`. The machine stops across that deadline in one of two ways: a freezer above all of them, or threads of a higher real-time priority that take every core.
+Neither is a hypervisor's suspend. Each cell is in how many of 30 wakings any process ran after the deadline, and for how long at worst.
+
+| The warden | Thawed together | Cores given back |
+|---|---|---|
+| An ordinary thread, at nice -20 | 30; 0.3 ms | 30; 8.8 ms |
+| Try 1: a real-time thread | 30; 0.6 ms | 30; 0.4 ms |
+| Try 2: a real-time thread pinned to each core, which spins until the freeze is written | 6; 0.3 ms | 1; 0.03 ms |
+
+The second makes it rare, and does not close it. It would need a thread outside the Go runtime on every core, woken at every renewal, and a privilege that containers often lack. Neither was kept.
 
 So the promise is about effects. In that moment a copy can change only its own memory and disk, which are thrown away. It cannot answer (the daemon reads the
 clock after making each answer), save (the commit is guarded by the incarnation) or send (above). A virtual machine whose `CLOCK_BOOTTIME` stands still while

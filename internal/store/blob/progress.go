@@ -10,12 +10,12 @@ import (
 // Progress notes when one transfer last got further. It tells a slow store from one that is away.
 // Bytes that a second try moves again are no progress.
 type Progress struct {
-	// OnMove, if it is set before the transfer, is told of each silence that has ended.
-	OnMove func(silence time.Duration)
+	// OnMove, if it is set before the transfer, is told of each silence that has ended, and of the time since the first byte.
+	OnMove func(silence, moving time.Duration)
 
-	mu       sync.Mutex
-	furthest int64
-	movedAt  time.Time
+	mu                    sync.Mutex
+	furthest              int64
+	firstMovedAt, movedAt time.Time
 }
 
 // NewProgress returns a Progress whose silence begins now.
@@ -32,12 +32,16 @@ func (p *Progress) reach(offset int64) {
 	p.mu.Lock()
 	moved, silence := offset > p.furthest, time.Since(p.movedAt)
 	if moved {
-		p.furthest = offset
 		p.movedAt = time.Now()
+		if p.furthest == 0 {
+			p.firstMovedAt = p.movedAt
+		}
+		p.furthest = offset
 	}
+	moving := p.movedAt.Sub(p.firstMovedAt)
 	p.mu.Unlock()
 	if moved && p.OnMove != nil {
-		p.OnMove(silence)
+		p.OnMove(silence, moving)
 	}
 }
 

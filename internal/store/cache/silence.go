@@ -14,6 +14,9 @@ const (
 	failureLife = 2 * time.Second
 	// answerLife is how long an answer shows that the store's queue moves.
 	answerLife = time.Second
+	// A read whose bytes arrive over more than slowTransfer shows that the link is full. That drops packets, so for
+	// fullLife some connection may be waiting to send again, while the store does nothing wrong.
+	slowTransfer, fullLife = 500 * time.Millisecond, 3 * time.Second
 )
 
 // StoreWaits says how long reads wait for the store. Time in the cache's own queues does not count.
@@ -22,17 +25,20 @@ type StoreWaits struct {
 	Silent time.Duration
 	// Answered is the longest wait that has ended with a byte in the last second.
 	Answered time.Duration
+	// LinkFull says that reads have lately been competing for the way from the store.
+	LinkFull bool
 }
 
 // Join returns the waits of two caches that read from one store.
 func (w StoreWaits) Join(other StoreWaits) StoreWaits {
-	return StoreWaits{max(w.Silent, other.Silent), max(w.Answered, other.Answered)}
+	return StoreWaits{max(w.Silent, other.Silent), max(w.Answered, other.Answered), w.LinkFull || other.LinkFull}
 }
 
-// Outage returns for how long some part of the store has not answered. That is zero if it is only busy: it then answers
-// reads that have waited about as long as the silent one. Any reader can make it busy. See journal/earned-excuses.md.
+// Outage returns for how long some part of the store has not answered. That is zero if the link is full, or if the store is
+// only busy: it then answers reads that have waited about as long as the silent one. Any reader can bring those about.
+// See journal/earned-excuses.md.
 func (w StoreWaits) Outage() time.Duration {
-	if w.Answered > w.Silent/2 {
+	if w.LinkFull || w.Answered > w.Silent/2 {
 		return 0
 	}
 	return w.Silent
@@ -46,6 +52,8 @@ type storeReads struct {
 	failingSince, lastFailure time.Time
 	// answers is in order of time. Each waited longer than all that follow it.
 	answers []answer
+	// fullAt is when a slow transfer last moved.
+	fullAt time.Time
 }
 
 type answer struct {
@@ -65,10 +73,13 @@ func (r *storeReads) begin() *blob.Progress {
 	return progress
 }
 
-func (r *storeReads) noteAnswer(waited time.Duration) {
+func (r *storeReads) noteAnswer(waited, moving time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
+	if moving > slowTransfer {
+		r.fullAt = now
+	}
 	r.answers = slices.DeleteFunc(r.answers, func(a answer) bool { return a.waited <= waited || now.Sub(a.at) > answerLife })
 	r.answers = append(r.answers, answer{now, waited})
 }
@@ -76,7 +87,7 @@ func (r *storeReads) noteAnswer(waited time.Duration) {
 func (r *storeReads) end(progress *blob.Progress, err error) {
 	answered := err == nil || errors.Is(err, blob.ErrNotFound)
 	if answered {
-		r.noteAnswer(progress.Silence())
+		r.noteAnswer(progress.Silence(), 0)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -107,5 +118,6 @@ func (c *Cache) StoreWaits() (waits StoreWaits) {
 			waits.Answered = max(waits.Answered, a.waited)
 		}
 	}
+	waits.LinkFull = time.Since(r.fullAt) < fullLife
 	return waits
 }
