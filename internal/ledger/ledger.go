@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
@@ -44,6 +45,8 @@ type Ledger struct {
 	store   kv.Store
 	cluster string
 	lanes   lanes
+	// reading counts the records that a host is reading in bulk. It is nil for any other role.
+	reading atomic.Pointer[semaphore.Weighted]
 	// stampsSeen is the revision up to which Tidy has looked at the stamps.
 	stampsSeen atomic.Int64
 	// answered is how long after opened etcd last answered.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
@@ -118,6 +120,9 @@ func (l *Ledger) Register(ctx context.Context, m Member) (*Incarnation, error) {
 		return nil, err
 	}
 	l.lanes.pace()
+	if m.Role == Host {
+		l.reading.Store(semaphore.NewWeighted(hostReads))
+	}
 	inc := &Incarnation{ID: IncarnationID(randomName()), Member: m, beats: 1}
 	ch := &change{hints: []string{rosterKey}}
 	ch.put(memberPrefix+string(inc.ID), value)

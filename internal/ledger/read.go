@@ -17,6 +17,10 @@ const (
 	MaxPage     = 10000
 )
 
+// hostReads is how many records a host reads at a time, single ones aside. A preemption reaches all hosts at once, and
+// their renewals would wait while etcd read every record for them.
+const hostReads = 32
+
 // readSandboxes runs fewer than kv.MaxOps reads of sandbox records, and passes
 // each record to visit with the index of its read, unless its fork is pending
 // at the same revision.
@@ -50,7 +54,18 @@ func (l *Ledger) GetSandboxes(ctx context.Context, ids []string) ([]*Sandbox, er
 	if len(ids) == 0 {
 		return records, nil
 	}
-	err := inChunks(ctx, ids, kv.MaxOps-1, func(ctx context.Context, start int, ids []string) error {
+	size, reading := kv.MaxOps-1, l.reading.Load()
+	paced := reading != nil && len(ids) > 1
+	if paced {
+		size = hostReads
+	}
+	err := inChunks(ctx, ids, size, func(ctx context.Context, start int, ids []string) error {
+		if paced {
+			if err := reading.Acquire(ctx, int64(len(ids))); err != nil {
+				return fmt.Errorf("%w: %w", ErrUnavailable, err)
+			}
+			defer reading.Release(int64(len(ids)))
+		}
 		ops := make([]kv.Op, len(ids))
 		for i, id := range ids {
 			ops[i] = kv.Get(sandboxPrefix + id)
