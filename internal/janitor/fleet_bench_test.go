@@ -52,7 +52,7 @@ type paperFleet struct {
 // BenchmarkSimulatedFleet has a real etcd, ledger and janitor serve SIMULATED
 // hosts and sandboxes: there are records, but no processes and no packs.
 //
-//	go test ./internal/janitor -run '^$' -bench SimulatedFleet -benchtime 1x -timeout 20m -etcd URLS
+//	go test ./internal/janitor -run '^$' -bench SimulatedFleet -benchtime 1x -timeout 40m -etcd URLS
 func BenchmarkSimulatedFleet(b *testing.B) {
 	f, j := newPaperFleet(b)
 	gateway, all := f.gateways[0], *benchRecords
@@ -65,13 +65,17 @@ func BenchmarkSimulatedFleet(b *testing.B) {
 		f.fork("filler", max(all-preempted-96000, 0)/1000, 1000, 0)
 	})
 	f.phase("2,000 forks of 16 with a time to live, when full", func() { f.fork("late", 2000, 16, time.Hour) })
-	b.Logf("simulated: %+v", must(gateway.Count(f.ctx)))
+	counts := must(gateway.Count(f.ctx))
+	recorded := counts.Sandboxes
+	b.Logf("simulated: %+v", counts)
 
 	f.phase("the first page of everything", func() { gateway.ListSandboxes(f.ctx, nil, "", 0) })
 	f.phase("listing one task's children", func() { f.list(map[string]string{"run": "storm", "task": "7"}, 16) })
 	f.phase("listing one host's sandboxes", func() { must(gateway.OwnedBy(f.ctx, f.hosts[1].inc.ID)) })
 	f.phase(fmt.Sprint("pausing ", preempted, " by label"), func() { f.onHosts("preempted", preempted, (*paperHost).pause) })
 	f.phase("resuming them", func() { f.onHosts("preempted", preempted, (*paperHost).resume) })
+	f.phase("pausing everything", func() { f.onHosts("", recorded, (*paperHost).pause) })
+	f.phase("resuming everything", func() { f.onHosts("", recorded, (*paperHost).resume) })
 	f.phase("destroying 32,000 by label", func() { f.onHosts("storm", 32000, (*paperHost).destroy) })
 	f.phase("reading every root", func() { must(j.collect(f.ctx, new(api.CollectResponse))) })
 	f.phase("1,000 more forks of 16", func() { f.fork("more", 1000, 16, 0) })
@@ -225,10 +229,14 @@ func (f *paperFleet) list(labels map[string]string, want int) (all []*ledger.San
 	return all
 }
 
-// onHosts lists a run, and has each host read its share and commit what act returns.
+// onHosts lists a run, or everything, and has each host read its share and commit what act returns.
 func (f *paperFleet) onHosts(run string, want int, act func(*paperHost, pack.UploadID, *ledger.Sandbox) ledger.Commit) {
 	shares := map[ledger.IncarnationID][]string{}
-	for i, s := range f.list(map[string]string{"run": run}, want) {
+	var labels map[string]string
+	if run != "" {
+		labels = map[string]string{"run": run}
+	}
+	for i, s := range f.list(labels, want) {
 		if s.Paused() {
 			s.Incarnation = f.hosts[i/16%len(f.hosts)].inc.ID
 		}
