@@ -55,6 +55,8 @@ type Report struct {
 	// Calls, Faults and Losses are totals. A loss is one generation of one sandbox.
 	Calls, Faults, Losses int
 	Failovers             []time.Duration
+	// Resumed has, for each timed fault that lost a sandbox, how long it was until the last had been resumed. It is not judged.
+	Resumed []time.Duration
 	// Rewritten is the bytes that compaction moved when asked to.
 	Rewritten uint64
 }
@@ -359,6 +361,9 @@ func (r *Report) Broke(promise Promise) bool {
 func (r *Report) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d calls, %d faults, %d losses, failovers %v, %d violations\n", r.Calls, r.Faults, r.Losses, r.Failovers, len(r.Violations))
+	if len(r.Resumed) > 0 {
+		fmt.Fprintf(&text, "until the last resume, failovers took %v\n", r.Resumed)
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
 		fmt.Fprintf(&text, "%s: %d; ", name, r.Counts[name])
 	}

@@ -55,7 +55,7 @@ func story() ([]record.Op, map[string]int) {
 func TestCheck(t *testing.T) {
 	type lines func(name string) *record.Op
 	ops, places := story()
-	if report := Check(ops); len(report.Violations) > 0 || len(report.Failovers) != 1 {
+	if report := Check(ops); len(report.Violations) > 0 || len(report.Failovers) != 1 || report.Resumed[0] <= 0 || report.Resumed[0] > report.Failovers[0] {
 		t.Fatal(report)
 	}
 	for _, c := range []struct {

@@ -19,6 +19,7 @@ type comeback struct {
 	host           string
 	since          time.Time // on that host
 	told, answered record.Op
+	resumed        time.Time
 }
 
 // comebacks returns those of a sandbox's losses that ended in an answer, with no further loss before it.
@@ -43,6 +44,9 @@ func comebacks(fork record.Op, id string, history []record.Op) (all []comeback) 
 			all, open = append(all, open), comeback{}
 		}
 		if op.Error == "" {
+			if op.Kind == record.Resume && open.told.Generation != 0 && open.resumed.IsZero() {
+				open.resumed = op.End
+			}
 			generation = max(generation, op.Answered)
 		}
 	}
@@ -62,9 +66,14 @@ func (c *checker) failovers() {
 			continue
 		}
 		var last comeback
+		var resumed time.Duration
 		for _, b := range all {
 			waiting := b.told.Start.Before(fault.Start.Add(promptly)) && b.told.End.After(fault.Start)
-			if b.host == fault.Host && b.since.Before(fault.Start) && waiting && b.answered.End.After(last.answered.End) {
+			if b.host != fault.Host || !b.since.Before(fault.Start) || !waiting {
+				continue
+			}
+			resumed = max(resumed, b.resumed.Sub(fault.Start))
+			if b.answered.End.After(last.answered.End) {
 				last = b
 			}
 		}
@@ -72,6 +81,7 @@ func (c *checker) failovers() {
 			c.overdue(fault)
 			continue
 		}
+		c.Resumed = append(c.Resumed, resumed.Round(100*time.Millisecond))
 		took := last.answered.End.Sub(fault.Start)
 		c.Failovers = append(c.Failovers, took.Round(100*time.Millisecond))
 		if took > failoverLimit {
