@@ -497,7 +497,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
 	"\aoffload\x18\x19 \x01(\bR\aoffload\"F\n" +
 	"\fHostOutcomes\x120\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x9c\a\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x99\b\n" +
 	"\x04Host\x12D\n" +
 	"\aReserve\x12\x1b.forkyard.v1.ReserveRequest\x1a\x1c.forkyard.v1.ReserveResponse\x12=\n" +
 	"\x05Start\x12\x19.forkyard.v1.StartRequest\x1a\x19.forkyard.v1.HostOutcomes\x12;\n" +
@@ -509,7 +509,9 @@ const file_api_host_proto_rawDesc = "" +
 	"\fTakeSnapshot\x12 .forkyard.v1.TakeSnapshotRequest\x1a\x15.forkyard.v1.Snapshot\x12D\n" +
 	"\bRollback\x12\x1c.forkyard.v1.RollbackRequest\x1a\x1a.forkyard.v1.GuestResponse\x12@\n" +
 	"\x06Update\x12\x1a.forkyard.v1.UpdateRequest\x1a\x1a.forkyard.v1.GuestResponse\x123\n" +
-	"\bGetUsage\x12\x13.forkyard.v1.Target\x1a\x12.forkyard.v1.Usage\x120\n" +
+	"\bGetUsage\x12\x13.forkyard.v1.Target\x1a\x12.forkyard.v1.Usage\x12:\n" +
+	"\x06GetLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x12?\n" +
+	"\vGetSavedLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x120\n" +
 	"\aGetLoad\x12\x12.forkyard.v1.Empty\x1a\x11.forkyard.v1.Load\x122\n" +
 	"\x05Evict\x12\x15.forkyard.v1.Eviction\x1a\x12.forkyard.v1.Empty\x123\n" +
 	"\x05Drain\x12\x12.forkyard.v1.Empty\x1a\x16.forkyard.v1.HostBatch\x12D\n" +
@@ -542,13 +544,15 @@ var file_api_host_proto_goTypes = []any{
 	(*RollbackRequest)(nil),     // 10: forkyard.v1.RollbackRequest
 	(*UpdateRequest)(nil),       // 11: forkyard.v1.UpdateRequest
 	(*Target)(nil),              // 12: forkyard.v1.Target
-	(*Empty)(nil),               // 13: forkyard.v1.Empty
-	(*ImportImageRequest)(nil),  // 14: forkyard.v1.ImportImageRequest
-	(*Snapshot)(nil),            // 15: forkyard.v1.Snapshot
-	(*GuestResponse)(nil),       // 16: forkyard.v1.GuestResponse
-	(*Usage)(nil),               // 17: forkyard.v1.Usage
-	(*Load)(nil),                // 18: forkyard.v1.Load
-	(*Image)(nil),               // 19: forkyard.v1.Image
+	(*GetRequest)(nil),          // 13: forkyard.v1.GetRequest
+	(*Empty)(nil),               // 14: forkyard.v1.Empty
+	(*ImportImageRequest)(nil),  // 15: forkyard.v1.ImportImageRequest
+	(*Snapshot)(nil),            // 16: forkyard.v1.Snapshot
+	(*GuestResponse)(nil),       // 17: forkyard.v1.GuestResponse
+	(*Usage)(nil),               // 18: forkyard.v1.Usage
+	(*CommandLog)(nil),          // 19: forkyard.v1.CommandLog
+	(*Load)(nil),                // 20: forkyard.v1.Load
+	(*Image)(nil),               // 21: forkyard.v1.Image
 }
 var file_api_host_proto_depIdxs = []int32{
 	7,  // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
@@ -567,27 +571,31 @@ var file_api_host_proto_depIdxs = []int32{
 	10, // 13: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
 	11, // 14: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
 	12, // 15: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	13, // 16: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	4,  // 17: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
-	13, // 18: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
-	14, // 19: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	1,  // 20: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	6,  // 21: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	6,  // 22: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	13, // 23: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
-	6,  // 24: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	6,  // 25: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	6,  // 26: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	15, // 27: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	16, // 28: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	16, // 29: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	17, // 30: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	18, // 31: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	13, // 32: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	5,  // 33: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	19, // 34: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
-	20, // [20:35] is the sub-list for method output_type
-	5,  // [5:20] is the sub-list for method input_type
+	13, // 16: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
+	13, // 17: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
+	14, // 18: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	4,  // 19: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	14, // 20: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
+	15, // 21: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	1,  // 22: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
+	6,  // 23: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	6,  // 24: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	14, // 25: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
+	6,  // 26: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	6,  // 27: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	6,  // 28: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	16, // 29: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	17, // 30: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	17, // 31: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	18, // 32: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	19, // 33: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
+	19, // 34: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
+	20, // 35: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	14, // 36: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	5,  // 37: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	21, // 38: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	22, // [22:39] is the sub-list for method output_type
+	5,  // [5:22] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name

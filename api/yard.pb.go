@@ -1625,10 +1625,12 @@ func (x *ForkResponse) GetTiming() *Timing {
 }
 
 type ListRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Labels        map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	Page          string                 `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Labels map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Limit  uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Page   string                 `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	// Only those whose ids begin with this.
+	Prefix        string `protobuf:"bytes,60,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1680,6 +1682,13 @@ func (x *ListRequest) GetLimit() uint32 {
 func (x *ListRequest) GetPage() string {
 	if x != nil {
 		return x.Page
+	}
+	return ""
+}
+
+func (x *ListRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
 	}
 	return ""
 }
@@ -2109,8 +2118,10 @@ type TakeSnapshotRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// Merged over the sandbox's.
-	Labels        map[string]string    `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Ttl           *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Labels map[string]string    `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Ttl    *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// Capture nothing, and resume nothing: the snapshot is the sandbox's last acknowledged state.
+	LastSaved     bool `protobuf:"varint,60,opt,name=last_saved,json=lastSaved,proto3" json:"last_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2164,6 +2175,13 @@ func (x *TakeSnapshotRequest) GetTtl() *durationpb.Duration {
 		return x.Ttl
 	}
 	return nil
+}
+
+func (x *TakeSnapshotRequest) GetLastSaved() bool {
+	if x != nil {
+		return x.LastSaved
+	}
+	return false
 }
 
 type RollbackRequest struct {
@@ -3595,7 +3613,9 @@ type ExecRequest struct {
 	MaxOutput uint64 `protobuf:"varint,15,opt,name=max_output,json=maxOutput,proto3" json:"max_output,omitempty"`
 	Tag       string `protobuf:"bytes,16,opt,name=tag,proto3" json:"tag,omitempty"`
 	// For a retry: the client has seen Started. It then waits for a paused sandbox, and does not resume it.
-	Begun         bool `protobuf:"varint,17,opt,name=begun,proto3" json:"begun,omitempty"`
+	Begun bool `protobuf:"varint,17,opt,name=begun,proto3" json:"begun,omitempty"`
+	// Leave it out of the command log, which descendants inherit.
+	Unlogged      bool `protobuf:"varint,60,opt,name=unlogged,proto3" json:"unlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3745,6 +3765,13 @@ func (x *ExecRequest) GetTag() string {
 func (x *ExecRequest) GetBegun() bool {
 	if x != nil {
 		return x.Begun
+	}
+	return false
+}
+
+func (x *ExecRequest) GetUnlogged() bool {
+	if x != nil {
+		return x.Unlogged
 	}
 	return false
 }
@@ -3996,7 +4023,9 @@ type Exit struct {
 	Timing   *Timing   `protobuf:"bytes,4,opt,name=timing,proto3" json:"timing,omitempty"`
 	Stalled  *Stalled  `protobuf:"bytes,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// How many of the sandbox's processes were killed at its memory limit while the command ran.
-	OomKills      uint32 `protobuf:"varint,21,opt,name=oom_kills,json=oomKills,proto3" json:"oom_kills,omitempty"`
+	OomKills uint32 `protobuf:"varint,21,opt,name=oom_kills,json=oomKills,proto3" json:"oom_kills,omitempty"`
+	// A likely cause of its failure that its own output does not give, such as closed egress.
+	Hint          string `protobuf:"bytes,60,opt,name=hint,proto3" json:"hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4073,6 +4102,189 @@ func (x *Exit) GetOomKills() uint32 {
 	return 0
 }
 
+func (x *Exit) GetHint() string {
+	if x != nil {
+		return x.Hint
+	}
+	return ""
+}
+
+type CommandLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their ends. Those that are still running come last.
+	Entries []*LogEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// How many older ones are no longer kept.
+	Dropped uint64 `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// The log is that of a saved state: of a snapshot, or of a sandbox that is paused or lost.
+	Saved         bool `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommandLog) Reset() {
+	*x = CommandLog{}
+	mi := &file_api_yard_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommandLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommandLog) ProtoMessage() {}
+
+func (x *CommandLog) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
+func (*CommandLog) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *CommandLog) GetEntries() []*LogEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *CommandLog) GetDropped() uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *CommandLog) GetSaved() bool {
+	if x != nil {
+		return x.Saved
+	}
+	return false
+}
+
+type LogEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The beginning of its script or arguments.
+	Command string `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
+	// The sandbox that it was started in, which may be an ancestor.
+	Sandbox string                 `protobuf:"bytes,2,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	Started *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=started,proto3" json:"started,omitempty"`
+	// Unset while it runs, and if it could not start.
+	Exit *Exit `protobuf:"bytes,4,opt,name=exit,proto3" json:"exit,omitempty"`
+	// Why it was killed, or could not start.
+	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// The end of each output, and how long all of it was.
+	Stdout        []byte `protobuf:"bytes,6,opt,name=stdout,proto3" json:"stdout,omitempty"`
+	Stderr        []byte `protobuf:"bytes,7,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	StdoutSize    uint64 `protobuf:"varint,8,opt,name=stdout_size,json=stdoutSize,proto3" json:"stdout_size,omitempty"`
+	StderrSize    uint64 `protobuf:"varint,9,opt,name=stderr_size,json=stderrSize,proto3" json:"stderr_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEntry) Reset() {
+	*x = LogEntry{}
+	mi := &file_api_yard_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEntry) ProtoMessage() {}
+
+func (x *LogEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
+func (*LogEntry) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *LogEntry) GetCommand() string {
+	if x != nil {
+		return x.Command
+	}
+	return ""
+}
+
+func (x *LogEntry) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *LogEntry) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
+func (x *LogEntry) GetExit() *Exit {
+	if x != nil {
+		return x.Exit
+	}
+	return nil
+}
+
+func (x *LogEntry) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *LogEntry) GetStdout() []byte {
+	if x != nil {
+		return x.Stdout
+	}
+	return nil
+}
+
+func (x *LogEntry) GetStderr() []byte {
+	if x != nil {
+		return x.Stderr
+	}
+	return nil
+}
+
+func (x *LogEntry) GetStdoutSize() uint64 {
+	if x != nil {
+		return x.StdoutSize
+	}
+	return 0
+}
+
+func (x *LogEntry) GetStderrSize() uint64 {
+	if x != nil {
+		return x.StderrSize
+	}
+	return 0
+}
+
 // Stalled is the time that a command lost, by cause, in microseconds. No instant
 // counts twice. Its timeout stood still for all but own_us.
 type Stalled struct {
@@ -4098,7 +4310,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4110,7 +4322,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4123,7 +4335,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -4198,7 +4410,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4210,7 +4422,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4223,7 +4435,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -4280,7 +4492,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4504,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4517,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -4347,7 +4559,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4359,7 +4571,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4372,7 +4584,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -4407,7 +4619,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4419,7 +4631,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4432,7 +4644,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -4471,7 +4683,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4483,7 +4695,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4496,7 +4708,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -4559,7 +4771,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4571,7 +4783,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4584,7 +4796,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -4614,7 +4826,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4838,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4851,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -4680,7 +4892,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4692,7 +4904,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4705,7 +4917,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -4742,7 +4954,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4754,7 +4966,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4767,7 +4979,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -4837,7 +5049,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +5061,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +5074,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -4897,7 +5109,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4909,7 +5121,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4922,7 +5134,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -4964,7 +5176,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4976,7 +5188,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4989,7 +5201,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *FileInfo) GetName() string {
@@ -5058,7 +5270,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5070,7 +5282,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5083,7 +5295,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -5110,7 +5322,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5122,7 +5334,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5135,7 +5347,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -5164,7 +5376,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5176,7 +5388,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5189,7 +5401,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -5223,7 +5435,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5235,7 +5447,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5248,7 +5460,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -5423,11 +5635,12 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"o\n" +
 	"\fForkResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.forkyard.v1.SandboxR\tsandboxes\x12+\n" +
-	"\x06timing\x18\x02 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\"\xb0\x01\n" +
+	"\x06timing\x18\x02 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\"\xc8\x01\n" +
 	"\vListRequest\x12<\n" +
 	"\x06labels\x18\x01 \x03(\v2$.forkyard.v1.ListRequest.LabelsEntryR\x06labels\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04page\x18\x03 \x01(\tR\x04page\x1a9\n" +
+	"\x04page\x18\x03 \x01(\tR\x04page\x12\x16\n" +
+	"\x06prefix\x18< \x01(\tR\x06prefix\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"h\n" +
@@ -5465,11 +5678,13 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12.\n" +
 	"\afailure\x18\x04 \x01(\v2\x14.forkyard.v1.FailureR\afailure\x12+\n" +
 	"\x06timing\x18\x05 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\x12\x1a\n" +
-	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"\xf0\x01\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"\x8f\x02\n" +
 	"\x13TakeSnapshotRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12D\n" +
 	"\x06labels\x18\x02 \x03(\v2,.forkyard.v1.TakeSnapshotRequest.LabelsEntryR\x06labels\x12+\n" +
-	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x1a9\n" +
+	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1d\n" +
+	"\n" +
+	"last_saved\x18< \x01(\bR\tlastSaved\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Z\n" +
@@ -5598,7 +5813,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rGuestResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\xdf\x04\n" +
+	"generation\"\xfb\x04\n" +
 	"\vExecRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x16\n" +
 	"\x06script\x18\x02 \x01(\tR\x06script\x12\x12\n" +
@@ -5621,7 +5836,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"max_output\x18\x0f \x01(\x04R\tmaxOutput\x12\x10\n" +
 	"\x03tag\x18\x10 \x01(\tR\x03tag\x12\x14\n" +
-	"\x05begun\x18\x11 \x01(\bR\x05begun\x1a6\n" +
+	"\x05begun\x18\x11 \x01(\bR\x05begun\x12\x1a\n" +
+	"\bunlogged\x18< \x01(\bR\bunlogged\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
@@ -5640,14 +5856,32 @@ const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12.\n" +
-	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\"\xdf\x01\n" +
+	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\"\xf3\x01\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
 	"\bsnapshot\x18\x03 \x01(\v2\x15.forkyard.v1.SnapshotR\bsnapshot\x12+\n" +
 	"\x06timing\x18\x04 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\x12.\n" +
 	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12\x1b\n" +
-	"\toom_kills\x18\x15 \x01(\rR\boomKills\"\xdf\x01\n" +
+	"\toom_kills\x18\x15 \x01(\rR\boomKills\x12\x12\n" +
+	"\x04hint\x18< \x01(\tR\x04hint\"m\n" +
+	"\n" +
+	"CommandLog\x12/\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.LogEntryR\aentries\x12\x18\n" +
+	"\adropped\x18\x02 \x01(\x04R\adropped\x12\x14\n" +
+	"\x05saved\x18\x03 \x01(\bR\x05saved\"\xa3\x02\n" +
+	"\bLogEntry\x12\x18\n" +
+	"\acommand\x18\x01 \x01(\tR\acommand\x12\x18\n" +
+	"\asandbox\x18\x02 \x01(\tR\asandbox\x124\n" +
+	"\astarted\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12%\n" +
+	"\x04exit\x18\x04 \x01(\v2\x11.forkyard.v1.ExitR\x04exit\x12\x14\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12\x16\n" +
+	"\x06stdout\x18\x06 \x01(\fR\x06stdout\x12\x16\n" +
+	"\x06stderr\x18\a \x01(\fR\x06stderr\x12\x1f\n" +
+	"\vstdout_size\x18\b \x01(\x04R\n" +
+	"stdoutSize\x12\x1f\n" +
+	"\vstderr_size\x18\t \x01(\x04R\n" +
+	"stderrSize\"\xdf\x01\n" +
 	"\aStalled\x12\x19\n" +
 	"\bfence_us\x18\x01 \x01(\x03R\afenceUs\x12\x19\n" +
 	"\bstore_us\x18\x02 \x01(\x03R\astoreUs\x12\x17\n" +
@@ -5750,7 +5984,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\"\n" +
 	"\fDialResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xde\r\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\x9a\x0e\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
 	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +
@@ -5767,7 +6001,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\vGetSnapshot\x12\x17.forkyard.v1.GetRequest\x1a\x15.forkyard.v1.Snapshot\x12M\n" +
 	"\rListSnapshots\x12\x18.forkyard.v1.ListRequest\x1a\".forkyard.v1.ListSnapshotsResponse\x12=\n" +
 	"\x0eDeleteSnapshot\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12=\n" +
-	"\x04Diff\x12\x18.forkyard.v1.DiffRequest\x1a\x19.forkyard.v1.DiffResponse0\x01\x12D\n" +
+	"\x04Diff\x12\x18.forkyard.v1.DiffRequest\x1a\x19.forkyard.v1.DiffResponse0\x01\x12:\n" +
+	"\x06GetLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x12D\n" +
 	"\vImportImage\x12\x1f.forkyard.v1.ImportImageRequest\x1a\x12.forkyard.v1.Image(\x01\x12B\n" +
 	"\n" +
 	"BuildImage\x12\x1e.forkyard.v1.BuildImageRequest\x1a\x12.forkyard.v1.Image(\x01\x12>\n" +
@@ -5812,7 +6047,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),             // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),            // 1: forkyard.v1.Sandbox.State
@@ -5867,210 +6102,217 @@ var file_api_yard_proto_goTypes = []any{
 	(*ExecEvent)(nil),             // 50: forkyard.v1.ExecEvent
 	(*Started)(nil),               // 51: forkyard.v1.Started
 	(*Exit)(nil),                  // 52: forkyard.v1.Exit
-	(*Stalled)(nil),               // 53: forkyard.v1.Stalled
-	(*AttachRequest)(nil),         // 54: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),          // 55: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),         // 56: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),         // 57: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),           // 58: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),  // 59: forkyard.v1.ListCommandsResponse
-	(*ReadFileRequest)(nil),       // 60: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),      // 61: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),      // 62: forkyard.v1.WriteFileRequest
-	(*PathRequest)(nil),           // 63: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),           // 64: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),              // 65: forkyard.v1.FileInfo
-	(*StatResponse)(nil),          // 66: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),       // 67: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),           // 68: forkyard.v1.DialRequest
-	(*DialResponse)(nil),          // 69: forkyard.v1.DialResponse
-	nil,                           // 70: forkyard.v1.Spec.EnvEntry
-	nil,                           // 71: forkyard.v1.Sandbox.LabelsEntry
-	nil,                           // 72: forkyard.v1.Snapshot.LabelsEntry
-	nil,                           // 73: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                           // 74: forkyard.v1.ListRequest.LabelsEntry
-	nil,                           // 75: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                           // 76: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                           // 77: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                           // 78: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                           // 79: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                           // 80: forkyard.v1.ExecRequest.EnvEntry
-	nil,                           // 81: forkyard.v1.CommandInfo.EnvEntry
-	nil,                           // 82: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                           // 83: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),   // 84: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 85: google.protobuf.Timestamp
+	(*CommandLog)(nil),            // 53: forkyard.v1.CommandLog
+	(*LogEntry)(nil),              // 54: forkyard.v1.LogEntry
+	(*Stalled)(nil),               // 55: forkyard.v1.Stalled
+	(*AttachRequest)(nil),         // 56: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),          // 57: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),         // 58: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),         // 59: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),           // 60: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),  // 61: forkyard.v1.ListCommandsResponse
+	(*ReadFileRequest)(nil),       // 62: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),      // 63: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),      // 64: forkyard.v1.WriteFileRequest
+	(*PathRequest)(nil),           // 65: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),           // 66: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),              // 67: forkyard.v1.FileInfo
+	(*StatResponse)(nil),          // 68: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),       // 69: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),           // 70: forkyard.v1.DialRequest
+	(*DialResponse)(nil),          // 71: forkyard.v1.DialResponse
+	nil,                           // 72: forkyard.v1.Spec.EnvEntry
+	nil,                           // 73: forkyard.v1.Sandbox.LabelsEntry
+	nil,                           // 74: forkyard.v1.Snapshot.LabelsEntry
+	nil,                           // 75: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                           // 76: forkyard.v1.ListRequest.LabelsEntry
+	nil,                           // 77: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                           // 78: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                           // 79: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                           // 80: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                           // 81: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                           // 82: forkyard.v1.ExecRequest.EnvEntry
+	nil,                           // 83: forkyard.v1.CommandInfo.EnvEntry
+	nil,                           // 84: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                           // 85: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),   // 86: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 87: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	84,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	86,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	5,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	52,  // 3: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	4,   // 4: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	85,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	87,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	7,   // 6: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	8,   // 7: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	70,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	72,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
 	10,  // 9: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
 	1,   // 10: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
 	9,   // 11: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	71,  // 12: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	73,  // 12: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
 	5,   // 13: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	85,  // 14: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	85,  // 15: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	87,  // 14: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	87,  // 15: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
 	12,  // 16: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
 	9,   // 17: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	72,  // 18: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	85,  // 19: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	85,  // 20: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	74,  // 18: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	87,  // 19: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	87,  // 20: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
 	6,   // 21: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
 	9,   // 22: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	85,  // 23: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	87,  // 23: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
 	9,   // 24: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	73,  // 25: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	84,  // 26: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	84,  // 27: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	75,  // 25: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	86,  // 26: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	86,  // 27: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
 	11,  // 28: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	6,   // 29: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	74,  // 30: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	76,  // 30: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
 	11,  // 31: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	13,  // 32: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
 	15,  // 33: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	84,  // 34: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	86,  // 34: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
 	8,   // 35: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	75,  // 36: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	84,  // 37: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	77,  // 36: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	86,  // 37: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
 	26,  // 38: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
 	4,   // 39: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
 	6,   // 40: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
 	15,  // 41: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	76,  // 42: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	84,  // 43: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	78,  // 42: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	86,  // 43: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
 	15,  // 44: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
 	31,  // 45: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
 	2,   // 46: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
 	9,   // 47: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	77,  // 48: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	79,  // 48: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
 	8,   // 49: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
 	14,  // 50: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
 	39,  // 51: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	78,  // 52: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	79,  // 53: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	80,  // 52: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	81,  // 53: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
 	40,  // 54: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
 	15,  // 55: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	80,  // 56: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	84,  // 57: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	82,  // 56: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	86,  // 57: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
 	49,  // 58: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
 	51,  // 59: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
 	52,  // 60: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	53,  // 61: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	55,  // 61: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
 	13,  // 62: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
 	6,   // 63: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	53,  // 64: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	15,  // 65: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	15,  // 66: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	15,  // 67: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	15,  // 68: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	49,  // 69: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	81,  // 70: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	58,  // 71: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	15,  // 72: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	15,  // 73: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	82,  // 74: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	15,  // 75: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	15,  // 76: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	85,  // 77: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	83,  // 78: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	65,  // 79: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	65,  // 80: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	15,  // 81: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	17,  // 82: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	18,  // 83: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	16,  // 84: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	20,  // 85: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	23,  // 86: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	24,  // 87: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	24,  // 88: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	24,  // 89: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	24,  // 90: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	27,  // 91: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	28,  // 92: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	16,  // 93: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	20,  // 94: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	16,  // 95: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	29,  // 96: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	32,  // 97: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	33,  // 98: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	34,  // 99: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	16,  // 100: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	35,  // 101: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	16,  // 102: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	37,  // 103: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	41,  // 104: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	42,  // 105: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	16,  // 106: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	43,  // 107: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	45,  // 108: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	48,  // 109: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	54,  // 110: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	55,  // 111: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	56,  // 112: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	57,  // 113: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	15,  // 114: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	60,  // 115: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	62,  // 116: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	63,  // 117: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	63,  // 118: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	63,  // 119: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	63,  // 120: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	64,  // 121: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	68,  // 122: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	19,  // 123: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	3,   // 124: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	11,  // 125: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	21,  // 126: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	11,  // 127: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	25,  // 128: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	25,  // 129: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	25,  // 130: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	25,  // 131: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	13,  // 132: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	11,  // 133: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	13,  // 134: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	22,  // 135: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	3,   // 136: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	30,  // 137: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	14,  // 138: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	14,  // 139: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	14,  // 140: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	14,  // 141: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	36,  // 142: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	3,   // 143: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	38,  // 144: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	3,   // 145: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	25,  // 146: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	3,   // 147: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	44,  // 148: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	46,  // 149: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	50,  // 150: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	50,  // 151: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	47,  // 152: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	47,  // 153: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	47,  // 154: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	59,  // 155: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	61,  // 156: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	47,  // 157: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	66,  // 158: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	67,  // 159: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	47,  // 160: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	47,  // 161: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	47,  // 162: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	69,  // 163: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	123, // [123:164] is the sub-list for method output_type
-	82,  // [82:123] is the sub-list for method input_type
-	82,  // [82:82] is the sub-list for extension type_name
-	82,  // [82:82] is the sub-list for extension extendee
-	0,   // [0:82] is the sub-list for field type_name
+	55,  // 64: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	54,  // 65: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	87,  // 66: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	52,  // 67: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	15,  // 68: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	15,  // 69: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	15,  // 70: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	15,  // 71: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	49,  // 72: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	83,  // 73: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	60,  // 74: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	15,  // 75: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	15,  // 76: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	84,  // 77: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	15,  // 78: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	15,  // 79: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	87,  // 80: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	85,  // 81: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	67,  // 82: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	67,  // 83: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	15,  // 84: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	17,  // 85: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	18,  // 86: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	16,  // 87: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	20,  // 88: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	23,  // 89: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	24,  // 90: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	24,  // 91: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	24,  // 92: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	24,  // 93: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	27,  // 94: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	28,  // 95: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	16,  // 96: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	20,  // 97: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	16,  // 98: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	29,  // 99: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	16,  // 100: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	32,  // 101: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	33,  // 102: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	34,  // 103: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	16,  // 104: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	35,  // 105: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	16,  // 106: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	37,  // 107: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	41,  // 108: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	42,  // 109: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	16,  // 110: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	43,  // 111: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	45,  // 112: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	48,  // 113: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	56,  // 114: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	57,  // 115: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	58,  // 116: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	59,  // 117: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	15,  // 118: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	62,  // 119: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	64,  // 120: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	65,  // 121: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	65,  // 122: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	65,  // 123: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	65,  // 124: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	66,  // 125: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	70,  // 126: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	19,  // 127: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	3,   // 128: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	11,  // 129: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	21,  // 130: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	11,  // 131: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	25,  // 132: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	25,  // 133: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	25,  // 134: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	25,  // 135: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	13,  // 136: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	11,  // 137: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	13,  // 138: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	22,  // 139: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	3,   // 140: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	30,  // 141: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	53,  // 142: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	14,  // 143: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	14,  // 144: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	14,  // 145: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	14,  // 146: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	36,  // 147: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	3,   // 148: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	38,  // 149: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	3,   // 150: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	25,  // 151: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	3,   // 152: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	44,  // 153: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	46,  // 154: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	50,  // 155: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	50,  // 156: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	47,  // 157: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	47,  // 158: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	47,  // 159: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	61,  // 160: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	63,  // 161: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	47,  // 162: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	68,  // 163: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	69,  // 164: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	47,  // 165: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	47,  // 166: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	47,  // 167: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	71,  // 168: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	127, // [127:169] is the sub-list for method output_type
+	85,  // [85:127] is the sub-list for method input_type
+	85,  // [85:85] is the sub-list for extension type_name
+	85,  // [85:85] is the sub-list for extension extendee
+	0,   // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -6095,7 +6337,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   81,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -55,6 +55,10 @@ const (
 	HostUpdateProcedure = "/forkyard.v1.Host/Update"
 	// HostGetUsageProcedure is the fully-qualified name of the Host's GetUsage RPC.
 	HostGetUsageProcedure = "/forkyard.v1.Host/GetUsage"
+	// HostGetLogProcedure is the fully-qualified name of the Host's GetLog RPC.
+	HostGetLogProcedure = "/forkyard.v1.Host/GetLog"
+	// HostGetSavedLogProcedure is the fully-qualified name of the Host's GetSavedLog RPC.
+	HostGetSavedLogProcedure = "/forkyard.v1.Host/GetSavedLog"
 	// HostGetLoadProcedure is the fully-qualified name of the Host's GetLoad RPC.
 	HostGetLoadProcedure = "/forkyard.v1.Host/GetLoad"
 	// HostEvictProcedure is the fully-qualified name of the Host's Evict RPC.
@@ -85,6 +89,9 @@ type HostClient interface {
 	Rollback(context.Context, *api.RollbackRequest) (*api.GuestResponse, error)
 	Update(context.Context, *api.UpdateRequest) (*api.GuestResponse, error)
 	GetUsage(context.Context, *api.Target) (*api.Usage, error)
+	// GetLog is for a sandbox that runs here, and GetSavedLog for the saved state of any sandbox or snapshot.
+	GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
+	GetSavedLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
 	GetLoad(context.Context, *api.Empty) (*api.Load, error)
 	Evict(context.Context, *api.Eviction) (*api.Empty, error)
 	// Drain refuses new sandboxes from now on, and lists the present ones.
@@ -169,6 +176,18 @@ func NewHostClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(hostMethods.ByName("GetUsage")),
 			connect.WithClientOptions(opts...),
 		),
+		getLog: connect.NewClient[api.GetRequest, api.CommandLog](
+			httpClient,
+			baseURL+HostGetLogProcedure,
+			connect.WithSchema(hostMethods.ByName("GetLog")),
+			connect.WithClientOptions(opts...),
+		),
+		getSavedLog: connect.NewClient[api.GetRequest, api.CommandLog](
+			httpClient,
+			baseURL+HostGetSavedLogProcedure,
+			connect.WithSchema(hostMethods.ByName("GetSavedLog")),
+			connect.WithClientOptions(opts...),
+		),
 		getLoad: connect.NewClient[api.Empty, api.Load](
 			httpClient,
 			baseURL+HostGetLoadProcedure,
@@ -209,6 +228,8 @@ type hostClient struct {
 	rollback     *connect.Client[api.RollbackRequest, api.GuestResponse]
 	update       *connect.Client[api.UpdateRequest, api.GuestResponse]
 	getUsage     *connect.Client[api.Target, api.Usage]
+	getLog       *connect.Client[api.GetRequest, api.CommandLog]
+	getSavedLog  *connect.Client[api.GetRequest, api.CommandLog]
 	getLoad      *connect.Client[api.Empty, api.Load]
 	evict        *connect.Client[api.Eviction, api.Empty]
 	drain        *connect.Client[api.Empty, api.HostBatch]
@@ -314,6 +335,24 @@ func (c *hostClient) GetUsage(ctx context.Context, req *api.Target) (*api.Usage,
 	return nil, err
 }
 
+// GetLog calls forkyard.v1.Host.GetLog.
+func (c *hostClient) GetLog(ctx context.Context, req *api.GetRequest) (*api.CommandLog, error) {
+	response, err := c.getLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetSavedLog calls forkyard.v1.Host.GetSavedLog.
+func (c *hostClient) GetSavedLog(ctx context.Context, req *api.GetRequest) (*api.CommandLog, error) {
+	response, err := c.getSavedLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetLoad calls forkyard.v1.Host.GetLoad.
 func (c *hostClient) GetLoad(ctx context.Context, req *api.Empty) (*api.Load, error) {
 	response, err := c.getLoad.CallUnary(ctx, connect.NewRequest(req))
@@ -366,6 +405,9 @@ type HostHandler interface {
 	Rollback(context.Context, *api.RollbackRequest) (*api.GuestResponse, error)
 	Update(context.Context, *api.UpdateRequest) (*api.GuestResponse, error)
 	GetUsage(context.Context, *api.Target) (*api.Usage, error)
+	// GetLog is for a sandbox that runs here, and GetSavedLog for the saved state of any sandbox or snapshot.
+	GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
+	GetSavedLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
 	GetLoad(context.Context, *api.Empty) (*api.Load, error)
 	Evict(context.Context, *api.Eviction) (*api.Empty, error)
 	// Drain refuses new sandboxes from now on, and lists the present ones.
@@ -446,6 +488,18 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(hostMethods.ByName("GetUsage")),
 		connect.WithHandlerOptions(opts...),
 	)
+	hostGetLogHandler := connect.NewUnaryHandlerSimple(
+		HostGetLogProcedure,
+		svc.GetLog,
+		connect.WithSchema(hostMethods.ByName("GetLog")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostGetSavedLogHandler := connect.NewUnaryHandlerSimple(
+		HostGetSavedLogProcedure,
+		svc.GetSavedLog,
+		connect.WithSchema(hostMethods.ByName("GetSavedLog")),
+		connect.WithHandlerOptions(opts...),
+	)
 	hostGetLoadHandler := connect.NewUnaryHandlerSimple(
 		HostGetLoadProcedure,
 		svc.GetLoad,
@@ -494,6 +548,10 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 			hostUpdateHandler.ServeHTTP(w, r)
 		case HostGetUsageProcedure:
 			hostGetUsageHandler.ServeHTTP(w, r)
+		case HostGetLogProcedure:
+			hostGetLogHandler.ServeHTTP(w, r)
+		case HostGetSavedLogProcedure:
+			hostGetSavedLogHandler.ServeHTTP(w, r)
 		case HostGetLoadProcedure:
 			hostGetLoadHandler.ServeHTTP(w, r)
 		case HostEvictProcedure:
@@ -553,6 +611,14 @@ func (UnimplementedHostHandler) Update(context.Context, *api.UpdateRequest) (*ap
 
 func (UnimplementedHostHandler) GetUsage(context.Context, *api.Target) (*api.Usage, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.GetUsage is not implemented"))
+}
+
+func (UnimplementedHostHandler) GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.GetLog is not implemented"))
+}
+
+func (UnimplementedHostHandler) GetSavedLog(context.Context, *api.GetRequest) (*api.CommandLog, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.GetSavedLog is not implemented"))
 }
 
 func (UnimplementedHostHandler) GetLoad(context.Context, *api.Empty) (*api.Load, error) {

@@ -72,6 +72,8 @@ const (
 	YardDeleteSnapshotProcedure = "/forkyard.v1.Yard/DeleteSnapshot"
 	// YardDiffProcedure is the fully-qualified name of the Yard's Diff RPC.
 	YardDiffProcedure = "/forkyard.v1.Yard/Diff"
+	// YardGetLogProcedure is the fully-qualified name of the Yard's GetLog RPC.
+	YardGetLogProcedure = "/forkyard.v1.Yard/GetLog"
 	// YardImportImageProcedure is the fully-qualified name of the Yard's ImportImage RPC.
 	YardImportImageProcedure = "/forkyard.v1.Yard/ImportImage"
 	// YardBuildImageProcedure is the fully-qualified name of the Yard's BuildImage RPC.
@@ -155,6 +157,8 @@ type YardClient interface {
 	// DeleteSnapshot succeeds for a snapshot that is already gone.
 	DeleteSnapshot(context.Context, *api.GetRequest) (*api.Empty, error)
 	Diff(context.Context, *api.DiffRequest) (*connect.ServerStreamForClient[api.DiffResponse], error)
+	// GetLog returns the latest commands of a sandbox or a snapshot, its ancestors' included. It resumes and wakes nothing.
+	GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
 	// ImportImage reads a tar of a root file system, or of its layers as image.Open stacks them.
 	ImportImage(context.Context) (*connect.ClientStreamForClientSimple[api.ImportImageRequest, api.Image], error)
 	// BuildImage builds a Dockerfile. Each step is cached, so a call that is repeated carries on where the last one stopped.
@@ -278,6 +282,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("Diff")),
 			connect.WithClientOptions(opts...),
 		),
+		getLog: connect.NewClient[api.GetRequest, api.CommandLog](
+			httpClient,
+			baseURL+YardGetLogProcedure,
+			connect.WithSchema(yardMethods.ByName("GetLog")),
+			connect.WithClientOptions(opts...),
+		),
 		importImage: connect.NewClient[api.ImportImageRequest, api.Image](
 			httpClient,
 			baseURL+YardImportImageProcedure,
@@ -370,6 +380,7 @@ type yardClient struct {
 	listSnapshots  *connect.Client[api.ListRequest, api.ListSnapshotsResponse]
 	deleteSnapshot *connect.Client[api.GetRequest, api.Empty]
 	diff           *connect.Client[api.DiffRequest, api.DiffResponse]
+	getLog         *connect.Client[api.GetRequest, api.CommandLog]
 	importImage    *connect.Client[api.ImportImageRequest, api.Image]
 	buildImage     *connect.Client[api.BuildImageRequest, api.Image]
 	nameImage      *connect.Client[api.NameImageRequest, api.Image]
@@ -499,6 +510,15 @@ func (c *yardClient) Diff(ctx context.Context, req *api.DiffRequest) (*connect.S
 	return c.diff.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// GetLog calls forkyard.v1.Yard.GetLog.
+func (c *yardClient) GetLog(ctx context.Context, req *api.GetRequest) (*api.CommandLog, error) {
+	response, err := c.getLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ImportImage calls forkyard.v1.Yard.ImportImage.
 func (c *yardClient) ImportImage(ctx context.Context) (*connect.ClientStreamForClientSimple[api.ImportImageRequest, api.Image], error) {
 	return c.importImage.CallClientStreamSimple(ctx)
@@ -624,6 +644,8 @@ type YardHandler interface {
 	// DeleteSnapshot succeeds for a snapshot that is already gone.
 	DeleteSnapshot(context.Context, *api.GetRequest) (*api.Empty, error)
 	Diff(context.Context, *api.DiffRequest, *connect.ServerStream[api.DiffResponse]) error
+	// GetLog returns the latest commands of a sandbox or a snapshot, its ancestors' included. It resumes and wakes nothing.
+	GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
 	// ImportImage reads a tar of a root file system, or of its layers as image.Open stacks them.
 	ImportImage(context.Context, *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error)
 	// BuildImage builds a Dockerfile. Each step is cached, so a call that is repeated carries on where the last one stopped.
@@ -743,6 +765,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(yardMethods.ByName("Diff")),
 		connect.WithHandlerOptions(opts...),
 	)
+	yardGetLogHandler := connect.NewUnaryHandlerSimple(
+		YardGetLogProcedure,
+		svc.GetLog,
+		connect.WithSchema(yardMethods.ByName("GetLog")),
+		connect.WithHandlerOptions(opts...),
+	)
 	yardImportImageHandler := connect.NewClientStreamHandlerSimple(
 		YardImportImageProcedure,
 		svc.ImportImage,
@@ -847,6 +875,8 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardDeleteSnapshotHandler.ServeHTTP(w, r)
 		case YardDiffProcedure:
 			yardDiffHandler.ServeHTTP(w, r)
+		case YardGetLogProcedure:
+			yardGetLogHandler.ServeHTTP(w, r)
 		case YardImportImageProcedure:
 			yardImportImageHandler.ServeHTTP(w, r)
 		case YardBuildImageProcedure:
@@ -940,6 +970,10 @@ func (UnimplementedYardHandler) Diff(context.Context, *api.DiffRequest, *connect
 	return connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.Diff is not implemented"))
 }
 
+func (UnimplementedYardHandler) GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.GetLog is not implemented"))
+}
+
 func (UnimplementedYardHandler) ImportImage(context.Context, *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.ImportImage is not implemented"))
 }
@@ -1007,6 +1041,7 @@ type GuestClient interface {
 	Remove(context.Context, *api.PathRequest) (*api.GuestResponse, error)
 	Move(context.Context, *api.MoveRequest) (*api.GuestResponse, error)
 	// Dial connects to a TCP port on the sandbox's loopback. It needs HTTP/2.
+	// Gateways offer the same as a WebSocket, at /dial/SANDBOX/PORT (see gateway/dial.go).
 	Dial(context.Context) (*connect.BidiStreamForClientSimple[api.DialRequest, api.DialResponse], error)
 }
 
@@ -1255,6 +1290,7 @@ type GuestHandler interface {
 	Remove(context.Context, *api.PathRequest) (*api.GuestResponse, error)
 	Move(context.Context, *api.MoveRequest) (*api.GuestResponse, error)
 	// Dial connects to a TCP port on the sandbox's loopback. It needs HTTP/2.
+	// Gateways offer the same as a WebSocket, at /dial/SANDBOX/PORT (see gateway/dial.go).
 	Dial(context.Context, *connect.BidiStream[api.DialRequest, api.DialResponse]) error
 }
 

@@ -273,6 +273,8 @@ func (b *Builder) lock(ctx context.Context, key string) (unlock func(), err erro
 
 // Exec runs a command of a step, and fails unless it exits with 0.
 func Exec(ctx context.Context, box *client.Sandbox, req *api.ExecRequest, log io.Writer) error {
+	req = proto.CloneOf(req)
+	req.Unlogged = true // its output may show a build argument, which the image must not keep
 	result, err := box.Exec(ctx, req, client.Output{Stdout: log, Stderr: log})
 	if api.Uninterrupted(err) != nil {
 		return err

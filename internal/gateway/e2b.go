@@ -32,6 +32,7 @@ func (g *Gateway) startE2B(ctx context.Context, keys []string, options e2b.Optio
 		listener.Close()
 		return err
 	}
+	g.self = self
 	g.builder = builder.New(self)
 	g.e2b = e2b.New(ctx, e2b.Config{Client: self, Builder: g.builder, APIKeys: keys, Options: options})
 	go func() {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/builder"
 	"github.com/forkyard/forkyard/internal/gateway/console"
 	"github.com/forkyard/forkyard/internal/gateway/e2b"
@@ -44,6 +45,8 @@ type Gateway struct {
 	keys    map[[sha256.Size]byte]bool
 	placer  *placer
 	e2b     http.Handler
+	// self reaches this gateway as any client does.
+	self    *client.Client
 	builder *builder.Builder
 	contact contact
 	// routes remembers each sandbox's host, so that a call needs no etcd read.
@@ -97,6 +100,8 @@ func (g *Gateway) handler(more ...connect.HandlerOption) http.Handler {
 	mux.Handle(path, g.guard(handler))
 	path, handler = apiconnect.NewGuestHandler(guest{g}, options)
 	mux.Handle(path, g.guard(handler))
+	mux.Handle("GET /dial/{sandbox}/{port}", g.guard(http.HandlerFunc(g.serveDial)))
+	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	mux.Handle(console.Path, console.Handler(g, g.guard))
 	mux.HandleFunc("/healthz", g.serveHealth)
 	mux.Handle("/readyz", wire.Health(g.Ready))

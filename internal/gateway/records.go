@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,7 +45,7 @@ func (g *Gateway) ListSandboxes(ctx context.Context, req *api.ListRequest) (*api
 	if err := checkLabels(req.Labels); err != nil {
 		return nil, err
 	}
-	records, next, err := g.ledger.ListSandboxes(ctx, req.Labels, req.Page, int(min(req.Limit, ledger.MaxPage)))
+	records, next, err := listPage(ctx, req, g.ledger.ListSandboxes, func(s *ledger.Sandbox) string { return s.ID })
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +58,27 @@ func (g *Gateway) ListSandboxes(ctx context.Context, req *api.ListRequest) (*api
 		res.Sandboxes = append(res.Sandboxes, record.API(owner))
 	}
 	return res, nil
+}
+
+// listPage returns one page of a listing that is in order of id.
+func listPage[R any](
+	ctx context.Context, req *api.ListRequest,
+	list func(context.Context, map[string]string, string, int) ([]R, string, error), idOf func(R) string,
+) (records []R, next string, err error) {
+	after := req.Page
+	if prefix := req.Prefix; prefix != "" {
+		if !idPattern.MatchString(prefix) {
+			return nil, "", nil
+		}
+		// This sorts just before every id with the prefix, as "~" follows all their letters.
+		last := len(prefix) - 1
+		after = max(after, prefix[:last]+string(prefix[last]-1)+"~")
+	}
+	records, next, err = list(ctx, req.Labels, after, int(min(req.Limit, ledger.MaxPage)))
+	if past := slices.IndexFunc(records, func(r R) bool { return !strings.HasPrefix(idOf(r), req.Prefix) }); past >= 0 {
+		return records[:past], "", err
+	}
+	return records, next, err
 }
 
 // Update implements Yard. It leaves a paused sandbox paused.
@@ -97,6 +121,9 @@ func (g *Gateway) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest
 		return nil, err
 	}
 	req.Target.Key = cmp.Or(req.Target.Key, newKey())
+	if req.LastSaved {
+		return g.snapshotLastSaved(ctx, req)
+	}
 	res, err := ask(ctx, g, req.Target, func(ctx context.Context, p *peer) (*api.Snapshot, error) {
 		return p.host.TakeSnapshot(ctx, req)
 	})
@@ -107,6 +134,41 @@ func (g *Gateway) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest
 		}
 	}
 	return res, err
+}
+
+// snapshotLastSaved makes a snapshot of a sandbox's record, which lends its packs (rule 3). No host takes part.
+func (g *Gateway) snapshotLastSaved(ctx context.Context, req *api.TakeSnapshotRequest) (*api.Snapshot, error) {
+	id := ledger.DeriveID(req.Target.Sandbox, req.Target.Key)
+	for {
+		if earlier, err := g.ledger.GetSnapshot(ctx, id); err == nil {
+			return earlier.API(), nil
+		} else if !errors.Is(err, ledger.ErrNotFound) {
+			return nil, err
+		}
+		record, err := g.ledger.GetSandbox(ctx, req.Target.Sandbox)
+		if err == nil && record.Destroyed {
+			err = ledger.ErrNotFound
+		}
+		if err != nil {
+			return nil, orNotFound(err, "sandbox", req.Target.Sandbox)
+		}
+		if seen := req.Target.Generation; seen != 0 && seen != record.Generation {
+			return nil, record.Check(seen)
+		}
+		snap := &ledger.Snapshot{
+			ID: id, Parent: record.Line, Sandbox: record.ID, Spec: record.Spec, Labels: map[string]string{},
+			Created: time.Now(), Root: record.Root, Needs: record.Needs,
+		}
+		maps.Copy(snap.Labels, record.Labels)
+		maps.Copy(snap.Labels, req.Labels)
+		if ttl := req.Ttl.AsDuration(); ttl > 0 {
+			snap.Expires = snap.Created.Add(ttl)
+		}
+		err = g.ledger.Commit(ctx, ledger.Commit{Holders: []ledger.Record{record}, Put: []ledger.Record{snap}})
+		if !errors.Is(err, ledger.ErrConflict) {
+			return snap.API(), err
+		}
+	}
 }
 
 // Rollback implements Yard.
@@ -152,7 +214,7 @@ func (g *Gateway) ListSnapshots(ctx context.Context, req *api.ListRequest) (*api
 	if err := checkLabels(req.Labels); err != nil {
 		return nil, err
 	}
-	records, next, err := g.ledger.ListSnapshots(ctx, req.Labels, req.Page, int(min(req.Limit, ledger.MaxPage)))
+	records, next, err := listPage(ctx, req, g.ledger.ListSnapshots, func(s *ledger.Snapshot) string { return s.ID })
 	res := &api.ListSnapshotsResponse{NextPage: next}
 	for _, record := range records {
 		res.Snapshots = append(res.Snapshots, record.API())

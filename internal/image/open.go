@@ -34,13 +34,25 @@ func Open(ctx context.Context, source string) (io.ReadCloser, *api.Spec, error) 
 		return nil, nil, err
 	case err != nil:
 		return Pull(ctx, source, nil)
+	case !info.IsDir() && strings.Contains(filepath.Base(source), dockerfile):
+		return nil, nil, fmt.Errorf("%s is a Dockerfile: `forkyard image build` builds one", source)
 	case !info.IsDir():
 		return openArchive(source)
 	}
 	if _, err := os.Stat(filepath.Join(source, layoutFile)); err == nil {
 		return openLayout(source, func() {})
 	}
+	if has(source, dockerfile) && !has(source, "bin") && !has(source, "usr") {
+		return nil, nil, fmt.Errorf("%s has a Dockerfile, and is no root file system: `forkyard image build` builds it", source)
+	}
 	return pipeTar(func(w *tar.Writer) error { return writeDir(w, source) }), plainSpec(), nil
+}
+
+const dockerfile = "Dockerfile"
+
+func has(dir, name string) bool {
+	_, err := os.Lstat(filepath.Join(dir, name))
+	return err == nil
 }
 
 // Login is a user name and password for a registry.

@@ -48,6 +48,7 @@ type commands struct {
 	agedAt     int64
 	claimed    map[uint64]bool // keys of calls in progress
 	lastStream uint64
+	log        commandLog
 	jail       *jail.Jail // nil when parked
 	// disconnects counts the jails that it has outlasted.
 	disconnects int
@@ -90,6 +91,7 @@ func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || 
 
 func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
 	t := &commands{sandbox: s, held: true, lastStream: saved.GetLastStream(), claimed: map[uint64]bool{}}
+	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {
 		t.keys, t.oldKeys, t.agedAt = saved.Keys, min(int(saved.OldKeys), len(saved.Keys)), saved.AgedAtNs
 	}
@@ -314,6 +316,11 @@ func (t *commands) endLocked(c *command, status unix.WaitStatus) {
 	// With any other code the victim was some other process, or the command got over its death.
 	if c.Failure == nil && c.Exit.OomKills > 0 && c.Exit.Code == killedCode {
 		c.Failure = t.sandbox.outOfMemory()
+	}
+	c.Exit.Hint = t.sandbox.hintFor(c.CommandState)
+	if c.Entry != nil {
+		t.log.add(c.logEntry())
+		c.Entry = nil
 	}
 	c.Info = &api.CommandInfo{Command: c.Info.Command, Pid: c.Info.Pid, Pty: c.Info.Pty}
 	c.closeInput()

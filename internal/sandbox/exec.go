@@ -100,7 +100,9 @@ func (s *Sandbox) withCommand(ctx context.Context, id string, f func(context.Con
 }
 
 // spawn does not heed the caller's context: a command has started or it has not.
-func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) error {
+func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
+	entry := s.beginLogEntry(req)
+	defer func() { s.commands.logFailedStart(entry, err) }()
 	if err := s.commands.checkRoom(); err != nil {
 		return err
 	}
@@ -114,7 +116,7 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) error {
 	}
 	c := newCommand(&CommandState{
 		Info:  &api.CommandInfo{Command: id, Argv: shown, Env: req.Env, Workdir: program.Dir, Tag: req.Tag, Pty: req.Pty != nil},
-		Keyed: true, Background: req.Background, MaxOutput: cmp.Or(req.MaxOutput, defaultMaxOutput),
+		Entry: entry, Keyed: true, Background: req.Background, MaxOutput: cmp.Or(req.MaxOutput, defaultMaxOutput),
 		Stdout: &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: slices.Clip(req.Stdin), Closing: !req.KeepStdin && req.Pty == nil},
 	})
 	s.commands.mu.Lock()

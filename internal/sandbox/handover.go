@@ -35,6 +35,7 @@ func (t *commands) save() *CommandTable {
 	t.settleLocked()
 	saved := &CommandTable{
 		Owner: t.sandbox.id, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
+		Log: t.log.encoded, LogDropped: t.log.dropped,
 	}
 	budget := keptSentOutput
 	for _, c := range slices.Backward(t.list) {

@@ -123,17 +123,23 @@ func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) 
 	return s, err
 }
 
-func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) (*Sandbox, error) {
-	defer phase.Enter(ctx, phase.Restore)()
-	opened := phase.Enter(ctx, phase.Fetch)
-	done := func() {}
-	manifest, err := snapshot.OpenGuarded(ctx, rt.cfg.Chunks, root, func() error {
+// open reads a manifest. The caller calls done, even after an error, once it no longer needs the manifest's state.
+func (rt *Runtime) open(ctx context.Context, root snapshot.Root) (manifest *snapshot.Manifest, done func(), err error) {
+	done = func() {}
+	manifest, err = snapshot.OpenGuarded(ctx, rt.cfg.Chunks, root, func() error {
 		err := rt.largeStart.Acquire(ctx, 1)
 		if err == nil {
 			done = func() { rt.largeStart.Release(1) }
 		}
 		return err
 	})
+	return manifest, done, err
+}
+
+func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) (*Sandbox, error) {
+	defer phase.Enter(ctx, phase.Restore)()
+	opened := phase.Enter(ctx, phase.Fetch)
+	manifest, done, err := rt.open(ctx, root)
 	defer done()
 	opened()
 	if err != nil {

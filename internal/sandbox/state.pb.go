@@ -203,6 +203,9 @@ type CommandTable struct {
 	AgedAtNs int64  `protobuf:"varint,6,opt,name=aged_at_ns,json=agedAtNs,proto3" json:"aged_at_ns,omitempty"`
 	// The wall clock at the capture, if a command was running. It only serves to report how long a pause was.
 	SavedAtUnixNs int64 `protobuf:"varint,20,opt,name=saved_at_unix_ns,json=savedAtUnixNs,proto3" json:"saved_at_unix_ns,omitempty"`
+	// The encoded entries of a forkyard.v1.CommandLog, and how many have been dropped.
+	Log           []byte `protobuf:"bytes,60,opt,name=log,proto3" json:"log,omitempty"`
+	LogDropped    uint64 `protobuf:"varint,61,opt,name=log_dropped,json=logDropped,proto3" json:"log_dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +289,20 @@ func (x *CommandTable) GetSavedAtUnixNs() int64 {
 	return 0
 }
 
+func (x *CommandTable) GetLog() []byte {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *CommandTable) GetLogDropped() uint64 {
+	if x != nil {
+		return x.LogDropped
+	}
+	return 0
+}
+
 type CommandState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Info  *api.CommandInfo       `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
@@ -308,7 +325,9 @@ type CommandState struct {
 	Stalled         *api.Stalled `protobuf:"bytes,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	EarlierOomKills uint32       `protobuf:"varint,21,opt,name=earlier_oom_kills,json=earlierOomKills,proto3" json:"earlier_oom_kills,omitempty"`
 	// The part of stalled for which the sandbox's own clock stood still, so that its deadline need not move.
-	PausedNs      int64 `protobuf:"varint,22,opt,name=paused_ns,json=pausedNs,proto3" json:"paused_ns,omitempty"`
+	PausedNs int64 `protobuf:"varint,22,opt,name=paused_ns,json=pausedNs,proto3" json:"paused_ns,omitempty"`
+	// While it runs: the beginning of its entry in the log, unless it is to have none.
+	Entry         *api.LogEntry `protobuf:"bytes,60,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +465,13 @@ func (x *CommandState) GetPausedNs() int64 {
 		return x.PausedNs
 	}
 	return 0
+}
+
+func (x *CommandState) GetEntry() *api.LogEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
 }
 
 type OutputState struct {
@@ -600,7 +626,7 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x1f\n" +
 	"\vfirst_bytes\x18\x02 \x01(\x03R\n" +
 	"firstBytes\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xf7\x01\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xaa\x02\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
@@ -610,7 +636,10 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\bold_keys\x18\x05 \x01(\x04R\aoldKeys\x12\x1c\n" +
 	"\n" +
 	"aged_at_ns\x18\x06 \x01(\x03R\bagedAtNs\x12'\n" +
-	"\x10saved_at_unix_ns\x18\x14 \x01(\x03R\rsavedAtUnixNs\"\xde\x04\n" +
+	"\x10saved_at_unix_ns\x18\x14 \x01(\x03R\rsavedAtUnixNs\x12\x10\n" +
+	"\x03log\x18< \x01(\fR\x03log\x12\x1f\n" +
+	"\vlog_dropped\x18= \x01(\x04R\n" +
+	"logDropped\"\x8b\x05\n" +
 	"\fCommandState\x12,\n" +
 	"\x04info\x18\x01 \x01(\v2\x18.forkyard.v1.CommandInfoR\x04info\x12\x14\n" +
 	"\x05keyed\x18\x02 \x01(\bR\x05keyed\x12\x1e\n" +
@@ -632,7 +661,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\afailure\x18\f \x01(\v2\x14.forkyard.v1.FailureR\afailure\x12.\n" +
 	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12*\n" +
 	"\x11earlier_oom_kills\x18\x15 \x01(\rR\x0fearlierOomKills\x12\x1b\n" +
-	"\tpaused_ns\x18\x16 \x01(\x03R\bpausedNs\"c\n" +
+	"\tpaused_ns\x18\x16 \x01(\x03R\bpausedNs\x12+\n" +
+	"\x05entry\x18< \x01(\v2\x15.forkyard.v1.LogEntryR\x05entry\"c\n" +
 	"\vOutputState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
@@ -668,6 +698,7 @@ var file_internal_sandbox_state_proto_goTypes = []any{
 	(*api.Exit)(nil),        // 7: forkyard.v1.Exit
 	(*api.Failure)(nil),     // 8: forkyard.v1.Failure
 	(*api.Stalled)(nil),     // 9: forkyard.v1.Stalled
+	(*api.LogEntry)(nil),    // 10: forkyard.v1.LogEntry
 }
 var file_internal_sandbox_state_proto_depIdxs = []int32{
 	2,  // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
@@ -680,11 +711,12 @@ var file_internal_sandbox_state_proto_depIdxs = []int32{
 	7,  // 7: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
 	8,  // 8: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
 	9,  // 9: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 10: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_state_proto_init() }

@@ -244,6 +244,7 @@ func (b *build) boot(ctx context.Context, box *client.Sandbox) error {
 		b.log("Starting %s", b.recipe.StartCmd)
 		start := b.shell(b.recipe.StartCmd, b.spec.User)
 		start.Background = true
+		start.Unlogged = true
 		started, err := box.Exec(ctx, start, client.Output{})
 		if err != nil {
 			return err
@@ -255,7 +256,9 @@ func (b *build) boot(ctx context.Context, box *client.Sandbox) error {
 		}()
 	}
 	for b.recipe.ReadyCmd != "" {
-		result, err := box.Exec(ctx, b.shell(b.recipe.ReadyCmd, b.spec.User), client.Output{Stdout: b, Stderr: b})
+		check := b.shell(b.recipe.ReadyCmd, b.spec.User)
+		check.Unlogged = true
+		result, err := box.Exec(ctx, check, client.Output{Stdout: b, Stderr: b})
 		if err != nil || result.Exit.Code == 0 {
 			return cmp.Or(context.Cause(ctx), err)
 		}

@@ -109,7 +109,8 @@ func (d *diskAccount) admit(bytes uint64, keepLocked func() uint64) (done func()
 	}
 	if !ok {
 		countRefusedCapture()
-		return nil, Refusal("the host's disk is short: a capture may need %d MiB, and %d MiB are not spoken for", bytes>>20, d.unclaimed()>>20)
+		return nil, Refusal("the host's disk is short: a capture may need %d MiB, and the %d MiB that are free must stay so for pausing its sandboxes",
+			bytes>>20, d.unclaimed()>>20)
 	}
 	return done, nil
 }

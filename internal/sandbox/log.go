@@ -1,0 +1,180 @@
+package sandbox
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// The command log is for a person who asks why a rollout went as it did. It is part of the
+// sandbox's state, so it follows forks, pauses and rollbacks, and etcd holds none of it.
+const (
+	maxLogBytes   = 32 << 10
+	maxLogCommand = 400
+	// This much of the end of each output is kept: more for a command that failed.
+	logTail       = 200
+	failedLogTail = 1000
+)
+
+// commandLog holds the entries of commands that have ended, oldest first.
+type commandLog struct {
+	// encoded is an api.CommandLog. Its bytes never change, so a capture shares them.
+	encoded []byte
+	dropped uint64
+}
+
+func (l *commandLog) add(entry *api.LogEntry) {
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(l.encoded, &api.CommandLog{Entries: []*api.LogEntry{entry}})
+	if err != nil {
+		l.dropped++
+		return
+	}
+	for len(encoded) > maxLogBytes {
+		_, _, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			size = len(encoded)
+		}
+		encoded = encoded[size:]
+		l.dropped++
+	}
+	l.encoded = encoded
+}
+
+func (l *commandLog) decode() (*api.CommandLog, error) {
+	log := &api.CommandLog{}
+	if err := proto.Unmarshal(l.encoded, log); err != nil {
+		return nil, api.Errorf(api.Corrupt, "the command log: %v", err)
+	}
+	log.Dropped = l.dropped
+	return log, nil
+}
+
+// beginLogEntry returns nil for a command that is not to be logged.
+func (s *Sandbox) beginLogEntry(req *api.ExecRequest) *api.LogEntry {
+	if req.Unlogged {
+		return nil
+	}
+	text := req.Script
+	for _, arg := range req.Argv {
+		if len(text) > maxLogCommand {
+			break
+		}
+		if arg == "" || strings.ContainsAny(arg, " \t\n'\"") {
+			arg = strconv.Quote(shorten(arg))
+		}
+		text = strings.TrimPrefix(text+" "+shorten(arg), " ")
+	}
+	return &api.LogEntry{Command: shorten(text), Sandbox: s.id, Started: timestamppb.Now()}
+}
+
+// shorten returns valid UTF-8 that does not keep a long text in memory.
+func shorten(text string) string {
+	if len(text) > maxLogCommand {
+		text = text[:maxLogCommand] + "…"
+	}
+	return strings.ToValidUTF8(text, "")
+}
+
+// logFailedStart records a command that could not start for a reason of its own. After any other error it is tried again.
+func (t *commands) logFailedStart(entry *api.LogEntry, err error) {
+	if kind := api.KindOf(err); entry == nil || kind != api.Invalid && kind != api.LimitExceeded && kind != api.NotFound {
+		return
+	}
+	entry.Error = shorten(api.FailureOf(err).Message)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.log.add(entry)
+}
+
+// logEntry describes a logged command as it is now.
+func (c *CommandState) logEntry() *api.LogEntry {
+	keep := logTail
+	if c.Exit == nil || c.Exit.Code != 0 {
+		keep = failedLogTail
+	}
+	return &api.LogEntry{
+		Command: c.Entry.Command, Sandbox: c.Entry.Sandbox, Started: c.Entry.Started,
+		Exit: c.Exit, Error: c.Failure.GetMessage(),
+		Stdout: c.Stdout.tail(keep), StdoutSize: c.Stdout.end(),
+		Stderr: c.Stderr.tail(keep), StderrSize: c.Stderr.end(),
+	}
+}
+
+func (o *OutputState) tail(n int) []byte { return o.Data[max(0, len(o.Data)-n):] }
+
+// Log returns the latest commands. It does not wake a parked sandbox.
+func (s *Sandbox) Log() (*api.CommandLog, error) {
+	t := s.commands
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	log, err := t.log.decode()
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range t.list {
+		if c.Entry != nil {
+			log.Entries = append(log.Entries, c.logEntry())
+		}
+	}
+	return log, nil
+}
+
+// SavedLog returns the latest commands of a saved state.
+func (rt *Runtime) SavedLog(ctx context.Context, root snapshot.Root) (*api.CommandLog, error) {
+	manifest, done, err := rt.open(ctx, root)
+	defer done()
+	if err != nil {
+		return nil, classify(err)
+	}
+	state, err := decodeState(manifest.State)
+	if err != nil {
+		return nil, err
+	}
+	ended := commandLog{encoded: state.Commands.GetLog(), dropped: state.Commands.GetLogDropped()}
+	log, err := ended.decode()
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range state.Commands.GetCommands() {
+		if c.Entry != nil {
+			log.Entries = append(log.Entries, c.logEntry())
+		}
+	}
+	log.Saved = true
+	return log, nil
+}
+
+// downloadFailures are what common tools print when they cannot reach a server.
+var downloadFailures = []string{
+	"failure in name resolution", "ould not resolve", "failure resolving", "Name or service not known", "EAI_AGAIN", "ENOTFOUND",
+	"No matching distribution found", "Network is unreachable", "Connection timed out", "dial tcp", "dns error", "UnknownHostException",
+}
+
+// hintFor explains a failure that looks like that of a download, if the sandbox's network may be why.
+func (s *Sandbox) hintFor(c *CommandState) string {
+	if c.Exit.Code == 0 {
+		return ""
+	}
+	s.mu.Lock()
+	network := s.network
+	s.mu.Unlock()
+	printed := func(text string) bool {
+		return bytes.Contains(c.Stderr.tail(failedLogTail), []byte(text)) || bytes.Contains(c.Stdout.tail(failedLogTail), []byte(text))
+	}
+	switch {
+	case network.GetOpen() || !slices.ContainsFunc(downloadFailures, printed):
+		return ""
+	case len(network.GetAllow()) > 0:
+		return shorten("The sandbox's network allows only " + strings.Join(network.Allow, ", ") + ".")
+	}
+	return "The sandbox's network is closed, as it is by default. Open it with `--network open`, or `network=True` in Python."
+}
