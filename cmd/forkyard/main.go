@@ -18,12 +18,14 @@ func main() {
 	root := &cobra.Command{
 		Use:           "forkyard",
 		Short:         "Sandboxes that snapshot, pause, resume and fork in milliseconds",
+		Long:          "Sandboxes that snapshot, pause, resume and fork in milliseconds.\n\nThe beginning of an id will do, if nothing else begins so.",
 		Version:       version.String(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(cli.Commands()...)
-	root.AddCommand(bench.Command(), upCommand(), keygenCommand(), doctorCommand(), versionCommand(), gatewayCommand(), hostCommand(), janitorCommand())
+	cli.AddCommands(root)
+	cli.AddGroup(root, "Running a cluster", upCommand(), doctorCommand(), keygenCommand(), gatewayCommand(), hostCommand(), janitorCommand())
+	root.AddCommand(bench.Command(), versionCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -23,14 +24,24 @@ import (
 // patience is how long a command retries while the cluster is unavailable. It outlasts a minute without etcd.
 const patience = 90 * time.Second
 
-// Commands returns every client command.
-func Commands() []*cobra.Command {
-	return []*cobra.Command{
-		createCommand(), execCommand(), attachCommand(), shellCommand(), cpCommand(), forwardCommand(),
-		lsCommand(), inspectCommand(), updateCommand(), rmCommand(),
-		snapshotCommand(), forkCommand(), debugCommand(), treeCommand(), diffCommand(), rollbackCommand(),
-		pauseCommand(), resumeCommand(), parkCommand(),
-		imageCommand(), statusCommand(), gcCommand(), fsckCommand(), drainCommand(), forgetCommand(), evictCommand(),
+// AddCommands gives root every client command, in groups.
+func AddCommands(root *cobra.Command) {
+	AddGroup(root, "Sandboxes",
+		createCommand(), execCommand(), shellCommand(), attachCommand(), logsCommand(), cpCommand(), forwardCommand(),
+		lsCommand(), inspectCommand(), updateCommand(), pauseCommand(), resumeCommand(), rmCommand())
+	AddGroup(root, "Snapshots and images",
+		snapshotCommand(), forkCommand(), debugCommand(), rollbackCommand(), treeCommand(), diffCommand(), imageCommand())
+	AddGroup(root, "Operating a cluster",
+		statusCommand(), gcCommand(), fsckCommand(), drainCommand(), forgetCommand(), parkCommand(), evictCommand())
+}
+
+// AddGroup adds commands that the help lists under one title, in this order.
+func AddGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	cobra.EnableCommandSorting = false
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
 	}
 }
 
@@ -121,6 +132,9 @@ func define(cmd *cobra.Command, run func(ctx context.Context, s *session, args [
 		}))
 		if err == nil {
 			defer s.Close()
+			err = s.expandIDs(cmd.Context(), cmd.Use, args)
+		}
+		if err == nil {
 			err = run(cmd.Context(), s, args)
 		}
 		if err != nil {
@@ -151,14 +165,17 @@ func (s *session) lookUp(ctx context.Context, id string) (subject, error) {
 }
 
 // asSnapshot returns the snapshot with this id, or a new one of the sandbox
-// with this id, which release deletes.
+// with this id, which release deletes. A paused sandbox stays paused.
 func (s *session) asSnapshot(ctx context.Context, id string) (snap *client.Snapshot, release func(), err error) {
 	found, err := s.lookUp(ctx, id)
 	if err != nil || found.snapshot != nil {
 		return s.Snapshot(id), func() {}, err
 	}
 	// The time to live removes it if this process is killed first.
-	snap, err = s.Sandbox(id).Snapshot(ctx, client.Options{TTL: time.Hour})
+	taken, err := client.Call(ctx, s.Client, s.Yard.TakeSnapshot, &api.TakeSnapshotRequest{
+		Target: s.Sandbox(id).Target(), Ttl: durationpb.New(time.Hour), LastSaved: found.sandbox.State == api.Sandbox_PAUSED,
+	})
+	snap = s.Snapshot(taken.GetId())
 	return snap, func() { _ = snap.Delete(context.WithoutCancel(ctx)) }, err
 }
 

@@ -28,20 +28,24 @@ func cpCommand() *cobra.Command {
 	}, func(ctx context.Context, s *session, args []string) error {
 		fromID, from := splitPlace(args[0])
 		toID, to := splitPlace(args[1])
-		switch {
-		case (fromID == "") == (toID == ""):
+		if (fromID == "") == (toID == "") {
 			return errors.New("write exactly one side as ID:PATH")
-		case toID != "" && from == "-":
-			return s.Sandbox(toID).Upload(ctx, to, s.in, 0)
-		case fromID != "" && to == "-":
-			return s.Sandbox(fromID).Download(ctx, from, s.out)
 		}
-		c := &copier{box: s.Sandbox(fromID + toID), bar: s.progress("Copying", size)}
+		id, err := s.expandID(ctx, fromID+toID)
+		switch {
+		case err != nil:
+			return err
+		case toID != "" && from == "-":
+			return s.Sandbox(id).Upload(ctx, to, s.in, 0)
+		case fromID != "" && to == "-":
+			return s.Sandbox(id).Download(ctx, from, s.out)
+		}
+		c := &copier{box: s.Sandbox(id), bar: s.progress("Copying", size)}
 		transfer := c.download
 		if toID != "" {
 			transfer = c.upload
 		}
-		err := transfer(ctx, from, to)
+		err = transfer(ctx, from, to)
 		if c.bar.stop(); err != nil {
 			return err
 		}

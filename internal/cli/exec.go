@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -38,6 +39,9 @@ func execCommand() *cobra.Command {
 		Example: "  forkyard exec $box -- python3 -V\n  forkyard exec $box -- 'cd /task && pytest -q | tail'",
 		Args:    cobra.MinimumNArgs(2), ValidArgsFunction: complete(sandboxIDs), Annotations: passesStatus,
 	}
+	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		return fmt.Errorf("%w; if that is meant for the command, put -- before the command: forkyard exec ID -- ls -l", err)
+	})
 	commandFlags(cmd, req)
 	cmd.Flags().BoolVarP(&req.Background, "detach", "d", false, "leave it running, and print an id to attach to")
 	timeout := cmd.Flags().Duration("timeout", 0, "kill it after this long")
@@ -76,6 +80,7 @@ func execCommand() *cobra.Command {
 		return cmp.Or(s.print(map[string]any{
 			"exit_code": status, "stdout": stdout.String(), "stderr": stderr.String(),
 			"stalled": quiet.exit.GetStalled().Total().Seconds(), "interrupted": interrupted, "oom_kills": quiet.exit.GetOomKills(),
+			"hint": quiet.exit.GetHint(),
 		}), err)
 	})
 }
@@ -93,6 +98,9 @@ func (s *session) statusOf(result *client.Result, err error) error {
 	s.exit = result.Exit
 	if kills := result.Exit.GetOomKills(); kills > 0 && err == nil && !s.json {
 		s.remark("Meanwhile the sandbox reached its memory limit, and %d of its processes were killed.", kills)
+	}
+	if hint := result.Exit.GetHint(); hint != "" && !s.json {
+		s.remark("%s", hint)
 	}
 	if err == nil && result.Exit.GetCode() != 0 {
 		return exitStatus(result.Exit.Code)

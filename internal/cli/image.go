@@ -15,7 +15,8 @@ import (
 )
 
 func imageCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "image", Short: "Build, import, list and remove images"}
+	cmd := &cobra.Command{Use: "image", Short: "Build, import, list and remove images", Args: cobra.NoArgs}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() } // without it, a mistyped command would succeed
 	cmd.AddCommand(buildCommand(), define(&cobra.Command{
 		Use: "import SOURCE [NAME]", Short: "Import an image from a registry, a tar or a directory",
 		Long: "Import an image, with its ENV, USER and WORKDIR, and print its name. The source is a registry's reference\n" +

@@ -1,8 +1,8 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -84,8 +84,8 @@ var changeMarks = map[api.Change_Kind]string{api.Change_ADDED: "A", api.Change_R
 func diffCommand() *cobra.Command {
 	return define(&cobra.Command{
 		Use: "diff [A] B", Short: "List the files that differ between two snapshots or sandboxes",
-		Long: "List the files that were added (A), modified (M) or deleted (D) between two snapshots or sandboxes.\n" +
-			"Given one, compare it with the snapshot that it came from.",
+		Long: "List the files that were added (A), modified (M) or deleted (D) between two snapshots, sandboxes or images.\n" +
+			"Given one, compare it with the snapshot or the image that it came from.",
 		Args: cobra.RangeArgs(1, 2), ValidArgsFunction: complete(snapshotIDs, sandboxIDs),
 	}, func(ctx context.Context, s *session, ids []string) error {
 		if len(ids) == 1 {
@@ -93,11 +93,13 @@ func diffCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if ids = []string{found.sandbox.GetParent() + found.snapshot.GetParent(), ids[0]}; ids[0] == "" {
-				return errors.New("it came from no snapshot: name one to compare it with")
-			}
+			origin := cmp.Or(found.sandbox.GetParent(), found.snapshot.GetParent(), found.sandbox.GetSpec().GetImage(), found.snapshot.GetSpec().GetImage())
+			ids = []string{origin, ids[0]}
 		}
 		for i, id := range ids {
+			if s.isImage(ctx, id) {
+				continue
+			}
 			snap, release, err := s.asSnapshot(ctx, id)
 			if err != nil {
 				return err

@@ -66,7 +66,7 @@ func buildTree(snapshots []*api.Snapshot, sandboxes []*api.Sandbox) (roots []*no
 			}
 			above = images[image]
 		} else if above == nil {
-			above = &node{ID: parent, Kind: "absent", about: "snapshot, deleted or filtered out", created: n.created}
+			above = &node{ID: parent, Kind: "absent", about: "a snapshot that was temporary, is deleted or lacks the label", created: n.created}
 			byID[parent] = above
 			attach(above, "", image)
 		}
