@@ -5,12 +5,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
@@ -73,9 +75,63 @@ func TestConsole(t *testing.T) {
 	shows("#runs", "run=step-41 0 5 0 2")
 	shows("#runs", "run=<img src=x> 5 0 0 2")
 	shows("#tree", "└")
-	shows("#plots", "ms")
+	shows("#images", "base")
+	shows("#plots", "Fork: no calls")
+	// Sixty more make a second page.
+	many := must(must(must(c.Create(ctx, "base"))(t).Snapshot(ctx))(t).Fork(ctx, 60, client.Options{Labels: map[string]string{"run": "wide"}}))(t)
+	shows("#plots figcaption", "ms")
 	picture("console.png")
 
+	search := func(query string) {
+		do(chromedp.Reset(chromedp.CSS("#search")), chromedp.SendKeys(chromedp.CSS("#query"), query+"\n"))
+	}
+	lists := func(want ...string) {
+		t.Helper()
+		const ids = `Array.from(document.querySelectorAll("#boxes button code"), (c) => c.textContent).join()`
+		for got := "?"; got != strings.Join(want, ","); time.Sleep(50 * time.Millisecond) {
+			now, err := chromedp.Run(ctx, chromedp.Evaluate[string](ids))
+			if err != nil {
+				t.Fatalf("the list has %s, and never %s: %v", got, want, err)
+			}
+			got = now
+		}
+	}
+	var wide []string
+	for _, box := range many {
+		wide = append(wide, box.ID)
+	}
+	slices.Sort(wide)
+	search("run=wide")
+	lists(wide[:50]...)
+	click("#boxes-next")
+	lists(wide[50:]...)
+	search(wide[7])
+	lists(wide[7])
+	search("run=step-42 " + wide[7][:16])
+	lists()
+	must(c.Destroy(ctx, client.Batch{Sandboxes: many}))(t)
+
+	// A paused sandbox shows its log, and opens as a fork, and stays paused.
+	paused := must(c.ListSandboxes(ctx, map[string]string{"run": "step-41"}))(t)[0].Id
+	search(paused)
+	lists(paused)
+	click("#boxes button")
+	shows("#facts", "state paused labels run=step-41")
+	shows("#log", "$ echo prepared for this run >/note")
+	picture("detail.png")
+	click("#detail-fork")
+	shows("#screen", "#")
+	do(chromedp.KeyEvent("cat /note; echo $((6*9))\r"))
+	shows("#screen", "prepared for this run 54")
+	click("#shell-close")
+	click("#detail-close")
+	if state := must(c.Sandbox(paused).Get(ctx))(t).State; state != api.Sandbox_PAUSED {
+		t.Errorf("the sandbox that was looked at is %v", state)
+	}
+	search("run=step-42")
+	shows("#tree", "└")
+
+	must(chromedp.Run(ctx, chromedp.Evaluate[bool](`document.getElementById("screen").replaceChildren(), true`)))(t)
 	click("#tree button")
 	shows("#screen", "#")
 	do(chromedp.KeyEvent("cat /note; echo $((6*7))\r"))

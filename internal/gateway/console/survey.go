@@ -15,6 +15,7 @@ import (
 const (
 	pageSize      = 10000
 	maxRuns       = 50
+	maxImages     = 100
 	surveyTimeout = 5 * time.Minute
 	// A survey reads every record, so it rests ten times as long as it took.
 	restFactor = 10
@@ -27,6 +28,15 @@ type survey struct {
 	run
 	// Runs are the labels that most sandboxes have.
 	Runs []*run `json:"runs"`
+	// Images are the newest few.
+	Images     []image `json:"images,omitempty"`
+	ImageCount int     `json:"imageCount"`
+}
+
+type image struct {
+	Name    string    `json:"name"`
+	Created time.Time `json:"created"`
+	Logical uint64    `json:"logical"`
 }
 
 type run struct {
@@ -77,6 +87,9 @@ func take(ctx context.Context, yard Yard) (*survey, error) {
 	count := func(labels map[string]string, add func(*run)) {
 		add(&all.run)
 		for name, value := range labels {
+			if value == "" { // that is how an inherited label is taken off
+				continue
+			}
 			key := [2]string{name, value}
 			if runs[key] == nil {
 				runs[key] = &run{Name: name, Value: value}
@@ -90,10 +103,14 @@ func take(ctx context.Context, yard Yard) (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, image := range images.Images {
-		sizes[image.Name] = image.LogicalBytes
-		all.Logical += image.LogicalBytes
+	for _, found := range images.Images {
+		sizes[found.Name] = found.LogicalBytes
+		all.Logical += found.LogicalBytes
+		all.Images = append(all.Images, image{found.Name, found.Created.AsTime(), found.LogicalBytes})
 	}
+	all.ImageCount = len(all.Images)
+	slices.SortFunc(all.Images, func(a, b image) int { return b.Created.Compare(a.Created) })
+	all.Images = slices.Clone(all.Images[:min(len(all.Images), maxImages)])
 	for req := (&api.ListRequest{Limit: pageSize}); ; {
 		page, err := yard.ListSnapshots(ctx, req)
 		if err != nil {

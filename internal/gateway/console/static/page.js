@@ -1,31 +1,52 @@
-// Every list is bounded, so the page costs the same however large the cluster is.
+// Every list is read a page at a time, so the page costs the same however large the cluster is.
 import { call, request } from "./api.js";
+import { openRollout, showDetail } from "./detail.js";
 import { plots } from "./plots.js";
 import { openFork } from "./terminal.js";
+import { $, button, bytes, count, fill, make, moment, pairs, report, state } from "./view.js";
 
-const refreshEvery = 2000, shownHosts = 100, shownSnapshots = 300, shownSandboxes = 100;
-const $ = (id) => document.getElementById(id);
-let labels = {};
+const refreshEvery = 2000, shownHosts = 100;
 
-function make(name, properties, ...children) {
-  const element = Object.assign(document.createElement(name), properties);
-  element.append(...children);
-  return element;
+// A Listing shows one page of a list. It remembers where the pages before it began.
+class Listing {
+  starts = [""];
+  reads = 0;
+
+  constructor(id, method, limit, show) {
+    Object.assign(this, { id, method, limit, show });
+  }
+
+  async refresh() {
+    const read = ++this.reads;
+    const page = await call(this.method, { ...filter, limit: this.limit, page: this.starts.at(-1) });
+    if (read !== this.reads) return; // a later search or page has been asked for
+    this.show(page);
+    const turn = (starts) => () => ((this.starts = starts), this.refresh());
+    $(`${this.id}-pages`).replaceChildren(
+      button("Previous", turn(this.starts.slice(0, -1)), { disabled: this.starts.length === 1 }),
+      make("small", {}, `page ${this.starts.length}`),
+      button("Next", turn([...this.starts, page.nextPage]), { disabled: !page.nextPage, id: `${this.id}-next` }));
+  }
 }
 
-const count = (n) => Number(n ?? 0).toLocaleString("en");
-const report = (error) => ($("problem").textContent = error.message);
-const state = (text) => make("span", { className: { live: "", paused: "dim" }[text] ?? "bad" }, text);
-const button = (text, act, className = "") => make("button", { className, onclick: () => act().catch(report) }, text);
+const listings = [new Listing("boxes", "Yard/ListSandboxes", 50, showSandboxes), new Listing("tree", "Yard/ListSnapshots", 200, showTree)];
+let filter = {};
 
-function bytes(n = 0) {
-  const power = Math.min(Math.floor(Math.log2(Math.max(n, 1)) / 10), 5), value = n / 1024 ** power;
-  return `${value.toFixed(value < 10 && power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
+// parseQuery reads words of the form NAME=VALUE or NAME="VALUE" as labels, and any other as the beginning of an id.
+function parseQuery(text) {
+  const found = { labels: {} };
+  for (const [, name, quoted, plain, word] of text.matchAll(/([^\s=]+)=(?:"([^"]*)"|(\S*))|(\S+)/g)) {
+    if (word) found.prefix = word.toLowerCase();
+    else found.labels[name] = quoted ?? plain;
+  }
+  return found;
 }
 
-function fill(id, heads, rows) {
-  const row = (cell, values) => make("tr", {}, ...values.map((value) => make(cell, {}, ...[value].flat())));
-  $(id).replaceChildren(row("th", heads), ...rows.map((values) => row("td", values)));
+async function search(text) {
+  $("query").value = text;
+  history.replaceState(null, "", `#${encodeURIComponent(text)}`);
+  filter = parseQuery(text);
+  await Promise.all(listings.map((listing) => ((listing.starts = [""]), listing.refresh())));
 }
 
 function showTotals(status, survey) {
@@ -50,51 +71,49 @@ function showHosts(hosts = []) {
 
 function showRuns(runs) {
   fill("runs", ["label", "live", "paused", "lost", "snapshots", "unshared size"], (runs ?? []).map((run) => {
-    const chosen = labels[run.name] === run.value;
-    const choose = () => ((labels = chosen ? {} : { [run.name]: run.value }), refresh());
-    const name = button(`${run.name}=${run.value}`.slice(0, 48), choose, chosen ? "chosen" : "");
+    const chosen = filter.labels[run.name] === run.value;
+    const query = /\s/.test(run.value) ? `${run.name}="${run.value}"` : `${run.name}=${run.value}`;
+    const name = button(`${run.name}=${run.value}`.slice(0, 48), () => search(chosen ? "" : query), { className: chosen ? "chosen" : "" });
     return [name, count(run.live), count(run.paused), count(run.lost), count(run.snapshots), bytes(run.logical)];
   }));
 }
 
-function showTree({ snapshots = [], nextPage }) {
+function showTree({ snapshots = [] }) {
   const known = new Set(snapshots.map((s) => s.id));
   const inOrder = snapshots.toSorted((a, b) => Date.parse(a.created) - Date.parse(b.created));
   const children = Map.groupBy(inOrder, (s) => (known.has(s.parent) ? s.parent : ""));
   const rows = (parent, depth) => (children.get(parent) ?? []).flatMap((s) => [
-    [make("code", {}, "  ".repeat(Math.min(depth, 12)) + (depth ? "└ " : "") + s.id), new Date(s.created).toLocaleTimeString("en-GB"),
-      bytes(s.logicalBytes), bytes(s.newBytes), button("terminal", () => openFork(s.id))],
+    [make("code", {}, "  ".repeat(Math.min(depth, 12)) + (depth ? "└ " : "") + s.id), moment(s.created),
+      s.logicalBytes ? bytes(s.logicalBytes) : "", bytes(s.newBytes), button("open a fork", () => openFork(s.id))],
     ...rows(s.id, depth + 1),
   ]);
-  $("tree-note").textContent = nextPage ? `the first ${shownSnapshots}` : "";
   fill("tree", ["id", "taken", "size", "added to the store", ""], rows("", 0));
 }
 
-async function openRollout(sandbox) {
-  await openFork((await call("Yard/TakeSnapshot", { target: { sandbox }, ttl: "3600s" })).id);
-}
-
-function showSandboxes({ sandboxes = [], nextPage }) {
-  $("boxes-note").textContent = nextPage ? `the first ${shownSandboxes}` : "";
-  fill("boxes", ["id", "state", "host", "forked from", ""], sandboxes.map((s) => [
-    make("code", {}, s.id), state(s.state.toLowerCase()), s.host ?? "", make("code", {}, s.parent ?? s.spec.image),
-    s.state === "LIVE" ? button("open a fork", () => openRollout(s.id)) : "",
+function showSandboxes({ sandboxes = [] }) {
+  fill("boxes", ["id", "state", "host", "created", "forked from", "labels", ""], sandboxes.map((s) => [
+    button(make("code", {}, s.id), () => showDetail(s.id)), state(s.state.toLowerCase()), s.host ?? "", moment(s.created),
+    make("code", { className: "clipped" }, s.parent ?? s.spec.image), make("span", { className: "clipped", title: pairs(s.labels) }, pairs(s.labels)),
+    button("open a fork", () => openRollout(s.id)),
   ]));
 }
 
+function showImages({ images = [], imageCount }) {
+  $("images-note").textContent = imageCount > images.length ? `the newest ${images.length} of ${count(imageCount)}` : "";
+  fill("images", ["name", "made", "size"], images.map((image) => [make("span", { className: "clipped" }, image.name), moment(image.created), bytes(image.logical)]));
+}
+
 async function refresh() {
-  const [status, survey, snapshots, sandboxes, figures] = await Promise.all([
+  const [status, survey, figures] = await Promise.all([
     call("Yard/Status", { quick: true }),
     request("survey").then((response) => response.json()),
-    call("Yard/ListSnapshots", { labels, limit: shownSnapshots }),
-    call("Yard/ListSandboxes", { labels, limit: shownSandboxes }),
     plots(),
+    ...listings.map((listing) => listing.refresh()),
   ]);
   showTotals(status, survey);
   showHosts(status.hosts);
   showRuns(survey?.runs);
-  showTree(snapshots);
-  showSandboxes(sandboxes);
+  showImages(survey ?? {});
   $("plots").replaceChildren(...figures);
 }
 
@@ -116,4 +135,10 @@ $("login").onsubmit = (event) => {
   sessionStorage.key = $("key").value.trim();
   keepFresh();
 };
+$("search").onsubmit = (event) => {
+  event.preventDefault();
+  search($("query").value).catch(report);
+};
+$("query").value = decodeURIComponent(location.hash.slice(1));
+filter = parseQuery($("query").value);
 keepFresh();

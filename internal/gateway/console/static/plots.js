@@ -1,10 +1,12 @@
 // Latency plots, from the differences between readings of the gateway's histograms.
 import { request } from "./api.js";
+import { duration, make } from "./view.js";
 
 const calls = { Fork: "Fork", Exec: "Command", TakeSnapshot: "Snapshot", Pause: "Pause", Resume: "Resume" };
-const kept = 90;
+// The plots show this many seconds, in a box of this size, and leave this much room for the axes' labels.
+const span = 180, width = 240, height = 110, left = 46, below = 18, above = 8;
 const series = Object.fromEntries(Object.keys(calls).map((call) => [call, []]));
-let before = {};
+let before;
 
 // read returns each call's buckets, as [upper bound, count up to it].
 async function read() {
@@ -23,32 +25,47 @@ function quantile(buckets, q) {
   return high === Infinity ? low : low + ((high - low) * (rank - below)) / (upTo - below);
 }
 
-const time = (s) => (s < 1 ? `${(s * 1000).toPrecision(3)} ms` : `${s.toPrecision(3)} s`);
+// ceiling returns the least of 1, 2, 5, 10, 20 and so on, in any decade, that is at least value.
+function ceiling(value) {
+  const decade = 10 ** Math.floor(Math.log10(value));
+  return decade * [1, 2, 5, 10].find((step) => step * decade >= value);
+}
 
-function figure(title, points) {
-  const svg = (name, attributes) => {
-    const element = document.createElementNS("http://www.w3.org/2000/svg", name);
-    for (const [key, value] of Object.entries(attributes)) element.setAttribute(key, value);
-    return element;
-  };
-  const top = Math.max(...points.map((p) => p.p99));
-  const plot = svg("svg", { viewBox: "0 -4 100 104", preserveAspectRatio: "none" });
-  for (const q of ["p50", "p99"]) {
-    const drawn = points.length === 1 ? [points[0], points[0]] : points;
-    plot.append(svg("polyline", { class: q, points: drawn.map((p, i) => `${(100 * i) / (drawn.length - 1)},${100 - (100 * p[q]) / top}`).join(" ") }));
-  }
-  const last = points.at(-1), element = document.createElement("figure"), caption = document.createElement("figcaption");
-  caption.textContent = last ? `${title}: ${time(last.p50)}, ${time(last.p99)}` : `${title}: no calls`;
-  element.append(plot, caption);
+function svg(name, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", name);
+  for (const [key, value] of Object.entries(attributes)) element.setAttribute(key, value);
+  element.append(...children);
   return element;
 }
 
-export async function plots() {
-  const now = await read();
-  for (const call in calls) {
-    const fresh = now[call]?.map(([bound, count], i) => [bound, count - (before[call]?.[i][1] ?? 0)]);
-    if (fresh?.at(-1)[1] > 0) series[call] = [...series[call], { p50: quantile(fresh, 0.5), p99: quantile(fresh, 0.99) }].slice(-kept);
+function figure(title, points, now) {
+  const top = ceiling(Math.max(0.001, ...points.map((p) => p.p99)));
+  const x = (at) => width - 4 - ((now - at) / span) * (width - 4 - left);
+  const y = (seconds) => height - below - (seconds / top) * (height - below - above);
+  const plot = svg("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": `${title} latency` });
+  for (const seconds of [0, top / 2, top]) {
+    plot.append(svg("line", { x1: left, x2: x(now), y1: y(seconds), y2: y(seconds) }),
+      svg("text", { x: left - 4, y: y(seconds) + 3, "text-anchor": "end" }, seconds ? duration(seconds) : "0"));
   }
-  before = now;
-  return Object.entries(calls).map(([call, title]) => figure(title, series[call]));
+  for (let ago = 0; ago <= span; ago += 60) {
+    plot.append(svg("text", { x: x(now - ago), y: height - 4, "text-anchor": ago ? "middle" : "end" }, ago ? `−${ago / 60} min` : "now"));
+  }
+  for (const q of ["p50", "p99"]) {
+    plot.append(svg("polyline", { class: q, points: points.map((p) => `${x(p.at)},${y(p[q])}`).join(" ") }),
+      ...points.map((p) => svg("circle", { class: q, cx: x(p.at), cy: y(p[q]), r: 1.3 })));
+  }
+  const last = points.at(-1);
+  return make("figure", {}, make("figcaption", {}, last ? `${title}: ${duration(last.p50)}, ${duration(last.p99)}` : `${title}: no calls`), plot);
+}
+
+export async function plots() {
+  const buckets = await read(), at = Date.now() / 1000;
+  for (const call in calls) {
+    // The first reading counts all calls since the gateway started, so it is only what the next is compared with.
+    const fresh = before && buckets[call]?.map(([bound, count], i) => [bound, count - (before[call]?.[i][1] ?? 0)]);
+    if (fresh?.at(-1)[1] > 0) series[call].push({ at, p50: quantile(fresh, 0.5), p99: quantile(fresh, 0.99) });
+    series[call] = series[call].filter((p) => p.at >= at - span);
+  }
+  before = buckets;
+  return Object.entries(calls).map(([call, title]) => figure(title, series[call], at));
 }

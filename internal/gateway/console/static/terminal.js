@@ -42,7 +42,7 @@ class Screen {
 }
 
 // openFork forks a snapshot, and destroys the fork when the dialog closes. The time to live covers a closed tab.
-export async function openFork(snapshot) {
+export async function openFork(snapshot, original = snapshot) {
   const { sandboxes } = await call("Yard/Fork", { snapshot, ttl: "3600s", labels: { console: "terminal" } });
   const target = { sandbox: sandboxes[0].id };
   const [dialog, element] = ["shell", "screen"].map((id) => document.getElementById(id));
@@ -62,7 +62,7 @@ export async function openFork(snapshot) {
     event.preventDefault();
     type(event.ctrlKey ? String.fromCharCode(text.charCodeAt(0) & 31) : text);
   };
-  document.getElementById("shell-title").textContent = `${target.sandbox}, a fork of ${snapshot}`;
+  document.getElementById("shell-title").textContent = `${target.sandbox}, a fork of ${original}`;
   document.getElementById("shell-close").onclick = () => dialog.close();
   dialog.onclose = () => {
     closed.abort();
@@ -74,7 +74,7 @@ export async function openFork(snapshot) {
 
   try {
     const script = "exec $(command -v bash || echo sh) -l";
-    for await (const event of stream("Guest/Exec", { target, script, env: { TERM: "dumb" }, pty: { rows, cols } }, closed.signal)) {
+    for await (const event of stream("Guest/Exec", { target, script, env: { TERM: "dumb", PAGER: "cat" }, pty: { rows, cols } }, closed.signal)) {
       command ??= event.started.command;
       if (event.stdout) show(decoder.decode(Uint8Array.from(atob(event.stdout), (c) => c.charCodeAt(0)), { stream: true }));
     }
