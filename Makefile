@@ -23,7 +23,7 @@ FAULT_PACKAGES := $(TEST_PACKAGES) nftables
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock upgrade quick test test-go test-python demo faults torture parity zdtm model lint generate clean run-deps test-deps
+.PHONY: build release stock upgrade quick test test-go test-python test-frameworks test-frameworks-newest demo faults torture parity zdtm model lint generate clean run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -35,7 +35,7 @@ demo: run-deps build
 quick: lint
 	go test $$(go list ./... | grep -vE '/test/|/internal/sandbox|/internal/host/warden') ./internal/sandbox/budget ./internal/sandbox/egress
 
-test: lint test-go test-python
+test: lint test-go test-python test-frameworks
 
 # Each package under test/ keeps every core busy by itself. Together they would also fill a small disk.
 test-go: test-deps build
@@ -44,6 +44,13 @@ test-go: test-deps build
 
 test-python: test-deps build $(VENV)/ready $(E2B_JS)/node_modules
 	cd sdk/python && PATH="$(CURDIR)/$(E2B_JS)/node_modules/.bin:$$PATH" $(VENV)/bin/pytest -q
+
+# Harbor, Inspect and verifiers, unmodified, against a running cluster.
+test-frameworks: test-deps build
+	scripts/test-frameworks.sh pinned
+
+test-frameworks-newest: test-deps build
+	scripts/test-frameworks.sh newest
 
 faults: build
 	@scripts/install.sh debian $(FAULT_PACKAGES)

@@ -1,4 +1,5 @@
 import asyncio
+import hashlib
 import inspect
 import os
 import signal
@@ -169,3 +170,77 @@ def test_sync_has_every_method(name):
         return {key: list(inspect.signature(value).parameters) for key, value in public.items()}
 
     assert methods(getattr(forkyard, name)) == methods(getattr(forkyard, "Async" + name))
+
+
+async def test_log(yard, box):
+    await box.exec("echo out; echo err >&2; exit 3")
+    await box.exec("echo secret", logged=False)
+    snap = await box.snapshot()
+    (child,) = await snap.fork()
+    failed = await child.exec("pip download --retries 0 nothing-at-all")
+    assert "network is closed" in failed.hint
+    await child.pause(hold=True)
+    first, second = (await child.log()).entries
+    assert (first.sandbox, first.result.exit_code, first.result.stderr) == (box.id, 3, "err\n")
+    assert second.sandbox == child.id and second.seconds > 0 and second.started > first.started
+    assert "$ echo out" in str(await snap.log())
+    await snap.delete()
+
+
+async def test_directories_are_copied(box, tmp_path):
+    tree, back = tmp_path / "tree", tmp_path / "back"
+    (tree / "deep/empty").mkdir(parents=True, mode=0o700)
+    contents = {"deep/large": os.urandom(9 << 20), "whole": os.urandom(4 << 20), "nothing": b"", "tool": b"echo hi"}
+    for name, data in contents.items():
+        (tree / name).write_bytes(data)
+    (tree / "tool").chmod(0o755)
+    (tree / "deep/link").symlink_to("../tool")
+    await box.upload(tree, "/task")
+    assert (await box.exec("/task/deep/link; stat -c %a /task/deep/empty")).stdout == "hi\n700\n"
+
+    await box.exec("cd /task; ln -s /etc/passwd absolute; ln -s . here; ln -s here/.. above; ln -s .. up; mkfifo pipe")
+    left_out = await box.download("/task", back)
+    assert sorted(left_out) == ["/task/above", "/task/absolute", "/task/pipe", "/task/up"]
+    assert {name: (back / name).read_bytes() for name in contents} == contents
+    assert os.readlink(back / "deep/link") == "../tool" and os.access(back / "tool", os.X_OK)
+    assert (back / "deep/empty").is_dir()
+    await box.download("/task/deep/link", tmp_path / "one")
+    assert (tmp_path / "one").read_bytes() == b"echo hi"
+
+
+async def test_ports_are_reached(box):
+    # It answers only once the client has said all that it has to.
+    server = """import hashlib, socket
+listener = socket.create_server(("127.0.0.1", 8000)); print(flush=True)
+while True:
+    with listener.accept()[0] as c: c.sendall(hashlib.sha256(c.makefile("rb").read()).digest() * 100000)"""
+    await anext(aiter(await box.start(["python3", "-c", server])))
+
+    async def ask(forward, data):
+        reader, writer = await asyncio.open_connection("127.0.0.1", forward.port)
+        writer.write(data)
+        writer.write_eof()
+        try:
+            return await reader.read()
+        finally:
+            writer.close()
+
+    async with await box.forward(8000) as forward:
+        for data in (os.urandom(5 << 20), b""):
+            assert await ask(forward, data) == hashlib.sha256(data).digest() * 100000
+            await box.pause()
+    async with await box.forward(9) as forward:
+        assert await ask(forward, b"") == b""
+        assert isinstance(forward.error, forkyard.NotFound)
+
+
+async def test_build_image(yard, tmp_path, labels):
+    (tmp_path / "Dockerfile").write_text('FROM base\nARG WORD\nCOPY note /\nRUN echo $WORD | tee -a /note\nCMD ["x"]\n')
+    (tmp_path / "note").write_text("copied\n")
+    image = await yard.build_image("sdk-built", tmp_path, args={"WORD": "hush"})
+    box = await yard.create(image.name, labels=labels)
+    await yard.delete_image(image.name)
+    assert (await box.read("/note"), image.spec.startup.cmd) == (b"copied\nhush\n", ["x"])
+    assert (await box.log()).entries == []
+    with pytest.raises(forkyard.Invalid, match="(?s)line 2.*because"):
+        await yard.build_image("never", dockerfile="FROM base\nRUN echo because; false")

@@ -19,8 +19,9 @@ from .errors import (
     Unavailable,
     Uncapturable,
 )
+from .ports import AsyncForward
 from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot
-from .sync import Client, Command, Group, Sandbox, Snapshot
+from .sync import Client, Command, Forward, Group, Sandbox, Snapshot
 from .types import (
     Change,
     Collected,
@@ -30,6 +31,8 @@ from .types import (
     Image,
     Limits,
     Load,
+    Log,
+    LogEntry,
     Network,
     Outcome,
     Output,
@@ -38,6 +41,7 @@ from .types import (
     Saved,
     SnapshotInfo,
     Spec,
+    Startup,
     Status,
     Usage,
 )
@@ -46,6 +50,7 @@ __all__ = [
     "AlreadyExists",
     "AsyncClient",
     "AsyncCommand",
+    "AsyncForward",
     "AsyncGroup",
     "AsyncSandbox",
     "AsyncSnapshot",
@@ -58,6 +63,7 @@ __all__ = [
     "Corrupt",
     "FileInfo",
     "ForkyardError",
+    "Forward",
     "Group",
     "Host",
     "Image",
@@ -67,6 +73,8 @@ __all__ = [
     "LimitExceeded",
     "Limits",
     "Load",
+    "Log",
+    "LogEntry",
     "Network",
     "NotFound",
     "OutOfMemory",
@@ -81,6 +89,7 @@ __all__ = [
     "Snapshot",
     "SnapshotInfo",
     "Spec",
+    "Startup",
     "Status",
     "Unauthenticated",
     "Unavailable",

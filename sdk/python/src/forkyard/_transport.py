@@ -152,6 +152,17 @@ class Transport:
         if "error" in message:
             raise _wire.error(message["error"])
 
+    async def websocket(self, path: str) -> aiohttp.ClientWebSocketResponse:
+        """Makes one try at opening a WebSocket."""
+        url = self._pick()
+        try:
+            return await self._open().ws_connect(url + path, max_msg_size=0)
+        except _BROKEN as error:
+            if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == 401:
+                raise Unauthenticated("the API key is missing or wrong; set FORKYARD_API_KEY") from error
+            self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
+            raise Unavailable(f"{url}: {error or type(error).__name__}") from error
+
     @contextlib.asynccontextmanager
     async def _post(self, method: str, kind: str, body: Any, slow: float) -> AsyncIterator[aiohttp.ClientResponse]:
         url = self._pick()

@@ -10,7 +10,7 @@ from types import UnionType
 from typing import Any, Literal, TypeVar, cast, get_args, get_origin, get_type_hints
 
 from . import errors
-from .types import Saved
+from .types import Log, LogEntry, Result, Saved
 
 T = TypeVar("T")
 Message = dict[str, Any]
@@ -80,6 +80,39 @@ def _convert(hint: Any, value: Any) -> Any:
     if hint in (int, str, bool):
         return hint() if value is None else hint(value)
     return decode(hint, value or {})
+
+
+def result(exit: Message, stdout: bytes, stderr: bytes) -> Result:
+    """Converts an Exit."""
+    stalled = exit.get("stalled", {})
+    return Result(
+        exit_code=exit.get("code", 0),
+        stdout_bytes=stdout,
+        stderr_bytes=stderr,
+        signal=exit.get("signal", 0),
+        snapshot=exit.get("snapshot", {}).get("id"),
+        stalled_by={name[:-2]: int(us) / 1e6 for name, us in stalled.items() if name.endswith("Us")},
+        oom_kills=exit.get("oomKills", 0),
+        hint=exit.get("hint", ""),
+    )
+
+
+def log(message: Message) -> Log:
+    """Converts a CommandLog."""
+    return Log([_log_entry(entry) for entry in message.get("entries", ())], int(message.get("dropped", 0)))
+
+
+def _log_entry(entry: Message) -> LogEntry:
+    exit = entry.get("exit", {})
+    reason = exit.get("stalled", {}).get("reason")
+    return LogEntry(
+        command=entry.get("command", ""),
+        sandbox=entry.get("sandbox", ""),
+        started=_convert(datetime, entry["started"]),
+        result=result(exit, base64.b64decode(entry.get("stdout", "")), base64.b64decode(entry.get("stderr", ""))),
+        seconds=int(exit.get("timing", {}).get("runUs", 0)) / 1e6 if "exit" in entry else None,
+        error=f"it was interrupted, as {reason}" if reason else entry.get("error", ""),
+    )
 
 
 def failure(message: Message) -> errors.ForkyardError:

@@ -7,8 +7,10 @@ import os
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import aclosing
+from pathlib import Path
+from typing import IO
 
-from . import _wire
+from . import _copy, _wire
 from ._transport import VERY_SLOW, Transport, new_key
 from ._wire import Message, decode, duration, present
 from .errors import ForkyardError, Invalid, Unavailable
@@ -162,16 +164,46 @@ class AsyncClient:
 
     async def import_image(self, name: str, tar: str | os.PathLike[str], *, env: Strings | None = None) -> Image:
         """Makes an image of an uncompressed tar of a root file system. `forkyard image import` reads other forms."""
+        with await asyncio.to_thread(lambda: open(tar, "rb")) as file:  # noqa: SIM115
+            return await self._send_tar("Yard/ImportImage", {"name": name, "spec": {"env": dict(env or {})}}, file)
 
+    async def build_image(
+        self,
+        name: str,
+        context: str | os.PathLike[str] | None = None,
+        *,
+        dockerfile: str | None = None,
+        args: Strings | None = None,
+        target: str | None = None,
+        no_cache: bool = False,
+        network: Egress | None = None,
+    ) -> Image:
+        """Builds a Dockerfile, as `forkyard image build` does. Steps whose inputs have not changed are not run again.
+
+        Args:
+            context: The directory that COPY and ADD read.
+            dockerfile: The Dockerfile's text; by default that of the one in `context`.
+            network: What RUN may reach. It is open by default.
+        """
+        if dockerfile is None:
+            dockerfile = await asyncio.to_thread(Path(context or ".", "Dockerfile").read_text)
+        first = present(name=name, dockerfile=dockerfile, args=dict(args or {}), target=target, network=egress(network))
+        attempts = self._transport.attempts()
+        with await asyncio.to_thread(_copy.archive, context) as file:
+            while True:
+                file.seek(0)
+                try:
+                    return await self._send_tar("Yard/BuildImage", first | {"noCache": no_cache}, file)
+                except Unavailable as error:
+                    await attempts.failed(error)
+
+    async def _send_tar(self, method: str, first: Message, file: IO[bytes]) -> Image:
         async def messages() -> AsyncIterator[Message]:
-            yield {"name": name, "spec": {"env": dict(env or {})}}
+            yield first
             while data := await asyncio.to_thread(file.read, 1 << 20):
                 yield {"tar": _wire.encode(data)}
 
-        with await asyncio.to_thread(lambda: open(tar, "rb")) as file:  # noqa: SIM115
-            answers = [
-                answer async for answer in self._transport.stream("Yard/ImportImage", messages(), slow=VERY_SLOW)
-            ]
+        answers = [answer async for answer in self._transport.stream(method, messages(), slow=VERY_SLOW)]
         return decode(Image, answers[0])
 
     async def delete_image(self, name: str) -> None:

@@ -76,16 +76,7 @@ class AsyncCommand:
         return self._result(self._exit)
 
     def _result(self, exit: Message) -> Result:
-        stalled = exit.get("stalled", {})
-        return Result(
-            exit_code=exit.get("code", 0),
-            stdout_bytes=bytes(self._output["stdout"]),
-            stderr_bytes=bytes(self._output["stderr"]),
-            signal=exit.get("signal", 0),
-            snapshot=exit.get("snapshot", {}).get("id"),
-            stalled_by={name[:-2]: int(us) / 1e6 for name, us in stalled.items() if name.endswith("Us")},
-            oom_kills=exit.get("oomKills", 0),
-        )
+        return _wire.result(exit, bytes(self._output["stdout"]), bytes(self._output["stderr"]))
 
     async def _follow(self, method: str, request: Message) -> AsyncGenerator[Output, None]:
         """Yields new output until the command ends or, if the request is for the background, until it starts."""

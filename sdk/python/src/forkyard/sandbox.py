@@ -3,17 +3,20 @@
 from __future__ import annotations
 
 import base64
+import os
 import warnings
 from collections.abc import Mapping, Sequence
 from contextlib import aclosing
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from . import _wire
+from . import _copy, _wire
 from ._transport import new_key
 from ._wire import Message, decode, duration, present
 from .command import AsyncCommand, OnText
 from .errors import Invalid, Unavailable
-from .types import Change, CommandInfo, FileInfo, Image, Result, SandboxInfo, SnapshotInfo
+from .ports import AsyncForward
+from .types import Change, CommandInfo, FileInfo, Image, Log, Result, SandboxInfo, SnapshotInfo
 
 if TYPE_CHECKING:
     from .client import AsyncClient
@@ -65,14 +68,18 @@ class AsyncSandbox:
         on_stderr: OnText | None = None,
         max_output: int | None = None,
         snapshot: bool = False,
+        logged: bool = True,
     ) -> Result:
         """Runs a bash script, or an argument list, exactly once. What it starts in the background outlives it.
 
         Past `timeout` seconds it is killed, and CommandTimeout is raised. Faults of the cluster, queueing and pauses
         do not count. If a fault held it up for over a second, Interrupted is raised when it ends.
         Cancelling the call leaves it running. With `snapshot`, one is taken when it ends.
+        `logged=False` keeps it out of `log`, which descendants inherit.
         """
         request = _command(command, timeout, stdin, env, cwd, user, maxOutput=max_output, snapshot=snapshot)
+        if not logged:
+            request["unlogged"] = True
         return await AsyncCommand(self, new_key())._finish("Exec", request, on_stdout, on_stderr)
 
     async def start(
@@ -104,6 +111,28 @@ class AsyncSandbox:
         answer = await self._transport.call("Guest/ListCommands", self._target())
         self._observe(answer)
         return [decode(CommandInfo, command) for command in answer.get("commands", ())]
+
+    async def log(self) -> Log:
+        """Returns its latest commands and how they ended, its ancestors' included. This does not resume it."""
+        return _wire.log(await self._transport.call("Yard/GetLog", {"id": self.id}))
+
+    async def forward(self, port: int, *, local_port: int = 0) -> AsyncForward:
+        """Makes a TCP port on the sandbox's loopback reachable on this machine's, until the result is closed."""
+        return await AsyncForward._listen(self, port, local_port)
+
+    async def upload(self, source: str | os.PathLike[str], destination: str) -> None:
+        """Copies a local file to that path, or what is in a local directory into that directory.
+
+        Modes and links are kept, and all belongs to the sandbox's default user.
+        """
+        await _copy.upload(self, Path(source), destination)
+
+    async def download(self, source: str, destination: str | os.PathLike[str]) -> list[str]:
+        """Copies a file to that local path, or what is in a directory into that local directory.
+
+        Returns the paths that it has left out: devices, pipes, sockets, and links that may lead out of the directory.
+        """
+        return await _copy.download(self, source, Path(destination))
 
     async def read(self, path: str, *, offset: int = 0, length: int | None = None) -> bytes:
         """Returns a file's bytes."""
@@ -270,6 +299,10 @@ class AsyncSnapshot:
     async def info(self) -> SnapshotInfo:
         """Reads the snapshot's record."""
         return decode(SnapshotInfo, await self._transport.call("Yard/GetSnapshot", {"id": self.id}))
+
+    async def log(self) -> Log:
+        """Returns the latest commands that led to this state."""
+        return _wire.log(await self._transport.call("Yard/GetLog", {"id": self.id}))
 
     async def diff(self, later: AsyncSnapshot | str) -> list[Change]:
         """Lists the files that differ between this snapshot and another."""

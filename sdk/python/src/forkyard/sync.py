@@ -16,6 +16,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from .client import AsyncClient
 from .command import AsyncCommand
+from .ports import AsyncForward
 from .sandbox import AsyncSandbox, AsyncSnapshot
 from .types import Change, Output
 
@@ -95,6 +96,25 @@ class Command(_Twin[AsyncCommand]):
     resize = _blocking(AsyncCommand.resize)
 
 
+class Forward(_Twin[AsyncForward]):
+    """A local port that leads to one in a sandbox; see AsyncForward. Leaving `with` closes it."""
+
+    def __init__(self, inner: AsyncForward) -> None:
+        self._inner, self.port, self.url = inner, inner.port, inner.url
+
+    def __enter__(self) -> Forward:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    @property
+    def error(self) -> Exception | None:
+        return self._inner.error
+
+    close = _blocking(AsyncForward.close)
+
+
 class Group(list["Sandbox"]):
     """The children of one fork: a list. Leaving `with` destroys them all."""
 
@@ -124,6 +144,7 @@ class Snapshot(_Twin[AsyncSnapshot]):
 
     fork = _wrapping(AsyncSnapshot.fork, lambda self, group: Group(Sandbox(self._client, child) for child in group))
     info = _blocking(AsyncSnapshot.info)
+    log = _blocking(AsyncSnapshot.log)
     publish = _blocking(AsyncSnapshot.publish)
     delete = _blocking(AsyncSnapshot.delete)
 
@@ -160,6 +181,10 @@ class Sandbox(_Twin[AsyncSandbox]):
     snapshot = _wrapping(AsyncSandbox.snapshot, lambda self, snapshot: Snapshot(self._client, snapshot))
     exec = _blocking(AsyncSandbox.exec)
     commands = _blocking(AsyncSandbox.commands)
+    log = _blocking(AsyncSandbox.log)
+    forward = _wrapping(AsyncSandbox.forward, lambda _, forward: Forward(forward))
+    upload = _blocking(AsyncSandbox.upload)
+    download = _blocking(AsyncSandbox.download)
     read = _blocking(AsyncSandbox.read)
     write = _blocking(AsyncSandbox.write)
     stat = _blocking(AsyncSandbox.stat)
@@ -213,6 +238,7 @@ class Client(_Twin[AsyncClient]):
     snapshots = _blocking(AsyncClient.snapshots)
     images = _blocking(AsyncClient.images)
     import_image = _blocking(AsyncClient.import_image)
+    build_image = _blocking(AsyncClient.build_image)
     delete_image = _blocking(AsyncClient.delete_image)
     status = _blocking(AsyncClient.status)
     gc = _blocking(AsyncClient.gc)

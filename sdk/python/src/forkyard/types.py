@@ -36,6 +36,14 @@ class Network:
 
 
 @dataclass(frozen=True)
+class Startup:
+    """An image's ENTRYPOINT and CMD. A sandbox does not run them unless its creator does."""
+
+    entrypoint: list[str]
+    cmd: list[str]
+
+
+@dataclass(frozen=True)
 class Spec:
     """What snapshots and children inherit."""
 
@@ -46,6 +54,7 @@ class Spec:
     user: str
     workdir: str
     still_between_calls: bool
+    startup: Startup
 
 
 @dataclass(frozen=True)
@@ -154,6 +163,8 @@ class Load:
     store_read_bytes: int
     store_written_bytes: int
     peer_read_bytes: int
+    #: Of the host with its sandboxes, since it started.
+    cpu_us: int
 
 
 @dataclass(frozen=True)
@@ -210,6 +221,8 @@ class Result:
     stalled_by: dict[str, float] = field(default_factory=dict, compare=False)
     #: How many of the sandbox's processes were killed at its memory limit meanwhile.
     oom_kills: int = 0
+    #: A likely cause of its failure that its own output does not give, such as closed egress.
+    hint: str = ""
 
     @property
     def stalled(self) -> float:
@@ -223,3 +236,44 @@ class Result:
     @property
     def stderr(self) -> str:
         return self.stderr_bytes.decode(errors="replace")
+
+
+@dataclass(frozen=True)
+class LogEntry:
+    """One command in a sandbox's log."""
+
+    #: The beginning of its script or arguments.
+    command: str
+    #: Where it was started, which may be an ancestor.
+    sandbox: str
+    started: datetime
+    #: With only the end of each output. It has no meaningful exit code unless `seconds` is set.
+    result: Result
+    #: How long it ran. None if it still runs, or could not start.
+    seconds: float | None
+    #: Why it was killed, was interrupted or could not start.
+    error: str
+
+    def __str__(self) -> str:
+        outcome = "failed" if self.error else "running"
+        if self.seconds is not None:
+            outcome = f"exit {self.result.exit_code} after {self.seconds:.3f}s"
+        if self.result.stalled >= 0.001:
+            outcome += f", stalled for {self.result.stalled:.3f}s"
+        parts = ("$ ", self.command), ("| ", self.result.stdout), ("! ", self.result.stderr)
+        notes = ("", self.error), ("", self.result.hint)
+        lines = [f"  {mark}{line}" for mark, text in parts + notes for line in text.splitlines()]
+        return "\n".join([f"{self.started:%Y-%m-%d %H:%M:%S}Z  {outcome}", *lines])
+
+
+@dataclass(frozen=True)
+class Log:
+    """A sandbox's latest commands, oldest first. It prints as text."""
+
+    entries: list[LogEntry]
+    #: How many older ones are no longer kept.
+    dropped: int
+
+    def __str__(self) -> str:
+        left_out = [f"Earlier commands left out: {self.dropped}"] if self.dropped else []
+        return "\n".join(left_out + [str(entry) for entry in self.entries])

@@ -1,0 +1,3 @@
+FROM base
+WORKDIR /app
+RUN echo "built $(cat /proc/sys/kernel/random/uuid)" >stamp

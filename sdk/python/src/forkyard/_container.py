@@ -1,0 +1,326 @@
+"""What the frameworks' providers share: a sandbox in place of a task's Docker container.
+
+A task is built and prepared once, kept as a snapshot, and forked for each trial.
+
+Invariants:
+- A trial starts only from a snapshot that was prepared, for its own job, from the same image and settings.
+- An ENTRYPOINT runs before the snapshot only if a health check says when it is ready. A fork cuts connections with
+  the outside, so one that was caught in the middle of a download would fail in every trial.
+- After one fault of the cluster, every call on that trial raises it. An agent that catches it cannot get a score.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import hashlib
+import re
+import time
+import weakref
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta, timezone
+from pathlib import Path
+
+from .client import AsyncClient
+from .command import AsyncCommand
+from .errors import (
+    AlreadyExists,
+    CommandTimeout,
+    ForkyardError,
+    Invalid,
+    LimitExceeded,
+    NotFound,
+    OutOfMemory,
+    Unavailable,
+)
+from .sandbox import AsyncSandbox, Egress
+from .types import Result
+
+#: Frameworks replace an image's CMD with a command that only keeps its container alive. A sandbox needs none.
+IDLE = ("sh", "-c", "sleep infinity")
+
+_LABEL_PREPARED = "forkyard.prepared"
+#: A job that dies leaves its sandboxes and snapshots for this many seconds.
+_LIFE = 24 * 3600
+#: A process forks a snapshot for this long before it checks the task's files and image again.
+_REMEMBERED = 600
+_QUEUE = 600
+#: The errors that a sandbox can bring on itself. All others are faults of the cluster.
+_OWN_ERRORS = (AlreadyExists, CommandTimeout, Invalid, LimitExceeded, NotFound, OutOfMemory)
+_STDIN_PIECE = 4 << 20
+_KILLED, _CANNOT_RUN, _NO_PROGRAM = 137, 126, 127
+
+#: Snapshots' ids, each with the time until which it may be used.
+_prepared: dict[str, tuple[str, float]] = {}
+_preparing: weakref.WeakValueDictionary[tuple[object, str], asyncio.Lock] = weakref.WeakValueDictionary()
+
+
+class Unsupported(ValueError):
+    """The task asks for something that a sandbox does not have."""
+
+    def __init__(self, what: str) -> None:
+        super().__init__(f"Forkyard does not support {what}")
+
+
+class NotReady(RuntimeError):
+    """The task's own preparation has failed."""
+
+
+@dataclass(frozen=True)
+class Healthcheck:
+    script: str
+    timeout: float
+    #: Seconds until it must have passed.
+    patience: float
+    cwd: str | None = None
+
+
+@dataclass(frozen=True)
+class Container:
+    """What Docker would be asked to run. None leaves a setting to the image."""
+
+    image: str | None = None
+    dockerfile: Path | None = None
+    context: Path | None = None
+    args: Mapping[str, str] = field(default_factory=dict)
+    target: str | None = None
+    entrypoint: Sequence[str] | None = None
+    command: Sequence[str] | None = None
+    env: Mapping[str, str] = field(default_factory=dict)
+    user: str | None = None
+    workdir: str | None = None
+    cpus: int | None = None
+    memory_mb: int | None = None
+    disk_mb: int | None = None
+    network: Egress = False
+    healthcheck: Healthcheck | None = None
+
+
+def is_fault(error: ForkyardError) -> bool:
+    return not isinstance(error, _OWN_ERRORS)
+
+
+def _digest(*parts: object) -> str:
+    return hashlib.sha256(repr(parts).encode()).hexdigest()[:32]
+
+
+class Trial:
+    """One trial's sandbox."""
+
+    box: AsyncSandbox
+
+    def __init__(self, container: Container, labels: Mapping[str, str]) -> None:
+        self.container = container
+        #: The first fault of the cluster that it met.
+        self.fault: ForkyardError | None = None
+        self.yard = AsyncClient()
+        self._labels = {name: value[:200] for name, value in labels.items()}
+        self._seconds_lost = 0.0
+        self._was_cancelled = False
+
+    async def start(
+        self,
+        task: str,
+        identity: object,
+        prepare: Callable[[], Awaitable[None]] | None = None,
+        *,
+        no_cache: bool = False,
+        shared: bool = True,
+    ) -> None:
+        """Starts the sandbox.
+
+        Args:
+            identity: Names the job, and all that decides what `prepare` does.
+            prepare: Runs in `box` before the ENTRYPOINT, in one of the trials only unless `shared` is false.
+        """
+        if shared:
+            await self._fork(task, _digest(task, identity, self.container, no_cache), prepare, no_cache)
+        else:
+            await self._prepare(await self._build(task, no_cache), prepare)
+        if self.container.healthcheck is None:
+            await self._run_entrypoint()
+
+    async def stop(self, *, keep: bool = False) -> None:
+        """Destroys the sandbox, or pauses it for a later look."""
+        try:
+            if hasattr(self, "box"):
+                await (self.box.pause() if keep else self.box.destroy())
+        finally:
+            await self.yard.close()
+
+    async def _fork(self, task: str, key: str, prepare: Callable[[], Awaitable[None]] | None, no_cache: bool) -> None:
+        async with _preparing.setdefault((asyncio.get_running_loop(), key), asyncio.Lock()):
+            snapshot, until = _prepared.get(key, ("", 0))
+            if until < time.monotonic():
+                image = await self._build(task, no_cache and not snapshot)
+                snapshot = await self._find_or_prepare(key, image, prepare)
+                _prepared[key] = snapshot, time.monotonic() + _REMEMBERED
+        try:
+            # Without an empty label, a snapshot of the trial would pass for the prepared one.
+            labels = {**self._labels, _LABEL_PREPARED: ""}
+            (self.box,) = await self.yard.snapshot(snapshot).fork(labels=labels, ttl=_LIFE, queue=_QUEUE)
+        except NotFound:
+            _prepared.pop(key, None)
+            raise
+
+    async def _build(self, task: str, no_cache: bool) -> tuple[str, str]:
+        """Returns the image's name, and what identifies its content."""
+        c = self.container
+        text = c.dockerfile.read_text() if c.dockerfile else f"FROM {c.image}"
+        files = await asyncio.to_thread(_describe_files, c.context)
+        name = f"task/{re.sub(r'[^A-Za-z0-9_.-]', '-', task)[:100]}:{_digest(text, files, c.args, c.target)}"
+        image = await self.yard.build_image(
+            name, c.context, dockerfile=text, args=c.args, target=c.target, no_cache=no_cache
+        )
+        return name, image.digest
+
+    async def _find_or_prepare(
+        self, key: str, image: tuple[str, str], prepare: Callable[[], Awaitable[None]] | None
+    ) -> str:
+        label = {_LABEL_PREPARED: _digest(key, image)}
+        needed_until = datetime.now(timezone.utc) + timedelta(seconds=2 * (_REMEMBERED + _QUEUE))
+        for found in await self.yard.snapshots(labels=label):
+            if found.expires and found.expires > needed_until:
+                return found.id
+        await self._prepare(image, prepare)
+        snapshot = await self.box.snapshot(labels=label, ttl=_LIFE)
+        await self.box.destroy()
+        return snapshot.id
+
+    async def _prepare(self, image: tuple[str, str], prepare: Callable[[], Awaitable[None]] | None) -> None:
+        c = self.container
+        self.box = await self.yard.create(
+            image[0],
+            labels=self._labels,
+            ttl=_LIFE,
+            queue=_QUEUE,
+            cpus=c.cpus,
+            memory_mb=c.memory_mb,
+            disk_mb=c.disk_mb,
+            user=c.user,
+            cwd=c.workdir,
+            network=c.network,
+        )
+        if c.workdir:
+            await self.box.mkdir(c.workdir)
+        if prepare:
+            await prepare()
+        if c.healthcheck:
+            await self._run_entrypoint()
+            await self._await_health(c.healthcheck)
+
+    async def _run_entrypoint(self) -> None:
+        c, startup = self.container, (await self.box.info()).spec.startup
+        if c.entrypoint is None:
+            argv = [*startup.entrypoint, *(startup.cmd if c.command is None else c.command)]
+        else:
+            argv = [*c.entrypoint, *(c.command or ())]
+        if argv and argv != list(IDLE):
+            await self.box.start(argv, env=c.env)
+
+    async def _await_health(self, check: Healthcheck) -> None:
+        deadline, delay = time.monotonic() + check.patience, 0.05
+        while True:
+            began = time.monotonic()
+            with contextlib.suppress(CommandTimeout):
+                result = await self.box.exec(
+                    check.script, timeout=check.timeout, cwd=check.cwd, env=self.container.env, logged=False
+                )
+                if result.exit_code == 0:
+                    return
+                deadline += result.stalled
+            if began > deadline:
+                raise NotReady(f"the health check {check.script!r} did not pass. So far:\n{await self.box.log()}")
+            await asyncio.sleep(delay)
+            delay = min(2 * delay, 1)
+
+    @contextlib.asynccontextmanager
+    async def guarded(self) -> AsyncIterator[AsyncSandbox]:
+        """Raises an earlier fault, and remembers a new one."""
+        if self.fault:
+            raise self.fault
+        try:
+            try:
+                if self._was_cancelled:
+                    await self._check_timeout()
+                yield self.box
+            except NotFound as error:
+                await self._check_exists(error)
+                raise
+            except asyncio.CancelledError:
+                self._was_cancelled = True
+                raise
+        except ForkyardError as error:
+            if is_fault(error):
+                self.fault = self.fault or error
+            raise
+
+    async def _check_exists(self, error: NotFound) -> None:
+        try:
+            await self.box.info()
+        except NotFound:
+            raise Unavailable(f"sandbox {self.box.id} has expired or was destroyed") from error
+
+    async def _check_timeout(self) -> None:
+        """A framework's own time limit does not stop for us, so it says nothing about a trial that we have held up."""
+        info = await self.box.info()
+        was_paused = info.state != "live" or not info.saved.snapshot
+        if was_paused or self._seconds_lost > 1:
+            raise Unavailable("the trial ran out of time after the cluster had paused it or held it up")
+        self._was_cancelled = False
+
+    async def exec(
+        self,
+        command: str | Sequence[str],
+        *,
+        stdin: bytes = b"",
+        env: Mapping[str, str] | None = None,
+        cwd: str | None = None,
+        user: str | None = None,
+        timeout: float | None = None,
+        max_output: int | None = None,
+    ) -> Result:
+        """Runs a command as `docker exec` would: a program that is killed or cannot start has an exit code.
+
+        It raises faults, CommandTimeout, and LimitExceeded if `max_output` is given.
+        """
+        env = {**self.container.env, **(env or {})}
+        try:
+            async with self.guarded() as box:
+                if len(stdin) <= _STDIN_PIECE:
+                    result = await box.exec(
+                        command, stdin=stdin, env=env, cwd=cwd, user=user, timeout=timeout, max_output=max_output
+                    )
+                else:
+                    started = await box.start(command, env=env, cwd=cwd, user=user, timeout=timeout, keep_stdin=True)
+                    result, _ = await asyncio.gather(started.wait(), _feed(started, stdin))
+        except (OutOfMemory, LimitExceeded) as error:
+            if max_output and isinstance(error, LimitExceeded):
+                raise
+            return Result(_KILLED, error.stdout.encode(), f"{error.stderr}{error}\n".encode())
+        except (Invalid, NotFound) as error:
+            missing = str(error).startswith("cannot run") and "no such file" in str(error)
+            return Result(_NO_PROGRAM if missing else _CANNOT_RUN, b"", f"{error}\n".encode())
+        self._seconds_lost += result.stalled - result.stalled_by.get("own", 0)
+        return result
+
+
+async def _feed(command: AsyncCommand, data: bytes) -> None:
+    with contextlib.suppress(Invalid):  # it has ended, or closed its input
+        for at in range(0, len(data), _STDIN_PIECE):
+            await command.send(data[at : at + _STDIN_PIECE], close=at + _STDIN_PIECE >= len(data))
+
+
+def _describe_files(directory: Path | None) -> str:
+    """Tells build contexts apart, so that two builds under one name give the same image."""
+    digest = hashlib.sha256()
+    for path in sorted(directory.rglob("*")) if directory else ():
+        digest.update(repr((str(path.relative_to(directory or "")), path.lstat().st_mode)).encode())
+        if path.is_symlink():
+            digest.update(bytes(path.readlink()))
+        elif path.is_file():
+            with path.open("rb") as file:
+                while data := file.read(1 << 20):
+                    digest.update(data)
+    return digest.hexdigest()

@@ -1,0 +1,235 @@
+"""Forkyard as a Harbor environment: `harbor run -e forkyard.harbor:ForkyardEnvironment`. See docs/harbor.md."""
+
+from __future__ import annotations
+
+import contextlib
+import math
+import os
+from collections.abc import AsyncIterator, Iterator
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import yaml
+from harbor.environments.base import BaseEnvironment, ExecResult, HealthcheckError, SandboxBuildFailedError
+from harbor.environments.capabilities import EnvironmentCapabilities, EnvironmentResourceCapabilities
+from harbor.environments.definition import require_agent_environment_definition, should_use_prebuilt_docker_image
+from harbor.environments.options import EnvironmentOptions
+from harbor.models.task.config import HealthcheckConfig, NetworkMode, NetworkPolicy
+from pydantic import Field
+
+from . import _compose
+from ._container import IDLE, Container, Healthcheck, NotReady, Trial, Unsupported, is_fault
+from .errors import CommandTimeout, ForkyardError, Invalid, NotFound
+from .sandbox import AsyncSandbox, Egress
+
+#: The faults that trials have met, by their ids. A separate verifier must not score what such a trial has left.
+_faults: dict[object, ForkyardError] = {}
+
+
+class RuntimeRequestError(RuntimeError):
+    """A fault of the cluster.
+
+    Harbor goes by an exception's name. It scores a trial after one that it does not know, and never after this one.
+    """
+
+
+class ForkyardOptions(EnvironmentOptions):
+    prepare: str | None = Field(
+        default=None, description="A script that root runs once for each task, before its trials are forked."
+    )
+    fork: bool = Field(
+        default=True, description="False prepares each trial by itself, for a task whose ENTRYPOINT draws a secret."
+    )
+
+
+class ForkyardEnvironment(BaseEnvironment):
+    """Builds and prepares a task once, and forks it for each trial."""
+
+    options_model = ForkyardOptions
+    options: ForkyardOptions
+    _trial: Trial | None = None
+
+    @staticmethod
+    def type() -> str:
+        return "forkyard"
+
+    @property
+    def capabilities(self) -> EnvironmentCapabilities:
+        return EnvironmentCapabilities(
+            disable_internet=True,
+            dynamic_network_policy=True,
+            network_allowlist=True,
+            network_allowlist_hostnames=True,
+            network_allowlist_wildcard_hostnames=True,
+            network_allowlist_ipv4_addresses=True,
+            network_allowlist_ipv4_cidrs=True,
+        )
+
+    @classmethod
+    def resource_capabilities(cls) -> EnvironmentResourceCapabilities:
+        # Programs are shown their processors, but idle cores are never withheld, and nothing is reserved.
+        return EnvironmentResourceCapabilities(memory_limit=True, fractional_cpus=True)
+
+    @classmethod
+    def preflight(cls, kwargs: dict[str, Any] | None = None) -> None:
+        super().preflight(kwargs)
+        if not os.environ.get("FORKYARD_URL"):
+            raise SystemExit("FORKYARD_URL is not set: run `forkyard up`, and source the env file that it writes")
+
+    def _validate_definition(self) -> None:
+        require_agent_environment_definition(self.environment_dir, docker_image=self.task_env_config.docker_image)
+
+    def _container(self, force_build: bool) -> Container:
+        config, directory = self.task_env_config, self.environment_dir
+        if self._host_mounts:
+            raise Unsupported("mounts from the machine that runs Harbor")
+        container = Container(
+            command=IDLE,
+            env=self._startup_env(),
+            cpus=math.ceil(self._effective_cpus or 0) or None,
+            memory_mb=self._effective_memory_mb,
+            disk_mb=self._effective_storage_mb,
+            network=_egress(self.network_policy),
+            healthcheck=_healthcheck(config.healthcheck, config.workdir) if config.healthcheck else None,
+        )
+        if should_use_prebuilt_docker_image(directory, docker_image=config.docker_image, force_build=force_build):
+            container = replace(container, image=config.docker_image)
+        else:
+            container = replace(container, context=directory, dockerfile=directory / "Dockerfile")
+        if (compose := directory / "docker-compose.yaml").exists():
+            text = yaml.safe_load(compose.read_text())
+            # Harbor adds a service of this name, so any other is a second one.
+            text["services"] = {"main": {}, **(text.get("services") or {})}
+            variables = {**os.environ, **container.env, "CONTEXT_DIR": str(directory.resolve())}
+            container = _compose.apply(text, directory, variables, container)
+        return container
+
+    async def start(self, force_build: bool) -> None:
+        job = self.trial_paths.trial_dir.resolve().parent
+        labels = {"harbor.job": job.name, "harbor.task": self.environment_name, "harbor.trial": self.session_id}
+        identity = [
+            *(str(job), self.environment_id, self.options.prepare, self.task_env_config.workdir),
+            *(self._mount_targets(writable_only=True), self._enable_environment_dir_upload),
+        ]
+        try:
+            with self._translating():
+                self._trial = Trial(self._container(force_build), labels)
+                await self._trial.start(
+                    self.environment_name, identity, self._prepare, no_cache=force_build, shared=self.options.fork
+                )
+        except NotReady as error:
+            raise HealthcheckError(str(error)) from error
+        except (Unsupported, ForkyardError, OSError) as error:
+            raise SandboxBuildFailedError(str(error)) from error
+
+    async def _prepare(self) -> None:
+        await self._upload_environment_dir_after_start()
+        async with self._sandbox() as box:
+            if workdir := self.task_env_config.workdir:
+                await box.mkdir(workdir)
+        await self.ensure_dirs(self._mount_targets(writable_only=True))
+        if self.options.prepare:
+            result = await self.exec(self.options.prepare, user="root")
+            if result.return_code != 0:
+                raise Invalid(f"`prepare` ended with exit code {result.return_code}: {(result.stderr or '')[-2000:]}")
+
+    async def stop(self, delete: bool) -> None:
+        trial, self._trial = self._trial, None
+        if trial is None:
+            return
+        if trial.fault and self.context_id:
+            _faults[self.context_id] = trial.fault
+        try:
+            with contextlib.suppress(ForkyardError, OSError):  # it is only an aid
+                if hasattr(trial, "box"):
+                    name = self.session_id.rpartition("__")[2]
+                    log = f"Sandbox {trial.box.id}\n{await trial.box.log()}\n"
+                    (self.trial_paths.trial_dir / f"forkyard-{name}.log").write_text(log)
+        finally:
+            await trial.stop(keep=not delete)
+
+    @contextlib.contextmanager
+    def _translating(self) -> Iterator[None]:
+        """Gives a fault of the cluster the name that Harbor knows."""
+        try:
+            if fault := _faults.get(self.context_id):
+                raise fault
+            yield
+        except ForkyardError as error:
+            if is_fault(error):
+                raise RuntimeRequestError(f"{error.__class__.__name__}: {error}") from error
+            raise
+
+    @property
+    def _started(self) -> Trial:
+        if self._trial is None or not hasattr(self._trial, "box"):
+            raise RuntimeRequestError("the environment is not running")
+        return self._trial
+
+    @contextlib.asynccontextmanager
+    async def _sandbox(self) -> AsyncIterator[AsyncSandbox]:
+        with self._translating():
+            async with self._started.guarded() as box:
+                yield box
+
+    async def exec(
+        self,
+        command: str,
+        cwd: str | None = None,
+        env: dict[str, str] | None = None,
+        timeout_sec: int | None = None,
+        user: str | int | None = None,
+    ) -> ExecResult:
+        user = self._resolve_user(user)
+        try:
+            with self._translating():
+                result = await self._started.exec(
+                    command,
+                    cwd=cwd or self.task_env_config.workdir,
+                    env=self._merge_env(env),
+                    timeout=timeout_sec or None,
+                    user=None if user is None else str(user),
+                )
+        except CommandTimeout as error:
+            raise RuntimeError(f"Command timed out after {timeout_sec} seconds") from error
+        if callback := self._output_callback():
+            if result.stdout:
+                await callback(result.stdout, "stdout")
+            if result.stderr:
+                await callback(result.stderr, "stderr")
+        return ExecResult(stdout=result.stdout, stderr=result.stderr, return_code=result.exit_code)
+
+    async def upload_file(self, source_path: Path | str, target_path: str) -> None:
+        async with self._sandbox() as box:
+            await box.upload(source_path, target_path)
+
+    async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
+        await self.upload_file(source_dir, target_dir)
+
+    async def download_file(self, source_path: str, target_path: Path | str) -> None:
+        try:
+            async with self._sandbox() as box:
+                left_out = await box.download(source_path, target_path)
+        except NotFound as error:
+            raise FileNotFoundError(str(error)) from error
+        if left_out:
+            self.logger.debug(f"Left out of the download: {left_out[:20]}")
+
+    async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
+        await self.download_file(source_dir, target_dir)
+
+    async def _apply_network_policy(self, network_policy: NetworkPolicy) -> None:
+        async with self._sandbox() as box:
+            await box.update(network=_egress(network_policy))
+
+
+def _egress(policy: NetworkPolicy) -> Egress:
+    if policy.network_mode == NetworkMode.ALLOWLIST:
+        return list(policy.allowed_hosts)
+    return policy.network_mode == NetworkMode.PUBLIC
+
+
+def _healthcheck(config: HealthcheckConfig, cwd: str | None) -> Healthcheck:
+    patience = config.start_period_sec + config.retries * config.interval_sec
+    return Healthcheck(config.command, config.timeout_sec, patience, cwd)

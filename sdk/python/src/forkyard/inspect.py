@@ -1,0 +1,165 @@
+"""Forkyard as an Inspect sandbox: `inspect eval --sandbox forkyard`. See docs/inspect.md."""
+
+from __future__ import annotations
+
+import errno
+import os
+import uuid
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Literal, overload
+
+import anyio
+import yaml
+from inspect_ai.util import (
+    ComposeConfig,
+    ExecResult,
+    OutputLimitExceededError,
+    SandboxConnection,
+    SandboxEnvironment,
+    SandboxEnvironmentConfigType,
+    SandboxEnvironmentLimits,
+    is_dockerfile,
+    sandboxenv,
+)
+
+from . import _compose
+from ._container import IDLE, Container, Trial, Unsupported
+from .client import AsyncClient
+from .errors import CommandTimeout, LimitExceeded
+from .types import Result
+
+#: Tells this process's sandboxes and prepared snapshots from those of other runs.
+_RUN = uuid.uuid4().hex[:12]
+_PROVIDER = {"inspect.provider": "forkyard"}
+#: Files are moved by commands, so that the user's permissions apply. The image's own PATH has no say in which.
+_FILE_ENV = {"PATH": "/usr/bin:/bin", "LC_ALL": "C"}
+_WRITE = 'mkdir -p -- "$(dirname -- "$0")" && cat >"$0"'
+_FILE_ERRORS = (errno.EACCES, errno.EISDIR, errno.ENOENT, errno.ENOTDIR)
+
+
+@sandboxenv(name="forkyard")
+class ForkyardSandboxEnvironment(SandboxEnvironment):
+    """Builds and prepares each configuration once, and forks it for each sample.
+
+    A fault of the cluster is raised as a ForkyardError. Inspect shows no such error to the model, and fails the sample.
+    """
+
+    def __init__(self, trial: Trial) -> None:
+        super().__init__()
+        self._trial = trial
+
+    @classmethod
+    def config_files(cls) -> list[str]:
+        return ["compose.yaml", "compose.yml", "docker-compose.yaml", "docker-compose.yml", "Dockerfile"]
+
+    @classmethod
+    async def sample_init(
+        cls, task_name: str, config: SandboxEnvironmentConfigType | None, metadata: dict[str, str]
+    ) -> dict[str, SandboxEnvironment]:
+        variables = {f"SAMPLE_METADATA_{key.replace(' ', '_').upper()}": str(value) for key, value in metadata.items()}
+        labels = {**_PROVIDER, "inspect.run": _RUN, "inspect.task": task_name}
+        trial = Trial(_container(config, {**os.environ, **variables}), labels)
+        try:
+            await trial.start(task_name, _RUN)
+        except BaseException:
+            await _stop(trial)
+            raise
+        return {"default": cls(trial)}
+
+    @classmethod
+    async def sample_cleanup(
+        cls,
+        task_name: str,
+        config: SandboxEnvironmentConfigType | None,
+        environments: dict[str, SandboxEnvironment],
+        interrupted: bool,
+    ) -> None:
+        for environment in environments.values():
+            await _stop(environment.as_type(cls)._trial)
+
+    @classmethod
+    async def cli_cleanup(cls, id: str | None) -> None:
+        async with AsyncClient() as yard:
+            await (yard.destroy([id]) if id else yard.destroy(labels=_PROVIDER))
+
+    async def connection(self, *, user: str | None = None) -> SandboxConnection:
+        id = self._trial.box.id
+        command = f"forkyard shell {id}" + (f" --user {user}" if user else "")
+        return SandboxConnection(type="forkyard", command=command, container=id)
+
+    async def exec(
+        self,
+        cmd: list[str],
+        input: str | bytes | None = None,
+        cwd: str | None = None,
+        env: dict[str, str] | None = None,
+        user: str | None = None,
+        timeout: int | None = None,
+        timeout_retry: bool = True,
+        concurrency: bool = True,
+    ) -> ExecResult[str]:
+        try:
+            result = await self._trial.exec(cmd, stdin=_bytes(input), cwd=cwd, env=env, user=user, timeout=timeout)
+        except CommandTimeout as error:
+            raise TimeoutError(f"the command timed out after {timeout} seconds") from error
+        if result.stderr == f"cannot run {cmd[0]}: permission denied\n":
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), cmd[0])
+        kept = SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE
+        stdout, stderr = (data[-kept:].decode(errors="replace") for data in (result.stdout_bytes, result.stderr_bytes))
+        return ExecResult(result.exit_code == 0, result.exit_code, stdout, stderr)
+
+    async def write_file(self, file: str, contents: str | bytes, *, user: str | None = None) -> None:
+        command = ["/bin/sh", "-c", _WRITE, file]
+        _check_file(await self._trial.exec(command, stdin=_bytes(contents), env=_FILE_ENV, user=user), file)
+
+    @overload
+    async def read_file(self, file: str, text: Literal[True] = True, *, user: str | None = None) -> str: ...
+
+    @overload
+    async def read_file(self, file: str, text: Literal[False], *, user: str | None = None) -> bytes: ...
+
+    async def read_file(self, file: str, text: bool = True, *, user: str | None = None) -> str | bytes:
+        limit = SandboxEnvironmentLimits.MAX_READ_FILE_SIZE
+        try:
+            result = await self._trial.exec(["cat", "--", file], env=_FILE_ENV, user=user, max_output=limit)
+        except LimitExceeded as error:
+            raise OutputLimitExceededError(SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR, None) from error
+        _check_file(result, file)
+        return result.stdout_bytes.decode() if text else result.stdout_bytes
+
+
+async def _stop(trial: Trial) -> None:
+    with anyio.move_on_after(60, shield=True):  # the sample may have been cancelled
+        await trial.stop()
+
+
+def _container(config: SandboxEnvironmentConfigType | None, variables: Mapping[str, str]) -> Container:
+    """As with Inspect's Docker provider, only a compose file opens the network or runs the image's CMD."""
+    if config is None:
+        return Container(image="base", command=IDLE)
+    if isinstance(config, ComposeConfig):
+        compose, directory = config.model_dump(by_alias=True, exclude_none=True), Path.cwd()
+    elif not isinstance(config, str):
+        raise Unsupported(f"a configuration of type {type(config).__name__}")
+    elif is_dockerfile(config):
+        return Container(dockerfile=Path(config).resolve(), context=Path(config).resolve().parent, command=IDLE)
+    else:
+        compose, directory = yaml.safe_load(Path(config).read_text()), Path(config).resolve().parent
+    container = _compose.apply(compose, directory, variables, Container(network=True))
+    if not (container.image or container.dockerfile):
+        raise Unsupported("a service with neither `image` nor `build`")
+    return container
+
+
+def _bytes(data: str | bytes | None) -> bytes:
+    return data.encode() if isinstance(data, str) else data or b""
+
+
+def _check_file(result: Result, file: str) -> None:
+    if result.exit_code == 0:
+        return
+    for number in _FILE_ERRORS:
+        if result.stderr.rstrip().endswith(os.strerror(number)):
+            raise OSError(number, os.strerror(number), file)
+    raise OSError(f"{file}: {result.stderr.strip()}")

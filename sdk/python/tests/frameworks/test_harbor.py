@@ -1,0 +1,165 @@
+import json
+import re
+import shutil
+import subprocess
+import threading
+from pathlib import Path
+
+import pytest
+from harbor_tasks import NATIVE, harbor_run, outcomes, write_installing_task, write_task
+
+from forkyard import Client
+
+STRICT = Path(__file__).parents[2] / "examples/harbor/strict.yaml"
+
+
+@pytest.fixture(autouse=True)
+def no_sandbox_is_left():
+    yield
+    with Client() as yard:
+        assert yard.sandboxes() == []
+
+
+def test_page(run_page, tmp_path):
+    output = run_page("harbor.md")
+    assert [trial.reward for trial in outcomes(tmp_path / "jobs")] == [1] * 6
+    assert "solve.sh" in output and "exit 0 after" in output
+
+
+def write_docker_tasks(tasks):
+    """Tasks whose rewards depend on what Docker does, and that both providers can be given."""
+    write_task(
+        tasks / "variables",
+        dockerfile="FROM base\nARG TOKEN=hush\nENV PATH=/opt/bin:$PATH\nRUN echo $TOKEN >/built\n"
+        'USER user\nWORKDIR /home/user\nCMD ["bash"]\n',
+        config="[environment]\ncpus = 3\nmemory_mb = 512\n",
+        solution="echo $(whoami) $(nproc) ${TOKEN-unset} ${PATH%%:*} $(cat /built) >seen",
+        check='[ "$(cat /home/user/seen)" = "user 3 unset /opt/bin hush" ]',
+    )
+    write_task(tasks / "unsolved", check="false")
+    write_task(
+        tasks / "cmd",
+        dockerfile='FROM base\nCMD ["python3", "-m", "http.server", "8000"]\n',
+        solution="python3 -c 'import socket; socket.create_server((\"\", 8000))' && touch /bound",
+        check="[ -e /bound ]",
+    )
+    write_task(tasks / "broken", dockerfile="FROM base\nRUN echo because; exit 3\n")
+
+
+def test_rewards_through_e2b(tmp_path):
+    write_docker_tasks(tmp_path / "tasks")
+    found = {trial.task: trial for trial in harbor_run(tmp_path / "tasks", tmp_path / "jobs", "e2b", "-a", "oracle")}
+    assert {task: trial.reward for task, trial in found.items()} == dict(variables=1, unsolved=0, cmd=None, broken=None)
+    assert "CMD or ENTRYPOINT" in found["cmd"].error
+
+
+def test_rewards_natively(tmp_path):
+    tasks = tmp_path / "tasks"
+    write_docker_tasks(tasks)
+    compose = "docker-compose.yaml"
+    write_task(tasks / "several", files={compose: "services: {db: {image: postgres}}"})
+    write_task(tasks / "privileged", files={compose: "services: {main: {privileged: true}}"})
+    write_task(tasks / "compose", files={compose: "services: {main: {environment: [A=b]}}"}, check="[ $A = b ]")
+    write_task(
+        tasks / "entrypoint",
+        dockerfile='FROM base\nENTRYPOINT ["bash", "-c", "touch /up; exec \\"$@\\"", "-"]\nCMD ["false"]\n',
+        check="timeout 60 sh -c 'until [ -e /up ] && pgrep -x sleep; do :; done'",
+    )
+    write_task(tasks / "unhealthy", config='[environment.healthcheck]\ncommand = "false"\ninterval_sec = 0.1\n')
+    write_task(
+        tasks / "limits",
+        config='[environment]\nmemory_mb = 256\nstorage_mb = 20000\nnetwork_mode = "no-network"\n',
+        solution="python3 -c 'b\"x\" * (512 << 20)'; echo $? >/killed",
+        check="[ $(cat /killed) = 137 ]; [ $(df -m --output=size / | tail -1) -gt 15000 ]; [ -e /prepared ]",
+    )
+    trials = harbor_run(tasks, tmp_path / "jobs", NATIVE, "-a", "oracle", "--ek", "prepare=touch /prepared")
+    found = {trial.task: trial for trial in trials}
+    rewards = {task: trial.reward for task, trial in found.items() if not trial.error}
+    assert rewards == dict(variables=1, unsolved=0, cmd=1, compose=1, entrypoint=1, limits=1), found
+    assert [trial for trial in trials if trial.error and trial.reward is not None] == []
+    assert "several containers (main, db)" in found["several"].error
+    assert "`privileged`" in found["privileged"].error
+    assert "line 2" in found["broken"].error and "because" in found["broken"].error
+    assert found["unhealthy"].error.startswith("HealthcheckError")
+
+
+@pytest.mark.parametrize(("fork", "attempts", "installs"), [("true", 16, 1), ("false", 3, 3)])
+def test_a_task_is_prepared_once(tmp_path, fork, attempts, installs):
+    task = write_installing_task(tmp_path / "task", 0.2)
+    trials = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "oracle", "-k", str(attempts), "--ek", f"fork={fork}")
+    assert [trial.reward for trial in trials] == [1] * attempts
+    assert len({(trial.directory / "agent/installed").read_text() for trial in trials}) == installs
+
+
+def tmux_files():
+    """This machine's tmux, since the tests' sandboxes can download nothing."""
+    tmux = shutil.which("tmux")
+    libraries = re.findall(r"/\S*lib(?:event|utempter)\S*", subprocess.check_output(["ldd", tmux], text=True))
+    return {"usr/bin/tmux": Path(tmux).read_bytes()} | {
+        f"usr/lib/{Path(p).name}": Path(p).read_bytes() for p in libraries
+    }
+
+
+def run_terminus(tmp_path, model, provider, trials, in_mid_episode, *flags, config=""):
+    """Terminus keeps a shell in tmux. Once every trial has set a variable there, in_mid_episode is called."""
+    task = write_task(
+        tmp_path / "task",
+        dockerfile="FROM base\nCOPY usr /usr\n",
+        files=tmux_files(),
+        config=config,
+        check="timeout 60 sh -c 'until grep -x kept /answer; do sleep 0.1; done'",
+    )
+    everyone = threading.Barrier(trials, action=in_mid_episode, timeout=150)
+
+    def script(turn):
+        if turn == 1:
+            everyone.wait()
+        keys = {0: "STATE=kept\n", 1: "echo $STATE >/answer\n"}.get(turn)
+        commands = [{"keystrokes": keys, "duration": 0.1}] if keys else []
+        return json.dumps({"analysis": "-", "plan": "-", "commands": commands, "task_complete": not keys})
+
+    agent = ["-a", "terminus-2", "-m", "openai/scripted", "--ak", f"api_base={model(script)}"]
+    agent += ["--ak", "record_terminal_session=false"]
+    return harbor_run(task, tmp_path / "jobs", provider, "-k", str(trials), *agent, *flags)
+
+
+def all_ids(yard):
+    return [box.id for box in yard.sandboxes()]
+
+
+@pytest.mark.parametrize(("provider", "count"), [(NATIVE, 16), ("e2b", 4)])
+def test_episodes_survive_a_pause(tmp_path, model, provider, count):
+    paused = []
+    with Client() as yard:
+        trials = run_terminus(tmp_path, model, provider, count, lambda: paused.extend(yard.pause(all_ids(yard))))
+    assert [(trial.reward, trial.error) for trial in trials] == [(1, "")] * count
+    assert len(paused) == count
+
+
+@pytest.mark.parametrize(("provider", "flags"), [(NATIVE, ()), ("e2b", ("-c", STRICT))])
+def test_a_sandbox_that_is_gone_is_not_scored(tmp_path, model, provider, flags):
+    with Client() as yard:
+        (trial,) = run_terminus(tmp_path, model, provider, 1, lambda: yard.destroy(all_ids(yard)), *flags)
+    assert trial.reward is None
+    assert not json.loads((trial.directory / "result.json").read_text())["exception_info"]["policy"]["has_valid_reward"]
+
+
+def test_a_timeout_during_a_pause_is_not_scored(tmp_path):
+    task = write_task(tmp_path / "task", solution="touch /began; sleep 600", config="[agent]\ntimeout_sec = 8\n")
+    ended = threading.Event()
+
+    def pause_when_begun(yard):
+        while not ended.wait(0.05):
+            for info in yard.sandboxes(labels={"harbor.task": "task", "forkyard.prepared": ""}):
+                if any("solve.sh" in e.command and e.seconds is None for e in yard.sandbox(info.id).log().entries):
+                    return yard.pause([info.id], hold=True)
+
+    with Client() as yard:
+        pausing = threading.Thread(target=pause_when_begun, args=[yard])
+        pausing.start()
+        try:
+            (trial,) = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "oracle")
+        finally:
+            ended.set()
+            pausing.join()
+    assert trial.reward is None and trial.error.startswith("AgentTimeoutError")

@@ -1,0 +1,74 @@
+import pytest
+from inspect_ai.log import read_eval_log
+from inspect_ai.util._sandbox.self_check import *  # noqa: F403 - Inspect's own checks of a provider
+
+from forkyard import Client, ForkyardError
+from forkyard.inspect import ForkyardSandboxEnvironment as Provider
+
+#: Root may read and write any file, as under Docker, so these run as another user.
+AS_USER = {
+    "test_read_file_not_allowed",
+    *(f"test_write_{kind}_file_without_permissions" for kind in ("text", "binary")),
+}
+
+
+async def start(tmp_path, compose):
+    (tmp_path / "compose.yaml").write_text(compose)
+    return await Provider.sample_init("checks", str(tmp_path / "compose.yaml"), {"word": "given"})
+
+
+@pytest.fixture
+async def sandbox_env(request, tmp_path):
+    if request.node.originalname == "test_exec_large_command":
+        request.applymarker(pytest.mark.xfail(strict=True, reason="a command's arguments must fit in less than 1 MiB"))
+    user = "user" if request.node.originalname in AS_USER else "root"
+    sandboxes = await start(tmp_path, f"services: {{default: {{image: base, user: {user}, working_dir: /tmp}}}}")
+    yield sandboxes["default"]
+    await Provider.sample_cleanup("checks", None, sandboxes, False)
+
+
+def test_page(run_page, tmp_path):
+    run_page("inspect.md")
+    logs = [read_eval_log(str(path)) for path in (tmp_path / "logs").glob("*.eval")]
+    assert sorted(log.eval.sandbox.type for log in logs) == ["e2b", "forkyard"]
+    for log in logs:
+        assert log.status == "success", log.error
+        assert [sample.scores["includes"].value for sample in log.samples] == ["C"] * 4
+        assert len({sample.output.completion for sample in log.samples}) == 1, "it was built more than once"
+    with Client() as yard:
+        assert yard.sandboxes() == []
+
+
+async def test_compose(tmp_path):
+    (tmp_path / "Dockerfile").write_text('FROM base\nARG A\nRUN echo $A >/a\nCMD ["python3", "-m", "http.server"]\n')
+    service = """
+services:
+  default:
+    build: {context: ., args: {A: built}}
+    environment: ["WORD=${SAMPLE_METADATA_WORD}", "OTHER=${UNSET:-default}"]
+    healthcheck: {test: curl -s localhost:8000}
+    network_mode: none
+    deploy: {resources: {limits: {cpus: 2.5, memory: 1gb}}}
+"""
+    sandboxes = await start(tmp_path, service)
+    result = await sandboxes["default"].exec(["sh", "-c", "echo $WORD $OTHER $(nproc) $(curl -s localhost:8000/a)"])
+    with Client() as yard:
+        spec = yard.sandbox((await sandboxes["default"].connection()).container).info().spec
+    await Provider.sample_cleanup("checks", None, sandboxes, False)
+    assert (result.stdout, spec.limits.memory_mb, spec.network.open) == ("given default 3 built\n", 1024, False)
+
+    for compose, named in {
+        "services: {default: {image: base}, db: {image: base}}": r"several containers \(default, db\)",
+        "services: {default: {image: base, cap_add: [SYS_ADMIN], volumes: ['/a:/b']}}": "`cap_add`, `volumes`",
+        "services: {default: {image: base, network_mode: host}}": "`network_mode`",
+        "services: {default: {image: '${UNSET}'}}": "unset",
+    }.items():
+        with pytest.raises(ValueError, match=named):
+            await start(tmp_path, compose)
+
+
+async def test_a_fault_is_not_forgotten(sandbox_env):
+    await Provider.cli_cleanup((await sandbox_env.connection()).container)
+    for call in (sandbox_env.exec(["true"]), sandbox_env.read_file("/etc/passwd")):
+        with pytest.raises(ForkyardError, match="destroyed"):
+            await call
