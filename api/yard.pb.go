@@ -2395,9 +2395,12 @@ func (x *Change) GetSize() uint64 {
 type ImportImageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Name and spec come in the first message.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Spec          *Spec  `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
-	Tar           []byte `protobuf:"bytes,3,opt,name=tar,proto3" json:"tar,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Spec *Spec  `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	Tar  []byte `protobuf:"bytes,3,opt,name=tar,proto3" json:"tar,omitempty"`
+	// The caller has stacked and checked the layers itself, so the tar may name chains of them. Other images
+	// will start from those, so this must never be set for a tar that came from elsewhere.
+	Stacked       bool `protobuf:"varint,60,opt,name=stacked,proto3" json:"stacked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2451,6 +2454,13 @@ func (x *ImportImageRequest) GetTar() []byte {
 		return x.Tar
 	}
 	return nil
+}
+
+func (x *ImportImageRequest) GetStacked() bool {
+	if x != nil {
+		return x.Stacked
+	}
+	return false
 }
 
 type BuildImageRequest struct {
@@ -5704,11 +5714,12 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05ADDED\x10\x01\x12\v\n" +
 	"\aREMOVED\x10\x02\x12\f\n" +
-	"\bMODIFIED\x10\x03\"a\n" +
+	"\bMODIFIED\x10\x03\"{\n" +
 	"\x12ImportImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x12\x10\n" +
-	"\x03tar\x18\x03 \x01(\fR\x03tar\"\xb3\x02\n" +
+	"\x03tar\x18\x03 \x01(\fR\x03tar\x12\x18\n" +
+	"\astacked\x18< \x01(\bR\astacked\"\xb3\x02\n" +
 	"\x11BuildImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +

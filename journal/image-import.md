@@ -17,3 +17,14 @@ the machine under heavy load. 396,000 fuzzed archives found no crash.
 
 **Wrong guess.** An image's WORKDIR need not exist in its layers: Docker makes it at start. The first such image could
 run no command, so Import now makes it.
+
+## Shared layers
+
+**Problem.** Five images that differed by one tiny file each added 97 MiB, until compaction merged them. Coding data sets have thousands of images on common layers.
+
+**Choice.** The host keeps the tree after each large layer as an ordinary snapshot, named by the chain of layer digests. An import starts from the longest chain that
+exists, and the client does not fetch those layers. Storing each layer by itself would share more, but it was not built: hard links and paths through a lower layer's links make
+a layer's meaning depend on what is beneath it. In the test, three images on 16 MiB of common layers fetch the lowest once and add under 18 MiB.
+
+**Wrong guess.** The first version believed any tar that named a chain, so one hostile root file system could have replaced the Python of every later image.
+Now the client checks each layer against its digest before it names a chain, and the host ignores such names unless the client says that it has done so.

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -303,12 +304,22 @@ func (b *Builder) Image(ctx context.Context, name string, login *image.Login, lo
 // Pull imports an image from its registry, under its reference.
 func (b *Builder) Pull(ctx context.Context, reference string, login *image.Login, log io.Writer) (*api.Image, error) {
 	fmt.Fprintln(log, "Pulling", reference)
-	tar, spec, err := image.Pull(ctx, reference, login)
+	tar, spec, err := image.Pull(ctx, reference, login, StoredChains(ctx, b.yard))
 	if err != nil {
 		return nil, api.Errorf(api.NotFound, "the cluster has no image %q, and %v", reference, err)
 	}
 	defer tar.Close()
-	return b.yard.ImportImage(ctx, reference, spec, tar)
+	return b.yard.Import(ctx, &api.ImportImageRequest{Name: reference, Spec: spec, Stacked: image.IsStacked(tar)}, tar)
+}
+
+// StoredChains asks the cluster which layers an import can leave out. If it cannot tell, they are sent.
+func StoredChains(ctx context.Context, yard *client.Client) image.Stored {
+	return func(chain string) bool {
+		snapshots, _ := yard.ListSnapshots(ctx, map[string]string{image.LabelChain: chain})
+		return slices.ContainsFunc(snapshots, func(s *api.Snapshot) bool {
+			return s.Sandbox == "" && time.Until(s.Expires.AsTime()) > Timeout // a sandbox's has only inherited the label
+		})
+	}
 }
 
 // Publish gives a name to the layer that a step made.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/builder"
 	"github.com/forkyard/forkyard/internal/image"
 )
 
@@ -79,14 +80,14 @@ func importImage(ctx context.Context, s *session, args []string) error {
 			tar, err = os.Open(source)
 		}
 	default:
-		tar, spec, err = image.Open(ctx, source)
+		tar, spec, err = image.Open(ctx, source, builder.StoredChains(ctx, s.Client))
 	}
 	if err != nil {
 		return err
 	}
 	defer tar.Close()
 	bar := s.progress("Importing", size)
-	imported, err := s.ImportImage(ctx, name, spec, io.TeeReader(tar, bar))
+	imported, err := s.Import(ctx, &api.ImportImageRequest{Name: name, Spec: spec, Stacked: image.IsStacked(tar)}, io.TeeReader(tar, bar))
 	if bar.stop(); err != nil {
 		return err
 	}

@@ -101,7 +101,12 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 	name, spec := in.Msg().Name, in.Msg().Spec
 	writer := h.scratch.NewWriter()
 	defer writer.Close()
-	root, err := image.Import(ctx, &archive{in: in, left: in.Msg().Tar}, writer)
+	chains := &layerChains{host: h}
+	var trusted image.Chains
+	if in.Msg().Stacked {
+		trusted = chains
+	}
+	root, err := image.ImportChained(ctx, &archive{in: in, left: in.Msg().Tar}, writer, trusted)
 	if err != nil {
 		return nil, errors.Join(in.Err(), err)
 	}
@@ -115,6 +120,9 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 	}
 	defer up.close()
 	if root, err = up.add(ctx, root); err == nil {
+		err = chains.upload(ctx, up)
+	}
+	if err == nil {
 		err = up.Flush(ctx)
 	}
 	for err == nil {
@@ -123,10 +131,11 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 			break
 		}
 		record.Spec, record.Root, record.Needs, record.LogicalBytes = spec, root, "", uint64(manifest.DataBytes())
-		if err = h.commit(ledger.Commit{Upload: up.id, Put: []ledger.Record{record}}); err == nil {
+		if err = h.commit(ledger.Commit{Upload: up.id, Holders: chains.holders(), Put: []ledger.Record{record}}); err == nil {
+			chains.publish(up)
 			return record.API(), nil
 		} else if errors.Is(err, ledger.ErrConflict) {
-			err = nil
+			err = chains.checkBase(ctx)
 		}
 	}
 	return nil, err

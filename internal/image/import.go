@@ -10,6 +10,8 @@ import (
 	"io"
 	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -46,9 +48,15 @@ const (
 // Device nodes are left out, as are all extended attributes but user.* and
 // file capabilities: overlayfs would obey some of the others.
 func Import(ctx context.Context, archive io.Reader, sink pack.Sink) (snapshot.Root, error) {
+	return ImportChained(ctx, archive, sink, nil)
+}
+
+// ImportChained is Import with a place to keep chains of layers, which may be nil. The record "FORKYARD.base" names
+// a chain to start from, and "FORKYARD.chain" gives a name to the layers so far.
+func ImportChained(ctx context.Context, archive io.Reader, sink pack.Sink, chains Chains) (snapshot.Root, error) {
 	stores, storeCtx := errgroup.WithContext(ctx)
 	stores.SetLimit(min(runtime.GOMAXPROCS(0), 16))
-	in := &importer{sink: sink, stores: stores, tree: newTree()}
+	in := &importer{sink: sink, chains: chains, stores: stores, tree: newTree()}
 	err := in.read(storeCtx, &source{ctx: storeCtx, r: bufio.NewReaderSize(archive, 256<<10)})
 	if storeErr := stores.Wait(); storeErr != nil {
 		err = storeErr
@@ -56,11 +64,16 @@ func Import(ctx context.Context, archive io.Reader, sink pack.Sink) (snapshot.Ro
 	if err != nil {
 		return snapshot.Root{}, err
 	}
-	files, err := in.tree.write(ctx, sink)
+	return in.write(ctx)
+}
+
+// write stores the files so far, whose data must have been stored.
+func (in *importer) write(ctx context.Context) (snapshot.Root, error) {
+	files, err := in.tree.write(ctx, in.sink)
 	if err != nil {
 		return snapshot.Root{}, err
 	}
-	return snapshot.Write(ctx, sink, &snapshot.Manifest{Files: files})
+	return snapshot.Write(ctx, in.sink, &snapshot.Manifest{Files: files})
 }
 
 // source tells a failure of the stream from a fault in the archive.
@@ -85,9 +98,16 @@ func (s *source) Read(p []byte) (n int, err error) {
 
 type importer struct {
 	sink   pack.Sink
+	chains Chains
 	stores *errgroup.Group
-	tree   *tree
-	bytes  int64
+	// storing counts what stores has under way, and storeFailed is set before that is done.
+	storing     sync.WaitGroup
+	storeFailed atomic.Bool
+	tree        *tree
+	bytes       int64
+	// keptChains have been kept, the last when there were keptBytes.
+	keptChains int
+	keptBytes  int64
 }
 
 func invalid(format string, args ...any) error {
@@ -123,6 +143,12 @@ func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) erro
 	case tar.TypeXGlobalHeader:
 		if h.PAXRecords[layerRecord] != "" {
 			in.tree.layer++
+		}
+		if chain := h.PAXRecords[baseRecord]; chain != "" {
+			return in.startFrom(ctx, chain)
+		}
+		if chain := h.PAXRecords[chainRecord]; chain != "" {
+			return in.keep(ctx, chain)
 		}
 		if dir := h.PAXRecords[workdirRecord]; dir != "" {
 			_, _, err := in.tree.parentOf(dir+"/file", true)
@@ -174,12 +200,7 @@ func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) erro
 	default:
 		return invalid("gives %.200q the unknown type %q", h.Name, h.Typeflag)
 	}
-	// Each name of a file is stored with all its attributes.
-	size := len(file.Link)
-	for key, value := range file.Xattrs {
-		size += len(key) + len(value)
-	}
-	return cmp.Or(in.tree.charge(size), in.tree.put(dir, name, file))
+	return cmp.Or(in.tree.charge(file.attributeBytes()), in.tree.put(dir, name, file))
 }
 
 // store sets file.Data, by the time that in.stores is done.
@@ -197,8 +218,12 @@ func (in *importer) store(ctx context.Context, file *inode, size int64, body io.
 	if _, err := io.ReadFull(body, data); err != nil || size == 0 {
 		return err
 	}
+	in.storing.Add(1)
 	in.stores.Go(func() (err error) {
-		file.Data, err = snapshot.WriteBlob(ctx, in.sink, bytes.NewReader(data))
+		defer in.storing.Done()
+		if file.Data, err = snapshot.WriteBlob(ctx, in.sink, bytes.NewReader(data)); err != nil {
+			in.storeFailed.Store(true)
+		}
 		return err
 	})
 	return nil

@@ -3,6 +3,8 @@ package image
 import (
 	"archive/tar"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -28,13 +30,15 @@ const (
 	// Records of global PAX headers. See Import.
 	layerRecord   = "FORKYARD.layer"
 	workdirRecord = "FORKYARD.workdir"
+	baseRecord    = "FORKYARD.base"
+	chainRecord   = "FORKYARD.chain"
 )
 
 var platform = v1.Platform{OS: "linux", Architecture: runtime.GOARCH}
 
 // Pull is Open for a registry's reference alone: it never reads a local image.
 // With no login it uses the credentials that docker or podman has stored.
-func Pull(ctx context.Context, reference string, login *Login) (io.ReadCloser, *api.Spec, error) {
+func Pull(ctx context.Context, reference string, login *Login, stored Stored) (io.ReadCloser, *api.Spec, error) {
 	ref, err := name.ParseReference(strings.TrimPrefix(reference, "docker://"))
 	if err != nil {
 		return nil, nil, fmt.Errorf("%q is neither a file nor an image reference: %w", reference, err)
@@ -55,7 +59,7 @@ func Pull(ctx context.Context, reference string, login *Login) (io.ReadCloser, *
 	if size := manifest.Config.Size; size < 0 || size > maxConfig {
 		return nil, nil, fmt.Errorf("the image's configuration claims %d bytes", size)
 	}
-	return stackLayers(img, func() {})
+	return stackLayers(img, stored, func() {})
 }
 
 // transport keeps a registry's redirects away from a cloud's metadata server.
@@ -70,7 +74,7 @@ func transport() http.RoundTripper {
 	return t
 }
 
-func openLayout(dir string, done func()) (io.ReadCloser, *api.Spec, error) {
+func openLayout(dir string, stored Stored, done func()) (io.ReadCloser, *api.Spec, error) {
 	index, err := layout.ImageIndexFromPath(dir)
 	var img v1.Image
 	if err == nil {
@@ -80,7 +84,7 @@ func openLayout(dir string, done func()) (io.ReadCloser, *api.Spec, error) {
 		done()
 		return nil, nil, fmt.Errorf("reading the OCI layout: %w", err)
 	}
-	return stackLayers(img, done)
+	return stackLayers(img, stored, done)
 }
 
 // pickImage returns the first image for this platform, at most depth indexes down.
@@ -105,11 +109,11 @@ func pickImage(index v1.ImageIndex, depth int) (v1.Image, error) {
 	return nil, errors.New("it holds no image for " + platform.String())
 }
 
-// stackLayers streams an image's layers, lowest first, and calls done when it no longer needs them.
+// stackLayers streams an image's layers, lowest first and without those that are stored, and calls done when it no longer needs them.
 //
 // Whiteouts are left for Import to apply. Flattening here would take a second
 // pass to get hard links and linked directories right, and Import has the tree anyway.
-func stackLayers(img v1.Image, done func()) (io.ReadCloser, *api.Spec, error) {
+func stackLayers(img v1.Image, stored Stored, done func()) (io.ReadCloser, *api.Spec, error) {
 	spec, err := specOf(img)
 	var layers []v1.Layer
 	if err == nil {
@@ -119,25 +123,87 @@ func stackLayers(img v1.Image, done func()) (io.ReadCloser, *api.Spec, error) {
 		done()
 		return nil, nil, err
 	}
-	return pipeTar(func(w *tar.Writer) error {
+	return stacked{pipeTar(func(w *tar.Writer) error {
 		defer done()
-		for i, layer := range layers {
-			if err := copyLayer(w, layer); err != nil {
-				return fmt.Errorf("layer %d of %d: %w", i+1, len(layers), err)
-			}
+		if err := copyLayers(w, layers, stored); err != nil || spec.Workdir == "" {
+			return err
 		}
-		if spec.Workdir == "" {
-			return nil
-		}
-		return w.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: map[string]string{workdirRecord: spec.Workdir}})
-	}), spec, nil
+		return writeRecord(w, workdirRecord, spec.Workdir)
+	})}, spec, nil
 }
 
-func copyLayer(w *tar.Writer, layer v1.Layer) error {
-	if err := w.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: map[string]string{layerRecord: "1"}}); err != nil {
+type stacked struct{ io.ReadCloser }
+
+// IsStacked reports whether Open or Pull has made an archive out of layers. Only then are the chains that it names true.
+func IsStacked(archive io.Reader) bool {
+	_, is := archive.(stacked)
+	return is
+}
+
+func writeRecord(w *tar.Writer, name, value string) error {
+	return w.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: map[string]string{name: value}})
+}
+
+// copyLayers names a chain only once all its layers have proved to be what the image says.
+// Otherwise a hostile image could put its files in place of another's.
+func copyLayers(w *tar.Writer, layers []v1.Layer, stored Stored) error {
+	digests, chains, err := chainsOf(layers)
+	if err != nil {
 		return err
 	}
-	return eachEntry(layer.Uncompressed, func(h *tar.Header, body io.Reader) error {
+	first := len(layers)
+	for first > 0 && (stored == nil || !stored(chains[first-1])) {
+		first--
+	}
+	if first > 0 {
+		if err := writeRecord(w, baseRecord, chains[first-1]); err != nil {
+			return err
+		}
+	}
+	proved := true
+	for i := first; i < len(layers); i++ {
+		hash := sha256.New()
+		if err := copyLayer(w, layers[i], hash); err != nil {
+			return fmt.Errorf("layer %d of %d: %w", i+1, len(layers), err)
+		}
+		if proved = proved && digests[i] == fmt.Sprintf("sha256:%x", hash.Sum(nil)); !proved {
+			continue
+		}
+		if err := writeRecord(w, chainRecord, chains[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chainsOf returns the digest that each layer claims, and the id of the chain that ends with it.
+func chainsOf(layers []v1.Layer) (digests, chains []string, err error) {
+	hash := sha256.New()
+	for _, layer := range layers {
+		digest, err := layer.DiffID()
+		if err != nil {
+			return nil, nil, err
+		}
+		fmt.Fprintln(hash, digest)
+		digests = append(digests, digest.String())
+		chains = append(chains, hex.EncodeToString(hash.Sum(nil)))
+	}
+	return digests, chains, nil
+}
+
+// copyLayer also writes the layer's own bytes to hash.
+func copyLayer(w *tar.Writer, layer v1.Layer, hash io.Writer) error {
+	if err := writeRecord(w, layerRecord, "1"); err != nil {
+		return err
+	}
+	open := func() (io.ReadCloser, error) {
+		r, err := layer.Uncompressed()
+		return struct {
+			io.Reader
+			io.Closer
+		}{io.TeeReader(r, hash), r}, err
+	}
+	return eachEntry(open, func(h *tar.Header, body io.Reader) error {
 		switch h.Typeflag {
 		case tar.TypeXGlobalHeader, tar.TypeChar, tar.TypeBlock:
 			return nil

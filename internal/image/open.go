@@ -27,20 +27,20 @@ import (
 //   - a directory that holds a root file system, or an OCI layout;
 //   - a tar of either, or one from `docker save`, plain or compressed by gzip or zstd;
 //   - a registry's reference, read with the credentials that docker or podman has stored.
-func Open(ctx context.Context, source string) (io.ReadCloser, *api.Spec, error) {
+func Open(ctx context.Context, source string, stored Stored) (io.ReadCloser, *api.Spec, error) {
 	info, err := os.Stat(source)
 	switch {
 	case err != nil && (strings.HasPrefix(source, "/") || strings.HasPrefix(source, ".") || strings.Contains(filepath.Ext(source), "tar")):
 		return nil, nil, err
 	case err != nil:
-		return Pull(ctx, source, nil)
+		return Pull(ctx, source, nil, stored)
 	case !info.IsDir() && strings.Contains(filepath.Base(source), dockerfile):
 		return nil, nil, fmt.Errorf("%s is a Dockerfile: `forkyard image build` builds one", source)
 	case !info.IsDir():
-		return openArchive(source)
+		return openArchive(source, stored)
 	}
 	if _, err := os.Stat(filepath.Join(source, layoutFile)); err == nil {
-		return openLayout(source, func() {})
+		return openLayout(source, stored, func() {})
 	}
 	if has(source, dockerfile) && !has(source, "bin") && !has(source, "usr") {
 		return nil, nil, fmt.Errorf("%s has a Dockerfile, and is no root file system: `forkyard image build` builds it", source)
@@ -61,7 +61,7 @@ type Login = authn.Basic
 // plainSpec describes a root file system that came with no configuration.
 func plainSpec() *api.Spec { return &api.Spec{Env: map[string]string{"PATH": defaultPath}} }
 
-func openArchive(file string) (io.ReadCloser, *api.Spec, error) {
+func openArchive(file string, stored Stored) (io.ReadCloser, *api.Spec, error) {
 	open := func() (io.ReadCloser, error) { return openCompressed(file) }
 	var isDocker, isLayout, isRoot bool
 	err := eachEntry(open, func(h *tar.Header, _ io.Reader) error {
@@ -89,13 +89,13 @@ func openArchive(file string) (io.ReadCloser, *api.Spec, error) {
 			remove()
 			return nil, nil, fmt.Errorf("unpacking %s: %w", file, err)
 		}
-		return openLayout(dir, remove)
+		return openLayout(dir, stored, remove)
 	case isDocker && !isRoot:
 		img, err := tarball.Image(open, nil)
 		if err != nil {
 			return nil, nil, fmt.Errorf("reading %s as a docker archive: %w", file, err)
 		}
-		return stackLayers(img, func() {})
+		return stackLayers(img, stored, func() {})
 	}
 	r, err := open()
 	return r, plainSpec(), err

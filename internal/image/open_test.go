@@ -48,7 +48,7 @@ func layeredImage(t *testing.T) v1.Image {
 
 func expectLayeredImage(t *testing.T, source string) {
 	t.Helper()
-	r, spec, err := Open(t.Context(), source)
+	r, spec, err := Open(t.Context(), source, nil)
 	must(t, err)
 	defer r.Close()
 	img := mustImport(t, r)
@@ -96,7 +96,7 @@ func TestOpenRegistry(t *testing.T) {
 
 	config := t.TempDir()
 	t.Setenv("DOCKER_CONFIG", config)
-	if _, _, err := Open(t.Context(), ref.String()); err == nil {
+	if _, _, err := Open(t.Context(), ref.String(), nil); err == nil {
 		t.Fatal("pulled without credentials")
 	}
 	login := fmt.Sprintf(`{"auths": {%q: {"auth": %q}}}`, host, base64.StdEncoding.EncodeToString([]byte("me:secret")))
@@ -104,7 +104,7 @@ func TestOpenRegistry(t *testing.T) {
 	expectLayeredImage(t, ref.String())
 
 	tamper.Store(true)
-	r, _, err := Open(t.Context(), ref.String())
+	r, _, err := Open(t.Context(), ref.String(), nil)
 	must(t, err)
 	defer r.Close()
 	if _, err := tryImport(t, t.Context(), r); err == nil {
@@ -127,7 +127,7 @@ func TestOpenArchives(t *testing.T) {
 	}
 
 	must(t, os.WriteFile("evil.tar", archive(t, file(layoutFile, "{}"), file("../escaped", "x")), 0o600))
-	if _, _, err := Open(t.Context(), "evil.tar"); err == nil || !strings.Contains(err.Error(), "escapes") {
+	if _, _, err := Open(t.Context(), "evil.tar", nil); err == nil || !strings.Contains(err.Error(), "escapes") {
 		t.Fatal(err)
 	}
 }
@@ -138,7 +138,7 @@ func TestOpenRootFileSystem(t *testing.T) {
 	must(t, unix.Setxattr("root/b", "user.note", []byte("kept"), 0))
 	run(t, "tar", "-C", "root", "--xattrs", "-czf", "root.tgz", ".")
 	for _, source := range []string{"root", "root.tgz"} {
-		r, _, err := Open(t.Context(), source)
+		r, _, err := Open(t.Context(), source, nil)
 		must(t, err)
 		img := mustImport(t, r)
 		r.Close()

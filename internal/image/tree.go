@@ -43,6 +43,15 @@ type child struct {
 
 func (n *inode) isDir() bool { return n != nil && n.Mode&syscall.S_IFMT == syscall.S_IFDIR }
 
+// attributeBytes is what each name of a file is stored with.
+func (n *inode) attributeBytes() int {
+	size := len(n.Link)
+	for key, value := range n.Xattrs {
+		size += len(key) + len(value)
+	}
+	return size
+}
+
 // tree is a file system under construction.
 type tree struct {
 	root              *inode
@@ -197,8 +206,16 @@ func (t *tree) addMountPoints() error {
 // write numbers the inodes in the order of their paths, so that equal images get equal digests, and stores the tree.
 func (t *tree) write(ctx context.Context, sink pack.Sink) (snapshot.Tree, error) {
 	next := uint64(firstInode)
+	t.root.forgetNumbers()
 	t.root.number(&next)
 	return t.root.write(ctx, sink)
+}
+
+func (n *inode) forgetNumbers() {
+	n.Ino, n.Nlink = 0, 0
+	for _, c := range n.children {
+		c.inode.forgetNumbers()
+	}
 }
 
 func (n *inode) number(next *uint64) {

@@ -69,7 +69,7 @@ func TestEgress(t *testing.T) {
 		registry := httptest.NewServer(http.RedirectHandler("http://"+to+"/", http.StatusFound))
 		defer registry.Close()
 		for _, host := range []string{to, registry.Listener.Addr().String()} {
-			if _, _, err := image.Pull(soon(t), host+"/image", nil); err == nil || !strings.Contains(err.Error(), "link-local") {
+			if _, _, err := image.Pull(soon(t), host+"/image", nil, nil); err == nil || !strings.Contains(err.Error(), "link-local") {
 				t.Errorf("a pull from %s gives %v", host, err)
 			}
 		}
@@ -88,7 +88,7 @@ func TestRegistryCannotFillTheGateway(t *testing.T) {
 		fmt.Fprintf(w, `{"schemaVersion": 2, "config": {"size": %d, "digest": "sha256:%064d"}}`, 1<<40, 0)
 	}))
 	defer registry.Close()
-	if _, _, err := image.Pull(soon(t), registry.Listener.Addr().String()+"/image", nil); err == nil || !strings.Contains(err.Error(), "claims") {
+	if _, _, err := image.Pull(soon(t), registry.Listener.Addr().String()+"/image", nil, nil); err == nil || !strings.Contains(err.Error(), "claims") {
 		t.Errorf("got %v", err)
 	}
 }

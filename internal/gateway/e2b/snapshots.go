@@ -60,7 +60,7 @@ func (h *Handler) listSnapshots(w http.ResponseWriter, r *http.Request) error {
 		for _, snap := range res.GetSnapshots() {
 			// An empty source marks one that we took for our own use.
 			source, marked := snap.Labels[labelSource]
-			if source != "" || !marked && snap.Labels[builder.LabelStep] == "" {
+			if source != "" || !marked && snap.Sandbox != "" && snap.Labels[builder.LabelStep] == "" {
 				items = append(items, newListed(snap.Created.AsTime(), snap.Id, describeSnapshot(snap)))
 			}
 		}
