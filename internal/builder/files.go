@@ -19,6 +19,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/klauspost/compress/zstd"
 	"github.com/moby/patternmatcher"
 	"github.com/moby/patternmatcher/ignorefile"
@@ -199,9 +200,19 @@ func readTar(r io.Reader) (*Files, error) {
 	}
 	if err != nil {
 		files.Close()
-		return nil, err
+		return nil, blameArchive(err)
 	}
 	return files, nil
+}
+
+// blameArchive makes an error Invalid, unless it is one of the stream or of our own disk.
+func blameArchive(err error) error {
+	_, typed := errors.AsType[*connect.Error](err)
+	_, local := errors.AsType[*fs.PathError](err)
+	if typed || local {
+		return err
+	}
+	return invalid("the archive is not a whole tar: %v", err)
 }
 
 func (f *Files) readEntries(archive *tar.Reader) error {
@@ -210,9 +221,6 @@ func (f *Files) readEntries(archive *tar.Reader) error {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
 			return nil
-		}
-		if errors.Is(err, tar.ErrHeader) {
-			return invalid("the archive is not a tar")
 		}
 		if err != nil {
 			return err
