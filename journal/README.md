@@ -91,3 +91,5 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Keys that can be operated](keys.md)
 - [An E2B layer with no state and no agent](e2b-layer.md)
 - [Builds are a client of the public API](image-builds.md)
+- [Providers for Harbor and Inspect fork a prepared task](providers.md)
+- [The command log is part of a sandbox's state](command-log.md)
