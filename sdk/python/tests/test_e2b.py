@@ -1,6 +1,7 @@
 """E2B's published SDKs, unmodified and configured by the environment alone."""
 
 import asyncio
+import contextlib
 import json
 import os
 import socket
@@ -15,7 +16,7 @@ import e2b
 import pytest
 from e2b import AsyncSandbox, Sandbox, SandboxQuery, SandboxState, Template
 
-from forkyard import Client
+from forkyard import Client, NotFound
 
 
 @pytest.fixture
@@ -171,13 +172,12 @@ def test_template_builds_are_merged(tmp_path):
     with ThreadPoolExecutor(3) as threads:
         size = {"cpu_count": 4, "memory_mb": 512}
         builds = list(threads.map(lambda _: Template.build_in_background(template, "web", **size), range(3)))
-    with Client() as yard:
-        while not (builders := yard.sandboxes(labels={"e2b.helper": "build of web"})):
-            time.sleep(0.1)
-        yard.sandbox(builders[0].id).write("/go", "")
     logs = []
     for build in builds:
         while (status := Template.get_build_status(build)).status.value == "building":
+            with Client() as yard, contextlib.suppress(NotFound):  # each step has a sandbox of its own
+                for builder in yard.sandboxes(labels={"e2b.helper": "build of web"}):
+                    yard.sandbox(builder.id).write("/go", "")
             time.sleep(0.1)
         assert status.status.value == "ready", status.reason
         logs.append([entry.message for entry in status.log_entries])
