@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -91,43 +90,19 @@ func (st *Stopped) Held() (held []Range, copied uint64) {
 	return held, copied
 }
 
-// ErrUnserved says that some of a process's memory is no longer served. It must not run again.
-var ErrUnserved = errors.New("paged memory could not be registered again")
-
 // Offload frees the process's memory in some ranges. It stores the pages that only the process has, and then calls
 // drop, which must have the process discard the ranges that it is given. If ctx ends first, what has been stored is
 // not stored again the next time.
-//
-// ofBases are its mappings of bases, whole. Their shared pages stay mapped, as mapping them again would cost the
-// next call more than all else. For that they are not served while drop runs, and the process must die if we do.
-func (st *Stopped) Offload(ctx context.Context, ranges, ofBases []Range, drop func([]Range) error) (err error) {
+func (st *Stopped) Offload(ctx context.Context, ranges []Range, drop func([]Range) error) error {
 	s, g := st.space, st.space.group
 	g.endDebugging()
 	if err := st.storeAll(ctx, ranges); err != nil {
 		return err
 	}
-	var dropped []Range
-	for _, r := range ranges {
-		dropped = append(dropped, gaps(ofBases, r)...)
-		for _, part := range within(ofBases, r) {
-			dropped = append(dropped, within(st.present, part)...)
-		}
-	}
 	s.setDropping(true)
 	defer s.setDropping(false)
-	defer s.forget(dropped...)
-	// Each discard of registered memory would wait for us to read of it, and there are thousands.
-	for _, r := range ofBases {
-		defer func() {
-			if cause := s.uffd.register(r, trapAll); cause != nil && !s.uffd.isDead() {
-				err = errors.Join(err, ErrUnserved, cause)
-			}
-		}()
-		if err := s.uffd.unregister(r); err != nil {
-			return fmt.Errorf("unregistering memory at %#x: %w", r.Start, err)
-		}
-	}
-	return drop(dropped)
+	defer s.forget(ranges...)
+	return drop(ranges)
 }
 
 func (s *Space) setDropping(on bool) {

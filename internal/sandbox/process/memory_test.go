@@ -292,21 +292,6 @@ for line in sys.stdin:
 	}
 }
 
-// An offload takes a process's own pages, and leaves it those that it shares.
-func TestOffloadsLeaveTheBaseMapped(t *testing.T) {
-	t.Parallel()
-	b := newWorld(t).startServer(32).move(Forking)
-	b.ask("write 1000")
-	want := b.ask("sum")
-	b.offload()
-	if own, all := b.sum("Anonymous"), b.sum("Rss"); own > 1<<20 || all < 24<<20 {
-		t.Errorf("it has %d bytes mapped, of which %d are its own", all, own)
-	}
-	if b.ask("sum") != want {
-		t.Error("the heap changed")
-	}
-}
-
 func TestOffloadsReuseTheirDisk(t *testing.T) {
 	t.Parallel()
 	const heap = 32 << 20

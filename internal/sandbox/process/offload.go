@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -12,8 +11,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-// ErrTorn says that Offload may have left a descriptor of ours in a process, or its memory unserved, and has killed it.
-// The sandbox must end.
+// ErrTorn says that Offload may have left a descriptor of ours in a process, and has killed it. The sandbox must end.
 var ErrTorn = errors.New("a process could not be handed to the pager")
 
 // A process that has written less than leastOffload is left alone, and so is a mapping that is not yet paged and is
@@ -22,9 +20,6 @@ const (
 	leastOffload = 1 << 20
 	leastAdopted = 256 << 10
 )
-
-// dropsAtOnce is how many discards fit a scratch that has not grown, which a process's limits may forbid.
-const dropsAtOnce = 2000
 
 // Offload frees the memory that the processes have written, which the pager brings back as they touch it. They stand
 // still meanwhile. Init must not start commands. If it fails, or ctx ends, they run on.
@@ -101,16 +96,13 @@ func (f *Frozen) visit(p *frozenProcess, all allMappings, fn func(*visit) error)
 func (v *visit) offload(ctx context.Context) error {
 	paged, movable := pagedRanges(v.maps), pages(nil)
 	var adopted []span
-	var ofBases pages
 	for i := range v.maps {
 		m := &v.maps[i]
 		flags, unknown := parseFlags(m)
 		switch {
 		case unknown != "" || flags&(mustBeAnonymous|droppable) != 0:
 		case isPaged(m):
-			if movable = movable.add(m.Range); !isAnonymous(m) {
-				ofBases = ofBases.add(m.Range)
-			}
+			movable = movable.add(m.Range)
 		case isAnonymous(m) && m.Private && m.Prot&unix.PROT_WRITE != 0 && m.Size() >= leastAdopted:
 			adopted = append(adopted, m.Range)
 		}
@@ -137,33 +129,13 @@ func (v *visit) offload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, t := range v.process.threads {
-		if err := t.DieWithTracer(); err != nil {
-			return err
-		}
-	}
-	err = stopped.Offload(ctx, movable.union(adopted).minus(kept), ofBases, func(ranges []span) error {
+	return stopped.Offload(ctx, movable.union(adopted).minus(kept), func(ranges []span) error {
 		v.sandbox.absent.Add(writtenBytes(v.process))
-		for part := range slices.Chunk(ranges, dropsAtOnce) {
-			for _, r := range part {
-				v.batch.Call(unix.SYS_MADVISE, r.Start, r.Size(), unix.MADV_DONTNEED)
-			}
-			if err := v.flush(); err != nil {
-				return err
-			}
+		for _, r := range ranges {
+			v.batch.Call(unix.SYS_MADVISE, r.Start, r.Size(), unix.MADV_DONTNEED)
 		}
-		return nil
+		return v.flush()
 	})
-	if errors.Is(err, pager.ErrUnserved) {
-		return v.tear(err)
-	}
-	return err
-}
-
-// tear kills a process that a failure has left unfit to run.
-func (v *visit) tear(cause error) error {
-	_ = unix.Kill(v.process.pid, unix.SIGKILL) // being traced, it still has its id
-	return fmt.Errorf("%w: %w", ErrTorn, cause)
 }
 
 // hasRoomForDescriptors reports whether the process may open the few that startPaging needs.
@@ -179,7 +151,8 @@ func (v *visit) hasRoomForDescriptors() bool {
 func (v *visit) startPaging() (err error) {
 	defer func() {
 		if err != nil && !errors.Is(err, tracee.ErrGone) {
-			err = v.tear(err)
+			_ = unix.Kill(v.process.pid, unix.SIGKILL) // being traced, it still has its id
+			err = fmt.Errorf("%w: %w", ErrTorn, err)
 		}
 	}()
 	memory := v.sandbox.memory
@@ -213,11 +186,6 @@ func (v *visit) pagesToKeep() (kept pages, err error) {
 		}
 		// The kernel writes there as our own calls return, which is after the page has been stored.
 		sequence := pages{{Start: rseq.Addr &^ (pageSize - 1), End: roundUp(rseq.Addr + uint64(rseq.Size))}}
-		if rseq.Addr != 0 { // and while the pager would not hear of a fault
-			if err := pin(t.TID, sequence); err != nil {
-				return nil, err
-			}
-		}
 		kept = kept.union(sequence).union(lockPages(&t.Regs)).union(exitPages(t.TID, clearTID.Word(0), head))
 	}
 	return kept, nil

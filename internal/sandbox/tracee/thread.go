@@ -184,9 +184,6 @@ func (t *Thread) TraceChildren() error {
 	return t.setOptions(t.options | callOptions | clones)
 }
 
-// DieWithTracer has the thread's process killed if the tracer dies before it has detached.
-func (t *Thread) DieWithTracer() error { return t.setOptions(t.options | unix.PTRACE_O_EXITKILL) }
-
 // rebuilding reports whether the thread, or the one that cloned it, was given to TraceChildren.
 func (t *Thread) rebuilding() bool { return t.options&unix.PTRACE_O_TRACEFORK != 0 }
 
