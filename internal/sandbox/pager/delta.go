@@ -13,9 +13,6 @@ const (
 	wordSize    = 8
 	deltaHeader = 2
 	runHeader   = 4
-	// MaxViewDeltas bounds the deltas that one capture of a process keeps as such. They are stored again at every
-	// capture that changes one, and a restore reads them all. Further pages are saved whole.
-	MaxViewDeltas = 1 << 20
 )
 
 // A Delta is that of the page at an address.

@@ -258,10 +258,9 @@ func (g *Group) tidySoon() {
 	})
 }
 
-// sweepDisk frees the slots that no table and no View refers to. The caller holds offloading.
-func (g *Group) sweepDisk() {
+// leaves returns those of all its tables and Views. The caller holds mu.
+func (g *Group) leaves() map[*leaf]bool {
 	leaves := map[*leaf]bool{}
-	g.mu.RLock()
 	for _, s := range g.spaces {
 		for _, l := range s.table.leaves {
 			leaves[l] = true
@@ -272,6 +271,13 @@ func (g *Group) sweepDisk() {
 			leaves[l] = true
 		}
 	}
+	return leaves
+}
+
+// sweepDisk frees the slots that no table and no View refers to. The caller holds offloading.
+func (g *Group) sweepDisk() {
+	g.mu.RLock()
+	leaves := g.leaves()
 	g.mu.RUnlock()
 	used := make([]bool, g.disk.size())
 	var pages uint64

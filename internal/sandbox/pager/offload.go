@@ -181,15 +181,15 @@ func (st *Stopped) read(b batch) (data []byte, changes []change, giveBack func()
 		return nil, nil, giveBack, err
 	}
 	changes = make([]change, len(addrs))
-	first := 0
+	first, withDeltas := 0, st.space.group.hasRoomForDeltas()
 	for _, s := range b {
-		s.compare(data[first*pageSize:], changes[first:])
+		s.compare(data[first*pageSize:], changes[first:], withDeltas)
 		first += len(s.addrs)
 	}
 	return data, changes, giveBack, nil
 }
 
-func (s selection) compare(data []byte, changes []change) {
+func (s selection) compare(data []byte, changes []change, withDeltas bool) {
 	origins := make([]uint64, len(s.addrs))
 	for i, addr := range s.addrs {
 		changes[i].addr, origins[i] = addr, s.origin(addr)
@@ -200,7 +200,7 @@ func (s selection) compare(data []byte, changes []change) {
 	s.base.base.view(origins, func(i int, original []byte) {
 		if page := pageOf(data, i); bytes.Equal(page, original) {
 			changes[i].entry = entryOf(inBase, 0)
-		} else if original != nil {
+		} else if original != nil && withDeltas {
 			changes[i].delta = encodeDelta(page, original)
 		}
 	})
@@ -250,6 +250,7 @@ func (s *Space) commit(changes []change) {
 	for _, c := range changes {
 		if c.delta != nil {
 			e.setDelta(c.addr, c.delta, c.entry)
+			s.group.overhead.deltas += int64(len(c.delta))
 		} else {
 			e.set(c.addr, c.entry)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Serving a sandbox takes memory that the kernel charges to the daemon: the tables of its spaces, and the page tables
@@ -22,10 +23,30 @@ var ErrOverhead = errors.New("its processes' address spaces are too large or too
 type overhead struct {
 	used, limit atomic.Int64
 	exceeded    sync.Once
+
+	// deltas is at least the size of the deltas that have been made and are still in use. Group.mu guards both.
+	deltas    int64
+	countedAt time.Time
 }
 
 // LimitOverhead fails the Group if serving it takes more than that many bytes of the daemon's memory.
 func (g *Group) LimitOverhead(bytes uint64) { g.overhead.limit.Store(int64(bytes)) }
+
+// hasRoomForDeltas lets them take half of the limit, beside it. That suffices for all the memory of one process.
+// Processes that have shared a page since a fork would each get a delta of their own. Further pages are kept whole.
+func (g *Group) hasRoomForDeltas() bool {
+	o := &g.overhead
+	room := o.limit.Load() / 2
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if room > 0 && o.deltas >= room && time.Since(o.countedAt) > tidyDelay {
+		o.deltas, o.countedAt = 0, time.Now()
+		for l := range g.leaves() {
+			o.deltas += int64(len(l.deltas))
+		}
+	}
+	return room == 0 || o.deltas < room
+}
 
 // charge adds to what the Space has taken, or with a negative count gives back.
 func (s *Space) charge(bytes int64) {

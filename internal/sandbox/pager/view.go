@@ -10,6 +10,8 @@ type View struct {
 	// The private pages that the last View did not have as they are now are Resident or Offloaded. The caller reads
 	// the first from the process before it runs again, and the second through Read.
 	Resident, Offloaded []Range
+	// DeltaBytes is the size of its Contents' Deltas.
+	DeltaBytes int
 
 	group *Group
 	// In table, the private pages are marked as saved.
@@ -37,8 +39,8 @@ const (
 	FromLastView
 )
 
-// View must be followed by Release.
-func (st *Stopped) View(ctx context.Context, baseline Baseline) (*View, error) {
+// View must be followed by Release. It has at most room bytes of deltas, and the other pages that have any are private.
+func (st *Stopped) View(ctx context.Context, baseline Baseline, room int) (*View, error) {
 	s, g := st.space, st.space.group
 	var filled filledPages
 	mayBeNear := func(p piece, addr uint64, e entry) bool {
@@ -51,14 +53,13 @@ func (st *Stopped) View(ctx context.Context, baseline Baseline) (*View, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	e := editor{table: &s.table}
-	room := MaxViewDeltas
 	for _, p := range s.table.pieces(everything) {
 		for addr, page := range p.pages() {
 			switch k := page.kind(); {
 			case k == none, (k == inBase || k == inOwnBlob) && p.moved == 0, page&saved != 0 && baseline == FromLastView:
 				continue
-			case k == asDelta && p.moved == 0 && page&saved == 0 && room >= maxDelta:
-				room -= len(p.leaf.delta(page))
+			case k == asDelta && p.moved == 0 && page&saved == 0 && v.DeltaBytes+maxDelta <= room:
+				v.DeltaBytes += len(p.leaf.delta(page))
 				continue
 			case k == resident:
 				v.Resident = extend(v.Resident, pageAt(addr))

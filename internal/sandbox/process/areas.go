@@ -285,8 +285,9 @@ func (c *capture) viewPaged(space *addressSpace, captured *pager.Space) (*pager.
 	if captured == space.paged { // or else that capture failed, or its pid was another's then
 		baseline = pager.FromLastView
 	}
-	view, err := stopped.View(c.ctx, baseline)
+	view, err := stopped.View(c.ctx, baseline, maxDeltas-c.deltaBytes)
 	if err == nil {
+		c.deltaBytes += view.DeltaBytes
 		c.store.views = append(c.store.views, view)
 	}
 	return view, err

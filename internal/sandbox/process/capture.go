@@ -61,6 +61,7 @@ type capture struct {
 	clocks      offsets
 	init        tracee.Fields // its status
 	initNumbers procNumbers
+	deltaBytes  int // in the views so far
 
 	untranslated *UncapturableError
 }

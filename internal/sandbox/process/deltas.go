@@ -10,13 +10,17 @@ import (
 
 // A page that differs little from its base is saved as the base's page, which costs nothing, and a delta.
 
+// maxDeltas bounds the bytes of them in one capture. They are stored again whenever one changes, and a restore reads
+// them all. Further pages are saved whole.
+const maxDeltas = 1 << 20
+
 // readDeltas returns those of a process, in order.
 func (r *restorer) readDeltas(memory *state.Memory, patched pages) ([]pager.Delta, error) {
 	var data []byte
 	if memory.Deltas != 0 {
 		blob := r.blobs[memory.Deltas-1]
-		if blob.Size() > pager.MaxViewDeltas {
-			return nil, corrupt("%d bytes of deltas", blob.Size())
+		if r.deltaBytes += blob.Size(); r.deltaBytes > maxDeltas {
+			return nil, corrupt("%d bytes of deltas", r.deltaBytes)
 		}
 		data = make([]byte, blob.Size())
 		if _, err := blob.ReadAt(r.ctx, r.options.Reader, data, 0); err != nil {

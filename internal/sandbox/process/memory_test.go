@@ -292,6 +292,42 @@ for line in sys.stdin:
 	}
 }
 
+// Forked processes share their pages and not their deltas, so those are bounded for the sandbox as a whole.
+func TestDeltasOfManyProcessesAreBounded(t *testing.T) {
+	t.Parallel()
+	const heap, processes = 16 << 20, 8
+	b := newWorld(t).start(fmt.Sprintf(`exec python3 -uc '
+import hashlib, os, signal
+heap = bytearray(os.urandom(%d))
+print("ready"); input()
+for at in range(1024, len(heap), 4096): heap[at:at+200] = os.urandom(200)
+want, (gate, opener) = hashlib.sha1(heap).digest(), os.pipe()
+for _ in range(%d):
+    if not os.fork(): os.read(gate, 1); os._exit(hashlib.sha1(heap).digest() != want)
+print("forked"); input()
+os.write(opener, bytes(100))
+print(sum(os.wait()[1] for _ in range(%[2]d)))'`, heap, processes-1))
+	b.expect("ready")
+	b = b.move(Forking)
+	b.memory.LimitOverhead(4 << 20)
+	if got := b.ask(""); got != "forked" {
+		t.Fatal(got)
+	}
+	s := b.capture(true)
+	var saved int64
+	for _, blob := range s.Memory {
+		if blob.Size() < tracee.UserTop {
+			saved += blob.Size()
+		}
+	}
+	if b.offload(); saved > maxDeltas+pageSize || b.memory.DiskBytes() < heap*processes/4 {
+		t.Errorf("%d bytes of deltas were saved, and only %d of pages went to disk", saved, b.memory.DiskBytes())
+	}
+	if b.ask("") != "0" || b.fork(s).ask("") != "0" {
+		t.Error("a child's heap changed")
+	}
+}
+
 func TestOffloadsReuseTheirDisk(t *testing.T) {
 	t.Parallel()
 	const heap = 32 << 20

@@ -64,7 +64,7 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 		}
 		fetch(p, p.GetMemory().GetOwn(), l.own.union(l.private), certain)
 		fetch(p, p.GetMemory().GetBase(), l.base, nil)
-		fetch(p, p.GetMemory().GetDeltas(), nil, pages{{End: pager.MaxViewDeltas}})
+		fetch(p, p.GetMemory().GetDeltas(), nil, pages{{End: maxDeltas}})
 	}
 	err = parts.Wait()
 	return guesses, err

@@ -58,6 +58,7 @@ type restorer struct {
 	initKernel []tracee.Mapping // its vDSO and the like
 	limits     []uint64         // its hard limits
 	layouts    map[int32]*layout
+	deltaBytes int64 // read so far
 	// passed are the descriptors that init has been given: the bases by their blobs' numbers, and some others.
 	passed  map[uint32]int
 	sources map[uint32]*pager.Source // the shared blobs, by their numbers
