@@ -217,40 +217,51 @@ func (f *paperFleet) fork(run string, calls, n int, ttl time.Duration) {
 	})
 }
 
-func (f *paperFleet) list(labels map[string]string, want int) (all []*ledger.Sandbox) {
+// list returns each host's share of the sandboxes with those labels. Paused ones are dealt out.
+func (f *paperFleet) list(labels map[string]string, want int) map[ledger.IncarnationID][]string {
+	shares, listed := map[ledger.IncarnationID][]string{}, 0
 	for page, more := "", true; more; more = page != "" {
 		found, next, err := f.gateways[0].ListSandboxes(f.ctx, labels, page, ledger.MaxPage)
 		check(f.b, err)
-		all, page = append(all, found...), next
+		for _, s := range found {
+			if s.Paused() {
+				s.Incarnation = f.hosts[listed/16%len(f.hosts)].inc.ID
+			}
+			shares[s.Incarnation] = append(shares[s.Incarnation], s.ID)
+			listed++
+		}
+		page = next
 	}
-	if len(all) != want {
-		f.b.Fatalf("%v: listed %d, want %d", labels, len(all), want)
+	if listed != want {
+		f.b.Fatalf("%v: listed %d, want %d", labels, listed, want)
 	}
-	return all
+	return shares
 }
+
+// atOnce is a little more than a host of 32 cores claims at a time, and over three times what it pauses.
+const atOnce = 320
 
 // onHosts lists a run, or everything, and has each host read its share and commit what act returns.
 func (f *paperFleet) onHosts(run string, want int, act func(*paperHost, pack.UploadID, *ledger.Sandbox) ledger.Commit) {
-	shares := map[ledger.IncarnationID][]string{}
 	var labels map[string]string
 	if run != "" {
 		labels = map[string]string{"run": run}
 	}
-	for i, s := range f.list(labels, want) {
-		if s.Paused() {
-			s.Incarnation = f.hosts[i/16%len(f.hosts)].inc.ID
-		}
-		shares[s.Incarnation] = append(shares[s.Incarnation], s.ID)
-	}
+	shares := f.list(labels, want)
 	f.each(len(f.hosts), func(i int) error {
 		h := f.hosts[i]
-		records, readErr := h.GetSandboxes(f.ctx, shares[h.inc.ID])
-		upload, err := h.OpenUpload(f.ctx, h.inc)
-		var commits []ledger.Commit
-		for _, s := range records {
-			commits = append(commits, act(h, upload, s))
+		for ids := range slices.Chunk(shares[h.inc.ID], atOnce) {
+			records, readErr := h.GetSandboxes(f.ctx, ids)
+			upload, err := h.OpenUpload(f.ctx, h.inc)
+			var commits []ledger.Commit
+			for _, s := range records {
+				commits = append(commits, act(h, upload, s))
+			}
+			if err := errors.Join(readErr, err, errors.Join(h.CommitEach(f.ctx, commits)...), h.CloseUpload(f.ctx, h.inc, upload)); err != nil {
+				return err
+			}
 		}
-		return errors.Join(readErr, err, errors.Join(h.CommitEach(f.ctx, commits)...), h.CloseUpload(f.ctx, h.inc, upload))
+		return nil
 	})
 }
 
