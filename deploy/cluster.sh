@@ -94,7 +94,10 @@ dir=$(cd "$2" && pwd -P) keys=${CLUSTER_KEYS:+$(realpath -m "$CLUSTER_KEYS")} ve
 write_layout "$1"
 shift 3
 case $verb in
-up | start | wait | stop) (($#)) || set -- "${all_roles[@]}" ;;
+up | start | wait | stop)
+	[[ -n $(kinds='[a-z]+' local_members) ]] || die "the list has none of this machine's addresses: $(hostname -I)"
+	(($#)) || set -- "${all_roles[@]}"
+	;;
 ready | bench) eval "$(client_env)" ;;
 esac
 case $verb in
