@@ -785,13 +785,17 @@ func (x *Spec) GetStartup() *Startup {
 	return nil
 }
 
-// Startup is an image's ENTRYPOINT and CMD. A sandbox does not run them unless its creator does.
+// Startup is an image's ENTRYPOINT, CMD and HEALTHCHECK. A sandbox does not run them unless its creator does.
 type Startup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entrypoint    []string               `protobuf:"bytes,1,rep,name=entrypoint,proto3" json:"entrypoint,omitempty"`
-	Cmd           []string               `protobuf:"bytes,2,rep,name=cmd,proto3" json:"cmd,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Entrypoint []string               `protobuf:"bytes,1,rep,name=entrypoint,proto3" json:"entrypoint,omitempty"`
+	Cmd        []string               `protobuf:"bytes,2,rep,name=cmd,proto3" json:"cmd,omitempty"`
+	// Its HEALTHCHECK: a command that succeeds once they are ready, and how long Docker would wait for that.
+	HealthCheck      []string `protobuf:"bytes,3,rep,name=health_check,json=healthCheck,proto3" json:"health_check,omitempty"`
+	HealthTimeoutMs  uint32   `protobuf:"varint,4,opt,name=health_timeout_ms,json=healthTimeoutMs,proto3" json:"health_timeout_ms,omitempty"`
+	HealthPatienceMs uint32   `protobuf:"varint,5,opt,name=health_patience_ms,json=healthPatienceMs,proto3" json:"health_patience_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Startup) Reset() {
@@ -836,6 +840,27 @@ func (x *Startup) GetCmd() []string {
 		return x.Cmd
 	}
 	return nil
+}
+
+func (x *Startup) GetHealthCheck() []string {
+	if x != nil {
+		return x.HealthCheck
+	}
+	return nil
+}
+
+func (x *Startup) GetHealthTimeoutMs() uint32 {
+	if x != nil {
+		return x.HealthTimeoutMs
+	}
+	return 0
+}
+
+func (x *Startup) GetHealthPatienceMs() uint32 {
+	if x != nil {
+		return x.HealthPatienceMs
+	}
+	return 0
 }
 
 type Sandbox struct {
@@ -5555,12 +5580,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x16\n" +
 	"\x14_still_between_callsB\x12\n" +
-	"\x10_pause_on_expiry\";\n" +
+	"\x10_pause_on_expiry\"\xb8\x01\n" +
 	"\aStartup\x12\x1e\n" +
 	"\n" +
 	"entrypoint\x18\x01 \x03(\tR\n" +
 	"entrypoint\x12\x10\n" +
-	"\x03cmd\x18\x02 \x03(\tR\x03cmd\"\xcc\x04\n" +
+	"\x03cmd\x18\x02 \x03(\tR\x03cmd\x12!\n" +
+	"\fhealth_check\x18\x03 \x03(\tR\vhealthCheck\x12*\n" +
+	"\x11health_timeout_ms\x18\x04 \x01(\rR\x0fhealthTimeoutMs\x12,\n" +
+	"\x12health_patience_ms\x18\x05 \x01(\rR\x10healthPatienceMs\"\xcc\x04\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.forkyard.v1.Sandbox.StateR\x05state\x12\x1e\n" +

@@ -24,3 +24,6 @@ imported. The tests now pin everything.
 
 **The console** was tried in Chromium on a real etcd with 300,032 records, whose hosts ran nothing, on a busy machine. A search by id, by two labels, and by a label and
 a prefix took 0.5, 0.1 and 0.6 s. The totals by label read every record, and came after about 17 s.
+
+**Wrong guess: that `HEALTHCHECK` changes nothing that a program can see.** `docker compose up --wait` waits for it, so a task's server is up before its agent starts.
+Images now record it. Compose is also slow, which tasks without a check depend on, so their `ENTRYPOINT` gets two seconds. That figure is a guess: we had no Docker to time.

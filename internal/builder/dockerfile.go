@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/moby/buildkit/frontend/dockerfile/instructions"
 	"github.com/moby/buildkit/frontend/dockerfile/parser"
 	"github.com/moby/buildkit/frontend/dockerfile/shell"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
 )
@@ -73,7 +75,7 @@ func (b *Builder) Build(ctx context.Context, req Request) (Layer, error) {
 	// Only a fork can change a spec, so the image's own takes one more step.
 	spec := &api.Spec{
 		Env: last.env, User: last.user, Workdir: last.workdir,
-		Startup: &api.Startup{Entrypoint: last.entrypoint, Cmd: last.cmd},
+		Startup: last.startup,
 		Limits:  last.limits, Network: &api.Network{},
 	}
 	return b.Apply(ctx, last.layer, Step{Identity: []any{"configure", spec}, Spec: spec, Log: io.Discard})
@@ -212,6 +214,7 @@ func (d *dockerBuild) from(ctx context.Context, index int) (*stage, error) {
 	s.index = index
 	s.env = maps.Clone(parent.env)
 	s.args = maps.Clone(parent.args)
+	s.startup = proto.CloneOf(parent.startup)
 	s.hasOwnCmd = false
 	return &s, nil
 }
@@ -235,7 +238,7 @@ func (d *dockerBuild) stageOrImage(ctx context.Context, name string, index int) 
 		build: d, layer: ImageLayer(base), limits: ImageLimits(base, nil),
 		env: variables{}, args: variables{}, shell: []string{"/bin/sh", "-c"},
 		user: base.Spec.GetUser(), workdir: base.Spec.GetWorkdir(),
-		entrypoint: base.Spec.GetStartup().GetEntrypoint(), cmd: base.Spec.GetStartup().GetCmd(),
+		startup: cmp.Or(base.Spec.GetStartup(), &api.Startup{}),
 	}
 	maps.Copy(s.env, base.Spec.GetEnv())
 	return s, nil

@@ -10,11 +10,13 @@ import (
 	"strconv"
 	"strings"
 
+	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/moby/buildkit/frontend/dockerfile/instructions"
 	"github.com/moby/buildkit/frontend/dockerfile/parser"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/image"
 )
 
 // stage is the state of one stage of a Dockerfile after some of its instructions.
@@ -24,10 +26,10 @@ type stage struct {
 	layer Layer
 
 	// These reach the image.
-	env             variables
-	user, workdir   string
-	entrypoint, cmd []string
-	limits          *api.Limits
+	env           variables
+	user, workdir string
+	startup       *api.Startup
+	limits        *api.Limits
 
 	// These do not.
 	args  variables
@@ -80,15 +82,17 @@ func (s *stage) apply(ctx context.Context, command instructions.Command) error {
 	case *instructions.ShellCommand:
 		s.shell = c.Shell
 	case *instructions.CmdCommand:
-		s.cmd = s.argv(c.ShellDependantCmdLine)
+		s.startup.Cmd = s.argv(c.ShellDependantCmdLine)
 		s.hasOwnCmd = true
 	case *instructions.EntrypointCommand:
-		s.entrypoint = s.argv(c.ShellDependantCmdLine)
+		s.startup.Entrypoint = s.argv(c.ShellDependantCmdLine)
 		if !s.hasOwnCmd {
-			s.cmd = nil
+			s.startup.Cmd = nil
 		}
-	case *instructions.LabelCommand, *instructions.MaintainerCommand, *instructions.ExposeCommand,
-		*instructions.HealthCheckCommand, *instructions.StopSignalCommand:
+	case *instructions.HealthCheckCommand:
+		h := c.Health
+		image.SetHealthCheck(s.startup, v1.HealthConfig{Test: h.Test, Interval: h.Interval, Timeout: h.Timeout, StartPeriod: h.StartPeriod, Retries: h.Retries})
+	case *instructions.LabelCommand, *instructions.MaintainerCommand, *instructions.ExposeCommand, *instructions.StopSignalCommand:
 		// These change nothing that a program can see.
 	default:
 		return unsupported(strings.ToUpper(command.Name()))

@@ -2,6 +2,7 @@ package image
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -230,8 +231,9 @@ func specOf(img v1.Image) (*api.Spec, error) {
 	}
 	spec := plainSpec()
 	spec.User, spec.Workdir = file.Config.User, file.Config.WorkingDir
-	if len(file.Config.Entrypoint)+len(file.Config.Cmd) > 0 {
-		spec.Startup = &api.Startup{Entrypoint: file.Config.Entrypoint, Cmd: file.Config.Cmd}
+	spec.Startup = &api.Startup{Entrypoint: file.Config.Entrypoint, Cmd: file.Config.Cmd}
+	if check := file.Config.Healthcheck; check != nil {
+		SetHealthCheck(spec.Startup, *check)
 	}
 	for _, pair := range file.Config.Env {
 		if key, value, ok := strings.Cut(pair, "="); ok {
@@ -239,4 +241,20 @@ func specOf(img v1.Image) (*api.Spec, error) {
 		}
 	}
 	return spec, nil
+}
+
+// SetHealthCheck records a HEALTHCHECK, with Docker's defaults. HEALTHCHECK NONE removes one.
+func SetHealthCheck(startup *api.Startup, check v1.HealthConfig) {
+	startup.HealthCheck = nil
+	switch {
+	case len(check.Test) > 1 && check.Test[0] == "CMD":
+		startup.HealthCheck = check.Test[1:]
+	case len(check.Test) > 1 && check.Test[0] == "CMD-SHELL":
+		startup.HealthCheck = []string{"/bin/sh", "-c", check.Test[1]}
+	}
+	const usual = 30 * time.Second
+	timeout := cmp.Or(check.Timeout, usual)
+	patience := check.StartPeriod + time.Duration(cmp.Or(check.Retries, 3))*cmp.Or(check.Interval, usual)
+	startup.HealthTimeoutMs = uint32(timeout.Milliseconds())
+	startup.HealthPatienceMs = uint32(patience.Milliseconds())
 }

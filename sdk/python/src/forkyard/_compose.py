@@ -126,10 +126,10 @@ def _healthcheck(given: Mapping[str, Any]) -> Healthcheck | None:
         parts = re.findall(r"([\d.]+)(us|ms|s|m|h)", given.get(key) or default)
         return sum(float(number) * _SECONDS[unit] for number, unit in parts)
 
-    test = given.get("test") or ["NONE"]
-    kind, *words = ["CMD-SHELL", test] if isinstance(test, str) else test
-    if kind == "NONE" or given.get("disable"):
+    test = ["NONE"] if given.get("disable") else given.get("test")
+    if not test:
         return None
+    kind, *words = ["CMD-SHELL", test] if isinstance(test, str) else test
     timeout = seconds("timeout", "30s")
     patience = seconds("start_period", "0s") + (given.get("retries") or 3) * (seconds("interval", "30s") + timeout)
     return Healthcheck(words[0] if kind == "CMD-SHELL" else shlex.join(words), timeout, patience)

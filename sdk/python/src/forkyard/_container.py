@@ -15,6 +15,7 @@ import asyncio
 import contextlib
 import hashlib
 import re
+import shlex
 import time
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
@@ -39,6 +40,9 @@ from .types import Result
 
 #: Frameworks replace an image's CMD with a command that only keeps its container alive. A sandbox needs none.
 IDLE = ("sh", "-c", "sleep infinity")
+_IDLING = re.compile(r"((/bin/)?(ba)?sh -c )?(sleep infinity|tail -f /dev/null)")
+#: Docker Compose takes about this many seconds to return, and tasks without a health check depend on that.
+_HEAD_START = 2
 
 _LABEL_PREPARED = "forkyard.prepared"
 #: A job that dies leaves its sandboxes and snapshots for this many seconds.
@@ -94,7 +98,9 @@ class Container:
     memory_mb: int | None = None
     disk_mb: int | None = None
     network: Egress = False
+    #: This takes the place of the image's, and turns that off if it has no script. The task's comes after either.
     healthcheck: Healthcheck | None = None
+    task_healthcheck: Healthcheck | None = None
 
 
 def is_fault(error: ForkyardError) -> bool:
@@ -138,8 +144,9 @@ class Trial:
             await self._fork(task, _digest(task, identity, self.container, no_cache), prepare, no_cache)
         else:
             await self._prepare(await self._build(task, no_cache), prepare)
-        if self.container.healthcheck is None:
-            await self._run_entrypoint()
+        argv, checks = await self._startup()
+        if argv and not checks:
+            await self._start_unchecked(argv)
 
     async def stop(self, *, keep: bool = False) -> None:
         """Destroys the sandbox, or pauses it for a later look."""
@@ -206,18 +213,36 @@ class Trial:
             await self.box.mkdir(c.workdir)
         if prepare:
             await prepare()
-        if c.healthcheck:
-            await self._run_entrypoint()
-            await self._await_health(c.healthcheck)
+        argv, checks = await self._startup()
+        if checks:
+            if argv:
+                await self.box.start(argv, env=c.env)
+            for check in checks:
+                await self._await_health(check)
 
-    async def _run_entrypoint(self) -> None:
-        c, startup = self.container, (await self.box.info()).spec.startup
+    async def _startup(self) -> tuple[list[str], list[Healthcheck]]:
+        """Returns what the container runs, unless that only idles, and the checks that say when it is ready."""
+        c, image = self.container, (await self.box.info()).spec.startup
         if c.entrypoint is None:
-            argv = [*startup.entrypoint, *(startup.cmd if c.command is None else c.command)]
+            argv = [*image.entrypoint, *(image.cmd if c.command is None else c.command)]
         else:
             argv = [*c.entrypoint, *(c.command or ())]
-        if argv and argv != list(IDLE):
-            await self.box.start(argv, env=c.env)
+        own = Healthcheck(shlex.join(image.health_check), image.health_timeout_ms / 1e3, image.health_patience_ms / 1e3)
+        checks = [check for check in (c.healthcheck or own, c.task_healthcheck) if check and check.script]
+        return [] if _IDLING.fullmatch(" ".join(argv)) else argv, checks
+
+    async def _start_unchecked(self, argv: list[str]) -> None:
+        """Gives a command the head start that it has under Docker, unless it gets as far as idling sooner."""
+        command, deadline = await self.box.start(argv, env=self.container.env), time.monotonic() + _HEAD_START
+        while time.monotonic() < deadline:
+            now = await self.box.exec(f'tr "\\0" " " </proc/{command.pid}/cmdline', user="0", logged=False)
+            if _IDLING.fullmatch(now.stdout.strip()):
+                return
+            if all(running.command != command.id for running in await self.box.commands()):
+                if (await command.wait()).exit_code != 0:
+                    raise NotReady(f"the container's command has failed:\n{await self.box.log()}")
+                return
+            await asyncio.sleep(0.1)
 
     async def _await_health(self, check: Healthcheck) -> None:
         deadline, delay = time.monotonic() + check.patience, 0.05

@@ -91,7 +91,7 @@ class ForkyardEnvironment(BaseEnvironment):
             memory_mb=self._effective_memory_mb,
             disk_mb=self._effective_storage_mb,
             network=_egress(self.network_policy),
-            healthcheck=_healthcheck(config.healthcheck, config.workdir) if config.healthcheck else None,
+            task_healthcheck=_healthcheck(config.healthcheck, config.workdir) if config.healthcheck else None,
         )
         if should_use_prebuilt_docker_image(directory, docker_image=config.docker_image, force_build=force_build):
             container = replace(container, image=config.docker_image)

@@ -37,10 +37,13 @@ class Network:
 
 @dataclass(frozen=True)
 class Startup:
-    """An image's ENTRYPOINT and CMD. A sandbox does not run them unless its creator does."""
+    """An image's ENTRYPOINT, CMD and HEALTHCHECK. A sandbox does not run them unless its creator does."""
 
     entrypoint: list[str]
     cmd: list[str]
+    health_check: list[str]
+    health_timeout_ms: int
+    health_patience_ms: int
 
 
 @dataclass(frozen=True)

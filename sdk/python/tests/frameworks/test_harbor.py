@@ -65,6 +65,8 @@ def test_rewards_natively(tmp_path):
         dockerfile='FROM base\nENTRYPOINT ["bash", "-c", "touch /up; exec \\"$@\\"", "-"]\nCMD ["false"]\n',
         check="timeout 60 sh -c 'until [ -e /up ] && pgrep -x sleep; do :; done'",
     )
+    slow = 'FROM base\nENTRYPOINT ["sh", "-c", "sleep 4; touch /up; sleep 600"]\n'
+    write_task(tasks / "checked", dockerfile=slow + "HEALTHCHECK CMD test -e /up\n", check="[ -e /up ]")
     write_task(tasks / "unhealthy", config='[environment.healthcheck]\ncommand = "false"\ninterval_sec = 0.1\n')
     write_task(
         tasks / "limits",
@@ -75,7 +77,7 @@ def test_rewards_natively(tmp_path):
     trials = harbor_run(tasks, tmp_path / "jobs", NATIVE, "-a", "oracle", "--ek", "prepare=touch /prepared")
     found = {trial.task: trial for trial in trials}
     rewards = {task: trial.reward for task, trial in found.items() if not trial.error}
-    assert rewards == dict(variables=1, unsolved=0, cmd=1, compose=1, entrypoint=1, limits=1), found
+    assert rewards == dict(variables=1, unsolved=0, cmd=1, compose=1, entrypoint=1, checked=1, limits=1), found
     assert [trial for trial in trials if trial.error and trial.reward is not None] == []
     assert "several containers (main, db)" in found["several"].error
     assert "`privileged`" in found["privileged"].error

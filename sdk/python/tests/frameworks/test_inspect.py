@@ -1,3 +1,7 @@
+import os
+from pathlib import Path
+
+import inspect_ai
 import pytest
 from inspect_ai.log import read_eval_log
 from inspect_ai.util._sandbox.self_check import *  # noqa: F403 - Inspect's own checks of a provider
@@ -37,6 +41,15 @@ def test_page(run_page, tmp_path):
         assert len({sample.output.completion for sample in log.samples}) == 1, "it was built more than once"
     with Client() as yard:
         assert yard.sandboxes() == []
+
+
+def test_e2b_refuses_a_cmd(tmp_path):
+    (tmp_path / "Dockerfile").write_text('FROM base\nCMD ["python3", "-m", "http.server"]\n')
+    task = Path(__file__).parents[2] / "examples/inspect/stamp.py"
+    (log,) = inspect_ai.eval(
+        os.path.relpath(task), sandbox=("e2b", str(tmp_path / "Dockerfile")), log_dir=str(tmp_path), display="none"
+    )
+    assert log.status == "error" and "CMD or ENTRYPOINT" in log.error.message
 
 
 async def test_compose(tmp_path):
