@@ -45,6 +45,7 @@ _IDLING = re.compile(r"((/bin/)?(ba)?sh -c )?(sleep infinity|tail -f /dev/null)"
 _HEAD_START = 2
 
 _LABEL_PREPARED = "forkyard.prepared"
+_LABEL_SOURCE = "forkyard.prepared.sandbox"
 #: A job that dies leaves its sandboxes and snapshots for this many seconds.
 _LIFE = 24 * 3600
 #: A process forks a snapshot for this long before it checks the task's files and image again.
@@ -164,8 +165,7 @@ class Trial:
                 snapshot = await self._find_or_prepare(key, image, prepare)
                 _prepared[key] = snapshot, time.monotonic() + _REMEMBERED
         try:
-            # Without an empty label, a snapshot of the trial would pass for the prepared one.
-            labels = {**self._labels, _LABEL_PREPARED: ""}
+            labels = {**self._labels, _LABEL_PREPARED: "", _LABEL_SOURCE: ""}
             (self.box,) = await self.yard.snapshot(snapshot).fork(labels=labels, ttl=_LIFE, queue=_QUEUE)
         except NotFound:
             _prepared.pop(key, None)
@@ -188,10 +188,11 @@ class Trial:
         label = {_LABEL_PREPARED: _digest(key, image)}
         needed_until = datetime.now(timezone.utc) + timedelta(seconds=2 * (_REMEMBERED + _QUEUE))
         for found in await self.yard.snapshots(labels=label):
-            if found.expires and found.expires > needed_until:
+            # Somebody may have forked it to look at it, and what they saved has inherited the label.
+            if found.labels.get(_LABEL_SOURCE) == found.sandbox and found.expires and found.expires > needed_until:
                 return found.id
         await self._prepare(image, prepare)
-        snapshot = await self.box.snapshot(labels=label, ttl=_LIFE)
+        snapshot = await self.box.snapshot(labels={**label, _LABEL_SOURCE: self.box.id}, ttl=_LIFE)
         await self.box.destroy()
         return snapshot.id
 

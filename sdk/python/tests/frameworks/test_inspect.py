@@ -6,7 +6,7 @@ import pytest
 from inspect_ai.log import read_eval_log
 from inspect_ai.util._sandbox.self_check import *  # noqa: F403 - Inspect's own checks of a provider
 
-from forkyard import Client, ForkyardError
+from forkyard import Client, ForkyardError, _container
 from forkyard.inspect import ForkyardSandboxEnvironment as Provider
 
 #: Root may read and write any file, as under Docker, so these run as another user.
@@ -78,6 +78,23 @@ services:
     }.items():
         with pytest.raises(ValueError, match=named):
             await start(tmp_path, compose)
+
+
+async def test_another_process_finds_only_the_prepared_snapshot(tmp_path):
+    async def start_afresh():
+        _container._prepared.clear()
+        sandboxes = await start(tmp_path, "services: {default: {image: base, environment: [ONLY=here]}}")
+        trial = sandboxes["default"]._trial
+        parent = (await trial.box.info()).parent
+        await Provider.sample_cleanup("checks", None, sandboxes, False)
+        return parent
+
+    prepared = await start_afresh()
+    assert await start_afresh() == prepared
+    with Client() as yard, yard.snapshot(prepared).fork() as (look,):
+        spoilt = look.snapshot(ttl=24 * 3600).id
+        yard.snapshot(prepared).delete()
+    assert await start_afresh() not in (prepared, spoilt)
 
 
 async def test_a_fault_is_not_forgotten(sandbox_env):
