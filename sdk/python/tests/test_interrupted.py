@@ -5,25 +5,16 @@ import contextlib
 import json
 import os
 import signal
-from pathlib import Path
 
 import e2b
 import pytest
 from conftest import BINARY
+from hosts import daemon_of
 
 import forkyard
 
 # It outlasts the stall without a clock, and then fails for a reason of its own.
 SCRIPT = "touch /started; until [ -e /go ]; do sleep 0.02; done; echo done; exit 3"
-
-
-def daemon_of(cluster, host):
-    warden = (cluster / f"{host}.pid").read_text().strip()
-    for children in Path(f"/proc/{warden}/task").glob("*/children"):
-        for pid in children.read_text().split():
-            if Path(f"/proc/{pid}/cmdline").read_bytes().endswith(b"--part\0daemon\0"):
-                return int(pid)
-    raise AssertionError(f"{host} has no daemon")
 
 
 async def stall(cluster, box):

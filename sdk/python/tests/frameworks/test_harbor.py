@@ -1,14 +1,20 @@
+import contextlib
 import json
+import os
 import re
 import shutil
+import signal
 import subprocess
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from harbor_tasks import NATIVE, harbor_run, outcomes, write_installing_task, write_task
+from hosts import daemon_of
 
-from forkyard import Client
+from forkyard import Client, NotFound
 
 STRICT = Path(__file__).parents[2] / "examples/harbor/strict.yaml"
 
@@ -146,22 +152,36 @@ def test_a_sandbox_that_is_gone_is_not_scored(tmp_path, model, provider, flags):
     assert not json.loads((trial.directory / "result.json").read_text())["exception_info"]["policy"]["has_valid_reward"]
 
 
+def run_oracle(tmp_path, provider, in_mid_command, *flags, config=""):
+    """Calls in_mid_command with the trial's sandbox while its solution waits for the file /go."""
+    task = write_task(tmp_path / "task", solution="touch /began; until [ -e /go ]; do sleep 0.05; done", config=config)
+    with Client() as yard, ThreadPoolExecutor(1) as thread:
+        job = thread.submit(harbor_run, task, tmp_path / "jobs", provider, "-a", "oracle", *flags)
+        begun = None
+        while not begun and not job.done():
+            time.sleep(0.05)
+            for box in map(yard.sandbox, all_ids(yard)):
+                with contextlib.suppress(NotFound):
+                    begun = box.stat("/began") and box
+        assert begun, job.result()
+        in_mid_command(begun)
+        (trial,) = job.result()
+    return trial
+
+
 def test_a_timeout_during_a_pause_is_not_scored(tmp_path):
-    task = write_task(tmp_path / "task", solution="touch /began; sleep 600", config="[agent]\ntimeout_sec = 8\n")
-    ended = threading.Event()
-
-    def pause_when_begun(yard):
-        while not ended.wait(0.05):
-            for info in yard.sandboxes(labels={"harbor.task": "task", "forkyard.prepared": ""}):
-                if any("solve.sh" in e.command and e.seconds is None for e in yard.sandbox(info.id).log().entries):
-                    return yard.pause([info.id], hold=True)
-
-    with Client() as yard:
-        pausing = threading.Thread(target=pause_when_begun, args=[yard])
-        pausing.start()
-        try:
-            (trial,) = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "oracle")
-        finally:
-            ended.set()
-            pausing.join()
+    trial = run_oracle(tmp_path, NATIVE, lambda box: box.pause(hold=True), config="[agent]\ntimeout_sec = 8\n")
     assert trial.reward is None and trial.error.startswith("AgentTimeoutError")
+
+
+@pytest.mark.parametrize(("provider", "flags"), [(NATIVE, ()), ("e2b", ("-c", STRICT))])
+def test_a_host_that_stands_still_is_not_scored(tmp_path, cluster, provider, flags):
+    def stall(box):
+        daemon = daemon_of(cluster, box.info().host)
+        os.kill(daemon, signal.SIGSTOP)
+        time.sleep(2)  # well within its term
+        os.kill(daemon, signal.SIGCONT)
+        box.write("/go", "")
+
+    trial = run_oracle(tmp_path, provider, stall, *flags)
+    assert trial.reward is None and "interrupted" in trial.error
