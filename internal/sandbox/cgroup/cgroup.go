@@ -136,20 +136,6 @@ func (c *Group) Freeze() error { return c.setFrozen("1", "FROZEN") }
 // Thaw undoes Freeze. Groups beneath c that were frozen themselves stay so.
 func (c *Group) Thaw() error { return c.setFrozen("0", "THAWED") }
 
-// PrepareFreezer makes freezing cheaper, until c is cleared or killed, by leaving an empty group beneath it frozen.
-// On v1 the kernel rewrites its own code when the machine's first group freezes and when its last one thaws. That
-// interrupts every core several times, under a lock that every fork takes.
-func (c *Group) PrepareFreezer() error {
-	if c.v2 {
-		return nil
-	}
-	empty, err := c.Child("frozen")
-	if err != nil {
-		return err
-	}
-	return empty.Freeze()
-}
-
 func (c *Group) setFrozen(v2, v1 string) error {
 	if c.v2 {
 		return c.write("freezer", "cgroup.freeze", v2)

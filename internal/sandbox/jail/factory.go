@@ -99,9 +99,6 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	if f.ids, err = newIDAllocator(); err != nil {
 		return nil, err
 	}
-	if err := cfg.Parent.PrepareFreezer(); err != nil {
-		return nil, err
-	}
 	if _, _, err := f.liveZygote(ctx); err != nil {
 		return nil, err
 	}
