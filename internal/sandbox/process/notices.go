@@ -28,8 +28,10 @@ func ServeNotices(listener int) {
 	const receivers = 4 // looking at a mapping may have to wait for its process
 	_ = unix.IoctlSetInt(listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	var serving sync.WaitGroup
+	// A receiver runs on its caller's core, so it answers soonest by itself. Only one may: the caller's page may have to be fetched.
+	var answering sync.Mutex
 	for range receivers {
-		serving.Go(func() { receiveNotices(listener, &serving) })
+		serving.Go(func() { receiveNotices(listener, &serving, &answering) })
 	}
 	serving.Wait()
 	_ = unix.Close(listener)
@@ -45,7 +47,7 @@ type notice struct {
 	listener int
 }
 
-func receiveNotices(listener int, serving *sync.WaitGroup) {
+func receiveNotices(listener int, serving *sync.WaitGroup, answering *sync.Mutex) {
 	for {
 		n := &notice{listener: listener}
 		if _, err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, n); err != nil {
@@ -62,8 +64,11 @@ func receiveNotices(listener int, serving *sync.WaitGroup) {
 			continue
 		}
 		switch s := found.(*Sandbox); {
+		case n.asksOfMachine() && answering.TryLock():
+			s.answerForMachine(n)
+			answering.Unlock()
 		case n.asksOfMachine():
-			serving.Go(func() { s.answerForMachine(n) }) // the caller's page may have to be fetched
+			serving.Go(func() { s.answerForMachine(n) })
 		case n.nr == unix.SYS_PTRACE:
 			serving.Go(func() { s.prepareForDebugger(n) })
 		case n.nr == unix.SYS_MREMAP && !s.mayHaveRegistered():
