@@ -35,6 +35,7 @@ that was paused on AVX2 and resumed on AVX-512 died of SIGSEGV in `ld-linux` at 
 2. **Refuse the move.** Chosen, as CRIU does. A fleet splits into an AVX2 and an AVX-512 part for snapshots with processes.
 
 A sandbox that was paused on an emulated Haswell was then refused on a real AMD with AVX-512, by the name `avx512f`.
+`test/stock/processors.sh` does that both ways with numpy 2.2.6. Each move was refused by name, each sandbox then answered rightly where it had begun, and a snapshot without processes ran on both.
 
 The register sets are those that the loader saves: AVX, MPX, AVX-512 and APX. MPX is recorded only for this purpose, so a snapshot can still leave a processor that has it.
 

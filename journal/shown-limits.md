@@ -36,8 +36,8 @@ Live figures would need a FUSE server, as lxcfs has, or a write for each sandbox
 ## Cost
 Both were measured on a shared machine at a load of 30, so they are rough.
 - **A start:** init's CPU time from taking a disk until it is killed, as medians of 200, alternating: 557, 494 and 605 µs with the four mounts, and 412, 524 and 495 without.
-- **A call:** 75 to 117 µs, in three runs of 5,000 each. bash calls `sysinfo` once as it starts, which took 2.2 ms in all there. Each call goes to a goroutine of
-  its own, since writing the answer can wait for a page; answering on the receiving thread would be quicker, and has not been tried.
+- **A call:** 75 to 117 µs, in three runs of 5,000 each. bash calls `sysinfo` once as it starts, which took 2.2 ms in all there. Answering on the receiving thread
+  has since halved that ([start-cost.md](start-cost.md)).
 
 ## What is left
 - A signal without `SA_RESTART` that arrives before the host has taken a call makes it fail with `EINTR`. The kernel offers no way round that.
