@@ -35,3 +35,10 @@ A capture needs to trace every thread. Two tries, on Linux 7.3, with a tracee th
 
 Nor is there a request that reads a tracer's options, or tells whether it seized or attached. A gdb that waits at a breakpoint is the easiest case, and might be restored if we recorded every `ptrace` call
 through seccomp, and made our own through the debugger's thread. We have not tried that. A capture still waits 5 s for the tracer to end, and then names the process.
+
+## A debugger that starts during a capture
+The torture once had strace report `PTRACE_TRACEME: Operation not permitted`. A thread can have one tracer, and for that moment it was us. The window is as long as the host takes to answer the call, which it hears of
+for the pager's sake. A test that starts to trace in a loop failed 21 times in 200 snapshots.
+
+An attach now waits until no capture is under way. `PTRACE_TRACEME` cannot, since gdb makes it in the child of a `vfork`, whose parent a capture waits for. So a thread that we find returning `EPERM` from such a call makes it again.
+That left 4 failures in 1,000 snapshots, in the microseconds between our attaching and our interrupting, which a lock now closes.

@@ -192,6 +192,11 @@ func (s *Sandbox) threadNamed(n *notice) (int, error) {
 	if inner == 0 {
 		return int(n.tid), nil
 	}
+	return s.hostThread(inner)
+}
+
+// hostThread returns the host's id for a thread of the sandbox.
+func (s *Sandbox) hostThread(inner int32) (int, error) {
 	namespace, err := tracee.Open(s.init, "ns/pid", unix.O_RDONLY)
 	if err != nil {
 		return 0, err

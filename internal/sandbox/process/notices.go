@@ -70,7 +70,7 @@ func receiveNotices(listener int, serving *sync.WaitGroup, answering *sync.Mutex
 		case n.asksOfMachine():
 			serving.Go(func() { s.answerForMachine(n) })
 		case n.nr == unix.SYS_PTRACE:
-			serving.Go(func() { s.prepareForDebugger(n) })
+			serving.Go(func() { s.answerDebugger(n) })
 		case n.nr == unix.SYS_MREMAP && !s.mayHaveRegistered():
 			n.proceed()
 		case n.nr == unix.SYS_MREMAP:
@@ -150,8 +150,43 @@ func (s *Sandbox) answerFree(n *notice) {
 // debuggerPatience bounds the wait for a sandbox's memory. What is still absent then, a debugger cannot read.
 const debuggerPatience = time.Minute
 
+// answerDebugger lets a ptrace go ahead. It would fail if we were tracing its target by then.
+func (s *Sandbox) answerDebugger(n *notice) {
+	s.prepareForDebugger(n)
+	caller := int(n.tid)
+	if n.args[0] != unix.PTRACE_TRACEME {
+		if s.gate.enterFor(caller, n.restart) {
+			s.gate.leave(func() {
+				target, _ := s.hostThread(int32(n.args[1])) // if there is none, there is nothing to wait for
+				n.proceedToTrace(target)
+			})
+		}
+		return
+	}
+	// This one must not wait at the gate, whose holder may be waiting for the parent of its vfork.
+	s.seizing.Lock()
+	defer s.seizing.Unlock()
+	n.proceedToTrace(caller) // if we trace it already, it stops on its way back; see startsToTrace
+}
+
+// proceedToTrace returns once the call has been made, as far as /proc shows that.
+func (n *notice) proceedToTrace(target int) {
+	const patience = 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	isTracedOrGone := func(tid int) bool {
+		status, _ := tracee.ReadFields(tid, "status")
+		return isDead(status) || status.Uint("TracerPid", 10) != 0
+	}
+	n.proceed()
+	for round := 0; !isTracedOrGone(target) && !isTracedOrGone(int(n.tid)); round++ {
+		if o := observe(int(n.tid)); o.blocked && o.call.nr != unix.SYS_PTRACE || tracee.Backoff(ctx, round) != nil {
+			return
+		}
+	}
+}
+
 func (s *Sandbox) prepareForDebugger(n *notice) {
-	defer n.proceed()
 	s.preparing.Lock()
 	defer s.preparing.Unlock()
 	if n.check() != nil { // it was killed while it waited

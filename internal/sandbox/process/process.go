@@ -96,6 +96,8 @@ type Sandbox struct {
 	// A notice can cost the daemon as much as its process has mappings, and every thread can send one.
 	// So a sandbox's calls are planned one at a time, and it is prepared for one debugger at a time.
 	planning, preparing sync.Mutex
+	// seizing keeps a thread from making a PTRACE_TRACEME between our attaching to it and our interrupting it.
+	seizing sync.Mutex
 	// coverings are by the host's pids, and are not changed after Restore.
 	coverings map[int]covering
 

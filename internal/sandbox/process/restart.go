@@ -17,6 +17,7 @@ var le = binary.LittleEndian
 // kernel means that a signal which arrives meanwhile has its usual effect.
 const (
 	interrupted     = ^uint64(unix.EINTR) + 1
+	notPermitted    = ^uint64(unix.EPERM) + 1
 	restartSys      = ^uint64(512) + 1
 	restartAlways   = ^uint64(513) + 1
 	restartNoHand   = ^uint64(514) + 1 // unless a handler runs
@@ -171,7 +172,7 @@ func prepareRestart(t *thread, known sleep, clock *schedClock) sleep {
 	if r.Rax == interrupted && failsWhenStopped[c.nr] && t.StopSignal == 0 {
 		r.Rax = restartNoHand
 	}
-	if r.Rax == interrupted && copiesUp[c.nr] {
+	if r.Rax == interrupted && copiesUp[c.nr] || r.Rax == notPermitted && c.startsToTrace() {
 		r.Rax = restartAlways
 	}
 	finishConnect(t.Thread)
@@ -210,6 +211,12 @@ func prepareRestart(t *thread, known sleep, clock *schedClock) sleep {
 		}
 	}
 	return s
+}
+
+// startsToTrace reports whether the call is one that fails if we have begun to trace the thread or its target. It is
+// harmless to make it again if it failed for another reason.
+func (c call) startsToTrace() bool {
+	return c.nr == unix.SYS_PTRACE && (c.args[0] == unix.PTRACE_TRACEME || c.args[0] == unix.PTRACE_ATTACH || c.args[0] == unix.PTRACE_SEIZE)
 }
 
 // finishConnect ends an interrupted connect whose handshake is over. Started again on a restored socket, it would

@@ -79,7 +79,9 @@ func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) 
 
 func (st *stopper) interrupt(tid int) (*thread, error) {
 	before := observe(tid)
+	st.sandbox.seizing.Lock()
 	traced, err := st.tracer.Interrupt(tid)
+	st.sandbox.seizing.Unlock()
 	if err != nil {
 		return nil, err
 	}
