@@ -9,7 +9,11 @@ import (
 )
 
 // underCaptures are the reasons for which a test may differ only in a sandbox that is captured.
-var underCaptures = []string{"the wall clock", "Inode numbers of pipes, sockets, socket files and unlinked files"}
+var underCaptures = []string{
+	"the wall clock",
+	"Inode numbers of pipes, sockets, socket files and unlinked files",
+	"A process's resident size falls at a restore",
+}
 
 // A difference lets some tests of a project have another result than in the container.
 type difference struct {
