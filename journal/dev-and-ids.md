@@ -38,3 +38,15 @@ and the search for a file's other name looked only on the disk.
 
 Files are on disks that no other jail can reach, so owning them gives nothing away. A process that runs with such an id shares a few per-user counts with its like in other sandboxes
 ([security.md](../docs/security.md#not-defended)). Before, it could not run at all.
+
+## Cost
+A start has a dozen more mounts to make or move, with the one over `/proc/stat`, and a restore patches [two more calls and the vDSO](start-times.md) in each process. Four alternating runs of `test/cost` on 8 cores, each pair with one seed:
+
+| | Before | After |
+|---|---|---|
+| A fork of 16, ms | 55, 85, 61, 138 | 52, 54, 60, 70 |
+| CPU for a start, ms | 24.1, 32.7, 25.8, 38.0 | 22.6, 22.6, 25.9, 30.3 |
+| Waking from a park, ms | 25.4, 25.5, 20.5, 55.4 | 20.9, 20.7, 22.9, 27.4 |
+| Kernel memory of a fork, KiB | 302, 331, 327, 354 | 330, 348, 359, 354 |
+
+So it takes about 20 KiB. The times are too noisy to show a cost under a millisecond or two.

@@ -109,3 +109,9 @@ running. With a filter that drops what arrives during the peek, none of 1,500 di
 **A false alarm.** The two failed runs logged "cannot convert restored memory" three times, for a mapping that had just gone. A program that exits while another of its threads discards
 restored memory gave the same line in 70 of 300 forks, and a like one in 4: `smaps` just ends when the process does. No living thread saw an error. That now counts as the end of the
 process, and 300 more forks logged nothing. That the torture's three had this cause is inferred from the message.
+
+## With offloading, Maven and musl
+One cycle in three now first offloads the running program, so that the capture finds part of its memory on disk. There are 31 programs, among them Perl, Go, node, psutil, Maven with Surefire 2.22, and BusyBox in an image with only musl.
+
+The first run had one failure, of the test's own new call: an offload did not wait for strace to end. The second found that [a debugger could not start during a capture](refused-pauses.md#a-debugger-that-starts-during-a-capture).
+With that fix, **31 x 450 = 13,950 cycles had no difference, refusal or retry**. 29 programs ran on an idle machine of 8 cores, at 0.18 to 0.56 s a cycle, and cargo and Chromium on a busy one.

@@ -42,5 +42,5 @@ Both were measured on a shared machine at a load of 30, so they are rough.
 ## What is left
 - A signal without `SA_RESTART` that arrives before the host has taken a call makes it fail with `EINTR`. The kernel offers no way round that.
 - `sched_getcpu`, `nproc --all`, and the processors named in `/proc/PID/status` and `stat` are the host's. The first is read from the processor or from rseq, with no system call to answer; the second must cover it, as above.
-  The last would take a mount for every process that starts. Four of psutil's tests notice.
+  The last would take a mount for every process that starts. Six of psutil's tests notice.
 - Placement prefers a host with at least `cpus` cores, if that is above the default. Where there is none, a host with fewer shows the same number.

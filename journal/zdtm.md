@@ -128,3 +128,19 @@ The same 269 tests on an otherwise idle machine of 8 cores, with Linux 7.3, afte
 
 They are `fdt_shared` and `unlink_fstat03` once more, so **the aim is still missed**. In a first run, at c8092cc, our harness read the wrong file for 21 tests
 that have a peer, and left them out. The other 229 gave the same two failures.
+
+## With the stubs and the pager
+`make zdtm CRIU=DIR` now does all this, and also offloads. It chooses 272 tests, of which 250 pass when left alone, at "process: a debugger that starts during a capture is not refused".
+
+| Between set-up and check | Pass | Refused by name | Wrong |
+|---|---|---|---|
+| Snapshot and fork; three generations; a pause; an offload and a fork | 248 | 1 | **1** |
+| Park and wake; a snapshot, checked in the parent; an offload | 249 | 1 | 0 |
+
+`unlink_fstat03` is cured, and `fdt_shared` is still refused. `unlink_multiple_largefiles` no longer passes when left alone, as `FS_IOC_FIEMAP` is denied ([start-cost.md](start-cost.md)); an hour earlier it passed everything.
+
+**The aim is still missed, by `file_locks01`**, which could not pass at all before `xino=on`. It compares a file's numbers from before with those in the lock's line of `/proc/self/fdinfo`. The lock itself is kept.
+The line is the kernel's text, and has the new mount's device, which cannot be chosen ([device-numbers.md](device-numbers.md)). The file is copied up at the restore, and the line has the lower layer's inode number all the same.
+
+A file mounted over each locked descriptor's `fdinfo`, as for [start times](start-times.md), could pass the test. We did not build it. Every fork of a program that holds a lock, as SQLite does, would pay for the mounts, and
+one would outlive its descriptor. We know of no program that makes this comparison; `lslocks` is a new process, and sees the new numbers in both places.
