@@ -10,7 +10,10 @@ import (
 func (b *box) torture(gap time.Duration) (last *box, line string, moves int) {
 	time.Sleep(rand.N(gap / 4))
 	b, moves = b.move(rand.N(Waking+1)), 1
-	for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); {
+	for began := time.Now(); time.Since(began) < 5*time.Minute; {
+		if time.Since(began) > time.Minute { // an emulated machine gets almost nothing done in one gap
+			gap = min(gap+gap/4, time.Second)
+		}
 		if line, ok := b.line(rand.N(gap)); ok {
 			return b, line, moves
 		}
