@@ -34,6 +34,8 @@ their image. A guest is still started once more if its console shows that line. 
 It takes about four minutes with eight cores, and twelve with two. Our one run on two cores, which a busy machine shared, failed: `doctor` reached its limit of three minutes, in its fork.
 In repeats there the steps before the fork took 55 to 75 s and the fork 1 to 2, and 112 native runs on one core each took 2 to 4 s. So we take it for slowness, without proof. The limit is now six minutes,
 and the test's busy shell stops once `doctor` has started.
+It failed so once more, while other work took two fifths of the guest's time: the trial host lost its term as it and the installed one each made 32 disks. A small host now makes 16.
+With that, and two cores that it had to itself, `make stock` passed in 10.4 minutes (b362893).
 
 The udev rule of the outside check hid every loop device from systemd, which would have broken other users of them. Ours matches only files in a host's directory.
 A device that has just been released has no file, so udev still looks at it then; the check's saving (11.8 s of CPU down to 4.0, for 80 emulated forks) is not measured for this rule.
