@@ -72,7 +72,30 @@ SIMULATED, on a fake clock: an etcd that applies in order, loaded as 1,000 hosts
 | Each waits a term | 52 s | 1.9 s |
 | And hosts rest (40 runs each) | 42-54 s, median 46 | 0.37-0.65 s |
 
-The first batches all come at once, and one renewal waits 1.8 s behind them. This has not been run on a real etcd with 1,000 hosts.
+The first batches all come at once, and one renewal waits 1.8 s behind them.
+
+## On a real etcd it was the reads
+`BenchmarkSimulatedFleet` then ran on an idle VM of 4 AMD cores, which three etcd members shared with all 1,000 SIMULATED hosts, over 1,000,000 records. Its hosts now renew as real ones do.
+A renewal is *late* if its host's term ran out before it was answered. The slow ones all fell in the seconds in which hosts read their records, 300 each, before committing any.
+So a host now reads 32 at a time. Single reads, which calls wait for, are not held. Pausing 300,000, and resuming them, in the order run:
+
+| | Slowest renewal, s | Late | Took, s |
+|---|---|---|---|
+| Before | 6.1; 4.3 | 81; 34 | 64; 62 |
+| Before | 5.0; 4.8 | 11; 7 | 58; 47 |
+| **32 at a time** | 3.0; 2.4 | 29; 0 | 70; 47 |
+| Before | 3.4; 3.5 | 1; 0 | 54; 43 |
+| **32 at a time**, four more runs | 2.2-3.0; 1.7-2.5 | 0; 0 | 43-59; 40-49 |
+
+No renewal of those 29 took over 3 s, so we suppose that the starved benchmark sent them late. The last two runs went on to pause and resume all 1,000,000:
+
+| | Slowest renewal, s | Late | Took, s |
+|---|---|---|---|
+| Pause | 2.4; 2.7 | 0; 0 | 190; 177 |
+| Resume | 3.9; 5.0 | 0; 0 | 249; 263 |
+
+That of 5.0 s timed out, and the next one, which overlapped it, came in time. So on this small machine there is no margin. Gateways are not paced: while four of them recorded 900,000 forks
+as fast as they could, 34 and 4 renewals were late in two of the five runs with this change.
 
 ## A change that is given up raced its own lane
 `TestSimulationRepeats` failed in two runs of `make test`, and many times in repeats under load, always at call 722. A caller that gave up sent its next change while
