@@ -33,7 +33,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [An init of 500 bytes, which runs tables of system calls](init-and-spawning.md)
 - [Restored memory, and the cure](memory-mapping.md), and
 - [Giving back written memory without ending the processes](packed-memory.md), both overturned by
-- [The pager](pager.md)
+- [The pager](pager.md), and [what it costs](pager-cost.md)
 - [A memory limit that counts what is shared or offloaded](memory-limit.md)
 - [Descriptors: one shared table, and no kernel state that programs cannot see](descriptors.md)
 - [Which hosts can take a snapshot](machine-classes.md)

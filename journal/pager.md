@@ -21,7 +21,7 @@ Where this departs from the study, and why:
 | No seccomp listener | It stays, for `mremap`, `MADV_FREE`, `MADV_WIPEONFORK` and `ptrace` | See below. `MADV_DONTNEED`, the common one, no longer goes through it. |
 | Programs' data is left alone | A large segment is paged, and a discarded page is read from its file | Python has over 1 MiB there, and an idle fork may take 2 MiB in all. |
 | One file of slots for the host | One for each sandbox, swept from the tables | No reference counts, and closing it frees everything. Each slot has a checksum. |
-| Huge pages for dense bases | None | Not tried. Filling a base was under a tenth of the daemon's time in one profile. |
+| Huge pages for dense bases | For dense windows | Added [later](pager-cost.md). |
 | The ninth fault brings in the area | The third in a window brings in the window; twelve windows, or eight faults that climb, the area | Python's first answer alone takes more than nine faults. These numbers were reasoned, and not tuned. |
 
 A process with less than 512 KiB to page, such as a shell, is copied and has no userfaultfd.
@@ -101,6 +101,8 @@ file (`EINVAL`). inotify reports the `open`, but a read that follows at once has
 - The plain-file fallback was not built, and so not compared.
 
 ## Measurements
+These are from before [its cost was cut](pager-cost.md).
+
 The job at a quarter of its size: 12 tasks, 4 GiB, one node of 8 cores, a directory as the store, seed 50669080, no probes. In the order in which they ran.
 No run had a wrong answer or a failed rollout. The floor of 1.9 s is from a faster machine, so no ratio is given.
 

@@ -43,3 +43,16 @@ that has been parked has two blobs, one made from the other, and a node that the
 needed: 1 MiB of change stored 3.4 to 53 MB. The first fix looked only at whole blobs, and 2 of 4 tries still stored too
 much (3.4 and 5.4 MiB), depending on where the kernel had put the heap. Now no unsaved node of such blobs hides anything,
 and 12 of 12 stay under 3 MiB (`TestParkingCostsNoStorage`).
+
+## An old heap's tree
+256 scattered writes touch each of a heap's 32 lists of extents, and after 100 snapshots each list has hundreds. Decoding, encoding and rewriting them was about 50 ms of a snapshot's 127 of CPU.
+
+| Option | |
+|---|---|
+| Lists that span less than 4 MiB | Every file gets more nodes, and 256 writes still rewrite 256 lists. Not built. |
+| Gathering every small save into chunks of 32 KiB | A third of the links, as many extents, and up to 2.7 times the storage for a heap that is overwritten at random. Not built. |
+| A second blob of recent pages, in the process's state | The pager would need a third source, and files would gain nothing. Not built. |
+| **The branch above buffers small changes** (kept) | As in a buffered B-tree. It keeps up to 2,048 pages, and then writes the lists with the most. |
+
+Such a save now rewrites fewer than 4 lists of the 32 (`TestScatteredWritesRewriteFewLists`). Over 160 snapshots, in one run each, it stored 1.6 MB where it had 2.3, and rewriting and putting took 10 ms where it had 25.
+Only lists of 256 extents or more are buffered for, so other blobs keep their hashes. The price is up to 8 MiB of overwritten data that stays reachable in each 2 GiB of a blob, and a new kind of node.

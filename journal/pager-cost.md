@@ -1,0 +1,55 @@
+# What the pager costs, and what was taken out of it
+
+## Problem
+With the pager, [every probe got slower](first-full-size-run.md), and a full host is short of cores after the resume. We ran each of the benchmark's probes
+alone under `perf`, traced every read of a cold resume, and profiled the job at a quarter of its size.
+
+## Three mistakes
+- **Every snapshot of a restored process stored all that it had ever written.** Whether the pager's record of saved pages could be trusted hung on a flag of
+  the *other* tracker, the one for memory that is not paged, and that was made anew at each capture. The probe's "small" snapshot stored 17 MB at the median and 40 at
+  worst. The answers were right, and no test looked at a third snapshot's size (`TestCapturesStoreOnlyWhatIsNew`).
+- **A lone resume or wake loaded its whole base**, which was meant for a family that comes back together: 128 MiB, and 370 ms of CPU, for each cold resume. Now only a batch does.
+- **Pages that were mapped already were asked for again**, and the kernel refuses those one system call at a time. A bitmap now remembers them.
+
+## Designs
+`BenchmarkTurns` is one resumed rollout that is offloaded after each call. Its figures are the daemon's CPU in ms, from two alternating runs on a busy machine, so they only rank the designs.
+
+| | Evidence | |
+|---|---|---|
+| **Deltas are saved as deltas.** A capture used to turn each back into a page. Now the blob has the base's page, and the deltas are one more small blob. | A small snapshot stores 2.7 MB, then 2.3. In the job the disk reads 45 GB, then 35, and writes 29, then 22; reading blobs takes 32 core-seconds, then 20. | Kept |
+| **Huge pages for dense windows of a base.** Mapping, scanning, `smaps` and unmapping each miss the cache on the kernel's record of every page, and those of a huge page lie together. The daemon also compares against them in place. | 525, 515, then 395, 394 | Kept |
+| **Batches.** Scattered pages are offloaded 512 at a time, and not a window at a time. One scan of a blob does not start from the root for each run. | 407, 383, then 339, 324 | Kept |
+| **An offload leaves the base mapped**, and discards only private pages. To spare an event for each run, it unregistered the memory meanwhile. | 539, 484, then 525, 515. In the job, see below. | **Taken out** |
+| Moving a resumed sandbox's own pages to the pager's disk at its first offload | Storing a page costs about what decoding it again does, and it is read again about once. | Not built |
+| Bringing back only the private pages that a call touches | A lone fault costs as much as about 17 swept pages, and a typical call touches a tenth of them. | Not built |
+
+**Leaving the base mapped was the wrong guess.** Mapping it again was the largest item in the profile, and it did fall, from 9.0 core-seconds to 4.7. But unregistering
+walks every page too (3.3), and thousands of small discards cost more than one large one (2.8). In two pairs of the job the machine used 653 and 632 core-seconds with it, and 632 and 587
+without. It also needed a moment in which memory was not served. It is in 47ef54f ("pager, process: deltas are saved as deltas, and an offload leaves the base mapped").
+
+**Huge pages have a price where the kernel's DAMON monitor runs**, as it does on our VMs. It looks at every mapping of each page that it samples, and its one thread went from 5 core-seconds
+a run to 17 to 19 (37 to 40 with the base left mapped). Clearing fresh huge pages took another 7.5, probably since the VM gives free ones back to its host. So **on these machines at a quarter of the size they
+gain nothing in all**, and we ran no job with only that change. We kept them since the monitor cannot take more than one core, while the gain grows with the host.
+
+Deltas are bounded for a sandbox as a whole: 1 MiB in a capture, and a sixteenth of its limit in the daemon. Processes that share pages since a fork each get deltas of their own, so
+a bound for each process would have let one sandbox fill the daemon (`TestDeltasOfManyProcessesAreBounded`).
+
+## The stop
+A capture now stops a process only to find and copy what it wrote. The lists of its pages are made after the thaw. The scan asks which pages are unprotected, which needs no look at a
+page, and only of those whether they are private. [Small saves](small-saves.md#an-old-heaps-tree) has the rest of a snapshot's time.
+
+For a heap that has had 100 snapshots, a stop of 11 to 13 ms went: freezing 1.5, `smaps` 3 to 5.5, other state 1.3, the scan 1.2, comparing 2, copying 0.7. **The bar of 10 ms at p99 is missed.** Only `smaps`
+shows a mapping's flags, and it walks every page ([what else was tried](stopping.md)). Scanning while it is read would save about 2 ms on an idle host, and no CPU. Not built.
+
+## A cold resume
+With 3 ms added to each read of the store, a trace showed some fifteen reads in a row before the program ran. Most were the nodes above the sandbox's few scattered pages, one after another.
+
+- Nodes are now loaded a level at a time. That leaves the manifest, and then two or three rounds.
+- Scattered pages in the middle of a large area are no longer loaded at once.
+- Random reads had piled up in the working set, as two that fell near each other passed for a pattern. It now takes four chunks.
+
+What is left is the answer's own reads, which nobody can guess: four pages and a file, five or six in a row. A record that holds state, index and working set together would save the two
+or three rounds, and store about 1 MB again at each pause. Not built.
+
+## Results
+RESULTS
