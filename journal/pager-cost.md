@@ -52,4 +52,19 @@ What is left is the answer's own reads, which nobody can guess: four pages and a
 or three rounds, and store about 1 MB again at each pause. Not built.
 
 ## Results
-RESULTS
+*Before* is 31a7e53, and *after* is that with only these changes. Nodes of 8 cores, whose speed drifts by a half, with a directory as the store. Every answer was right.
+
+Each probe alone: three alternating runs of 100 samples, p50/p99 in ms. CPU is the whole machine's for one sample, with its preparation.
+
+| | Before | After | CPU before | CPU after |
+|---|---|---|---|---|
+| Snapshot, stopped | 24/67, 19/53, 19/52 | 9.9/16, 8.9/14, 9.0/14 | | |
+| Snapshot, acknowledged | 92/175, 81/214, 83/171 | 35/54, 32/48, 31/40 | 268, 251, 244 | 98, 77, 74 |
+| Resume, parked | 26/34, 21/34, 24/37 | 23/36, 18/32, 17/21 | 71, 56, 67 | 60, 45, 42 |
+| Resume, cold | 59/75, 68/97, 62/89 | 47/69, 27/34, 38/46 | 494, 549, 519 | 162, 100, 140 |
+| Fork 16 (25 samples) | 73/110, 93/113, 91/109 | 89/111, 64/82, 74/93 | 442, 536, 540 | 508, 360, 430 |
+| An idle fork, MiB | 1.41, 1.48, 1.34 | 1.41, 1.56, 1.41 | | |
+
+The job at a quarter of its size, with 40 samples of each probe. Each was cut off once all were graded, so the final audit did not run. Probes are p50 in ms.
+
+JOBS
