@@ -28,8 +28,9 @@ walks every page too (3.3), and thousands of small discards cost more than one l
 without. It also needed a moment in which memory was not served. It is in 47ef54f ("pager, process: deltas are saved as deltas, and an offload leaves the base mapped").
 
 **Huge pages have a price where the kernel's DAMON monitor runs**, as it does on our VMs. It looks at every mapping of each page that it samples, and its one thread went from 5 core-seconds
-a run to 17 to 19 (37 to 40 with the base left mapped). Clearing fresh huge pages took another 7.5, probably since the VM gives free ones back to its host. So **on these machines at a quarter of the size they
-gain nothing in all**, and we ran no job with only that change. We kept them since the monitor cannot take more than one core, while the gain grows with the host.
+a run to 17 to 19 (37 to 40 with the base left mapped). Clearing fresh huge pages took another 7.5, probably since the VM gives free ones back to its host.
+In [the job](#results) **the two nodes disagree**: without huge pages one used 7 to 9% less CPU, in one run, and the other 5 to 12% more, in two. We kept them since the monitor cannot take more than one
+core, while the gain should grow with the host. That has not been shown at full size. To try it, have `isDense` return false.
 
 Deltas are bounded for a sandbox as a whole: 1 MiB in a capture, and a sixteenth of its limit in the daemon. Processes that share pages since a fork each get deltas of their own, so
 a bound for each process would have let one sandbox fill the daemon (`TestDeltasOfManyProcessesAreBounded`).
@@ -52,7 +53,7 @@ What is left is the answer's own reads, which nobody can guess: four pages and a
 or three rounds, and store about 1 MB again at each pause. Not built.
 
 ## Results
-*Before* is 31a7e53, and *after* is that with only these changes. Nodes of 8 cores, whose speed drifts by a half, with a directory as the store. Every answer was right.
+*Before* is 31a7e53, and *after* is that with only these changes. Nodes of 8 cores, whose speed drifts by a half, with a directory as the store. No answer was wrong.
 
 Each probe alone: three alternating runs of 100 samples, p50/p99 in ms. CPU is the whole machine's for one sample, with its preparation.
 
@@ -67,4 +68,21 @@ Each probe alone: three alternating runs of 100 samples, p50/p99 in ms. CPU is t
 
 The job at a quarter of its size, with 40 samples of each probe. Each was cut off once all were graded, so the final audit did not run. Probes are p50 in ms.
 
-JOBS
+| Node, in the order of the runs | | Group wait p50; worst, s | Machine's CPU, s | Disk read; written, GB | Stopped | Acknowledged | Parked | Cold |
+|---|---|---|---|---|---|---|---|---|
+| A | The three mistakes mended | 3.7; 4.1 | 659 | 45; 29 | 34 | 108 | 106 | 97 |
+| | Before | 12.0; 15.5 | 762 | 50; 36 | 68 | 237 | 150 | 135 |
+| | The three mistakes mended | 3.7; 5.0 | 666 | 45; 29 | 33 | 116 | 115 | 112 |
+| | After | 5.3; 6.6 | 636 | 34; 22 | 24 | 86 | 69 | 93 |
+| | Before | 4.9; 6.1 | 711 | 50; 35 | 65 | 221 | 114 | 146 |
+| | After | 3.8; 5.7 | 631 | 34; 22 | 25 | 80 | 83 | 184 |
+| | After, without huge pages | 3.3; 4.3 | 590 | 35; 22 | 26 | 73 | 78 | 128 |
+| | After | 4.2; 6.0 | 646 | 35; 22 | 24 | 84 | 88 | 182 |
+| B, another seed | After | 3.7; 4.1 | 648 | 36; 22 | 21 | 79 | 80 | 47 |
+| | Before | not done in 300 s | 774 | 50; 35 | | | | |
+| | After, without huge pages | not done in 300 s | 717 | 36; 23 | | | | |
+| | After | 3.5; 4.4 | 684 | 35; 22 | 30 | 93 | 100 | 171 |
+| | After, without huge pages | not done in 300 s | 765 | 35; 23 | | | | |
+
+CPU fell by 11 to 16% between neighbouring runs, and the disk's traffic by a third. In node B's first pair the two daemons took 339 core-seconds, and then 215. Group wait at this size depends
+too much on the node's speed to show a gain, and so does the cold probe. **Under load every bar on latency is still missed**, and we take waiting for a core to be why. Nothing here was run on Ceph or at full size.
