@@ -1,6 +1,7 @@
 package host
 
 import (
+	"github.com/forkyard/forkyard/internal/x"
 	"cmp"
 	"context"
 	"errors"
@@ -78,14 +79,49 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 			admitted[id] = true
 		}
 	}
+	if len(admitted) < leastSiblings {
+		return h.resume(ctx, req, admitted)
+	}
+
+	loaded := h.batches.begin()
+	defer loaded()
 	// Batches claim no faster than they start. A preemption ends on all hosts at
 	// once, and its claims would keep their renewals waiting in etcd.
-	if n := int64(min(len(admitted), cap(h.working))); n >= leastSiblings {
-		if err := h.resuming.Acquire(ctx, n); err != nil {
-			return nil, err
-		}
-		defer h.resuming.Release(n)
+	n := int64(min(len(admitted), cap(h.working)))
+	if err := h.resuming.Acquire(ctx, n); err != nil {
+		return nil, err
 	}
+	res, err := h.resume(ctx, req, admitted)
+	h.resuming.Release(n)
+	if err != nil {
+		return nil, err
+	}
+
+	// A batch is answered once what its family shares has loaded. All load at once, at the store's full speed.
+	var loading sync.WaitGroup
+	var files sync.Once // siblings have most of theirs in common
+	for id := range admitted {
+		if in := h.running(id); in != nil {
+			defer h.governor.KeepResident(in.Sandbox)()
+			loading.Go(func() { in.AwaitWarm(ctx) })
+			if x.On("files") {
+			files.Do(func() { loading.Go(func() { in.LoadUsualFiles(ctx) }) })
+			}
+		}
+	}
+	loading.Wait()
+	loaded()
+	if x.On("first") {
+	h.batches.await(ctx)
+	}
+	if err := h.mayAnswer(ctx); err != nil {
+		return nil, err
+	}
+	return res, nil
+}
+
+// resume starts the sandboxes of req. admitted has those that are not running here yet.
+func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[string]bool) (*api.HostOutcomes, error) {
 	if len(admitted) > 0 {
 		reserved := phase.Enter(ctx, phase.Queue)
 		request := h.governor.ResumeRequest(slices.Collect(maps.Keys(admitted)), req.Waited.AsDuration())
@@ -98,7 +134,7 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 		// A dead host's sandboxes come back one by one, through all gateways, and should not all choose this one.
 		h.governor.ExpectWork(api.Rush(len(admitted), runtime.NumCPU()), 0)
 	}
-	res, err := h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
+	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
 		claimed := h.claimLocked(ctx, boxes, req, admitted)
 		h.prefetchResumedLocked(claimed)
 		return h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {
@@ -120,22 +156,6 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 			return err
 		}), nil
 	})
-	if err != nil || len(admitted) < leastSiblings {
-		return res, err
-	}
-	// A batch is answered once its families' memory has loaded. All load at once, at the store's full speed.
-	var loading sync.WaitGroup
-	for id := range admitted {
-		if in := h.running(id); in != nil {
-			defer h.governor.KeepResident(in.Sandbox)()
-			loading.Go(func() { in.AwaitWarm(ctx) })
-		}
-	}
-	loading.Wait()
-	if err := h.mayAnswer(ctx); err != nil {
-		return nil, err
-	}
-	return res, nil
 }
 
 // prefetchResumedLocked fetches whole the packs of many small siblings, images' aside.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"github.com/forkyard/forkyard/internal/x"
 	"cmp"
 	"context"
 	"log/slog"
@@ -252,6 +253,18 @@ func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *upload, wri
 	}
 	in := b.live.Load()
 	if err := h.ownLocked(b); err != nil || in == nil {
+		return err
+	}
+	if x.On("pipe") {
+		weight := int64(min(max(in.CaptureBytes(), leastWriting), writingBytes/2))
+		if err := writing.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		defer writing.Release(weight)
+		if s.capture, err = h.stop(ctx, in, how, in.Stop); err != nil {
+			return err
+		}
+		s.root, err = up.add(ctx, s.capture.Root, b.record.Root)
 		return err
 	}
 	if s.capture, err = h.stop(ctx, in, how, in.Stop); err != nil {

@@ -82,6 +82,15 @@ func (s *Sandbox) AwaitWarm(ctx context.Context) {
 	}
 }
 
+// LoadUsualFiles loads the small files that the sandbox and its relatives usually read, and waits a while for that.
+func (s *Sandbox) LoadUsualFiles(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
+	defer cancel()
+	if d := s.currentDisk(); d != nil {
+		d.Lower().LoadUsual(ctx)
+	}
+}
+
 // hintedMemory returns the addresses in a working set.
 func hintedMemory(hints []snapshot.Hint) (hot []snapshot.Range) {
 	for _, hint := range hints {

@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"github.com/forkyard/forkyard/internal/x"
 	"context"
 	"log/slog"
 	"maps"
@@ -35,7 +36,7 @@ func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 		case policy.DropCopies:
 			l.once(&l.droppingCopies, action, func() {
 				l.config.Chunks.DropPages()
-				l.config.Scratch.DropPages(scratchAge)
+				l.config.Scratch.DropPages(scratchAge * time.Duration(1+5*x.Int("pipe", 0)))
 			})
 		case policy.YieldCache:
 			l.once(&l.yielding, action, func() { l.config.Chunks.Yield(action.Bytes) })

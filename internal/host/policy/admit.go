@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"github.com/forkyard/forkyard/internal/x"
 	"cmp"
 	"math"
 	"slices"
@@ -251,7 +252,7 @@ func (p *Policy) admit(now time.Duration, r *request) {
 // On a full host commands miss pages, and when they outnumber the cores each miss waits for a core several times over.
 // So each takes longer, so more run together, and none is idle enough to be offloaded (journal/seats.md).
 func (p *Policy) slotLimit() int {
-	cores := max(4, p.sample.Cores)
+	cores := max(4, p.sample.Cores) * x.Int("slots", 100) / 100
 	queued := slices.ContainsFunc(p.queue.waiting, func(r *request) bool { return r.why == CoresBusy })
 	switch {
 	case !p.usedLately(Low):

@@ -1,6 +1,7 @@
 package policy
 
 import "time"
+import "github.com/forkyard/forkyard/internal/x"
 
 // A Mark is a point on the scale of memory. The package comment says what happens above each.
 type Mark int
@@ -77,7 +78,7 @@ type Settings struct {
 // Defaults returns the settings that hosts use. journal/policy.md says where they come from.
 func Defaults() Settings {
 	return Settings{
-		Marks:        [markCount]float64{Low: 0.60, High: 0.75, Critical: 0.88, Emergency: 0.95},
+		Marks:        [markCount]float64{Low: float64(x.Int("low", 60)) / 100, High: 0.75, Critical: 0.88, Emergency: 0.95},
 		Hysteresis:   0.05,
 		Window:       5 * time.Second,
 		MaxStall:     0.25,
@@ -108,7 +109,7 @@ func Defaults() Settings {
 
 		SlotTime:     3 * time.Second,
 		SlotIdle:     400 * time.Millisecond,
-		MaxHeadStart: 6 * time.Second,
+		MaxHeadStart: time.Duration(x.Int("hs", 6)) * time.Second,
 
 		CPUBurst:  4 * time.Second,
 		CPUWindow: 30 * time.Second,

@@ -6,6 +6,7 @@ import (
 	"net/rpc"
 	"slices"
 	"strings"
+"sync"
 
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -119,6 +120,28 @@ func (a *Attachment) Expect(files snapshot.FileSet) {
 	if len(files) > 0 && !a.share.expects.Swap(true) {
 		a.client.rpc.Go("Control.Expect", Expectation{a.share.target, files}, &struct{}{}, make(chan *rpc.Call, 1))
 	}
+}
+
+func (c *controller) LoadUsual(target Target, _ *struct{}) error {
+	fs := c.volumes[target.Volume]
+	var layers []*attachment
+	fs.mu.Lock()
+	if a := fs.byTarget[target]; a != nil {
+		layers = a.learners()
+	}
+	fs.mu.Unlock()
+	var filling sync.WaitGroup
+	for _, layer := range layers {
+		filling.Add(1)
+		fs.startFill(false, func(f *fill) { f.addUsual(layer, "", "") }, filling.Done)
+	}
+	filling.Wait()
+	return nil
+}
+
+// LoadUsual puts a tree's usual files into the page cache now, and not once they are missed.
+func (a *Attachment) LoadUsual(ctx context.Context) {
+	_ = a.client.call(ctx, "Control.LoadUsual", a.share.target, &struct{}{}) // what stays cold is read later
 }
 
 func (c *controller) Usual(target Target, files *snapshot.FileSet) error {

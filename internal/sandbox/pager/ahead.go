@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"github.com/forkyard/forkyard/internal/x"
 	"context"
 	"errors"
 	"slices"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+"github.com/forkyard/forkyard/internal/store/pack"
+"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // A page that is brought in alone costs some fifty times as much as one that comes with its neighbours. But most
@@ -109,7 +112,11 @@ func (s *Space) startSweep(r Range, addr uint64) {
 	ctx, cancel := context.WithCancel(g.life)
 	s.stopSweep = cancel
 	g.work.Go(func() {
-		_ = eachPiece(ctx, slices.Concat(after, before), func(ctx context.Context, p piece) error { // faults report
+		pieces := slices.Concat(after, before)
+		if x.On("own") {
+		s.fetchOwn(ctx, pieces)
+		}
+		_ = eachPiece(ctx, pieces, func(ctx context.Context, p piece) error { // faults report
 			if err := g.pager.ahead(ctx, func() error { return s.loadWindow(ctx, p) }); !errors.Is(err, errStale) {
 				return err
 			}
@@ -120,6 +127,47 @@ func (s *Space) startSweep(r Range, addr uint64) {
 		defer s.seenMu.Unlock()
 		s.stopSweep = nil
 	})
+}
+
+// fetchOwn starts to bring into the chunk cache what some pieces have in the process's own blob. Such pages lie far
+// apart in memory but together in the store, so this takes a few requests, where loading takes one for each window.
+func (s *Space) fetchOwn(ctx context.Context, pieces []piece) {
+	g := s.group
+	cache, ok := g.pager.cfg.Chunks.(snapshot.Prefetcher)
+	if !ok {
+		return
+	}
+	origins := map[*Source][]uint64{}
+	for _, p := range pieces {
+		if p.own == nil || !s.firstFetch(p.Start) {
+			continue
+		}
+		for addr, e := range p.pages() {
+			if e.kind() == inOwnBlob {
+				origins[p.own] = append(origins[p.own], p.origin(addr))
+			}
+		}
+	}
+	var refs []pack.Ref
+	for source, offsets := range origins {
+		slices.Sort(offsets)
+		pages := excerpt(source.Blob, slices.Compact(offsets))
+		found, _ := pages.Refs(ctx, cache, 0, pages.Size()) // faults report
+		refs = append(refs, found...)
+	}
+	if refs != nil {
+		g.work.Go(func() { _ = cache.Prefetch(ctx, refs) })
+	}
+}
+
+// firstFetch is true once for each window.
+func (s *Space) firstFetch(addr uint64) bool {
+	s.seenMu.Lock()
+	defer s.seenMu.Unlock()
+	state := s.stateAt(addr)
+	first := !state.fetched
+	state.fetched = true
+	return first
 }
 
 var errNoRoom = errors.New("the host has no memory to read ahead")

@@ -37,6 +37,8 @@ type windowState struct {
 	// refuse them one request at a time.
 	mapped   bitmap
 	mappedAt uint64
+	// fetched says that a sweep has asked the store for the pages in the process's own blob.
+	fetched bool
 	// loading is set while the window is being read ahead, and closed afterwards.
 	loading chan struct{}
 }
