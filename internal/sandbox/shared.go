@@ -1,9 +1,6 @@
 package sandbox
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
 const (
 	// leastDropped is the least shared memory for which a family is disturbed.
@@ -53,16 +50,14 @@ func (rt *Runtime) SharedInUse(lately time.Duration) uint64 {
 	return rt.pager.SharedBytesUsedSince(time.Now().Add(-lately))
 }
 
-// DropShared frees the shared memory of the family that has gone unused for longest, and returns how much that was,
-// and whether it had been used lately. It spares those with a call under way, which would only read it again, and
-// unless evenActive those used lately.
-func (rt *Runtime) DropShared(_ context.Context, lately time.Duration, evenActive bool) (freed uint64, inUse bool) {
-	began := time.Now()
+// SharedEvicted returns how much shared memory has ever been dropped, in use or not, because nothing else would do.
+func (rt *Runtime) SharedEvicted() uint64 { return rt.pager.RelievedBytes() }
+
+// DropShared frees the shared memory of the family that has gone unused for longest, unless it has been used lately.
+// It returns how much that was.
+func (rt *Runtime) DropShared(lately time.Duration) uint64 {
+	unusedSince := time.Now().Add(-lately)
 	rt.noteUse()
-	unusedSince := began.Add(-lately)
-	if evenActive {
-		unusedSince = began
-	}
-	freed, lastUsed := rt.pager.Evict(leastDropped, unusedSince)
-	return freed, lastUsed.After(began.Add(-lately))
+	freed, _ := rt.pager.Evict(leastDropped, unusedSince)
+	return freed
 }

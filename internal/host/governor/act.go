@@ -1,7 +1,6 @@
 package governor
 
 import (
-	"github.com/forkyard/forkyard/internal/x"
 	"context"
 	"log/slog"
 	"maps"
@@ -19,6 +18,8 @@ const (
 	actionTimeout = time.Minute
 	// scratchAge is how long a capture may stay in memory only, in case it is uploaded or woken by then.
 	scratchAge = 500 * time.Millisecond
+	// pauseScratchAge replaces it during a pause, which captures no more than it is about to upload.
+	pauseScratchAge = 3 * time.Second
 )
 
 // carryOut starts a plan's actions, and waits for none.
@@ -36,7 +37,7 @@ func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 		case policy.DropCopies:
 			l.once(&l.droppingCopies, action, func() {
 				l.config.Chunks.DropPages()
-				l.config.Scratch.DropPages(scratchAge * time.Duration(1+5*x.Int("pipe", 0)))
+				l.config.Scratch.DropPages(l.scratchAge())
 			})
 		case policy.YieldCache:
 			l.once(&l.yielding, action, func() { l.config.Chunks.Yield(action.Bytes) })
@@ -55,6 +56,15 @@ func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 			go l.act(m, action)
 		}
 	}
+}
+
+func (g *Governor) scratchAge() time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.pauses > 0 {
+		return pauseScratchAge
+	}
+	return scratchAge
 }
 
 // once does an action on the host in the background, unless the last of its kind is still under way.
@@ -83,11 +93,7 @@ func (g *Governor) reclaimPiece(verb policy.Verb, activeWithin time.Duration) bo
 	if verb == policy.DropUnused || verb == policy.DropFiles {
 		return g.config.Files.Free(g.life, verb == policy.DropFiles)
 	}
-	freed, inUse := g.runtime.DropShared(g.life, activeWithin, verb == policy.DropActiveFamily)
-	if inUse {
-		g.sharedEvicted.Add(freed)
-	}
-	return freed > 0
+	return g.runtime.DropShared(activeWithin) > 0
 }
 
 // act does a slow action on one sandbox.

@@ -70,8 +70,8 @@ type Governor struct {
 	// refreshes has channels for the loop to close after its next step.
 	refreshes chan chan struct{}
 	store     atomic.Int32 // a policy.Store
-	// sharedInUse and sharedEvicted are for policy.Memory.
-	sharedInUse, sharedEvicted atomic.Uint64
+	// sharedInUse is for policy.Memory.
+	sharedInUse atomic.Uint64
 	// Each of these is set while that work is under way.
 	reclaiming, droppingCopies, yielding, measuringShared atomic.Bool
 

@@ -87,7 +87,7 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	sample.Memory.Private = sandboxes.Private
 	sample.Memory.Services = services.Anonymous
 	sample.Memory.SharedInUse = l.measureShared()
-	sample.Memory.SharedEvicted = l.sharedEvicted.Load()
+	sample.Memory.SharedEvicted = l.runtime.SharedEvicted()
 	sample.Memory.Stalled = l.runtime.Frozen() + l.config.Sandboxes.MemoryStall()
 
 	// Growth is counted from the first sample in which room is short, so nothing in that one may be stale.

@@ -59,8 +59,6 @@ const (
 	DropFiles
 	// DropIdleFamily drops the shared memory of a family that has not been called lately.
 	DropIdleFamily
-	// DropActiveFamily drops that of the least active family.
-	DropActiveFamily
 
 	verbCount
 )
@@ -70,7 +68,7 @@ var verbNames = [verbCount]string{
 	ParkIdle: "park_idle", ParkBusy: "park_busy", Displace: "displace",
 	Hold: "hold", Release: "release", SetPriority: "set_priority",
 	YieldCache: "yield_cache", DropCopies: "drop_copies", DropUnused: "drop_unused", DropFiles: "drop_files",
-	DropIdleFamily: "drop_idle_family", DropActiveFamily: "drop_active_family",
+	DropIdleFamily: "drop_idle_family",
 }
 
 func (v Verb) String() string { return verbNames[v] }
@@ -86,8 +84,8 @@ const (
 	WorkingSet   Reason = "working_set"
 	PinnedMemory Reason = "pinned_memory"
 	MemoryStall  Reason = "memory_stall"
-	LongIdle     Reason = "long_idle"
 	Compaction   Reason = "compaction"
+	LongIdle     Reason = "long_idle"
 
 	DiskShort          Reason = "disk"
 	MemoryAndDiskShort Reason = "memory_and_disk"

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"github.com/forkyard/forkyard/internal/x"
 	"cmp"
 	"math"
 	"slices"
@@ -252,14 +251,14 @@ func (p *Policy) admit(now time.Duration, r *request) {
 // On a full host commands miss pages, and when they outnumber the cores each miss waits for a core several times over.
 // So each takes longer, so more run together, and none is idle enough to be offloaded (journal/seats.md).
 func (p *Policy) slotLimit() int {
-	cores := max(4, p.sample.Cores) * x.Int("slots", 100) / 100
+	slots := int(float64(max(4, p.sample.Cores)) * p.settings.SlotsPerCore)
 	queued := slices.ContainsFunc(p.queue.waiting, func(r *request) bool { return r.why == CoresBusy })
 	switch {
 	case !p.usedLately(Low):
 	case p.sample.Runnable > 1:
-		return cores
+		return slots
 	case queued || p.usedLately(Emergency):
-		return 2 * cores
+		return 2 * slots
 	}
 	return math.MaxInt
 }

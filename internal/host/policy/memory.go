@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"github.com/forkyard/forkyard/internal/x"
 	"cmp"
 	"slices"
 	"time"
@@ -144,14 +143,14 @@ func (p *Policy) pauses() int {
 }
 
 // reclaim returns the actions that free page cache for the host as a whole, cheapest first.
+//
+// The memory of a family in use is not among them. Without it each sibling's offload writes whole pages in place of
+// deltas, and each call and each pause reads the family's memory again (journal/full-host-again.md).
 func (p *Policy) reclaim() (actions []Action) {
 	for _, rung := range []struct {
 		verb  Verb
 		above Mark
-	}{{DropUnused, High}, {DropIdleFamily, Critical}, {DropFiles, Critical}, {DropActiveFamily, Emergency}} {
-		if rung.verb == DropActiveFamily && x.On("keep") {
- continue
-}
+	}{{DropUnused, High}, {DropIdleFamily, Critical}, {DropFiles, Critical}} {
 		if target := p.ofLimit(rung.above); p.sample.Memory.Used > target {
 			actions = append(actions, Action{Verb: rung.verb, Why: UsedMemory, Bytes: target})
 		}
@@ -160,7 +159,7 @@ func (p *Policy) reclaim() (actions []Action) {
 }
 
 // workers is how many actions of one kind may run at once. They must leave cores for the sandboxes.
-func (p *Policy) workers() int { return max(2, p.sample.Cores/x.Int("wdiv", 2)) }
+func (p *Policy) workers() int { return max(2, p.sample.Cores/2) }
 
 // park frees pinned memory, and parks what is worth parking for other reasons.
 func (st *step) park() {
@@ -177,7 +176,8 @@ func (st *step) park() {
 		switch {
 		case s.WantsCompaction:
 			why = Compaction
-		case !x.On("nopark") && st.short() && st.idleFor(s) > st.queue.longIdle:
+		// A park writes again all that has been offloaded, to free only the little that is left.
+		case st.hotSet() > st.ofLimit(Critical) && st.idleFor(s) > st.queue.longIdle:
 			why = LongIdle
 		}
 		// These are not urgent, so they leave workers for the parks that are.
@@ -279,7 +279,7 @@ func (st *step) evict(s *Sandbox, park Verb) bool {
 // offload moves to the disk what idle sandboxes have written, the largest first. The disk sets the pace, so it
 // begins well before memory is short.
 func (st *step) offload() {
-	why, need := WorkingSet, less(st.workingSet(), st.sample.Memory.Limit*uint64(x.Int("off", 60))/100)
+	why, need := WorkingSet, less(st.workingSet(), st.ofLimit(Low))
 	if over := less(st.sample.Memory.Used, st.ofLimit(Critical)); over > need {
 		why, need = UsedMemory, over
 	}
@@ -296,10 +296,6 @@ func (st *step) offload() {
 		return !s.Parked && st.betweenCalls(s) && worthIt && !declined
 	})
 	slices.SortStableFunc(written, func(a, b *Sandbox) int { return cmp.Compare(b.Offloadable, a.Offloadable) })
-	if x.On("worth") {
-		worth := func(s *Sandbox) float64 { return float64(s.Offloadable) * st.idleFor(s).Seconds() }
-		slices.SortStableFunc(written, func(a, b *Sandbox) int { return cmp.Compare(worth(b), worth(a)) })
-	}
 	for _, s := range written {
 		if st.freeing < need && st.count[Offload] < st.workers() && st.diskFits(s.Offloadable) {
 			st.start(s, Offload, why)
@@ -331,7 +327,7 @@ func (st *step) dropCaches() {
 			st.start(s, WriteBack, UsedMemory)
 		case !st.doneSinceCall(s, DropCache):
 			st.start(s, DropCache, UsedMemory)
-		case st.short() && st.idleFor(s) > map[bool]time.Duration{false: st.settings.MinLongIdle, true: st.queue.longIdle}[x.On("names")] && !st.doneSinceCall(s, DropNames):
+		case st.short() && st.idleFor(s) > st.queue.longIdle && !st.doneSinceCall(s, DropNames):
 			st.start(s, DropNames, UsedMemory)
 		}
 	}

@@ -14,9 +14,10 @@
 //	           used                        working set                pinned
 //	Low        drop second copies;         offload idle sandboxes     park idle sandboxes
 //	           limit commands to cores
-//	High       drop unattached files       park the long idle         refuse forks; move to storage if the disk is spent
-//	Critical   drop files, idle families   refuse new groups          park busy sandboxes; commands and wakes take turns
-//	Emergency  drop families in use
+//	High       drop unattached files       drop cached file names     refuse forks; move to storage if the disk is spent
+//	Critical   drop files, idle families   park the long idle;        park busy sandboxes; commands and wakes take turns
+//	                                       refuse new groups
+//	Emergency  limit commands even while cores are idle
 //
 // Invariants:
 //   - A sandbox has at most one slow action under way, and what that will free is not asked for a second time.

@@ -1,7 +1,6 @@
 package policy
 
 import "time"
-import "github.com/forkyard/forkyard/internal/x"
 
 // A Mark is a point on the scale of memory. The package comment says what happens above each.
 type Mark int
@@ -63,7 +62,9 @@ type Settings struct {
 	// MinDisplace is the least of the disk for which that is done when it cannot end the shortage.
 	MinDisplace uint64
 
-	// On a full host a command has a core to itself for SlotTime at most, or until it has used none for SlotIdle.
+	// A full host runs SlotsPerCore commands for each core, as they spend some of their time waiting for pages.
+	SlotsPerCore float64
+	// A command has its slot for SlotTime at most, or until it has used no CPU for SlotIdle.
 	SlotTime, SlotIdle time.Duration
 	// A group waits for its slowest rollout. So a command queues as if it had come earlier by the time that its
 	// sandbox's commands have taken so far, up to MaxHeadStart.
@@ -78,7 +79,7 @@ type Settings struct {
 // Defaults returns the settings that hosts use. journal/policy.md says where they come from.
 func Defaults() Settings {
 	return Settings{
-		Marks:        [markCount]float64{Low: float64(x.Int("low", 60)) / 100, High: 0.75, Critical: 0.88, Emergency: 0.95},
+		Marks:        [markCount]float64{Low: 0.60, High: 0.75, Critical: 0.88, Emergency: 0.95},
 		Hysteresis:   0.05,
 		Window:       5 * time.Second,
 		MaxStall:     0.25,
@@ -109,7 +110,8 @@ func Defaults() Settings {
 
 		SlotTime:     3 * time.Second,
 		SlotIdle:     400 * time.Millisecond,
-		MaxHeadStart: time.Duration(x.Int("hs", 6)) * time.Second,
+		SlotsPerCore: 1.5,
+		MaxHeadStart: 30 * time.Second,
 
 		CPUBurst:  4 * time.Second,
 		CPUWindow: 30 * time.Second,

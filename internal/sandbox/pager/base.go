@@ -188,6 +188,9 @@ func (p *Pager) Evict(least uint64, since time.Time) (freed uint64, lastUsed tim
 	return 0, time.Time{}
 }
 
+// RelievedBytes returns how much Relieve has ever evicted.
+func (p *Pager) RelievedBytes() uint64 { return p.relievedBytes.Load() }
+
 // Relieve evicts bases, in use or not, until they have made up for Config.Shortage.
 func (p *Pager) Relieve() {
 	shortage := p.cfg.Shortage()
@@ -196,6 +199,7 @@ func (p *Pager) Relieve() {
 	}
 	for _, b := range p.evictionOrder() {
 		freed := b.evict()
+		p.relievedBytes.Add(freed)
 		if freed >= shortage {
 			return
 		}

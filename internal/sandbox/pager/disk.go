@@ -1,9 +1,6 @@
 package pager
 
 import (
-	"github.com/forkyard/forkyard/internal/store/pagecache"
-	"context"
-	"github.com/forkyard/forkyard/internal/x"
 	"cmp"
 	"errors"
 	"fmt"
@@ -100,17 +97,10 @@ func (d *disk) allocate(sums []uint32) (fd int, slots []uint32, err error) {
 }
 
 // write stores pages, which lie end to end in data, and returns their slots.
-func (d *disk) write(ctx context.Context, data []byte) ([]uint32, error) {
+func (d *disk) write(data []byte) ([]uint32, error) {
 	sums := make([]uint32, len(data)/pageSize)
 	for i := range sums {
 		sums[i] = crc32.Checksum(pageOf(data, i), castagnoli)
-	}
-	if x.On("lim") {
-		done, err := pagecache.Writing(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer done()
 	}
 	fd, slots, err := d.allocate(sums)
 	if err != nil {
@@ -148,9 +138,6 @@ func (d *disk) read(reads []slotRead) error {
 	}
 	d.mu.Unlock()
 
-	if x.On("rlim") {
-		defer pagecache.Reading(len(reads) * pageSize)()
-	}
 	unwanted, giveBack := borrow(longestGap)
 	defer giveBack()
 	for rest := reads; len(rest) > 0; {

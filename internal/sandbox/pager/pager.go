@@ -82,8 +82,9 @@ type Pager struct {
 	// shared is the root of the file system that holds the bases.
 	shared *os.File
 	// loaders bounds the windows that are being read ahead, and so the memory of their buffers.
-	loaders     *semaphore.Weighted
-	sharedBytes atomic.Int64
+	loaders       *semaphore.Weighted
+	sharedBytes   atomic.Int64
+	relievedBytes atomic.Uint64
 	// aheadBytes is the private pages that are being read ahead, and copiedBytes all that have ever been installed.
 	aheadBytes  atomic.Int64
 	copiedBytes atomic.Uint64
