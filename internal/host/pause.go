@@ -1,7 +1,6 @@
 package host
 
 import (
-	"github.com/forkyard/forkyard/internal/x"
 	"cmp"
 	"context"
 	"log/slog"
@@ -245,7 +244,8 @@ func (h *Host) flushStopped(ctx context.Context, up *upload, saves []*stopped) (
 	return stored.upload, err
 }
 
-// stopAndAddLocked captures a sandbox, and adds it to up when writing has room for it.
+// stopAndAddLocked captures a sandbox and adds it to up, when writing has room for it. A capture that had to wait
+// would be written to the disk meanwhile, and read back.
 func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *upload, writing *semaphore.Weighted, how pause) (err error) {
 	b := s.box
 	if in := b.live.Load(); in != nil && in.Err() != nil {
@@ -255,26 +255,14 @@ func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *upload, wri
 	if err := h.ownLocked(b); err != nil || in == nil {
 		return err
 	}
-	if x.On("pipe") {
-		weight := int64(min(max(in.CaptureBytes(), leastWriting), writingBytes/2))
-		if err := writing.Acquire(ctx, weight); err != nil {
-			return err
-		}
-		defer writing.Release(weight)
-		if s.capture, err = h.stop(ctx, in, how, in.Stop); err != nil {
-			return err
-		}
-		s.root, err = up.add(ctx, s.capture.Root, b.record.Root)
-		return err
-	}
-	if s.capture, err = h.stop(ctx, in, how, in.Stop); err != nil {
-		return err
-	}
-	weight := int64(min(max(in.DiskBytes()+in.WakeBytes(), leastWriting), writingBytes/2))
+	weight := int64(min(max(in.CaptureBytes()+in.WakeBytes(), leastWriting), writingBytes/2))
 	if err := writing.Acquire(ctx, weight); err != nil {
 		return err
 	}
 	defer writing.Release(weight)
+	if s.capture, err = h.stop(ctx, in, how, in.Stop); err != nil {
+		return err
+	}
 	s.root, err = up.add(ctx, s.capture.Root, b.record.Root)
 	return err
 }
