@@ -1,7 +1,6 @@
 package pager
 
 import (
-	"github.com/forkyard/forkyard/internal/x"
 	"context"
 	"errors"
 	"slices"
@@ -12,8 +11,8 @@ import (
 
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
-"github.com/forkyard/forkyard/internal/store/pack"
-"github.com/forkyard/forkyard/internal/store/snapshot"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // A page that is brought in alone costs some fifty times as much as one that comes with its neighbours. But most
@@ -113,9 +112,7 @@ func (s *Space) startSweep(r Range, addr uint64) {
 	s.stopSweep = cancel
 	g.work.Go(func() {
 		pieces := slices.Concat(after, before)
-		if x.On("own") {
 		s.fetchOwn(ctx, pieces)
-		}
 		_ = eachPiece(ctx, pieces, func(ctx context.Context, p piece) error { // faults report
 			if err := g.pager.ahead(ctx, func() error { return s.loadWindow(ctx, p) }); !errors.Is(err, errStale) {
 				return err
