@@ -97,7 +97,7 @@ type Host struct {
 	alone chan struct{}
 	// resuming bounds the sandboxes of batches that have been claimed and not yet started.
 	resuming *semaphore.Weighted
-	batches batches
+	batches  batches
 	// written is how much this incarnation has put in the store.
 	written atomic.Uint64
 	// renewals counts the tries at renewing, however they ended.

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"github.com/forkyard/forkyard/internal/x"
 	"cmp"
 	"context"
 	"errors"
@@ -104,16 +103,12 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 		if in := h.running(id); in != nil {
 			defer h.governor.KeepResident(in.Sandbox)()
 			loading.Go(func() { in.AwaitWarm(ctx) })
-			if x.On("files") {
 			files.Do(func() { loading.Go(func() { in.LoadUsualFiles(ctx) }) })
-			}
 		}
 	}
 	loading.Wait()
 	loaded()
-	if x.On("first") {
 	h.batches.await(ctx)
-	}
 	if err := h.mayAnswer(ctx); err != nil {
 		return nil, err
 	}

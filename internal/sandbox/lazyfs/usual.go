@@ -6,7 +6,7 @@ import (
 	"net/rpc"
 	"slices"
 	"strings"
-"sync"
+	"sync"
 
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
