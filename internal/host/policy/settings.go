@@ -111,7 +111,7 @@ func Defaults() Settings {
 		SlotTime:     3 * time.Second,
 		SlotIdle:     400 * time.Millisecond,
 		SlotsPerCore: 1.5,
-		MaxHeadStart: 30 * time.Second,
+		MaxHeadStart: 6 * time.Second,
 
 		CPUBurst:  4 * time.Second,
 		CPUWindow: 30 * time.Second,
