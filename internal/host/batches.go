@@ -6,10 +6,11 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/forkyard/forkyard/api"
 )
 
-// othersTimeout is the longest that a batch which is ready waits for others. They may be waiting for room, which
-// only its own sandboxes can make.
+// othersTimeout is the longest that a batch which is ready waits for others, which may be held up by anything.
 const othersTimeout = 15 * time.Second
 
 // batches follows the batch resumes that are under way.
@@ -40,7 +41,7 @@ func (b *batches) begin() (end func()) {
 
 // await waits for the batches that are under way now, and not for those that begin later.
 func (b *batches) await(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, othersTimeout)
+	ctx, cancel := context.WithTimeout(ctx, api.WaitBefore(ctx, othersTimeout))
 	defer cancel()
 	b.mu.Lock()
 	others := slices.Collect(maps.Keys(b.underWay))

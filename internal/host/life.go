@@ -82,7 +82,12 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 		return h.resume(ctx, req, admitted)
 	}
 
-	loaded := h.batches.begin()
+	// A batch that has waited already, for room or for a dead host's term, neither waits for others nor is waited for.
+	together := &h.batches
+	if req.Queue.AsDuration() > 0 || req.Waited.AsDuration() > time.Second {
+		together = new(batches)
+	}
+	loaded := together.begin()
 	defer loaded()
 	// Batches claim no faster than they start. A preemption ends on all hosts at
 	// once, and its claims would keep their renewals waiting in etcd.
@@ -108,7 +113,7 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	}
 	loading.Wait()
 	loaded()
-	h.batches.await(ctx)
+	together.await(ctx)
 	if err := h.mayAnswer(ctx); err != nil {
 		return nil, err
 	}

@@ -25,6 +25,8 @@ const (
 	pauseGroup = 32
 	// stopTimeout keeps one sandbox from using up the time of those that are paused with it.
 	stopTimeout = 2 * time.Minute
+	// A capture that has taken slowCapture lets others of its group be written meanwhile.
+	slowCapture = 3 * time.Second
 	// commitInterval is how often a long pause looks for sandboxes whose packs have reached the store.
 	commitInterval = time.Second
 	// Of a group, sandboxes of about writingBytes are written at a time, each counting for at least
@@ -259,8 +261,18 @@ func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *upload, wri
 	if err := writing.Acquire(ctx, weight); err != nil {
 		return err
 	}
+	giveWay := time.AfterFunc(slowCapture, func() { writing.Release(weight) })
+	s.capture, err = h.stop(ctx, in, how, in.Stop)
+	if !giveWay.Stop() {
+		if err != nil {
+			return err
+		}
+		if err := writing.Acquire(ctx, weight); err != nil {
+			return err
+		}
+	}
 	defer writing.Release(weight)
-	if s.capture, err = h.stop(ctx, in, how, in.Stop); err != nil {
+	if err != nil {
 		return err
 	}
 	s.root, err = up.add(ctx, s.capture.Root, b.record.Root)
