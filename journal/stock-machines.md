@@ -40,16 +40,22 @@ With that, and two cores that it had to itself, `make stock` passed in 10.4 minu
 The udev rule of the outside check hid every loop device from systemd, which would have broken other users of them. Ours matches only files in a host's directory.
 A device that has just been released has no file, so udev still looks at it then; the check's saving (11.8 s of CPU down to 4.0, for 80 emulated forks) is not measured for this rule.
 
-## All of the sandbox's tests, once
-`make stock STOCK=all` took 28 minutes, on an early version of the pager and not on the final code. Five tests failed:
+## All of the sandbox's tests
+`make stock STOCK=all` takes about an hour on six cores. Its first run, on an early version of the pager, failed five tests, and two later runs one each. No failure was the system's:
 
-| Test | Where | Why |
+| Test | Where | Why, and what changed |
 |---|---|---|
-| `ShortCommandsSurviveTorture` | both | It parks every few milliseconds, and an emulated command then does not finish in two minutes. The outside check saw it pass with longer gaps. |
-| `keeps_overflowed_inotify_queues` | both | Its set-up takes over a minute, before any capture. |
-| `TestGdbReadsOffloadedMemory` | both | The guest has no gdb. |
-| `PrioritiesReachTheKernel` | 6.12 | It expects the CPU quota that we withhold before 6.18, which is still judged by version. |
-| `TestMovesBetweenKernelsLeaveOneProxy` | both | It counted the pages of stubs, of which Debian 13's Python needs one more. It now counts from a first capture, and passes on 7.3. |
+| `ShortCommandsSurviveTorture` | both | It parked so often that an emulated command never finished. Its gaps now follow the time of one wake. |
+| `keeps_overflowed_inotify_queues`, `AllowanceEndsWithTheCopies` | both | Their set-up takes over a minute. A command now has five. |
+| `TestGdbReadsOffloadedMemory` | both | The guest had no gdb. |
+| `PrioritiesReachTheKernel` | 6.12 | It expected the CPU quota that we withhold before 6.18, which is still judged by version. |
+| `TestMovesBetweenKernelsLeaveOneProxy` | both | It counted the pages of stubs, of which Debian 13's Python needs one more. It now counts from a first capture. |
+| `gathered_transfers` | 7.3 | In gaps of 20 ms it got too little done to finish in five minutes. They now widen after the first minute, and it then passed three times of three, in 72 to 78 s. |
+
+At be4d475 every test beneath `internal/sandbox` passed on 6.12, and all but the last of those on 7.3.
+
+With Debian 13's gcc 14, the tests' C files compile, the race detector builds, and apt can resolve every package that `make test` names. The whole of `make test` has not been run there.
+`make upgrade FROM=fad3d7c` passed: one gateway and one host were upgraded, and then every key was rotated, while six sandboxes counted without a gap.
 
 ## Not known
 Speed on cgroup v2, SELinux, and a real container engine. The container in the tests is a mount namespace with a copy of `/dev`.

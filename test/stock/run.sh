@@ -3,7 +3,7 @@
 # tests of this directory and those of the packages that differ most with the kernel and the version of cgroups.
 #
 #   run.sh          what CI runs
-#   run.sh all      also every test of internal/sandbox, which takes half an hour
+#   run.sh all      also every test of internal/sandbox, which takes about an hour
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 guest=test/stock/guest.sh
