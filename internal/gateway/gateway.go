@@ -52,7 +52,7 @@ type Gateway struct {
 	// routes remembers each sandbox's host, so that a call needs no etcd read.
 	routes *otter.Cache[string, *peer]
 
-	// sentAhead has the digests that heirs are being told to fetch.
+	// sentAhead has the digests that failover targets are being told to fetch.
 	sentAhead sync.Map
 
 	mu    sync.Mutex

@@ -26,7 +26,7 @@ type wish struct {
 	parent, needs string
 	// limits are those of each.
 	limits *api.Limits
-	// home is where parent was taken, if that is known, or the heir of lost sandboxes.
+	// home is where parent was taken, if that is known, or the failover target of lost sandboxes.
 	home ledger.IncarnationID
 	// packs is how many of parent's are not an image's.
 	packs int

@@ -91,8 +91,8 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 	w.returning = len(ids) > 1
 	lost := slices.IndexFunc(records, func(s *ledger.Sandbox) bool { return !s.Paused() })
 	if lost >= 0 {
-		if heir, ok := g.heir(records[lost]); ok {
-			w.home, w.fresh = heir.ID, true
+		if target, ok := g.failoverTarget(records[lost]); ok {
+			w.home, w.fresh = target.ID, true
 		}
 	}
 	// On a full host they would otherwise queue behind every call that has come since theirs died.

@@ -22,16 +22,16 @@ const (
 	// mostResent bounds the bytes of a save that is written again, and mostTries how often it is in all.
 	mostResent = 24 << 20
 	mostTries  = 4
-	// Each save earns resendShare of its units, up to resendPurse, so that a store that is slow for all gets little more to do.
-	resendShare = 0.1
-	resendPurse = 8
+	// Each save earns resendShare of its units, up to resendBudget, so that a store that is slow for all gets little more to do.
+	resendShare  = 0.1
+	resendBudget = 8
 )
 
 // resender learns how long the store takes to finish a save.
 type resender struct {
 	mu    sync.Mutex
 	mean  time.Duration // for each unit
-	spent float64       // of the purse
+	spent float64       // of the budget
 }
 
 func (r *resender) late(units float64) time.Duration {
@@ -43,7 +43,7 @@ func (r *resender) late(units float64) time.Duration {
 func (r *resender) spend(units float64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.spent+units > resendPurse {
+	if r.spent+units > resendBudget {
 		return false
 	}
 	r.spent += units

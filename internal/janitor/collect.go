@@ -207,7 +207,7 @@ func (j *Janitor) removeGhosts(ctx context.Context, packs, deleted listing) erro
 	return nil
 }
 
-// collectInBackground returns a chore that lists a large store a slice at a time.
+// collectInBackground returns a task that lists a large store a slice at a time.
 // It may thus take a round of slices to find a pack that was garbage from the start.
 func (j *Janitor) collectInBackground() func(context.Context) error {
 	// A ghost shows when its slice is next listed.
@@ -240,7 +240,7 @@ func (j *Janitor) collectInBackground() func(context.Context) error {
 		if err != nil {
 			return err
 		}
-		// This figure is too old to admit writes by. With a capacity, another chore measures.
+		// This figure is too old to admit writes by. With a capacity, another task measures.
 		if lately[turn%len(lately)] = now; j.config.Capacity > 0 {
 			return nil
 		}

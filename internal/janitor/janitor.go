@@ -4,7 +4,7 @@
 // Any number of janitors may run, and any may stop at any point. Each step is a
 // compare-and-swap in the ledger or the deletion of a pack that nothing can
 // reach again, so no two janitors need to agree. To save work, all but the
-// first that can reach the store leave the periodic chores alone.
+// first that can reach the store leave the periodic tasks alone.
 package janitor
 
 import (
@@ -24,7 +24,7 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// How often each chore is done, at most.
+// How often each task is done, at most.
 const (
 	failoverInterval = 500 * time.Millisecond
 	expiryInterval   = time.Second
@@ -35,7 +35,7 @@ const (
 	historyInterval  = time.Minute
 	probeInterval    = 5 * time.Second
 
-	// A chore that reads everything rests this many times as long as it took.
+	// A task that reads everything rests this many times as long as it took.
 	restFactor = 10
 	// quicklyListed is the size up to which a store is listed whenever somebody asks about it.
 	quicklyListed = 4 << 30
@@ -102,14 +102,14 @@ func New(config Config) (*Janitor, error) {
 	}, nil
 }
 
-// Run registers the janitor and does its chores until ctx ends, when it returns
+// Run registers the janitor and does its tasks until ctx ends, when it returns
 // nil. It rides out any outage, and fails only if etcd holds another cluster.
 func (j *Janitor) Run(parent context.Context) error {
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
-	var chores sync.WaitGroup
+	var tasks sync.WaitGroup
 	every := func(name string, interval, rest time.Duration, do func(context.Context) error) {
-		chores.Go(func() {
+		tasks.Go(func() {
 			for ctx.Err() == nil {
 				began := time.Now()
 				if err := do(ctx); errors.Is(err, ledger.ErrWrongCluster) {
@@ -142,7 +142,7 @@ func (j *Janitor) Run(parent context.Context) error {
 			return err
 		}))
 	}
-	chores.Wait()
+	tasks.Wait()
 
 	if self := j.self.Swap(nil); self != nil {
 		// If this fails, another janitor fences it.
@@ -179,14 +179,14 @@ func (j *Janitor) renew(ctx context.Context) error {
 	return err
 }
 
-// probeStore notes whether the store answers. If it does not, other janitors take this one's chores.
+// probeStore notes whether the store answers. If it does not, other janitors take this one's tasks.
 func (j *Janitor) probeStore(ctx context.Context) error {
 	err := blob.Probe(ctx, j.store)
 	j.stranded.Store(err != nil)
 	return err
 }
 
-// ifFirst does a chore only if no live janitor comes before this one.
+// ifFirst does a task only if no live janitor comes before this one.
 func (j *Janitor) ifFirst(do func(context.Context) error) func(context.Context) error {
 	return func(ctx context.Context) error {
 		if self, all := j.self.Load(), j.members.Janitors(); self != nil && len(all) > 0 && all[0].ID == self.ID {

@@ -67,7 +67,7 @@ func (p *process) register(role ledger.Role, renewed func(sent time.Time)) (*led
 	renewed(sent)
 	go func() {
 		defer p.kill()
-		for ctx := context.WithValue(p.ctx, choreKey{}, true); ; renewed(sent) {
+		for ctx := context.WithValue(p.ctx, taskKey{}, true); ; renewed(sent) {
 			time.Sleep(ledger.RenewInterval)
 			if sent = time.Now(); p.ledger.Renew(ctx, inc, nil) != nil {
 				return

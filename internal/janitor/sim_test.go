@@ -57,7 +57,7 @@ type call struct {
 	from   *process
 	what   string
 	writes bool
-	chore  bool // a renewal, which is no part of from.op
+	task   bool // a renewal, which is no part of from.op
 	apply  func()
 	reply  chan error
 	// An orphan's caller has given up. It may still be applied, once it is due.
@@ -98,13 +98,13 @@ type world struct {
 	trace   uint64
 }
 
-type choreKey struct{}
+type taskKey struct{}
 
 func (p *process) call(ctx context.Context, what string, writes bool, apply func()) error {
 	if err := cmp.Or(p.ctx.Err(), ctx.Err()); err != nil {
 		return err
 	}
-	c := &call{from: p, what: what, writes: writes, chore: ctx.Value(choreKey{}) != nil, apply: apply, reply: make(chan error, 1)}
+	c := &call{from: p, what: what, writes: writes, task: ctx.Value(taskKey{}) != nil, apply: apply, reply: make(chan error, 1)}
 	p.mu.Lock()
 	p.pending = append(p.pending, c)
 	p.mu.Unlock()
@@ -249,7 +249,7 @@ func (w *world) step() {
 	w.mu.Unlock()
 
 	if applied {
-		if c.apply(); c.writes && !c.chore {
+		if c.apply(); c.writes && !c.task {
 			w.checkRecords()
 		}
 	}
@@ -271,11 +271,11 @@ func (w *world) decide(c *call, now time.Time) (applied bool, reply error, dies 
 		w.counts["late arrivals"]++
 		return true, nil, false
 	}
-	if !c.chore {
+	if !c.task {
 		p.calls++
 	}
 	when := -1
-	if k := w.crash; k != nil && !c.chore && p.op == k.op && p.calls == k.n {
+	if k := w.crash; k != nil && !c.task && p.op == k.op && p.calls == k.n {
 		when, w.crash = k.when, nil
 	} else if w.rand.Float64() < w.faults {
 		w.counts["faults"]++
@@ -299,7 +299,7 @@ func (w *world) decide(c *call, now time.Time) (applied bool, reply error, dies 
 		when = w.rand.IntN(3)
 	}
 	// Most races need one actor to dawdle between two calls while others do much.
-	if when < 0 && !c.chore && w.rand.Float64() < 3*w.faults {
+	if when < 0 && !c.task && w.rand.Float64() < 3*w.faults {
 		return true, frozenFor(long() / 3), false
 	}
 	if when < 0 {

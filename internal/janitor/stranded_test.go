@@ -33,7 +33,7 @@ func (f *farSide) List(ctx context.Context, prefix string, fn func(blob.Info) er
 	return f.bucket.List(ctx, prefix, fn)
 }
 
-func TestAJanitorWithoutTheStoreLeavesItsChoresToAnother(t *testing.T) {
+func TestAJanitorWithoutTheStoreLeavesItsTasksToAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		etcd, store := kvtest.New(), newBucket()
 		y, far := newYard(t, etcd, store), &farSide{bucket: store}

@@ -18,7 +18,7 @@ import (
 
 const (
 	formatVersion = 2
-	// stampingVersion is the first whose writers stamp shelves. The one before is otherwise the same.
+	// stampingVersion is the first whose writers stamp shards. The one before is otherwise the same.
 	stampingVersion = 2
 )
 

@@ -32,7 +32,7 @@ const (
 	// Indexes, written in the same transaction as their records.
 	snapshotLabelPrefix  = "fy/k/" // + label hash + id
 	ownerPrefix          = "fy/o/" // + incarnation + id
-	stampPrefix          = "fy/c/" // + shelf: the last transaction that may have changed it
+	stampPrefix          = "fy/c/" // + shard: the last transaction that may have changed it
 	tombstonePrefix      = "fy/t/" // + id
 	sandboxExpiryPrefix  = "fy/e/" // + time + id
 	snapshotExpiryPrefix = "fy/d/" // + time + id

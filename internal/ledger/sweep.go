@@ -111,7 +111,7 @@ func (l *Ledger) Tombstones(ctx context.Context) (map[IncarnationID][]string, er
 }
 
 // Tidy removes the ledger's own leftovers: uploads of dead incarnations, label
-// entries and old receipts of empty families, stamps of empty shelves, and unused lanes.
+// entries and old receipts of empty families, stamps of empty shards, and unused lanes.
 func (l *Ledger) Tidy(ctx context.Context, clock Clock) error {
 	now := clock.Now()
 	return errors.Join(

@@ -38,10 +38,10 @@ func (b box) inFlight(req *api.ExecRequest) (*result, <-chan error) {
 }
 
 var captureTests = map[string]func(*testing.T, *yard){
-	"AnyOrderOfRelief":           testAnyOrderOfRelief,
-	"AShedOfNothingHoldsNothing": testAShedOfNothingHoldsNothing,
-	"ACallEndsEveryChore":        testACallEndsEveryChore,
-	"ShedKeepsDatabasesKnown":    testShedKeepsDatabasesKnown,
+	"AnyOrderOfRelief":               testAnyOrderOfRelief,
+	"AnOffloadOfNothingHoldsNothing": testAnOffloadOfNothingHoldsNothing,
+	"ACallEndsEveryBackgroundTask":   testACallEndsEveryBackgroundTask,
+	"OffloadKeepsDatabasesKnown":     testOffloadKeepsDatabasesKnown,
 	"ParkingIsNotTakenForAnExit": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		b.must(&api.ExecRequest{Target: key("k"), Script: "read; echo lived", KeepStdin: true, Background: true})

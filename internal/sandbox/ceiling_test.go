@@ -171,7 +171,7 @@ func testStallsGoUnnoticed(t *testing.T, y *yard) {
 	equal(t, r.out()+r.stderr.String(), "[]\n")
 }
 
-// Discarding restored memory has us run calls in the thread. A stall in the middle of those kept the next thaw from being mended.
+// Discarding restored memory has us run calls in the thread. A stall in the middle of those kept the next thaw from restarting calls.
 func testStallsAmidDiscards(t *testing.T, y *yard) {
 	const discards = `
 heap = mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE)

@@ -79,9 +79,9 @@ func (s *Sandbox) Hold(on bool) {
 	s.applyHold()
 	if on { // writing its files back takes blocks too
 		s.mu.Lock()
-		chores := slices.Clone(s.chores)
+		background := slices.Clone(s.background)
 		s.mu.Unlock()
-		callOff(chores)
+		callOff(background)
 		s.awaitFreeze()
 	}
 }

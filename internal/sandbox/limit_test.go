@@ -16,7 +16,7 @@ var interludes = map[string]func(b box, y *yard) box{
 		return b
 	},
 	"an offload": func(b box, _ *yard) box {
-		b.shedWhenIdle()
+		b.offloadWhenIdle()
 		return b
 	},
 	"a pause": func(b box, y *yard) box {

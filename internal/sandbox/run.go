@@ -89,7 +89,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	if r.processes, err = process.Open(j.PID(), r.memory); err != nil {
 		return err
 	}
-	j.MendStalls(r.processes.Mend)
+	j.WrapThaws(r.processes.HideFreeze)
 	r.processes.SetFreezer(j)
 	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten, Filler: s.disk})
 	r.processes.ShowMachine(process.Machine{

@@ -98,10 +98,10 @@ type Sandbox struct {
 	// endStop ends the hold that Stop began.
 	endStop func()
 	started bool // it has been resident
-	// chores are under way, and give way to a call.
-	chores    []*chore
-	calls     int
-	idleSince time.Time
+	// background has the tasks that are under way, and give way to a call.
+	background []*backgroundTask
+	calls      int
+	idleSince  time.Time
 	// wakes counts the callers that wait for it to wake.
 	wakes         int
 	residentSince time.Time
@@ -318,13 +318,13 @@ func (s *Sandbox) call(ctx context.Context, f func(context.Context) error) error
 func (s *Sandbox) beginCall() (end func()) {
 	s.mu.Lock()
 	s.calls++
-	chores, r := slices.Clone(s.chores), s.run
+	background, r := slices.Clone(s.background), s.run
 	s.mu.Unlock()
 	if r != nil {
 		r.memory.Touch(time.Now())
 		r.lookAtLimit()
 	}
-	callOff(chores)
+	callOff(background)
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -412,27 +412,27 @@ func (s *Sandbox) OffloadedBytes() uint64 {
 	return 0
 }
 
-// ShedFiles frees the memory that holds the larger files that the sandbox has written. It waits for the disk.
+// WriteBack frees the memory that holds the larger files that the sandbox has written. It waits for the disk.
 // It gives way to a call: a file that we hold open would keep its room on the disk after the call has deleted it.
-func (s *Sandbox) ShedFiles() {
+func (s *Sandbox) WriteBack() {
 	ctx, finish := s.untilCalled(context.Background())
 	defer finish()
 	if d := s.currentDisk(); d != nil && ctx.Err() == nil {
-		d.Shed(ctx)
+		d.WriteBack(ctx)
 	}
 }
 
-// ShedNames frees the kernel's records of the files that the sandbox has looked at.
-func (s *Sandbox) ShedNames() {
+// DropNames frees the kernel's records of the files that the sandbox has looked at.
+func (s *Sandbox) DropNames() {
 	if d := s.currentDisk(); d != nil {
-		d.ShedNames()
+		d.DropNames()
 	}
 }
 
-// ShedCache frees the page cache of the large inherited files that only this sandbox has.
-func (s *Sandbox) ShedCache(ctx context.Context) {
+// DropCache frees the page cache of the large inherited files that only this sandbox has.
+func (s *Sandbox) DropCache(ctx context.Context) {
 	if d := s.currentDisk(); d != nil {
-		d.Lower().Shed(ctx)
+		d.Lower().DropCache(ctx)
 	}
 }
 

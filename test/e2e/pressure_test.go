@@ -10,8 +10,8 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
-// A host whose memory is mostly shared sheds what siblings have written, and leaves them running.
-func TestAFullHostShedsWrittenMemory(t *testing.T) {
+// A host whose memory is mostly shared offloads what siblings have written, and leaves them running.
+func TestAFullHostOffloadsWrittenMemory(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB").AcceptInterrupted()
 	parent := must(c.Create(t.Context(), "base", client.Options{}))(t)

@@ -42,8 +42,8 @@ plant() {
 run_bugs() {
 	plant "the collector ignores open uploads" ledger/roots.go 's/held || r.Uploads\[id.Upload\]/held/'
 	plant "the collector lists after reading roots" janitor/collect.go 's/^\tdeleted = listing{}/\tpacks, _ = j.list(ctx)\n&/'
-	plant "roots are read at several revisions" ledger/shelves.go 's/r.shelves(ctx, roots.Rev,/r.shelves(ctx, 0,/'
-	plant "a shelf that has changed is not read again" ledger/shelves.go 's/s != nil && s.stamp.Rev == p.Rev && slices.Equal(s.stamp.Value, p.Value)/s != nil/'
+	plant "roots are read at several revisions" ledger/shards.go 's/r.shards(ctx, roots.Rev,/r.shards(ctx, 0,/'
+	plant "a shard that has changed is not read again" ledger/shards.go 's/s != nil && s.stamp.Rev == p.Rev && slices.Equal(s.stamp.Value, p.Value)/s != nil/'
 	plant "running packs are no root" ledger/roots.go 's/:= r.packs(),/:= RootOf(r).Packs,/'
 	plant "no fencing wait" janitor/failover.go 's/return term + term\/3/return 0/'
 	plant "dead counts as fenced" ledger/commit.go 's/kv.Absent(memberPrefix/kv.Absent(beatPrefix/'

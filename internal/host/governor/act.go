@@ -122,11 +122,11 @@ func (g *Governor) act(m *member, action policy.Action) {
 func (g *Governor) do(ctx context.Context, m *member, action policy.Action) (done bool, err error) {
 	switch action.Verb {
 	case policy.DropCache:
-		m.ShedCache(ctx)
+		m.DropCache(ctx)
 	case policy.WriteBack:
-		m.ShedFiles()
+		m.WriteBack()
 	case policy.DropNames:
-		m.ShedNames()
+		m.DropNames()
 	case policy.Offload:
 		return m.offload(ctx)
 	case policy.ParkIdle:

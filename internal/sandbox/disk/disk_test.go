@@ -216,14 +216,14 @@ func TestCopiesSurviveReclaim(t *testing.T) {
 }
 
 // Opening a FIFO waits for a writer, and none can reach the upper layer's.
-func TestShedOutlastsADirectoryThatBecomesAFIFO(t *testing.T) {
+func TestWriteBackOutlastsADirectoryThatBecomesAFIFO(t *testing.T) {
 	b := newHost(t).attach(snapshot.Tree{})
 	check(os.Mkdir(b.path("a"), 0o755), unix.Mkfifo(b.path("b"), 0o644))
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		for range 2000 {
-			b.Shed(t.Context())
+			b.WriteBack(t.Context())
 		}
 	}()
 	for deadline := time.After(time.Minute); ; {
@@ -231,17 +231,17 @@ func TestShedOutlastsADirectoryThatBecomesAFIFO(t *testing.T) {
 		case <-done:
 			return
 		case <-deadline:
-			t.Fatal("Shed is stuck")
+			t.Fatal("WriteBack is stuck")
 		default:
 			check(unix.Renameat2(unix.AT_FDCWD, b.path("a"), unix.AT_FDCWD, b.path("b"), unix.RENAME_EXCHANGE))
 		}
 	}
 }
 
-func TestShedWritesLargeFilesOut(t *testing.T) {
+func TestWriteBackWritesLargeFilesOut(t *testing.T) {
 	b := newHost(t).attach(snapshot.Tree{})
 	b.write("a/b/large", random(4<<20))
-	if b.Shed(t.Context()); b.Footprint().Dirty > 0 {
+	if b.WriteBack(t.Context()); b.Footprint().Dirty > 0 {
 		t.Errorf("%+v", b.Footprint())
 	}
 }
@@ -250,7 +250,7 @@ func TestAHeavyWriterGetsAShortQueue(t *testing.T) {
 	b := newHost(t).attach(snapshot.Tree{})
 	was := string(must(b.QueueLength()))
 	b.write("large", random(66<<20))
-	b.Shed(t.Context())
+	b.WriteBack(t.Context())
 	if b.Pace(); string(must(b.QueueLength())) != "4\n" {
 		t.Errorf("the queue has length %q", must(b.QueueLength()))
 	}

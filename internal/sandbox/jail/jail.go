@@ -203,7 +203,7 @@ func (j *Jail) kill() {
 	j.control.mu.Lock()
 	j.control.onExit = nil
 	j.control.mu.Unlock()
-	j.changeStall(func(s *stall) { s.mend, s.excused, s.spared = nil, s.excused+1, s.spared+1 }) // for good
+	j.changeStall(func(s *stall) { s.wrap, s.excused, s.spared = nil, s.excused+1, s.spared+1 }) // for good
 	// Init's exit would kill the rest too, but only once init is scheduled.
 	if _, err := j.group.SignalKill(); err != nil {
 		slog.Error("cannot kill a jail's group", "init", j.pid, "err", err)

@@ -46,7 +46,7 @@ func (j *Jail) Priority() Priority { return Priority(j.stall.priority.Load()) }
 func (j *Jail) applyPriorityLocked() {
 	s := &j.stall
 	priority := j.Priority()
-	if s.spared > 0 || s.frozen { // mending a thaw needs its threads to run at once
+	if s.spared > 0 || s.frozen { // restarting calls at a thaw needs its threads to run at once
 		priority = Normal
 	}
 	if priority == s.applied {

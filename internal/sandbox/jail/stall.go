@@ -12,7 +12,7 @@ type stall struct {
 	wanted atomic.Bool
 
 	mu      sync.Mutex
-	mend    func(thaw func())
+	wrap    func(thaw func())
 	held    bool
 	excused int
 	// putOff is how many of the excuses are PutOffStall's.
@@ -38,8 +38,8 @@ func (j *Jail) Stall(on bool) {
 	}
 }
 
-// MendStalls has mend wrap each thaw, to hide the freeze from programs. It is never called for a killed jail.
-func (j *Jail) MendStalls(mend func(thaw func())) { j.changeStall(func(s *stall) { s.mend = mend }) }
+// WrapThaws has wrap run each thaw, to hide the freeze from programs. It is never called for a killed jail.
+func (j *Jail) WrapThaws(wrap func(thaw func())) { j.changeStall(func(s *stall) { s.wrap = wrap }) }
 
 // Hold is Stall for a second reason. The jail runs only when neither is on.
 func (j *Jail) Hold(on bool) { j.changeStall(func(s *stall) { s.held = on }) }
@@ -97,8 +97,8 @@ func (j *Jail) applyStallLocked() {
 	case freeze == s.frozen:
 	case freeze:
 		s.frozen = j.group.Freeze() == nil
-	case s.mend != nil:
-		s.mend(thaw)
+	case s.wrap != nil:
+		s.wrap(thaw)
 	default:
 		thaw()
 	}

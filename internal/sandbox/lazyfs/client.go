@@ -83,7 +83,7 @@ func Dial(control io.ReadWriteCloser, dir string) *Client {
 			slog.Warn("lazyfs: cannot set readahead", "err", err)
 		}
 	}
-	go c.runErrands()
+	go c.runUpcalls()
 	return c
 }
 

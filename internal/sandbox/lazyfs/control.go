@@ -18,7 +18,7 @@ type Stats struct {
 	Cache                               cache.Stats
 }
 
-// Target names a tree with its locations. Like Errand, it is
+// Target names a tree with its locations. Like Upcall, it is
 // exported only for net/rpc: both ends are the same binary.
 type Target struct {
 	Volume  volume
@@ -63,8 +63,8 @@ func (c *controller) Prefetch(advice Advice, _ *struct{}) error {
 	return snapshot.Prefetch(ctx, c.chunks, &m, advice.Hints)
 }
 
-func (c *controller) Shed(target Target, _ *struct{}) error {
-	c.volumes[target.Volume].shed(target)
+func (c *controller) DropCache(target Target, _ *struct{}) error {
+	c.volumes[target.Volume].dropCache(target)
 	return nil
 }
 
@@ -120,17 +120,17 @@ func (c *controller) Stats(_ struct{}, stats *Stats) error {
 	return nil
 }
 
-// NextErrands waits for work for the client.
-func (c *controller) NextErrands(clientPID int, errands *[]Errand) error {
+// NextUpcalls waits for work for the client.
+func (c *controller) NextUpcalls(clientPID int, upcalls *[]Upcall) error {
 	c.clientID.Store(int64(clientPID))
 	select {
-	case e := <-c.errands:
-		*errands = append(*errands, e)
+	case e := <-c.upcalls:
+		*upcalls = append(*upcalls, e)
 	case <-c.ctx.Done():
 		return c.ctx.Err()
 	}
-	for range len(c.errands) {
-		*errands = append(*errands, <-c.errands)
+	for range len(c.upcalls) {
+		*upcalls = append(*upcalls, <-c.upcalls)
 	}
 	return nil
 }

@@ -42,7 +42,7 @@ func (c *Client) OnFill(fill func(tid int, ino uint64, data snapshot.Blob) bool)
 	c.onFill.Store(&fill)
 }
 
-func (c *Client) fill(e Errand) {
+func (c *Client) fill(e Upcall) {
 	var data snapshot.Blob
 	if fill := c.onFill.Load(); fill != nil && data.Unmarshal(e.Fill.Data) == nil && (*fill)(e.Fill.TID, e.Fill.Ino, data) {
 		c.judge(e, unix.ENXIO)
@@ -66,7 +66,7 @@ func (c *Client) OnCopyUp(handle func(up CopyUp, answer func(unix.Errno))) {
 	c.onCopyUp.Store(&handle)
 }
 
-func (c *Client) copyUp(e Errand) {
+func (c *Client) copyUp(e Upcall) {
 	answer := func(errno unix.Errno) {
 		c.rpc.Go("Control.Judged", Verdict{e.Token, errno}, &struct{}{}, nil) // fails only if the server is gone
 	}
@@ -98,7 +98,7 @@ func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	}
 	// Even a thread that has been killed must wait: its lock keeps other writers away from the client's copy.
 	if status.Ok() && fill != nil {
-		status = fuse.Status(fs.await(Errand{Fill: fill}))
+		status = fuse.Status(fs.await(Upcall{Fill: fill}))
 	}
 	if !status.Ok() {
 		return status
@@ -124,7 +124,7 @@ func (fs *filesystem) announceCopyUp(req *fuse.InHeader, up CopyUp) fuse.Status 
 	token, verdict := fs.lastToken.Add(1), make(chan unix.Errno, 1)
 	fs.verdicts.Store(token, verdict)
 	defer fs.verdicts.Delete(token)
-	fs.errands <- Errand{CopyUp: &up, Token: token}
+	fs.upcalls <- Upcall{CopyUp: &up, Token: token}
 	for {
 		select {
 		case errno := <-verdict:

@@ -15,8 +15,8 @@ import (
 // The kernel is slow to free page cache among many sandboxes, and cannot tell what only one of them will ever read
 // from what its relatives will want. So the host has it freed from here, a file at a time.
 const (
-	// Only files of at least leastShed are followed.
-	leastShed = 2 << 20
+	// Only files of at least minFollowed are followed.
+	minFollowed = 2 << 20
 	// freeStep is about what one call of Free frees.
 	freeStep = 64 << 20
 	// closedStep is how many closed attachments of each volume one call drops.
@@ -52,14 +52,14 @@ func (fs *filesystem) noteServed(n *node, size, length int64) {
 	}
 }
 
-// shed drops the large files that only target has, mapped or not, unless they have proved to be read again.
-func (fs *filesystem) shed(target Target) {
+// dropCache drops the large files that only target has, mapped or not, unless they have proved to be read again.
+func (fs *filesystem) dropCache(target Target) {
 	var ids []uint64
 	fs.mu.Lock()
 	if a := fs.byTarget[target]; a != nil {
 		shared := func(s source) bool { return len(s.listing.owners) != 1 || s.listing.owners[0] != a }
 		for _, n := range a.large {
-			if u := fs.large[n]; u != nil && u.cached() >= leastShed && u.freed <= u.size &&
+			if u := fs.large[n]; u != nil && u.cached() >= minFollowed && u.freed <= u.size &&
 				!n.scattered() && !slices.ContainsFunc(n.sources, shared) {
 				ids, u.freed = append(ids, n.id), u.served
 			}
@@ -85,7 +85,7 @@ func (fs *filesystem) pickLarge(age time.Duration) (names []string) {
 	defer fs.mu.Unlock()
 	var nodes []*node
 	for n, u := range fs.large {
-		if u.cached() >= leastShed && time.Since(u.servedAt) > age {
+		if u.cached() >= minFollowed && time.Since(u.servedAt) > age {
 			nodes = append(nodes, n)
 		}
 	}
@@ -139,12 +139,12 @@ func (c *Client) Free(ctx context.Context, inUse bool) bool {
 	return freed.Closed || freed.Files != nil
 }
 
-// Shed frees the page cache of the large files that nobody else has, unless they have proved to be read again.
-func (a *Attachment) Shed(ctx context.Context) {
+// DropCache frees the page cache of the large files that nobody else has, unless they have proved to be read again.
+func (a *Attachment) DropCache(ctx context.Context) {
 	a.client.mu.Lock()
 	alone := a.share.users == 1
 	a.client.mu.Unlock()
 	if alone {
-		_ = a.client.call(ctx, "Control.Shed", a.share.target, &struct{}{}) // this is only advice
+		_ = a.client.call(ctx, "Control.DropCache", a.share.target, &struct{}{}) // this is only advice
 	}
 }

@@ -179,7 +179,7 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 	status := fs.serve(&in.InHeader, func(ctx context.Context, n *node, e *snapshot.Entry) (err error) {
 		data := e.Data
 		fs.noteRead(in.Pid, n, e, snapshot.Range{Offset: int64(in.Offset), Length: int64(in.Size)})
-		if data.Size() >= leastShed {
+		if data.Size() >= minFollowed {
 			fs.noteServed(n, data.DataBytes(), int64(in.Size))
 		}
 		if length = len(buf); fs.readPiece(n, buf, int64(in.Offset)) {

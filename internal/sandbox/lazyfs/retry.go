@@ -131,7 +131,7 @@ func (fs *filesystem) report(n *node, stuck Stuck) {
 		}
 	}
 	fs.mu.Unlock()
-	fs.offer(Errand{Stuck: &stuck})
+	fs.offer(Upcall{Stuck: &stuck})
 }
 
 func (s *server) isClient(thread uint32) bool {

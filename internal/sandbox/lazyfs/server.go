@@ -30,7 +30,7 @@ type server struct {
 	chunks   *cache.Cache
 	decoded  *otter.Cache[pack.Ref, []snapshot.Entry]
 	volumes  [volumeCount]*filesystem
-	errands  chan Errand
+	upcalls  chan Upcall
 	clientID atomic.Int64 // the client's pid
 
 	lastToken atomic.Uint64
@@ -52,7 +52,7 @@ func Serve(ctx context.Context, devices []*os.File, control io.ReadWriteCloser, 
 	s := &server{
 		ctx:         ctx,
 		chunks:      chunks,
-		errands:     make(chan Errand, 256),
+		upcalls:     make(chan Upcall, 256),
 		wantedSlots: make(chan struct{}, max(warmPieces, runtime.NumCPU()/2)),
 		fileSlots:   make(chan struct{}, max(fillWidth, runtime.NumCPU()/2)),
 		idleSlots:   make(chan struct{}, max(2, runtime.NumCPU()/4)),

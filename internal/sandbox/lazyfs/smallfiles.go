@@ -138,7 +138,7 @@ func (f *fill) warmDir(a *attachment, dir string, wanted func(*snapshot.Entry) b
 	listed := d != nil && d.whole
 	f.mu.Unlock()
 	// The kernel takes pages only for files that it has looked up.
-	list := sync.OnceFunc(func() { f.await(Errand{List: path.Join(volumes[f.volume].name, a.name, dir)}) })
+	list := sync.OnceFunc(func() { f.await(Upcall{List: path.Join(volumes[f.volume].name, a.name, dir)}) })
 	if files != nil && !listed {
 		list()
 	}

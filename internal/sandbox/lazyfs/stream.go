@@ -68,7 +68,7 @@ func (s *stream) advance(off, n int64) snapshot.Range {
 func (fs *filesystem) expectRun(n *node, data snapshot.Blob) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if u := fs.large[n]; data.Size() < leastShed || u != nil && (u.cached() > u.size/2 || time.Since(u.servedAt) < time.Second) {
+	if u := fs.large[n]; data.Size() < minFollowed || u != nil && (u.cached() > u.size/2 || time.Since(u.servedAt) < time.Second) {
 		return
 	}
 	n.stream = cmp.Or(n.stream, new(stream))

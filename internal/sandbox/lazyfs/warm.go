@@ -117,7 +117,7 @@ func clip(ranges []snapshot.Range, piece snapshot.Range) (parts []snapshot.Range
 // ifWorthWarming calls warm unless the range is cached already, or n has been closed.
 func (fs *filesystem) ifWorthWarming(n *node, w *Warming, warm func(context.Context)) {
 	isOpen := func() bool { _, open := fs.openSources(n.id, 1); return open != nil }
-	if isOpen() && fs.await(Errand{Warm: w}) == 0 && isOpen() {
+	if isOpen() && fs.await(Upcall{Warm: w}) == 0 && isOpen() {
 		ctx, cancel := context.WithTimeout(fs.ctx, tryTimeout)
 		defer cancel()
 		warm(ctx)
@@ -171,7 +171,7 @@ func (fs *filesystem) load(ctx context.Context, n *node, data snapshot.Blob, p *
 		return
 	}
 	for _, r := range p.ranges {
-		if fs.store(n.id, r.Offset, buf[r.Offset-p.Offset:r.End()-p.Offset]) && data.Size() >= leastShed {
+		if fs.store(n.id, r.Offset, buf[r.Offset-p.Offset:r.End()-p.Offset]) && data.Size() >= minFollowed {
 			fs.noteServed(n, data.DataBytes(), r.Length)
 		}
 	}

@@ -236,8 +236,8 @@ func (b *box) capture(runsOn bool) *shot {
 	}
 }
 
-// shed offloads the sandbox, and evicts every base.
-func (b *box) shed() {
+// offloadAndEvict offloads the sandbox, and evicts every base.
+func (b *box) offloadAndEvict() {
 	b.Helper()
 	b.offload()
 	for freed := uint64(1); freed > 0; {

@@ -107,15 +107,15 @@ func TestRepeatedCapturesOfARunningSandbox(t *testing.T) {
 	}
 }
 
-// Shedding must free what was written, and mix with captures of every kind.
-func TestShedding(t *testing.T) {
+// Offloading must free what was written, and mix with captures of every kind.
+func TestOffloading(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	b := w.startServer(64)
 	for round := range 9 {
 		b.ask("dirty 1500")
 		want, before := b.ask("sum"), b.sum("Anonymous")
-		b.shed()
+		b.offloadAndEvict()
 		if after := b.sum("Anonymous"); round%3 == 0 && before-after < 2<<20 {
 			t.Errorf("round %d: it had %d bytes, and still has %d", round, before, after)
 		}
@@ -135,14 +135,14 @@ func TestShedding(t *testing.T) {
 }
 
 // Offloading adds no mappings, and a capture misses no write among the pages that come back.
-func TestWritesAreTrackedAmongShedPages(t *testing.T) {
+func TestWritesAreTrackedAmongOffloadedPages(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	b := w.startServer(64).move(Forking)
 	for round := range 6 {
 		if round%3 == 0 {
 			b.ask("dirty 3000")
-			b.shed()
+			b.offloadAndEvict()
 		}
 		b.ask("dirty 1000")
 		want := b.ask("sum")
@@ -209,7 +209,7 @@ for line in sys.stdin:
 		t.Errorf("unchanged pages took %d bytes in a capture, and %d offloaded", stored, b.memory.OffloadedBytes())
 	}
 	second := b.ask("1")
-	if b.shed(); b.memory.DiskBytes() > heap/16 || b.memory.OffloadedBytes() < heap || b.sum("Anonymous") > heap/16 {
+	if b.offloadAndEvict(); b.memory.DiskBytes() > heap/16 || b.memory.OffloadedBytes() < heap || b.sum("Anonymous") > heap/16 {
 		t.Errorf("small changes took %d bytes of disk, and %d of memory", b.memory.DiskBytes(), b.sum("Anonymous"))
 	}
 	if w.fork(b.capture(true)).ask("0") != second || b.ask("0") != second || b.ask("1") != first {
@@ -246,7 +246,7 @@ func TestDeltasAreSavedAsSuch(t *testing.T) {
 			b.ask(fmt.Sprint("dirty ", pages))
 			want := b.ask("sum")
 			if round%2 == 1 {
-				b.shed()
+				b.offloadAndEvict()
 			}
 			s := b.capture(true)
 			if s.stored > pages*pageSize/4 {
@@ -279,7 +279,7 @@ for line in sys.stdin:
 	for round, part := range []string{"30 48", "0 30", "0 0", "20 40", "0 48", "0 0"} {
 		want := b.ask(part)
 		if round%3 == 1 {
-			b.shed()
+			b.offloadAndEvict()
 		}
 		child := w.fork(b.capture(true))
 		if round%2 == 1 {
@@ -378,7 +378,7 @@ time.sleep(1000)' >/tmp/where &
 		read -r; grep -c -m1 "the needle" /tmp/core; read -r`)
 	b.expect("ready")
 	b = b.move(Forking)
-	b.shed()
+	b.offloadAndEvict()
 	if printed, dumped := b.ask(""), b.ask(""); printed != "1" || dumped != "1" {
 		t.Errorf("gdb printed it %s times, and dumped it %s times", printed, dumped)
 	}
@@ -466,16 +466,16 @@ func BenchmarkRestore(bench *testing.B) {
 	}
 }
 
-// In these cases the memory is shed wherever they say "ready", and stays where it is.
-func TestProgramsDoNotNoticeShedding(t *testing.T) {
+// In these cases the memory is offloaded wherever they say "ready", and stays where it is.
+func TestProgramsDoNotNoticeOffloading(t *testing.T) {
 	t.Parallel()
-	for _, program := range []string{"shed.c", "memory.c", "paging.c"} {
+	for _, program := range []string{"offload.c", "memory.c", "paging.c"} {
 		t.Run(program, func(t *testing.T) {
 			t.Parallel()
 			eachCase(t, program, func(t *testing.T, b *box) {
 				line, _ := b.line(time.Minute)
 				for ; line == "ready"; line = b.ask("") {
-					b.shed()
+					b.offloadAndEvict()
 				}
 				if line != "ok" {
 					t.Error(line)

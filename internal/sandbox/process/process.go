@@ -9,7 +9,7 @@
 //     of init's descriptors, and none runs until that is true of all.
 //   - A large area comes back as one private mapping that package pager serves. The few calls that could tell it from
 //     the memory that it stands for are dealt with by ServeNotices.
-//   - One party at a time stops a sandbox's threads: a freeze, a restore, a conversion, a copy-up or Mend (see gate).
+//   - One party at a time stops a sandbox's threads: a freeze, a restore, a conversion, a copy-up or HideFreeze (see gate).
 //
 // Init is pid 1 of the sandbox. It is single-threaded, holds every capability in the sandbox's user namespace, and
 // is never captured. Restored processes are cloned from it.

@@ -23,18 +23,18 @@ func eachCase(t *testing.T, program string, run func(*testing.T, *box)) {
 	}
 }
 
-// Wherever a case says "ready", it is captured while it runs on, perhaps shed, and moved twice.
+// Wherever a case says "ready", it is captured while it runs on, perhaps offloaded, and moved twice.
 func TestStateSurvives(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"kernel.c", "memory.c", "paging.c", "captured.c", "kernel.c, shed", "memory.c, shed"} {
-		program, sheds := strings.CutSuffix(name, ", shed")
+	for _, name := range []string{"kernel.c", "memory.c", "paging.c", "captured.c", "kernel.c, offloaded", "memory.c, offloaded"} {
+		program, offloads := strings.CutSuffix(name, ", offloaded")
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			eachCase(t, program, func(t *testing.T, b *box) {
 				line, _ := b.line(time.Minute)
 				for line == "ready" {
-					if b.capture(true); sheds {
-						b.shed()
+					if b.capture(true); offloads {
+						b.offloadAndEvict()
 					}
 					b = b.move(Waking).move(Forking)
 					line = b.ask("")

@@ -15,17 +15,17 @@ import (
 )
 
 const (
-	mendTimeout = 2 * time.Second
+	restartTimeout = 2 * time.Second
 	// Attaching to a frozen thread can wait for the thaw itself, as in an exec. Giving up lets programs
-	// notice, so this outlasts the mending of the last thaw, which is slow on a busy machine.
-	attachTimeout = mendTimeout + time.Second
+	// notice, so this outlasts the restarting of calls at the last thaw, which is slow on a busy machine.
+	attachTimeout = restartTimeout + time.Second
 )
 
-// Mend calls thaw, which must undo a cgroup freeze, so that programs cannot tell that there was one. The freezer
+// HideFreeze calls thaw, which must undo a cgroup freeze, so that programs cannot tell that there was one. The freezer
 // interrupts calls as a signal does: dd would copy a short block, and a write to a pipe would end early. So each
 // thread is caught on its way out of the kernel. One that cannot be caught in time is left as the freezer left it.
-// Mend returns as soon as programs run again, so that nothing delays the next freeze.
-func (s *Sandbox) Mend(thaw func()) {
+// HideFreeze returns as soon as programs run again, so that nothing delays the next freeze.
+func (s *Sandbox) HideFreeze(thaw func()) {
 	thaw = sync.OnceFunc(thaw)
 	defer thaw()
 	attaching, attached := context.WithTimeout(context.Background(), attachTimeout)
@@ -44,14 +44,14 @@ func (s *Sandbox) Mend(thaw func()) {
 		_ = st.tracer.Do(func() error {
 			st.interruptAll(attaching)
 			thaw()
-			st.mendAll(attached)
+			st.restartCalls(attached)
 			return nil
 		})
 	}()
 	<-attaching.Done()
 }
 
-// A Freezer stalls a sandbox, and thaws it through Mend. Neither method may wait for a thaw.
+// A Freezer stalls a sandbox, and thaws it through HideFreeze. Neither method may wait for a thaw.
 type Freezer interface {
 	PutOffStall() (done func(), ok bool)
 	Frozen() bool
@@ -61,7 +61,7 @@ type Freezer interface {
 func (s *Sandbox) SetFreezer(f Freezer) { s.freezer.Store(&f) }
 
 // enterUnstalled is gate.enterFor, but waits out any stall and keeps the next away until done. A holder of the
-// gate whose threads are frozen would keep Mend from the thaw that it waits for.
+// gate whose threads are frozen would keep HideFreeze from the thaw that it waits for.
 func (s *Sandbox) enterUnstalled(tid int, giveWay func()) (done func(), ok bool) {
 	for s.gate.enterFor(tid, giveWay) {
 		s.mu.Lock()
@@ -105,23 +105,23 @@ func (st *stopper) interruptAll(ctx context.Context) {
 	}
 }
 
-// mendAll lets no thread go, nor calls running, while another is about to stop. Mending can run calls in a thread.
+// restartCalls lets no thread go, nor calls running, while another is about to stop. Restarting a call can run calls in a thread.
 // A freeze in the middle of those would keep the gate from the next thaw, which the other threads would notice.
 // It does not hold them for one that waits in the kernel, which may be waiting for them.
-func (st *stopper) mendAll(running func()) {
+func (st *stopper) restartCalls(running func()) {
 	const patience = 100 // rounds; about 10 ms
-	ctx, cancel := context.WithTimeout(context.Background(), mendTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), restartTimeout)
 	defer cancel()
-	var mended []*thread
+	var restarted []*thread
 	var late bool // running has been called, so a freeze may come at any time
 	letGo := func() {
-		for _, t := range mended {
+		for _, t := range restarted {
 			t.sleep.shorten(t.Thread)
 			st.sandbox.noteSleep(t.TID, t.sleep)
 			st.sandbox.gate.noteInterrupted(t.TID, false)
 			_ = t.Detach() // fails only if it was killed
 		}
-		mended, late = nil, true
+		restarted, late = nil, true
 		running()
 	}
 	defer letGo()
@@ -135,12 +135,12 @@ func (st *stopper) mendAll(running func()) {
 					done, thawed = st.sandbox.keepThawed(ctx)
 				}
 				if !thawed {
-					return // it runs no instruction before the next thaw, which mends it
+					return // it runs no instruction before the next thaw, which restarts its call
 				}
 				st.settle(t)
 				resumeTransfers([]*thread{t})
 				go done() // it can wait for the next thaw, which waits for the gate
-				mended = append(mended, t)
+				restarted = append(restarted, t)
 			}
 			if stopped || err != nil {
 				delete(st.threads, tid)

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// torture captures, sheds or moves a sandbox at random moments until it prints a line, and returns the last sandbox.
+// torture captures, offloads or moves a sandbox at random moments until it prints a line, and returns the last sandbox.
 func (b *box) torture(gap time.Duration) (last *box, line string, moves int) {
 	time.Sleep(rand.N(gap / 4))
 	b, moves = b.move(rand.N(Waking+1)), 1
@@ -20,7 +20,7 @@ func (b *box) torture(gap time.Duration) (last *box, line string, moves int) {
 		if way := rand.N(Waking + 3); way <= Waking {
 			b, moves = b.move(way), moves+1
 		} else if way == Waking+1 {
-			b.shed()
+			b.offloadAndEvict()
 		} else {
 			b.capture(true)
 		}
@@ -52,7 +52,7 @@ func TestRuntimesDoNotNoticePaging(t *testing.T) {
 			b := newWorld(t).start(script + "; read")
 			b.expect("ok")
 			for round := range 8 {
-				switch b.shed(); round % 4 {
+				switch b.offloadAndEvict(); round % 4 {
 				case 1:
 					b = b.move(rand.N(Waking + 1))
 				case 3:

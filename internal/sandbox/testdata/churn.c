@@ -67,7 +67,7 @@ int main(int, char **argv) {
 			else
 				must(wait(&status) > 0 && status == 0), srandom(random() + 1);
 		}
-		// Without a free descriptor, shedding fails halfway.
+		// Without a free descriptor, offloading fails halfway.
 		must(setrlimit(RLIMIT_NOFILE, &(struct rlimit){event == 2 ? 3 : files.rlim_cur, files.rlim_max}) == 0);
 		for (int i = random() % 6; i > 0; i--)
 			change(&regions[random() % REGIONS]);

@@ -199,7 +199,7 @@ func (r *run) rollout(rng *rand.Rand, b *Box, mayBranch bool) {
 		switch draw := rng.IntN(100); {
 		case draw < 60:
 			op = b.Step()
-			// A restore frees what has been written. Only a long stretch without one leaves a host enough to shed.
+			// A restore frees what has been written. Only a long stretch without one leaves a host enough to offload.
 			for more := draw - 45; b.large && more > 0 && op.Error == "" && r.think(rng, 200*time.Millisecond); more-- {
 				op = b.Step()
 			}

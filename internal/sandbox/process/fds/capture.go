@@ -93,7 +93,7 @@ func (c *Capture) spend(bytes int) error {
 
 // Close puts back what the Capture has taken, and frees what it holds.
 func (c *Capture) Close() error {
-	err := c.mendEvents()
+	err := c.restoreEvents()
 	closeAll(c.owned)
 	c.owned = nil
 	return err

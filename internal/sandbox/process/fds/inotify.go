@@ -71,8 +71,8 @@ func (c *Capture) takeEvents() error {
 	return nil
 }
 
-// mendEvents leaves each queue with the program's events, and none of ours.
-func (c *Capture) mendEvents() (err error) {
+// restoreEvents leaves each queue with the program's events, and none of ours.
+func (c *Capture) restoreEvents() (err error) {
 	if slices.ContainsFunc(c.inotifies, (*inotify).hasOurEvents) { // the capture has failed before taking any
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), patience)
 		defer cancel()

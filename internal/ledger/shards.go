@@ -10,34 +10,34 @@ import (
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
-// The first letters of its id put a sandbox or snapshot on a shelf. Whatever
-// transaction writes or deletes one also stamps its shelf, with a value that no
-// other has. A stamp is removed only from an empty shelf. So a shelf with the
+// The first letters of its id put a sandbox or snapshot in a shard. Whatever
+// transaction writes or deletes one also stamps its shard, with a value that no
+// other has. A stamp is removed only from an empty shard. So a shard with the
 // same stamp at two revisions has the same records at both, even if etcd has been
-// restored in between, and a shelf with no stamp has none.
-const shelfLen = 3
+// restored in between, and a shard with no stamp has none.
+const shardLen = 3
 
-func shelfOf(id string) string { return id[:min(len(id), shelfLen)] }
+func shardOf(id string) string { return id[:min(len(id), shardLen)] }
 
 // stamp notes that the record at key is written or deleted.
 func (c *change) stamp(key string) {
 	for _, prefix := range []string{snapshotPrefix, sandboxPrefix} {
 		if id, ok := strings.CutPrefix(key, prefix); ok {
-			c.hint(stampPrefix + shelfOf(id))
+			c.hint(stampPrefix + shardOf(id))
 		}
 	}
 }
 
-// shelfReads are the reads of a shelf's snapshots and sandboxes.
-func shelfReads(name string) []kv.Op {
-	if len(name) < shelfLen {
+// shardReads are the reads of a shard's snapshots and sandboxes.
+func shardReads(name string) []kv.Op {
+	if len(name) < shardLen {
 		return []kv.Op{kv.Get(snapshotPrefix + name), kv.Get(sandboxPrefix + name)}
 	}
 	return []kv.Op{kv.Prefix(snapshotPrefix + name), kv.Prefix(sandboxPrefix + name)}
 }
 
-// A shelf is what some records hold. It never changes once it has been read.
-type shelf struct {
+// A shard is what some records hold. It never changes once it has been read.
+type shard struct {
 	stamp kv.Pair
 	packs []heldPack
 	// resting has the records that no host runs on.
@@ -51,7 +51,7 @@ type heldPack struct {
 	pinned bool
 }
 
-func (s *shelf) add(p kv.Pair) error {
+func (s *shard) add(p kv.Pair) error {
 	r, err := decodeRecord(p)
 	if err != nil {
 		return err
@@ -71,17 +71,17 @@ func (s *shelf) add(p kv.Pair) error {
 	return nil
 }
 
-// A RootReader reads the roots again and again, and each time only the shelves
+// A RootReader reads the roots again and again, and each time only the shards
 // that have changed. It is safe for concurrent use.
 type RootReader struct {
 	ledger *Ledger
 	// last is a lock too, which a caller can give up waiting for. It holds nil if all must be read.
-	last chan map[string]*shelf
+	last chan map[string]*shard
 }
 
 // NewRootReader returns a reader whose first Read reads everything.
 func (l *Ledger) NewRootReader() *RootReader {
-	r := &RootReader{ledger: l, last: make(chan map[string]*shelf, 1)}
+	r := &RootReader{ledger: l, last: make(chan map[string]*shard, 1)}
 	r.last <- nil
 	return r
 }
@@ -93,15 +93,15 @@ func (r *RootReader) Read(ctx context.Context, rev int64, resting func(Record)) 
 	if err != nil {
 		return nil, err
 	}
-	images := new(shelf)
+	images := new(shard)
 	if err := r.ledger.scan(ctx, imagePrefix, roots.Rev, images.add); err != nil {
 		return nil, err
 	}
-	shelves, err := r.shelves(ctx, roots.Rev, images.unstamped)
+	shards, err := r.shards(ctx, roots.Rev, images.unstamped)
 	if err != nil {
 		return nil, err
 	}
-	for _, s := range append([]*shelf{images}, shelves...) {
+	for _, s := range append([]*shard{images}, shards...) {
 		for _, h := range s.packs {
 			roots.Packs[h.id] = roots.Packs[h.id] || h.pinned
 		}
@@ -118,23 +118,23 @@ func (r *RootReader) Read(ctx context.Context, rev int64, resting func(Record)) 
 	return roots, nil
 }
 
-// shelves returns them as they are at rev, in order.
-func (r *RootReader) shelves(ctx context.Context, rev int64, unstamped bool) (all []*shelf, err error) {
-	var last map[string]*shelf
+// shards returns them as they are at rev, in order.
+func (r *RootReader) shards(ctx context.Context, rev int64, unstamped bool) (all []*shard, err error) {
+	var last map[string]*shard
 	select {
 	case last = <-r.last:
 		defer func() { r.last <- last }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	now := map[string]*shelf{}
+	now := map[string]*shard{}
 	var changed []string
 	err = r.ledger.scan(ctx, stampPrefix, rev, func(p kv.Pair) error {
 		name := suffix(p.Key, stampPrefix, 0)
 		if s := last[name]; s != nil && s.stamp.Rev == p.Rev && slices.Equal(s.stamp.Value, p.Value) && !unstamped {
 			now[name] = s
 		} else {
-			now[name], changed = &shelf{stamp: p}, append(changed, name)
+			now[name], changed = &shard{stamp: p}, append(changed, name)
 		}
 		return nil
 	})
@@ -159,15 +159,15 @@ func (r *RootReader) shelves(ctx context.Context, rev int64, unstamped bool) (al
 	return all, nil
 }
 
-// fillAll reads every record into shelves, which are empty, and adds those that have no stamp.
-func (l *Ledger) fillAll(ctx context.Context, rev int64, shelves map[string]*shelf) error {
+// fillAll reads every record into shards, which are empty, and adds those that have no stamp.
+func (l *Ledger) fillAll(ctx context.Context, rev int64, shards map[string]*shard) error {
 	for _, prefix := range []string{snapshotPrefix, sandboxPrefix} {
 		err := l.scan(ctx, prefix, rev, func(p kv.Pair) error {
-			name := shelfOf(suffix(p.Key, prefix, 0))
-			if shelves[name] == nil {
-				shelves[name] = &shelf{unstamped: true}
+			name := shardOf(suffix(p.Key, prefix, 0))
+			if shards[name] == nil {
+				shards[name] = &shard{unstamped: true}
 			}
-			return shelves[name].add(p)
+			return shards[name].add(p)
 		})
 		if err != nil {
 			return err
@@ -176,14 +176,14 @@ func (l *Ledger) fillAll(ctx context.Context, rev int64, shelves map[string]*she
 	return nil
 }
 
-// fill reads the records of the named shelves, which are empty.
-func (l *Ledger) fill(ctx context.Context, rev int64, shelves map[string]*shelf, names []string) error {
-	// One fork can put thousands of records on a shelf. Those are read on their own.
+// fill reads the records of the named shards, which are empty.
+func (l *Ledger) fill(ctx context.Context, rev int64, shards map[string]*shard, names []string) error {
+	// One fork can put thousands of records in a shard. Those are read on their own.
 	const most = 256
 	for names := range slices.Chunk(names, kv.MaxOps/2) {
 		var ops []kv.Op
 		for _, name := range names {
-			for _, op := range shelfReads(name) {
+			for _, op := range shardReads(name) {
 				ops = append(ops, op.At(rev).First(most))
 			}
 		}
@@ -194,7 +194,7 @@ func (l *Ledger) fill(ctx context.Context, rev int64, shelves map[string]*shelf,
 		for i, reply := range res.Replies {
 			addAll := func(pairs []kv.Pair) (err error) {
 				for k := 0; k < len(pairs) && err == nil; k++ {
-					err = shelves[names[i/2]].add(pairs[k])
+					err = shards[names[i/2]].add(pairs[k])
 				}
 				return err
 			}
@@ -211,7 +211,7 @@ func (l *Ledger) fill(ctx context.Context, rev int64, shelves map[string]*shelf,
 	return nil
 }
 
-// removeStamps takes the stamps off empty shelves. It looks only at those stamped since it last did.
+// removeStamps takes the stamps off empty shards. It looks only at those stamped since it last did.
 func (l *Ledger) removeStamps(ctx context.Context) error {
 	rev, err := l.Revision(ctx)
 	if err != nil {
@@ -232,7 +232,7 @@ func (l *Ledger) removeStamps(ctx context.Context) error {
 	for stamps := range slices.Chunk(fresh, kv.MaxOps/2) {
 		var ops []kv.Op
 		for _, p := range stamps {
-			for _, op := range shelfReads(suffix(p.Key, stampPrefix, 0)) {
+			for _, op := range shardReads(suffix(p.Key, stampPrefix, 0)) {
 				ops = append(ops, op.At(rev).Count())
 			}
 		}

@@ -18,41 +18,41 @@ var churnSource []byte
 
 var churnRounds = flag.Int("churn", 30, "how often memory is changed between the things that a host does to it")
 
-func (b box) shedWhenIdle() {
+func (b box) offloadWhenIdle() {
 	b.t.Helper()
-	eventually(b.t, "the sandbox is idle enough to shed", func() bool {
+	eventually(b.t, "the sandbox is idle enough to offload", func() bool {
 		tried, err := b.Offload(b.t.Context())
 		check(b.t, err)
 		return tried
 	})
 }
 
-func testAShedOfNothingHoldsNothing(t *testing.T, y *yard) {
+func testAnOffloadOfNothingHoldsNothing(t *testing.T, y *yard) {
 	b := y.create(t, nil)
 	b.must(&api.ExecRequest{Argv: []string{"sleep", "infinity"}, Background: true})
-	b.shedWhenIdle()
+	b.offloadWhenIdle()
 	equal(t, len(b.current().mapped), 0)
 }
 
-func testACallEndsEveryChore(t *testing.T, y *yard) {
+func testACallEndsEveryBackgroundTask(t *testing.T, y *yard) {
 	b := y.create(t, nil)
-	var chores sync.WaitGroup
+	var background sync.WaitGroup
 	for range 2 {
 		ctx, finish := b.untilCalled(t.Context())
-		chores.Go(func() {
+		background.Go(func() {
 			if <-ctx.Done(); !finish() {
-				t.Error("a chore ended, and not for the call")
+				t.Error("a background task ended, and not for the call")
 			}
 		})
 	}
 	defer b.beginCall()()
-	chores.Wait()
+	background.Wait()
 	late, finish := b.untilCalled(t.Context())
 	equal(t, late.Err() != nil && finish(), true)
 }
 
 // A capture searches only written pages for SQLite's records. One that it missed would cost commits after a restore.
-func testShedKeepsDatabasesKnown(t *testing.T, y *yard) {
+func testOffloadKeepsDatabasesKnown(t *testing.T, y *yard) {
 	const script = `python3 -uc '
 import sqlite3
 def connect(n): return sqlite3.connect(f"/db{n}", isolation_level=None)
@@ -76,7 +76,7 @@ print([connect(n).execute("select sum(n) from t").fetchone()[0] for n in range(8
 	b := y.create(t, nil)
 	b.must(&api.ExecRequest{Target: key("k"), Script: script, KeepStdin: true, Background: true})
 	b.sh("until [ -e /filled ]; do sleep 0.02; done")
-	b.shedWhenIdle()
+	b.offloadWhenIdle()
 	check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 	b.sh("until [ -e /opened ]; do sleep 0.02; done")
 	b = b.move(y)
@@ -127,7 +127,7 @@ func testAnyOrderOfRelief(t *testing.T, y *yard) {
 			}
 			c.Release()
 		default:
-			b.shedWhenIdle()
+			b.offloadWhenIdle()
 		}
 		for freed := uint64(random.IntN(2)); freed > 0; {
 			freed, _ = y.pager.Evict(1, time.Now())

@@ -10,15 +10,15 @@ import (
 )
 
 const (
-	// shedEntries bounds the search for files worth shedding, and shedFile is the smallest such.
-	shedEntries = 10000
-	shedFile    = 256 << 10
+	// writeBackEntries bounds the search for files worth writing back, and minWrittenBack is the smallest such.
+	writeBackEntries = 10000
+	minWrittenBack   = 256 << 10
 )
 
-// Shed writes out what the sandbox has written, and drops its larger files from
+// WriteBack writes out what the sandbox has written, and drops its larger files from
 // the page cache. The kernel would do so only when somebody is waiting for the
 // memory, and on cgroup v1 it does not slow a writer whose host is full.
-func (d *Disk) Shed(ctx context.Context) {
+func (d *Disk) WriteBack(ctx context.Context) {
 	d.mu.RLock()
 	if d.upper == nil {
 		d.mu.RUnlock()
@@ -27,12 +27,12 @@ func (d *Disk) Shed(ctx context.Context) {
 	root, err := unix.Openat(d.upper.mount, upperDir, unix.O_RDONLY|dirFlags, 0)
 	d.mu.RUnlock()
 	if err == nil { // this is only advice
-		shedDir(ctx, root, 0, new(shedEntries))
+		writeBackDir(ctx, root, 0, new(writeBackEntries))
 	}
 }
 
-// shedDir closes fd. The sandbox runs meanwhile, so any name may have become a link or a FIFO, and a directory may be huge.
-func shedDir(ctx context.Context, fd, depth int, left *int) {
+// writeBackDir closes fd. The sandbox runs meanwhile, so any name may have become a link or a FIFO, and a directory may be huge.
+func writeBackDir(ctx context.Context, fd, depth int, left *int) {
 	dir := os.NewFile(uintptr(fd), "upper")
 	defer dir.Close()
 	if *left <= 0 || depth == shallowDepth {
@@ -51,9 +51,9 @@ func shedDir(ctx context.Context, fd, depth int, left *int) {
 		switch kind := st.Mode & unix.S_IFMT; {
 		case kind == unix.S_IFDIR:
 			if below, err := unix.Openat(fd, name, unix.O_RDONLY|dirFlags, 0); err == nil {
-				shedDir(ctx, below, depth+1, left)
+				writeBackDir(ctx, below, depth+1, left)
 			}
-		case kind == unix.S_IFREG && st.Size >= shedFile:
+		case kind == unix.S_IFREG && st.Size >= minWrittenBack:
 			if file, err := unix.Openat(fd, name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
 				if pagecache.FlushUntil(file, ctx.Done()); ctx.Err() == nil {
 					_ = unix.Fadvise(file, 0, 0, unix.FADV_DONTNEED)
@@ -64,9 +64,9 @@ func shedDir(ctx context.Context, fd, depth int, left *int) {
 	}
 }
 
-// ShedNames frees the kernel's records of the files that the sandbox has looked at and is not using, about a
+// DropNames frees the kernel's records of the files that the sandbox has looked at and is not using, about a
 // kilobyte each. Reconfiguring a file system does that, even if nothing changes.
-func (d *Disk) ShedNames() {
+func (d *Disk) DropNames() {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if d.upper == nil {

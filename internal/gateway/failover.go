@@ -11,7 +11,7 @@ import (
 )
 
 // Of a failover's 20 s, silence and rule 5's wait take 13. So that the rest is not spent on the
-// store, a sandbox's heir fetches its saved state during the wait. This is all advice: nothing is claimed or run.
+// store, a sandbox's failover target fetches its saved state during the wait. This is all advice: nothing is claimed or run.
 
 // proofTimeout is how long a host has to show that it can take a lost sandbox, if there is another to ask.
 const proofTimeout = 500 * time.Millisecond
@@ -19,23 +19,23 @@ const proofTimeout = 500 * time.Millisecond
 // failoverWait is about how long a sandbox's callers have waited when its dead host is fenced.
 const failoverWait = 13 * time.Second
 
-// heir returns the host that a sandbox should go to once its own has died.
+// failoverTarget returns the host that a sandbox should go to once its own has died.
 // Gateways agree on it without talking, and it is the same for siblings.
-func (g *Gateway) heir(s *ledger.Sandbox) (heir ledger.Status, ok bool) {
+func (g *Gateway) failoverTarget(s *ledger.Sandbox) (target ledger.Status, ok bool) {
 	if s.Failed != nil || s.Destroyed {
-		return heir, false
+		return target, false
 	}
-	hosts, _ := g.candidates(wish{needs: s.Needs}) // without any there is no heir
+	hosts, _ := g.candidates(wish{needs: s.Needs}) // without any there is no failover target
 	var best string
 	for _, host := range g.preferLarge(slices.DeleteFunc(hosts, g.placer.isCrowded), s.Spec.GetLimits()) {
 		if score := ledger.DeriveID(cmp.Or(s.Parent, s.ID), string(host.ID)); score > best {
-			heir, best = host, score
+			target, best = host, score
 		}
 	}
-	return heir, best != ""
+	return target, best != ""
 }
 
-// sendAhead has the heir of a sandbox whose host is dead fetch its saved state, until that
+// sendAhead has the failover target of a sandbox whose host is dead fetch its saved state, until that
 // host is fenced. From then on the sandbox reads for itself, and the two would want the same bytes twice.
 func (g *Gateway) sendAhead(s *ledger.Sandbox, dead ledger.Status) {
 	digest := s.Root.Digest()
@@ -48,8 +48,8 @@ func (g *Gateway) sendAhead(s *ledger.Sandbox, dead ledger.Status) {
 		defer cancel()
 		g.awaitFence(ctx, dead)
 	}()
-	if heir, ok := g.heir(s); ok {
-		go func() { _, _ = g.peer(heir).host.Fetch(ctx, &api.FetchRequest{Id: s.ID, Data: true}) }()
+	if target, ok := g.failoverTarget(s); ok {
+		go func() { _, _ = g.peer(target).host.Fetch(ctx, &api.FetchRequest{Id: s.ID, Data: true}) }()
 	}
 }
 

@@ -16,9 +16,9 @@ import (
 	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
-// An Errand is something that the server needs its client to do. Only a process
+// An Upcall is something that the server needs its client to do. Only a process
 // that uses a mount can put names into the kernel's cache, and the server may not.
-type Errand struct {
+type Upcall struct {
 	Stuck          *Stuck   // report this
 	List           string   // or read this directory
 	Subdirectories bool     // and those in it
@@ -45,19 +45,19 @@ const pinPrefix = "n"
 // name just then, the kernel makes a nameless dentry, which FUSE holds to be
 // stale without asking us: the copy would give ESTALE from its second use on.
 func (fs *filesystem) pin(id uint64) {
-	fs.await(Errand{Pin: path.Join(volumes[fs.volume].name, pinPrefix+strconv.FormatUint(id, 10))})
+	fs.await(Upcall{Pin: path.Join(volumes[fs.volume].name, pinPrefix+strconv.FormatUint(id, 10))})
 }
 
-// await sends an errand, and waits for its verdict.
-func (s *server) await(e Errand) unix.Errno {
+// await sends an upcall, and waits for its verdict.
+func (s *server) await(e Upcall) unix.Errno {
 	verdict := make(chan unix.Errno, 1)
 	e.Token = s.lastToken.Add(1)
 	s.verdicts.Store(e.Token, verdict)
-	s.errands <- e
+	s.upcalls <- e
 	return <-verdict
 }
 
-func (c *Client) judge(e Errand, errno unix.Errno) {
+func (c *Client) judge(e Upcall, errno unix.Errno) {
 	_ = c.rpc.Call("Control.Judged", Verdict{e.Token, errno}, &struct{}{}) // fails only if the server is gone
 }
 
@@ -81,32 +81,32 @@ func (fs *filesystem) noteLookupLocked(d *directory) {
 		return
 	}
 	top := path.Join(volumes[fs.volume].name, d.owner.name)
-	fs.offer(Errand{List: path.Join(top, d.path())})
+	fs.offer(Upcall{List: path.Join(top, d.path())})
 	if d.up != nil {
 		if d.up.listed++; enough(d.up.listed, d.up) {
-			fs.offer(Errand{List: path.Join(top, d.up.path()), Subdirectories: true})
+			fs.offer(Upcall{List: path.Join(top, d.up.path()), Subdirectories: true})
 		}
 	}
 }
 
-// offer sends an errand that may be dropped.
-func (s *server) offer(e Errand) {
+// offer sends an upcall that may be dropped.
+func (s *server) offer(e Upcall) {
 	select {
-	case s.errands <- e:
+	case s.upcalls <- e:
 	default:
 	}
 }
 
-// runErrands serves the server until it is gone.
-func (c *Client) runErrands() {
+// runUpcalls serves the server until it is gone.
+func (c *Client) runUpcalls() {
 	defer close(c.failures)
 	listing := make(chan struct{}, 16)
 	for {
-		var errands []Errand
-		if c.rpc.Call("Control.NextErrands", os.Getpid(), &errands) != nil {
+		var upcalls []Upcall
+		if c.rpc.Call("Control.NextUpcalls", os.Getpid(), &upcalls) != nil {
 			return
 		}
-		for _, e := range errands {
+		for _, e := range upcalls {
 			switch {
 			case e.Stuck != nil:
 				c.fail(e.Stuck)
@@ -151,7 +151,7 @@ func (c *Client) fail(stuck *Stuck) {
 	}
 }
 
-func (c *Client) pin(e Errand) {
+func (c *Client) pin(e Upcall) {
 	fd, err := unix.Open(filepath.Join(c.dir, e.Pin), unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
 		slog.Warn("lazyfs: cannot name a forgotten file", "err", err)
