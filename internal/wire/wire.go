@@ -43,8 +43,10 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          4096,
-			MaxReceiveBufferPerConnection: 4<<20 - 1,
+			MaxConcurrentStreams: 4096,
+			// Each stream may leave 1 MiB unread, as when a sandbox does not read its port. Those must not use up the
+			// window that all of a gateway's calls share.
+			MaxReceiveBufferPerConnection: 1 << 30,
 			SendPingTimeout:               15 * time.Second,
 			PingTimeout:                   time.Minute,
 		},
