@@ -2,6 +2,7 @@ package pager
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -10,6 +11,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
 // ErrDamaged says that pages which only the pager had are lost, as when the disk did not give back what it was given.
@@ -97,11 +100,16 @@ func (d *disk) allocate(sums []uint32) (fd int, slots []uint32, err error) {
 }
 
 // write stores pages, which lie end to end in data, and returns their slots.
-func (d *disk) write(data []byte) ([]uint32, error) {
+func (d *disk) write(ctx context.Context, data []byte) ([]uint32, error) {
 	sums := make([]uint32, len(data)/pageSize)
 	for i := range sums {
 		sums[i] = crc32.Checksum(pageOf(data, i), castagnoli)
 	}
+	done, err := pagecache.Writing(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	fd, slots, err := d.allocate(sums)
 	if err != nil {
 		return nil, err
@@ -138,6 +146,7 @@ func (d *disk) read(reads []slotRead) error {
 	}
 	d.mu.Unlock()
 
+	defer pagecache.Reading(len(reads) * pageSize)()
 	unwanted, giveBack := borrow(longestGap)
 	defer giveBack()
 	for rest := reads; len(rest) > 0; {

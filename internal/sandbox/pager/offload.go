@@ -207,7 +207,7 @@ func (s selection) compare(data []byte, changes []change, withDeltas bool) {
 }
 
 // store finds a place outside the process for each page of a batch.
-func (st *Stopped) store(_ context.Context, b batch) error {
+func (st *Stopped) store(ctx context.Context, b batch) error {
 	data, changes, giveBack, err := st.read(b)
 	defer giveBack()
 	if err != nil {
@@ -231,7 +231,7 @@ func (st *Stopped) store(_ context.Context, b batch) error {
 		}
 	}
 	if whole != nil {
-		slots, err := st.space.group.disk.write(data[:len(whole)*pageSize])
+		slots, err := st.space.group.disk.write(ctx, data[:len(whole)*pageSize])
 		if err != nil {
 			return err
 		}

@@ -103,7 +103,7 @@ func TestDamageToTheDiskIsFound(t *testing.T) {
 	data, giveBack := borrow(2)
 	defer giveBack()
 	copy(data, bytes.Repeat([]byte{1}, 2*pageSize))
-	slots, err := d.write(data)
+	slots, err := d.write(t.Context(), data)
 	if err != nil {
 		t.Fatal(err)
 	}

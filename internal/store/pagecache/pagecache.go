@@ -5,6 +5,7 @@
 package pagecache
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -36,6 +37,25 @@ const (
 )
 
 var reading, writing = make(chan struct{}, 4), make(chan struct{}, 3)
+
+// Writing waits for a turn to make one large write, which lasts until done is called.
+func Writing(ctx context.Context) (done func(), err error) {
+	select {
+	case writing <- struct{}{}:
+		return func() { <-writing }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Reading waits for a turn to read n bytes, which lasts until done is called. A small read need not wait.
+func Reading(n int) (done func()) {
+	if n <= smallRead {
+		return func() {}
+	}
+	reading <- struct{}{}
+	return func() { <-reading }
+}
 
 // Drop starts writing out a file's changed pages, and frees the others unless they are mapped.
 func Drop(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
