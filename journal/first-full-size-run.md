@@ -1,5 +1,7 @@
 # The pager and the policy at full size: slower
 
+*The causes were found later: [full-host-again.md](full-host-again.md) and [pager-cost.md](pager-cost.md).*
+
 ## What was run
 `scripts/performance.sh run COMMIT ceph-in-ram weight 47 SEED`, with probes, on an otherwise idle VM of 32 AMD cores. The two commits ran in turn, in the order of the
 rows, under one driver (843ffb4's). Every run had 916 correct rollouts, no failed one and no wrong answer. Only the first seed has a floor: 1.90 s at p50 and 2.84 at p99.
