@@ -58,6 +58,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [The pager and the policy at full size: slower](first-full-size-run.md)
 - [A full host again: why they were slower](full-host-again.md)
 - [A second attack review: the pager, the stubs and the network device](attack-review-2.md)
+- [A third attack review: builds, ports, reused disks, `/dev` and deltas](attack-review-3.md)
 
 **The protocol**
 - [Committing to etcd](commit-protocol.md)
