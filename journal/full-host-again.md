@@ -66,7 +66,8 @@ two profiles, in which Ceph took about 190 core-seconds after the resume without
 ## Choices
 - **The policy no longer evicts a family in use.** That showed no gain, so it is deleted. The pager still does it as a last resort, when private memory leaves no room.
 - **The long idle are parked only when offloading is not enough**, just before new groups would be refused. No run of `weight` gets there, so that mark is a judgement.
-- **A pause captures a sandbox when it can upload it.** A capture that drags gives up its place after 3 s.
+- **A pause captures a sandbox when it can upload it.** A capture that drags gives up its place after 3 s. That has a price: with 8 of 16 sandboxes stuck in `vfork`, a pause took 19 s
+  where it had taken 10, and 40 without that rule ([review](attack-review-3.md)).
 - **Batches that arrive together are answered together**, once their families' memory and usual files have loaded. That time is in the resume's figure. A batch that has queued, or that comes from a dead host, takes no part.
 - **Three commands for every two cores.**
 - **The pager's large reads and writes take turns at the disk** with the others. We had taken that out after the quarter-size runs, and put it back after two full-size ones.
@@ -82,7 +83,7 @@ private pages (60), half of it decoding a resumed sandbox's own pages again afte
 reclaim made everything slow for 20 s. A third of what is written is copies of the data file.
 
 ## More tasks
-Quarter size at 95cd327, whole runs with no probes, seed 3391745021. 12, 18 and 36 tasks stand for 47, 70 and 140. No rollout failed and no answer was wrong. At 70 tasks the host used to [collapse](../docs/performance.md).
+Quarter size at 95cd327, whole runs with no probes, seed 3391745021. 12, 18 and 36 tasks stand for 47, 70 and 140. No rollout failed and no answer was wrong. At 70 tasks the host used to [collapse](performance-before-the-pager.md#against-sandboxes-per-host).
 
 | Tasks | Group wait p99, s | Correct rollouts a minute | Pause; resume, s |
 |---|---|---|---|
@@ -93,7 +94,11 @@ Quarter size at 95cd327, whole runs with no probes, seed 3391745021. 12, 18 and 
 The pause and the resume are from one run of each. The rate at 12 tasks is set by the longest rollout's thinking, so it is an easy bar. Three more runs were lost to the rig, whose store in memory had left the VM none.
 With the capped disk, most runs lost the embedded etcd for some seconds. In the one that we read, that was while tasks were being prepared, which writes the most.
 
-OVERFULL
+## An overfull host
+[The ten minutes](policy.md#ten-minutes-of-it) with 96 sandboxes, now on 4 cores, passed at 95cd327 and at a821091. The longest calls took 47 and 34 s, where the bar is 60.
+
+**With 144 sandboxes on a host of 3 GiB it failed at 95cd327**, which was the first that we ran: one command waited over a minute for a slot. That commit had the head start of 30 s, which is our guess at the cause.
+Two more runs of that size, one from before these changes and one with the head start back at 6 s, filled their VM's disk with the store after three minutes, and so settle nothing.
 
 ## Wrong guesses
 - That the quarter-size job could judge the depth of the disk's queue. It has a quarter of the requests in flight, and a cap in place of a real disk's queue.
