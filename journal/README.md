@@ -56,6 +56,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Attack review](attack-review.md)
 - [An independent check on sixteen machines, with the pager and rule 9](independent-check-2.md)
 - [One host before the pager: every gate](performance-before-the-pager.md)
+- [A third independent check: deltas, reused disks and lazy pauses](independent-check-3.md)
 - [The pager and the policy at full size: slower](first-full-size-run.md)
 - [A full host again: why they were slower](full-host-again.md)
 - [A second attack review: the pager, the stubs and the network device](attack-review-2.md)
