@@ -92,10 +92,10 @@ func (d dirStore) Put(ctx context.Context, name string, data []byte) error {
 		return err
 	}
 	_, err = f.Write(data)
-	pagecache.Flush(int(f.Fd()))
-	err = errors.Join(err, f.Sync())
-	pagecache.Drop(f) // like any other store, it takes none of its user's memory
-	if err = errors.Join(err, f.Close()); err == nil {
+	// Like any other store, it takes none of its user's memory. This has a descriptor of its own, so Sync still hears
+	// of a write that fails meanwhile.
+	pagecache.WriteOut(f.Name())
+	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
 		err = os.Rename(f.Name(), target)
 	}
 	if err != nil {

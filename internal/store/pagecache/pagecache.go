@@ -73,6 +73,7 @@ func Cached(path string, off, n int64) int64 {
 }
 
 // Flush writes out a file's changed pages a few at a time, and waits for that. It does not make them durable.
+// The kernel reports a failed write once to each open file, and Flush discards it: never rely on a later fsync of fd.
 func Flush(fd int) { FlushUntil(fd, nil) }
 
 // FlushUntil is Flush that ends within a step once stop is closed.

@@ -1,0 +1,19 @@
+# The directory store acknowledged a pack whose write had failed
+
+**Ids.** RS-1
+
+**How it showed.** The store's device failed its writes for a moment. The snapshot was acknowledged, and once the host's cache was evicted
+every fork gave an I/O error.
+
+**Cause.** `Put` paced the write-back with `sync_file_range` on the descriptor that it then synced. Linux reports a failed write-back once
+to each open file, so the first call used the error up and `fsync` succeeded.
+
+**Fix.** The pacing has a descriptor of its own. The other callers of `pagecache.Flush` write what is hashed, or what the overlay records
+errors for. `fsck` still stops at a pack that gives `EIO`, where it should list it.
+
+**Test.** `TestAWriteThatTheDeviceLosesIsNotAcknowledged` in `test/device` puts the store on an ext4 whose loop device runs out of room. It
+failed without the fix.
+
+**Cost.** One more `open` for each object.
+
+**Attempts to break it.** Nobody who did not write the fix has tried yet.
