@@ -7,6 +7,7 @@ import (
 	"crypto/md5"
 	"crypto/tls"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -177,10 +178,32 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	defer leave()
 	_, err = call(ctx, s.endpoints, s.other, int64(len(data)), func(ctx context.Context, c *minio.Core) (minio.UploadInfo, error) {
 		body := &watchedReader{ctx: ctx, body: bytes.NewReader(data)}
-		return c.PutObject(ctx, s.bucket, name, body, int64(len(data)), digest, "",
+		info, err := c.PutObject(ctx, s.bucket, name, body, int64(len(data)), digest, "",
 			minio.PutObjectOptions{DisableContentSha256: true})
+		// A proxy's own page may have the status 200 too, and even an ETag. An encrypted object's is not its MD5.
+		switch {
+		case err != nil || strings.EqualFold(info.ETag, hex.EncodeToString(sum[:])):
+			return info, err
+		case info.ETag == "":
+			return info, errors.New("the reply has no ETag, so it is not the store's")
+		}
+		return info, s.confirm(ctx, c, name, data)
 	})
 	return describe("put", name, err)
+}
+
+// confirm reads the end of an object back. Its error is never final, as the write is to be tried again.
+func (s *s3Store) confirm(ctx context.Context, c *minio.Core, name string, data []byte) error {
+	const tail = 64
+	off := max(len(data)-tail, 0)
+	got, err := s.read(ctx, c, name, int64(off), tail+1)
+	if err != nil {
+		return fmt.Errorf("the write was acknowledged, and reading it back gave: %s", err.Error())
+	}
+	if !bytes.Equal(got, data[off:]) {
+		return errors.New("the write was acknowledged, and other bytes were read back")
+	}
+	return nil
 }
 
 func (s *s3Store) Get(ctx context.Context, name string, off, n int64) ([]byte, error) {
@@ -192,26 +215,31 @@ func (s *s3Store) Get(ctx context.Context, name string, off, n int64) ([]byte, e
 		limit, expected = maxObjectSize, 4<<20
 	}
 	data, err := call(ctx, s.endpoints, s.reads, expected, func(ctx context.Context, c *minio.Core) ([]byte, error) {
-		var opts minio.GetObjectOptions
-		opts.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+max(limit, 1)-1))
-		body, info, header, err := c.GetObject(ctx, s.bucket, name, opts)
-		if errorCode(err) == minio.InvalidRange {
-			return nil, nil
-		} else if err != nil {
-			return nil, err
-		}
-		defer body.Close()
-		if info.Size < 0 || off > 0 && info.Size > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", off)) {
-			return nil, errors.New("the reply is not the range that was asked for")
-		}
-		data := make([]byte, min(info.Size, limit))
-		_, err = io.ReadFull(&watchedReader{ctx: ctx, body: body}, data)
-		return data, err
+		return s.read(ctx, c, name, off, limit)
 	})
 	if errorCode(err) == minio.NoSuchKey {
 		err = ErrNotFound
 	}
 	return data, describe("get", name, err)
+}
+
+// read is one try at up to limit bytes.
+func (s *s3Store) read(ctx context.Context, c *minio.Core, name string, off, limit int64) ([]byte, error) {
+	var opts minio.GetObjectOptions
+	opts.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+max(limit, 1)-1))
+	body, info, header, err := c.GetObject(ctx, s.bucket, name, opts)
+	if errorCode(err) == minio.InvalidRange {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	if info.Size < 0 || off > 0 && info.Size > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", off)) {
+		return nil, errors.New("the reply is not the range that was asked for")
+	}
+	data := make([]byte, min(info.Size, limit))
+	_, err = io.ReadFull(&watchedReader{ctx: ctx, body: body}, data)
+	return data, err
 }
 
 func (s *s3Store) List(ctx context.Context, prefix string, fn func(Info) error) error {

@@ -3,7 +3,9 @@ package blob
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -23,6 +25,8 @@ func gateway(t *testing.T, data []byte, fault func(http.ResponseWriter, *http.Re
 			http.ServeContent(w, r, "", time.Now(), bytes.NewReader(data))
 		case r.Method == http.MethodPut && (!bytes.Equal(body, data) || r.Header.Get("Content-Md5") == ""):
 			http.Error(w, "", http.StatusRequestTimeout)
+		case r.Method == http.MethodPut:
+			w.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum(body)))
 		}
 	}))
 	t.Cleanup(server.Close)
