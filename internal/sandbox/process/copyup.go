@@ -182,8 +182,9 @@ func (s *Sandbox) holdOn(ino uint64) (most hold) {
 		if pid == 1 {
 			continue
 		}
-		dir := tracee.Path(s.init, "root/proc/"+strconv.Itoa(pid))
-		if len(sharedReadOnly(dir, ino)) > 0 {
+		inner := "root/proc/" + strconv.Itoa(pid)
+		dir := tracee.Path(s.init, inner)
+		if len(sharedReadOnly(s.init, inner, ino)) > 0 {
 			return heldMapped
 		}
 		isReader := func(fd int) bool { return isReadOnly(dir + "/fd/" + strconv.Itoa(fd)) }
@@ -213,22 +214,34 @@ func descriptorsOf(dir string, ino uint64) (numbers []int) {
 	return numbers
 }
 
-// sharedReadOnly is descriptorsOf for shared mappings through descriptions that cannot write.
-func sharedReadOnly(dir string, ino uint64) (found []tracee.Mapping) {
+// sharedReadOnly is descriptorsOf for shared mappings through descriptions that cannot write. The process's
+// directory lies below that of pid.
+func sharedReadOnly(pid int, dir string, ino uint64) []tracee.Mapping {
+	if !mapsShared(tracee.Path(pid, dir), ino) {
+		return nil
+	}
+	maps, _ := tracee.ReadSmapsIn(pid, dir) // empty if it has exited
+	return slices.DeleteFunc(maps, func(m tracee.Mapping) bool {
+		return !m.Shared || m.MayWriteFile() || snapshot.TreeInode(m.Inode) != ino || !isOnDisk(tracee.Path(pid, dir+"/"+m.MapFile()))
+	})
+}
+
+// mapsShared spares most processes the reading of smaps, which walks their page tables.
+func mapsShared(dir string, ino uint64) bool {
 	maps, err := unix.Open(dir+"/maps", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil // it has exited
+		return false // it has exited
 	}
 	defer unix.Close(maps)
 	for m, err := queryShared(maps, 0); err == nil; m, err = queryShared(maps, m.End) {
-		if link := dir + "/" + m.MapFile(); snapshot.TreeInode(m.Inode) == ino && isReadOnly(link) && isOnDisk(link) {
-			found = append(found, m)
+		if snapshot.TreeInode(m.Inode) == ino {
+			return true
 		}
 	}
-	return found
+	return false
 }
 
-// isReadOnly goes by the mode of a link in /proc, which says how its file was opened.
+// isReadOnly goes by the mode of a descriptor's link in /proc, which says how its file was opened.
 func isReadOnly(link string) bool {
 	var st unix.Stat_t
 	return unix.Lstat(link, &st) == nil && st.Mode&(unix.S_IRUSR|unix.S_IWUSR) == unix.S_IRUSR

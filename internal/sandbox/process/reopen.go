@@ -51,7 +51,7 @@ func (f *Frozen) reopen(ino uint64) error {
 		if len(p.threads) == 0 {
 			continue
 		}
-		r := &reader{frozenProcess: p, mappings: sharedReadOnly(tracee.Path(p.pid, ""), ino)}
+		r := &reader{frozenProcess: p, mappings: sharedReadOnly(p.pid, ".", ino)}
 		if err := r.readDescriptors(ino, &known); err != nil {
 			errs = append(errs, r.giveUp(err))
 		} else if len(r.descriptors)+len(r.mappings) > 0 {

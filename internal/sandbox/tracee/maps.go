@@ -35,6 +35,10 @@ type Mapping struct {
 // Has reports whether the mapping has one of the two-letter VmFlags.
 func (m *Mapping) Has(flag string) bool { return strings.Contains(m.Flags, flag) }
 
+// MayWriteFile reports whether the mapping is shared, and its file was open for writing. The mode of MapFile does not
+// tell: it is that of the first mapping that was looked up with this range.
+func (m *Mapping) MayWriteFile() bool { return m.Has("sh") }
+
 // MapFile returns the name under /proc/pid of the link to the mapped file.
 func (m *Mapping) MapFile() string { return fmt.Sprintf("map_files/%x-%x", m.Start, m.End) }
 
@@ -43,6 +47,9 @@ func ReadMaps(pid int) ([]Mapping, error) { return readMappings(pid, "maps", nil
 
 // ReadSmaps is ReadMaps with every field set. It walks the page tables.
 func ReadSmaps(pid int) ([]Mapping, error) { return readMappings(pid, "smaps", nil) }
+
+// ReadSmapsIn is ReadSmaps for the process of a directory that lies below /proc/pid, such as root/proc/2.
+func ReadSmapsIn(pid int, dir string) ([]Mapping, error) { return readMappings(pid, dir+"/smaps", nil) }
 
 // ReadSmapsWithin is ReadSmaps that tells spend of each piece of text, and stops at its first error.
 func ReadSmapsWithin(pid int, spend func(bytes int) error) ([]Mapping, error) {

@@ -35,7 +35,7 @@ type placement struct {
 }
 
 // Mapping returns the description behind a mapping that has an inode, in a process given by its pid on the host.
-// The contents of shared memory are saved here; the private pages of a mapping are the caller's.
+// The mapping must have its flags. The contents of shared memory are saved here; its private pages are the caller's.
 func (c *Capture) Mapping(hostPID int, m *tracee.Mapping) (ID, error) {
 	id, err := c.mapping(hostPID, m)
 	if err != nil {
@@ -46,15 +46,8 @@ func (c *Capture) Mapping(hostPID int, m *tracee.Mapping) (ID, error) {
 
 func (c *Capture) mapping(pid int, m *tracee.Mapping) (ID, error) {
 	key := mappedKey{inode{m.Dev, m.Inode}, m.Path, unix.O_RDONLY, m.Shared}
-	if m.Shared {
-		// The link's mode says how the file was opened, which decides what mprotect will allow.
-		var st unix.Stat_t
-		if err := unix.Lstat(tracee.Path(pid, m.MapFile()), &st); err != nil {
-			return 0, err
-		}
-		if st.Mode&unix.S_IWUSR != 0 {
-			key.flags = unix.O_RDWR
-		}
+	if m.MayWriteFile() {
+		key.flags = unix.O_RDWR
 	}
 	known, ok := c.mapped[key]
 	if !ok {
