@@ -353,7 +353,7 @@ func (r *restorer) loadProcess(p *state.Process, t *task) error {
 		return err
 	}
 	b := t.batch
-	setLandmarks(b, p.Memory, r.files.FD(p.Exe))
+	r.files.Execute(b, p.Exe, func(exe int) { setLandmarks(b, p.Memory, exe) })
 	setLoginUID(b, p)
 	if !r.isInitRoot(p.Root) {
 		b.Call(unix.SYS_FCHDIR, r.files.FD(p.Root))

@@ -43,10 +43,11 @@ type Capture struct {
 	unix       []*unixSocket
 	tcp        []*tcpSocket
 	inotifies  []*inotify
-	idleTimers []*description // for recountTimers
-	unaccepted []*unixSocket  // listeners, for Consume
-	locked     map[inode]int  // how many locks belong to descriptions that have a descriptor
-	leased     map[inode]bool // for writing
+	idleTimers []*description  // for recountTimers
+	unaccepted []*unixSocket   // listeners, for Consume
+	locked     map[inode]int   // how many locks belong to descriptions that have a descriptor
+	leased     map[inode]bool  // for writing
+	programs   map[inode]int32 // on the disk, each with a process that runs it
 	listings   map[string][]string
 	// spent counts against maxState, and stale against maxStale.
 	spent, stale int
@@ -68,15 +69,16 @@ type inode struct{ dev, ino uint64 }
 func NewCapture(ctx context.Context, sandbox Sandbox, reader snapshot.Reader, sink pack.Sink) *Capture {
 	return &Capture{
 		ctx: ctx, sandbox: sandbox, ids: idMap{pid: sandbox.InitPID}, reader: reader, sink: sink,
-		state:   &State{Version: version},
-		byInode: map[uint64][]*description{},
-		mapped:  map[mappedKey]mappedFile{},
-		current: map[placement]bool{},
-		ghosts:  map[inode]uint32{},
-		pipes:   map[inode]uint32{},
-		locked:  map[inode]int{},
-		leased:  map[inode]bool{},
-		diagFD:  -1,
+		state:    &State{Version: version},
+		byInode:  map[uint64][]*description{},
+		mapped:   map[mappedKey]mappedFile{},
+		current:  map[placement]bool{},
+		ghosts:   map[inode]uint32{},
+		pipes:    map[inode]uint32{},
+		locked:   map[inode]int{},
+		leased:   map[inode]bool{},
+		programs: map[inode]int32{},
+		diagFD:   -1,
 	}
 }
 
@@ -130,7 +132,8 @@ func (c *Capture) Finish() (*State, []snapshot.Blob, error) {
 	}
 	// These need to know every description.
 	for _, step := range []func() error{
-		c.checkSize, c.captureMemoryDir, c.copyUpWritten, c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.linkTCP, c.finishTerminals,
+		c.checkSize, c.captureMemoryDir, c.copyUpWritten, c.refuseWrittenPrograms, c.refuseFullAttributes,
+		c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.linkTCP, c.finishTerminals,
 		c.findAdjustments, c.refuseHiddenLocks, c.recountTimers, c.takeEvents,
 	} {
 		if err := step(); err != nil {

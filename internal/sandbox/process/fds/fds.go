@@ -15,7 +15,7 @@
 //	         the caller clones every process with CLONE_FILES, so that all share init's table
 //	Session  in each session leader, after setsid and before it clones: only fork passes on a terminal
 //	Open     makes every description in the shared table, from the process on which it depends
-//	Map, FD  give each process its mappings, directories and executable
+//	Map      gives each process its mappings, as FD does its directories and Execute its executable
 //	Place    leaves each process with its own descriptors, once it has a table of its own
 //	Finish   once all threads exist, and while they can still run calls
 package fds

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -43,12 +44,20 @@ func (c *Capture) captureGhost(file *File, via, name string, st *unix.Stat_t) (e
 		index = c.addGhost(ghost)
 		c.ghosts[key] = index
 	}
-	if file.Flags&unix.O_TMPFILE == unix.O_TMPFILE {
+	// A description that a restore has opened again lacks the flag, but the kernel's name for the file tells.
+	if file.Flags&unix.O_TMPFILE == unix.O_TMPFILE || isTemporaryName(name) && st.Mode&unix.S_IFMT == unix.S_IFREG {
 		// The kernel forgets O_EXCL, so take it that the file may be linked.
 		c.state.Ghosts[index].Linkable = true
 	}
 	file.Kind = &File_Ghost{index}
 	return nil
+}
+
+// isTemporaryName reports whether a path ends as that of an O_TMPFILE does, in # and a number.
+func isTemporaryName(name string) bool {
+	number, ok := strings.CutPrefix(path.Base(name), "#")
+	_, err := strconv.ParseUint(number, 10, 64)
+	return ok && err == nil
 }
 
 // linkTarget reads the symbolic link that a link in /proc leads to.

@@ -114,7 +114,9 @@ func (c *Capture) copyUpWritten() error {
 		}
 	}
 	for _, file := range c.state.Files {
-		if path := file.GetPath(); file.Flags&unix.O_ACCMODE == unix.O_RDONLY && written[string(path.GetName())] {
+		// Access mode 3 needs the right to write, and yet copies nothing up.
+		mode := file.Flags & unix.O_ACCMODE
+		if path := file.GetPath(); (mode == unix.O_RDONLY || mode == unix.O_ACCMODE) && written[string(path.GetName())] {
 			path.CopyUp = true
 		}
 	}
@@ -130,9 +132,12 @@ func isOnDisk(path string) bool {
 // inUpperLayer reports whether a file's data is in the upper layer, whose file system alone keeps birth times.
 func inUpperLayer(via string) bool {
 	var st unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, via, 0, unix.STATX_BTIME, &st) == nil && st.Mask&unix.STATX_BTIME != 0 && isOnOverlay(via)
+}
+
+func isOnOverlay(via string) bool {
 	var fs unix.Statfs_t
-	return unix.Statx(unix.AT_FDCWD, via, 0, unix.STATX_BTIME, &st) == nil && st.Mask&unix.STATX_BTIME != 0 &&
-		unix.Statfs(via, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC
+	return unix.Statfs(via, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC
 }
 
 // isStale reports whether a mapping was made before its file was copied up. Nothing in /proc tells, so it maps

@@ -41,6 +41,11 @@ func (c *Capture) Link(hostPID int, name string) (ID, error) {
 	if err := c.name(d.file, tracee.Path(hostPID, name), link); err != nil {
 		return 0, blame(c.innerPID(hostPID), err)
 	}
+	if name == "exe" {
+		if err := c.noteProgram(d.file, tracee.Path(hostPID, name)); err != nil {
+			return 0, err
+		}
+	}
 	if d.file.GetGone() != "" {
 		d.file.Kind = &File_Gone{goneButEntered}
 	}
@@ -84,6 +89,9 @@ func (c *Capture) describeLinked(d *description, name, link string) error {
 			err = c.capturePosition(d)
 		}
 	case format == unix.S_IFREG || format == unix.S_IFCHR && unix.Major(st.Rdev) == memoryDevices:
+		if d.file.Position > largestFile && isOnOverlay(via) {
+			return refuse("%s, at an offset beyond the largest file that the disk can hold", link)
+		}
 		// Only a lease makes a file send signals.
 		if err = c.name(d.file, via, link); !strings.Contains(string(d.info), "LEASE") {
 			return err
@@ -96,6 +104,9 @@ func (c *Capture) describeLinked(d *description, name, link string) error {
 	}
 	return c.captureOwner(d)
 }
+
+// largestFile is ext4's. An inherited file allows larger offsets, but not once a restore has copied it.
+const largestFile = 16<<40 - 4096
 
 // memoryDevices is the major number of null, zero, full and random, which have no state.
 const memoryDevices = 1
@@ -180,6 +191,9 @@ func parent(path string) string { return path[:max(strings.LastIndexByte(path, '
 // open queues the opening of a path that has no symbolic link in it, as no path from the kernel has.
 func (r *Restorer) open(path string, flags uint32) *tracee.Call {
 	const howSize = 24
+	if flags&unix.O_TMPFILE == unix.O_TMPFILE { // it has been linked since. One of the two bits is O_DIRECTORY.
+		flags &^= unix.O_TMPFILE
+	}
 	if flags&unix.O_PATH != 0 {
 		flags &= unix.O_PATH | unix.O_DIRECTORY | unix.O_NOFOLLOW
 	} else {

@@ -601,6 +601,8 @@ type File struct {
 	Owner  *SignalOwner `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	// It is there for mappings, and no descriptor refers to it.
 	Mapped bool `protobuf:"varint,6,opt,name=mapped,proto3" json:"mapped,omitempty"`
+	// For a running program whose file has no execute bit left: its mode.
+	UnrunnableMode *uint32 `protobuf:"varint,37,opt,name=unrunnable_mode,json=unrunnableMode,proto3,oneof" json:"unrunnable_mode,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*File_Path
@@ -695,6 +697,13 @@ func (x *File) GetMapped() bool {
 		return x.Mapped
 	}
 	return false
+}
+
+func (x *File) GetUnrunnableMode() uint32 {
+	if x != nil && x.UnrunnableMode != nil {
+		return *x.UnrunnableMode
+	}
+	return 0
 }
 
 func (x *File) GetKind() isFile_Kind {
@@ -3235,14 +3244,15 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"_broken_by\"-\n" +
 	"\aHostEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04file\x18\x02 \x01(\rR\x04file\"\xdb\x06\n" +
+	"\x04file\x18\x02 \x01(\rR\x04file\"\x9d\a\n" +
 	"\x04File\x12\x14\n" +
 	"\x05flags\x18\x01 \x01(\rR\x05flags\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x03R\bposition\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\x05R\x06holder\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x05R\x06number\x12/\n" +
 	"\x05owner\x18\x05 \x01(\v2\x19.forkyard.fds.SignalOwnerR\x05owner\x12\x16\n" +
-	"\x06mapped\x18\x06 \x01(\bR\x06mapped\x12(\n" +
+	"\x06mapped\x18\x06 \x01(\bR\x06mapped\x12,\n" +
+	"\x0funrunnable_mode\x18% \x01(\rH\x01R\x0eunrunnableMode\x88\x01\x01\x12(\n" +
 	"\x04path\x18\n" +
 	" \x01(\v2\x12.forkyard.fds.PathH\x00R\x04path\x12\x16\n" +
 	"\x05ghost\x18\v \x01(\rH\x00R\x05ghost\x12\x14\n" +
@@ -3261,7 +3271,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\asegment\x18\x18 \x01(\rH\x00R\asegment\x12\x1e\n" +
 	"\tnamespace\x18\x19 \x01(\tH\x00R\tnamespace\x12\x14\n" +
 	"\x04gone\x18\x1a \x01(\tH\x00R\x04goneB\x06\n" +
-	"\x04kind\"\x82\x01\n" +
+	"\x04kindB\x12\n" +
+	"\x10_unrunnable_mode\"\x82\x01\n" +
 	"\vSignalOwner\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x16\n" +

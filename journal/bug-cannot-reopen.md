@@ -1,0 +1,20 @@
+# `chmod 644` of a running program, and rarer states of files, made a save impossible to restore
+
+**Ids.** DSK-5
+
+**How it showed.** The pause or park succeeded, and every restore failed: for a running program with no execute bit, or mapped for writing;
+a descriptor with access mode 3; a written file whose extended attributes fill their block; an offset beyond 16 TiB.
+
+**Cause.** `PR_SET_MM_MAP` wants a file that may be executed and has no writer. Mode 3 needs the right to write, but does not copy up. A
+copy-up must add attributes of overlayfs's own. ext4 allows smaller offsets than lazyfs.
+
+**Fix.** The capture notes the mode of a program that has no execute bit, and the restore lends it one around that call. A file with mode 3
+is copied up first. The other three are refused by name, and the sandbox runs on. The test for room among the attributes follows ext4's
+placement, and may be wrong by a few bytes either way.
+
+**Test.** The cases of `fds/testdata/reopening.py`. All failed without the fix, but for the control with one large attribute.
+
+**Cost.** Such a program's file gets a new `ctime` at a restore. A capture lists the attributes of written files and their directories.
+`File` has a new field; older saves read as before.
+
+**Attempts to break it.** Nobody who did not write the fix has tried yet.
