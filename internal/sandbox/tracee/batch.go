@@ -3,6 +3,7 @@ package tracee
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"reflect"
 
 	"golang.org/x/sys/unix"
@@ -43,6 +44,7 @@ type Call struct {
 	batch  *Batch
 	offset int
 	label  string
+	count  uint64 // see Moves
 	child  *Thread
 }
 
@@ -198,6 +200,22 @@ func (buf Buffer) Load32(offset int) Load { return Load{place{true, buf.offset +
 func (c *Call) MayFail() *Call {
 	c.batch.table[c.offset+4] = 1
 	return c
+}
+
+// Moves makes it an error, io.ErrShortWrite, for the call to return less than count. Later calls still run.
+func (c *Call) Moves(count int) *Call {
+	c.count = uint64(count)
+	return c
+}
+
+// checkCounts looks at the calls of a Batch that has run to its end.
+func (b *Batch) checkCounts() error {
+	for _, c := range b.calls {
+		if c.Result() < c.count {
+			return fmt.Errorf("%s: %d of %d bytes: %w", c.label, c.Result(), c.count, io.ErrShortWrite)
+		}
+	}
+	return nil
 }
 
 // Label names the call in errors.

@@ -223,7 +223,7 @@ func (s *Scratch) finish(t *Thread, b *Batch) error {
 	if call := b.callAt(regs.Rbx - table); call != nil {
 		return call.Err()
 	}
-	return nil
+	return b.checkCounts()
 }
 
 func (b *Batch) callAt(offset uint64) *Call {

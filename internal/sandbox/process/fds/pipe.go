@@ -1,10 +1,15 @@
 package fds
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 // capturePipe captures one end of a pipe, and the pipe if it is the first. A FIFO has a link that is a path.
@@ -77,7 +82,10 @@ func peekPipe(fd, capacity, size int) (pieces [][]byte, err error) {
 		return nil, err
 	}
 	defer closeAll(ours[:])
-	if _, err := unix.FcntlInt(uintptr(ours[1]), unix.F_SETPIPE_SZ, capacity); err != nil {
+	// A restore needs that many slots.
+	if _, err := unix.FcntlInt(uintptr(ours[1]), unix.F_SETPIPE_SZ, max(capacity, (size+splicedSlot-1)/splicedSlot*tracee.PageSize)); errors.Is(err, unix.EPERM) {
+		return nil, notNow("a pipe that holds %d bytes, more than this host could put back", size)
+	} else if err != nil {
 		return nil, err
 	}
 	if _, err := unix.Tee(fd, ours[1], size, unix.SPLICE_F_NONBLOCK); err != nil {
@@ -150,12 +158,62 @@ func (r *Restorer) openFIFO(pipe *Pipe, ends []ID) {
 	r.release(reader)
 }
 
+// A pipe has a slot for each page of its capacity. A write puts a page into each, but a splice from a socket puts as
+// much as splicedSlot, so a pipe can hold many times its capacity.
+const splicedSlot = 32 << 10
+
+// fillPipe has the daemon set the capacity. Init could not, once the sandbox's pipes are past one user's quota.
 func (r *Restorer) fillPipe(pipe *Pipe, writer int) {
-	r.call(unix.SYS_FCNTL, writer, unix.F_SETPIPE_SZ, pipe.Capacity).Label("sizing a pipe")
+	capacity, written := int(pipe.Capacity), 0
+	for _, piece := range pipe.Data {
+		written += (len(piece) + tracee.PageSize - 1) / tracee.PageSize * tracee.PageSize
+	}
+	// The slots from a socket are smaller if memory is fragmented, so there is room for the worst case at first.
+	r.borrow(writer, func(fd int) error { return growPipe(fd, capacity, written) })
 	if pipe.Packets {
 		r.call(unix.SYS_FCNTL, writer, unix.F_SETFL, unix.O_NONBLOCK|unix.O_DIRECT)
 	}
 	for _, piece := range pipe.Data {
-		r.call(unix.SYS_WRITE, writer, piece, len(piece)).Label("filling a pipe")
+		if written > capacity && len(piece) > tracee.PageSize {
+			r.spliceInto(writer, piece)
+		} else {
+			r.call(unix.SYS_WRITE, writer, piece, len(piece)).Label("filling a pipe").Moves(len(piece))
+		}
+	}
+	if written > capacity {
+		// Left larger, it would hold more at each capture than at the one before.
+		r.borrow(writer, func(fd int) error { return shrinkPipe(fd, capacity) })
+	}
+}
+
+// spliceInto fills a pipe's slots as far as a program can have.
+func (r *Restorer) spliceInto(writer int, data []byte) {
+	pair := r.batch.Out(8)
+	r.call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0, pair)
+	in, out := r.hold(pair.Load32(0)), r.hold(pair.Load32(4))
+	for part := range slices.Chunk(data, splicedSlot) {
+		r.call(unix.SYS_WRITE, in, part, len(part)).Label("filling a pipe").Moves(len(part))
+		r.call(unix.SYS_SPLICE, out, nil, writer, nil, len(part), unix.SPLICE_F_NONBLOCK).Label("filling a pipe").Moves(len(part))
+	}
+	r.release(in, out)
+}
+
+// growPipe sets a capacity of at least least, and as near to most as this host allows.
+func growPipe(fd, least, most int) error {
+	for size := max(least, most); ; size = max(least, size/2) {
+		if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETPIPE_SZ, size); err == nil {
+			return nil
+		} else if size == least {
+			return fmt.Errorf("sizing a pipe: %w", err)
+		}
+	}
+}
+
+// shrinkPipe sets the smallest capacity, from least on, that holds the contents.
+func shrinkPipe(fd, least int) error {
+	for size := max(least, tracee.PageSize); ; size *= 2 {
+		if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETPIPE_SZ, size); !errors.Is(err, unix.EBUSY) {
+			return os.NewSyscallError("sizing a pipe", err)
+		}
 	}
 }

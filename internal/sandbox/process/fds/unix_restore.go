@@ -215,7 +215,7 @@ func (u *unixRestore) send(sender int, to []byte, packets []*Packet) {
 		if to != nil {
 			header.Point(0, b.Bytes(to))
 		}
-		u.call(unix.SYS_SENDMSG, sender, header, unix.MSG_NOSIGNAL).Label("filling a Unix socket")
+		u.call(unix.SYS_SENDMSG, sender, header, unix.MSG_NOSIGNAL).Label("filling a Unix socket").Moves(len(packet.Data))
 	}
 	u.borrow(sender, func(fd int) error { old.set(fd); return nil })
 }
