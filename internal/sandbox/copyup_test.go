@@ -44,6 +44,16 @@ var copyUpTests = map[string]func(*testing.T, *yard){
 			b.sh(run + name)
 		}
 	},
+	"SignalsFailNoFirstWrite": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.sh(run + "signalled")
+	},
+	"AMoveDuringAFirstWriteKeepsTheSignalMask": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.must(&api.ExecRequest{Target: key("writer"), Background: true, Script: run + "shielded >said; cat said"})
+		b.sh("until [ -s /w/said ]; do sleep 0.001; done")
+		equal(t, b.move(y).attach("writer").out(), "copying\nset()\n")
+	},
 	"MappingsSeeWritesAfterAForkAndThroughTheAPI": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)
 		b.must(&api.ExecRequest{Target: key("reader"), Background: true, Script: run + "waits"})

@@ -28,7 +28,7 @@ type CopyUp struct {
 // A description that was opened before a copy-up reads the new bytes, but maps the old ones for good. So if anybody
 // has the file open or mapped, we call the copy off, stop the sandbox, make the thread's call for it, and give the
 // readers new descriptions (see reopen). If they cannot be stopped, as under a debugger, and one has a shared
-// mapping, the call fails with ETXTBSY.
+// mapping, the call fails with ETXTBSY. If nobody has the file, the thread is only kept from its own signals (see shield).
 //
 // This is no security check. A program that outruns it can see only its own old file.
 func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
@@ -47,7 +47,10 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 			defer unprepared.Close()
 		}
 	}
-	if held == notHeld && unprepared == nil && !s.keepsRetrying(ino) && !mayTick(tid, up.Size) {
+	status, _ := tracee.ReadFields(tid, "status") // empty if it was killed
+	signals := handledSignals(status)
+	stopsAll := held != notHeld || unprepared != nil || signals == 0 && s.keepsRetrying(ino) || mayTick(signals, up.Size)
+	if !stopsAll && signals == 0 {
 		answer(0)
 		return
 	}
@@ -65,6 +68,9 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 			return nil
 		}
 		answer(unix.EINTR)
+		if !stopsAll && f.shield(t) {
+			return nil
+		}
 		if err := f.copyUp(t, ino, held, unprepared); err != nil && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, errUnsettled) {
 			slog.Warn("cannot show a file's readers its new contents", "thread", tid, "error", err)
 		}
@@ -72,8 +78,8 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 	})
 }
 
-// keepsRetrying counts the times that we hear of a file. Any signal makes a copy start afresh, so one that takes longer
-// than a timer's period would never end, but for being made by us, with signals blocked.
+// keepsRetrying counts the times that we hear of a file. Any stop makes a copy start afresh, so one that
+// takes longer than the time between two would never end, but for being made by us.
 func (s *Sandbox) keepsRetrying(ino uint64) bool {
 	const mostTimes, mostFiles = 4, 256
 	s.mu.Lock()
@@ -85,12 +91,16 @@ func (s *Sandbox) keepsRetrying(ino uint64) bool {
 	return s.copies[ino] > mostTimes
 }
 
-// mayTick reports whether a copy is to be made by us from the start, as its thread handles a timer's signal. Without
-// SA_RESTART, which /proc does not show, a tick would fail the call. The whole sandbox waits, so the file must be small.
-func mayTick(tid int, size uint64) bool {
+// mayTick reports whether a copy is to be made by us from the start, as its thread handles a timer's signal. That also
+// keeps ticks from the threads that wait for the copy. The whole sandbox waits, so the file must be small.
+func mayTick(handled, size uint64) bool {
 	const largest, timers = 16 << 20, 1<<(unix.SIGALRM-1) | 1<<(unix.SIGVTALRM-1) | 1<<(unix.SIGPROF-1)
-	status, _ := tracee.ReadFields(tid, "status") // empty if it was killed
-	return size <= largest && status.Uint("SigCgt", 16)&^status.Uint("SigBlk", 16)&timers != 0
+	return size <= largest && handled&timers != 0
+}
+
+// wasCalledOff reports whether a stopped thread is on its way back from a copy-up that has done nothing.
+func wasCalledOff(t *thread) bool {
+	return copiesUp[callIn(&t.Regs).nr] && (t.Regs.Rax == restartAlways || t.Regs.Rax == restartSys)
 }
 
 // copyUp makes the call of a thread that is on its way back from it. If it gives up early, the thread makes the
@@ -101,11 +111,15 @@ func (f *Frozen) copyUp(t *thread, ino uint64, held hold, unprepared *os.File) e
 	if err := f.await(ctx, []*thread{t}); err != nil {
 		return err
 	}
+	calledOff := wasCalledOff(t)
+	if calledOff {
+		t.Regs.Rax = restartAlways // even if a handler runs first
+	}
 	unstopped := f.stopAll(ctx)
 	if unprepared != nil && unstopped == nil && f.sandbox.prepareFill(unprepared) {
 		return nil // it makes the call again while the others run, and its readers are dealt with then
 	}
-	if c := callIn(&t.Regs); copiesUp[c.nr] && (t.Regs.Rax == restartAlways || t.Regs.Rax == restartSys) {
+	if c := callIn(&t.Regs); calledOff {
 		if held != notHeld && isHostsTrouble(unstopped) {
 			return nil
 		}

@@ -169,7 +169,7 @@ func (p *patient) MapPage(near, syscallAt uint64) (uint64, error) {
 func roomNear(taken []tracee.Mapping, near uint64) (uint64, bool) {
 	const needed = stubs.PageSize + 2*pageSize
 	var tops, bottoms []uint64
-	below := tracee.Mapping{Range: span{End: stubAddr + pageSize}}
+	below := tracee.Mapping{Range: span{End: shieldAddr + pageSize}}
 	for _, m := range taken {
 		if m.Start >= below.End+needed && m.Path != "[stack]" {
 			tops = append(tops, m.Start-pageSize-stubs.PageSize)
@@ -201,7 +201,7 @@ func (p *patient) MoveThreads(move func(uint64) uint64) error {
 		for _, frame := range t.frames {
 			returns = append(returns, frame.address+uint64(len(frame.registers))-8)
 		}
-		if t.Regs.Rip-stubAddr < uint64(len(transferStub)) {
+		if t.Regs.Rip-stubAddr < uint64(len(transferStub)) || t.Regs.Rip-shieldAddr < uint64(len(shieldStub)) {
 			returns = append(returns, t.Regs.Rsp)
 		}
 		for _, at := range returns {

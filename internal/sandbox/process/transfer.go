@@ -174,7 +174,7 @@ func resumeTransfers(threads []*thread) {
 		r, frame := t.Regs, make([]byte, transferFrame)
 		if r.Rip == stubAddr+2 && tracee.ReadMemory(t.TID, r.Rsp, frame) == nil { // cut short again
 			le.PutUint64(frame[8:], le.Uint64(frame[8:])+r.Rax)
-		} else if installStub(t.Thread) == nil {
+		} else if installStub(t.Thread, stubAddr, transferStub) == nil {
 			args := callIn(&r).args
 			for i, word := range append([]uint64{r.Rip, r.Rax, rest.iovecs.Start, rest.iovecs.End, uint64(rest.nr)}, args[:]...) {
 				le.PutUint64(frame[8*i:], word)
@@ -193,17 +193,18 @@ func resumeTransfers(threads []*thread) {
 	}
 }
 
-func installStub(t *tracee.Thread) error {
-	code := make([]byte, len(transferStub))
-	if tracee.ReadMemory(t.TID, stubAddr, code) == nil && bytes.Equal(code, transferStub) {
+// installStub gives a stub a page of its own, unless it has one. The thread must be on its way back from a call.
+func installStub(t *tracee.Thread, addr uint64, stub []byte) error {
+	code := make([]byte, len(stub))
+	if tracee.ReadMemory(t.TID, addr, code) == nil && bytes.Equal(code, stub) {
 		return nil
 	}
 	const flags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_FIXED_NOREPLACE
 	ip := t.Regs.Rip - 2
-	if _, err := t.Syscall(ip, unix.SYS_MMAP, stubAddr, pageSize, unix.PROT_READ|unix.PROT_WRITE, flags, ^uint64(0), 0); err != nil {
+	if _, err := t.Syscall(ip, unix.SYS_MMAP, addr, pageSize, unix.PROT_READ|unix.PROT_WRITE, flags, ^uint64(0), 0); err != nil {
 		return err
 	}
-	err := tracee.WriteMemory(t.TID, stubAddr, transferStub)
-	_, protectErr := t.Syscall(ip, unix.SYS_MPROTECT, stubAddr, pageSize, unix.PROT_READ|unix.PROT_EXEC)
+	err := tracee.WriteMemory(t.TID, addr, stub)
+	_, protectErr := t.Syscall(ip, unix.SYS_MPROTECT, addr, pageSize, unix.PROT_READ|unix.PROT_EXEC)
 	return errors.Join(err, protectErr)
 }

@@ -128,6 +128,33 @@ def ticking():
     signal.setitimer(signal.ITIMER_REAL, 0)
 
 
+def signalled():
+    """Handlers that Python sets lack SA_RESTART. The signals come from another process, and at any time."""
+    heard, kept = [], {signal.SIGHUP}
+    signal.signal(signal.SIGUSR1, lambda *_: heard.append(1))
+    signal.signal(signal.SIGHUP, lambda *_: None)
+    signal.pthread_sigmask(signal.SIG_BLOCK, kept)
+    os.chmod("k", 0o600)
+    code = f"import os, time\nwhile True: os.kill({os.getpid()}, {signal.SIGUSR1:d}); time.sleep(0.0002)"
+    sender = subprocess.Popen(["python3", "-c", code])
+    while not heard:
+        time.sleep(0.001)
+    # Python would make the call again after EINTR.
+    same([name for name in ["large", *"klmnopqrst"] if libc.open(name.encode(), os.O_WRONLY) < 0], [])
+    same([name for name in "uvwxy" if libc.truncate(name.encode(), ctypes.c_long(1 << 20)) < 0], [])
+    same(signal.pthread_sigmask(signal.SIG_BLOCK, []), kept)
+    same((open("k").read(3), os.stat("u").st_size, os.stat("large").st_size), ("old", 1 << 20, 64 << 20))
+    sender.kill()
+
+
+def shielded():
+    """Its captures come while it copies, with its signals blocked."""
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+    print("copying", flush=True)
+    same([name for name in ["large", *"klmnopqrstuvwxy"] if libc.open(name.encode(), os.O_WRONLY) < 0], [])
+    print(signal.pthread_sigmask(signal.SIG_BLOCK, []))
+
+
 def attributes():
     same((failure(os.getxattr, "j", "user.none"), os.listxattr("j")), ("ENOTSUP", []))
     os.setxattr("j", "user.some", b"value")
