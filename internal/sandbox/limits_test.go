@@ -22,6 +22,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"OverfillInOneCall":          testOverfillInOneCall,
 	"OuterLimitIsALoss":          testOuterLimitIsALoss,
 	"ProgramsSeeTheirLimits":     testProgramsSeeTheirLimits,
+	"RestoresNeedNoSpareProcess": testRestoreAtTheLimitOnProcesses,
 	"LimitFilesSurviveAMove":     testLimitFilesAndAffinitySurviveAMove,
 	"MonitorsFindWhatTheyExpect": testMonitorsFindWhatTheyExpect,
 	"StallsGoUnnoticed":          testStallsGoUnnoticed,

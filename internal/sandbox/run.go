@@ -100,7 +100,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		options.Reader = s.rt.cfg.Chunks
 		options.OpenMark = lazyfs.Unreported
 		options.StatDir = s.rt.cfg.Files.StatDir()
-		if streams, err = r.processes.Restore(ctx, image, options); err != nil {
+		if streams, err = s.restore(ctx, r, image, options); err != nil {
 			return err
 		}
 	}
@@ -124,6 +124,26 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		}
 	}()
 	return nil
+}
+
+// restore lifts the limit on processes until the programs are about to run.
+func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, options process.RestoreOptions) (map[uint64]*os.File, error) {
+	if len(image.State) == 0 {
+		return nil, nil
+	}
+	const unlimited = 1 << 22
+	group := r.jail.Cgroup()
+	limit := group.MaxProcesses()
+	if err := group.SetProcesses(unlimited); err != nil {
+		return nil, err
+	}
+	options.Rebuilt = func() error {
+		if threads := group.Threads(); threads > limit && options.Occasion == process.Forking {
+			return api.Errorf(api.LimitExceeded, "the snapshot has %d processes and threads, and the limit is %d", threads-1, s.limits.Processes) // less init
+		}
+		return group.SetProcesses(limit)
+	}
+	return r.processes.Restore(ctx, image, options)
 }
 
 // memoryLimit is the sandbox's own, unless the host could never give it that

@@ -156,6 +156,8 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 		c.state.Processes = append(c.state.Processes, saved[p])
 		if p.threads != nil {
 			live.Processes = append(live.Processes, fds.Process{HostPID: p.pid, PID: int(saved[p].Pid)})
+		} else {
+			live.Zombies = append(live.Zombies, saved[p].Pid)
 		}
 	}
 	if len(live.Processes) > 0 {

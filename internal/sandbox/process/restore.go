@@ -32,6 +32,9 @@ type RestoreOptions struct {
 	// that, or each of their faults would ask the store again for what is on its way.
 	WorkingSet []snapshot.Hint
 	Fetched    func() (guesses []snapshot.Hint)
+	// Rebuilt, if set, is called last, before any program runs. Until then a restore has more processes than the Image:
+	// a stand-in for each leader that is dead, and helpers.
+	Rebuilt func() error
 }
 
 // An Occasion says who else may use an Image's memory, which decides what is shared and what is loaded at once.
@@ -217,6 +220,9 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	}
 	defer phase.Enter(r.ctx, phase.Fetch)()
 	<-warmed
+	if r.options.Rebuilt != nil {
+		return external, r.options.Rebuilt()
+	}
 	return external, nil
 }
 
@@ -406,7 +412,7 @@ func (r *restorer) finishProcess(p *state.Process, t *task) error {
 			for _, info := range p.Pending {
 				b.Call(unix.SYS_RT_SIGQUEUEINFO, p.Pid, signalOf(info), info).Label("pending signal")
 			}
-			if err := setTimers(b, p.Timers, r.clocks); err != nil {
+			if err := r.setTimers(b, p); err != nil {
 				return err
 			}
 			setLimits(b, p, r.limits)

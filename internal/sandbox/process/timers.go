@@ -55,7 +55,7 @@ func (c *capture) saveTimersAndSignals(q *question, p *frozenProcess, scratch *t
 		}
 		q = new(question)
 	}
-	out.Timers = slices.DeleteFunc(timers, func(t *state.Timer) bool { return !t.Posix && t.DeadlineNs == 0 })
+	out.Timers = slices.DeleteFunc(timers, func(t *state.Timer) bool { return !t.Posix && t.DeadlineNs == 0 && t.IntervalNs == 0 })
 	return nil
 }
 
@@ -113,8 +113,8 @@ func (c *capture) askTimer(q *question, timer *state.Timer, soonest *time.Durati
 	q.then(func() error {
 		timer.IntervalNs = decodeTime(times.Word(0), times.Word(1), unit)
 		left := decodeTime(times.Word(2), times.Word(3), unit)
-		if left == 0 && !timer.Posix {
-			left = timer.IntervalNs // ITIMER_REAL is rearmed only when its signal is taken
+		if left == 0 && !timer.Posix && timer.Id == unix.ITIMER_REAL {
+			left = timer.IntervalNs // it is rearmed only when its signal is taken; the others have been stopped
 		}
 		if timer.DeadlineNs = left; left != 0 && !isCPUClock(timer.Clock) {
 			timer.DeadlineNs += monotonic() + c.clocks.monotonic
@@ -168,6 +168,18 @@ func (o offsets) untilTimer(timer *state.Timer) time.Duration {
 // ownClock reports whether a clock is the CPU time of whichever thread uses it.
 func ownClock(clock int32) bool { return clock < 0 && ^clock>>3 == 0 && clock&4 != 0 }
 
+// hasEnded reports whether a clock is the CPU time of a process that is gone, or of a thread that p no longer has.
+func (r *restorer) hasEnded(clock int32, p *state.Process) bool {
+	id := ^clock >> 3
+	switch {
+	case clock >= 0 || id == 0:
+		return false
+	case clock&4 != 0:
+		return !slices.ContainsFunc(p.Threads, func(t *state.Thread) bool { return t.Tid == id })
+	}
+	return id != initPID && !slices.ContainsFunc(r.state.Processes, func(other *state.Process) bool { return other.Pid == id })
+}
+
 // choosesTimerIDs is false before Linux 6.15, where a process's timers are numbered from zero as they are made.
 var choosesTimerIDs = sync.OnceValue(func() bool {
 	_, err := unix.PrctlRetInt(unix.PR_TIMER_CREATE_RESTORE_IDS, unix.PR_TIMER_CREATE_RESTORE_IDS_GET, 0, 0, 0)
@@ -183,9 +195,9 @@ func restorableHere(timer *state.Timer) bool {
 }
 
 // setTimers appends the calls that make a new process's timers.
-func setTimers(b *tracee.Batch, timers []*state.Timer, clocks offsets) error {
+func (r *restorer) setTimers(b *tracee.Batch, p *state.Process) error {
 	var next int32
-	for _, timer := range slices.SortedFunc(slices.Values(timers), func(a, b *state.Timer) int { return cmp.Compare(a.Id, b.Id) }) {
+	for _, timer := range slices.SortedFunc(slices.Values(p.Timers), func(a, b *state.Timer) int { return cmp.Compare(a.Id, b.Id) }) {
 		if !restorableHere(timer) {
 			return &IncompatibleError{What: "Linux 6.15, as a process has made very many timers"}
 		}
@@ -197,7 +209,10 @@ func setTimers(b *tracee.Batch, timers []*state.Timer, clocks offsets) error {
 			}
 			next++
 		}
-		setTimer(b, timer, clocks)
+		if r.hasEnded(timer.Clock, p) { // it will never fire, but it keeps its id
+			timer.Clock, timer.DeadlineNs, timer.IntervalNs = unix.CLOCK_MONOTONIC, 0, 0
+		}
+		setTimer(b, timer, r.clocks)
 	}
 	return nil
 }

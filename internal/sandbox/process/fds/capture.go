@@ -69,7 +69,7 @@ type inode struct{ dev, ino uint64 }
 func NewCapture(ctx context.Context, sandbox Sandbox, reader snapshot.Reader, sink pack.Sink) *Capture {
 	return &Capture{
 		ctx: ctx, sandbox: sandbox, ids: idMap{pid: sandbox.InitPID}, reader: reader, sink: sink,
-		state:    &State{Version: version},
+		state:    &State{Version: version, Zombies: sandbox.Zombies},
 		byInode:  map[uint64][]*description{},
 		mapped:   map[mappedKey]mappedFile{},
 		current:  map[placement]bool{},

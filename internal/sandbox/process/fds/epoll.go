@@ -3,6 +3,7 @@ package fds
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -101,8 +102,15 @@ func (r *Restorer) disarm(epoll int, watches []*Epoll_Watch, spent int) {
 // control calls epoll_ctl while the watched file has its old number, which is part of the watch's identity.
 func (r *Restorer) control(epoll, op int, w *Epoll_Watch, events uint32) {
 	event, number := le.AppendUint64(ints(events), w.Data), int(w.Number)
+	control := func() {
+		call := r.call(unix.SYS_EPOLL_CTL, epoll, op, number, event).Label("epoll watch")
+		// The stat of a restored process can be polled, but not the kernel's, which may stand for it now.
+		if file := r.file(w.File); file.GetGone() == "stat" || file.inProc() && strings.HasSuffix(string(file.GetPath().Name), "/stat") {
+			call.MayFail()
+		}
+	}
 	if number == r.FD(w.File) {
-		r.call(unix.SYS_EPOLL_CTL, epoll, op, number, event).Label("epoll watch")
+		control()
 		return
 	}
 	aside := r.spare()
@@ -116,7 +124,7 @@ func (r *Restorer) control(epoll, op int, w *Epoll_Watch, events uint32) {
 	// The number may be free, in which case setting it aside and putting it back both fail.
 	r.call(unix.SYS_DUP3, number, aside, 0).MayFail()
 	r.call(unix.SYS_DUP3, r.FD(w.File), number, 0)
-	r.call(unix.SYS_EPOLL_CTL, epoll, op, number, event).Label("epoll watch")
+	control()
 	r.call(unix.SYS_CLOSE, number)
 	r.call(unix.SYS_DUP3, aside, number, r.closeOnExec(number)).MayFail()
 	r.call(unix.SYS_CLOSE, aside).MayFail()

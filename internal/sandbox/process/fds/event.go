@@ -14,6 +14,9 @@ import (
 
 const timerfdSetTicks = 0x40085400 // TFD_IOC_SET_TICKS
 
+// farFuture stands in for lengths of time whose sums would overflow: a century, in nanoseconds.
+const farFuture = int64(100 * 365 * 24 * time.Hour)
+
 func captureEventfd(d *description) {
 	d.file.Kind = &File_Eventfd{&Eventfd{Count: d.info.Uint("eventfd-count", 16), Semaphore: d.info.Uint("eventfd-semaphore", 10) != 0}}
 }
@@ -45,9 +48,9 @@ func (c *Capture) captureTimerfd(d *description) error {
 		if err != nil {
 			return err
 		}
-		timer.Ticks, timer.IntervalNs = info.Uint("ticks", 10), spec.Interval.Nano()
+		timer.Ticks, timer.IntervalNs = info.Uint("ticks", 10), min(spec.Interval.Nano(), farFuture)
 		// A periodic timer that has ticks is running, though its period may be too short ever to show time left.
-		if left := spec.Value.Nano(); left > 0 || timer.IntervalNs > 0 && timer.Ticks > 0 {
+		if left := min(spec.Value.Nano(), farFuture); left > 0 || timer.IntervalNs > 0 && timer.Ticks > 0 {
 			timer.DeadlineNs = now + left
 			if info.Get("it_value") == "(0, 0)" && timer.Ticks > 0 {
 				timer.Ticks--
@@ -158,7 +161,7 @@ func (r *Restorer) openEvents() {
 
 func (t *Timerfd) start(fd int, now int64) error {
 	// Expiries that are already due are counted here, since setting the ticks would overwrite the kernel's count.
-	ticks, left := t.Ticks, t.DeadlineNs-now
+	ticks, left := t.Ticks, min(t.DeadlineNs-now, farFuture)
 	switch {
 	case t.DeadlineNs == 0:
 		left = 0

@@ -50,6 +50,7 @@ type Process struct {
 type Sandbox struct {
 	InitPID   int
 	Processes []Process
+	Zombies   []int32 // by their pids inside the sandbox
 	// External holds the daemon's ends of pipes and its pty masters, by ids of its choosing. It must not read or
 	// write them during the capture.
 	External map[uint64]*os.File

@@ -30,6 +30,7 @@ func TestSandboxes(t *testing.T) {
 	run("empty datagram seen before", testEmptyDatagramSeenBefore)
 	run("outside connection", testOutsideConnection)
 	run("mapped again", testMappedAgain)
+	run("watched stat", testWatchedStatOfReapedProcess)
 	for script, cycles := range map[string]int{"streams.py": *cycles, "requests.py": *cycles, "connects.py": 8 * *cycles} {
 		run("busy "+script, func(t *testing.T, b box) { testBusy(t, b, script, cycles) })
 	}

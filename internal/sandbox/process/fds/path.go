@@ -190,6 +190,10 @@ func parent(path string) string { return path[:max(strings.LastIndexByte(path, '
 
 // open queues the opening of a path that has no symbolic link in it, as no path from the kernel has.
 func (r *Restorer) open(path string, flags uint32) *tracee.Call {
+	return r.openAt(unix.AT_FDCWD, path, flags)
+}
+
+func (r *Restorer) openAt(dir int, path string, flags uint32) *tracee.Call {
 	const howSize = 24
 	if flags&unix.O_TMPFILE == unix.O_TMPFILE { // it has been linked since. One of the two bits is O_DIRECTORY.
 		flags &^= unix.O_TMPFILE
@@ -200,7 +204,7 @@ func (r *Restorer) open(path string, flags uint32) *tracee.Call {
 		flags = flags&openFlags | unix.O_NONBLOCK | unix.O_NOCTTY
 	}
 	how := r.batch.Words(uint64(flags), 0, unix.RESOLVE_NO_SYMLINKS)
-	return r.call(unix.SYS_OPENAT2, unix.AT_FDCWD, path, how, howSize, 0, r.OpenMark).Label("opening " + path)
+	return r.call(unix.SYS_OPENAT2, dir, path, how, howSize, 0, r.OpenMark).Label("opening " + path)
 }
 
 // reopen queues the making of a new description of the file in a slot.
@@ -214,7 +218,7 @@ func (r *Restorer) seek(fd any, file *File) {
 		return
 	}
 	r.call(unix.SYS_LSEEK, fd, file.Position, unix.SEEK_SET)
-	if file.inProc() {
+	if file.inProc() || file.GetGone() != "" {
 		// Seeking wrote the text, about a process that is half restored. A read elsewhere makes the kernel drop it.
 		r.call(unix.SYS_PREAD64, fd, r.batch.Out(1), 1, 0).MayFail()
 	}

@@ -37,3 +37,26 @@ print(seen, open("own").read(3))'`)
 		t.Error(got)
 	}
 }
+
+// A restored process's stat can be polled, unlike the kernel's, which takes its place once the process is reaped.
+func testWatchedStatOfReapedProcess(t *testing.T, b box) {
+	command := b.background(`cd /tmp; python3 -c '
+import os, select, subprocess, time
+def wait(step):
+    os.mkdir(f"ready{step}")
+    while not os.path.exists(f"go{step}"): time.sleep(0.01)
+child, epoll = subprocess.Popen(["sleep", "999"]), select.epoll()
+wait(1)
+epoll.register(os.open(f"/proc/{child.pid}/stat", os.O_RDONLY))
+child.kill(), child.wait()
+wait(2)
+print("alive")'`)
+	for _, step := range []string{"1", "2"} {
+		b.await("test -e /tmp/ready" + step)
+		b = b.fork()
+		b.sh("mkdir /tmp/go" + step)
+	}
+	if got := b.wait(command); got != "alive" {
+		t.Error(got)
+	}
+}

@@ -128,9 +128,7 @@ func (r *Restorer) FD(id ID) int {
 func (r *Restorer) Place(b *tracee.Batch, pid int) {
 	const highest = 1<<32 - 1
 	table := r.tables[int32(pid)]
-	descriptors := slices.DeleteFunc(slices.Clone(table.GetDescriptors()), func(d *Descriptor) bool {
-		return r.state.isLate(r.file(d.File))
-	})
+	descriptors := table.GetDescriptors()
 
 	// First move the slots that are in the way of a number.
 	wanted, source := map[int]bool{}, map[ID]int{}

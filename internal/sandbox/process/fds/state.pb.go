@@ -202,6 +202,7 @@ type State struct {
 	Semaphores    []*Semaphores          `protobuf:"bytes,9,rep,name=semaphores,proto3" json:"semaphores,omitempty"`
 	MessageQueues []*MessageQueue        `protobuf:"bytes,10,rep,name=message_queues,json=messageQueues,proto3" json:"message_queues,omitempty"`
 	MemoryFiles   []*MemoryFile          `protobuf:"bytes,11,rep,name=memory_files,json=memoryFiles,proto3" json:"memory_files,omitempty"`
+	Zombies       []int32                `protobuf:"varint,22,rep,packed,name=zombies,proto3" json:"zombies,omitempty"` // their pids
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +310,13 @@ func (x *State) GetMessageQueues() []*MessageQueue {
 func (x *State) GetMemoryFiles() []*MemoryFile {
 	if x != nil {
 		return x.MemoryFiles
+	}
+	return nil
+}
+
+func (x *State) GetZombies() []int32 {
+	if x != nil {
+		return x.Zombies
 	}
 	return nil
 }
@@ -935,7 +943,7 @@ type File_Namespace struct {
 }
 
 type File_Gone struct {
-	Gone string `protobuf:"bytes,26,opt,name=gone,proto3,oneof"` // "." or "stat": it stands for what was open under /proc/PID of a reaped process
+	Gone string `protobuf:"bytes,26,opt,name=gone,proto3,oneof"` // the name under /proc/PID that stands for what was open there, of a reaped process
 }
 
 func (*File_Path) isFile_Kind() {}
@@ -3200,7 +3208,7 @@ var File_internal_sandbox_process_fds_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xa6\x04\n" +
+	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xc0\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.forkyard.fds.FileR\x05files\x12+\n" +
@@ -3215,7 +3223,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"semaphores\x12A\n" +
 	"\x0emessage_queues\x18\n" +
 	" \x03(\v2\x1a.forkyard.fds.MessageQueueR\rmessageQueues\x12;\n" +
-	"\fmemory_files\x18\v \x03(\v2\x18.forkyard.fds.MemoryFileR\vmemoryFiles\"\x9b\x01\n" +
+	"\fmemory_files\x18\v \x03(\v2\x18.forkyard.fds.MemoryFileR\vmemoryFiles\x12\x18\n" +
+	"\azombies\x18\x16 \x03(\x05R\azombies\"\x9b\x01\n" +
 	"\x05Table\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12:\n" +
 	"\vdescriptors\x18\x02 \x03(\v2\x18.forkyard.fds.DescriptorR\vdescriptors\x12(\n" +

@@ -75,7 +75,7 @@ func validate(s *State, blobs int) (err error) {
 		case *File_Namespace:
 			check(isNamespace(kind.Namespace), "no such namespace")
 		case *File_Gone:
-			check(kind.Gone == "." || kind.Gone == "stat" || kind.Gone == goneButEntered, "file of a reaped process")
+			check(kind.Gone == "." || kind.Gone == "stat" || kind.Gone == goneButEntered || outlivesProcess(kind.Gone), "file of a reaped process")
 		case *File_Epoll:
 			for _, watch := range kind.Epoll.Watches {
 				file(watch.File)

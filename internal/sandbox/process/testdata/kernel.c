@@ -312,5 +312,47 @@ static void timer_ids_case(void) {
 	CHECK(timer_gettime(gone, &left));
 }
 
+static void stopped_timers_case(void) {
+	struct itimerval left;
+	for (int which = ITIMER_VIRTUAL; which <= ITIMER_PROF; which++)
+		CHECK(!setitimer(which, &(struct itimerval){.it_interval = {0, 10000}}, 0));
+	moved();
+	for (int which = ITIMER_VIRTUAL; which <= ITIMER_PROF; which++)
+		CHECK(!getitimer(which, &left) && !left.it_value.tv_sec && !left.it_value.tv_usec && left.it_interval.tv_usec == 10000);
+}
+
+static pthread_barrier_t timer_made;
+static timer_t own_timer;
+
+static void *profiled_thread(void *unused) {
+	struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGPROF, ._sigev_un._tid = gettid()};
+	CHECK(!timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &own_timer));
+	pthread_barrier_wait(&timer_made);
+	pthread_barrier_wait(&timer_made);
+	return 0;
+}
+
+static void dead_clocks_case(void) {
+	clockid_t clock;
+	timer_t of_child;
+	pthread_t thread;
+	struct itimerspec left;
+	pid_t child = fork();
+	if (!child)
+		for (;;)
+			pause();
+	CHECK(!clock_getcpuclockid(child, &clock) && !timer_create(clock, 0, &of_child));
+	CHECK(!timer_settime(of_child, 0, &(struct itimerspec){{1000}, {1000}}, 0));
+	CHECK(!kill(child, SIGKILL) && waitpid(child, 0, 0) == child);
+	CHECK(!pthread_barrier_init(&timer_made, 0, 2) && !pthread_create(&thread, 0, profiled_thread, 0));
+	pthread_barrier_wait(&timer_made);
+	moved();
+	pthread_barrier_wait(&timer_made);
+	CHECK(!pthread_join(thread, 0));
+	moved();
+	CHECK(!timer_gettime(of_child, &left) && !left.it_value.tv_sec && !timer_delete(of_child) && !timer_delete(own_timer));
+}
+
 MAIN(TEST(signals), TEST(threads), TEST(vectors), TEST(credentials), TEST(attributes), TEST(chroot), TEST(timers), TEST(zombies),
-	TEST(stopped), TEST(tree), TEST(dead_leader), TEST(wall_timers), TEST(parent_thread), TEST(timer_ids))
+	TEST(stopped), TEST(tree), TEST(dead_leader), TEST(wall_timers), TEST(parent_thread), TEST(timer_ids),
+	TEST(stopped_timers), TEST(dead_clocks))

@@ -260,3 +260,17 @@ def refuses_a_lock_that_only_a_mapping_holds():
     os.close(fd)
     yield
     fails(errno.EAGAIN, fcntl.flock, other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def keeps_timers_for_the_end_of_time():
+    never, absolute = 2**63 - 1, 1
+    timers = []
+    for clock in time.CLOCK_REALTIME, time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME:
+        for flags, interval in (absolute, 0), (0, 0), (absolute, never):
+            timers.append(libc.timerfd_create(clock, 0))
+            same(libc.timerfd_settime(timers[-1], flags, struct.pack("4q", interval, 0, never, 0), None), 0)
+    yield
+    for fd in timers:
+        left = ctypes.create_string_buffer(32)
+        same((libc.timerfd_gettime(fd, left), events(fd)), (0, 0))
+        assert struct.unpack("4q", left)[2] > 1 << 31
