@@ -23,6 +23,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"OuterLimitIsALoss":          testOuterLimitIsALoss,
 	"ProgramsSeeTheirLimits":     testProgramsSeeTheirLimits,
 	"RestoresNeedNoSpareProcess": testRestoreAtTheLimitOnProcesses,
+	"LocksAreTheSandboxesOwn":    testLocksAreTheSandboxesOwn,
 	"LimitFilesSurviveAMove":     testLimitFilesAndAffinitySurviveAMove,
 	"MonitorsFindWhatTheyExpect": testMonitorsFindWhatTheyExpect,
 	"StallsGoUnnoticed":          testStallsGoUnnoticed,

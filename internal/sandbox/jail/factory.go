@@ -341,6 +341,11 @@ func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) 
 	closeAll(t.files...)
 	t = f.newTable()
 	t.attachProc(t.pass(proc))
+	nodes, err := newDevices()
+	if err != nil {
+		return nil, err
+	}
+	t.attachDevices(t.pass(nodes))
 	if err := t.makeNetwork(); err != nil {
 		return nil, err
 	}

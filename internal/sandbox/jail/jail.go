@@ -62,7 +62,7 @@ type Options struct {
 
 	// Shown is the size that programs are shown. The zero value shows the host's memory and processors.
 	Shown Machine
-	// Stat, unless empty, is the path of a file to mount over /proc/stat.
+	// Stat, unless empty, is the path of a file to mount over /proc/stat. No other jail may be given the same.
 	Stat string
 
 	// OnExit hears of every child that init reaps, orphans included, in order.

@@ -106,7 +106,7 @@ func (t *table) attachMachines(mount int) {
 // showMachine covers the host's figures with m's. It comes before enterDisk.
 func (t *table) showMachine(m Machine) {
 	for _, path := range machineMounts {
-		t.mount(filepath.Join(machinesDir, m.name(), path), path, "", unix.MS_BIND, "")
+		t.mount(filepath.Join(ownDir, m.name(), path), path, "", unix.MS_BIND, "")
 	}
 }
 

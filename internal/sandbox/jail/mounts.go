@@ -16,13 +16,18 @@ import (
 // The zygote's root, the stage, is a small read-only tmpfs, so that copying its
 // mount namespace is cheap and shows nothing of the host:
 //
-//	/dev    the devices and terminals that a jail mounts in its disk's /dev
-//	/sys    a jail's /sys: copies of the few files that programs read
-//	/proc   where a waiting jail keeps its proc
-//	/root   where its disk arrives
-//	/empty  covers directories
+//	/dev           where a jail keeps the devices and terminals that it mounts in its disk's /dev
+//	/sys, /proc    where it keeps its sys and its proc
+//	/root          where its disk arrives
+//	/shared/sys    a jail's /sys: copies of the few files that programs read
+//	/shared/empty  covers directories
 //
 // and /machines, which has what differs with a jail's limits (machine.go).
+//
+// Locks and inotify watches belong to an inode, so no jail may see one of another's. Each has device nodes of its
+// own in /devices, and sees /shared and /machines only through an overlay of its own, on /own.
+
+const sharedDir, ownDir, devicesDir = "shared/", "own/", "devices/"
 
 var memoryDir = strings.TrimPrefix(devices.MemoryDir, "/")
 
@@ -61,12 +66,25 @@ func newTmpfs() (int, error) {
 }
 
 // newTemplate returns the zygote's root as a detached mount.
-func newTemplate() (int, error) {
+func newTemplate() (int, error) { return newReadOnly(fillTemplate) }
+
+// newDevices returns one jail's device nodes as a detached mount.
+func newDevices() (int, error) {
+	return newReadOnly(func(root string) error {
+		var errs []error
+		for name, number := range devices.Numbers {
+			errs = append(errs, unix.Mknod(root+name, unix.S_IFCHR, int(number)), os.Chmod(root+name, 0o666))
+		}
+		return errors.Join(errs...)
+	})
+}
+
+func newReadOnly(fill func(root string) error) (int, error) {
 	mount, err := newTmpfs()
 	if err != nil {
 		return -1, err
 	}
-	if err = fillTemplate(fmt.Sprintf("/proc/self/fd/%d/", mount)); err == nil {
+	if err = fill(fmt.Sprintf("/proc/self/fd/%d/", mount)); err == nil {
 		err = unix.MountSetattr(mount, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})
 	}
 	if err != nil {
@@ -81,25 +99,28 @@ func fillTemplate(root string) error {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	var errs []error
-	for _, dir := range []string{"dev/pts", memoryDir, "sys/class/power_supply", "sys/fs/cgroup", cpuDir, machinesDir, "proc", "root", "empty"} {
+	for _, dir := range []string{"dev/pts", memoryDir, "sys", "proc", "root", machinesDir, ownDir, devicesDir} {
 		errs = append(errs, os.MkdirAll(root+dir, 0o755))
 	}
-	for name, number := range devices.Numbers {
-		path := root + "dev/" + name
-		errs = append(errs, unix.Mknod(path, unix.S_IFCHR, int(number)), os.Chmod(path, 0o666))
+	for name := range devices.Numbers {
+		errs = append(errs, os.WriteFile(root+"dev/"+name, nil, 0o444))
+	}
+	shared := root + sharedDir
+	for _, dir := range []string{"sys/class/power_supply", "sys/fs/cgroup", cpuDir, "empty"} {
+		errs = append(errs, os.MkdirAll(shared+dir, 0o755))
 	}
 	for _, pattern := range sysFiles {
 		paths, _ := filepath.Glob(pattern) // the patterns are valid
 		for _, path := range paths {
 			if text, err := os.ReadFile(path); err == nil {
-				copied := root + path
+				copied := shared + path
 				errs = append(errs, os.MkdirAll(filepath.Dir(copied), 0o755), os.WriteFile(copied, text, 0o444))
 			}
 		}
 	}
 	for _, files := range []map[string]string{networkFiles, diskFiles} {
 		for path, text := range files {
-			errs = append(errs, os.MkdirAll(filepath.Dir(root+path), 0o755), os.WriteFile(root+path, []byte(text+"\n"), 0o444))
+			errs = append(errs, os.MkdirAll(filepath.Dir(shared+path), 0o755), os.WriteFile(shared+path, []byte(text+"\n"), 0o444))
 		}
 	}
 	// Undo the daemon's umask.
@@ -150,13 +171,21 @@ func (t *table) attachProc(proc int) {
 	t.call("close proc", unix.SYS_CLOSE, proc)
 }
 
+// attachDevices mounts what newDevices made.
+func (t *table) attachDevices(mount int) {
+	t.privileged("attach devices", unix.SYS_MOVE_MOUNT, mount, "", unix.AT_FDCWD, devicesDir, unix.MOVE_MOUNT_F_EMPTY_PATH)
+	t.call("close devices", unix.SYS_CLOSE, mount)
+}
+
 // stageMounts makes every other mount that does not depend on the disk.
 func (t *table) stageMounts() {
 	t.mount("shm", memoryDir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=1777,nr_inodes=8192") // before any other tmpfs
 	for name := range devices.Numbers {
-		t.mount("dev/"+name, "dev/"+name, "", unix.MS_BIND, "")
+		t.mount(devicesDir+name, "dev/"+name, "", unix.MS_BIND, "")
 	}
-	t.mount("sys", "sys", "", unix.MS_BIND, "")
+	// A Machine's directory may be made after this, since nothing has looked for it yet.
+	t.mount("overlay", ownDir, "overlay", unix.MS_RDONLY|procFlags, "lowerdir="+sharedDir+":"+machinesDir+",xino=off,userxattr")
+	t.mount(ownDir+"sys", "sys", "", unix.MS_BIND, "")
 	t.mount("devpts", "dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "ptmxmode=0666,mode=0620,gid=5,max=128")
 	// clone3 hides its flags from seccomp.
 	t.writeFile("proc/sys/user/max_user_namespaces", "0")
@@ -166,9 +195,9 @@ func (t *table) stageMounts() {
 	for _, name := range maskedFiles {
 		t.mount("dev/null", "proc/"+name, "", unix.MS_BIND, "").tolerate(unix.ENOENT)
 	}
-	t.mount(diskStats, "proc/"+diskStats, "", unix.MS_BIND, "").tolerate(unix.ENOENT)
+	t.mount(ownDir+diskStats, "proc/"+diskStats, "", unix.MS_BIND, "").tolerate(unix.ENOENT)
 	for _, name := range maskedDirs {
-		t.mount("empty", "proc/"+name, "", unix.MS_BIND, "").tolerate(unix.ENOENT)
+		t.mount(ownDir+"empty", "proc/"+name, "", unix.MS_BIND, "").tolerate(unix.ENOENT)
 	}
 }
 

@@ -261,7 +261,8 @@ func isReadOnly(link string) bool {
 	return unix.Lstat(link, &st) == nil && st.Mode&(unix.S_IRUSR|unix.S_IWUSR) == unix.S_IRUSR
 }
 
+// isOnDisk tells the disk from the overlay that shows /sys by its being writable.
 func isOnDisk(link string) bool {
 	var fs unix.Statfs_t
-	return unix.Statfs(link, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC
+	return unix.Statfs(link, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC && fs.Flags&unix.ST_RDONLY == 0
 }

@@ -2,6 +2,7 @@ package procstat
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strconv"
 	"strings"
@@ -13,10 +14,11 @@ import (
 // A sandbox's /proc/stat lists as many processors as it is shown elsewhere, since Node and psutil count them there.
 // Each has the mean times of the host's processors that it stands for.
 
-const machineFormat = "machine-%d"
+const machineFormat = "machine-%d-%d"
 
-// MachineName returns the name of the file that stands for /proc/stat on a machine with that many processors.
-func MachineName(cpus int) string { return fmt.Sprintf(machineFormat, cpus) }
+// MachineName returns the name of a file that stands for /proc/stat on a machine with that many processors.
+// Each name is new, so that no two sandboxes share the file's locks.
+func MachineName(cpus int) string { return fmt.Sprintf(machineFormat, cpus, rand.Uint64()) }
 
 // machineText returns what a thread, given by the host's id, is to read.
 func machineText(cpus, reader int) ([]byte, error) {

@@ -60,7 +60,8 @@ type File struct {
 	// Times are the process's start time, and what it had used before it was restored.
 	Times
 	// cpus makes it stand for /proc/stat instead.
-	cpus int
+	cpus     int
+	instance uint64 // tells the files of that kind apart
 }
 
 const nameFormat = "%d-%d-%d-%d-%d-%d-%d"
@@ -71,7 +72,7 @@ func (f File) Name() string {
 }
 
 func parseName(name string) (f File, ok bool) {
-	if _, err := fmt.Sscanf(name, machineFormat, &f.cpus); err == nil {
+	if _, err := fmt.Sscanf(name, machineFormat, &f.cpus, &f.instance); err == nil {
 		return f, f.cpus > 0
 	}
 	_, err := fmt.Sscanf(name, nameFormat, &f.Init, &f.PID, &f.Start, &f.CPU[0], &f.CPU[1], &f.CPU[2], &f.CPU[3])
@@ -218,7 +219,7 @@ func attributes(node uint64) fuse.Attr {
 	return fuse.Attr{Ino: node, Mode: unix.S_IFREG | 0o444, Nlink: 1, Blksize: 1024}
 }
 
-// Lookup lets a process's name expire at once, so that the kernel forgets the node as soon as its mount is gone.
+// Lookup lets a name expire at once, so that the kernel forgets the node as soon as its mount is gone.
 func (s *server) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	file, ok := parseName(name)
 	if !ok {
@@ -235,9 +236,6 @@ func (s *server) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *f
 	}
 	s.files[node].lookups++
 	out.NodeId, out.Attr, out.AttrValid = node, attributes(node), forever
-	if file.cpus > 0 {
-		out.EntryValid = forever
-	}
 	return fuse.OK
 }
 

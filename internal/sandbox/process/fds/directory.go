@@ -84,9 +84,8 @@ func (c *Capture) capturePosition(d *description) error {
 		return nil
 	}
 	path.NextEntry = []byte(rest[next].name)
-	var fs unix.Statfs_t
-	if err := unix.Fstatfs(fd, &fs); err != nil || fs.Type != unix.OVERLAYFS_SUPER_MAGIC {
-		return err // the others are filled in the same way in every sandbox
+	if !isOnOverlay(slotPath(fd)) {
+		return nil // the others are filled in the same way in every sandbox
 	}
 	if c.listings == nil {
 		c.listings = map[string][]string{}

@@ -135,9 +135,10 @@ func inUpperLayer(via string) bool {
 	return unix.Statx(unix.AT_FDCWD, via, 0, unix.STATX_BTIME, &st) == nil && st.Mask&unix.STATX_BTIME != 0 && isOnOverlay(via)
 }
 
+// isOnOverlay reports whether a link in /proc leads to the sandbox's disk. The overlay that shows /sys is read-only.
 func isOnOverlay(via string) bool {
 	var fs unix.Statfs_t
-	return unix.Statfs(via, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC
+	return unix.Statfs(via, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC && fs.Flags&unix.ST_RDONLY == 0
 }
 
 // isStale reports whether a mapping was made before its file was copied up. Nothing in /proc tells, so it maps
