@@ -292,6 +292,9 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	if err = cmp.Or(s.checkOverrun(), err); err != nil {
 		return nil, err
 	}
+	if err := s.refuseRoom(at.image.Room); err != nil {
+		return nil, err
+	}
 	s.replaceHeld(&r.captured, imagePacks(at.image))
 	r.capturedBytes = memoryBytes(at.image)
 	s.learn(r)
@@ -323,6 +326,7 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 		Warnings: warnings,
 		Version:  stateVersion, Processes: at.image.State, Needs: at.image.Needs, Commands: at.commands,
 		MonotonicNs: int64(at.clocks.Monotonic), BoottimeNs: int64(at.clocks.Boottime), Disk: s.growth.after(s.disk.Used(), at.tree),
+		Room: &DiskRoom{Own: at.image.Room.Own, Inherited: at.image.Room.Inherited, Free: at.image.Room.Free},
 	})
 	if err != nil {
 		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)

@@ -63,7 +63,8 @@ func (s *Sandbox) fileCall(ctx context.Context, key, name string, f func(root ro
 
 // checkDisk ends a sandbox whose disk has lost a write: it may have read wrong bytes since.
 func (s *Sandbox) checkDisk() error {
-	if d := s.currentDisk(); d == nil || !errors.Is(d.Err(), disk.ErrDamaged) {
+	isDamaged := func(d *disk.Disk) bool { return d != nil && errors.Is(d.Err(), disk.ErrDamaged) }
+	if !isDamaged(s.currentDisk()) && !isDamaged(s.spareDisk()) {
 		return nil
 	}
 	s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped: %v", disk.ErrDamaged))

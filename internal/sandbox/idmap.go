@@ -39,13 +39,11 @@ func (rt *Runtime) mustMapLayers(ctx context.Context) (bool, error) {
 }
 
 // attach makes the sandbox's disk. The caller holds the whole gate.
-func (s *Sandbox) attach(ctx context.Context, tree snapshot.Tree) (_ *disk.Disk, err error) {
-	var users *os.File
+func (s *Sandbox) attach(ctx context.Context, tree snapshot.Tree, size int64) (_ *disk.Disk, err error) {
 	if s.rt.mapsLayers {
-		if s.owner, users, err = s.rt.jails.NewOwner(ctx); err != nil {
+		if s.owner, s.users, err = s.rt.jails.NewOwner(ctx); err != nil {
 			return nil, err
 		}
-		defer closeFile(users)
 	}
-	return s.rt.disks.AttachMapped(ctx, tree, diskBytes(s.limits), users)
+	return s.rt.disks.AttachMapped(ctx, tree, size, s.users)
 }

@@ -26,3 +26,66 @@ func testRestoreAtTheLimitOnProcesses(t *testing.T, y *yard) {
 	_, err := y.Start(t.Context(), root, Options{Spec: &api.Spec{Limits: &api.Limits{Processes: limit - 1}}, Child: true})
 	wantKind(t, err, api.LimitExceeded)
 }
+
+// keepOpen runs some Python, and keeps what that has opened. Each line of input then runs some more.
+func keepOpen(b box, program string) {
+	b.t.Helper()
+	script := "import os, sys\nos.chdir('/tmp')\n" + program + "\nos.mkdir('/tmp/ready')\nexec(input())"
+	b.must(&api.ExecRequest{Target: key("keeper"), Argv: []string{"python3", "-c", script}, Background: true, KeepStdin: true})
+	b.sh("until [ -e /tmp/ready ]; do sleep 0.01; done")
+}
+
+func finishKeeper(b box, program string) string {
+	b.t.Helper()
+	check(b.t, b.Input(b.t.Context(), &api.InputRequest{Command: "keeper", Data: []byte(program + "\n")}))
+	r := b.attach("keeper")
+	return r.out() + r.stderr.String()
+}
+
+// Overlayfs fills these files' holes when a restore copies them up.
+func testRestoreOfFilesWithHoles(t *testing.T, y *yard) {
+	spec := &api.Spec{Limits: &api.Limits{DiskMb: 16}}
+	b := y.create(t, spec)
+	keepOpen(b, `
+files = [os.open(str(n), os.O_RDWR | os.O_CREAT) for n in range(3)]
+for fd, mibs in zip(files, (12, 12, 30)):
+    for mib in range(mibs): os.pwrite(fd, b"x", mib << 20)
+os.link("2", "other")`)
+	for range 2 {
+		b = y.start(t, b.snapshot(), Options{Spec: spec})
+		b.sh("head -c 14M /dev/urandom >/tmp/more; ! head -c 4M /dev/urandom >/tmp/excess; rm /tmp/more /tmp/excess")
+	}
+	equal(t, finishKeeper(b, "print([os.pread(fd, 2, (11 << 20) - 1) for fd in files] == [b'\\0x'] * 3)"), "True\n")
+}
+
+// It takes no room until a restore has to write it.
+func testRestoreOfDeletedInheritedFile(t *testing.T, y *yard) {
+	spec := &api.Spec{Limits: &api.Limits{DiskMb: 16}}
+	parent := y.create(t, nil)
+	sum := parent.sh("mkdir /opt/lib; cd /opt/lib; head -c 20M /dev/urandom >data; ln data other; chown 7:8 data; cp /bin/sleep .; md5sum <data")
+	b := y.start(t, parent.snapshot(), Options{Spec: spec, Child: true})
+	keepOpen(b, `
+import hashlib, subprocess
+file, child = open("/opt/lib/data", "rb"), subprocess.Popen(["/opt/lib/sleep", "1000"])
+os.system("rm /opt/lib/*")`)
+	b.sh("head -c 14M /dev/urandom >/tmp/filler")
+	for range 2 {
+		check(t, b.Park(t.Context()))
+		b.sh("head -c 1M /dev/urandom >/tmp/more; rm /tmp/more")
+	}
+	const report = `print(hashlib.md5(file.read()).hexdigest(), " -"); print(os.fstat(file.fileno())[4:6], os.readlink(f"/proc/{child.pid}/exe")); child.kill()`
+	for _, b := range []box{y.start(t, b.snapshot(), Options{Spec: spec}), b} {
+		equal(t, finishKeeper(b, report), sum+"(7, 8) /opt/lib/sleep (deleted)\n")
+	}
+}
+
+func testRestoreBeyondAllReason(t *testing.T, y *yard) {
+	b := y.create(t, &api.Spec{Limits: &api.Limits{DiskMb: 32}})
+	keepOpen(b, `
+fd = os.open("file", os.O_RDWR | os.O_CREAT)
+for mib in range(5000): os.pwrite(fd, b"x", mib << 20)
+os.link("file", "other")`)
+	_, err := b.Snapshot(t.Context())
+	wantKind(t, err, api.Uncapturable)
+	equal(t, finishKeeper(b, "print('alive')"), "alive\n")
+}

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
+	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat"
@@ -27,6 +29,7 @@ type run struct {
 	memory     *pager.Group
 	limitLooks chan struct{} // see lookAtLimit
 	allowance  *allowance
+	spare      atomic.Pointer[disk.Disk] // see attachSpare
 	// Scratch packs that it holds: those that its memory is paged from, and
 	// those that its next capture builds on.
 	mapped, captured []pack.ID
@@ -126,7 +129,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	return nil
 }
 
-// restore lifts the limit on processes until the programs are about to run.
+// restore lifts the limit on processes, and gives room on the spare disk, until the programs are about to run.
 func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, options process.RestoreOptions) (map[uint64]*os.File, error) {
 	if len(image.State) == 0 {
 		return nil, nil
@@ -137,7 +140,17 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 	if err := group.SetProcesses(unlimited); err != nil {
 		return nil, err
 	}
+	var err error
+	if options.Spare, err = s.attachSpare(ctx, r, image.Room); err != nil {
+		return nil, err
+	}
+	defer closeFile(options.Spare)
 	options.Rebuilt = func() error {
+		if spare := r.spare.Load(); spare != nil {
+			if err := spare.Shrink(0); err != nil {
+				return err
+			}
+		}
 		if threads := group.Threads(); threads > limit && options.Occasion == process.Forking {
 			return api.Errorf(api.LimitExceeded, "the snapshot has %d processes and threads, and the limit is %d", threads-1, s.limits.Processes) // less init
 		}
@@ -174,6 +187,11 @@ func (r *run) close() {
 		r.processes.Close()
 	}
 	r.memory.Close()
+	if spare := r.spare.Load(); spare != nil {
+		if err := spare.Close(); err != nil {
+			slog.Error("cannot free a sandbox's spare disk", "err", err)
+		}
+	}
 	r.rt.cfg.Scratch.Release(r.mapped)
 	r.rt.cfg.Scratch.Release(r.captured)
 }

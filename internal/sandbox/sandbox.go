@@ -81,6 +81,7 @@ type Sandbox struct {
 	// These change only under the whole gate.
 	disk  *disk.Disk
 	owner *jail.Owner    // nil unless the runtime maps layers
+	users *os.File       // the owner's user namespace
 	root  *os.File       // a mount of it for file calls
 	image *process.Image // what to wake from; its packs are held
 	ran   bool           // its programs have been let go
@@ -200,7 +201,10 @@ func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapsh
 		options.Occasion = process.Forking
 	}
 	options.Fetched, s.hotMemory = s.rt.prefetch(root, manifest, image, options.Occasion).wait, hintedMemory(manifest.WorkingSet)
-	d, err := s.attach(ctx, manifest.Files)
+	image.Room.Own, image.Room.Inherited, image.Room.Free = state.Room.GetOwn(), state.Room.GetInherited(), state.Room.GetFree()
+	size, free := diskFor(diskBytes(s.limits), image.Room)
+	image.Room.Free = min(image.Room.Free, free) // a fork may have a smaller limit
+	d, err := s.attach(ctx, manifest.Files, size)
 	if err != nil {
 		return err
 	}
@@ -220,7 +224,7 @@ func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapsh
 			return err
 		}
 		// Only now, so that a restore never lacks room for the files that it must copy.
-		if room := s.growth.room(); room < s.growth.Limit {
+		if room := min(s.growth.room(), free); room < size {
 			return d.Shrink(room)
 		}
 		return nil
@@ -396,6 +400,10 @@ func (s *Sandbox) Footprint() disk.Footprint {
 	if d := s.currentDisk(); d != nil {
 		footprint := d.Footprint()
 		s.noteFiles(footprint.Used)
+		if spare := s.spareDisk(); spare != nil {
+			more := spare.Footprint()
+			footprint.Taken, footprint.Owed, footprint.Dirty = footprint.Taken+more.Taken, footprint.Owed+more.Owed, footprint.Dirty+more.Dirty
+		}
 		return footprint
 	}
 	return disk.Footprint{}
@@ -503,6 +511,7 @@ func (s *Sandbox) free() {
 	}
 	s.commands.disconnect()
 	closeFile(s.root)
+	closeFile(s.users)
 	if d != nil {
 		if err := d.Close(); err != nil {
 			slog.Error("cannot free a sandbox's disk", "err", err)

@@ -35,7 +35,8 @@ type State struct {
 	Commands    *CommandTable `protobuf:"bytes,6,opt,name=commands,proto3" json:"commands,omitempty"`
 	Disk        *DiskGrowth   `protobuf:"bytes,7,opt,name=disk,proto3" json:"disk,omitempty"`
 	// What a pause could not keep as it was, for whoever resumes it.
-	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings      []string  `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Room          *DiskRoom `protobuf:"bytes,31,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +127,74 @@ func (x *State) GetWarnings() []string {
 	return nil
 }
 
+func (x *State) GetRoom() *DiskRoom {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+// DiskRoom is a process.Image's Room.
+type DiskRoom struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Own           int64                  `protobuf:"varint,1,opt,name=own,proto3" json:"own,omitempty"`
+	Inherited     int64                  `protobuf:"varint,2,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Free          int64                  `protobuf:"varint,3,opt,name=free,proto3" json:"free,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskRoom) Reset() {
+	*x = DiskRoom{}
+	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskRoom) ProtoMessage() {}
+
+func (x *DiskRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskRoom.ProtoReflect.Descriptor instead.
+func (*DiskRoom) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DiskRoom) GetOwn() int64 {
+	if x != nil {
+		return x.Own
+	}
+	return 0
+}
+
+func (x *DiskRoom) GetInherited() int64 {
+	if x != nil {
+		return x.Inherited
+	}
+	return 0
+}
+
+func (x *DiskRoom) GetFree() int64 {
+	if x != nil {
+		return x.Free
+	}
+	return 0
+}
+
 // DiskGrowth follows a disk through forks and resumes, for as long as its limit stays the same.
 type DiskGrowth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -140,7 +209,7 @@ type DiskGrowth struct {
 
 func (x *DiskGrowth) Reset() {
 	*x = DiskGrowth{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +221,7 @@ func (x *DiskGrowth) String() string {
 func (*DiskGrowth) ProtoMessage() {}
 
 func (x *DiskGrowth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +234,7 @@ func (x *DiskGrowth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskGrowth.ProtoReflect.Descriptor instead.
 func (*DiskGrowth) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DiskGrowth) GetLimit() int64 {
@@ -212,7 +281,7 @@ type CommandTable struct {
 
 func (x *CommandTable) Reset() {
 	*x = CommandTable{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +293,7 @@ func (x *CommandTable) String() string {
 func (*CommandTable) ProtoMessage() {}
 
 func (x *CommandTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +306,7 @@ func (x *CommandTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandTable.ProtoReflect.Descriptor instead.
 func (*CommandTable) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommandTable) GetCommands() []*CommandState {
@@ -334,7 +403,7 @@ type CommandState struct {
 
 func (x *CommandState) Reset() {
 	*x = CommandState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +415,7 @@ func (x *CommandState) String() string {
 func (*CommandState) ProtoMessage() {}
 
 func (x *CommandState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +428,7 @@ func (x *CommandState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandState.ProtoReflect.Descriptor instead.
 func (*CommandState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommandState) GetInfo() *api.CommandInfo {
@@ -489,7 +558,7 @@ type OutputState struct {
 
 func (x *OutputState) Reset() {
 	*x = OutputState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +570,7 @@ func (x *OutputState) String() string {
 func (*OutputState) ProtoMessage() {}
 
 func (x *OutputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +583,7 @@ func (x *OutputState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputState.ProtoReflect.Descriptor instead.
 func (*OutputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OutputState) GetStream() uint64 {
@@ -557,7 +626,7 @@ type InputState struct {
 
 func (x *InputState) Reset() {
 	*x = InputState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +638,7 @@ func (x *InputState) String() string {
 func (*InputState) ProtoMessage() {}
 
 func (x *InputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +651,7 @@ func (x *InputState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputState.ProtoReflect.Descriptor instead.
 func (*InputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InputState) GetStream() uint64 {
@@ -610,7 +679,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xa3\x02\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xd3\x02\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -620,7 +689,12 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"boottimeNs\x12:\n" +
 	"\bcommands\x18\x06 \x01(\v2\x1e.forkyard.sandbox.CommandTableR\bcommands\x120\n" +
 	"\x04disk\x18\a \x01(\v2\x1c.forkyard.sandbox.DiskGrowthR\x04disk\x12\x1a\n" +
-	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"Y\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12.\n" +
+	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\"N\n" +
+	"\bDiskRoom\x12\x10\n" +
+	"\x03own\x18\x01 \x01(\x03R\x03own\x12\x1c\n" +
+	"\tinherited\x18\x02 \x01(\x03R\tinherited\x12\x12\n" +
+	"\x04free\x18\x03 \x01(\x03R\x04free\"Y\n" +
 	"\n" +
 	"DiskGrowth\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x1f\n" +
@@ -686,37 +760,39 @@ func file_internal_sandbox_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_state_proto_rawDescData
 }
 
-var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_sandbox_state_proto_goTypes = []any{
 	(*State)(nil),           // 0: forkyard.sandbox.State
-	(*DiskGrowth)(nil),      // 1: forkyard.sandbox.DiskGrowth
-	(*CommandTable)(nil),    // 2: forkyard.sandbox.CommandTable
-	(*CommandState)(nil),    // 3: forkyard.sandbox.CommandState
-	(*OutputState)(nil),     // 4: forkyard.sandbox.OutputState
-	(*InputState)(nil),      // 5: forkyard.sandbox.InputState
-	(*api.CommandInfo)(nil), // 6: forkyard.v1.CommandInfo
-	(*api.Exit)(nil),        // 7: forkyard.v1.Exit
-	(*api.Failure)(nil),     // 8: forkyard.v1.Failure
-	(*api.Stalled)(nil),     // 9: forkyard.v1.Stalled
-	(*api.LogEntry)(nil),    // 10: forkyard.v1.LogEntry
+	(*DiskRoom)(nil),        // 1: forkyard.sandbox.DiskRoom
+	(*DiskGrowth)(nil),      // 2: forkyard.sandbox.DiskGrowth
+	(*CommandTable)(nil),    // 3: forkyard.sandbox.CommandTable
+	(*CommandState)(nil),    // 4: forkyard.sandbox.CommandState
+	(*OutputState)(nil),     // 5: forkyard.sandbox.OutputState
+	(*InputState)(nil),      // 6: forkyard.sandbox.InputState
+	(*api.CommandInfo)(nil), // 7: forkyard.v1.CommandInfo
+	(*api.Exit)(nil),        // 8: forkyard.v1.Exit
+	(*api.Failure)(nil),     // 9: forkyard.v1.Failure
+	(*api.Stalled)(nil),     // 10: forkyard.v1.Stalled
+	(*api.LogEntry)(nil),    // 11: forkyard.v1.LogEntry
 }
 var file_internal_sandbox_state_proto_depIdxs = []int32{
-	2,  // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
-	1,  // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
-	3,  // 2: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
-	6,  // 3: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
-	4,  // 4: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
-	4,  // 5: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
-	5,  // 6: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
-	7,  // 7: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
-	8,  // 8: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
-	9,  // 9: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
-	10, // 10: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
+	2,  // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
+	1,  // 2: forkyard.sandbox.State.room:type_name -> forkyard.sandbox.DiskRoom
+	4,  // 3: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
+	7,  // 4: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
+	5,  // 5: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
+	5,  // 6: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
+	6,  // 7: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
+	8,  // 8: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
+	9,  // 9: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
+	10, // 10: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
+	11, // 11: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_state_proto_init() }
@@ -730,7 +806,7 @@ func file_internal_sandbox_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_state_proto_rawDesc), len(file_internal_sandbox_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -131,7 +131,7 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	if err := j.mapRoot(opts.Root, opts.Owner != nil); err != nil {
+	if err := j.MapMount(opts.Root, opts.Owner != nil); err != nil {
 		return err
 	}
 	shown := cmp.Or(opts.Shown, hostMachine())

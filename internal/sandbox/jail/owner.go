@@ -87,8 +87,8 @@ func (f *Factory) takeFor(ctx context.Context, o *Owner) (*Jail, error) {
 	return f.build(ctx, o)
 }
 
-// mapRoot gives the detached mount root the jail's ids, unless its layers have them.
-func (j *Jail) mapRoot(root int, mapped bool) error {
+// MapMount gives the detached mount root the jail's ids, unless its layers have them.
+func (j *Jail) MapMount(root int, mapped bool) error {
 	attr := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_NODEV, Propagation: unix.MS_PRIVATE}
 	if !mapped {
 		users, err := unix.Open(j.proc("ns/user"), unix.O_RDONLY|unix.O_CLOEXEC, 0)

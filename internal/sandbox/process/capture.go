@@ -103,7 +103,7 @@ func (p *Pending) Finish() (*Image, error) {
 		return nil, err
 	}
 	c.store.commit(c.state.Files)
-	return &Image{State: data, Memory: blobs, Needs: c.state.Needs, Untranslated: c.untranslated, Listings: c.files.Listings()}, nil
+	return &Image{State: data, Memory: blobs, Needs: c.state.Needs, Untranslated: c.untranslated, Listings: c.files.Listings(), Room: c.files.Room()}, nil
 }
 
 func (c *capture) explain(err error) error {

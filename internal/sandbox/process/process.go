@@ -45,6 +45,8 @@ type Image struct {
 	// Listings gives the order that some directories must have on another mount; see fds.Capture.Listings. It is not
 	// part of the stored state either.
 	Listings map[string][]string
+	// Room is what a restore needs on the disk. The caller keeps it beside State.
+	Room fds.Room
 }
 
 // ErrCorrupt reports an Image that no capture could have made.

@@ -26,6 +26,8 @@ type RestoreOptions struct {
 	Occasion Occasion
 	// OpenMark, as the sixth argument of an open, spares it the round trip to ServeCopyUp.
 	OpenMark uint64
+	// Spare, if set, is a mount of an empty disk with the sandbox's ids, and with room for Image.Room.Inherited.
+	Spare *os.File
 	// StatDir is where package procstat is mounted. Without it, start times and CPU times begin again.
 	StatDir string
 	// WorkingSet is loaded once Fetched, if set, has waited for Prefetch. The programs wait for
@@ -167,7 +169,7 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	}()
 	init := r.tasks[initPID]
 	r.files = fds.NewRestorer(r.ctx, r.state.Files, r.blobs[:r.state.FileBlobs], r.options.Reader, r.sandbox.init)
-	r.files.OpenMark = r.options.OpenMark
+	r.files.OpenMark, r.files.Spare = r.options.OpenMark, r.passed[spareKey]
 	if err := r.files.Begin(init.forFiles()); err != nil {
 		return nil, err
 	}
@@ -238,10 +240,11 @@ func (r *restorer) each(stage func(*state.Process, *task) error) error {
 	return nil
 }
 
-// Two keys of restorer.passed that are no blob's number. See also statNumber.
+// The keys of restorer.passed that are no blob's number. See also statNumber.
 const (
 	lastPIDKey = 0
 	deviceKey  = 1<<32 - 1
+	spareKey   = 1<<32 - 2
 )
 
 // prepareInit stops init and gives it the files that its clones will map.
@@ -267,6 +270,9 @@ func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 	}
 	defer unix.Close(lastPID)
 	files[lastPIDKey] = lastPID
+	if r.options.Spare != nil {
+		files[spareKey] = int(r.options.Spare.Fd())
+	}
 
 	ctx, cancel := context.WithTimeout(r.ctx, freezeTimeout)
 	defer cancel()

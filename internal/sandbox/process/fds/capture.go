@@ -48,6 +48,7 @@ type Capture struct {
 	locked     map[inode]int   // how many locks belong to descriptions that have a descriptor
 	leased     map[inode]bool  // for writing
 	programs   map[inode]int32 // on the disk, each with a process that runs it
+	room       Room
 	listings   map[string][]string
 	// spent counts against maxState, and stale against maxStale.
 	spent, stale int
@@ -132,7 +133,7 @@ func (c *Capture) Finish() (*State, []snapshot.Blob, error) {
 	}
 	// These need to know every description.
 	for _, step := range []func() error{
-		c.checkSize, c.captureMemoryDir, c.copyUpWritten, c.refuseWrittenPrograms, c.refuseFullAttributes,
+		c.checkSize, c.captureMemoryDir, c.copyUpWritten, c.refuseWrittenPrograms, c.refuseFullAttributes, c.measureRoom,
 		c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.linkTCP, c.finishTerminals,
 		c.findAdjustments, c.refuseHiddenLocks, c.recountTimers, c.takeEvents,
 	} {

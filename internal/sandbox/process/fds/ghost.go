@@ -139,6 +139,8 @@ func (r *Restorer) makeGhost(ghost *Ghost) (slot int) {
 	switch {
 	case ghost.inMemory():
 		return r.hold(r.call(unix.SYS_MEMFD_CREATE, string(ghost.Memfd), unix.MFD_ALLOW_SEALING))
+	case ghost.Inherited && r.Spare != 0:
+		return r.makeSpareGhost(ghost)
 	case ghost.Linkable:
 		return r.hold(r.call(unix.SYS_OPEN, string(ghost.Directory), unix.O_TMPFILE|unix.O_RDWR, 0o600))
 	}

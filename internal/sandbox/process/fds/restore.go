@@ -23,6 +23,8 @@ const headroom = 8
 type Restorer struct {
 	// OpenMark is the unused sixth argument of each call that opens a path.
 	OpenMark uint64
+	// Spare, unless zero, is init's descriptor of an empty disk. The unlinked files that were inherited go there.
+	Spare int
 
 	ctx     context.Context
 	state   *State

@@ -1226,8 +1226,10 @@ type Ghost struct {
 	Size      int64  `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
 	Blob      uint32 `protobuf:"varint,7,opt,name=blob,proto3" json:"blob,omitempty"` // index plus one
 	// Its old name in the directory, unless another file has taken that.
-	Name          []byte `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
-	Target        []byte `protobuf:"bytes,9,opt,name=target,proto3" json:"target,omitempty"` // of a symbolic link
+	Name   []byte `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
+	Target []byte `protobuf:"bytes,9,opt,name=target,proto3" json:"target,omitempty"` // of a symbolic link
+	// Its contents took no room on the sandbox's disk.
+	Inherited     bool `protobuf:"varint,20,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1325,13 @@ func (x *Ghost) GetTarget() []byte {
 		return x.Target
 	}
 	return nil
+}
+
+func (x *Ghost) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
 }
 
 // MemoryFile is a file of the sandbox's one tmpfs, which has no directories.
@@ -3301,7 +3310,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x19\n" +
 	"\batime_ns\x18\x04 \x01(\x03R\aatimeNs\x12\x19\n" +
-	"\bmtime_ns\x18\x05 \x01(\x03R\amtimeNs\"\xfb\x01\n" +
+	"\bmtime_ns\x18\x05 \x01(\x03R\amtimeNs\"\x99\x02\n" +
 	"\x05Ghost\x128\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x18.forkyard.fds.AttributesR\n" +
@@ -3313,7 +3322,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04blob\x18\a \x01(\rR\x04blob\x12\x12\n" +
 	"\x04name\x18\b \x01(\fR\x04name\x12\x16\n" +
-	"\x06target\x18\t \x01(\fR\x06target\"S\n" +
+	"\x06target\x18\t \x01(\fR\x06target\x12\x1c\n" +
+	"\tinherited\x18\x14 \x01(\bR\tinherited\"S\n" +
 	"\n" +
 	"MemoryFile\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12/\n" +
