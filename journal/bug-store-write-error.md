@@ -9,7 +9,8 @@ every fork gave an I/O error.
 to each open file, so the first call used the error up and `fsync` succeeded.
 
 **Fix.** The pacing has a descriptor of its own. The other callers of `pagecache.Flush` write what is hashed, or what the overlay records
-errors for. `fsck` still stops at a pack that gives `EIO`, where it should list it.
+errors for. `fsck` lists a pack that gives `EIO` as damaged, and goes on
+(`TestFsckListsAPackThatTheDiskCannotRead`).
 
 **Test.** `TestAWriteThatTheDeviceLosesIsNotAcknowledged` in `test/device` puts the store on an ext4 whose loop device runs out of room. It
 failed without the fix.

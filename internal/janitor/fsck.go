@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -184,7 +185,7 @@ func (j *Janitor) checkPacks(ctx context.Context, s *survey, listed listing, qui
 			switch {
 			case errors.Is(err, blob.ErrNotFound):
 				f.missing[id] = true
-			case errors.Is(err, chunk.ErrCorrupt):
+			case isDamage(err):
 				f.damaged[id] = err
 			default:
 				return err
@@ -194,6 +195,9 @@ func (j *Janitor) checkPacks(ctx context.Context, s *survey, listed listing, qui
 	}
 	return reads.Wait()
 }
+
+// isDamage includes what the disk of a directory store cannot read.
+func isDamage(err error) bool { return errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, syscall.EIO) }
 
 func (j *Janitor) checkPack(ctx context.Context, info blob.Info, refs map[uint32]pack.Ref, quick bool) (err error) {
 	var data []byte
@@ -236,7 +240,7 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 			}
 		}
 		switch why := unreadable[root.Manifest]; {
-		case errors.Is(why, chunk.ErrCorrupt):
+		case isDamage(why):
 			res.Damaged = append(res.Damaged, fmt.Sprintf("%v: %v", r, why))
 		case errors.Is(why, blob.ErrNotFound):
 			res.Missing = append(res.Missing, fmt.Sprintf("%v: %v", r, why))

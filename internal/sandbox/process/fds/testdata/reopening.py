@@ -45,19 +45,22 @@ def keeps_temporary_files_that_are_linked():
 
 def keeps_programs_that_may_no_longer_be_run():
     programs = {name: run(name) for name in ("named", "deleted", "linked")}
-    twin = subprocess.Popen(["./named"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
-    echo(twin)
+    twins = [subprocess.Popen(["./named"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) for _ in range(16)]
     os.link("linked", "other")
-    modes = {"named": 0o644, "deleted": 0, "linked": 0o4600}
+    modes = {"named": 0o644, "deleted": 0, "linked": 0o6600}
     for name, mode in modes.items():
         os.chmod(name, mode)
     os.unlink("deleted")
+    watcher, attributes = libc.inotify_init1(os.O_NONBLOCK), 4
+    libc.inotify_add_watch(watcher, b".", attributes)
     yield
-    echo(twin)
+    fails(errno.EAGAIN, os.read, watcher, 999)
+    for twin in twins:
+        echo(twin)
     for name, program in programs.items():
         echo(program)
         same(os.stat(f"/proc/{program.pid}/exe").st_mode & 0o7777, modes[name])
-    same((os.readlink(f"/proc/{twin.pid}/exe"), os.stat("other").st_mode & 0o7777), ("/tmp/case/named", 0o4600))
+    same((os.readlink(f"/proc/{twin.pid}/exe"), os.stat("other").st_mode & 0o7777), ("/tmp/case/named", 0o6600))
     fails(errno.EACCES, subprocess.run, ["./named"])
 
 
