@@ -301,7 +301,7 @@ formatters:
 
 run:
   allow-parallel-runners: true
-  build-tags: [ceph, stock]
+  build-tags: [ceph, known, stock]
 
 issues:
   max-same-issues: 0

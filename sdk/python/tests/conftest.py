@@ -9,6 +9,7 @@ import uuid
 from pathlib import Path
 
 import pytest
+from known_bugs import pytest_runtest_makereport  # noqa: F401
 
 from forkyard import AsyncClient
 
