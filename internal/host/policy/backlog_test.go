@@ -1,0 +1,69 @@
+package policy
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/knownbug"
+)
+
+// A host of 10,000 MiB and 4 cores has 400 sandboxes that each need 100 MiB for every call. Offloading keeps that on
+// the disk between calls, so every call is cold. Each takes 2 s, and so the queue is over two minutes long.
+func TestAHostThatIsFarBehindRefusesGroups(t *testing.T) {
+	for name, c := range map[string]struct {
+		sandboxes int
+		admitted  bool
+	}{"control": {4, true}, "overloaded": {400, false}} {
+		t.Run(name, func(t *testing.T) {
+			if !c.admitted && knownbug.Shows(t, "HO-8", `a new group is admitted: true`) {
+				return
+			}
+			p, host := New(Defaults()), idleHost(10000*mib)
+			host.Runnable = 1.5
+			host.Memory.Used, host.Memory.Services = 7400*mib, 500*mib
+			type call struct {
+				ticket         Ticket
+				asked, granted time.Duration
+			}
+			calls := make([]call, c.sandboxes)
+			var longest time.Duration
+			begin := func(granted []Ticket) {
+				for i := range calls {
+					if slices.Contains(granted, calls[i].ticket) {
+						calls[i].granted = host.Now
+						longest = max(longest, host.Now-calls[i].asked)
+					}
+				}
+			}
+			for range 4 * 60 * 10 {
+				host.Now += 100 * time.Millisecond
+				host.Sandboxes, host.Memory.Private = nil, 0
+				for i, call := range calls {
+					s := Sandbox{ID: ID(i + 1), Queued: true, Private: 2 * mib, Offloaded: 100 * mib}
+					if call.granted != 0 {
+						s = Sandbox{ID: s.ID, InCall: true, Private: 102 * mib, Offloadable: 100 * mib, CPU: host.Now / 100}
+					}
+					host.Sandboxes = append(host.Sandboxes, s)
+					host.Memory.Private += s.Private
+				}
+				begin(p.Step(host).Granted)
+				for i := range calls {
+					if done := calls[i]; done.ticket == 0 || done.granted != 0 && host.Now-done.granted >= 2*time.Second {
+						if done.ticket != 0 {
+							begin(p.Finish(host.Now, done.ticket))
+						}
+						ticket, granted := p.Ask(host.Now, Request{Kind: Command, Sandbox: ID(i + 1), Gap: time.Millisecond})
+						calls[i] = call{ticket: ticket, asked: host.Now}
+						begin(granted)
+					}
+				}
+			}
+			ticket, granted := p.Ask(host.Now, Request{Kind: Group, Count: 16})
+			if admitted := slices.Contains(granted, ticket); admitted != c.admitted {
+				t.Errorf("%d commands wait, for up to %v, and their sandboxes use %d MiB; a new group is admitted: %v",
+					p.Waiting(), longest, 102*c.sandboxes, admitted)
+			}
+		})
+	}
+}

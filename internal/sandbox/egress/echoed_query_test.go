@@ -1,0 +1,62 @@
+package egress
+
+import (
+	"net"
+	"net/netip"
+	"testing"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"github.com/forkyard/forkyard/internal/knownbug"
+)
+
+// A sandbox puts an answer of its own into a query for an allowed name. A resolver that refuses such a query by sending
+// it back with FORMERR must not make that address allowed. Unbound is such a one.
+func TestAnEchoedQueryAllowsNoAddress(t *testing.T) {
+	server := resolverThatEchoes(t)
+	chosen := netip.MustParseAddr("203.0.113.9") // nothing is sent there
+	question := dnsmessage.Question{Name: dnsmessage.MustNewName("allowed.test."), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}
+	for name, answers := range map[string][]dnsmessage.Resource{
+		"control": nil,
+		"with an answer": {{
+			Header: dnsmessage.ResourceHeader{Name: question.Name, Type: question.Type, Class: question.Class},
+			Body:   &dnsmessage.AResource{A: chosen.As4()},
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if answers != nil && knownbug.Shows(t, "SEC-12", `which the sandbox chose`) {
+				return
+			}
+			policy := &Policy{Names: []string{"allowed.test"}, Resolvers: []netip.AddrPort{server}}
+			r := &relay{life: t.Context(), network: NewNetwork(t.Context(), Config{Fenced: func() bool { return false }, Host: &Host{}})}
+			r.policy.Store(policy)
+			query, err := (&dnsmessage.Message{Questions: []dnsmessage.Question{question}, Answers: answers}).Pack()
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Logf("the reply has %d bytes", len(r.lookUp(query)))
+			if policy.permits(destination{AddrPort: netip.AddrPortFrom(chosen, 443), names: r.known.of(chosen)}) {
+				t.Errorf("a network of only allowed.test now permits %v, which the sandbox chose", chosen)
+			}
+		})
+	}
+}
+
+func resolverThatEchoes(t *testing.T) netip.AddrPort {
+	conn, err := net.ListenPacket("udp4", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	go func() {
+		for buf := make([]byte, maxDNSSize); ; {
+			n, from, err := conn.ReadFrom(buf)
+			if err != nil {
+				return
+			}
+			buf[2], buf[3] = buf[2]|0x80, byte(dnsmessage.RCodeFormatError)
+			_, _ = conn.WriteTo(buf[:n], from)
+		}
+	}()
+	return conn.LocalAddr().(*net.UDPAddr).AddrPort()
+}

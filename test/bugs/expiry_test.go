@@ -1,0 +1,30 @@
+//go:build known
+
+package bugs
+
+import (
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/knownbug"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+// Nobody asked for this pause, and the sandbox's owner has gone.
+func TestADrainedSandboxStillExpires(t *testing.T) {
+	if knownbug.Shows(t, "PR-15", `after three times its life it is still there`) {
+		return
+	}
+	c := clustertest.Start(t, "--hosts", "2", "--host-memory", "1GiB", "--host-cache", "256MiB")
+	ctx := t.Context()
+	drained := must(c.Create(ctx, "base", client.Options{Host: "host0", TTL: 8 * time.Second}))(t)
+	control := must(c.Create(ctx, "base", client.Options{Host: "host1", TTL: 8 * time.Second}))(t)
+	must(c.Drain(ctx, client.Batch{Host: "host0"}))(t)
+	eventually(t, "the control has expired", func() bool { _, err := control.Get(ctx); return api.KindOf(err) == api.NotFound })
+	time.Sleep(16 * time.Second)
+	if got, err := drained.Get(ctx); err == nil {
+		t.Errorf("after three times its life it is still there, %v, with no end", got.State)
+	}
+}

@@ -1,0 +1,158 @@
+//go:build known
+
+package bugs
+
+import (
+	"bytes"
+	"context"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("it never happened that %s", what)
+		}
+	}
+}
+
+func twoHosts(t *testing.T) (*clustertest.Cluster, context.Context) {
+	c := clustertest.Start(t, "--hosts", "2", "--host-memory", "2GiB", "--host-cache", "256MiB").AcceptInterrupted()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	return c, ctx
+}
+
+// crash kills a host's daemon, which its warden starts again, and returns once the old one is gone.
+func crash(t *testing.T, c *clustertest.Cluster, host string) {
+	pid := c.Part(host, "daemon")
+	if err := syscall.Kill(pid, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	for clustertest.Alive(pid) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func statesOf(ctx context.Context, t *testing.T, c *clustertest.Cluster, host string) (states []string) {
+	status, err := c.Status(ctx, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, h := range status.Hosts {
+		if h.Name == host {
+			states = append(states, h.State)
+		}
+	}
+	return states
+}
+
+// addHost starts one more host, which reaches the store at another URL.
+func addHost(t *testing.T, c *clustertest.Cluster, name, store string) {
+	line := must(os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", c.PID("host0"))))(t)
+	args := strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")[1:]
+	args[slices.Index(args, "--name")+1] = name
+	args[slices.Index(args, "--dir")+1] = filepath.Join(c.Dir, "hosts", name)
+	host := exec.Command(must(clustertest.Binary())(t), args...)
+	host.Env = append(os.Environ(), "FORKYARD_STORE="+store)
+	host.Stderr = must(os.Create(filepath.Join(c.Dir, "logs", name+".log")))(t)
+	check(t, host.Start())
+	t.Cleanup(func() { _ = host.Process.Signal(syscall.SIGQUIT); _ = host.Wait() })
+}
+
+// A bucket is as much of S3 as the cluster uses, in memory.
+type bucket struct {
+	mu      sync.Mutex
+	objects map[string][]byte
+}
+
+func newBucket() *bucket { return &bucket{objects: map[string][]byte{}} }
+
+// An endpoint is one way to a bucket.
+type endpoint struct {
+	url string
+	// fault, if it is set, is given each request, and the handler that would have served it.
+	fault atomic.Pointer[func(http.ResponseWriter, *http.Request, http.Handler)]
+}
+
+func (b *bucket) listen(t *testing.T) *endpoint {
+	e := new(endpoint)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if fault := e.fault.Load(); fault != nil {
+			(*fault)(w, r, b)
+		} else {
+			b.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
+	e.url = "s3://key:secret@" + server.Listener.Addr().String() + "/bucket?tls=0"
+	return e
+}
+
+func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	name := strings.TrimPrefix(strings.TrimPrefix(r.URL.Path, "/bucket"), "/")
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		w.WriteHeader(http.StatusInternalServerError)
+		return
+	}
+	b.mu.Lock()
+	data, found := b.objects[name]
+	switch {
+	case name == "" && r.Method == http.MethodGet:
+		defer b.mu.Unlock()
+		b.listLocked(w, r)
+		return
+	case name != "" && r.Method == http.MethodPut:
+		b.objects[name] = body
+	case r.Method == http.MethodDelete:
+		delete(b.objects, name)
+		w.WriteHeader(http.StatusNoContent)
+	}
+	b.mu.Unlock()
+	switch {
+	case r.Method != http.MethodGet:
+	case found:
+		http.ServeContent(w, r, "", time.Now(), bytes.NewReader(data))
+	default:
+		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+	}
+}
+
+func (b *bucket) listLocked(w http.ResponseWriter, r *http.Request) {
+	type object struct {
+		Key          string
+		Size         string
+		LastModified time.Time
+	}
+	var page struct {
+		XMLName  xml.Name `xml:"ListBucketResult"`
+		Contents []object
+	}
+	query := r.URL.Query()
+	for _, name := range slices.Sorted(maps.Keys(b.objects)) {
+		if strings.HasPrefix(name, query.Get("prefix")) && name > query.Get("start-after") {
+			page.Contents = append(page.Contents, object{name, strconv.Itoa(len(b.objects[name])), time.Now()})
+		}
+	}
+	_ = xml.NewEncoder(w).Encode(page)
+}

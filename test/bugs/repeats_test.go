@@ -1,0 +1,66 @@
+package bugs
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/knownbug"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+// Each call is repeated with its key, as a try that was held up on its way would be.
+func TestALateRepeatUndoesNothing(t *testing.T) {
+	t.Run("resume", func(t *testing.T) {
+		if knownbug.Shows(t, "PR-13", `has ended the hold`) {
+			return
+		}
+		c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
+		box := must(c.Create(ctx, "base"))(t)
+		batch := func(method func(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error), key string) {
+			stream := must(method(ctx, &api.BatchRequest{Key: key, Ids: []string{box.ID}}))(t)
+			for stream.Receive() {
+			}
+			check(t, stream.Err())
+		}
+		batch(c.Yard.Resume, "key") // it is live
+		check(t, box.PauseAndHold(ctx))
+		batch(c.Yard.Resume, "key")
+		if got := must(box.Get(ctx))(t); !got.OnHold {
+			t.Errorf("the repeat of its last resume has ended the hold: it is %v", got.State)
+		}
+	})
+	t.Run("update", func(t *testing.T) {
+		if knownbug.Shows(t, "PR-13", `its network is open: true`) {
+			return
+		}
+		c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
+		box := must(c.Create(ctx, "base"))(t)
+		first := &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(time.Minute), Network: &api.Network{Open: true}}
+		must(c.Yard.Update(ctx, first))(t)
+		must(c.Yard.Update(ctx, &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(time.Hour), Network: &api.Network{}}))(t)
+		must(c.Yard.Update(ctx, first))(t)
+		if got := must(box.Get(ctx))(t); got.Spec.Network.GetOpen() || time.Until(got.Expires.AsTime()) < 30*time.Minute {
+			t.Errorf("its network is open: %v; it expires in %v", got.Spec.Network.GetOpen(), time.Until(got.Expires.AsTime()).Round(time.Second))
+		}
+	})
+	t.Run("snapshot", func(t *testing.T) {
+		if knownbug.Shows(t, "PR-13", `is back, with another state`) {
+			return
+		}
+		c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
+		box := must(c.Create(ctx, "base"))(t)
+		req := &api.TakeSnapshotRequest{Target: box.Target()}
+		first := must(c.Yard.TakeSnapshot(ctx, req))(t)
+		sh(t, box, "echo later >/f")
+		must(box.Snapshot(ctx))(t)
+		check(t, c.Snapshot(first.Id).Delete(ctx))
+		if again, err := c.Yard.TakeSnapshot(ctx, req); err == nil && again.Digest != first.Digest {
+			t.Errorf("the deleted snapshot %s is back, with another state", again.Id)
+		}
+	})
+}

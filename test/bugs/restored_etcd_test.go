@@ -1,0 +1,49 @@
+//go:build known
+
+package bugs
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/knownbug"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+func TestARestoredEtcdRollsNothingBackSilently(t *testing.T) {
+	if knownbug.Shows(t, "PR-8", `now reads step "1\\n", with no error`) {
+		return
+	}
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB")
+	ctx := t.Context()
+	live, backup := filepath.Join(c.Dir, "etcd"), filepath.Join(t.TempDir(), "etcd")
+	box := must(c.Create(ctx, "base"))(t)
+	sh(t, box, "head -c 1M /dev/urandom >/data; echo 1 >/step")
+	c.Stop()
+	check(t, exec.Command("cp", "-a", live, backup).Run())
+
+	c.Start()
+	box = c.SandboxAt(box.ID, box.Generation())
+	sh(t, box, "echo 2 >/step")
+	check(t, box.Pause(ctx)) // acknowledged
+	must(c.Collect(ctx))(t)  // so that the restore can be noticed
+	c.Stop()
+	check(t, os.RemoveAll(live))
+	check(t, exec.Command("cp", "-a", backup, live).Run())
+
+	c.Start()
+	if _, err := c.Collect(ctx); err == nil || !strings.Contains(err.Error(), "restored") {
+		t.Fatalf("the restore was not noticed: %v", err)
+	}
+	report := must(client.Call(ctx, c.Client, c.Yard.Fsck, &api.FsckRequest{}))(t)
+	t.Logf("fsck: missing %q, damaged %q", report.Missing, report.Damaged)
+	res, err := c.SandboxAt(box.ID, box.Generation()).Run(ctx, "cat /step")
+	if err == nil && string(res.Stdout) != "2\n" {
+		t.Errorf("its pause at step 2 was acknowledged; a handle of the same generation now reads step %q, with no error", res.Stdout)
+	}
+}
