@@ -23,7 +23,7 @@ FAULT_PACKAGES := $(TEST_PACKAGES) nftables
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock upgrade quick test test-go test-python test-frameworks test-frameworks-newest demo faults known torture parity zdtm model lint generate clean run-deps test-deps
+.PHONY: build release stock upgrade quick test test-go test-python test-frameworks test-frameworks-newest demo faults torture parity zdtm model lint generate clean run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -64,6 +64,7 @@ faults-slow: build
 
 # The expected failures that CI leaves out. KNOWN chooses among them by name, and JOBS run at once.
 known: test-deps build $(VENV)/ready
+	scripts/test-frameworks.sh pinned install
 	scripts/known.sh '$(KNOWN)'
 
 # The .deb on Debian 13's own kernels, with systemd and cgroup v2, under QEMU. STOCK=all adds every test of internal/sandbox.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs Harbor, Inspect and verifiers against a cluster: the pinned releases, or with "newest" whatever pip now gives.
-# Harbor and verifiers cannot share an environment, so each half has its own.
+# Harbor and verifiers cannot share an environment, so each half has its own. A second argument, "install", runs nothing.
 set -euo pipefail
 cd "$(dirname "$0")/../sdk/python"
 which=${1:-pinned}
@@ -53,4 +53,4 @@ install harbor &
 installing=$!
 install verifiers
 wait $installing
-both "run harbor harbor" the_rest
+[[ ${2-} == install ]] || both "run harbor harbor" the_rest

@@ -1,0 +1,78 @@
+"""A store that is slow, away or gives bad replies, while nothing in it is damaged."""
+
+import pytest
+
+from .bad_store import Endpoint, url
+from .rig import ASK, control, expect, keeper, outcome, verdict
+
+pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
+
+
+def cold_fork(yard, snapshot):
+    (box,) = snapshot.fork()
+    box.exec("echo work >/unsaved")
+    yard.evict()
+    return box
+
+
+def saved_keeper(yard):
+    with keeper(yard, 16, 16) as box:
+        return box.exec(ASK).stdout.strip(), box.snapshot()
+
+
+@pytest.mark.bug("RS-6", "after 3 s of short replies: (Corrupt|SandboxLost)")
+def test_short_replies_end_no_sandbox(cluster):
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+    total, snapshot = saved_keeper(yard)
+    box = cold_fork(yard, snapshot)
+    fault = store.fail_for(3, "short")
+    verdict(box.exec, ASK, timeout=60)
+    fault.join()
+    expect("after 3 s of short replies", outcome(box.read, "/unsaved"), "done")
+    assert verdict(box.exec, ASK, timeout=60) == total
+
+
+@pytest.mark.bug("RS-6", "beside a sound endpoint: .*Corrupt", sometimes=True)
+def test_one_endpoint_that_flips_bits_fails_no_fork(cluster):
+    objects = {}
+    bad = Endpoint(objects)
+    yard = cluster.start("--store", url(bad, Endpoint(objects)))
+    total, snapshot = saved_keeper(yard)
+
+    def fork_and_ask():
+        with snapshot.fork() as (child,):
+            assert child.exec(ASK, timeout=60).stdout.strip() == total
+
+    bad.fault = "flipped"
+    for _ in range(10):
+        yard.evict()
+        if not (got := outcome(fork_and_ask)).startswith("Interrupted"):
+            expect("beside a sound endpoint", got, "done")
+
+
+@pytest.mark.bug("CHK-1", "at 20 Mbit/s: CommandTimeout")
+def test_a_slow_store_is_not_scored(cluster):
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+
+    def read_cold_file(fault):
+        with yard.create("base") as parent:
+            parent.exec("head -c 40M /dev/urandom >/data")
+            snapshot = parent.snapshot()
+        box = cold_fork(yard, snapshot)
+        store.fault = fault
+        return verdict(box.exec, "cat /data >/dev/null && echo read", timeout=8)
+
+    control(read_cold_file(None), "read")
+    expect("at 20 Mbit/s", read_cold_file("slow"), "read", "excused")
+
+
+@pytest.mark.bug("CHK-9", "across an outage: NotFound", sometimes=True)
+def test_children_do_not_expire_before_their_fork_is_answered(cluster):
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+    _, snapshot = saved_keeper(yard)
+    yard.evict()
+    store.fail_for(40, "away")
+    expect("across an outage", outcome(lambda: snapshot.fork(ttl=15)[0].exec("true")), "done")

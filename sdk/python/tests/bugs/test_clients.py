@@ -1,0 +1,221 @@
+"""What the SDKs, Forkyard's and E2B's, tell their callers."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+import warnings
+
+import pytest
+from e2b import Sandbox, SandboxException, Template, TimeoutException
+
+from forkyard import Client, ForkyardError, Invalid, SandboxLost
+
+from .rig import BINARY, answer, background, control, expect, outcome, until, verdict
+
+known = pytest.mark.known
+
+
+@known
+@pytest.mark.bug("CL-5", "with no warning: .*No such file")
+def test_a_resume_by_label_reports_what_it_rolls_back(cluster):
+    yard = cluster.start()
+    noticed, thinking = [yard.create("base", memory_mb=256, labels={"run": "r"}) for _ in range(2)]
+    thinking.exec("echo solved >/work")
+    os.kill(cluster.pid("host0"), signal.SIGKILL)
+    control(outcome(noticed.exec, "true").partition(":")[0], "SandboxLost")
+    with warnings.catch_warnings(record=True) as warned:
+        warnings.simplefilter("always")
+        yard.resume(labels={"run": "r"}, queue=30)
+        got = verdict(thinking.exec, "cat /work")
+    if not warned:
+        expect("with no warning", got, "excused")
+
+
+@known
+@pytest.mark.bug("CL-5", "the old handle: A+B+")
+def test_a_commands_handle_does_not_join_two_generations(yard):
+    box = yard.create("base", memory_mb=256)
+    command = box.start("until [ -e /end ]; do cat /word 2>/dev/null; sleep 0.1; done")
+    snapshot = box.snapshot()
+    box.write("/word", "A")
+    next(iter(command))
+    box.rollback(snapshot)
+    box.write("/word", "B")
+    time.sleep(1)
+    box.write("/end", "")
+    fresh = box.command(command.id).wait().stdout
+    control(set(fresh), {"B"})
+    with contextlib.suppress(SandboxLost):
+        expect("the old handle", command.wait().stdout, fresh)
+
+
+@known
+@pytest.mark.bug("CL-9", "Unavailable: ")
+@pytest.mark.parametrize(
+    "request_of",
+    [
+        pytest.param(lambda yard, box: box.exec("echo \ud83d"), id="a lone surrogate"),
+        pytest.param(lambda yard, box: box.exec("true", env={"N": 1}), id="a variable that is a number"),
+        pytest.param(lambda yard, box: yard.pause(labels={"run": None}), id="a label that is None"),
+    ],
+)
+def test_a_request_that_cannot_be_decoded_is_no_outage(yard, request_of):
+    box = yard.create("base", memory_mb=256)
+    with contextlib.suppress(Invalid, TypeError, ValueError):
+        request_of(yard, box)
+
+
+@known
+@pytest.mark.bug("CL-9", "TimeoutExpired: ")
+def test_the_go_client_does_not_repeat_a_string_that_is_not_utf8(yard):
+    box = yard.create("base", memory_mb=256)
+    subprocess.run([BINARY, "exec", "-n", box.id, "--", b"echo \xff"], timeout=10)
+
+
+@known
+@pytest.mark.bug("CL-16", r"the parent's answer: .* after [1-9]\d+ s")
+def test_a_client_survives_a_fork_of_its_process(cluster):
+    yard = cluster.start()
+    mine, theirs = yard.create("base", memory_mb=256), yard.create("base", memory_mb=256)
+    mine.exec("true")  # leaves a connection in the pool
+    if (worker := os.fork()) == 0:
+        try:
+            os._exit(theirs.exec("true").exit_code)
+        finally:
+            os._exit(1)
+    time.sleep(0.3)
+    began = time.monotonic()
+    got = verdict(mine.exec, "echo mine")
+    took, status = time.monotonic() - began, os.waitpid(worker, 0)[1]
+    assert got == "mine" and took < 10, f"the parent's answer: {got} after {took:.0f} s"
+    assert status == 0
+
+
+@known
+@pytest.mark.bug("CL-17", "with every connection waiting for it: no answer")
+def test_a_resume_gets_a_connection(cluster):
+    yard = cluster.start()
+
+    def resume_beside(commands):
+        box = Client(max_connections=4).create("base", memory_mb=256)
+        for _ in range(commands):
+            background(box.exec, "sleep 3")
+        until(lambda: len(yard.sandbox(box.id).commands()) == commands, "the commands")
+        yard.pause([box.id])  # by an operator, or a handler of preemptions
+        return answer(background(outcome, box.resume), 45)
+
+    control(resume_beside(3), "done")
+    expect("with every connection waiting for it", resume_beside(4), "done")
+
+
+@known
+@pytest.mark.bug("CL-19", "versions in one download: 2", sometimes=True)
+def test_download_does_not_join_two_versions(yard, tmp_path):
+    box = yard.create("base", memory_mb=256)
+    box.exec("for c in a b; do head -c 9M /dev/zero | tr '\\0' $c >/$c; done; ln /a /file")
+    box.start("while :; do for c in b a; do ln /$c /new; mv /new /file; sleep 0.01; done; done")
+    for _ in range(10):
+        with contextlib.suppress(ForkyardError):
+            box.download("/file", tmp_path / "file")
+            expect("versions in one download", len(set((tmp_path / "file").read_bytes())), 1)
+
+
+@pytest.mark.bug("CL-20", "a negative length gives: b''")
+def test_a_negative_length_is_not_read_as_nothing(yard):
+    box = yard.create("base", memory_mb=256)
+    box.write("/file", "text")
+    with contextlib.suppress(Invalid, ValueError):
+        expect("a negative length gives", box.read("/file", length=-1), b"text")
+
+
+@pytest.mark.bug("CL-20", "mode 0 gives: 644")
+def test_a_mode_of_zero_is_not_replaced(yard):
+    box = yard.create("base", memory_mb=256)
+    with contextlib.suppress(Invalid, ValueError):
+        box.write("/file", "text", mode=0)
+        expect("mode 0 gives", verdict(box.exec, "stat -c %a /file"), "0")
+
+
+def built(yard, name, dockerfile, script="cat /seen"):
+    try:
+        yard.build_image(name, dockerfile=dockerfile)
+    except Invalid:
+        return "refused"
+    return verdict(yard.create(name, memory_mb=256).exec, script)
+
+
+@pytest.mark.bug("CL-11", "with its base's SHELL: {a,b}")
+def test_a_build_uses_its_base_images_shell(yard):
+    control(built(yard, "bash", 'FROM base\nSHELL ["/bin/bash", "-c"]\nRUN echo {a,b} >/seen'), "a b")
+    expect("with its base's SHELL", built(yard, "child", "FROM bash\nRUN echo {a,b} >/seen"), "a b", "refused")
+
+
+@pytest.mark.bug("CL-11", "the step sees: C.UTF-8")
+def test_an_arg_wins_over_an_inherited_env(yard):
+    expect("the step sees", built(yard, "arg", "FROM base\nARG LANG=C\nRUN echo $LANG >/seen"), "C")
+
+
+@pytest.mark.bug("CL-11", "PATH is /opt/bin:\n")
+def test_an_imported_image_has_a_path_to_extend(yard, tmp_path):
+    box = yard.create("base", memory_mb=256)
+    libraries = "usr/lib/x86_64-linux-gnu/{ld-linux*,libc.so*}"
+    box.exec(f"cd /; tar -cf /tmp/t.tar bin lib lib64 etc usr/bin/{{sh,dash,cat}} usr/lib64 {libraries}")
+    box.download("/tmp/t.tar", tmp_path / "t.tar")
+    yard.import_image("plain", tmp_path / "t.tar")
+    path = built(yard, "path", "FROM plain\nENV PATH=/opt/bin:$PATH", "echo $PATH")
+    assert "/usr/bin" in path, f"PATH is {path}"
+
+
+@known
+@pytest.mark.bug("CL-11", "through E2B: /x  2")
+def test_e2b_expands_variables_as_docker_does(yard):
+    dockerfile = "FROM base\nENV A=1\nENV B=/x${A:+:$A} C=${UNSET-default}\nENV A=2 D=$A\n"
+    script, docker = 'echo "$B $C $D"', "/x:1 default 1"
+    control(built(yard, "native", dockerfile, script), docker)
+    Template.build(Template().from_dockerfile(dockerfile), "template")
+    expect("through E2B", Sandbox.create("template").commands.run(script).stdout.strip(), docker)
+
+
+@known
+@pytest.mark.bug("CL-6", "its first command: TimeoutException")
+def test_e2b_does_not_call_a_hold_a_timeout(yard):
+    def error_of(box):
+        with pytest.raises(SandboxException) as raised:
+            box.commands.run("true", timeout=5)
+        return "TimeoutException" if isinstance(raised.value, TimeoutException) else "another"
+
+    served, fresh = Sandbox.create(), Sandbox.create()
+    served.commands.run("true")
+    yard.pause([served.sandbox_id, fresh.sandbox_id], hold=True)
+    control(error_of(served), "another")
+    expect("its first command", error_of(fresh), "another")
+
+
+@known
+@pytest.mark.bug("CL-7", r"lines missing across a pause: [1-9]", sometimes=True)
+def test_e2b_connect_skips_no_output(yard):
+    box = Sandbox.create()
+    script = "until [ -e /tmp/go ]; do sleep 0.05; done; for i in $(seq 300); do echo $i; sleep 0.02; done"
+    started = box.commands.run(script, background=True)
+    started.disconnect()
+    handle = box.commands.connect(started.pid)
+    box.files.write("/tmp/go", "")
+    waiting = background(handle.wait)
+    time.sleep(1)
+    yard.pause([box.sandbox_id])
+    time.sleep(3.2)
+    yard.resume([box.sandbox_id])
+    with contextlib.suppress(SandboxException):  # an error would do
+        expect("lines missing across a pause", 300 - len(waiting.result().stdout.split()), 0)
+
+
+@known
+@pytest.mark.bug("CL-18", "on hold after connect: False")
+def test_e2b_connect_leaves_a_hold(yard):
+    box = yard.sandbox(Sandbox.create().sandbox_id)
+    box.pause(hold=True)
+    with contextlib.suppress(SandboxException):
+        Sandbox.connect(box.id, request_timeout=10)
+    expect("on hold after connect", box.info().on_hold, True)

@@ -1,0 +1,212 @@
+"""A fork's files behave as its parent's did, and a sandbox's disk can always be saved."""
+
+import pytest
+
+from .rig import control, expect, outcome, same_after_a_fork, verdict
+
+known = pytest.mark.known
+
+OLD = 'with open("/data", "w") as f: f.write("old")\n'
+
+
+@pytest.mark.bug("KN-16", "after a fork: old")
+def test_a_mapping_shows_a_file_that_is_rewritten_after_a_chmod(yard):
+    program = """midway()
+with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
+subprocess.run("chmod 600 /data; printf new >/data", shell=True)
+print(view[:].decode())"""
+    same_after_a_fork(yard, OLD + program, "new")
+
+
+@pytest.mark.bug("DSK-10", "after a fork: old")
+def test_a_mapping_shows_a_write_through_another_name(yard):
+    program = """os.link("/data", "/link")
+reader, writer = os.open("/link", os.O_RDONLY), os.open("/data", os.O_RDWR)
+midway()
+os.pwrite(writer, b"new", 0)
+print(mmap.mmap(reader, 0, prot=mmap.PROT_READ)[:].decode())"""
+    same_after_a_fork(yard, OLD + program, "new")
+
+
+@pytest.mark.bug("DSK-10", r"after a fork: .*\[exit 135\]")
+def test_a_mapping_shows_an_empty_file_that_is_renamed_and_written(yard):
+    program = """open("/a", "w").close(); reader = os.open("/a", os.O_RDONLY)
+midway()
+os.rename("/a", "/b")
+with open("/b", "a") as f: f.write("new")
+print(mmap.mmap(reader, 0, prot=mmap.PROT_READ)[:].decode())"""
+    same_after_a_fork(yard, program, "new")
+
+
+@pytest.mark.bug("KN-17", r"after a fork: \[exit 137\]")
+def test_a_reader_with_many_descriptors_survives_a_first_write(yard):
+    program = """midway()
+readers = [open("/data") for _ in range(300)]
+view = mmap.mmap(readers[0].fileno(), 0, prot=mmap.PROT_READ)
+subprocess.run("printf new 1<>/data", shell=True)
+print(view[:].decode())"""
+    same_after_a_fork(yard, OLD + program, "new")
+
+
+@known
+@pytest.mark.bug("KN-17", "after a fork: ETXTBSY")
+def test_a_mapped_file_can_be_written_under_a_debugger(yard):
+    program = """midway()
+with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
+traced_child()
+print(error_of(lambda: open("/data", "r+") and "opened"))"""
+    same_after_a_fork(yard, OLD + program, "opened")
+
+
+@pytest.mark.bug("KN-18", "after a fork: no such queue")
+def test_old_and_new_processes_agree_on_ftok(yard):
+    program = """libc.msgget(libc.ftok(b"/data", 1), 0o1600)
+midway()
+client = "import ctypes; c = ctypes.CDLL(None); exit(c.msgget(c.ftok(b'/data', 1), 0) < 0)"
+print("no such queue" if subprocess.call(["python3", "-c", client]) else "found")"""
+    same_after_a_fork(yard, OLD + program, "found")
+
+
+@pytest.mark.bug("KN-18", "after a fork: False")
+def test_an_inode_number_that_was_recorded_still_holds(yard):
+    program = """number = lambda: subprocess.check_output(["stat", "-c", "%i", "/data"])
+before = number()
+midway()
+print(number() == before)"""
+    same_after_a_fork(yard, OLD + program, "True")
+
+
+@pytest.mark.bug("KN-32", "after a fork: False")
+def test_generated_code_sees_the_same_inode_number(yard):
+    program = """code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, 7)
+code.write(bytes.fromhex("b804000000 0f05 c3"))  # mov $SYS_stat, %eax; syscall; ret
+stat = ctypes.CFUNCTYPE(ctypes.c_long, *[ctypes.c_char_p] * 2)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+def numbers(): assert stat(b"/data", out := ctypes.create_string_buffer(144)) == 0; return out[:16]
+before = numbers()
+midway()
+print(numbers() == before)"""
+    same_after_a_fork(yard, OLD + program, "True")
+
+
+@pytest.mark.bug("KN-29", "after a fork: False")
+def test_a_directory_keeps_its_order(yard):
+    program = """os.mkdir("/d")
+for i in range(20): open(f"/d/{i}", "w").close()
+before = os.listdir("/d")
+midway()
+print(os.listdir("/d") == before)"""
+    same_after_a_fork(yard, program, "True")
+
+
+@pytest.mark.bug("KN-30", "after a fork: False")
+def test_fdinfo_names_a_locked_file_as_stat_does(yard):
+    program = """f = open("/lock", "w")
+fcntl.flock(f, fcntl.LOCK_EX)
+midway()
+s = os.fstat(f.fileno())
+name = f"{os.major(s.st_dev):02x}:{os.minor(s.st_dev):02x}:{s.st_ino} "
+print(name in open(f"/proc/self/fdinfo/{f.fileno()}").read())"""
+    same_after_a_fork(yard, program, "True")
+
+
+@pytest.mark.bug("KN-31", "after a fork: 1 EEXIST")
+def test_an_unlinked_file_has_no_links(yard):
+    program = """midway()
+f = open("/data")
+missing = error_of(lambda: os.getxattr("/data", "user.x"))
+os.unlink("/data")
+print(os.fstat(f.fileno()).st_nlink, error_of(lambda: os.fchmod(f.fileno(), 0o600)), missing)"""
+    same_after_a_fork(yard, OLD + program, "0 None ENODATA")
+
+
+@pytest.mark.bug("KN-25", "after a fork: ENODATA 0o1777")
+def test_shm_keeps_attributes_and_its_mode(yard):
+    program = """open("/dev/.shm/x", "w").close()
+os.setxattr("/dev/.shm/x", "user.note", b"kept")
+os.chmod("/dev/.shm", 0o700)
+midway()
+note = error_of(lambda: os.getxattr("/dev/.shm/x", "user.note").decode())
+print(note, oct(os.stat("/dev/.shm").st_mode & 0o7777))"""
+    same_after_a_fork(yard, program, "kept 0o700")
+
+
+@pytest.mark.bug("DSK-12", "after a fork: ctime False, mtime False, copied EXDEV, attributes \\[\\]")
+def test_times_attributes_and_copy_file_range_are_as_in_the_parent(yard):
+    program = """os.utime("/data", (1, 1))
+log = open("/log", "w")
+unnamed = os.open("/", os.O_TMPFILE | os.O_RDWR); os.setxattr(unnamed, "user.a", b"1")
+changed = os.stat("/log").st_ctime_ns
+midway()
+copied = error_of(lambda: os.copy_file_range(os.open("/data", 0), os.open("/copy", os.O_CREAT | os.O_WRONLY), 3))
+os.chmod("/data", 0o700); open("/data", "a").close()
+ctime, mtime = os.stat("/log").st_ctime_ns == changed, os.stat("/data").st_mtime == 1
+print(f"ctime {ctime}, mtime {mtime}, copied {copied}, attributes {os.listxattr(unnamed)}")"""
+    same_after_a_fork(yard, OLD + program, "ctime True, mtime True, copied 3, attributes ['user.a']")
+
+
+@known
+@pytest.mark.bug("KN-35", "after a fork: ok")
+def test_a_fork_has_no_more_room_than_its_parent(yard):
+    program = """def write(name):
+    with open(name, "wb") as f: f.write(os.urandom(45 << 20))
+write("/first")
+midway()
+print(error_of(lambda: write("/second") or "ok"))"""
+    same_after_a_fork(yard, program, "ENOSPC", disk_mb=64)
+
+
+@known
+@pytest.mark.bug("DSK-8", "a pause: Unavailable: .*no link count")
+def test_a_failed_write_to_a_hard_link_leaves_a_disk_that_can_be_saved(yard):
+    box = yard.create("base", disk_mb=64)
+    box.exec("echo old >/root/a; ln /root/a /root/b")
+    box.pause()
+    fill = "yes >/fill; for i in $(seq 300); do echo >/root/x$i; done"
+    box.exec(f"touch /root/x; {fill}; echo new >/root/a; rm -f /fill /root/x*")
+    look = "cat /root/a /root/b; stat -c '%s %h' /root/a /root/b"
+    before = box.exec(look).stdout
+    expect("a pause", outcome(box.pause), "done")
+    assert box.exec(look).stdout == before
+
+
+@known
+@pytest.mark.bug("DSK-9", r"files that are lost after fsync: [1-9]\d*$", sometimes=True)
+def test_filling_the_disk_loses_no_earlier_write(yard):
+    program = """
+import os, sys
+count = int(sys.argv[1])
+for i in range(count):
+    fd = os.open(f"/root/{i}", os.O_RDWR | os.O_CREAT)
+    for k in range(5): os.pwrite(fd, b"x" * 4096, k * 8192)
+    os.fsync(fd); os.close(fd)
+os.system("fallocate -l 1G /fill 2>/dev/null")
+for i in range(count):  # has the kernel write them back now, and not in 30 s
+    fd = os.open(f"/root/{i}", os.O_RDONLY); os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED); os.close(fd)
+os.unlink("/fill")
+bad = 0
+for i in range(count):
+    try: bad += open(f"/root/{i}", "rb").read().count(b"x") != 5 * 4096
+    except OSError: bad += 1
+print(bad)"""
+    control(verdict(yard.create("base", disk_mb=64).exec, ["python3", "-c", program, "100"]), "0")
+    box = yard.create("base", disk_mb=64)
+    expect("files that are lost after fsync", verdict(box.exec, ["python3", "-c", program, "1200"]), "0")
+    box.pause()
+
+
+@known
+@pytest.mark.bug("DSK-11", "the third pause: Corrupt: .*scratch pack")
+def test_damaged_scratch_does_not_fail_every_later_save(cluster):
+    yard = cluster.start(patience=10)
+    box = yard.create("base")
+    box.exec("head -c 8M /dev/urandom >/root/f")
+    box.snapshot()
+    for path in cluster.dir.glob("hosts/*/scratch/*"):
+        if path.stat().st_size > 1 << 20:
+            with open(path, "r+b") as pack:
+                pack.seek(1 << 19)
+                pack.write(b"garbage")
+    yard.evict()
+    want = box.exec("head -c 8M /dev/urandom | dd of=/root/f conv=notrunc status=none; md5sum /root/f").stdout
+    expect("the third pause", [outcome(box.pause) for _ in range(3)][-1], "done")
+    assert box.exec("md5sum /root/f").stdout == want

@@ -1,0 +1,98 @@
+"""An import gives the image's own files, or an error."""
+
+import hashlib
+import io
+import json
+import struct
+import tarfile
+
+import pytest
+
+from .rig import BINARY, control, expect, sh, verdict
+
+TOOLS = "bin lib lib64 etc usr/bin/sh usr/bin/dash usr/bin/cat usr/lib64 usr/lib/x86_64-linux-gnu/{ld-linux*,libc.so*}"
+
+
+@pytest.fixture(scope="module")
+def tools(shared):
+    """A layer with a shell and cat."""
+    with shared.create("base") as box:
+        box.exec(f"cd /; tar -cf /tmp/t.tar {TOOLS}")
+        return box.read("/tmp/t.tar")
+
+
+def layer(*entries):
+    """An entry has the fields of a TarInfo, and may have "data"."""
+    out = io.BytesIO()
+    with tarfile.open(fileobj=out, mode="w", format=tarfile.PAX_FORMAT) as tar:
+        for fields in entries:
+            info, data = tarfile.TarInfo(), fields.get("data", b"")
+            info.size = len(data)
+            for name in fields.keys() - {"data"}:
+                setattr(info, name, fields[name])
+            tar.addfile(info, io.BytesIO(data))
+    return out.getvalue()
+
+
+def blob_of(directory, content):
+    return directory / "blobs/sha256" / hashlib.sha256(content).hexdigest()
+
+
+def layout(directory, **images):
+    """Writes an OCI layout. Each image is a list of layers, which are not compressed, as `docker save` leaves them."""
+    (directory / "blobs/sha256").mkdir(parents=True)
+
+    def put(kind, content):
+        blob_of(directory, content).write_bytes(content)
+        digest = "sha256:" + hashlib.sha256(content).hexdigest()
+        return {"mediaType": "application/vnd.oci.image." + kind, "digest": digest, "size": len(content)}
+
+    manifests = []
+    for name, layers in images.items():
+        blobs = [put("layer.v1.tar", content) for content in layers]
+        rootfs = {"type": "layers", "diff_ids": [blob["digest"] for blob in blobs]}
+        config = json.dumps({"architecture": "amd64", "os": "linux", "config": {}, "rootfs": rootfs})
+        manifest = json.dumps({"schemaVersion": 2, "layers": blobs, "config": put("config.v1+json", config.encode())})
+        annotations = {"org.opencontainers.image.ref.name": name}
+        manifests.append({**put("manifest.v1+json", manifest.encode()), "annotations": annotations})
+    (directory / "index.json").write_text(json.dumps({"schemaVersion": 2, "manifests": manifests}))
+    (directory / "oci-layout").write_text('{"imageLayoutVersion": "1.0.0"}')
+    return directory
+
+
+def imported(yard, directory, script, **options):
+    if said := sh('"$1" image import "$2" it >/dev/null || echo refused', BINARY, directory):
+        return said
+    return verdict(yard.create("it").exec, script, **options)
+
+
+@pytest.mark.bug("RS-7", "with a changed byte: assert answer != 42")
+def test_a_damaged_layer_is_refused(yard, tools, tmp_path):
+    sound = layer({"name": "check.py", "data": b"assert answer == 42\n"})
+    blob_of(layout(tmp_path, it=[tools, sound]), sound).write_bytes(sound.replace(b"== 42", b"!= 42"))
+    expect("with a changed byte", imported(yard, tmp_path, "cat /check.py"), "refused")
+    blob_of(tmp_path, sound).write_bytes(sound)
+    control(imported(yard, tmp_path, "cat /check.py"), "assert answer == 42")
+
+
+@pytest.mark.bug("RS-8", "of two images: one")
+def test_a_layout_of_two_images_is_refused(yard, tools, tmp_path):
+    layout(tmp_path, **{name: [tools, layer({"name": "which", "data": name.encode()})] for name in ("one", "two")})
+    expect("of two images", imported(yard, tmp_path, "cat /which"), "refused")
+
+
+@pytest.mark.bug("RS-8", "a user whom the ACL lets in: .*Permission denied")
+def test_an_acl_is_kept(yard, tools, tmp_path):
+    entries = (1, 6, -1), (2, 6, 65534), (4, 0, -1), (16, 6, -1), (32, 0, -1)
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    headers = {"SCHILY.xattr.system.posix_acl_access": acl.decode(errors="surrogateescape")}
+    layout(tmp_path, it=[tools, layer({"name": "shared", "data": b"readable", "mode": 0o660, "pax_headers": headers})])
+    got = imported(yard, tmp_path, "cat /shared", user="nobody", cwd="/")
+    expect("a user whom the ACL lets in", got, "readable", "refused")
+
+
+@pytest.mark.bug("RS-8", "the replaced file: old")
+def test_a_device_replaces_a_lower_file(yard, tools, tmp_path):
+    null = {"name": "log", "type": tarfile.CHRTYPE, "devmajor": 1, "devminor": 3}
+    layout(tmp_path, it=[tools, layer({"name": "log", "data": b"old"}), layer(null)])
+    expect("the replaced file", imported(yard, tmp_path, "cat /log 2>/dev/null; :"), "")

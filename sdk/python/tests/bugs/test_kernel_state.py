@@ -1,0 +1,340 @@
+"""Sockets, process trees and other kernel state are the same after a fork.
+
+A case is the body of a Python generator. It runs in a sandbox, is forked at each `yield`, and returns what it saw.
+"""
+
+import textwrap
+
+import pytest
+
+from forkyard import ForkyardError, Uncapturable
+
+from .rig import control, expect
+
+pytestmark = pytest.mark.known  # most of them wait for the kernel by sleeping
+
+GUEST = """
+import array, ctypes, errno, fcntl, mmap, os, pty, resource, select, signal, struct, subprocess, sys
+import termios, threading, time, traceback
+from socket import *
+libc = ctypes.CDLL(None, use_errno=True)
+os.chdir("/tmp")
+def attempt(f, *args):
+    try: return f(*args)
+    except OSError as e: return errno.errorcode.get(e.errno, repr(e))
+def tcp_pair():
+    with create_server(("127.0.0.1", 0)) as l:
+        a = create_connection(l.getsockname()); return a, l.accept()[0]
+def drain(fd):
+    os.set_blocking(fd, False); data = b""
+    while isinstance(piece := attempt(os.read, fd, 1 << 20), bytes) and piece: data += piece
+    return data
+def child(f):
+    if (pid := os.fork()) == 0:
+        try: f()
+        finally: os._exit(0)
+    return pid
+def case():
+%s
+def say(name, text=""):
+    with open("/tmp/.part", "w") as f: f.write(text)
+    os.rename("/tmp/.part", "/tmp/" + name)
+steps = case()
+try:
+    for step in range(99):
+        next(steps); say(f".at{step}")
+        while not os.path.exists(f"/tmp/.go{step}"): time.sleep(.02)
+except StopIteration as end: say(".end", repr(end.value))
+except BaseException: say(".end", traceback.format_exc()[-300:])
+time.sleep(1000)
+"""
+
+WAIT = """cd /tmp
+until [ -e .at%(step)d -o -e .end ]; do kill -0 $(<.pid) || break; read -t .03 <> <(:); done 2>/dev/null
+if [ -e .end ]; then echo $(<.end); elif [ ! -e .at%(step)d ]; then echo died $(<.log); fi"""
+
+
+def run(yard, body, forks, user):
+    """Returns what the case returned, or what went wrong."""
+    box = yard.create("base")
+    try:
+        box.write("/case.py", GUEST % textwrap.indent(body, "    "))
+        box.exec("python3 /case.py &>/tmp/.log & echo $! >/tmp/.pid", user=user)
+        step = 0
+        while not (seen := box.exec(WAIT % {"step": step}, timeout=60).stdout):
+            for _ in range(forks):
+                with box:
+                    (box,) = box.snapshot().fork()
+            box.write(f"/tmp/.go{step}", "")
+            step += 1
+        return seen.strip()
+    except Uncapturable as error:
+        return f"refused: {error}"
+    except ForkyardError as error:
+        return f"{type(error).__name__}: {error}"
+
+
+def same(yard, body, want, forks=2, user=None, rare=False):
+    """A rare state may be refused by name instead."""
+    control(run(yard, body, 0, user), want)
+    got = run(yard, body, forks, user)
+    if not (rare and got.startswith("refused")):
+        expect("after a fork", got, want)
+
+
+@pytest.mark.bug("ST-5", "after a fork: 'ECONNREFUSED'$")
+def test_a_reset_connection_stays_reset(yard):
+    body = """
+a, b = tcp_pair(); b.setsockopt(SOL_SOCKET, SO_LINGER, struct.pack('ii', 1, 0)); b.close(); time.sleep(.05)
+yield
+return attempt(a.recv, 10)
+"""
+    same(yard, body, "'ECONNRESET'")
+
+
+@pytest.mark.bug("ST-5", "after a fork: 'EADDRINUSE'$")
+def test_a_failed_connect_takes_no_port(yard):
+    body = """
+probe = socket(); probe.settimeout(1); probe.connect_ex(("127.0.0.1", 8000))
+yield
+return attempt(socket().bind, ("", 8000))
+"""
+    same(yard, body, "None")
+
+
+@pytest.mark.bug("ST-5", "after a fork: 'ECONNRESET'$")
+def test_a_closed_peer_still_reads_as_the_end(yard):
+    body = """
+a, b = tcp_pair(); b.close(); time.sleep(.05); a.send(b"x"); time.sleep(.05)
+yield
+return attempt(a.recv, 10)
+"""
+    same(yard, body, "b''", forks=1)
+
+
+@pytest.mark.bug("ST-6", r"after a fork: \('EADDRINUSE', 0\)$")
+def test_a_users_server_can_share_its_own_port(yard):
+    body = """
+a = create_server(("127.0.0.1", 8000), reuse_port=True)
+yield
+return attempt(lambda: create_server(("127.0.0.1", 8000), reuse_port=True) and "listening"), os.fstat(a.fileno()).st_uid
+"""
+    same(yard, body, "('listening', 65534)", user="nobody")
+
+
+@pytest.mark.bug("ST-9", "after a fork: refused: .*inotify watch")
+def test_a_watch_on_a_removed_directory_is_captured(yard):
+    body = """
+os.mkdir("logs"); log = open("logs/a", "w"); watcher = libc.inotify_init()
+libc.inotify_add_watch(watcher, b"logs", 0x3C6)
+os.unlink("logs/a"); os.rmdir("logs"); pass
+yield
+"""
+    same(yard, body, "None")
+
+
+@pytest.mark.bug("ST-10", "after a fork: 'ENOENT'$")
+def test_a_stopped_job_survives_beside_a_zombie(yard):
+    body = """
+r, w = os.pipe()
+leader = child(lambda: (os.setpgid(0, 0), os.write(w, b"%d" % child(lambda: time.sleep(100)))))
+member = int(os.read(r, 20)); time.sleep(.2); pass; os.kill(member, signal.SIGSTOP); time.sleep(.1)
+yield
+time.sleep(.2)
+return attempt(lambda: open(f"/proc/{member}/status").read().split("State:")[1].split()[0])
+"""
+    same(yard, body, "'T'")
+
+
+@pytest.mark.bug("ST-11", r"after a fork: [A-Z]\w+: .*abstract name")
+def test_an_abstract_name_that_is_used_again_is_restored(yard):
+    body = r"""
+l = socket(AF_UNIX); l.bind("\0server"); l.listen()
+def dial():
+    c = socket(AF_UNIX); c.bind("\0client"); c.connect("\0server"); return c, l.accept()[0]
+c, old = dial(); c.close(); new = dial()
+yield
+"""
+    same(yard, body, "None", rare=True)
+
+
+@pytest.mark.bug("ST-11", r"after a fork: [A-Z]\w+: .*socket option")
+def test_fastopen_on_a_client_is_restored(yard):
+    body = """
+l = create_server(("127.0.0.1", 0)); a = socket(); a.setsockopt(6, TCP_FASTOPEN, 5)
+a.connect(l.getsockname()); b = l.accept()
+yield
+"""
+    same(yard, body, "None", rare=True)
+
+
+@pytest.mark.bug("ST-11", r"after a fork: [A-Z]\w+: .*network is unreachable")
+def test_udp_that_changed_its_family_is_restored(yard):
+    body = """
+s = socket(AF_INET6, SOCK_DGRAM); s.connect(("::1", 80)); s.connect(("::ffff:127.0.0.1", 80))
+yield
+"""
+    same(yard, body, "None", rare=True)
+
+
+@pytest.mark.bug("ST-11", r"after a fork: [A-Z]\w+: .*temporarily unavailable")
+def test_an_overfull_message_queue_is_restored(yard):
+    body = """
+q = libc.msgget(0, 0o600); assert libc.msgsnd(q, struct.pack("q", 1) + bytes(1000), 1000, 0) == 0
+st = ctypes.create_string_buffer(128); libc.msgctl(q, 2, st); st[88:96] = struct.pack("q", 100)
+assert libc.msgctl(q, 1, st) == 0
+yield
+"""
+    same(yard, body, "None", rare=True)
+
+
+@pytest.mark.bug("ST-11", r"after a fork: [A-Z]\w+: .*opening a pty")
+def test_the_last_terminal_is_restored_beside_one_that_hung_up(yard):
+    body = """
+ptys = [os.openpty() for _ in range(128)]; os.close(ptys[0][0])
+yield
+"""
+    same(yard, body, "None", rare=True)
+
+
+@pytest.mark.bug("ST-11", r"after a fork: [A-Z]\w+: .*urgent data")
+def test_urgent_data_that_is_not_yet_accepted_loses_nothing(yard):
+    body = """
+l = socket(AF_UNIX); l.bind("s"); l.listen(); c = socket(AF_UNIX); c.connect("s"); c.send(b"!", MSG_OOB)
+yield
+"""
+    same(yard, body, "None", rare=True)
+
+
+@pytest.mark.bug("ST-12", "after a fork: b'abc'$")
+def test_data_behind_an_urgent_byte_is_kept(yard):
+    body = """
+a, b = tcp_pair(); a.send(b"abc"); a.send(b"!", MSG_OOB); a.send(b"def"); time.sleep(.1); b.recv(1, MSG_OOB)
+yield
+return drain(b.fileno())
+"""
+    same(yard, body, "b'abcdef'", rare=True)
+
+
+@pytest.mark.bug("ST-12", "after a fork: 1$")
+def test_a_process_stays_undumpable(yard):
+    body = """
+libc.prctl(4, 0, 0, 0, 0); f = open("/proc/meminfo")
+yield
+return libc.prctl(3, 0, 0, 0, 0)
+"""
+    same(yard, body, "0", rare=True)
+
+
+@pytest.mark.bug("ST-12", "after a fork: 'ENETUNREACH'$")
+def test_udp_can_be_disconnected(yard):
+    body = """
+s = socket(AF_INET6, SOCK_DGRAM); s.connect(("::1", 80))
+yield
+libc.connect(s.fileno(), bytes(28), 28)
+return attempt(s.connect, ("::ffff:127.0.0.1", 80))
+"""
+    same(yard, body, "None", rare=True)
+
+
+@pytest.mark.bug("ST-12", r"after a fork: \(b'for afor b', b''\)$")
+def test_datagrams_stay_with_their_socket(yard):
+    body = """
+def udp(port):
+    s = socket(AF_INET, SOCK_DGRAM); s.setsockopt(SOL_SOCKET, SO_REUSEADDR, 1); s.bind(("127.0.0.1", port)); return s
+a = udp(9000); c = udp(9001); a.connect(c.getsockname()); b = udp(9000); c.sendto(b"for a", ("127.0.0.1", 9000))
+a.connect(("127.0.0.1", 9002)); c.sendto(b"for b", ("127.0.0.1", 9000)); a.connect(c.getsockname())
+yield
+return drain(a.fileno()), drain(b.fileno())
+"""
+    same(yard, body, "(b'for a', b'for b')", rare=True)
+
+
+@pytest.mark.bug("ST-12", "after a fork: True$")
+def test_waiting_connections_stay_with_their_listener(yard):
+    body = """
+a = create_server(("127.0.0.1", 8000), reuse_port=True)
+clients = [create_connection(("127.0.0.1", 8000)) for _ in range(20)]
+b = create_server(("127.0.0.1", 8000), reuse_port=True)
+yield
+return bool(select.select([b], [], [], 0)[0])
+"""
+    same(yard, body, "False", rare=True)
+
+
+@pytest.mark.bug("ST-12", r"after a fork: \[\(3, 16\)\]$")
+def test_a_spent_one_shot_watch_stays_quiet(yard):
+    body = """
+r, w = os.pipe(); e = select.epoll(); e.register(r, select.EPOLLIN | select.EPOLLONESHOT)
+os.write(w, b"x"); e.poll(); os.read(r, 1)
+yield
+os.close(w); return e.poll(0)
+"""
+    same(yard, body, "[]", rare=True)
+
+
+@pytest.mark.bug("ST-12", r"after a fork: \[3\]$")
+def test_an_unlinked_fifo_reports_no_hangup(yard):
+    body = """
+os.mkfifo("f"); r = os.open("f", os.O_NONBLOCK); os.unlink("f")
+yield
+return select.select([r], [], [], 0)[0]
+"""
+    same(yard, body, "[]", rare=True)
+
+
+@pytest.mark.bug("ST-12", "after a fork: False$")
+def test_a_continue_is_still_reported(yard):
+    body = """
+p = child(lambda: time.sleep(99)); os.kill(p, signal.SIGSTOP); os.waitpid(p, os.WUNTRACED)
+os.kill(p, signal.SIGCONT); time.sleep(.1)
+yield
+return os.WIFCONTINUED(os.waitpid(p, os.WCONTINUED | os.WNOHANG)[1])
+"""
+    same(yard, body, "True", rare=True)
+
+
+@pytest.mark.bug("ST-12", "after a fork: 0$")
+def test_a_leader_without_its_first_thread_keeps_its_terminal(yard):
+    body = r"""
+pid, master = pty.fork()
+if not pid:
+    threading.Thread(target=time.sleep, args=(99,)).start()
+    signal.signal(signal.SIGINT, signal.SIG_DFL); libc.syscall(60, 0)
+time.sleep(.3)
+yield
+os.write(master, b"\x03"); time.sleep(.5)
+return os.waitpid(pid, os.WNOHANG)[1]
+"""
+    same(yard, body, "2", rare=True)
+
+
+@pytest.mark.bug("ST-12", r"after a fork: \(0, \[\]\)$")
+def test_f_notify_is_kept_or_denied(yard):
+    body = """
+os.mkdir("d"); d = os.open("d", 0); got = []; signal.signal(signal.SIGIO, lambda *_: got.append(1))
+denied = attempt(fcntl.fcntl, d, fcntl.F_NOTIFY, fcntl.DN_CREATE)
+yield
+open("d/x", "w").close(); time.sleep(.1); return denied, got
+"""
+    same(yard, body, "(0, [1])", rare=True)
+
+
+@pytest.mark.bug("ST-12", "after a fork: 'ECONNREFUSED'$")
+def test_a_second_link_to_a_socket_still_connects(yard):
+    body = """
+s = socket(AF_UNIX); s.bind("s"); s.listen(); os.link("s", "t")
+yield
+return attempt(socket(AF_UNIX).connect, "t")
+"""
+    same(yard, body, "None", rare=True)
+
+
+@pytest.mark.bug("ST-12", "after a fork: 0$")
+def test_nice_is_kept_under_sched_idle(yard):
+    body = """
+os.nice(5); os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+yield
+return os.nice(0)
+"""
+    same(yard, body, "5", rare=True)

@@ -1,0 +1,117 @@
+"""Memory, limits and clocks behave in a sandbox, and in its forks, as on plain Linux."""
+
+import subprocess
+import sys
+
+import pytest
+
+from .rig import PYTHON, control, expect, same_after_a_fork, verdict
+
+pytestmark = pytest.mark.known
+
+FILL = """
+def fill(mib):
+    area = mmap.mmap(-1, mib << 20, mmap.MAP_PRIVATE)
+    for at in range(0, len(area), 4096): area[at] = 1
+    return area
+"""
+
+
+@pytest.mark.bug("KN-11", "after a fork: OutOfMemory")
+def test_memory_that_was_freed_lazily_does_not_count(yard):
+    program = 'old = fill(160); midway(); old.madvise(mmap.MADV_FREE); new = fill(160); time.sleep(1); print("passed")'
+    same_after_a_fork(yard, FILL + program, "passed", memory_mb=256)
+
+
+@pytest.mark.bug("KN-20", "after a fork: holds 180 MiB")
+def test_the_memory_limit_is_kept_under_a_debugger(yard):
+    program = 'old = fill(90); midway(); traced_child(); new = fill(90); time.sleep(4); print("holds 180 MiB")'
+    same_after_a_fork(yard, FILL + program, "OutOfMemory", memory_mb=128)
+
+
+@pytest.mark.bug("KN-34", "a kill -9 of its own: OutOfMemory", sometimes=True)
+def test_a_programs_own_kill_is_not_called_out_of_memory(yard):
+    box = yard.create("base", memory_mb=64)
+    control(verdict(box.exec, "kill -9 $$"), "[exit 137]")
+    expect("a kill -9 of its own", verdict(box.exec, "(tail /dev/zero; :) 2>/dev/null; kill -9 $$"), "[exit 137]")
+
+
+HEAP = """
+heap = mmap.mmap(-1, 16 << 20, mmap.MAP_PRIVATE)
+heap.write(os.urandom(len(heap)))
+heap[8 << 20:(8 << 20) + 10] = bytes(4) + b"needle"
+address = ctypes.addressof(ctypes.c_char.from_buffer(heap)) + (8 << 20)
+midway()
+"""
+
+
+@pytest.mark.bug("KN-21", "after a fork: EIO")
+def test_restored_memory_can_be_read_through_proc(yard):
+    program = 'print(error_of(lambda: os.pread(os.open("/proc/self/mem", 0), 6, address + 4).decode()))'
+    same_after_a_fork(yard, HEAP + program, "needle")
+
+
+@pytest.mark.bug("KN-22", "after a fork: EFAULT")
+def test_futex_wake_op_works_on_restored_memory(yard):
+    program = """word = ctypes.c_void_p(address)
+failed = libc.syscall(202, word, 5 | 128, 1, ctypes.c_long(1), word, 0) < 0
+print(errno.errorcode[ctypes.get_errno()] if failed else "woken")"""
+    same_after_a_fork(yard, HEAP + program, "woken")
+
+
+@pytest.mark.bug("KN-15", r"wrong, of 30,000: getaffinity \d+, mremap \d+, sysconf \d+$", sometimes=True)
+def test_calls_that_the_host_answers_are_not_interrupted(yard):
+    program = """
+area, pages, wrong = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE), os.sysconf("SC_PHYS_PAGES"), [0, 0, 0]
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+for i in range(30000):
+    try: os.sched_getaffinity(0)
+    except InterruptedError: wrong[0] += 1
+    try: area.resize(4096 << i % 2)
+    except InterruptedError: wrong[1] += 1
+    try: wrong[2] += os.sysconf("SC_PHYS_PAGES") != pages
+    except InterruptedError: wrong[2] += 1
+signal.setitimer(signal.ITIMER_REAL, 0)
+print("getaffinity %d, mremap %d, sysconf %d" % tuple(wrong))"""
+    right = "getaffinity 0, mremap 0, sysconf 0"
+    control(subprocess.check_output([sys.executable, "-c", PYTHON + program], text=True).strip(), right)
+    expect("wrong, of 30,000", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), right)
+
+
+@pytest.mark.bug("KN-19", "after a fork: thread False wait4 False")
+def test_a_threads_clock_and_a_childs_usage_carry_on(yard):
+    program = """
+r, w = os.pipe()
+child = os.fork()
+while time.thread_time() < 1: pass
+if not child: os.write(w, b"x"); midway(); os._exit(0)
+os.read(r, 1)
+before = time.thread_time()
+midway()
+usage = os.wait4(child, 0)[2]
+print("thread", time.thread_time() >= before, "wait4", usage.ru_utime + usage.ru_stime > 0.9)"""
+    same_after_a_fork(yard, program, "thread True wait4 True")
+
+
+@pytest.mark.bug("KN-19", "after a fork: passed")
+def test_the_cpu_limit_does_not_begin_again(yard):
+    program = """
+resource.setrlimit(resource.RLIMIT_CPU, (3, 3))
+while time.process_time() < 2: pass
+midway()
+while time.process_time() < 4: pass
+print("passed")"""
+    same_after_a_fork(yard, program, "[exit 137]")
+
+
+@pytest.mark.bug("KN-33", "after a fork: late")
+def test_a_sockets_timeout_does_not_begin_again(yard):
+    program = """
+a, b = socket.socketpair()
+a.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", 6, 0))
+threading.Timer(3, lambda: open("/ready", "w")).start()
+began = time.monotonic()
+error_of(lambda: a.recv(1))
+print("late" if time.monotonic() - began > 8.5 else "on time")"""
+    same_after_a_fork(yard, program, "on time")
