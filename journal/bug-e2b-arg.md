@@ -1,0 +1,12 @@
+# Through E2B, a sample can read ARG values
+
+**Ids:** CL-14, KN-47. It is open.
+
+**How it shows.** Through E2B, an Inspect sample can read a Dockerfile's `ARG` values.
+
+**Cause.** E2B's SDK sends `ARG` and `ENV` as the same step, and Inspect does not record the true `ENV`.
+
+**Test.** Expected to fail:
+- `test_a_sample_cannot_read_an_arg` in [sdk/python/tests/frameworks/test_rewards.py](../sdk/python/tests/frameworks/test_rewards.py), run by `make known`
+
+**Fix.** None has been tried yet.

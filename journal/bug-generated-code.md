@@ -1,0 +1,13 @@
+# Generated code sees other inode numbers
+
+**Ids:** KN-32. It is open.
+
+**How it shows.** Generated or self-unpacking code that calls `stat` sees a file's device and inode numbers change at a fork, with no warning. Mapping over our page of
+stubs crashes.
+
+**Cause.** Only ELF files are searched for call sites.
+
+**Test.** Expected to fail:
+- `test_generated_code_sees_the_same_inode_number` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
+
+**Fix.** None has been tried since it was listed. Earlier work is in [stubs.md](stubs.md).

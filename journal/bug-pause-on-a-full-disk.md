@@ -1,0 +1,12 @@
+# A pause is refused when others have filled the disk
+
+**Ids:** CHK-6. It is open.
+
+**How it shows.** A pause is refused while something else has filled the host's disk.
+
+**Cause.** The room for a pause is only counted (`host/governor/disk.go`), never held, and a capture must pass through scratch on that disk.
+
+**Test.** Expected to fail:
+- `test_a_pause_needs_no_room_that_others_can_take` in [sdk/python/tests/bugs/test_bad_disk.py](../sdk/python/tests/bugs/test_bad_disk.py), run by `make known`
+
+**Fix.** None has been tried yet.
