@@ -23,7 +23,7 @@ FAULT_PACKAGES := $(TEST_PACKAGES) nftables
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock upgrade quick test test-go test-python test-frameworks test-frameworks-newest demo faults torture parity zdtm model lint generate clean run-deps test-deps
+.PHONY: build release stock upgrade quick test test-go test-python test-frameworks test-frameworks-newest demo faults promises torture parity zdtm model lint generate clean run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -61,6 +61,11 @@ faults-slow: build
 	@scripts/install.sh debian $(FAULT_PACKAGES)
 	go test -tags ceph,slow -count=1 -v -timeout 90m ./test/faults -run 'ClocksJump|SecondFault|SlowingTheStore|LongPause|DeepChain|Planted|TwelveHours'
 	go test -tags ceph -count=1 -timeout 30m ./internal/store/blob/...
+
+# Every promise of docs/promise-list.md that a client can see, under faults, with a new seed. It takes too long for CI.
+promises:
+	@scripts/install.sh debian $(FAULT_PACKAGES)
+	go run -tags ceph ./test/promises $(PROMISE_FLAGS)
 
 # The .deb on Debian 13's own kernels, with systemd and cgroup v2, under QEMU. STOCK=all adds every test of internal/sandbox.
 stock:
