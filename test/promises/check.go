@@ -33,6 +33,10 @@ var titles = map[string]string{
 	"P51": "file calls see the commands' disk", "P52": "no fault is scored", "P53": "deadlines stop for faults, and otherwise fire", "P54": "lost time is reported",
 	"P56": "errors have the right type", "P57": "a non-zero exit is a result", "P58": "a batch covers its labels", "P59": "only resume ends a hold",
 	"P60": "reading the log resumes nothing", "P61": "a pause through a slow link", "P62": "every call is decided in three minutes",
+	"P9": "kernel state is kept", "P10": "files keep their attributes", "P11": "what cannot be saved is refused by name", "P12": "every sandbox can be paused",
+	"P21": "a new sandbox has no leftovers", "P55": "no sandbox earns an excuse", "P71": "neighbours are not harmed", "P72": "the network is closed",
+	"P75": "the log has no secret", "P80": "diff is exact", "P81": "a capture leaves its sandbox as it was", "P82": "output is exact",
+	"P83": "a started command's result is kept", "P91": "nothing is killed within its limit", "P92": "programs run as in a container",
 	"P63": "clients carry on beside a fault", "P64": "the cluster heals", "P65": "no role crashes", "P66": "status tells the truth",
 }
 
@@ -79,6 +83,9 @@ func (k *checker) hold(promise string, ok bool, why string, calls ...*Call) bool
 		k.held[promise]++
 		return true
 	}
+	if c := find(calls, func(c *Call) bool { return c.Program != "" }); c != nil {
+		why = "[" + c.Program + "] " + why
+	}
 	for _, c := range calls {
 		why += "\n           " + c.String()
 	}
@@ -109,7 +116,7 @@ func (k *checker) fault(from, to float64, names ...string) *Call {
 	})
 }
 
-var outages = []string{"no etcd", "no store", "no cluster"}
+var outages = []string{"no etcd", "no store", "no cluster", "no gateway"}
 
 func check(calls []*Call) *checker {
 	k := &checker{held: map[string]int{}, broken: map[string][]string{}, calls: calls, ofBox: map[string][]*Call{}, answers: map[life][]*Call{},
@@ -296,6 +303,7 @@ func (k *checker) outcomes() {
 		k.hold("P62", c.Err != "UNAVAILABLE", "undecided", c)
 		k.hold("P32", c.Err != "CORRUPT", "data is gone", c)
 		k.errorType(c)
+		k.saves(c)
 		if c.Want == "ok" && c.Err == "" {
 			k.guest(c)
 			if k.fault(answered, c.End) != nil && k.fault(answered-1, c.End, append(outages, "shut down")...) == nil {
@@ -339,7 +347,9 @@ func (k *checker) errorType(c *Call) {
 			ok, promise = false, "P45"
 		}
 	case "COMMAND_TIMEOUT", "OUT_OF_MEMORY":
-		ok = c.Op == "graded"
+		ok = c.Op == "graded" || c.Op == "next" || c.Op == "offend"
+	case "UNCAPTURABLE":
+		ok = c.For == "P11"
 	case "INVALID": // it takes a while to hear that a host is back
 		ok = find(k.faults, func(f *Call) bool {
 			return c.Host != "" && f.Start < c.End && f.End+15 > c.Start && (f.Host == c.Host || f.Host == "" || !strings.HasPrefix(f.Host, "host") && !strings.HasPrefix(f.Host, "store"))
@@ -352,6 +362,25 @@ func (k *checker) errorType(c *Call) {
 		}
 	}
 	k.hold(promise, ok, "the promises do not allow this error here", c)
+}
+
+// saves judges whether a sandbox could be paused and brought back, and what its program found then.
+func (k *checker) saves(c *Call) {
+	if c.Op == "pause" && (c.Err == "" || c.Err == "UNCAPTURABLE" || c.Err == "REFUSED") {
+		k.hold("P12", c.Err == "", "it could not be paused", c)
+	}
+	if c.Program == "" || c.Op != "next" && c.Op != "resume" && c.Op != "fork" && c.Op != "rollback" {
+		return
+	}
+	promise := cmp.Or(map[string]string{"rollback": "P20"}[c.Op], c.For)
+	switch {
+	case c.Err == "INCOMPATIBLE" || c.Err == "CORRUPT" || c.Err == "UNAVAILABLE":
+		k.hold(promise, false, "it does not come back", c)
+	case c.Op == "next" && c.Err != "SANDBOX_LOST" && c.Err != "REFUSED":
+		for _, promise := range []string{promise, c.Also} {
+			k.hold(promise, c.Err == "" && c.Got == c.Want, "the program is not as it was", c)
+		}
+	}
 }
 
 // guest judges what the guest found when it compared its bytes with its list.
@@ -384,9 +413,9 @@ func (k *checker) score(c *Call) {
 		if fault != nil { // else it is this machine that is slow
 			k.hold("P54", gap < 2 || c.Stalled > gap-1.5, "it stood still for longer than it was told", c, fault)
 		}
-	case c.Interrupted && c.For != "P48" && c.For != "P44": // these have no timer, so even then their output must be right
+	case c.Interrupted && !slices.Contains([]string{"P48", "P44", "P82", "P83"}, c.For): // these have no timer, so even then their output must be right
 		k.hold("P52", true, "")
-	case got != c.Want && fault == nil && (c.Err == "COMMAND_TIMEOUT" || strings.HasSuffix(got, "124")):
+	case got != c.Want && fault == nil && (c.Program == "" || c.Program == backgroundJob) && (c.Err == "COMMAND_TIMEOUT" || strings.HasSuffix(got, "124")):
 		k.notes = append(k.notes, "timed out with no fault under way, so not judged: "+c.String())
 	default:
 		k.hold(c.For, got == c.Want, "another result than on a healthy cluster, and no Interrupted", c, cmp.Or(fault, &Call{Op: "no fault"}))
@@ -477,7 +506,7 @@ func (k *checker) generations(id string) {
 			}
 		}
 		promise := "P27"
-		switch near := k.fault(alive.Start, ended.End, "no etcd", "no store", "cut from the store", "shut down"); {
+		switch near := k.fault(alive.Start, ended.End, "no etcd", "no store", "cut from the store", "bad replies", "shut down"); {
 		case cause != nil:
 			k.failover(fork, cause, life{id, gen + 1})
 		case alive == fork:
@@ -491,7 +520,7 @@ func (k *checker) generations(id string) {
 	}
 }
 
-var survives = map[string]string{"no etcd": "P28", "shut down": "P29", "no store": "P30", "cut from the store": "P30"}
+var survives = map[string]string{"no etcd": "P28", "shut down": "P29", "no store": "P30", "cut from the store": "P30", "bad replies": "P30"}
 
 // survived counts the faults that came between two answers of one generation.
 func (k *checker) survived(before, after *Call) {
@@ -504,7 +533,7 @@ func (k *checker) survived(before, after *Call) {
 
 // failover times a sentinel, from its host's fault or from the end of any outage of a whole service.
 func (k *checker) failover(fork, cause *Call, next life) {
-	if fork.For != "P31" || cause.Msg == "disk full" || len(k.answers[next]) == 0 {
+	if fork.For != "P31" || strings.HasPrefix(cause.Msg, "disk ") || len(k.answers[next]) == 0 {
 		return
 	}
 	back, from := k.answers[next][0], cause.Start
