@@ -142,11 +142,11 @@ func (c *copier) download(ctx context.Context, from, to string) error {
 			info = &api.FileInfo{Mode: syscall.S_IFREG | 0o644}
 		}
 	}
-	if local, err := os.Stat(to); err == nil && local.IsDir() || strings.HasSuffix(to, "/") {
-		to = filepath.Join(to, path.Base(from))
-	}
 	dir, name := filepath.Dir(to), filepath.Base(to)
-	if info.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+	if local, err := os.Stat(to); err == nil && local.IsDir() || strings.HasSuffix(to, "/") {
+		// An earlier copy may have left a link of this name.
+		dir, name = to, filepath.Join(".", path.Base(from))
+	} else if info.Mode&syscall.S_IFMT == syscall.S_IFDIR {
 		dir, name = to, "."
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {

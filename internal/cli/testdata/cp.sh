@@ -27,5 +27,11 @@ forkyard exec "$box" -- 'rm /trap/door; mkdir /trap/door; touch /trap/door/plant
 fails 1 escapes forkyard cp "$box:/trap" back
 is "$(ls outside)" ""
 
+# The first copy makes "twice" with a link called "again" in it, and the second goes to twice/again.
+forkyard exec "$box" -- "mkdir /again; ln -s $PWD/outside /again/again; echo x >/again/planted"
+forkyard cp "$box:/again" twice
+fails 1 escapes forkyard cp "$box:/again" twice
+is "$(ls outside)" ""
+
 fails 1 "ID:PATH" forkyard cp tree back
 forkyard rm "$box"

@@ -3,26 +3,30 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import os
 import posixpath
 import shlex
 import stat
 import tarfile
 import tempfile
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, TypeVar
 
 from . import _wire
-from .errors import Invalid
+from .errors import Invalid, NotFound
 
 if TYPE_CHECKING:
     from .sandbox import AsyncSandbox
+    from .types import FileInfo
 
 T = TypeVar("T")
 _PARALLEL = 8
 _PIECE = 4 << 20
 _COMMANDS_AT_ONCE = 100
+_NOT_UTF8 = "\ufffd"
+_Names = tuple[str, ...]  # a path beneath the top of a copy
 
 
 def archive(directory: str | os.PathLike[str] | None) -> IO[bytes]:
@@ -48,6 +52,7 @@ async def _each(items: Iterable[T], do: Callable[[T], Awaitable[None]]) -> None:
     finally:
         for worker in workers:
             worker.cancel()
+        await asyncio.wait(workers)  # none may outlive the descriptors that it uses
 
 
 async def upload(box: AsyncSandbox, source: Path, destination: str) -> None:
@@ -85,49 +90,135 @@ async def _upload_file(box: AsyncSandbox, source: Path, destination: str) -> Non
 
 async def download(box: AsyncSandbox, source: str, destination: Path) -> list[str]:
     """Trusts nothing in the sandbox: it writes only beneath destination, and leaves no link that leads out of it."""
-    info = await box.stat(source)
-    if stat.S_ISLNK(info.mode):
+    mode = (await box.stat(source)).mode
+    if stat.S_ISLNK(mode):
         try:
-            info = await box.stat(source + "/.")
+            mode = (await box.stat(source + "/.")).mode
         except Invalid:  # it leads to a file
-            await _download_file(box, source, destination, 0o644)
-            return []
-    if not stat.S_ISDIR(info.mode):
-        await _download_file(box, source, destination, info.mode)
-        return []
+            mode = stat.S_IFREG | 0o644
+    if not stat.S_ISDIR(mode):
 
-    files, left_out, directories = [], [], [(source, destination, 0)]
-    while directories:
-        remote_dir, local_dir, depth = directories.pop()
-        local_dir.mkdir(parents=True, exist_ok=True)
-        for entry in await box.listdir(remote_dir):
-            remote, local = posixpath.join(remote_dir, entry.name), local_dir / entry.name
-            if local.is_symlink():
-                local.unlink()
-            if stat.S_ISDIR(entry.mode):
-                directories.append((remote, local, depth + 1))
-            elif stat.S_ISREG(entry.mode):
-                files.append((remote, local, entry.mode))
-            elif stat.S_ISLNK(entry.mode) and _stays_inside(entry.link, depth):
-                local.unlink(missing_ok=True)
-                local.symlink_to(entry.link)
-            else:
-                left_out.append(remote)
-    await _each(files, lambda file: _download_file(box, *file))
-    return left_out
+        def create() -> IO[bytes]:
+            destination.parent.mkdir(parents=True, exist_ok=True)
+            return destination.open("wb")
+
+        await _download_file(box, source, create, mode)
+        return []
+    destination.mkdir(parents=True, exist_ok=True)
+    top = os.open(destination, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        return await _Download(box, source, top).run()
+    finally:
+        os.close(top)
+
+
+class _Download:
+    """One copy of a directory.
+
+    Two of the sandbox's names may be one here, where the file system ignores case, and an earlier or a concurrent copy
+    may have left links. So every path is walked a name at a time from the top's descriptor, and follows no link.
+    """
+
+    def __init__(self, box: AsyncSandbox, source: str, top: int) -> None:
+        self._box, self._source, self._top = box, source, top
+        self._left_out: list[str] = []
+        self._made: set[tuple[int, int]] = set()  # by device and inode
+
+    async def run(self) -> list[str]:
+        files: list[tuple[_Names, int]] = []
+        directories: list[_Names] = [()]
+        while directories:
+            parent = directories.pop()
+            for entry in await self._list(parent):
+                path = (*parent, entry.name)
+                with self._or_leave_out(path):
+                    if stat.S_ISDIR(entry.mode):
+                        self._make_directory(path)
+                        directories.append(path)
+                    elif stat.S_ISREG(entry.mode):
+                        files.append((path, entry.mode))
+                    elif stat.S_ISLNK(entry.mode) and _stays_inside(entry.link, len(parent)):
+                        with self._replacing(path) as directory:
+                            os.symlink(entry.link, entry.name, dir_fd=directory)
+                    else:
+                        self._left_out.append(self._remote(path))
+        await _each(files, lambda file: self._copy_file(*file))
+        return self._left_out
+
+    def _remote(self, path: _Names) -> str:
+        return posixpath.join(self._source, *path)
+
+    async def _list(self, parent: _Names) -> list[FileInfo]:
+        """A listing has U+FFFD for bytes that are not UTF-8. Only a file that is really called so can be asked for."""
+        entries: dict[str, FileInfo] = {}
+        for entry in await self._box.listdir(self._remote(parent)):
+            name = entry.name
+            remote = self._remote((*parent, name))
+            if name in entries or name in ("", ".", "..") or "/" in name:
+                self._left_out.append(remote)
+                continue
+            try:
+                entries[name] = await self._box.stat(remote) if _NOT_UTF8 in name else entry
+            except NotFound:
+                self._left_out.append(remote)
+        return list(entries.values())
+
+    @contextlib.contextmanager
+    def _or_leave_out(self, path: _Names) -> Iterator[None]:
+        try:
+            yield
+        except FileExistsError:
+            self._left_out.append(self._remote(path))
+
+    @contextlib.contextmanager
+    def _replacing(self, path: _Names, *, keep_directory: bool = False) -> Iterator[int]:
+        """Yields the parent's descriptor, with the name free. FileExistsError says that this copy has used the name."""
+        directory, name = os.dup(self._top), path[-1]
+        try:
+            for above in path[:-1]:
+                below = os.open(above, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=directory)
+                os.close(directory)
+                directory = below
+            with contextlib.suppress(FileNotFoundError):
+                old = os.lstat(name, dir_fd=directory)
+                if (old.st_dev, old.st_ino) in self._made:
+                    raise FileExistsError(name)
+                if not (keep_directory and stat.S_ISDIR(old.st_mode)):
+                    os.unlink(name, dir_fd=directory)
+            yield directory
+            new = os.lstat(name, dir_fd=directory)
+            self._made.add((new.st_dev, new.st_ino))
+        finally:
+            os.close(directory)
+
+    def _make_directory(self, path: _Names) -> None:
+        with self._replacing(path, keep_directory=True) as directory, contextlib.suppress(FileExistsError):
+            os.mkdir(path[-1], dir_fd=directory)
+
+    async def _copy_file(self, path: _Names, mode: int) -> None:
+        def create() -> IO[bytes]:
+            with self._replacing(path) as directory:
+                return open(os.open(path[-1], os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=directory), "wb")
+
+        with self._or_leave_out(path):
+            await _download_file(self._box, self._remote(path), create, mode)
 
 
 def _stays_inside(target: str, depth: int) -> bool:
     """A link that first goes up, and then only down, cannot be led out by another link that does the same."""
     parts = target.split("/")
     ups = parts.count("..")
-    return not target.startswith("/") and ups <= depth and parts[:ups] == [".."] * ups
+    return not target.startswith("/") and _NOT_UTF8 not in target and ups <= depth and parts[:ups] == [".."] * ups
 
 
-async def _download_file(box: AsyncSandbox, source: str, destination: Path, mode: int) -> None:
+async def _download_file(box: AsyncSandbox, source: str, create: Callable[[], IO[bytes]], mode: int) -> None:
     data = await box.read(source, length=_PIECE)  # first, so that a missing file leaves nothing here
-    destination.parent.mkdir(parents=True, exist_ok=True)
-    with destination.open("wb") as file:
-        while await asyncio.to_thread(file.write, data) == _PIECE:
+    with create() as file:
+        while len(data) == _PIECE:
+            if data.count(0) == _PIECE:  # a hole costs the sandbox nothing, so it must not fill this disk
+                file.truncate(file.seek(_PIECE, os.SEEK_CUR))
+            else:
+                await asyncio.to_thread(file.write, data)
             data = await box.read(source, offset=file.tell(), length=_PIECE)
-    destination.chmod(mode & 0o755 | 0o600)
+        await asyncio.to_thread(file.write, data)
+        os.fchmod(file.fileno(), mode & 0o755 | 0o600)

@@ -130,7 +130,8 @@ class AsyncSandbox:
     async def download(self, source: str, destination: str | os.PathLike[str]) -> list[str]:
         """Copies a file to that local path, or what is in a directory into that local directory.
 
-        Returns the paths that it has left out: devices, pipes, sockets, and links that may lead out of the directory.
+        Returns the paths that it has left out: devices, pipes, sockets, links that may lead out of the directory,
+        names that are not UTF-8, and names that the local file system takes for one that it has just been given.
         """
         return await _copy.download(self, source, Path(destination))
 

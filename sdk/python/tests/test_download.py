@@ -1,0 +1,65 @@
+"""What a sandbox can make `download` do to the caller's machine."""
+
+import asyncio
+import os
+
+# A listing shows both b"\xff" and U+FFFD as U+FFFD.
+TWINS = r"""
+import os
+real = "\ufffd".encode()
+os.makedirs("/out"); os.chdir("/out")
+for level in b"1", b"2":
+    os.mkdir(real + level)
+    os.symlink(".", b"\xff" + level)
+    os.chdir(real + level)
+open(real + b"f", "w").write("the sandbox's")
+os.symlink("../../marker", b"\xfff")
+open(b"only \xfe", "w")
+"""
+
+
+async def test_names_that_are_listed_alike_lead_nowhere(box, tmp_path):
+    (tmp_path / "marker").write_text("the caller's")
+    assert (await box.exec(["python3", "-c", TWINS])).exit_code == 0
+    left_out = await box.download("/out", tmp_path / "trials/logs")
+    assert (tmp_path / "marker").read_text() == "the caller's"
+    assert (tmp_path / "trials/logs/\ufffd1/\ufffd2/\ufffdf").read_text() == "the sandbox's"
+    assert [path.rsplit("/", 1)[1] for path in left_out] == ["\ufffd1", "\ufffd2", "only \ufffd", "\ufffdf"]
+
+
+async def test_a_link_that_appears_meanwhile_is_not_followed(box, tmp_path, monkeypatch):
+    outside, destination = tmp_path / "outside", tmp_path / "destination"
+    outside.mkdir()
+    await box.write("/out/directory/file", "the sandbox's")
+    read = type(box).read
+
+    async def swap_and_read(*args, **kwargs):
+        (destination / "directory").rmdir()
+        (destination / "directory").symlink_to(outside)
+        return await read(*args, **kwargs)
+
+    monkeypatch.setattr(type(box), "read", swap_and_read)
+    [outcome] = await asyncio.gather(box.download("/out", destination), return_exceptions=True)
+    assert not os.listdir(outside) and isinstance(outcome, OSError)
+
+
+async def test_what_is_there_is_replaced_and_not_written_through(box, tmp_path):
+    (tmp_path / "marker").write_text("the caller's")
+    destination = tmp_path / "destination"
+    (destination / "kept").mkdir(parents=True)
+    (destination / "kept/old").touch()
+    (destination / "hard").hardlink_to(tmp_path / "marker")
+    (destination / "soft").symlink_to(tmp_path / "marker")
+    (destination / "directory").symlink_to(tmp_path)
+    await box.exec("mkdir -p /out/{kept,directory}; cd /out; echo new | tee hard soft directory/marker kept/new")
+    assert await box.download("/out", destination) == []
+    assert (tmp_path / "marker").read_text() == "the caller's"
+    assert {(destination / name).read_text() for name in ("hard", "soft", "directory/marker", "kept/new")} == {"new\n"}
+    assert (destination / "kept/old").exists()
+
+
+async def test_holes_take_no_room(box, tmp_path):
+    await box.exec("echo start > /sparse; truncate -s 32M /sparse")
+    await box.download("/sparse", tmp_path / "sparse")
+    assert (tmp_path / "sparse").read_bytes() == b"start\n".ljust(32 << 20, b"\0")
+    assert (tmp_path / "sparse").stat().st_blocks * 512 < 8 << 20
