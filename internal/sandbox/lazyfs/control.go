@@ -74,14 +74,9 @@ func (c *controller) Touched(target Target, hints *[]snapshot.Hint) error {
 }
 
 func (c *controller) Evict(e cache.Eviction, _ *struct{}) error {
-	chosen, unkept := e.Matcher(), cache.Eviction{Keep: e.Keep}.Matcher()
+	unkept := cache.Eviction{Keep: e.Keep}.Matcher()
 	for _, fs := range c.volumes {
 		fs.evict(unkept) // any other tree may have some of the same files, from other packs
-	}
-	for ref := range c.decoded.Keys() {
-		if chosen(ref.Pack) {
-			c.decoded.Invalidate(ref)
-		}
 	}
 	return c.chunks.Evict(e)
 }

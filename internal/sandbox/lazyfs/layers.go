@@ -38,17 +38,17 @@ type view struct {
 func (fs *filesystem) cut(tree snapshot.Tree) []view {
 	ctx, cancel := context.WithTimeout(fs.ctx, cutTimeout)
 	defer cancel()
-	root, err := fs.readDir(ctx, tree)
+	root, ok := fs.readSmall(ctx, tree)
 	at := slices.IndexFunc(root, func(e snapshot.Entry) bool { return e.Name == "usr" && isDir(&e) })
-	if err != nil || at < 0 || len(root) > maxCutEntries {
+	if !ok || at < 0 {
 		return nil
 	}
-	usr, err := fs.readDir(ctx, root[at].Dir)
-	if err != nil || len(usr) > maxCutEntries {
+	usr, ok := fs.readSmall(ctx, root[at].Dir)
+	if !ok {
 		return nil
 	}
 	// An overlay lists one layer after another, which would spoil an order that a half-read listing relies on.
-	if snapshot.ListingOrder(root) != nil || snapshot.ListingOrder(usr) != nil {
+	if isRanked(root) || isRanked(usr) {
 		return nil
 	}
 
@@ -88,6 +88,16 @@ func (fs *filesystem) cut(tree snapshot.Tree) []view {
 		views[layer] = view{string(key[:]), &listing{fixed: tops[layer].fixed, madeUp: map[string]*listing{"usr": {fixed: usrs[layer].fixed}}}}
 	}
 	return views
+}
+
+// readSmall returns the entries of a directory that is small enough to cut.
+func (fs *filesystem) readSmall(ctx context.Context, tree snapshot.Tree) ([]snapshot.Entry, bool) {
+	pages, err := tree.Pages(ctx, fs.chunks)
+	if err != nil || pages.Len() > 1 {
+		return nil, false
+	}
+	entries, err := snapshot.ReadDir(ctx, fs.chunks, tree)
+	return entries, err == nil && len(entries) <= maxCutEntries
 }
 
 // packs returns those that a made-up directory reaches.

@@ -39,14 +39,15 @@ type listing struct {
 	tree   snapshot.Tree
 	fixed  []snapshot.Entry    // in place of tree, if the server has made it up
 	madeUp map[string]*listing // the subdirectories that are made up too
+	layout *layout             // nil until it is listed
 	owners []*attachment
 	files  map[string]*node // those shown so far; kept while the kernel has the directory
 }
 
 // A source is an entry of a listing.
 type source struct {
-	listing *listing
-	index   int32
+	listing     *listing
+	page, index int32
 }
 
 type dirKey struct {
@@ -79,12 +80,9 @@ type directory struct {
 	listing   *listing // nil until first used
 	misses    int      // lookups of single names
 	listed    int      // subdirectories that have been listed because of those
-	size      int      // entries
+	size      int      // about how many entries it has
 	scan      scan
-	// order is that of its listing, once ordered is set; see snapshot.ListingOrder.
-	order   []int32
-	ordered bool
-	habit   *habit
+	habit     *habit
 	// searched says that a name has been looked up in it, even one that it lacks.
 	searched bool
 	whole    bool // all its entries have been shown

@@ -44,16 +44,28 @@ func (fs *filesystem) Lookup(_ <-chan struct{}, req *fuse.InHeader, name string,
 	case len(name) > unix.NAME_MAX:
 		return fuse.Status(unix.ENAMETOOLONG)
 	}
-	status := fs.serveDir(req, func(n *node, entries []snapshot.Entry) {
-		out.EntryValid = forever // with no node id, this is a cached "no"
-		if !n.dir.searched {
-			n.dir.searched = true
-			n.dir.noteSearchLocked(name)
+	status := fs.serveDir(req, func(ctx context.Context, n *node, c contents) (err error) {
+		var entries []snapshot.Entry
+		page := c.find(name)
+		if page >= 0 {
+			if entries, err = c.read(ctx, page); err != nil {
+				return err
+			}
 		}
-		if i, ok := findEntry(entries, name); ok {
-			fillEntry(out, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(i)}, &entries[i]), &entries[i])
-			fs.noteLookupLocked(n.dir)
-		}
+		return fs.whileOpen(n, func() {
+			out.EntryValid = forever // with no node id, this is a cached "no"
+			if !n.dir.searched {
+				n.dir.searched = true
+				n.dir.noteSearchLocked(name)
+			}
+			if i, ok := findEntry(entries, name); ok {
+				fillEntry(out, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(page), int32(i)}, &entries[i]), &entries[i])
+				if n.dir.size == 0 {
+					n.dir.size = len(entries) * c.pageCount()
+				}
+				fs.noteLookupLocked(n.dir)
+			}
+		})
 	})
 	if status == fuse.Status(unix.ESTALE) {
 		// A handle may lead to any name of a shared file, even in a closed tree, and the kernel then checks that name.
@@ -94,63 +106,8 @@ func (fs *filesystem) lookupAttachment(name string, out *fuse.EntryOut) fuse.Sta
 		return fuse.ENOENT
 	}
 	top := &a.top.fixed[0]
-	fillEntry(out, fs.showLocked(a, fuse.FUSE_ROOT_ID, source{a.top, 0}, top), top)
+	fillEntry(out, fs.showLocked(a, fuse.FUSE_ROOT_ID, source{listing: a.top}, top), top)
 	return fuse.OK
-}
-
-var errClosed = errors.New("attachment is closed")
-
-// serveDir calls use, with fs.mu held, on the entries of the directory that req is about.
-func (fs *filesystem) serveDir(req *fuse.InHeader, use func(*node, []snapshot.Entry)) fuse.Status {
-	return fs.serve(req, func(ctx context.Context, n *node, e *snapshot.Entry) (err error) {
-		var entries []snapshot.Entry
-		if n.dir.madeUp != nil {
-			entries = n.dir.madeUp.fixed
-		} else if entries, err = fs.readDir(ctx, e.Dir); err != nil {
-			return err
-		}
-		fs.mu.Lock()
-		defer fs.mu.Unlock()
-		if n.dir.owner.users == 0 {
-			return errClosed
-		}
-		fs.bindLocked(n.dir, e.Dir)
-		n.dir.size = len(entries)
-		use(n, entries)
-		return nil
-	})
-}
-
-func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	fs.listings.Add(1)
-	if in.NodeId == fuse.FUSE_ROOT_ID {
-		return fuse.OK
-	}
-	dots := []string{".", ".."}
-	return fs.serveDir(&in.InHeader, func(n *node, entries []snapshot.Entry) {
-		if !n.dir.ordered {
-			n.dir.order, n.dir.ordered = snapshot.ListingOrder(entries), true
-		}
-		for at := in.Offset; at < uint64(len(dots)+len(entries)); at++ {
-			if at < uint64(len(dots)) {
-				if out.AddDirLookupEntry(fuse.DirEntry{Name: dots[at], Mode: unix.S_IFDIR, Ino: n.id}) == nil {
-					return
-				}
-				continue
-			}
-			i := int(at) - len(dots)
-			if n.dir.order != nil {
-				i = int(n.dir.order[i])
-			}
-			e := &entries[i]
-			slot := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: e.Mode, Ino: snapshot.ShownInode(e.Ino)})
-			if slot == nil {
-				return
-			}
-			fillEntry(slot, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(i)}, e), e)
-		}
-		n.dir.whole = true
-	})
 }
 
 func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {

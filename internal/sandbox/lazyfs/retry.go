@@ -79,26 +79,19 @@ func (fs *filesystem) serve(req *fuse.InHeader, use func(context.Context, *node,
 func (fs *filesystem) try(n *node, src source, use func(context.Context, *node, *snapshot.Entry) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), tryTimeout)
 	defer cancel()
-	entries := src.listing.fixed
-	if entries == nil {
-		var err error
-		if entries, err = fs.readDir(ctx, src.listing.tree); err != nil {
-			return err
-		}
+	if src.listing.fixed != nil {
+		return use(ctx, n, &src.listing.fixed[src.index])
 	}
-	return use(ctx, n, &entries[src.index])
-}
-
-// readDir returns a directory's entries in the order of their names. They must not be changed.
-func (fs *filesystem) readDir(ctx context.Context, tree snapshot.Tree) ([]snapshot.Entry, error) {
-	if entries, ok := fs.decoded.GetIfPresent(tree.Ref()); ok {
-		return entries, nil
+	pages, err := src.listing.tree.Pages(ctx, fs.chunks)
+	if err != nil {
+		return err
 	}
-	entries, err := snapshot.ReadDir(ctx, fs.chunks, tree)
-	if err == nil {
-		fs.decoded.Set(tree.Ref(), entries)
+	entries, err := pages.Read(ctx, fs.chunks, int(src.page))
+	if err != nil {
+		return err
 	}
-	return entries, err
+	entry := entries[src.index] // a copy, so that a request that waits does not keep the page
+	return use(ctx, n, &entry)
 }
 
 // openSources returns a node and up to limit of the sources that may be read,

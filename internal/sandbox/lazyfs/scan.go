@@ -56,18 +56,29 @@ func (fs *filesystem) noteScanLocked(d *directory, index int32, thread uint32, e
 
 // addBelow adds all directories beneath dir, in order from the one called first, and reports whether there is room for more.
 func (f *fill) addBelow(a *attachment, dir, first string, wanted func(*snapshot.Entry) bool) bool {
-	ctx, cancel := context.WithTimeout(f.ctx, tryTimeout)
-	entries, _ := f.resolve(ctx, a, dir)
-	cancel()
-	from, _ := findEntry(entries, first)
-	for _, part := range [][]snapshot.Entry{entries[from:], entries[:from]} {
-		if slices.ContainsFunc(part, func(e snapshot.Entry) bool {
-			// A directory has a link from each one in it, if its file system counts them.
-			below, leaf := path.Join(dir, e.Name), e.Nlink == 2
-			return e.Dir.DataBytes() > 0 && (!f.add(a, below, wanted) || !leaf && !f.addBelow(a, below, "", wanted))
-		}) {
-			return false
-		}
+	type subdirectory struct {
+		name string
+		leaf bool
 	}
-	return true
+	var before, after []subdirectory
+	ctx, cancel := context.WithTimeout(f.ctx, tryTimeout)
+	c, _ := f.resolve(ctx, a, dir)
+	_ = c.each(ctx, 0, func(entries []snapshot.Entry) bool {
+		for i := range entries {
+			e, part := &entries[i], &after
+			if e.Name < first {
+				part = &before
+			}
+			if e.Dir.DataBytes() > 0 && len(*part) < fillDirs {
+				// A directory has a link from each one in it, if its file system counts them.
+				*part = append(*part, subdirectory{e.Name, e.Nlink == 2})
+			}
+		}
+		return len(after) < fillDirs
+	})
+	cancel()
+	return !slices.ContainsFunc(append(after, before...), func(s subdirectory) bool {
+		below := path.Join(dir, s.name)
+		return !f.add(a, below, wanted) || !s.leaf && !f.addBelow(a, below, "", wanted)
+	})
 }

@@ -13,22 +13,16 @@ import (
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/maypok86/otter/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat"
 	"github.com/forkyard/forkyard/internal/store/cache"
-	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
-
-// cachedEntries bounds the decoded directory entries that the server keeps.
-const cachedEntries = 64 << 10
 
 type server struct {
 	ctx      context.Context // ends with the server
 	chunks   *cache.Cache
-	decoded  *otter.Cache[pack.Ref, []snapshot.Entry]
 	volumes  [volumeCount]*filesystem
 	upcalls  chan Upcall
 	clientID atomic.Int64 // the client's pid
@@ -56,13 +50,6 @@ func Serve(ctx context.Context, devices []*os.File, control io.ReadWriteCloser, 
 		wantedSlots: make(chan struct{}, max(warmPieces, runtime.NumCPU()/2)),
 		fileSlots:   make(chan struct{}, max(fillWidth, runtime.NumCPU()/2)),
 		idleSlots:   make(chan struct{}, max(2, runtime.NumCPU()/4)),
-		decoded: otter.Must(&otter.Options[pack.Ref, []snapshot.Entry]{
-			MaximumWeight: cachedEntries,
-			// A directory heavier than the whole cache would be decoded again for every lookup.
-			Weigher: func(_ pack.Ref, entries []snapshot.Entry) uint32 {
-				return uint32(min(1+len(entries), cachedEntries/4))
-			},
-		}),
 	}
 	for v, device := range devices[:volumeCount] {
 		fs := newFilesystem(s, volume(v))

@@ -97,40 +97,36 @@ func (f *fill) add(a *attachment, dir string, wanted func(*snapshot.Entry) bool)
 	return more
 }
 
-// resolve returns the entries of the directory at a path, and its tree unless it is made up. It follows no links.
-func (f *fill) resolve(ctx context.Context, a *attachment, dir string) (entries []snapshot.Entry, tree snapshot.Tree) {
+// resolve returns the contents of the directory at a path, and its tree unless it is made up. It follows no links.
+func (f *fill) resolve(ctx context.Context, a *attachment, dir string) (c contents, tree snapshot.Tree) {
 	l := a.top
-	entries = l.fixed
+	c.fixed = l.fixed
 	for name := range strings.SplitSeq(strings.TrimSuffix(a.name+"/"+dir, "/"), "/") {
+		var entries []snapshot.Entry
+		if page := c.find(name); page >= 0 {
+			entries, _ = c.read(ctx, page)
+		}
 		i, ok := findEntry(entries, name)
 		if !ok || !isDir(&entries[i]) {
-			return nil, snapshot.Tree{}
+			return contents{}, snapshot.Tree{}
 		}
 		if l != nil {
 			l = l.madeUp[name]
 		}
-		if l != nil {
-			entries = l.fixed
-		} else {
+		if l == nil {
 			tree = entries[i].Dir
-			entries, _ = f.readDir(ctx, tree)
 		}
+		c, _ = f.contentsOf(ctx, l, tree)
 	}
-	return entries, tree
+	return c, tree
 }
 
 func (f *fill) warmDir(a *attachment, dir string, wanted func(*snapshot.Entry) bool) {
 	ctx, cancel := context.WithTimeout(f.ctx, tryTimeout)
 	defer cancel()
-	entries, tree := f.resolve(ctx, a, dir)
+	c, tree := f.resolve(ctx, a, dir)
 	if tree.IsEmpty() {
 		return
-	}
-	var files []*snapshot.Entry
-	for i := range entries {
-		if e := &entries[i]; IsSmall(e) && wanted(e) {
-			files = append(files, e)
-		}
 	}
 	f.mu.Lock()
 	f.dirsLeft--
@@ -139,12 +135,21 @@ func (f *fill) warmDir(a *attachment, dir string, wanted func(*snapshot.Entry) b
 	f.mu.Unlock()
 	// The kernel takes pages only for files that it has looked up.
 	list := sync.OnceFunc(func() { f.await(Upcall{List: path.Join(volumes[f.volume].name, a.name, dir)}) })
-	if files != nil && !listed {
-		list()
-	}
-	for ids, blobs := f.claim(tree, &files); ids != nil; ids, blobs = f.claim(tree, &files) {
-		f.warmBlobs(ctx, ids, blobs, list)
-	}
+	_ = c.each(ctx, 0, func(entries []snapshot.Entry) bool {
+		var files []*snapshot.Entry
+		for i := range entries {
+			if e := &entries[i]; IsSmall(e) && wanted(e) {
+				files = append(files, e)
+			}
+		}
+		if files != nil && !listed {
+			list()
+		}
+		for ids, blobs := f.claim(tree, &files); ids != nil; ids, blobs = f.claim(tree, &files) {
+			f.warmBlobs(ctx, ids, blobs, list)
+		}
+		return len(files) == 0 // or else the fill is over
+	})
 }
 
 // claim takes from files the next piece of those that are cold, and that nobody else is warming.

@@ -19,6 +19,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -73,7 +74,7 @@ type Cache struct {
 	peers      peers
 	needed     needed
 
-	storeSlots, prefetchSlots chan struct{}
+	storeSlots, prefetchSlots, decodeSlots chan struct{}
 
 	memoryHits, diskHits atomic.Int64
 	statsMu              sync.Mutex
@@ -108,6 +109,7 @@ func New(cfg Config) (*Cache, error) {
 		}),
 		mirror:        newMirror(cfg.Dir, cmp.Or(cfg.MaxBytes, defaultMaxBytes)),
 		flights:       flights{byPack: map[pack.ID][]*flight{}, maxHeld: memoryBytes / 2},
+		decodeSlots:   make(chan struct{}, runtime.GOMAXPROCS(0)),
 		storeSlots:    make(chan struct{}, reads),
 		prefetchSlots: make(chan struct{}, max(reads*3/4, 1)),
 	}
@@ -157,6 +159,9 @@ func (c *Cache) Decoded(ctx context.Context, ref pack.Ref, decode func([]byte) (
 	if err != nil {
 		return nil, err
 	}
+	// Any number may ask at once, and a node is many times larger once decoded.
+	c.decodeSlots <- struct{}{}
+	defer func() { <-c.decodeSlots }()
 	v, err := decode(data)
 	if err == nil {
 		c.memory.Set(key{ref, true}, entry{decoded: v, weight: len(data) * decodedGrowth})

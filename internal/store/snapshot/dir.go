@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"iter"
 	"path"
 	"slices"
 	"strings"
@@ -12,43 +13,104 @@ import (
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
+// ErrTooManyEntries says that the format cannot hold a directory.
+var ErrTooManyEntries = fmt.Errorf("a directory has more than %d entries", maxEntries)
+
 // WriteDir stores a directory, whose entries may come in any order.
 func WriteDir(ctx context.Context, sink pack.Sink, entries []Entry) (Tree, error) {
-	if len(entries) > maxEntries {
-		return Tree{}, fmt.Errorf("a directory of %d entries is over the limit of %d", len(entries), maxEntries)
-	}
 	sorted := make([]*Entry, len(entries))
 	for i := range entries {
 		sorted[i] = &entries[i]
 	}
 	slices.SortFunc(sorted, func(a, b *Entry) int { return strings.Compare(a.Name, b.Name) })
-	var sum summary
-	index, page, first := encoder{kind: kindPages}, encoder{kind: kindEntries}, 0
-	for i, e := range sorted {
-		if !validName(e.Name) || i > 0 && sorted[i-1].Name == e.Name {
-			return Tree{}, fmt.Errorf("the name %q is invalid or repeated", e.Name)
-		}
-		page.entry(e)
-		sum.add(e)
-		cut := i-first >= minPageEntries && crc32.ChecksumIEEE([]byte(e.Name))%pageCutOneIn == 0
-		if !cut && len(page.body) < maxPageBody && i < len(sorted)-1 {
-			continue
-		}
-		l, err := page.store(ctx, sink, link{}, totalBytes(page.links))
-		if err != nil {
+	w := NewDirWriter(nil, sink, Pages{})
+	for _, e := range sorted {
+		if err := w.Add(ctx, e); err != nil {
 			return Tree{}, err
 		}
-		index.string(sorted[first].Name)
-		index.links, page, first = append(index.links, l), encoder{kind: kindEntries}, i+1
 	}
-	switch len(index.links) {
+	return w.Finish(ctx)
+}
+
+// A DirWriter stores a directory a page at a time, and keeps only the pages' links.
+type DirWriter struct {
+	reader Reader
+	sink   pack.Sink
+	base   Pages
+
+	index, page           encoder
+	first, last           string // of the page, and of all
+	inPage, inAll, stored int
+	summary               summary
+}
+
+// NewDirWriter returns a writer whose result shares the pages that base has already.
+func NewDirWriter(r Reader, sink pack.Sink, base Pages) *DirWriter {
+	return &DirWriter{reader: r, sink: sink, base: base, index: encoder{kind: kindPages}, page: encoder{kind: kindEntries}}
+}
+
+// Add takes the entries in the order of their names.
+func (w *DirWriter) Add(ctx context.Context, e *Entry) error {
+	if !validName(e.Name) || e.Name <= w.last {
+		return fmt.Errorf("the name %q is invalid or repeated", e.Name)
+	}
+	if w.inAll++; w.inAll > maxEntries {
+		return ErrTooManyEntries
+	}
+	if w.inPage++; w.inPage == 1 {
+		w.first = e.Name
+	}
+	w.last = e.Name
+	w.page.entry(e)
+	w.summary.add(e)
+	if w.inPage > minPageEntries && crc32.ChecksumIEEE([]byte(e.Name))%pageCutOneIn == 0 || len(w.page.body) >= maxPageBody {
+		return w.endPage(ctx)
+	}
+	return nil
+}
+
+func (w *DirWriter) endPage(ctx context.Context) error {
+	var old link
+	if i, found := slices.BinarySearch(w.base.firsts, w.first); found {
+		n, err := load(ctx, w.reader, w.base.links[i])
+		if err != nil {
+			return err
+		}
+		// A hash leaves locations out, and the result must reach the very chunks that it was given.
+		if slices.EqualFunc(n.links, w.page.links, func(a, b link) bool { return a.Ref == b.Ref }) {
+			old = w.base.links[i]
+		}
+	}
+	l, err := w.page.store(ctx, w.sink, old, totalBytes(w.page.links))
+	if err != nil {
+		return err
+	}
+	if l.Ref != old.Ref {
+		w.stored += w.inPage
+	}
+	w.index.string(w.first)
+	w.index.links, w.page, w.inPage = append(w.index.links, l), encoder{kind: kindEntries}, 0
+	return nil
+}
+
+// Stored returns how many entries are in the pages that it could not share.
+func (w *DirWriter) Stored() int { return w.stored }
+
+// Finish returns the directory.
+func (w *DirWriter) Finish(ctx context.Context) (Tree, error) {
+	if w.inPage > 0 {
+		if err := w.endPage(ctx); err != nil {
+			return Tree{}, err
+		}
+	}
+	switch len(w.index.links) {
 	case 0:
 		return Tree{}, nil
 	case 1:
-		return Tree{root: index.links[0], summary: sum}, nil
+		return Tree{root: w.index.links[0], summary: w.summary}, nil
 	}
-	l, err := index.store(ctx, sink, link{}, totalBytes(index.links))
-	return Tree{root: l, summary: sum}, err
+	l, err := w.index.store(ctx, w.sink, link{}, totalBytes(w.index.links))
+	return Tree{root: l, summary: w.summary}, err
 }
 
 func totalBytes(links []link) (n int64) {
@@ -58,69 +120,120 @@ func totalBytes(links []link) (n int64) {
 	return n
 }
 
-// ReadDir returns a directory's entries, sorted by name. They may be shared, and must not be changed.
-func ReadDir(ctx context.Context, r Reader, t Tree) ([]Entry, error) {
-	pages, _, err := t.pages(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	preload(ctx, r, refsOf(pages))
-	var entries []Entry
-	for _, l := range pages {
-		page, err := loadKind(ctx, r, l, kindEntries)
-		if err != nil {
-			return nil, err
-		}
-		if len(pages) == 1 {
-			return slices.Clip(page.entries), nil
-		}
-		if n := len(entries); n > 0 && (entries[n-1].Name >= page.entries[0].Name || n+len(page.entries) > maxEntries) {
-			return nil, corrupt("directory %s is out of order or too large", t.Hash())
-		}
-		entries = append(entries, page.entries...)
-	}
-	return entries, nil
+// Pages are the parts in which a directory is stored, in the order of their names. An entry takes 400 bytes of memory, and
+// a directory may have millions, so whatever a sandbox can set going reads a page at a time. The zero value has none.
+type Pages struct {
+	links  []link
+	firsts []string // a lower bound on the names in each
 }
 
-// pages returns the nodes that hold the entries, and a lower bound on the names in each.
-func (t Tree) pages(ctx context.Context, r Reader) (pages []link, firsts []string, err error) {
+// Pages reads the list of a directory's pages.
+func (t Tree) Pages(ctx context.Context, r Reader) (Pages, error) {
 	if t.IsEmpty() {
-		return nil, nil, nil
+		return Pages{}, nil
 	}
 	n, err := load(ctx, r, t.root)
 	if err != nil {
-		return nil, nil, err
+		return Pages{}, err
 	}
 	if n.kind == kindPages {
-		return n.links, n.firsts, nil
+		return Pages{n.links, n.firsts}, nil
 	}
-	return []link{t.root}, []string{""}, nil
+	return Pages{[]link{t.root}, []string{""}}, nil
+}
+
+// Len returns the number of pages.
+func (p Pages) Len() int { return len(p.links) }
+
+// Find returns the only page that may have a name, or -1.
+func (p Pages) Find(name string) int {
+	i, found := slices.BinarySearch(p.firsts, name)
+	if found {
+		return i
+	}
+	return i - 1
+}
+
+// Read returns a page's entries, sorted by name. They are shared, and must not be changed.
+func (p Pages) Read(ctx context.Context, r Reader, i int) ([]Entry, error) {
+	n, err := loadKind(ctx, r, p.links[i], kindEntries)
+	if err != nil {
+		return nil, err
+	}
+	if n.entries[0].Name < p.firsts[i] || i+1 < len(p.firsts) && n.entries[len(n.entries)-1].Name >= p.firsts[i+1] {
+		return nil, corrupt("the directory with page %s is out of order", p.links[i].Hash)
+	}
+	return slices.Clip(n.entries), nil
+}
+
+// From reads the pages in turn, from the one numbered first. An error is the last thing that it yields.
+func (p Pages) From(ctx context.Context, r Reader, first int) iter.Seq2[[]Entry, error] {
+	return func(yield func([]Entry, error) bool) {
+		const fetchedTogether = 64
+		for i := first; i < len(p.links); i++ {
+			if (i-first)%fetchedTogether == 0 {
+				preload(ctx, r, refsOf(p.links[i:min(i+fetchedTogether, len(p.links))]))
+			}
+			entries, err := p.Read(ctx, r, i)
+			if !yield(entries, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Each calls fn with every entry in order, until it fails. The entry is shared, and keeps its whole page in memory.
+func (p Pages) Each(ctx context.Context, r Reader, fn func(*Entry) error) error {
+	for entries, err := range p.From(ctx, r, 0) {
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = fn(&entries[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadDir returns all of a directory's entries, sorted by name. They may be shared, and must not be changed.
+func ReadDir(ctx context.Context, r Reader, t Tree) ([]Entry, error) {
+	pages, err := t.Pages(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	var entries []Entry
+	for page, err := range pages.From(ctx, r, 0) {
+		if err != nil || pages.Len() == 1 {
+			return page, err
+		}
+		if entries = append(entries, page...); len(entries) > maxEntries {
+			return nil, corrupt("directory %s is too large", t.Hash())
+		}
+	}
+	return entries, nil
 }
 
 // Lookup returns the entry at a slash-separated path below t, or fs.ErrNotExist. It follows no symbolic links.
 func Lookup(ctx context.Context, r Reader, t Tree, name string) (Entry, error) {
 	var e Entry
 	for part := range strings.SplitSeq(strings.TrimPrefix(name, "/"), "/") {
-		pages, firsts, err := t.pages(ctx, r)
+		pages, err := t.Pages(ctx, r)
 		if err != nil {
 			return Entry{}, err
 		}
-		i, found := slices.BinarySearch(firsts, part)
-		if !found {
-			i--
-		}
+		i := pages.Find(part)
 		if i < 0 {
 			return Entry{}, fs.ErrNotExist
 		}
-		page, err := loadKind(ctx, r, pages[i], kindEntries)
+		page, err := pages.Read(ctx, r, i)
 		if err != nil {
 			return Entry{}, err
 		}
-		i, found = slices.BinarySearchFunc(page.entries, part, func(e Entry, s string) int { return strings.Compare(e.Name, s) })
+		i, found := slices.BinarySearchFunc(page, part, func(e Entry, s string) int { return strings.Compare(e.Name, s) })
 		if !found {
 			return Entry{}, fs.ErrNotExist
 		}
-		e, t = page.entries[i], page.entries[i].Dir
+		e, t = page[i], page[i].Dir
 	}
 	return e, nil
 }

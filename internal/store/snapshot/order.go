@@ -1,60 +1,51 @@
 package snapshot
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"io/fs"
-	"slices"
 	"strings"
 
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
-// ListingOrder returns the indexes of a directory's entries, which are sorted by name, in the order in which a mount
-// lists them. It returns nil if that is the same.
-func ListingOrder(entries []Entry) []int32 {
-	if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Rank != 0 }) {
-		return nil
-	}
-	order := make([]int32, len(entries))
-	for i := range order {
-		order[i] = int32(i)
-	}
-	slices.SortStableFunc(order, func(a, b int32) int { return cmp.Compare(entries[a].Rank, entries[b].Rank) })
-	return order
-}
-
 // Reorder returns a tree in which the directory at a path lists its entries in the order of names. Any others come
 // first. It is for a directory that a program is in the middle of listing.
 func Reorder(ctx context.Context, r Reader, sink pack.Sink, t Tree, path string, names []string) (Tree, error) {
-	entries, err := ReadDir(ctx, r, t)
+	var change func(*Entry)
+	if first, rest, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); first != "" {
+		below, err := Lookup(ctx, r, t, first)
+		if err != nil {
+			return Tree{}, fmt.Errorf("%s: %w", first, err)
+		}
+		if below.Dir, err = Reorder(ctx, r, sink, below.Dir, rest, names); err != nil {
+			return Tree{}, err
+		}
+		change = func(e *Entry) {
+			if e.Name == first {
+				e.Dir = below.Dir
+			}
+		}
+	} else {
+		ranks := make(map[string]uint32, len(names))
+		for i, name := range names {
+			ranks[name] = uint32(i + 1)
+		}
+		change = func(e *Entry) { e.Rank = ranks[e.Name] }
+	}
+	pages, err := t.Pages(ctx, r)
 	if err != nil {
 		return Tree{}, err
 	}
-	entries = slices.Clone(entries)
-	find := func(name string) (int, bool) {
-		return slices.BinarySearchFunc(entries, name, func(e Entry, name string) int { return strings.Compare(e.Name, name) })
+	w := NewDirWriter(r, sink, pages)
+	var changed Entry
+	if err := pages.Each(ctx, r, func(e *Entry) error {
+		changed = *e
+		change(&changed)
+		return w.Add(ctx, &changed)
+	}); err != nil {
+		return Tree{}, err
 	}
-	if first, rest, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); first != "" {
-		i, found := find(first)
-		if !found {
-			return Tree{}, fmt.Errorf("%s: %w", first, fs.ErrNotExist)
-		}
-		if entries[i].Dir, err = Reorder(ctx, r, sink, entries[i].Dir, rest, names); err != nil {
-			return Tree{}, err
-		}
-	} else {
-		for i := range entries {
-			entries[i].Rank = 0
-		}
-		for rank, name := range names {
-			if i, found := find(name); found {
-				entries[i].Rank = uint32(rank + 1)
-			}
-		}
-	}
-	reordered, err := WriteDir(ctx, sink, entries)
+	reordered, err := w.Finish(ctx)
 	reordered.self = t.self
 	return reordered, err
 }

@@ -1,0 +1,203 @@
+package lazyfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// contents are a directory's entries, by page. One that is made up has a single page. Only the chunk cache keeps pages.
+type contents struct {
+	reader snapshot.Reader
+	pages  snapshot.Pages
+	fixed  []snapshot.Entry
+}
+
+func (c contents) pageCount() int { return max(c.pages.Len(), min(len(c.fixed), 1)) }
+
+// find returns the only page that may have a name, or -1.
+func (c contents) find(name string) int {
+	if c.fixed != nil {
+		return 0
+	}
+	return c.pages.Find(name)
+}
+
+func (c contents) read(ctx context.Context, page int) ([]snapshot.Entry, error) {
+	if c.fixed != nil {
+		return c.fixed, nil
+	}
+	return c.pages.Read(ctx, c.reader, page)
+}
+
+// each calls use with the pages from the one numbered first, while it returns true.
+func (c contents) each(ctx context.Context, first int, use func([]snapshot.Entry) bool) error {
+	if c.fixed != nil && first == 0 {
+		use(c.fixed)
+	}
+	for entries, err := range c.pages.From(ctx, c.reader, first) {
+		if err != nil || !use(entries) {
+			return err
+		}
+	}
+	return nil
+}
+
+// contentsOf returns those of madeUp, or if that is nil, of tree.
+func (fs *filesystem) contentsOf(ctx context.Context, madeUp *listing, tree snapshot.Tree) (contents, error) {
+	if madeUp != nil {
+		return contents{fixed: madeUp.fixed}, nil
+	}
+	pages, err := tree.Pages(ctx, fs.chunks)
+	return contents{reader: fs.chunks, pages: pages}, err
+}
+
+var errClosed = errors.New("attachment is closed")
+
+// serveDir calls use with the contents of the directory that req is about, which then has its listing.
+func (fs *filesystem) serveDir(req *fuse.InHeader, use func(context.Context, *node, contents) error) fuse.Status {
+	return fs.serve(req, func(ctx context.Context, n *node, e *snapshot.Entry) error {
+		c, err := fs.contentsOf(ctx, n.dir.madeUp, e.Dir)
+		if err != nil {
+			return err
+		}
+		if err := fs.whileOpen(n, func() { fs.bindLocked(n.dir, e.Dir) }); err != nil {
+			return err
+		}
+		return use(ctx, n, c)
+	})
+}
+
+// whileOpen calls do with fs.mu held, unless the directory's attachment has been closed.
+func (fs *filesystem) whileOpen(dir *node, do func()) error {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if dir.dir.owner.users == 0 {
+		return errClosed
+	}
+	do()
+	return nil
+}
+
+// A layout leads from a position in a listing to an entry. It takes a pass over all pages, which one request makes at a time,
+// and the next carries on if that one runs out of time. Once complete it does not change.
+type layout struct {
+	turn   chan struct{}
+	ends   []int // the number of entries in each page and those before
+	ranked bool  // it is not listed by name; see snapshot.Reorder
+	// A ranked directory would need another page for each entry, so it is listed from names, without attributes.
+	names      []rankedName
+	namedPages int
+}
+
+type rankedName struct {
+	name       string
+	ino        uint64
+	mode, rank uint32
+}
+
+func isRanked(entries []snapshot.Entry) bool {
+	return slices.ContainsFunc(entries, func(e snapshot.Entry) bool { return e.Rank != 0 })
+}
+
+func (l *layout) complete(ctx context.Context, c contents) error {
+	select {
+	case l.turn <- struct{}{}:
+		defer func() { <-l.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	err := c.each(ctx, len(l.ends), func(entries []snapshot.Entry) bool {
+		l.ends, l.ranked = append(l.ends, l.start(len(l.ends))+len(entries)), l.ranked || isRanked(entries)
+		return true
+	})
+	if err != nil || !l.ranked {
+		return err
+	}
+	if l.names == nil {
+		l.names = make([]rankedName, 0, l.start(len(l.ends)))
+	}
+	return c.each(ctx, l.namedPages, func(entries []snapshot.Entry) bool {
+		for i := range entries {
+			e := &entries[i]
+			l.names = append(l.names, rankedName{e.Name, e.Ino, e.Mode, e.Rank})
+		}
+		if l.namedPages++; l.namedPages == len(l.ends) {
+			slices.SortStableFunc(l.names, func(a, b rankedName) int { return cmp.Compare(a.rank, b.rank) })
+		}
+		return true
+	})
+}
+
+// start returns the position of a page's first entry.
+func (l *layout) start(page int) int {
+	if page == 0 {
+		return 0
+	}
+	return l.ends[page-1]
+}
+
+var dots = []string{".", ".."}
+
+// ReadDirPlus answers from one page. The kernel asks again until an answer is empty.
+func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	fs.listings.Add(1)
+	if in.NodeId == fuse.FUSE_ROOT_ID {
+		return fuse.OK
+	}
+	return fs.serveDir(&in.InHeader, func(ctx context.Context, n *node, c contents) (err error) {
+		l := fs.layoutOf(n.dir)
+		if err := l.complete(ctx, c); err != nil {
+			return err
+		}
+		size, skipped := l.start(len(l.ends)), min(in.Offset, uint64(len(dots)))
+		at := int(min(in.Offset-skipped, uint64(size)))
+		page, _ := slices.BinarySearch(l.ends, at+1)
+		var entries []snapshot.Entry
+		if at < size && !l.ranked {
+			if entries, err = c.read(ctx, page); err != nil {
+				return err
+			}
+		}
+		return fs.whileOpen(n, func() {
+			n.dir.size = size
+			add := func(name string, mode uint32, ino uint64) *fuse.EntryOut {
+				return out.AddDirLookupEntry(fuse.DirEntry{Name: name, Mode: mode, Ino: ino})
+			}
+			for _, dot := range dots[skipped:] {
+				if add(dot, unix.S_IFDIR, n.id) == nil {
+					return
+				}
+			}
+			for _, e := range l.names[min(at, len(l.names)):] {
+				if add(e.name, e.mode, snapshot.ShownInode(e.ino)) == nil {
+					return
+				}
+			}
+			for i := at - l.start(page); i < len(entries); i++ {
+				e := &entries[i]
+				slot := add(e.Name, e.Mode, snapshot.ShownInode(e.Ino))
+				if slot == nil {
+					return
+				}
+				fillEntry(slot, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(page), int32(i)}, e), e)
+			}
+			n.dir.whole = n.dir.whole || page >= len(l.ends)-1
+		})
+	})
+}
+
+func (fs *filesystem) layoutOf(d *directory) *layout {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if d.listing.layout == nil {
+		d.listing.layout = &layout{turn: make(chan struct{}, 1)}
+	}
+	return d.listing.layout
+}
