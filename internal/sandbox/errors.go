@@ -15,6 +15,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // ErrClosed ends the calls to a destroyed sandbox. It may live on elsewhere.
@@ -31,7 +32,7 @@ func classify(err error) error {
 	switch {
 	case err == nil || errors.As(err, &typed):
 		return err
-	case errors.As(err, &uncapturable), isAny(err, disk.ErrTooDeep, disk.ErrTooManyNames, budget.ErrTooLarge):
+	case errors.As(err, &uncapturable), isAny(err, disk.ErrTooDeep, disk.ErrTooManyNames, snapshot.ErrTooManyEntries, budget.ErrTooLarge):
 		kind = api.Uncapturable
 	case errors.As(err, &incompatible):
 		kind = api.Incompatible

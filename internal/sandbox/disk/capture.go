@@ -28,7 +28,15 @@ var ErrTooDeep = fmt.Errorf("directories are nested more than %d deep", MaxDepth
 
 // maxMetadata bounds the memory that a capture takes. The disk's size does not: each
 // hard link takes a few bytes of it, and repeats its file's attributes in the tree.
-const maxMetadata, bytesPerName = 256 << 20, 128
+const maxMetadata = 256 << 20
+
+// What a capture counts for each of these, beside its length. It is a quarter or so of what they take, as the pool's size allows for.
+const (
+	bytesPerName      = 128
+	bytesPerAttribute = 16
+	bytesPerLink      = 64  // a name of an inherited file that has several
+	bytesPerIsland    = 256 // data in a file with holes, far enough from the rest to need a node of its own
+)
 
 // ErrTooManyNames says that a disk cannot be captured until some files are removed.
 var ErrTooManyNames = fmt.Errorf("new files have more than %d MiB of names and attributes", maxMetadata>>20)
@@ -43,12 +51,14 @@ func (c *capture) spend(bytes int) error {
 // A layer is what one capture found in the upper layer. The next shares the
 // parts that have not changed. Nothing in it changes once that capture is over.
 type layer struct {
-	root    *dirState
-	inodes  map[uint64]*inode     // by upper inode; see trackedByInode
-	indexed map[uint64]*fileState // copies of lower files with several names, by their number in the tree
-	tree    snapshot.Tree
-	packs   []pack.ID
-	bytes   int64 // about the memory that it takes
+	root        *dirState
+	inodes      map[uint64]*inode     // by upper inode; see trackedByInode
+	indexed     map[uint64]*fileState // copies of lower files with several names, by their number in the tree
+	linked      map[uint64]*linkedTo  // the lower tree's files that have several names; nil until needed
+	tree        snapshot.Tree
+	packs       []pack.ID
+	bytes       int64 // about the memory that it takes
+	linkedBytes int   // the part of that which is linked
 }
 
 // A stamp tells whether an inode has changed. The zero stamp matches nothing.
@@ -76,8 +86,9 @@ type capture struct {
 	fail context.CancelCauseFunc
 	sink pack.Sink
 
-	// relink has the lower directories with a name of an indexed file in or beneath them.
-	relink map[string]bool
+	// relink has the lower directories with a name of an indexed file in or beneath them, and for each
+	// the names of its subdirectories that are such too.
+	relink map[pathID][]string
 	// reindexed says that some indexed file differs from the last capture's.
 	reindexed bool
 

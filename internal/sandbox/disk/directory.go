@@ -2,15 +2,17 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io/fs"
-	"path"
 	"slices"
 	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
+	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -41,8 +43,21 @@ func (ch child) entry() *snapshot.Entry {
 
 // lowerDir is the directory of the lower tree that shows through an upper one. The zero value is none.
 type lowerDir struct {
-	path string
+	path pathID
 	tree snapshot.Tree
+}
+
+// A pathID stands for a path in the lower tree, which may be megabytes long. The zero value is none.
+type pathID chunk.Hash
+
+var rootPath = pathID{1}
+
+// join returns the id of a relative path beneath p.
+func (p pathID) join(names string) pathID {
+	for name := range strings.FieldsFuncSeq(names, func(r rune) bool { return r == '/' }) {
+		p = pathID(chunk.Sum(append(p[:], name...)))
+	}
+	return p
 }
 
 // A frame is a directory being scanned. Every open is of one name relative to a
@@ -77,7 +92,13 @@ func (c *capture) scanDir(parent *frame, name string, st *unix.Stat_t, old *dirS
 	same := old != nil && old.stamp.matches(st)
 	if same {
 		d = old
-	} else if d, err = c.listDir(parent, f, name, st, old); err != nil {
+		for i := 0; i < len(d.children) && err == nil; i++ {
+			err = c.spendOnName(d.children[i].name)
+		}
+	} else {
+		d, err = c.listDir(parent, f, name, st, old)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	f.lower = d.lower
@@ -85,10 +106,8 @@ func (c *capture) scanDir(parent *frame, name string, st *unix.Stat_t, old *dirS
 	if err != nil {
 		return nil, err
 	}
-	if err := c.spend(metadataOf(children)); err != nil {
-		return nil, err
-	}
-	relink := c.reindexed && c.relink[d.lower.path]
+	_, linked := c.relink[d.lower.path]
+	relink := c.reindexed && linked
 	if same && !relink && slices.Equal(children, old.children) {
 		return old, nil
 	}
@@ -101,17 +120,15 @@ func (c *capture) scanDir(parent *frame, name string, st *unix.Stat_t, old *dirS
 	return next, err
 }
 
-func metadataOf(children []child) (bytes int) {
-	for _, ch := range children {
-		bytes += bytesPerName + len(ch.name)
-		if e := ch.entry(); e != nil {
-			bytes += len(e.Link)
-			for key, value := range e.Xattrs {
-				bytes += len(key) + len(value)
-			}
-		}
+// spendOnName comes before a name's file is read, so that a capture that cannot have the memory has not taken it.
+func (c *capture) spendOnName(name string) error { return c.spend(bytesPerName + len(name)) }
+
+func (c *capture) spendOnAttributes(e *snapshot.Entry) error {
+	bytes := len(e.Link)
+	for key, value := range e.Xattrs {
+		bytes += bytesPerAttribute + len(key) + len(value)
 	}
-	return bytes
+	return c.spend(bytes)
 }
 
 // sameEntry compares locations too: a layer may keep only chunks that its tree reaches, since only those are held.
@@ -153,7 +170,7 @@ func (c *capture) listDir(parent, f *frame, name string, st *unix.Stat_t, old *d
 		return nil, err
 	}
 	if f.depth == 0 {
-		d.lower = lowerDir{"/", c.tree}
+		d.lower = lowerDir{rootPath, c.tree}
 	} else if !m.opaque {
 		below, at, err := c.below(parent.lower, name, m)
 		if err != nil {
@@ -163,7 +180,7 @@ func (c *capture) listDir(parent, f *frame, name string, st *unix.Stat_t, old *d
 			d.lower, d.entry.Ino = lowerDir{at, below.Dir}, below.Ino
 		}
 	}
-	names, err := readNames(f.upper)
+	names, err := c.readNames(f.upper)
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +201,7 @@ func findChild(children []child, name string) (int, bool) {
 }
 
 // readNames returns a directory's names, sorted.
-func readNames(dir int) ([]string, error) {
+func (c *capture) readNames(dir int) ([]string, error) {
 	var names []string
 	buf := make([]byte, 8<<10)
 	for {
@@ -193,25 +210,29 @@ func readNames(dir int) ([]string, error) {
 			slices.Sort(names)
 			return names, err
 		}
-		if _, _, names = unix.ParseDirent(buf[:n], -1, names); len(names) > maxMetadata/bytesPerName {
-			return nil, ErrTooManyNames
+		known := len(names)
+		_, _, names = unix.ParseDirent(buf[:n], -1, names)
+		for _, name := range names[known:] {
+			if err := c.spendOnName(name); err != nil {
+				return nil, err
+			}
 		}
 	}
 }
 
 // below returns what overlayfs finds beneath name, and its path in the lower tree. The entry is zero if there is nothing.
-func (c *capture) below(parent lowerDir, name string, m marks) (snapshot.Entry, string, error) {
+func (c *capture) below(parent lowerDir, name string, m marks) (snapshot.Entry, pathID, error) {
 	if strings.HasPrefix(m.redirect, "/") {
-		parent = lowerDir{"/", c.tree}
+		parent = lowerDir{rootPath, c.tree}
 	}
 	if m.redirect != "" {
 		name = m.redirect
 	}
 	e, err := snapshot.Lookup(c.ctx, c.pool.config.Chunks, parent.tree, name)
 	if err == fs.ErrNotExist { // not errors.Is: a missing pack file would match too
-		return snapshot.Entry{}, "", nil
+		return snapshot.Entry{}, pathID{}, nil
 	}
-	return e, path.Join(parent.path, name), err
+	return e, parent.path.join(name), err
 }
 
 // scanChildren returns the present state of each of old.
@@ -234,6 +255,7 @@ func (c *capture) scanChildren(f *frame, old []child) ([]child, error) {
 		case kind == unix.S_IFCHR && st.Rdev == 0:
 		case kind != unix.S_IFDIR && !trackedByInode(&st) && was.file != nil && was.file.stamp.matches(&st):
 			now.file = was.file
+			c.check(c.spendOnAttributes(now.entry()))
 		default:
 			st := st
 			task := func() (err error) {
@@ -242,7 +264,10 @@ func (c *capture) scanChildren(f *frame, old []child) ([]child, error) {
 				} else {
 					now.file, err = c.scanFile(f, was.name, &st, was.file)
 				}
-				return err
+				if err != nil {
+					return err
+				}
+				return c.spendOnAttributes(now.entry())
 			}
 			if f.depth < shallowDepth {
 				c.spawn(&group, task)
@@ -254,37 +279,58 @@ func (c *capture) scanChildren(f *frame, old []child) ([]child, error) {
 	return children, c.wait(&group)
 }
 
-// merge stores the directory that children make of lower, and returns its link count too.
+// merge stores the directory that children make of lower, and returns its link count too. It holds a page of lower at a time.
 func (c *capture) merge(lower lowerDir, children []child) (snapshot.Tree, uint32, error) {
-	below, err := snapshot.ReadDir(c.ctx, c.pool.config.Chunks, lower.tree)
+	relinked, err := c.relinkBelow(lower, children)
 	if err != nil {
 		return snapshot.Tree{}, 0, err
 	}
-	entries := make([]snapshot.Entry, 0, len(below)+len(children))
-	for _, e := range below {
-		if _, hidden := findChild(children, e.Name); hidden {
-			continue
-		}
-		if err := c.applyIndex(lower.path, &e); err != nil {
-			return snapshot.Tree{}, 0, err
-		}
-		entries = append(entries, e)
+	chunks := c.pool.config.Chunks
+	pages, err := lower.tree.Pages(c.ctx, chunks)
+	if err != nil {
+		return snapshot.Tree{}, 0, err
 	}
-	for _, ch := range children {
-		if e := ch.entry(); e != nil {
-			entries = append(entries, *e)
-			entries[len(entries)-1].Name = ch.name
+	_, linked := c.relink[lower.path]
+	changed := len(children) > 0 || linked
+	w, links := snapshot.NewDirWriter(chunks, c.sink, pages), uint32(2)
+	add := func(name string, e *snapshot.Entry) error {
+		if e == nil { // a whiteout
+			return nil
 		}
-	}
-	links := uint32(2)
-	for i := range entries {
-		if entries[i].Mode&unix.S_IFMT == unix.S_IFDIR {
+		if e.Mode&unix.S_IFMT == unix.S_IFDIR {
 			links++
 		}
+		if !changed {
+			return nil
+		}
+		named := *e
+		named.Name = name
+		return w.Add(c.ctx, &named)
 	}
-	if len(children) == 0 && !c.relink[lower.path] {
-		return lower.tree, links, nil
+	rest := children
+	err = pages.Each(c.ctx, chunks, func(e *snapshot.Entry) error {
+		for len(rest) > 0 && rest[0].name <= e.Name {
+			ch := rest[0]
+			rest = rest[1:]
+			if err := add(ch.name, ch.entry()); err != nil || ch.name == e.Name {
+				return err
+			}
+		}
+		if state := c.next.indexed[e.Ino]; linked && state != nil && hasLinks(e) {
+			return add(e.Name, &state.entry)
+		}
+		return add(e.Name, cmp.Or(relinked[e.Name], e))
+	})
+	for i := 0; i < len(rest) && err == nil; i++ {
+		err = add(rest[i].name, rest[i].entry())
 	}
-	tree, err := snapshot.WriteDir(c.ctx, c.sink, entries)
-	return tree, links, err
+	if err != nil || !changed {
+		return lower.tree, links, err
+	}
+	tree, err := w.Finish(c.ctx)
+	if err != nil {
+		return snapshot.Tree{}, 0, err
+	}
+	// The save will hold all the pages that are new. The children have been paid for.
+	return tree, links, budget.Spend(c.ctx, bytesPerName*max(0, w.Stored()-len(children)))
 }

@@ -43,8 +43,7 @@ type Disk struct {
 
 	// Lock order: capturing, then mu.
 	capturing sync.Mutex
-	last      *layer               // as of the last Capture
-	linked    map[uint64]*linkedTo // tree's files that have several names; nil until needed
+	last      *layer // as of the last Capture
 
 	mu       sync.RWMutex // write-locked only to close
 	upper    *upper       // nil once closed
@@ -239,7 +238,7 @@ func (d *Disk) Close() error {
 	}
 	d.pool.discard(d.upper, d.overlay)
 	d.remember(new(layer))
-	d.upper, d.linked = nil, nil
+	d.upper = nil
 	return d.lower.Close()
 }
 

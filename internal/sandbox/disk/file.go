@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -154,6 +155,9 @@ func (c *capture) readContents(fd int, size int64, base snapshot.Blob) (snapshot
 	var done int64
 	c.check(dataRanges(fd, size, snapshot.SlotSize, func(start, end int64) error {
 		err := editor.Zero(c.ctx, done, start-done)
+		if err == nil && start-done >= pieceSize {
+			err = budget.Spend(c.ctx, bytesPerIsland)
+		}
 		for off := start; off < end && c.ctx.Err() == nil; off += pieceSize {
 			c.spawn(&group, func() error { return copyPiece(off, min(pieceSize, end-off)) })
 		}

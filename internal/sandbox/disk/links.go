@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"strconv"
 	"strings"
 	"sync"
@@ -30,8 +29,17 @@ type inode struct {
 type linkedTo struct {
 	data  snapshot.Blob
 	nlink uint32
-	dirs  []string // where its names are
+	dirs  []*linkedDir // where its names are
 }
+
+// linkedDir is a directory of the lower tree with such a file in or beneath it.
+type linkedDir struct {
+	path pathID
+	name string
+	up   *linkedDir // nil at the top
+}
+
+func hasLinks(e *snapshot.Entry) bool { return e.Nlink > 1 && e.Mode&unix.S_IFMT != unix.S_IFDIR }
 
 // trackedByInode picks the files that have several names, and those too large to
 // store again when they get a new one.
@@ -74,16 +82,21 @@ func (c *capture) scanIndex() error {
 		return err
 	}
 	defer closeFD(index)
-	names, err := readNames(index)
+	names, err := c.readNames(index)
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	if c.linked == nil {
-		linked := make(map[uint64]*linkedTo)
-		if err := c.findLinked(lowerDir{"/", c.tree}, linked); err != nil {
-			return err
-		}
-		c.linked = linked
+	if c.next.linked = c.last.linked; c.next.linked == nil {
+		c.next.linked = make(map[uint64]*linkedTo)
+		before := c.metadata.Load()
+		err = c.findLinked(&linkedDir{path: rootPath}, c.tree)
+		c.next.linkedBytes = int(c.metadata.Load() - before)
+	} else {
+		c.next.linkedBytes = c.last.linkedBytes
+		err = c.spend(c.next.linkedBytes)
+	}
+	if err != nil {
+		return err
 	}
 	lower, err := unix.Open(c.lower.Path, unix.O_RDONLY|dirFlags, 0)
 	if err != nil {
@@ -91,7 +104,7 @@ func (c *capture) scanIndex() error {
 	}
 	defer closeFD(lower)
 
-	c.next.indexed, c.relink = make(map[uint64]*fileState), make(map[string]bool)
+	c.next.indexed, c.relink = make(map[uint64]*fileState), make(map[pathID][]string)
 	var group sync.WaitGroup
 	var mu sync.Mutex
 	for _, name := range names {
@@ -106,10 +119,8 @@ func (c *capture) scanIndex() error {
 			mu.Lock()
 			defer mu.Unlock()
 			c.next.indexed[ino] = state
-			for _, dir := range c.linked[ino].dirs {
-				for ; !c.relink[dir]; dir = path.Dir(dir) {
-					c.relink[dir] = true
-				}
+			for _, dir := range c.next.linked[ino].dirs {
+				c.markRelink(dir)
 			}
 			return nil
 		})
@@ -126,7 +137,7 @@ func (c *capture) scanIndexed(index int, name string, lower int) (uint64, *fileS
 	if err != nil {
 		return 0, nil, fmt.Errorf("%s: %w", name, err)
 	}
-	below := c.linked[ino]
+	below := c.next.linked[ino]
 	if below == nil {
 		return 0, nil, fmt.Errorf("inode %d does not have several names in the lower tree", ino)
 	}
@@ -175,40 +186,63 @@ func originOf(name string, lower int) (uint64, error) {
 	return snapshot.TreeInode(st.Ino), err
 }
 
-func (c *capture) findLinked(dir lowerDir, found map[uint64]*linkedTo) error {
-	entries, err := snapshot.ReadDir(c.ctx, c.pool.config.Chunks, dir.tree)
+// findLinked adds to c.next.linked what is in and beneath dir, whose contents are tree.
+func (c *capture) findLinked(dir *linkedDir, tree snapshot.Tree) error {
+	found := c.next.linked
+	pages, err := tree.Pages(c.ctx, c.pool.config.Chunks)
 	if err != nil {
 		return err
 	}
-	for _, e := range entries {
+	// The subdirectories come afterwards, or each level would keep a page.
+	var below []*linkedDir
+	var trees []snapshot.Tree
+	err = pages.Each(c.ctx, c.pool.config.Chunks, func(e *snapshot.Entry) error {
 		switch {
 		case e.Dir.HasLinks():
-			if err := c.findLinked(lowerDir{path.Join(dir.path, e.Name), e.Dir}, found); err != nil {
-				return err
-			}
-		case e.Nlink > 1 && e.Mode&unix.S_IFMT != unix.S_IFDIR:
+			below, trees = append(below, &linkedDir{dir.path.join(e.Name), e.Name, dir}), append(trees, e.Dir)
+			return c.spendOnName(e.Name)
+		case hasLinks(e):
 			if found[e.Ino] == nil {
 				found[e.Ino] = &linkedTo{data: e.Data, nlink: e.Nlink}
 			}
-			found[e.Ino].dirs = append(found[e.Ino].dirs, dir.path)
+			found[e.Ino].dirs = append(found[e.Ino].dirs, dir)
+			return c.spend(bytesPerLink)
 		}
-	}
-	return nil
-}
-
-// applyIndex brings up to date an entry of the lower directory dir that nothing in the upper layer covers.
-func (c *capture) applyIndex(dir string, e *snapshot.Entry) (err error) {
-	if !c.relink[dir] {
 		return nil
-	}
-	if e.Mode&unix.S_IFMT == unix.S_IFDIR {
-		if at := path.Join(dir, e.Name); c.relink[at] {
-			e.Dir, _, err = c.merge(lowerDir{at, e.Dir}, nil)
-		}
-	} else if state := c.next.indexed[e.Ino]; state != nil && e.Nlink > 1 {
-		name := e.Name
-		*e = state.entry
-		e.Name = name
+	})
+	for i := 0; i < len(below) && err == nil; i++ {
+		err = c.findLinked(below[i], trees[i])
 	}
 	return err
+}
+
+// markRelink puts dir, and those above it, in c.relink.
+func (c *capture) markRelink(dir *linkedDir) {
+	if _, marked := c.relink[dir.path]; marked {
+		return
+	}
+	c.relink[dir.path] = nil
+	if dir.up != nil {
+		c.markRelink(dir.up)
+		c.relink[dir.up.path] = append(c.relink[dir.up.path], dir.name)
+	}
+}
+
+// relinkBelow returns, brought up to date, the subdirectories of lower that have an indexed file and that no child covers.
+func (c *capture) relinkBelow(lower lowerDir, children []child) (map[string]*snapshot.Entry, error) {
+	relinked := make(map[string]*snapshot.Entry)
+	for _, name := range c.relink[lower.path] {
+		if _, covered := findChild(children, name); covered {
+			continue
+		}
+		e, err := snapshot.Lookup(c.ctx, c.pool.config.Chunks, lower.tree, name)
+		if err != nil {
+			return nil, err
+		}
+		if e.Dir, _, err = c.merge(lowerDir{lower.path.join(name), e.Dir}, nil); err != nil {
+			return nil, err
+		}
+		relinked[name] = &e
+	}
+	return relinked, nil
 }

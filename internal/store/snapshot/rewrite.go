@@ -74,6 +74,7 @@ func (w *Rewriter) Rewrite(ctx context.Context, root Root, known ...Root) (Root,
 		Rewriter: w, allowed: map[pack.ID]bool{}, found: map[chunk.Hash]*link{},
 		nodes: map[pack.Ref]*node{}, listed: map[chunk.Hash]bool{},
 	}
+	defer j.held.release()
 	var others []link
 	for _, r := range append([]Root{root}, known...) {
 		for _, id := range r.Packs {
@@ -133,6 +134,7 @@ type rewrite struct {
 	allowed map[pack.ID]bool     // beside the sink's packs, those that the result may reach
 	found   map[chunk.Hash]*link // copies that the result may use
 	nodes   map[pack.Ref]*node   // those that may have to move
+	held    holding
 	listed  map[chunk.Hash]bool
 	leaves  []link          // to be copied, in order
 	run     []pack.Location // what copyTree has written
@@ -203,7 +205,7 @@ func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 				read, seen[l.Hash] = append(read, l), true
 			}
 		}
-		nodes, err := loadAll(ctx, j.reader, read, needed)
+		nodes, err := j.held.loadAll(ctx, j.reader, read, needed)
 		if err != nil {
 			return err
 		}
@@ -264,11 +266,14 @@ func (j *rewrite) overlapping(m *manifestBody) map[pack.Ref]bool {
 }
 
 // loadAll reads nodes, of which only the first needed must be had: the rest would merely save space.
-func loadAll(ctx context.Context, r Reader, links []link, needed int) ([]*node, error) {
+func (h *holding) loadAll(ctx context.Context, r Reader, links []link, needed int) ([]*node, error) {
 	preload(ctx, r, refsOf(links))
 	nodes := make([]*node, len(links))
-	return nodes, inParallel(ctx, len(links), runtime.GOMAXPROCS(0), 4, func(i int) (err error) {
-		if nodes[i], err = load(ctx, r, links[i]); i >= needed {
+	return nodes, inParallel(ctx, len(links), runtime.GOMAXPROCS(0), 4, func(i int) error {
+		n, err := load(ctx, r, links[i])
+		if err == nil {
+			nodes[i], err = h.add(ctx, n)
+		} else if i >= needed {
 			return nil
 		}
 		return err
