@@ -44,6 +44,12 @@ linters:
           allow:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
+        quota:
+          files: ["**/internal/quota/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/api
         cpuclass:
           files: ["**/internal/{cpuclass,version}/**", "!$test"]
           list-mode: lax
@@ -86,6 +92,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/internal/store
         ledger:
@@ -104,6 +111,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/store/chunk
             - github.com/forkyard/forkyard/internal/store/pack
@@ -196,6 +204,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
@@ -234,6 +243,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/internal/wire
@@ -248,6 +258,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/internal/image
@@ -256,6 +267,8 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/quota
+            - github.com/forkyard/forkyard/internal/wire
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/internal/image

@@ -7,15 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/forkyard/forkyard/internal/quota"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot/snapshottest"
 )
 
 func TestRewritesOfLargeDirectoriesTakeTurns(t *testing.T) {
-	defer func(pool *semaphore.Weighted) { heldPool = pool }(heldPool)
-	heldPool = semaphore.NewWeighted(0)
+	defer func(pool *quota.Pool) { heldPool = pool }(heldPool)
+	heldPool = new(quota.Pool)
 	chunks := new(snapshottest.Memory)
 	rewrite := func(names int, patience time.Duration) error {
 		entries := make([]Entry, names)
@@ -28,9 +27,10 @@ func TestRewritesOfLargeDirectoriesTakeTurns(t *testing.T) {
 		_, err := NewRewriter(chunks, new(snapshottest.Memory), func(pack.ID) bool { return true }).Rewrite(ctx, root)
 		return err
 	}
-	check(heldTurn.Acquire(t.Context(), 1))
+	other := heldPool.Open()
+	check(other.Take(t.Context(), 1<<30))
 	small, large := rewrite(100, time.Minute), rewrite(10_000, 500*time.Millisecond)
-	heldTurn.Release(1)
+	other.Close()
 	if small != nil || !errors.Is(large, context.DeadlineExceeded) {
 		t.Errorf("while another has the turn, a small one got %v and a large one %v", small, large)
 	}

@@ -28,8 +28,8 @@ type Sample []uint64
 // SampleUnsaved samples the data that root has in scratch packs. It reads only nodes, which Rewrite will read anyway.
 func SampleUnsaved(ctx context.Context, r Reader, root Root) (Sample, error) {
 	var sample Sample
-	var held holding
-	defer held.release()
+	held := heldPool.Open()
+	defer held.Close()
 	seen := map[chunk.Hash]bool{}
 	for level := []*node{{links: []link{root.link()}}}; len(level) > 0; {
 		var read []link
@@ -47,7 +47,7 @@ func SampleUnsaved(ctx context.Context, r Reader, root Root) (Sample, error) {
 			}
 		}
 		var err error
-		if level, err = held.loadAll(ctx, r, read, len(read)); err != nil {
+		if level, err = loadAll(ctx, r, held, read, len(read)); err != nil {
 			return nil, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/forkyard/forkyard/internal/quota"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
@@ -72,9 +73,9 @@ func (w *Rewriter) Rewrite(ctx context.Context, root Root, known ...Root) (Root,
 	}
 	j := &rewrite{
 		Rewriter: w, allowed: map[pack.ID]bool{}, found: map[chunk.Hash]*link{},
-		nodes: map[pack.Ref]*node{}, listed: map[chunk.Hash]bool{},
+		nodes: map[pack.Ref]*node{}, listed: map[chunk.Hash]bool{}, held: heldPool.Open(),
 	}
-	defer j.held.release()
+	defer j.held.Close()
 	var others []link
 	for _, r := range append([]Root{root}, known...) {
 		for _, id := range r.Packs {
@@ -134,7 +135,7 @@ type rewrite struct {
 	allowed map[pack.ID]bool     // beside the sink's packs, those that the result may reach
 	found   map[chunk.Hash]*link // copies that the result may use
 	nodes   map[pack.Ref]*node   // those that may have to move
-	held    holding
+	held    *quota.Account
 	listed  map[chunk.Hash]bool
 	leaves  []link          // to be copied, in order
 	run     []pack.Location // what copyTree has written
@@ -205,7 +206,7 @@ func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 				read, seen[l.Hash] = append(read, l), true
 			}
 		}
-		nodes, err := j.held.loadAll(ctx, j.reader, read, needed)
+		nodes, err := loadAll(ctx, j.reader, j.held, read, needed)
 		if err != nil {
 			return err
 		}
@@ -266,13 +267,13 @@ func (j *rewrite) overlapping(m *manifestBody) map[pack.Ref]bool {
 }
 
 // loadAll reads nodes, of which only the first needed must be had: the rest would merely save space.
-func (h *holding) loadAll(ctx context.Context, r Reader, links []link, needed int) ([]*node, error) {
+func loadAll(ctx context.Context, r Reader, held *quota.Account, links []link, needed int) ([]*node, error) {
 	preload(ctx, r, refsOf(links))
 	nodes := make([]*node, len(links))
 	return nodes, inParallel(ctx, len(links), runtime.GOMAXPROCS(0), 4, func(i int) error {
 		n, err := load(ctx, r, links[i])
 		if err == nil {
-			nodes[i], err = h.add(ctx, n)
+			nodes[i], err = hold(ctx, held, n)
 		} else if i >= needed {
 			return nil
 		}
