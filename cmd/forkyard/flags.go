@@ -168,7 +168,7 @@ func (f *roleFlags) startMonitor(healthy func() error) error {
 	}
 	slog.Info("monitoring", "address", listener.Addr())
 	go func() {
-		slog.Error("monitoring has stopped", "error", wire.Serve(context.Background(), listener, nil, wire.Monitor(healthy)))
+		slog.Error("monitoring has stopped", "error", wire.ServePublic(context.Background(), listener, nil, wire.Monitor(healthy)))
 	}()
 	return nil
 }

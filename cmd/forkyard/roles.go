@@ -72,7 +72,7 @@ func gatewayCommand() *cobra.Command {
 			return err
 		}
 		slog.Info("gateway is ready", "address", listener.Addr(), "tls", public != nil)
-		return wire.Serve(ctx, listener, public, g.Handler())
+		return wire.ServePublic(ctx, listener, public, g.Handler())
 	})
 	f.add(cmd.Flags(), local.DefaultListen)
 	cmd.Flags().BoolVar(&plain, "plain-http", false, "serve clients without TLS beyond loopback too, as behind a proxy that has it")

@@ -38,7 +38,7 @@ func (g *Gateway) startE2B(ctx context.Context, keys []string, options e2b.Optio
 	go func() {
 		defer self.Close()
 		// It has no other gateway to turn to, so its calls wait for etcd.
-		if err := wire.Serve(ctx, listener, nil, g.handler()); err != nil {
+		if err := wire.ServePublic(ctx, listener, nil, g.handler()); err != nil {
 			slog.Error("the E2B layer cannot reach its gateway", "error", err)
 		}
 	}()

@@ -126,6 +126,7 @@ func (g *Gateway) guard(next http.Handler) http.Handler {
 			_ = errorWriter.Write(w, r, api.Errorf(api.Unauthenticated, "the API key is missing or wrong; set FORKYARD_API_KEY"))
 			return
 		}
+		wire.Trust(r)
 		next.ServeHTTP(w, r)
 	})
 }

@@ -35,6 +35,10 @@ const idleTimeout = 5 * time.Minute
 
 // Serve answers HTTP/1.1 and HTTP/2 on listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
+	return serve(ctx, newServer(config, handler), listener)
+}
+
+func newServer(config *tls.Config, handler http.Handler) *http.Server {
 	server := &http.Server{
 		Handler:           handler,
 		TLSConfig:         config,
@@ -54,10 +58,14 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
+	return server
+}
+
+func serve(ctx context.Context, server *http.Server, listener net.Listener) error {
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 
 	var err error
-	if config != nil {
+	if server.TLSConfig != nil {
 		err = server.ServeTLS(listener, "", "")
 	} else {
 		err = server.Serve(listener)

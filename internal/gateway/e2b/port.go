@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/wire"
 )
 
 const trafficHeader = "E2b-Traffic-Access-Token"
@@ -37,7 +38,9 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		granted, ok = h.checkToken(forEnvd, id, r.Header.Get("X-Access-Token"))
 	}
-	if !ok {
+	if ok {
+		wire.Trust(r)
+	} else {
 		// Unlike E2B we make a port public only on request: knowing an id must grant nothing.
 		granted = grant{sandbox: id}
 		public, err := h.isPublic(r.Context(), id)

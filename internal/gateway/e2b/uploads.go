@@ -12,6 +12,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/builder"
+	"github.com/forkyard/forkyard/internal/wire"
 )
 
 // An archive that is uploaded for a template's COPY steps is kept as one file in a snapshot.
@@ -70,6 +71,7 @@ func (h *Handler) upload(w http.ResponseWriter, r *http.Request) error {
 	if expires < time.Now().Unix() || !h.verify(query.Get("signature"), forUpload, template, hash, query.Get("expires")) {
 		return unauthorized("the link is wrong, or has expired")
 	}
+	wire.Trust(r)
 	labels, err := uploadKey(template, hash)
 	if err != nil {
 		return err

@@ -1,0 +1,187 @@
+package wire
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+)
+
+// A connection is a stranger's until a request on it has shown a key or a token. Until then all that it makes us hold is
+// counted, whichever handler gets its requests, and whether or not it lets us answer them.
+const (
+	// strangersBytes is for all strangers of a port together. Beyond it the oldest are cut off, since a caller with a key
+	// is a stranger only for a moment.
+	strangersBytes = 64 << 20
+	// strangerBytes is for one.
+	strangerBytes = strangersBytes / 2
+	// About what these take in goroutines and buffers, and in a header's map.
+	connectionBytes, requestBytes, headerBytes = 8 << 10, 16 << 10, 64
+)
+
+// ServePublic is Serve for a port that anybody can reach. Its handlers call Trust.
+func ServePublic(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
+	server := newServer(config, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c := connOf(r.Context()); c.counted.Load() {
+			r = c.countRequest(r)
+		}
+		handler.ServeHTTP(w, r)
+	}))
+	// A connection can make the server set these aside by sending a few bytes.
+	server.MaxHeaderBytes, server.HTTP2.MaxReadFrameSize = 64<<10, 64<<10
+	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, publicConnOf(c))
+	}
+	server.ConnState = func(c net.Conn, state http.ConnState) {
+		if state == http.StateHijacked { // the server buffers nothing more
+			publicConnOf(c).forget()
+		}
+	}
+	return serve(ctx, server, &publicListener{Listener: listener})
+}
+
+// Trust notes that a request has shown a key or a token, so that its connection is no stranger's.
+func Trust(r *http.Request) {
+	if c := connOf(r.Context()); c != nil {
+		c.forget()
+	}
+}
+
+type connKey struct{}
+
+func connOf(ctx context.Context) *publicConn {
+	c, _ := ctx.Value(connKey{}).(*publicConn)
+	return c
+}
+
+func publicConnOf(c net.Conn) *publicConn {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	return c.(*publicConn)
+}
+
+type publicListener struct {
+	net.Listener
+
+	mu        sync.Mutex
+	strangers list.List // of *publicConn, oldest first
+	held      int
+}
+
+func (l *publicListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &publicConn{Conn: conn, listener: l}
+	c.counted.Store(true)
+	l.mu.Lock()
+	c.place = l.strangers.PushBack(c)
+	l.mu.Unlock()
+	c.count(connectionBytes)
+	return c, nil
+}
+
+type publicConn struct {
+	net.Conn
+	listener *publicListener
+	counted  atomic.Bool // it is among the strangers; cleared under listener.mu
+
+	place *list.Element
+	held  int // guarded by listener.mu
+}
+
+// count adds to what c holds, and cuts off whoever is then too much.
+func (c *publicConn) count(bytes int) {
+	if !c.counted.Load() {
+		return
+	}
+	var cut []*publicConn
+	l := c.listener
+	l.mu.Lock()
+	if c.counted.Load() {
+		c.held += bytes
+		l.held += bytes
+		if c.held > strangerBytes {
+			c.forgetLocked()
+			cut = append(cut, c)
+		}
+	}
+	for l.held > strangersBytes {
+		oldest := l.strangers.Front().Value.(*publicConn)
+		oldest.forgetLocked()
+		cut = append(cut, oldest)
+	}
+	l.mu.Unlock()
+	for _, stranger := range cut {
+		_ = stranger.Conn.Close()
+	}
+}
+
+// countRequest counts r until it is over, and returns it with a body whose bytes no longer count once they are read.
+func (c *publicConn) countRequest(r *http.Request) *http.Request {
+	bytes := requestBytes + len(r.RequestURI) + len(r.Host)
+	for key, values := range r.Header { // HTTP/2 can repeat a large one with a byte
+		for _, value := range values {
+			bytes += headerBytes + len(key) + len(value)
+		}
+	}
+	c.count(bytes)
+	context.AfterFunc(r.Context(), func() { c.count(-bytes) })
+	if r.Body == http.NoBody {
+		return r
+	}
+	counted := *r
+	counted.Body = countedBody{r.Body, c}
+	return &counted
+}
+
+type countedBody struct {
+	io.ReadCloser
+	conn *publicConn
+}
+
+func (b countedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.conn.count(-n)
+	return n, err
+}
+
+func (c *publicConn) forget() {
+	if c.counted.Load() {
+		c.listener.mu.Lock()
+		defer c.listener.mu.Unlock()
+		c.forgetLocked()
+	}
+}
+
+func (c *publicConn) forgetLocked() {
+	if c.counted.Swap(false) {
+		c.listener.strangers.Remove(c.place)
+		c.listener.held -= c.held
+	}
+}
+
+func (c *publicConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.count(n)
+	return n, err
+}
+
+func (c *publicConn) Close() error {
+	c.forget()
+	return c.Conn.Close()
+}
+
+// CloseWrite lets the server end a refusal so that its caller can still read it.
+func (c *publicConn) CloseWrite() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return nil
+}

@@ -1,0 +1,20 @@
+# A caller with no key could use up a gateway's memory
+
+**Ids:** SEC-7.
+
+**How it showed.** One HTTP/2 connection with no key sent 400 MiB, and the gateway held all of it. The limit was 1 GiB for each connection, and nothing limited connections.
+
+**Cause.** The window that keeps a gateway's calls to a host apart was given to every port. A caller that announces a window of zero keeps its refusal from being sent, so the
+stream stays open and its body is buffered.
+
+**Fix.** A deadline for each refusal would bound only how long, and not how much. So `wire.ServePublic`, which serves the gateway's ports and `--monitor`, counts by connection: the bytes
+that it has read and no handler has, each open request with its headers, and the connection itself. That ends when a request shows a key, a token or a signature (`wire.Trust`).
+One such connection may hold 32 MiB, and all of a port 64 MiB; beyond that the oldest is closed. No handler has to remember to refuse in the right way. Headers and frames are limited
+to 64 KiB, as a few bytes can make the server set those aside.
+
+**Test.** `TestStrangersTogetherHoldLittleAndCutOffNobodyWithAKey`; with `wire.Serve` the server held 348 MiB. `TestABodyThatIsReadIsNotHeldAgainstAStranger` keeps uploads to public ports working.
+
+**Cost.** Headers over 64 KiB are refused, where 1 MiB was allowed. During a flood, connections that never show a key, such as a health check's or a public port's, are closed too.
+The counts are estimates: thousands of connections that each stop in the middle of their headers take some ten times what is counted.
+
+**Attempts to break it.** None yet.
