@@ -15,6 +15,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/image"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/quota"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -90,6 +91,12 @@ func packIDs(raw [][]byte) (ids []pack.ID, err error) {
 	return ids, err
 }
 
+// imports is the part of the daemon's heap for the files of images that are being imported.
+var imports = &quota.Pool{
+	What: "memory for one import on this host", Patience: 10 * time.Minute,
+	Size: debug.SetMemoryLimit(-1) / 4, Most: debug.SetMemoryLimit(-1) / 4 * 3,
+}
+
 // ImportImage implements Host.
 func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error) {
 	if !in.Receive() {
@@ -106,7 +113,10 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 	if in.Msg().Stacked {
 		trusted = chains
 	}
-	root, err := image.ImportChained(ctx, &archive{in: in, left: in.Msg().Tar}, writer, trusted)
+	memory := imports.Open()
+	defer memory.Close()
+	root, err := image.ImportChained(ctx, &archive{in: in, left: in.Msg().Tar}, writer, trusted, memory)
+	memory.Close() // the upload has a pool of its own
 	if err != nil {
 		return nil, errors.Join(in.Err(), err)
 	}

@@ -65,27 +65,25 @@ func (in *importer) keep(ctx context.Context, chain string) error {
 
 // load fills dir with a tree that an import has stored. linked has the files with several names, by inode number.
 func (t *tree) load(ctx context.Context, r snapshot.Reader, dir *inode, files snapshot.Tree, linked map[uint64]*inode) error {
-	entries, err := snapshot.ReadDir(ctx, r, files)
+	pages, err := files.Pages(ctx, r)
 	if err != nil {
 		return err
 	}
-	for _, entry := range entries {
+	return pages.Each(ctx, r, func(entry *snapshot.Entry) error {
 		n := linked[entry.Ino]
 		if n == nil {
-			n = &inode{Entry: entry}
+			n = &inode{Entry: *entry}
 			n.Name, n.Dir = "", snapshot.Tree{}
 		}
-		if err := errors.Join(t.charge(n.attributeBytes()), t.put(dir, entry.Name, n)); err != nil {
+		if err := t.put(dir, entry.Name, n); err != nil {
 			return err
 		}
 		if n.isDir() {
-			err = t.load(ctx, r, n, entry.Dir, linked)
-		} else if entry.Nlink > 1 {
+			return t.load(ctx, r, n, entry.Dir, linked)
+		}
+		if entry.Nlink > 1 {
 			linked[entry.Ino] = n
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return nil
+	})
 }

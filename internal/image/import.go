@@ -4,7 +4,6 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -18,11 +17,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/quota"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// Limits on one archive. The first two bound Import's memory, to under 1 GiB, and the third its time.
+// Limits on one archive, on any host. What memory it may take is for its quota.Account to say.
 const (
 	maxEntries  = 2 << 20
 	maxMetadata = 256 << 20
@@ -32,6 +32,8 @@ const (
 const (
 	// Files up to this size are read whole and stored in the background. Larger ones use several cores by themselves.
 	smallFile = 1 << 20
+	// bufferBytes is about what an import holds of the archive itself.
+	bufferBytes = 8 << 20
 	// A sandbox has the ids up to this. Files of any other belong to nobody.
 	maxID, nobody = 1<<31 + 1<<15 - 1, 65534
 
@@ -48,15 +50,19 @@ const (
 // Device nodes are left out, as are all extended attributes but user.* and
 // file capabilities: overlayfs would obey some of the others.
 func Import(ctx context.Context, archive io.Reader, sink pack.Sink) (snapshot.Root, error) {
-	return ImportChained(ctx, archive, sink, nil)
+	return ImportChained(ctx, archive, sink, nil, nil)
 }
 
 // ImportChained is Import with a place to keep chains of layers, which may be nil. The record "FORKYARD.base" names
-// a chain to start from, and "FORKYARD.chain" gives a name to the layers so far.
-func ImportChained(ctx context.Context, archive io.Reader, sink pack.Sink, chains Chains) (snapshot.Root, error) {
+// a chain to start from, and "FORKYARD.chain" gives a name to the layers so far. It charges memory, which may be nil, for
+// what it holds until it returns.
+func ImportChained(ctx context.Context, archive io.Reader, sink pack.Sink, chains Chains, memory *quota.Account) (snapshot.Root, error) {
+	if err := memory.Take(ctx, bufferBytes); err != nil {
+		return snapshot.Root{}, err
+	}
 	stores, storeCtx := errgroup.WithContext(ctx)
 	stores.SetLimit(min(runtime.GOMAXPROCS(0), 16))
-	in := &importer{sink: sink, chains: chains, stores: stores, tree: newTree()}
+	in := &importer{sink: sink, chains: chains, stores: stores, tree: newTree(func(bytes int) error { return memory.Take(storeCtx, int64(bytes)) })}
 	err := in.read(storeCtx, &source{ctx: storeCtx, r: bufio.NewReaderSize(archive, 256<<10)})
 	if storeErr := stores.Wait(); storeErr != nil {
 		err = storeErr
@@ -200,7 +206,7 @@ func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) erro
 	default:
 		return invalid("gives %.200q the unknown type %q", h.Name, h.Typeflag)
 	}
-	return cmp.Or(in.tree.charge(file.attributeBytes()), in.tree.put(dir, name, file))
+	return in.tree.put(dir, name, file)
 }
 
 // store sets file.Data, by the time that in.stores is done.

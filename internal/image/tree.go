@@ -57,10 +57,15 @@ type tree struct {
 	root              *inode
 	layer             int
 	entries, metadata int
+	// take is told of the memory that the tree is about to need.
+	take func(bytes int) error
 }
 
-func newTree() *tree {
-	t := &tree{root: newDir(0o755)}
+// What these take in memory, beside their text: an inode with its place in a map, a directory's map, and an attribute.
+const bytesPerEntry, bytesPerMap, bytesPerAttribute = 600, 400, 400
+
+func newTree(take func(bytes int) error) *tree {
+	t := &tree{root: newDir(0o755), take: take}
 	t.root.parent = t.root
 	return t
 }
@@ -72,14 +77,6 @@ func newInode(mode uint32) *inode {
 	return &inode{Entry: snapshot.Entry{Mode: mode, Mtime: epoch, Ctime: epoch, Atime: epoch}}
 }
 
-// charge counts bytes of names, links and attributes.
-func (t *tree) charge(bytes int) error {
-	if t.metadata += bytes; t.metadata > maxMetadata {
-		return invalid("holds more than %d MiB of names and attributes", maxMetadata>>20)
-	}
-	return nil
-}
-
 // put gives n a name in dir, in place of whatever had it.
 func (t *tree) put(dir *inode, name string, n *inode) error {
 	if t.entries++; t.entries > maxEntries {
@@ -87,6 +84,17 @@ func (t *tree) put(dir *inode, name string, n *inode) error {
 	}
 	if len(name) > maxName || dir.depth >= maxDepth {
 		return invalid("has a name that is too long, or too deep: %.200q", name)
+	}
+	text := len(name) + n.attributeBytes()
+	if t.metadata += text; t.metadata > maxMetadata {
+		return invalid("holds more than %d MiB of names and attributes", maxMetadata>>20)
+	}
+	size := text + bytesPerEntry + bytesPerAttribute*len(n.Xattrs)
+	if dir.children == nil {
+		size += bytesPerMap
+	}
+	if err := t.take(size); err != nil {
+		return err
 	}
 	if n.isDir() {
 		n.parent, n.depth = dir, dir.depth+1
@@ -96,7 +104,7 @@ func (t *tree) put(dir *inode, name string, n *inode) error {
 	}
 	// A name cut out of a PAX header would keep all of that in memory.
 	dir.children[strings.Clone(name)] = child{n, t.layer}
-	return t.charge(len(name))
+	return nil
 }
 
 // parentOf returns the directory that holds an entry, and its name there: "." for the root.
@@ -234,7 +242,7 @@ func (n *inode) number(next *uint64) {
 }
 
 func (n *inode) write(ctx context.Context, sink pack.Sink) (_ snapshot.Tree, err error) {
-	entries := make([]snapshot.Entry, 0, len(n.children))
+	w := snapshot.NewDirWriter(nil, sink, snapshot.Pages{})
 	for _, name := range slices.Sorted(maps.Keys(n.children)) {
 		c := n.children[name].inode
 		entry := c.Entry
@@ -243,7 +251,9 @@ func (n *inode) write(ctx context.Context, sink pack.Sink) (_ snapshot.Tree, err
 				return snapshot.Tree{}, err
 			}
 		}
-		entries = append(entries, entry)
+		if err := w.Add(ctx, &entry); err != nil {
+			return snapshot.Tree{}, err
+		}
 	}
-	return snapshot.WriteDir(ctx, sink, entries)
+	return w.Finish(ctx)
 }
