@@ -2,7 +2,10 @@ package builder
 
 import (
 	"archive/tar"
+	"bufio"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -136,7 +139,7 @@ func (c *copier) writeTar(w io.Writer, entries map[string]*entry, keepOwners boo
 		case c.owner != nil:
 			header.Uid, header.Gid = c.owner.uid, c.owner.gid
 		case keepOwners:
-			header.Uid, header.Gid = e.header.Uid, e.header.Gid
+			header.Uid, header.Gid = e.header.UID, e.header.GID
 		}
 		first, isHardLink := firstName[e]
 		if isHardLink {
@@ -195,12 +198,13 @@ func lookUpID(ctx context.Context, box *client.Sandbox, table, name string) (id,
 	if id, err := strconv.Atoi(name); err == nil {
 		return id, id, nil
 	}
-	text, err := box.Read(ctx, table)
-	if err != nil {
-		return 0, 0, err
-	}
-	for line := range strings.Lines(string(text)) {
-		fields := strings.Split(line, ":")
+	text, w := io.Pipe()
+	defer text.Close()
+	go func() { w.CloseWithError(box.Download(ctx, table, w)) }()
+	lines := bufio.NewScanner(text)
+	lines.Buffer(nil, maxText)
+	for lines.Scan() && lines.Err() == nil { // after an error the last line may be cut short
+		fields := strings.SplitN(lines.Text(), ":", 5)
 		if len(fields) < 4 || fields[0] != name {
 			continue
 		}
@@ -209,18 +213,21 @@ func lookUpID(ctx context.Context, box *client.Sandbox, table, name string) (id,
 			return id, group, nil
 		}
 	}
-	return 0, 0, invalid("%s has no %q", table, name)
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return 0, 0, tooLarge("a line of %s has at most %d MiB", table, maxText>>20)
+	}
+	return 0, 0, cmp.Or(lines.Err(), invalid("%s has no %q", table, name))
 }
 
 // fetchSources reads what patterns name in another stage's sandbox. The caller closes each source's files, even after an error.
-func fetchSources(ctx context.Context, box *client.Sandbox, patterns []string, log io.Writer) (sources []source, err error) {
+func (d *dockerBuild) fetchSources(ctx context.Context, box *client.Sandbox, patterns []string) (sources []source, err error) {
 	for _, pattern := range patterns {
 		names, err := glob(ctx, box, path.Join("/", pattern))
 		if err != nil {
 			return sources, err
 		}
 		for _, name := range names {
-			fetched, err := fetchSource(ctx, box, name, log)
+			fetched, err := d.fetchSource(ctx, box, name)
 			if err != nil {
 				return sources, err
 			}
@@ -230,7 +237,7 @@ func fetchSources(ctx context.Context, box *client.Sandbox, patterns []string, l
 	return sources, nil
 }
 
-func fetchSource(ctx context.Context, box *client.Sandbox, name string, log io.Writer) (source, error) {
+func (d *dockerBuild) fetchSource(ctx context.Context, box *client.Sandbox, name string) (source, error) {
 	if _, err := box.Stat(ctx, name); err != nil {
 		return source{}, err
 	}
@@ -247,14 +254,20 @@ func fetchSource(ctx context.Context, box *client.Sandbox, name string, log io.W
 	if name == "/" {
 		args = append([]string{"--exclude=./proc", "--exclude=./sys", "--exclude=./dev", "--exclude=." + transferFile}, args...)
 	}
-	if err := runTar(ctx, box, log, args...); err != nil {
+	if err := runTar(ctx, box, d.Log, args...); err != nil {
 		return source{}, err
 	}
 	archive, w := io.Pipe()
 	defer archive.Close()
 	go func() { w.CloseWithError(box.Download(ctx, transferFile, w)) }()
-	fetched.files, err = readTar(archive)
-	return fetched, err
+	if fetched.files, err = readTar(archive, d.Context.account); err != nil {
+		return source{}, err
+	}
+	if fetched.entry() == nil {
+		fetched.files.Close()
+		return source{}, invalid("the stage's tar has left out %s", name)
+	}
+	return fetched, nil
 }
 
 // glob returns the paths in a sandbox that match an absolute pattern. One without wildcards is returned as it is.
@@ -267,6 +280,7 @@ func glob(ctx context.Context, box *client.Sandbox, pattern string) ([]string, e
 		return nil, err
 	}
 	var matches []string
+	size := 0
 	for _, dir := range dirs {
 		entries, err := box.ListDir(ctx, dir)
 		if kind := api.KindOf(err); err != nil && kind != api.NotFound && kind != api.Invalid {
@@ -275,7 +289,10 @@ func glob(ctx context.Context, box *client.Sandbox, pattern string) ([]string, e
 		for _, e := range entries {
 			name := path.Join(dir, e.Name)
 			if matched, _ := path.Match(path.Base(pattern), e.Name); matched && name != transferFile {
-				matches = append(matches, name)
+				matches, size = append(matches, name), size+bytesPerVariable+len(name)
+			}
+			if size > maxMatches {
+				return nil, tooLarge("what a wildcard matches in a stage has at most %d MiB of paths", maxMatches>>20)
 			}
 		}
 	}

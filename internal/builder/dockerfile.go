@@ -44,6 +44,9 @@ type dockerBuild struct {
 	// globalArgs are the predefined arguments, and those declared before the first FROM.
 	globalArgs variables
 	built      map[int]*stage
+	// expanded counts against MaxExpanded, and held is the memory that the Dockerfile and its variables have taken.
+	expanded int
+	held     usage
 }
 
 // Build builds a Dockerfile, and returns the layer to publish. An error names the line that it is about.
@@ -54,6 +57,7 @@ func (b *Builder) Build(ctx context.Context, req Request) (Layer, error) {
 		req.Network = &api.Network{Open: true}
 	}
 	d := &dockerBuild{Builder: b, Request: req, built: map[int]*stage{}}
+	defer func() { d.Context.account.giveBack(d.held) }()
 	if err := d.parse(); err != nil {
 		return Layer{}, err
 	}
@@ -83,6 +87,12 @@ func (b *Builder) Build(ctx context.Context, req Request) (Layer, error) {
 
 // parse reads the Dockerfile, and refuses what is unsupported before any step has run.
 func (d *dockerBuild) parse() error {
+	if err := checkSize(d.Dockerfile); err != nil {
+		return err
+	}
+	if err := d.hold(bytesPerSourceByte * len(d.Dockerfile)); err != nil {
+		return err
+	}
 	parsed, err := parser.Parse(strings.NewReader(d.Dockerfile))
 	if err != nil {
 		return syntaxError(err)
@@ -138,11 +148,17 @@ func (d *dockerBuild) declare(arg instructions.KeyValuePairOptional, into variab
 }
 
 func (d *dockerBuild) expand(word string, scope variables) (string, error) {
-	expanded, _, err := d.lex.ProcessWord(word, scope)
-	if err != nil {
-		return "", invalid("%v", err)
+	return d.expandWith(d.lex, word, scope)
+}
+
+// hold takes memory until the build ends.
+func (d *dockerBuild) hold(bytes int) error {
+	more := usage{memory: int64(bytes)}
+	err := d.Context.account.take(more)
+	if err == nil {
+		d.held.add(more, 1)
 	}
-	return expanded, nil
+	return err
 }
 
 func checkSupported(command instructions.Command) error {
@@ -183,7 +199,7 @@ func (d *dockerBuild) buildStage(ctx context.Context, index int) (*stage, error)
 	for _, command := range definition.Commands {
 		firstLine, _, _ := strings.Cut(fmt.Sprint(command), "\n")
 		fmt.Fprintf(d.Log, "Line %d: %s\n", command.Location()[0].Start.Line, firstLine)
-		if err := s.apply(ctx, command); err != nil {
+		if err := cmp.Or(s.apply(ctx, command), ctx.Err()); err != nil {
 			return nil, atLine(command.Location(), err)
 		}
 	}
@@ -208,6 +224,9 @@ func (d *dockerBuild) from(ctx context.Context, index int) (*stage, error) {
 	}
 	parent, err := d.stageOrImage(ctx, name, index)
 	if err != nil {
+		return nil, err
+	}
+	if err := d.hold(bytesPerVariable * (len(parent.env) + len(parent.args))); err != nil {
 		return nil, err
 	}
 	s := *parent
@@ -241,7 +260,7 @@ func (d *dockerBuild) stageOrImage(ctx context.Context, name string, index int) 
 		startup: cmp.Or(base.Spec.GetStartup(), &api.Startup{}),
 	}
 	maps.Copy(s.env, base.Spec.GetEnv())
-	return s, nil
+	return s, d.hold(proto.Size(base))
 }
 
 // copySource returns what COPY --from names in the stage at index.

@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/bzip2"
 	"compress/gzip"
 	"crypto/sha256"
@@ -23,15 +24,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/moby/patternmatcher"
 	"github.com/moby/patternmatcher/ignorefile"
-
-	"github.com/forkyard/forkyard/api"
 )
 
 const (
 	ignoreFile = ".dockerignore"
-	// maxArchive bounds what one archive may take of the builder's disk, and maxEntries of its memory.
-	maxArchive = 8 << 30
-	maxEntries = 1 << 20
 	maxLinks   = 40
 )
 
@@ -41,35 +37,77 @@ type Files struct {
 	// entries has every file and directory by its clean relative path. The root is ".".
 	entries map[string]*entry
 	spool   *os.File
+	// account is the build's, and held what these files have taken of it.
+	account *account
+	held    usage
+}
+
+// header is the part of a tar.Header that is copied.
+type header struct {
+	Typeflag   byte
+	Linkname   string
+	Size, Mode int64
+	UID, GID   int
+	ModTime    time.Time
+}
+
+func headerOf(h *tar.Header) header {
+	// A string that is cut out of a PAX header would keep all of that in memory.
+	return header{h.Typeflag, strings.Clone(h.Linkname), h.Size, h.Mode, h.Uid, h.Gid, h.ModTime}
 }
 
 type entry struct {
-	header tar.Header
+	header header
 	// open is set for regular files. Hard links share the entry of their first name.
 	open func() (io.ReadCloser, error)
 }
 
-func newFiles() *Files {
-	return &Files{entries: map[string]*entry{".": directory()}}
+func newFiles(a *account) *Files {
+	return &Files{entries: map[string]*entry{".": directory()}, account: a}
 }
 
-func directory() *entry { return &entry{header: tar.Header{Typeflag: tar.TypeDir, Mode: 0o755}} }
+func directory() *entry { return &entry{header: header{Typeflag: tar.TypeDir, Mode: 0o755}} }
 
 // relative cleans a path, and keeps it beneath the root.
 func relative(name string) string { return path.Join(".", path.Join("/", name)) }
 
-// Close frees the disk that the files take.
+// Close frees the disk and the memory that the files take.
 func (f *Files) Close() {
 	if f.spool != nil {
 		f.spool.Close()
 	}
+	f.giveBack(f.held)
+}
+
+func (f *Files) take(u usage) error {
+	if f.account == nil {
+		return nil
+	}
+	err := f.account.take(u)
+	if err == nil {
+		f.held.add(u, 1)
+	}
+	return err
+}
+
+func (f *Files) giveBack(u usage) {
+	f.account.giveBack(u)
+	f.held.add(u, -1)
 }
 
 // add enters a file, and the directories above it that are missing.
-func (f *Files) add(name string, e *entry) {
-	f.entries[name] = e
-	for dir := path.Dir(name); f.entries[dir] == nil; dir = path.Dir(dir) {
-		f.entries[dir] = directory()
+func (f *Files) add(name string, e *entry) error {
+	if len(name) >= maxPath || len(e.header.Linkname) >= maxPath {
+		return tooLarge("a path or a link's target has at most %d bytes: %.200q", maxPath-1, name)
+	}
+	for name = strings.Clone(name); ; name, e = path.Dir(name), directory() {
+		text := int64(len(name) + len(e.header.Linkname))
+		if err := f.take(usage{entries: 1, names: text, memory: bytesPerEntry + text}); err != nil {
+			return err
+		}
+		if f.entries[name] = e; f.entries[path.Dir(name)] != nil {
+			return nil
+		}
 	}
 }
 
@@ -87,7 +125,7 @@ func ContextFromDir(dir string) (*Files, error) {
 	if err != nil {
 		return nil, err
 	}
-	files := newFiles()
+	files := newFiles(nil) // the directory is the caller's own, so it has no limit
 	err = fs.WalkDir(os.DirFS(dir), ".", func(name string, d fs.DirEntry, err error) error {
 		if err != nil || name == "." {
 			return err
@@ -103,6 +141,7 @@ func ContextFromDir(dir string) (*Files, error) {
 		}
 		return files.addLocal(name, filepath.Join(dir, name))
 	})
+	files.account = newAccount()
 	return files, err
 }
 
@@ -125,18 +164,17 @@ func (f *Files) addLocal(name, local string) error {
 	default:
 		return nil
 	}
-	header, err := tar.FileInfoHeader(info, link)
+	h, err := tar.FileInfoHeader(info, link)
 	if err != nil {
 		return err
 	}
-	e.header = *header
-	f.add(name, e)
-	return nil
+	e.header = headerOf(h)
+	return f.add(name, e)
 }
 
 // ContextFromTar returns an uncompressed tar as a build context, less what its .dockerignore names.
 func ContextFromTar(r io.Reader) (*Files, error) {
-	files, err := readTar(r)
+	files, err := readTar(r, newAccount())
 	if err != nil {
 		return nil, err
 	}
@@ -157,19 +195,26 @@ func (f *Files) dropIgnored() error {
 		return err
 	}
 	defer text.Close()
+	if list.header.Size > maxText {
+		return tooLarge("%s has at most %d MiB", ignoreFile, maxText>>20)
+	}
 	ignored, err := parseIgnoreFile(text)
 	if err != nil {
 		return err
 	}
 	all := f.entries
-	f.entries = newFiles().entries
+	f.entries = newFiles(nil).entries
+	f.giveBack(usage{f.held.entries, f.held.names, f.held.entries*bytesPerEntry + f.held.names, 0})
 	for name, e := range all {
 		skip, err := ignored.MatchesOrParentMatches(name)
 		if err != nil {
 			return invalid("%s: %v", ignoreFile, err)
 		}
-		if !skip {
-			f.add(name, e)
+		if skip {
+			continue
+		}
+		if err := f.add(name, e); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -188,14 +233,14 @@ func parseIgnoreFile(r io.Reader) (*patternmatcher.PatternMatcher, error) {
 }
 
 // readTar copies an archive's contents to one nameless temporary file.
-func readTar(r io.Reader) (*Files, error) {
+func readTar(r io.Reader, a *account) (*Files, error) {
 	spool, err := os.CreateTemp("", "forkyard-build-")
 	if err != nil {
 		return nil, err
 	}
-	files := newFiles()
+	files := newFiles(a)
 	files.spool = spool
-	if err = os.Remove(spool.Name()); err == nil {
+	if err = cmp.Or(os.Remove(spool.Name()), files.take(usage{memory: bytesPerArchive})); err == nil {
 		err = files.readEntries(tar.NewReader(r))
 	}
 	if err != nil {
@@ -218,76 +263,104 @@ func blameArchive(err error) error {
 func (f *Files) readEntries(archive *tar.Reader) error {
 	var end int64
 	for {
-		header, err := archive.Next()
+		h, err := archive.Next()
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		if len(f.entries) >= maxEntries || header.Size > maxArchive-end {
-			return api.Errorf(api.LimitExceeded, "a build reads at most %d files and %d GiB from one archive", maxEntries, maxArchive>>30)
-		}
-		header.PAXRecords = nil
-		name, e := relative(header.Name), &entry{header: *header}
-		switch header.Typeflag {
+		name, e := relative(h.Name), &entry{header: headerOf(h)}
+		switch h.Typeflag {
 		case tar.TypeDir, tar.TypeSymlink, tar.TypeFifo:
 		case tar.TypeLink:
-			if e = f.entries[relative(header.Linkname)]; e == nil {
-				return invalid("the archive links %s to a file that it does not hold", name)
+			if e = f.entries[relative(h.Linkname)]; e == nil {
+				return invalid("the archive links %.200q to a file that it does not hold", name)
 			}
 		case tar.TypeReg, tar.TypeGNUSparse:
+			start, size := end, h.Size
+			if size > maxArchive-end {
+				return tooLarge("a build reads at most %d GiB from one archive", maxArchive>>30)
+			}
+			if err := f.take(usage{disk: size}); err != nil {
+				return err
+			}
 			if _, err := io.Copy(f.spool, archive); err != nil {
 				return err
 			}
-			start := end
-			end += header.Size
+			end += size
 			e.header.Typeflag = tar.TypeReg
 			e.open = func() (io.ReadCloser, error) {
-				return io.NopCloser(io.NewSectionReader(f.spool, start, header.Size)), nil
+				return io.NopCloser(io.NewSectionReader(f.spool, start, size)), nil
 			}
 		default:
 			continue
 		}
-		f.add(name, e)
+		if err := f.add(name, e); err != nil {
+			return err
+		}
 	}
 }
 
 // unpack returns the contents of a file if it is a tar, compressed or not, and otherwise nil.
-func (e *entry) unpack() (*Files, error) {
+func (e *entry) unpack(a *account) (files *Files, err error) {
 	if e.open == nil {
 		return nil, nil
 	}
+	// It is opened twice, since any number of bytes may come before the first entry.
+	var isTar bool
+	err = e.decompress(a, func(plain io.Reader) error {
+		_, err := tar.NewReader(plain).Next()
+		if errors.Is(err, zstd.ErrWindowSizeExceeded) || errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+			return tooLarge("zstd may use a window of at most %d MiB", maxWindow>>20)
+		}
+		isTar = err == nil
+		return nil
+	})
+	if err != nil || !isTar {
+		return nil, err
+	}
+	err = e.decompress(a, func(plain io.Reader) (err error) {
+		files, err = readTar(plain, a)
+		return err
+	})
+	return files, err
+}
+
+// decompress calls read with a file's plain contents, unless it only looks compressed.
+func (e *entry) decompress(a *account, read func(io.Reader) error) error {
 	file, err := e.open()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
 	raw := bufio.NewReader(file)
 	magic, _ := raw.Peek(6) // a shorter file is no archive
-	var plain io.Reader = raw
 	switch {
 	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
-		if plain, err = gzip.NewReader(raw); err != nil {
-			return nil, nil
-		}
-	case bytes.HasPrefix(magic, []byte("BZh")):
-		plain = bzip2.NewReader(raw)
-	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")):
-		decoder, err := zstd.NewReader(raw)
+		plain, err := gzip.NewReader(raw)
 		if err != nil {
-			return nil, err
+			return nil
 		}
-		defer decoder.Close()
-		plain = decoder
+		return read(plain)
+	case bytes.HasPrefix(magic, []byte("BZh")):
+		return read(bzip2.NewReader(raw))
+	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")):
+		window := usage{memory: maxWindow} // any later frame may ask for it
+		if err := a.take(window); err != nil {
+			return err
+		}
+		defer a.giveBack(window)
+		plain, err := zstd.NewReader(raw, zstd.WithDecoderMaxWindow(maxWindow), zstd.WithDecoderMaxMemory(maxWindow), zstd.WithDecoderConcurrency(1))
+		if err != nil {
+			return err
+		}
+		defer plain.Close()
+		return read(plain)
 	case bytes.HasPrefix(magic, []byte("\xfd7zXZ\x00")):
-		return nil, unsupported("ADD of a file compressed by xz (COPY it, and unpack it with RUN)")
+		return unsupported("ADD of a file compressed by xz (COPY it, and unpack it with RUN)")
 	}
-	var seen bytes.Buffer
-	if _, err := tar.NewReader(io.TeeReader(plain, &seen)).Next(); err != nil {
-		return nil, nil
-	}
-	return readTar(io.MultiReader(&seen, plain))
+	return read(raw)
 }
 
 // resolve follows the symbolic links in a path, as if the tree were the root. It returns "" if they go round.
@@ -398,10 +471,10 @@ func (e *entry) writeTo(w io.Writer) error {
 
 // inlineSource is a here-document.
 func inlineSource(name, text string) source {
-	files := newFiles()
-	files.add("file", &entry{
-		header: tar.Header{Typeflag: tar.TypeReg, Mode: 0o644, Size: int64(len(text)), ModTime: time.Now()},
+	files := newFiles(nil) // the Dockerfile has been paid for
+	files.entries["file"] = &entry{
+		header: header{Typeflag: tar.TypeReg, Mode: 0o644, Size: int64(len(text)), ModTime: time.Now()},
 		open:   func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(text)), nil },
-	})
+	}
 	return source{files: files, path: "file", name: path.Base(name)}
 }

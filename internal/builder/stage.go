@@ -58,7 +58,7 @@ func (s *stage) apply(ctx context.Context, command instructions.Command) error {
 		return nil
 	}
 	if err := s.expandCommand(command); err != nil {
-		return invalid("%s", api.FailureOf(err).Message)
+		return keepLimit(err, "")
 	}
 
 	switch c := command.(type) {
@@ -110,10 +110,7 @@ func (s *stage) expandCommand(command instructions.Command) error {
 	if c, ok := command.(instructions.SupportsSingleWordExpansionRaw); ok {
 		raw := *s.build.lex
 		raw.SkipProcessQuotes = true
-		return c.ExpandRaw(func(word string) (string, error) {
-			expanded, _, err := raw.ProcessWord(word, s.scope())
-			return expanded, err
-		})
+		return c.ExpandRaw(func(word string) (string, error) { return s.build.expandWith(&raw, word, s.scope()) })
 	}
 	return nil
 }
@@ -246,7 +243,9 @@ func (s *stage) contextSources(named instructions.SourcesAndDest) (sources []sou
 		if err != nil {
 			return nil, nil, err
 		}
-		sources = append(sources, matched...)
+		if sources = append(sources, matched...); len(sources) > maxEntries {
+			return nil, nil, tooLarge("an instruction has at most %d sources", maxEntries)
+		}
 	}
 	for _, inline := range named.SourceContents {
 		sources = append(sources, inlineSource(inline.Path, inline.Data))
@@ -298,7 +297,7 @@ func (s *stage) copyFromStage(ctx context.Context, c *instructions.CopyCommand, 
 			Spec:   &api.Spec{Limits: StepLimits(from.limits), Network: &api.Network{}},
 		}
 		return s.build.withSandbox(ctx, from.layer, options, func(other *client.Sandbox) error {
-			sources, err := fetchSources(ctx, other, c.SourcePaths, s.build.Log)
+			sources, err := s.build.fetchSources(ctx, other, c.SourcePaths)
 			for _, fetched := range sources {
 				defer fetched.files.Close()
 			}
@@ -328,9 +327,9 @@ func (s *stage) add(ctx context.Context, c *instructions.AddCommand) error {
 	unpacks := c.Unpack == nil || *c.Unpack
 	return s.step(ctx, []any{"add", digests, to, unpacks}, &api.Network{}, func(ctx context.Context, box *client.Sandbox) error {
 		for i := 0; unpacks && i < len(sources); i++ {
-			contents, err := sources[i].entry().unpack()
+			contents, err := sources[i].entry().unpack(s.build.Context.account)
 			if err != nil {
-				return invalid("unpacking %s: %s", sources[i].name, api.FailureOf(err).Message)
+				return keepLimit(err, "unpacking "+sources[i].name+": ")
 			}
 			if contents != nil {
 				defer contents.Close()
