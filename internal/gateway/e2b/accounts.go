@@ -1,6 +1,7 @@
 package e2b
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"path"
@@ -18,17 +19,42 @@ type accounts struct{ users, groups map[string]account }
 
 type account struct{ name, home string }
 
+// Longer names and directories are passed over. These are the limits of glibc and Linux.
+const maxAccountName, maxPath = 256, 4096
+
+// maxCachedAccounts is in bytes.
+const maxCachedAccounts = 128 << 20
+
+const bytesPerAccount = 96
+
+func (a *accounts) bytes() uint32 {
+	size := bytesPerAccount
+	for _, rows := range []map[string]account{a.users, a.groups} {
+		for key, row := range rows {
+			size += bytesPerAccount + len(key) + len(row.name) + len(row.home)
+		}
+	}
+	return uint32(size)
+}
+
 func (g *guest) readAccounts(ctx context.Context, file string) (map[string]account, error) {
 	data, err := g.readSmall(ctx, file, 256<<10)
 	if kind := api.KindOf(g.explain(ctx, err)); err != nil && kind != api.NotFound && kind != api.Invalid {
 		return nil, err
 	}
+	if err := g.memory.Take(ctx, int64(2*bytesPerAccount*bytes.Count(data, []byte("\n")))); err != nil {
+		return nil, err
+	}
 	rows := map[string]account{}
 	for line := range strings.Lines(string(data)) {
-		if fields := append(strings.Split(line, ":"), "", "", "", "", ""); fields[2] != "" {
-			for _, key := range []string{fields[0], fields[2]} {
-				rows[key] = cmp.Or(rows[key], account{fields[0], fields[5]})
-			}
+		fields := append(strings.SplitN(line, ":", 7), "", "", "", "", "")
+		name, id, home := fields[0], fields[2], fields[5]
+		if id == "" || len(name) > maxAccountName || len(home) > maxPath {
+			continue
+		}
+		row := account{strings.Clone(name), strings.Clone(home)} // a part would keep the whole file
+		for _, key := range []string{row.name, strings.Clone(id)} {
+			rows[key] = cmp.Or(rows[key], row)
 		}
 	}
 	return rows, nil
@@ -36,7 +62,7 @@ func (g *guest) readAccounts(ctx context.Context, file string) (map[string]accou
 
 // knownAccounts reads the files again if what is cached is not enough.
 func (g *guest) knownAccounts(ctx context.Context, enough func(*accounts) bool) (known *accounts, err error) {
-	if known = g.accounts.Load(); known != nil && enough(known) {
+	if known, _ = g.accounts.GetIfPresent(g.guestFacts); known != nil && enough(known) {
 		return known, nil
 	}
 	known = &accounts{}
@@ -46,7 +72,7 @@ func (g *guest) knownAccounts(ctx context.Context, enough func(*accounts) bool) 
 	if known.groups, err = g.readAccounts(ctx, "/etc/group"); err != nil {
 		return nil, err
 	}
-	g.accounts.Store(known)
+	g.accounts.Set(g.guestFacts, known)
 	return known, nil
 }
 
@@ -67,6 +93,7 @@ func (g *guest) actor(ctx context.Context) (actor, error) {
 	if !exists(known) {
 		return actor{}, api.Errorf(api.Unauthenticated, "invalid username: '%s'", name)
 	}
+	g.known = known
 	if user == "" {
 		user = cmp.Or(known.users[defaultUser].name, "0")
 		name = user

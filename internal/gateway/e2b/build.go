@@ -64,8 +64,9 @@ type build struct {
 	// noCache is set from the first step that is forced.
 	noCache bool
 	// args are build arguments: steps see them, and the image does not.
-	args map[string]string
-	step string
+	args     map[string]string
+	expanded int // the bytes that variables have put into steps
+	step     string
 
 	mu       sync.Mutex // guards the rest
 	progress progress

@@ -25,6 +25,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/builder"
+	"github.com/forkyard/forkyard/internal/wire"
 )
 
 const (
@@ -64,8 +65,9 @@ type Handler struct {
 	options       Options
 	anonymous     *anonymousChecks
 	control, envd *http.ServeMux
-	// guests caches what never changes, and the accounts, of the sandboxes lately served.
-	guests *otter.Cache[grant, *guestFacts]
+	// guests caches what never changes of the sandboxes lately served, and accounts their users and groups.
+	guests   *otter.Cache[grant, *guestFacts]
+	accounts *otter.Cache[*guestFacts, *accounts]
 }
 
 // New returns a Handler whose template builds run until ctx ends.
@@ -74,6 +76,9 @@ func New(ctx context.Context, config Config) *Handler {
 		life: ctx, yard: config.Client, keys: config.APIKeys, control: http.NewServeMux(), envd: http.NewServeMux(),
 		builder: config.Builder, options: config.Options, anonymous: newAnonymousChecks(),
 		guests: otter.Must(&otter.Options[grant, *guestFacts]{MaximumSize: 20_000}),
+		accounts: otter.Must(&otter.Options[*guestFacts, *accounts]{
+			MaximumWeight: maxCachedAccounts, Weigher: func(_ *guestFacts, a *accounts) uint32 { return a.bytes() },
+		}),
 	}
 	for pattern, serve := range map[string]endpoint{
 		"POST /sandboxes":                              h.create,
@@ -107,6 +112,7 @@ func New(ctx context.Context, config Config) *Handler {
 			if !h.allows(r.Header.Get(api.KeyHeader)) {
 				return statusError{http.StatusUnauthorized, "the API key is missing or wrong; set E2B_API_KEY"}
 			}
+			wire.Trust(r)
 			return serve(w, r)
 		}))
 	}

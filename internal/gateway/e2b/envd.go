@@ -13,18 +13,19 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/quota"
+	"github.com/forkyard/forkyard/internal/wire"
 )
 
 // keepAliveEvery is well within the idle limit of common proxies.
 const keepAliveEvery = 30 * time.Second
 
-// guestFacts spares most calls a read of the ledger and of /etc/passwd.
+// guestFacts spares most calls a read of the ledger.
 type guestFacts struct {
 	// token is the last that this gateway has given out for envd, or been shown.
-	token    atomic.Pointer[string]
-	spec     *api.Spec
-	public   bool
-	accounts atomic.Pointer[accounts]
+	token  atomic.Pointer[string]
+	spec   *api.Spec
+	public bool
 }
 
 func (h *Handler) remember(g grant, box *api.Sandbox) *guestFacts {
@@ -53,6 +54,10 @@ type guest struct {
 	box *client.Sandbox
 	// username is whom the request asks to act as, if anybody.
 	username string
+	// known is set by actor.
+	known *accounts
+	// memory holds what the sandbox has said, and the answer that is made of it.
+	memory *quota.Account
 }
 
 type guestKey struct{}
@@ -65,7 +70,9 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	g := &guest{Handler: h, box: h.yard.SandboxAt(granted.sandbox, granted.generation)}
+	wire.Trust(r)
+	g := &guest{Handler: h, box: h.yard.SandboxAt(granted.sandbox, granted.generation), memory: answers.Open()}
+	defer g.memory.Close()
 	if g.guestFacts, err = h.facts(r.Context(), granted); err != nil {
 		return g.explain(r.Context(), err)
 	}

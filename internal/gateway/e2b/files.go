@@ -25,17 +25,21 @@ const metadataHeader = "x-metadata-"
 type bounded struct {
 	bytes.Buffer
 	room int
+	take func(bytes int) error
 }
 
 func (b *bounded) Write(data []byte) (int, error) {
 	if b.room -= len(data); b.room < 0 {
 		return 0, invalid("the file is too large")
 	}
+	if err := b.take(len(data)); err != nil {
+		return 0, err
+	}
 	return b.Buffer.Write(data)
 }
 
 func (g *guest) readSmall(ctx context.Context, name string, limit int) ([]byte, error) {
-	data := bounded{room: limit}
+	data := bounded{room: limit, take: func(bytes int) error { return g.memory.Take(ctx, 3*int64(bytes)) }}
 	err := g.box.Download(ctx, name, &data)
 	return data.Bytes(), err
 }

@@ -9,13 +9,37 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/quota"
 )
 
-// maxListed bounds a gateway's memory for one listing or watch.
+// maxListed bounds the files of one listing or watch.
 const maxListed = 100_000
+
+// answers bounds a gateway's memory for listings and watches. A sandbox chooses the length of every name, link and attribute.
+var answers = &quota.Pool{What: "memory for one listing", Size: 256 << 20, Most: 192 << 20, Patience: 20 * time.Second}
+
+// About what these take, beside their text.
+const bytesPerInfo, bytesPerEntry, bytesPerEvent, bytesPerSighting = 256, 768, 400, 128
+
+// holdText charges an object of an answer, which has these strings. JSON writes some bytes as six, and its buffer is copied.
+func (g *guest) holdText(ctx context.Context, bytes int, texts ...string) error {
+	const copies = 4
+	for _, text := range texts {
+		for _, r := range text {
+			if r < ' ' || r > '~' || strings.ContainsRune(`<>&"\`, r) {
+				bytes += 5 * copies
+			}
+			bytes += copies
+		}
+	}
+	return g.memory.Take(ctx, int64(bytes))
+}
 
 type pathRequest struct {
 	Path, Source, Destination string
@@ -37,17 +61,21 @@ func (g *guest) follow(ctx context.Context, name string, info *api.FileInfo) (st
 }
 
 // entry describes a file as envd does: a link has the type and mode of its target.
-func (g *guest) entry(ctx context.Context, name string, info *api.FileInfo) object {
+func (g *guest) entry(ctx context.Context, name string, info *api.FileInfo) (object, error) {
 	uid, gid := strconv.Itoa(int(info.Uid)), strconv.Itoa(int(info.Gid))
-	known := g.accounts.Load() // actor has loaded them
+	owner, group := cmp.Or(g.known.users[uid].name, uid), cmp.Or(g.known.groups[gid].name, gid)
+	texts := []string{name, path.Base(name), owner, group}
 	target, final := g.follow(ctx, name, info)
 	entry := object{
 		"name": path.Base(name), "path": name, "size": strconv.FormatUint(info.Size, 10), "modifiedTime": info.Modified.AsTime(),
-		"owner": cmp.Or(known.users[uid].name, uid), "group": cmp.Or(known.groups[gid].name, gid),
+		"owner": owner, "group": group,
 		"type": "FILE_TYPE_FILE", "mode": cmp.Or(final, info).Mode & 0o777,
 	}
 	if len(info.Metadata) > 0 {
 		entry["metadata"] = info.Metadata
+	}
+	for key, value := range info.Metadata {
+		texts = append(texts, key, value)
 	}
 	if isDir(final) {
 		entry["type"] = "FILE_TYPE_DIRECTORY"
@@ -59,9 +87,10 @@ func (g *guest) entry(ctx context.Context, name string, info *api.FileInfo) obje
 		mode |= fs.ModeDir
 	} else if isLink(info) {
 		mode, entry["symlinkTarget"] = mode|fs.ModeSymlink, target
+		texts = append(texts, target)
 	}
 	entry["permissions"] = mode.String()
-	return entry
+	return entry, g.holdText(ctx, bytesPerEntry, texts...)
 }
 
 func (g *guest) entryAt(ctx context.Context, name string) (object, error) {
@@ -69,7 +98,8 @@ func (g *guest) entryAt(ctx context.Context, name string) (object, error) {
 	if err != nil {
 		return nil, err
 	}
-	return object{"entry": g.entry(ctx, name, info)}, nil
+	entry, err := g.entry(ctx, name, info)
+	return object{"entry": entry}, err
 }
 
 func (g *guest) stat(ctx context.Context, req *pathRequest) (object, error) {
@@ -158,12 +188,20 @@ func (g *guest) walk(ctx context.Context, found []*api.FileInfo, root, dir strin
 	if len(found)+len(infos) > maxListed {
 		err = invalid("%s holds more than %d files", root, maxListed)
 	}
-	slices.SortFunc(infos, func(a, b *api.FileInfo) int { return strings.Compare(a.Name, b.Name) })
+	if err != nil {
+		return nil, err
+	}
+	size := 0
 	for _, info := range infos {
-		if info.Name = path.Join(dir, info.Name); err == nil {
-			if found = append(found, info); isDir(info) && depth > 1 {
-				found, err = g.walk(ctx, found, root, info.Name, depth-1)
-			}
+		size += bytesPerInfo + len(dir) + proto.Size(info) + 64*len(info.Metadata)
+	}
+	err = g.memory.Take(ctx, int64(size))
+	slices.SortFunc(infos, func(a, b *api.FileInfo) int { return strings.Compare(a.Name, b.Name) })
+	for i := 0; i < len(infos) && err == nil; i++ {
+		info := infos[i]
+		info.Name = path.Join(dir, info.Name)
+		if found = append(found, info); isDir(info) && depth > 1 {
+			found, err = g.walk(ctx, found, root, info.Name, depth-1)
 		}
 	}
 	return found, err
@@ -180,9 +218,9 @@ func (g *guest) listDir(ctx context.Context, req *pathRequest) (object, error) {
 		return nil, err
 	}
 	infos, err := g.walk(ctx, nil, dir, "", req.Depth)
-	entries := []object{}
-	for _, info := range infos {
-		entries = append(entries, g.entry(ctx, path.Join(name, info.Name), info))
+	entries := make([]object, len(infos))
+	for i := 0; i < len(infos) && err == nil; i++ {
+		entries[i], err = g.entry(ctx, path.Join(name, infos[i].Name), infos[i])
 	}
 	return object{"entries": entries}, err
 }

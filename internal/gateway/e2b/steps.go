@@ -120,7 +120,6 @@ func (b *build) apply(ctx context.Context, s step) error {
 		who.home = "/root"
 	}
 	who.workdir = cmp.Or(b.spec.Workdir, who.home)
-	expand := func(text string) string { return expandVariables(text, b.variables()) }
 
 	switch strings.ToUpper(s.Type) {
 	case "RUN":
@@ -131,22 +130,33 @@ func (b *build) apply(ctx context.Context, s step) error {
 			into = b.args
 		}
 		for i := 0; i+1 < len(s.Args); i += 2 {
-			into[s.Args[i]] = expand(s.Args[i+1])
+			value, err := b.expand(s.Args[i+1])
+			if err != nil {
+				return err
+			}
+			into[s.Args[i]] = value
 		}
 		return nil
 	case "USER":
 		b.spec.User = args[0]
 		return b.addUser(ctx, args[0])
 	case "WORKDIR":
-		b.spec.Workdir = who.resolve(expand(args[0]))
+		dir, err := b.expand(args[0])
+		if err != nil {
+			return err
+		}
+		b.spec.Workdir = who.resolve(dir)
 		const script = `[ -d "$1" ] || { mkdir -p "$1"; chown "$2" "$1"; }`
 		return b.runStep(ctx, "WORKDIR", asRoot("WORKDIR", script, b.spec.Workdir, b.spec.User), "")
 	case "COPY", "ADD":
 		if !plainName.MatchString(s.FilesHash) {
 			return invalid("the step names no uploaded files")
 		}
-		to := who.resolve(expand(args[1]))
-		if strings.HasSuffix(args[1], "/") {
+		to, err := b.expand(args[1])
+		if err != nil {
+			return err
+		}
+		if to = who.resolve(to); strings.HasSuffix(args[1], "/") {
 			to += "/"
 		}
 		return b.runStep(ctx, "COPY", asRoot("COPY", copyScript, archiveFile, args[0], to, cmp.Or(args[2], b.spec.User), args[3]), s.FilesHash)
@@ -174,10 +184,18 @@ func deliver(ctx context.Context, from, to *client.Sandbox) (err error) {
 	return to.Upload(ctx, archiveFile, archive, 0)
 }
 
-// expandVariables replaces $NAME, ${NAME} and ${NAME:-default}, as a Dockerfile does.
-func expandVariables(text string, env map[string]string) string {
-	return os.Expand(text, func(name string) string {
+// expand replaces $NAME, ${NAME} and ${NAME:-default}, as a Dockerfile does.
+func (b *build) expand(text string) (string, error) {
+	env := b.variables()
+	text = os.Expand(text, func(name string) string {
 		name, fallback, _ := strings.Cut(name, ":-")
+		if b.expanded += len(env[name]); b.expanded > builder.MaxExpanded {
+			return ""
+		}
 		return cmp.Or(env[name], fallback)
 	})
+	if b.expanded > builder.MaxExpanded {
+		return "", api.Errorf(api.LimitExceeded, "variables may expand to at most %d MiB in a build", builder.MaxExpanded>>20)
+	}
+	return text, nil
 }

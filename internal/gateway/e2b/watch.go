@@ -1,6 +1,7 @@
 package e2b
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -64,9 +65,19 @@ func (g *guest) look(ctx context.Context, w *watch) ([]object, error) {
 		return nil, err
 	}
 	changes, seen := []object{}, make(map[string]sighting, len(infos))
+	// report does nothing once it has failed. info is nil for a file that is gone.
+	report := func(happened bool, kind, name string, info *api.FileInfo) {
+		if !happened || err != nil {
+			return
+		}
+		change := object{"name": name, "type": "EVENT_TYPE_" + kind}
+		changes = append(changes, change)
+		if err = g.holdText(ctx, bytesPerEvent, name); err == nil && w.IncludeEntry && info != nil {
+			change["entry"], err = g.entry(ctx, path.Join(w.Path, name), info)
+		}
+	}
 	for _, info := range infos {
-		full := path.Join(w.Path, info.Name)
-		if strings.HasPrefix(full, watchersDir) {
+		if strings.HasPrefix(path.Join(w.Path, info.Name), watchersDir) {
 			continue
 		}
 		now := sighting{Attributes: fmt.Sprint(info.Mode, info.Uid, info.Gid)}
@@ -74,26 +85,17 @@ func (g *guest) look(ctx context.Context, w *watch) ([]object, error) {
 			now.Content = fmt.Sprint(info.Size, info.Modified.AsTime().UnixNano())
 		}
 		before, existed := w.Seen[info.Name]
-		report := func(happened bool, kind string) {
-			if happened {
-				changes = append(changes, object{"name": info.Name, "type": "EVENT_TYPE_" + kind})
-				if w.IncludeEntry {
-					changes[len(changes)-1]["entry"] = g.entry(ctx, full, info)
-				}
-			}
-		}
-		report(!existed, "CREATE")
-		report(existed && before.Attributes != now.Attributes, "CHMOD")
-		report(before.Content != now.Content && (existed || info.Size > 0), "WRITE")
+		report(!existed, "CREATE", info.Name, info)
+		report(existed && before.Attributes != now.Attributes, "CHMOD", info.Name, info)
+		report(before.Content != now.Content && (existed || info.Size > 0), "WRITE", info.Name, info)
 		seen[info.Name] = now
 	}
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(w.Seen))) {
-		if _, still := seen[name]; !still {
-			changes = append(changes, object{"name": name, "type": "EVENT_TYPE_REMOVE"})
-		}
+		_, still := seen[name]
+		report(!still, "REMOVE", name, nil)
 	}
 	w.Seen = seen
-	return changes, nil
+	return changes, err
 }
 
 func (g *guest) watchDir(ctx context.Context, req *watchRequest, e *events) error {
@@ -112,6 +114,7 @@ func (g *guest) watchDir(ctx context.Context, req *watchRequest, e *events) erro
 		if box, err = g.find(ctx, g.box.ID); err != nil || box.State == api.Sandbox_PAUSED {
 			continue
 		}
+		g.memory.Close() // this look takes the place of the last
 		var changes []object
 		for changes, err = g.look(ctx, w); err == nil && len(changes) > 0; changes = changes[1:] {
 			err = e.send(object{"filesystem": changes[0]})
@@ -123,6 +126,9 @@ func (g *guest) watchDir(ctx context.Context, req *watchRequest, e *events) erro
 func watcherFile(id string) string { return fmt.Sprintf("%s/%x", watchersDir, id[:min(len(id), 64)]) }
 
 func (g *guest) saveWatch(ctx context.Context, id string, w *watch) error {
+	if err := g.holdText(ctx, 0, slices.Collect(maps.Keys(w.Seen))...); err != nil {
+		return err
+	}
 	data, err := json.Marshal(w)
 	if err != nil {
 		return err
@@ -147,8 +153,11 @@ func (g *guest) watcherEvents(ctx context.Context, req *watchRequest) (object, e
 	if err != nil {
 		return nil, err
 	}
+	if err := g.memory.Take(ctx, bytesPerSighting*int64(bytes.Count(data, []byte(":")))); err != nil {
+		return nil, err
+	}
 	w := &watch{}
-	if json.Unmarshal(data, w) != nil {
+	if json.Unmarshal(data, w) != nil || len(w.Seen) > maxListed || len(w.Path) > maxPath {
 		return nil, invalid("something in the sandbox has overwritten the watcher's file in %s", watchersDir)
 	}
 	changes, err := g.look(ctx, w)
