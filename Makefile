@@ -23,7 +23,7 @@ FAULT_PACKAGES := $(TEST_PACKAGES) nftables
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock upgrade quick test test-go test-python test-frameworks test-frameworks-newest demo faults promises torture parity zdtm model lint generate clean run-deps test-deps
+.PHONY: build release stock upgrade quick test test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises torture parity zdtm model lint generate clean run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
