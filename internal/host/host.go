@@ -193,6 +193,7 @@ func (h *Host) open() (err error) {
 	if h.runtime, err = sandbox.NewRuntime(h.life, config); err != nil {
 		return err
 	}
+	h.given.Fence.OnFreeze(h.runtime.TakeOverFreeze)
 	h.governor.Start(h.life, h.runtime)
 	h.shieldCluster()
 	return nil

@@ -35,6 +35,8 @@ type run struct {
 	// capturedBytes is the size of the memory in its last capture. sparse says that it holds far more scratch than that.
 	capturedBytes uint64
 	sparse        atomic.Bool
+	// fenced says that its next thaw ends a fence.
+	fenced atomic.Bool
 }
 
 // launch makes the sandbox resident, with the processes of image if there is one.
@@ -89,7 +91,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	if r.processes, err = process.Open(j.PID(), r.memory); err != nil {
 		return err
 	}
-	j.WrapThaws(r.processes.HideFreeze)
+	j.WrapThaws(func(thaw func()) { s.hideFreeze(r, thaw) })
 	r.processes.SetFreezer(j)
 	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten, Filler: s.disk})
 	r.processes.ShowMachine(process.Machine{

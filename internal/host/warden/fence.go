@@ -31,10 +31,18 @@ func Now() Instant {
 	return Instant(now.Nano())
 }
 
-// pulse is no deadline, but says that the daemon and lazyfs are at work.
-const pulse Instant = -1
+// These messages are no deadlines.
+const (
+	// pulse says that the daemon and lazyfs are at work.
+	pulse Instant = -1 - iota
+	// A thaw cuts system calls short, and only the daemon can hide that. So after each freeze the warden
+	// asks it to takeOver, does not thaw before it has tookOver, and says when it has thawed.
+	takeOver
+	tookOver
+	thawed
+)
 
-// The daemon sends deadlines and pulses. The warden answers with the deadline at
+// The daemon sends deadlines. The warden answers with the deadline at
 // which it froze the sandboxes. Each message is one Instant.
 func send(conn *os.File, at Instant) error {
 	_, err := conn.Write(binary.LittleEndian.AppendUint64(nil, uint64(at)))
@@ -57,7 +65,7 @@ func enforce(daemon *os.File, sandboxes *cgroup.Group, wedgedAfter time.Duration
 	var silence time.Duration
 	pulsing := false
 	var deadline Instant // zero until the first: there are no sandboxes before that
-	frozen := false
+	frozen, takenOver := false, false
 	for {
 		wait := tick
 		if left := time.Duration(deadline - Now()); left > 0 {
@@ -67,10 +75,12 @@ func enforce(daemon *os.File, sandboxes *cgroup.Group, wedgedAfter time.Duration
 			return err
 		}
 		next, err := receive(daemon)
-		renewed := err == nil && next != pulse
+		renewed := err == nil && next > 0
 		switch {
 		case renewed:
 			deadline = next
+		case err == nil && next == tookOver:
+			takenOver = true
 		case err == nil:
 			silence, pulsing = 0, true
 		case !errors.Is(err, os.ErrDeadlineExceeded):
@@ -87,9 +97,15 @@ func enforce(daemon *os.File, sandboxes *cgroup.Group, wedgedAfter time.Duration
 			if err = sandboxes.Freeze(); err == nil {
 				err = send(daemon, deadline)
 			}
-		case !expired && frozen:
+			if err == nil && !frozen {
+				takenOver = false
+				err = send(daemon, takeOver)
+			}
+		case !expired && frozen && takenOver:
 			slog.Info("the host's term is renewed: thawing its sandboxes")
-			err = sandboxes.Thaw()
+			if err = sandboxes.Thaw(); err == nil {
+				err = send(daemon, thawed)
+			}
 		default:
 			continue
 		}
@@ -112,6 +128,8 @@ type Fence struct {
 	mu       sync.Mutex
 	timer    killTimer
 	extended chan struct{} // closed and replaced by Extend
+	// freeze is what OnFreeze was given.
+	freeze func() (release func())
 }
 
 func newFence(warden *os.File) (*Fence, error) {
@@ -119,24 +137,51 @@ func newFence(warden *os.File) (*Fence, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Fence{warden: warden, timer: timer, extended: make(chan struct{})}
+	f := &Fence{warden: warden, timer: timer, extended: make(chan struct{}), freeze: func() func() { return func() {} }}
 	go f.listen()
 	return f, nil
 }
 
+// OnFreeze has freeze called whenever the warden has frozen the sandboxes. It does not thaw them before
+// that has returned. release is called once it has, and may still be running at the next freeze.
+func (f *Fence) OnFreeze(freeze func() (release func())) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.freeze = freeze
+}
+
+// listen waits for nothing but the warden, whose word must call the timer off in time.
 func (f *Fence) listen() {
+	var over chan struct{}
 	for {
-		frozenAt, err := receive(f.warden)
+		message, err := receive(f.warden)
 		if err != nil {
 			return // the warden is gone, and its death signal is on its way
 		}
 		f.mu.Lock()
-		if int64(frozenAt) == f.deadline.Load() {
+		switch message {
+		case takeOver:
+			over = make(chan struct{})
+			go f.takeOver(f.freeze, over)
+		case thawed:
+			close(over)
+		case Instant(f.deadline.Load()):
 			_ = f.timer.set(0) // if this fails we die, which is safe
 		}
 		f.mu.Unlock()
 	}
 }
+
+func (f *Fence) takeOver(freeze func() (release func()), over <-chan struct{}) {
+	release := freeze()
+	for isShortage(send(f.warden, tookOver)) {
+		time.Sleep(tick)
+	}
+	<-over
+	release()
+}
+
+func isShortage(err error) bool { return errors.Is(err, unix.ENOBUFS) || errors.Is(err, unix.ENOMEM) }
 
 // Extend lets sandboxes run for term beyond sent, the moment at which a renewal
 // that has now succeeded was sent.
@@ -156,7 +201,7 @@ func (f *Fence) Extend(sent Instant, term time.Duration) error {
 	// A warden that has been stopped for so long that its socket is full holds us
 	// here until the timer fires.
 	err := send(f.warden, deadline)
-	if errors.Is(err, unix.ENOBUFS) || errors.Is(err, unix.ENOMEM) {
+	if isShortage(err) {
 		return nil // the warden keeps to an earlier deadline until the next one gets through
 	}
 	return err

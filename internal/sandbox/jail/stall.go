@@ -15,6 +15,8 @@ type stall struct {
 	wrap    func(thaw func())
 	held    bool
 	excused int
+	// fences counts the Fences in force.
+	fences int
 	// putOff is how many of the excuses are PutOffStall's.
 	putOff int
 	frozen bool
@@ -43,6 +45,13 @@ func (j *Jail) WrapThaws(wrap func(thaw func())) { j.changeStall(func(s *stall) 
 
 // Hold is Stall for a second reason. The jail runs only when neither is on.
 func (j *Jail) Hold(on bool) { j.changeStall(func(s *stall) { s.held = on }) }
+
+// Fence is for a jail that a group above it has frozen. It stays frozen when that is thawed, whatever excuse it
+// has, until release. So the thaw that lets programs go is wrapped.
+func (j *Jail) Fence() (release func()) {
+	j.changeStall(func(s *stall) { s.fences++ })
+	return func() { j.changeStall(func(s *stall) { s.fences-- }) }
+}
 
 // Excuse lifts any stall, and any low priority, until done is called. A frozen thread cannot be stopped by ptrace, nor die.
 func (j *Jail) Excuse() (done func()) { return j.excuse(1) }
@@ -93,7 +102,8 @@ func (j *Jail) applyStallLocked() {
 	j.applyPriorityLocked()
 	defer j.applyPriorityLocked()
 	thaw := func() { s.frozen = j.group.Thaw() != nil }
-	switch freeze := (s.wanted.Load() || s.held) && s.excused == 0; {
+	fenced := s.fences > 0 && s.wrap != nil // without one it has no programs yet, or has been killed
+	switch freeze := fenced || (s.wanted.Load() || s.held) && s.excused == 0; {
 	case freeze == s.frozen:
 	case freeze:
 		s.frozen = j.group.Freeze() == nil

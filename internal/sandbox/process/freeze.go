@@ -64,6 +64,7 @@ func (s *Sandbox) freeze(ctx context.Context, toMove bool) (*Frozen, error) {
 
 // stopAll walks the tree until two walks agree. By then nothing runs that could change it.
 func (f *Frozen) stopAll(ctx context.Context) error {
+	f.stoppingAll = true
 	same := func(a, b *frozenProcess) bool { return a.pid == b.pid && slices.Equal(a.threads, b.threads) }
 	ctx, cancel := context.WithTimeout(ctx, longestFreeze)
 	defer cancel()
@@ -75,6 +76,8 @@ func (f *Frozen) stopAll(ctx context.Context) error {
 			return err
 		}
 		if err == nil && f.processes != nil && slices.EqualFunc(found, f.processes, same) {
+			f.stoppingAll = false
+			f.sandbox.gate.noteCaughtAll(true)
 			for _, p := range found {
 				resumeTransfers(p.threads)
 			}
@@ -127,7 +130,17 @@ func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 }
 
 // Thaw lets the sandbox run on. After Thaw or Kill, both do nothing.
-func (f *Frozen) Thaw() { f.end.Do(f.resume) }
+func (f *Frozen) Thaw() {
+	f.end.Do(func() {
+		if f.stoppingAll { // that has failed, but it has cut calls short
+			_ = f.tracer.Do(func() error {
+				f.restartCalls(func() {})
+				return nil
+			})
+		}
+		f.resume()
+	})
+}
 
 // Kill ends the frozen processes without letting them run again. Init stays.
 func (f *Frozen) Kill() {

@@ -14,9 +14,17 @@ type gate struct {
 	changed     sync.Cond
 	held        bool
 	interrupted map[int]bool
+	// caughtAll says that no thread can run an instruction of its own before the holder has restarted its call.
+	caughtAll bool
 }
 
 func (g *gate) enter(ctx context.Context) error {
+	_, err := g.enterOr(ctx, nil)
+	return err
+}
+
+// enterOr is enter, unless the holder has caught all threads. Then it calls thaw, if there is one, before any is let go.
+func (g *gate) enterOr(ctx context.Context, thaw func()) (entered bool, err error) {
 	defer context.AfterFunc(ctx, func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
@@ -25,13 +33,17 @@ func (g *gate) enter(ctx context.Context) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for g.held {
+		if g.caughtAll && thaw != nil {
+			thaw()
+			return false, nil
+		}
 		if err := ctx.Err(); err != nil {
-			return err
+			return false, err
 		}
 		g.changed.Wait()
 	}
 	g.held, g.interrupted = true, map[int]bool{}
-	return nil
+	return true, nil
 }
 
 // enterFor takes the gate on behalf of a thread, unless the holder interrupts that thread first. Then it calls
@@ -57,10 +69,18 @@ func (g *gate) noteInterrupted(tid int, interrupted bool) {
 	g.changed.Broadcast()
 }
 
+func (g *gate) noteCaughtAll(caught bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.caughtAll = caught
+	g.changed.Broadcast()
+}
+
 // leave calls resume, which lets the stopped threads go, and gives up the gate.
 func (g *gate) leave(resume func()) {
 	g.mu.Lock()
 	clear(g.interrupted)
+	g.caughtAll = false
 	g.mu.Unlock()
 	resume()
 	g.mu.Lock()

@@ -118,6 +118,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	if err := s.gate.enter(ctx); err != nil {
 		return nil, err
 	}
+	s.gate.noteCaughtAll(true)
 	tracer := tracee.NewTracer()
 	defer s.gate.leave(tracer.Close) // which starts the programs
 	s.ownCalls.Store(true)

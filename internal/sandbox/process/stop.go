@@ -35,6 +35,8 @@ type stopper struct {
 	clock   schedClock
 	// toMove asks that threads stop where a restore could carry on: with no tie, if that can be helped.
 	toMove bool
+	// stoppingAll is set from the start of stopAll until that has succeeded.
+	stoppingAll bool
 }
 
 func newStopper(s *Sandbox) *stopper {
@@ -156,6 +158,10 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 		}
 		if slow == nil {
 			return nil
+		}
+		// A fence has frozen the sandbox halfway, and its thaw cannot have the gate.
+		if st.stoppingAll && round%patience == patience-1 && st.sandbox.frozen() {
+			st.interruptAll(ctx)
 		}
 		if err := tracee.Backoff(ctx, round); err != nil || round == patience {
 			status, _ := tracee.ReadFields(slow.TID, "status")

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,28 +26,37 @@ const (
 
 // HideFreeze calls thaw, which must undo a cgroup freeze, so that programs cannot tell that there was one. The freezer
 // interrupts calls as a signal does: dd would copy a short block, and a write to a pipe would end early. So each
-// thread is caught on its way out of the kernel. One that cannot be caught in time is left as the freezer left it.
+// thread is caught on its way out of the kernel. One that cannot be caught in time is left as the freezer left it,
+// and if it could tell, missed is called before it runs.
 // HideFreeze returns as soon as programs run again, so that nothing delays the next freeze.
-func (s *Sandbox) HideFreeze(thaw func()) {
+func (s *Sandbox) HideFreeze(thaw, missed func()) {
 	thaw = sync.OnceFunc(thaw)
 	defer thaw()
+	var caught atomic.Bool
 	attaching, attached := context.WithTimeout(context.Background(), attachTimeout)
 	defer attached()
 	defer func() {
-		if errors.Is(attaching.Err(), context.DeadlineExceeded) {
+		if !caught.Load() && errors.Is(attaching.Err(), context.DeadlineExceeded) {
 			slog.Warn("a sandbox was thawed before all its threads were caught, and may notice the stall")
+			missed()
 		}
 	}()
-	if s.gate.enter(attaching) != nil {
+	if entered, err := s.gate.enterOr(attaching, thaw); !entered {
+		caught.Store(err == nil)
 		return
 	}
 	go func() {
 		st := newStopper(s)
 		defer st.resume()
 		_ = st.tracer.Do(func() error {
-			st.interruptAll(attaching)
+			if !st.interruptAll(attaching) {
+				missed()
+			}
+			caught.Store(true)
 			thaw()
-			st.restartCalls(attached)
+			if st.restartCalls(attached); st.worthWaiting() {
+				missed()
+			}
 			return nil
 		})
 	}()
@@ -92,17 +104,25 @@ func (s *Sandbox) keepThawed(ctx context.Context) (done func(), ok bool) {
 	}
 }
 
-// interruptAll passes over the threads that are gone or traced.
-func (st *stopper) interruptAll(ctx context.Context) {
+// interruptAll passes over the threads that are gone or traced. It reports whether none of those could tell a freeze.
+func (st *stopper) interruptAll(ctx context.Context) (caught bool) {
+	caught = true
 	pids, _ := childrenOf(st.sandbox.init)
 	for i := 0; i < len(pids); i++ {
 		tids, _ := tracee.ListNumbers(pids[i], "task")
 		for _, tid := range tids {
 			children, _ := childrenOf(tid)
 			pids = append(pids, children...)
-			_, _ = st.interruptOnceFree(ctx, pids[i], tid)
+			if st.threads[tid] != nil {
+				continue
+			}
+			if _, err := st.interruptOnceFree(ctx, pids[i], tid); err != nil && mayBeCutShort(tid) {
+				caught = false
+			}
 		}
 	}
+	st.sandbox.gate.noteCaughtAll(caught)
+	return caught
 }
 
 // restartCalls lets no thread go, nor calls running, while another is about to stop. Restarting a call can run calls in a thread.
@@ -115,6 +135,7 @@ func (st *stopper) restartCalls(running func()) {
 	var restarted []*thread
 	var late bool // running has been called, so a freeze may come at any time
 	letGo := func() {
+		st.sandbox.gate.noteCaughtAll(false)
 		for _, t := range restarted {
 			t.sleep.shorten(t.Thread)
 			st.sandbox.noteSleep(t.TID, t.sleep)
@@ -137,7 +158,9 @@ func (st *stopper) restartCalls(running func()) {
 				if !thawed {
 					return // it runs no instruction before the next thaw, which restarts its call
 				}
-				st.settle(t)
+				if t.status == "" {
+					st.settle(t)
+				}
 				resumeTransfers([]*thread{t})
 				go done() // it can wait for the next thaw, which waits for the gate
 				restarted = append(restarted, t)
@@ -160,18 +183,21 @@ func (st *stopper) restartCalls(running func()) {
 // worthWaiting reports whether a thread that has yet to stop would notice if it were left: it waits, as for a page,
 // inside a call that the freeze has cut short. Once there is another freeze, that is for the next thaw.
 func (st *stopper) worthWaiting() bool {
-	if freezer := st.sandbox.freezer.Load(); freezer != nil && (*freezer).Frozen() {
-		return false
-	}
-	for tid := range st.threads {
-		// One look must decide: a thread that takes fault after fault runs between any two.
-		text, _ := tracee.ReadFile(tid, "syscall")
-		first, _, _ := strings.Cut(strings.TrimSpace(text), " ")
-		if nr, err := strconv.Atoi(first); first == "running" || err == nil && (failsWhenStopped[nr] || nr == unix.SYS_GETRANDOM || nr == unix.SYS_COPY_FILE_RANGE) {
-			return true
-		}
-	}
-	return false
+	return len(st.threads) > 0 && !st.sandbox.frozen() && slices.ContainsFunc(slices.Collect(maps.Keys(st.threads)), mayBeCutShort)
+}
+
+func (s *Sandbox) frozen() bool {
+	freezer := s.freezer.Load()
+	return freezer != nil && (*freezer).Frozen()
+}
+
+// mayBeCutShort reports whether a thread may be in a call that the kernel does not restart.
+func mayBeCutShort(tid int) bool {
+	// One look must decide: a thread that takes fault after fault runs between any two.
+	text, _ := tracee.ReadFile(tid, "syscall")
+	first, _, _ := strings.Cut(strings.TrimSpace(text), " ")
+	nr, err := strconv.Atoi(first)
+	return first == "running" || err == nil && (failsWhenStopped[nr] || nr == unix.SYS_GETRANDOM || nr == unix.SYS_COPY_FILE_RANGE)
 }
 
 // isRunnable tells a thread that is about to stop, or just has, from one that waits for a file system or for memory.

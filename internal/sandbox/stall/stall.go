@@ -13,6 +13,7 @@
 package stall
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -58,7 +59,7 @@ const Tolerated = time.Second
 // Lost is the time that one command has lost.
 type Lost struct {
 	By [none]time.Duration
-	// Interruption is the reason of the first fault that lasted longer than Tolerated, if any did.
+	// Interruption is the reason of the first fault that lasted longer than Tolerated, or was given to Interrupt.
 	Interruption string
 }
 
@@ -174,11 +175,15 @@ func (t *Tracker) Stalled(limit time.Duration) (reason string) {
 }
 
 // A Meter takes the holds of one sandbox.
-type Meter struct{ scope }
+type Meter struct {
+	scope
+	// forNext is the reason for which the next command is interrupted, if any.
+	forNext string
+}
 
 // NewMeter returns the Meter of a new sandbox. It needs no closing.
 func (t *Tracker) NewMeter() *Meter {
-	return &Meter{scope{tracker: t, accounts: map[*Account]struct{}{}}}
+	return &Meter{scope: scope{tracker: t, accounts: map[*Account]struct{}{}}}
 }
 
 // Reason says why the sandbox is held up now. It is empty if it is not.
@@ -186,6 +191,22 @@ func (m *Meter) Reason() string {
 	m.tracker.lock()
 	defer m.tracker.mu.Unlock()
 	return m.inForceLocked().reason
+}
+
+// Interrupt interrupts the running commands, for something that we did to them, however little time it took.
+func (m *Meter) Interrupt(reason string) {
+	m.tracker.lock()
+	defer m.tracker.mu.Unlock()
+	for a := range m.accounts {
+		a.lost.Interruption = cmp.Or(a.lost.Interruption, reason)
+	}
+}
+
+// InterruptNext interrupts the next command, which may report the work of a job that belongs to none.
+func (m *Meter) InterruptNext(reason string) {
+	m.tracker.lock()
+	defer m.tracker.mu.Unlock()
+	m.forNext = reason
 }
 
 // Charging reports whether the sandbox has an open Account.
@@ -221,6 +242,7 @@ func (m *Meter) Open(before Lost) *Account {
 	now := m.tracker.lock()
 	defer m.tracker.mu.Unlock()
 	a := &Account{meter: m, lost: before, through: now}
+	a.lost.Interruption, m.forNext = cmp.Or(before.Interruption, m.forNext), ""
 	m.accounts[a] = struct{}{}
 	m.tracker.accounts[a] = struct{}{}
 	return a

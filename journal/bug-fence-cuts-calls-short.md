@@ -1,0 +1,26 @@
+# The fence cut system calls short
+
+**Ids:** KN-1, and KN-26 for fences.
+
+**How it showed.** `python3 -uc 'print("x"*999999)' | slow-reader | wc -c` printed 65537 and exited with 0, after a fence of 0.06 s. A background job
+got that after a fence of any length.
+
+**Cause.** The freezer ends a call as a signal does. `HideFreeze` restarts such calls, but the warden thawed the group of all sandboxes without it.
+
+**Fix.** After each freeze the warden asks the daemon to take over, and does not thaw before it has. The daemon freezes each jail by itself, whatever excuse
+that has. Once the warden has thawed, it lets them go through `HideFreeze`, a bounded number at a time. The renewal waits for none of this, and since the
+warden begins the exchange, a fence that closes just before a renewal is covered too.
+
+A capture, a restore or a copy-up holds the gate that `HideFreeze` needs. One that has every thread now says so, and the thaw goes ahead under it. One
+that a fence meets halfway catches the remaining threads itself. If a thread still cannot be caught, as under a debugger, the sandbox's running
+commands and its next one are `Interrupted`.
+
+A sibling turned up: a freeze that failed, as for one traced process, did not restart the writes that it had cut short in the others. It does now.
+
+**Test.** `TestABackgroundJobCannotTellAFence` (test/e2e), `TestFreezesCutNoCallShort` (sandbox) and `TestThawsOnlyOnceTheDaemonHasTakenOver` (warden). Without
+the takeover the first counted 65536 bytes. So did `AFenceDuringACapture` and `ARefusedCapture`, each without its part of the fix.
+
+**Cost.** After a fence each sandbox's threads are stopped once, and that time is charged as `fence`. Warden and daemon exchange three new messages; they are
+always the same binary. The mark for the next command does not survive a pause. A call that is missed after a hold for memory or disk is still only logged.
+
+**Attempts to break it.** None yet.
