@@ -35,8 +35,8 @@ type instance struct {
 	*sandbox.Sandbox
 	// began is the record that it started from. It never changes.
 	began *ledger.Sandbox
-	// captureFailed says that a pause has failed for a reason that waiting for etcd or the store will not cure.
-	captureFailed atomic.Bool
+	// unexplained says that a pause has failed to capture it, although etcd, the store and the disk were well.
+	unexplained atomic.Bool
 }
 
 var errMoved = api.Errorf(api.Moved, "the sandbox is not on this host")
@@ -198,7 +198,7 @@ func (h *Host) failLocked(b *box, cause error) {
 	slog.Error("a sandbox has failed as a whole", "sandbox", b.id, "error", cause)
 	h.endLocked(b)
 	failure := failureOf(cause)
-	if failure == nil {
+	if failure == nil || errors.Is(cause, sandbox.ErrClosed) {
 		failure = &api.Failure{Kind: api.SandboxLost, Message: "it ended unexpectedly"}
 	}
 	err := h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {

@@ -13,13 +13,36 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox"
 )
 
-// A stopping host drops nothing that it could keep (rule 9). It waits for etcd and the store until it
-// is killed. It gives up only on what it cannot capture, and then saves the sandbox's files alone.
+// A stopping host drops nothing that it could keep (rule 9). It waits for etcd, the store and room on its
+// disk until it is killed. It gives up only on what it cannot capture, and then saves the sandbox's files alone.
 const (
 	// captureTries is how often a capture may fail for a reason of its own. Each try waits out state that passes by itself.
 	captureTries = 2
-	leaveRetry   = time.Second
+	// unexplainedPatience is how long it may keep failing for reasons that could be the host's, but are not known to be.
+	unexplainedPatience = 2 * time.Minute
+	leaveRetry          = time.Second
 )
+
+// captureFailures are the failed tries at one sandbox.
+type captureFailures struct {
+	own              int
+	unexplainedSince time.Time
+}
+
+// hopeless adds a failure, and reports whether to give up.
+func (f *captureFailures) hopeless(now time.Time, kind api.Failure_Kind, unexplained bool) bool {
+	switch {
+	case !passes(kind):
+		f.own++
+	case !unexplained:
+		f.unexplainedSince = time.Time{}
+	case f.unexplainedSince.IsZero():
+		f.unexplainedSince = now
+	}
+	return f.own >= captureTries || !f.unexplainedSince.IsZero() && now.Sub(f.unexplainedSince) >= unexplainedPatience
+}
+
+func passes(kind api.Failure_Kind) bool { return kind == api.Unavailable || kind == api.Refused }
 
 // leave pauses everything and retires. What cannot be saved is lost, explicitly.
 func (h *Host) leave() error {
@@ -36,7 +59,7 @@ func (h *Host) leave() error {
 // saveAll returns when no sandbox is left here, or the incarnation has ended. Its error names those whose files were lost.
 func (h *Host) saveAll() error {
 	var errs []error
-	done, failures := map[string]bool{}, map[string]int{}
+	done, failures := map[string]bool{}, map[string]captureFailures{}
 	// Forks that had reserved room may still be recorded, so look until none is left.
 	for delay := time.Duration(0); sleep(h.life, delay); {
 		delay = 0
@@ -58,17 +81,16 @@ func (h *Host) saveAll() error {
 		uncapturable := map[string]*api.Failure{}
 		for _, outcome := range h.pauseAll(h.life, ids, pause{}) {
 			id, in, kind := outcome.Id, h.running(outcome.Id), outcome.Failure.GetKind()
-			passing := kind == api.Unavailable || kind == api.Refused
 			switch {
 			case kind == 0:
 				continue
-			case kind == api.NotFound || in == nil && !passing: // it is destroyed, lost or elsewhere
+			case kind == api.NotFound || in == nil && !passes(kind): // it is destroyed, lost or elsewhere
 				done[id] = true
 				continue
-			case in != nil && (in.captureFailed.Swap(false) || !passing):
-				failures[id]++
 			}
-			if failures[id] >= captureTries {
+			failed := failures[id]
+			hopeless := failed.hopeless(time.Now(), kind, in != nil && in.unexplained.Swap(false))
+			if failures[id] = failed; hopeless {
 				uncapturable[id] = outcome.Failure
 			} else {
 				slog.Warn("a sandbox is not saved yet; trying again", "sandbox", id, "error", outcome.Failure.Message)
@@ -177,17 +199,14 @@ func (h *Host) publishFilesLocked(b *box, capture *sandbox.Capture, lost *api.Fa
 }
 
 func (h *Host) captureFiles(in *instance) (*sandbox.Capture, error) {
-	for failures := 0; ; {
+	for failed := (captureFailures{}); ; {
 		ctx, done, err := h.runtime.Alone(h.life)
 		if err != nil {
 			return nil, err
 		}
 		capture, err := h.stop(ctx, in, pause{alone: true}, in.StopWithoutProcesses)
 		done()
-		if in.captureFailed.Swap(false) {
-			failures++
-		}
-		if err == nil || failures >= captureTries || !sleep(h.life, leaveRetry) {
+		if err == nil || in.Err() != nil || failed.hopeless(time.Now(), api.KindOf(err), in.unexplained.Swap(false)) || !sleep(h.life, leaveRetry) {
 			return capture, err
 		}
 	}

@@ -251,9 +251,21 @@ func (h *Host) Park(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes,
 	})
 }
 
+// destroyPatience is how long Destroy waits for boxes before it kills their sandboxes.
+const destroyPatience = time.Second
+
 // Destroy implements Host.
 func (h *Host) Destroy(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
+	// A box may be locked for a capture that only killing will end (rule 12). If the caller then gives up, watch records the loss.
+	impatient := time.AfterFunc(destroyPatience, func() {
+		for _, id := range req.Ids {
+			if in := h.running(id); in != nil {
+				go in.Destroy()
+			}
+		}
+	})
 	boxes, err := h.lock(ctx, req.Ids...)
+	impatient.Stop()
 	if err != nil {
 		return nil, err
 	}

@@ -23,9 +23,7 @@ const (
 	// pauseGroup is how many sandboxes share an upload. More would fill packs
 	// better, but would stay stopped, and in scratch, for longer.
 	pauseGroup = 32
-	// stopTimeout keeps one sandbox from using up the time of those that are paused with it.
-	stopTimeout = 2 * time.Minute
-	// A capture that has taken slowCapture lets others of its group be written meanwhile.
+	// A capture that has taken slowCapture lets others of its group be written and committed meanwhile.
 	slowCapture = 3 * time.Second
 	// commitInterval is how often a long pause looks for sandboxes whose packs have reached the store.
 	commitInterval = time.Second
@@ -144,15 +142,21 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 		}
 	}
 	var pending []*stopped
-	for left := len(saves); left > 0; {
+	var lastAdded time.Time // zero if none has been since the last cut
+	for left, cut := len(saves), false; left > 0; {
 		select {
 		case s := <-added:
 			pending = append(pending, s)
 			left--
+			lastAdded = time.Now()
 		case <-time.After(commitInterval):
 		}
+		if !lastAdded.IsZero() && time.Since(lastAdded) >= slowCapture {
+			_ = up.Cut(ctx) // a failure is the upload's, and the flush reports it
+			lastAdded, cut = time.Time{}, true
+		}
 		// A smaller upload may yet be written again under another name (resend.go), and takes no time anyway.
-		if up.Bytes() > mostResent {
+		if cut || up.Bytes() > mostResent {
 			pending = h.commitStoredLocked(pending, up, how)
 		}
 	}
@@ -290,19 +294,17 @@ func (h *Host) stop(ctx context.Context, in *instance, how pause, capture func(c
 		return nil, err
 	}
 	defer done()
-	stopCtx, cancel := context.WithTimeout(ctx, stopTimeout)
+	watching, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sawOutage := h.watchForOutage(stopCtx)
-	c, err := capture(stopCtx)
-	switch {
-	case err == nil || ctx.Err() != nil || api.KindOf(err) == api.Refused && !how.alone:
+	sawOutage, failedReads := h.watchForOutage(watching), h.chunks.Stats().StoreFailures
+	c, err := capture(ctx)
+	switch refused := api.KindOf(err) == api.Refused; {
+	case err == nil || ctx.Err() != nil || refused && (!how.alone || h.governor.DiskIsShort(in.CaptureBytes())):
 		return c, err
-	case api.KindOf(err) != api.Refused && (sawOutage.Load() || h.inOutage(ctx)):
+	case !refused && (sawOutage.Load() || h.inOutage(ctx)):
 		return nil, api.Errorf(api.Unavailable, "it was not captured while etcd or the store was away: %v", err)
-	case stopCtx.Err() != nil:
-		err = api.Errorf(api.Uncapturable, "it was not captured within %v: %v", stopTimeout, err)
 	}
-	in.captureFailed.Store(true)
+	in.unexplained.Store(h.chunks.Stats().StoreFailures == failedReads)
 	return nil, err
 }
 

@@ -15,11 +15,7 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-const (
-	spareUploads = 4
-	// captureTimeout ends a snapshot's capture. Its upload fails only when nothing moves.
-	captureTimeout = 5 * time.Minute
-)
+const spareUploads = 4
 
 // An upload is open in the ledger (rule 2) until close, or until a commit closes it.
 type upload struct {
@@ -128,10 +124,8 @@ func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (
 }
 
 func (h *Host) snapshotLocked(ctx context.Context, b *box, in *instance, snap *ledger.Snapshot, timing *api.Timing) error {
-	captureCtx, cancel := context.WithTimeout(ctx, captureTimeout)
-	defer cancel()
 	began := time.Now()
-	capture, err := in.Snapshot(captureCtx)
+	capture, err := in.Snapshot(ctx)
 	if err != nil {
 		return err
 	}

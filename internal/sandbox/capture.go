@@ -51,12 +51,12 @@ func (c *Capture) Release() { c.release() }
 func (s *Sandbox) Snapshot(ctx context.Context) (*Capture, error) {
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
-	c, err := s.snapshot(ctx)
+	c, err := watched(ctx, s, s.snapshot, (*Capture).Release)
 	if errors.Is(err, budget.ErrShort) {
 		var done func()
 		if ctx, done, err = s.rt.Alone(ctx); err == nil {
 			defer done()
-			c, err = s.snapshot(ctx)
+			c, err = watched(ctx, s, s.snapshot, (*Capture).Release)
 		}
 	}
 	return c, s.explain(err)
@@ -79,8 +79,14 @@ func (s *Sandbox) snapshot(ctx context.Context) (*Capture, error) {
 // while the capture is saved. Calls wait until Continue or Destroy. If Stop
 // fails, the sandbox runs on. If it is refused, it may succeed under Runtime.Alone.
 func (s *Sandbox) Stop(ctx context.Context) (*Capture, error) {
-	ctx, cancel := s.bind(ctx)
-	defer cancel()
+	c, err := watched(ctx, s, s.stop, func(c *Capture) {
+		c.Release()
+		s.Continue()
+	})
+	return c, s.explain(err)
+}
+
+func (s *Sandbox) stop(ctx context.Context) (*Capture, error) {
 	if err := s.acquire(ctx, wholeGate); err != nil {
 		return nil, s.explain(err)
 	}
@@ -168,10 +174,13 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 	if p.optional {    // then memory is short, and so it will not stay there
 		sink.Compress()
 	}
+	if p.leaves && budget.IsAlone(ctx) {
+		sink.UseReserve()
+	}
 	r := s.current()
 	if r == nil {
 		at := &instant{clocks: s.clocks(), commands: s.commands.save(), image: s.image}
-		if s.processesDropped {
+		if s.processesDropped.Load() {
 			at.commands.Commands = nil // but their keys stay, so that none runs twice
 		}
 		var err error

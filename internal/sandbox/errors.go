@@ -31,7 +31,7 @@ func classify(err error) error {
 	switch {
 	case err == nil || errors.As(err, &typed):
 		return err
-	case errors.As(err, &uncapturable), isAny(err, disk.ErrTooDeep, disk.ErrTooManyNames, budget.ErrTooLarge):
+	case errors.As(err, &uncapturable), errors.Is(err, tracee.ErrFlooded), isAny(err, disk.ErrTooDeep, disk.ErrTooManyNames, budget.ErrTooLarge):
 		kind = api.Uncapturable
 	case errors.As(err, &incompatible):
 		kind = api.Incompatible

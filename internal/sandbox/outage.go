@@ -53,6 +53,9 @@ func (rt *Runtime) watchOutages(ctx context.Context) {
 		case <-ticker.C:
 		}
 		current := probe.outage(ctx)
+		if !current.since.IsZero() && time.Since(current.since) > stall.Tolerated || rt.cfg.Fenced != nil && rt.cfg.Fenced() {
+			rt.lastOutage.Store(new(time.Now()))
+		}
 		waiting := map[*Sandbox]*outageWait{}
 		if !current.since.IsZero() {
 			for _, s := range rt.list() {

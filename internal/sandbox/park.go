@@ -25,19 +25,23 @@ const (
 // not. Outside connections are reset. It wakes for a call or its next timer;
 // one that was busy asks to wake at once, and so queues at Config.AdmitWake.
 func (s *Sandbox) Park(ctx context.Context) error {
-	ctx, cancel := s.bind(ctx)
-	defer cancel()
-	if err := s.acquire(ctx, wholeGate); err != nil {
-		return s.explain(err)
-	}
-	defer s.gate.Release(wholeGate)
-	_, err := s.park(ctx, 0)
+	_, err := watched(ctx, s, func(ctx context.Context) (bool, error) {
+		if err := s.acquire(ctx, wholeGate); err != nil {
+			return false, err
+		}
+		defer s.gate.Release(wholeGate)
+		return s.park(ctx, 0)
+	}, nil)
 	return s.explain(err)
 }
 
 // ParkIfIdle parks the sandbox if no program could notice, and reports whether
 // it did. It never waits for a call or a capture, and gives way to a call.
 func (s *Sandbox) ParkIfIdle(ctx context.Context) (bool, error) {
+	return watched(ctx, s, s.parkIfIdle, nil)
+}
+
+func (s *Sandbox) parkIfIdle(ctx context.Context) (bool, error) {
 	if s.inCall() || !s.gate.TryAcquire(wholeGate) {
 		return false, nil
 	}
@@ -57,6 +61,10 @@ func (s *Sandbox) ParkIfIdle(ctx context.Context) (bool, error) {
 // they touch again. Unlike parking it costs the next call next to nothing. It never waits for a call or a capture,
 // gives way to a call, and reports whether it got to try.
 func (s *Sandbox) Offload(ctx context.Context) (tried bool, err error) {
+	return watched(ctx, s, s.offloadIfIdle, nil)
+}
+
+func (s *Sandbox) offloadIfIdle(ctx context.Context) (tried bool, err error) {
 	if s.inCall() || !s.gate.TryAcquire(wholeGate) {
 		return false, nil
 	}
@@ -74,20 +82,23 @@ func (s *Sandbox) Offload(ctx context.Context) (tried bool, err error) {
 // OffloadNow is Offload for a sandbox that need not be idle. It waits for calls and captures, and tries again
 // for a while if it is refused.
 func (s *Sandbox) OffloadNow(ctx context.Context) error {
-	ctx, cancel := s.bind(ctx)
-	defer cancel()
+	_, err := watched(ctx, s, s.offloadNow, nil)
+	return s.explain(err)
+}
+
+func (s *Sandbox) offloadNow(ctx context.Context) (tried bool, err error) {
 	if err := s.acquire(ctx, wholeGate); err != nil {
-		return s.explain(err)
+		return false, err
 	}
 	defer s.gate.Release(wholeGate)
 	r := s.current()
 	if r == nil {
-		return nil // it is parked
+		return false, nil // it is parked
 	}
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		_, err := s.offload(ctx, r)
+		tried, err := s.offload(ctx, r)
 		if api.KindOf(err) != api.Uncapturable || time.Since(began) > transientPatience {
-			return err
+			return tried, err
 		}
 	}
 }
@@ -221,7 +232,7 @@ func (s *Sandbox) wake(ctx context.Context) error {
 		return err
 	}
 	defer s.gate.Release(wholeGate)
-	if s.processesDropped {
+	if s.processesDropped.Load() {
 		return api.Errorf(api.Unavailable, "the sandbox's host is stopping")
 	}
 	defer phase.Enter(ctx, phase.Restore)()

@@ -117,7 +117,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	}
 	go func() {
 		s.watchLimit(r)
-		if s.current() == r && s.checkOverrun() == nil {
+		if s.current() == r && !s.processesDropped.Load() && s.checkOverrun() == nil {
 			why := "the sandbox's init was killed"
 			if j.Cgroup().OOMKills() > 0 {
 				why += ", and the sandbox had passed its own memory limit"

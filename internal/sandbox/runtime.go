@@ -27,6 +27,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
@@ -103,6 +104,11 @@ type Runtime struct {
 	// connect is a variable so that tests can fail the step that follows a restore.
 	connect func(*commands, *jail.Jail, map[uint64]*os.File) error
 	stop    context.CancelFunc
+	// silence is longestSilence, but in tests.
+	silence time.Duration
+	began   time.Time
+	// lastOutage is when the host was last fenced, or the store or lazyfs did not answer. It is nil if never.
+	lastOutage atomic.Pointer[time.Time]
 	// waitsForStore is set by WaitForStore.
 	waitsForStore atomic.Bool
 	// work counts background loops, and sandboxes until they are freed.
@@ -155,6 +161,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect
 	rt.ceiling = limit
+	rt.silence, rt.began = longestSilence, time.Now()
 	rt.pager, err = pager.New(pager.Config{
 		Dir: cfg.Dir, Chunks: cfg.Chunks, Keeper: cfg.Keeper, Shortage: rt.sharedShortage, Room: rt.readAheadRoom,
 	})

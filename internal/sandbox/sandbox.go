@@ -69,6 +69,10 @@ type Sandbox struct {
 	// held is what Hold has asked for. holding orders the changes that apply it.
 	held    atomic.Bool
 	holding sync.Mutex
+	// progress is when a capture last made any, counted from Runtime.began.
+	progress atomic.Int64
+	// processesDropped is set by StopWithoutProcesses. It then never wakes.
+	processesDropped atomic.Bool
 	// scratchHeld is for ScratchBytes.
 	scratchHeld atomic.Uint64
 
@@ -84,8 +88,6 @@ type Sandbox struct {
 	root  *os.File       // a mount of it for file calls
 	image *process.Image // what to wake from; its packs are held
 	ran   bool           // its programs have been let go
-	// processesDropped is set by StopWithoutProcesses. It then never wakes.
-	processesDropped bool
 	// hotMemory is the addresses that its processes read first after a start.
 	hotMemory []snapshot.Range
 	// keptFiles and keptImage are the daemon's memory in the disk's last capture, and in image.
@@ -98,6 +100,9 @@ type Sandbox struct {
 	// endStop ends the hold that Stop began.
 	endStop func()
 	started bool // it has been resident
+	// stuck is ended by getStuck, and then replaced when the work that was left behind ends (watchdog.go).
+	stuck    context.Context
+	getStuck context.CancelFunc
 	// background has the tasks that are under way, and give way to a call.
 	background []*backgroundTask
 	calls      int
@@ -158,6 +163,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
 	s.warnings = state.Warnings
 	s.life, s.finish = context.WithCancelCause(context.Background())
+	s.stuck, s.getStuck = context.WithCancel(context.Background())
 	s.stalls = rt.stalls.NewMeter()
 	if !opts.Child {
 		chargePause(state.Commands)
@@ -296,7 +302,7 @@ func (s *Sandbox) explain(err error) error {
 
 // acquire takes that much of the gate of a sandbox that has not ended.
 func (s *Sandbox) acquire(ctx context.Context, weight int64) error {
-	if err := s.gate.Acquire(ctx, weight); err != nil {
+	if err := s.awaitGate(ctx, weight); err != nil {
 		return err
 	}
 	if err := s.life.Err(); err != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// actionTimeout ends a park or an offload that gets nowhere.
+	// actionTimeout ends an action that can be taken up again. A park cannot, and has its own limit, on silence.
 	actionTimeout = time.Minute
 	// scratchAge is how long a capture may stay in memory only, in case it is uploaded or woken by then.
 	scratchAge = 500 * time.Millisecond
@@ -130,9 +130,9 @@ func (g *Governor) do(ctx context.Context, m *member, action policy.Action) (don
 	case policy.Offload:
 		return m.offload(ctx)
 	case policy.ParkIdle:
-		return m.ParkIfIdle(ctx)
+		return m.ParkIfIdle(g.life)
 	case policy.ParkBusy:
-		err = m.Park(ctx)
+		err = m.Park(g.life)
 	case policy.Displace:
 		err = g.displace(m, action.Why)
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// lastDisk is for metadata. Not even a pause takes it.
-	lastDisk = 64 << 20
+	// lastDisk is for metadata. Only a pause that is alone takes any of it, and at most pauseReserve.
+	lastDisk, pauseReserve = 64 << 20, 48 << 20
 	// freeingTime is how long the room of sandboxes that have left may take to show.
 	freeingTime = 3 * time.Second
 	// unknownMemory has measure ask each sandbox.
@@ -68,7 +68,7 @@ func (d *diskAccount) measure(memory uint64) {
 			largest = max(largest, m.CaptureBytes())
 		}
 	}
-	g.config.Scratch.Spare(dirty + lastDisk)
+	g.config.Scratch.Spare(dirty+lastDisk, pauseReserve)
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -133,6 +133,14 @@ func (d *diskAccount) admitPause(ctx context.Context, bytes uint64, alone bool) 
 			return func() {}, nil
 		}
 	}
+}
+
+// DiskIsShort reports whether a capture that writes that much may have failed for want of disk.
+func (g *Governor) DiskIsShort(bytes uint64) bool {
+	g.disk.measure(unknownMemory)
+	g.disk.mu.Lock()
+	defer g.disk.mu.Unlock()
+	return g.disk.free < bytes+lastDisk
 }
 
 // Paused notes that a sandbox has left for storage. Its disk is freed in the background.

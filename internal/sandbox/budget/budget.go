@@ -53,6 +53,9 @@ func (p *Pool) Alone(ctx context.Context) (_ context.Context, done func(), err e
 	}
 }
 
+// IsAlone reports whether ctx comes from Alone.
+func IsAlone(ctx context.Context) bool { return ctx.Value(aloneKey{}) != nil }
+
 // An Account is one capture's spending.
 type Account struct {
 	pool  *Pool
@@ -65,7 +68,7 @@ type Account struct {
 
 // Open returns an account, and a context by which Spend finds it.
 func (p *Pool) Open(ctx context.Context) (context.Context, *Account) {
-	a := &Account{pool: p, alone: ctx.Value(aloneKey{}) != nil}
+	a := &Account{pool: p, alone: IsAlone(ctx)}
 	return context.WithValue(ctx, accountKey{}, a), a
 }
 

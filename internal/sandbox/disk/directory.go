@@ -223,6 +223,7 @@ func (c *capture) scanChildren(f *frame, old []child) ([]child, error) {
 		if c.ctx.Err() != nil {
 			break
 		}
+		snapshot.NoteProgress(c.ctx)
 		if err := unix.Fstatat(f.upper, was.name, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 			c.fail(fmt.Errorf("%s: %w", was.name, err))
 			break

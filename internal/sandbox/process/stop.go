@@ -53,6 +53,9 @@ func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) 
 		if err != nil {
 			return nil, errors.Join(errUnsettled, err)
 		}
+		if err := st.refuseTraced(tids); err != nil {
+			return nil, err
+		}
 		var threads []*thread
 		settled := true
 		for _, tid := range tids {
@@ -77,6 +80,21 @@ func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) 
 			return threads, nil
 		}
 	}
+}
+
+// refuseTraced is for the threads of one process. Attaching to any waits for an exec, and an exec waits until
+// its other threads have been reaped, which a debugger need never do.
+func (st *stopper) refuseTraced(tids []int) error {
+	for _, tid := range tids {
+		if len(tids) == 1 || st.threads[tid] != nil {
+			continue
+		}
+		status, _ := tracee.ReadFields(tid, "status") // empty if it has gone
+		if tracer := int(status.Uint("TracerPid", 10)); tracer != 0 && unix.Tgkill(unix.Getpid(), tracer, 0) != nil && unix.Kill(tracer, 0) == nil {
+			return transient(status, "it is being traced with ptrace")
+		}
+	}
+	return nil
 }
 
 func (st *stopper) interrupt(tid int) (*thread, error) {

@@ -110,15 +110,17 @@ func (st *stopper) interruptAll(ctx context.Context) (caught bool) {
 	pids, _ := childrenOf(st.sandbox.init)
 	for i := 0; i < len(pids); i++ {
 		tids, _ := tracee.ListNumbers(pids[i], "task")
+		traced := st.refuseTraced(tids) != nil && slices.ContainsFunc(tids, hasExited)
 		for _, tid := range tids {
 			children, _ := childrenOf(tid)
 			pids = append(pids, children...)
 			if st.threads[tid] != nil {
 				continue
 			}
-			if _, err := st.interruptOnceFree(ctx, pids[i], tid); err != nil && mayBeCutShort(tid) {
-				caught = false
+			if !traced {
+				_, _ = st.interruptOnceFree(ctx, pids[i], tid)
 			}
+			caught = caught && (st.threads[tid] != nil || !mayBeCutShort(tid))
 		}
 	}
 	st.sandbox.gate.noteCaughtAll(caught)
@@ -198,6 +200,11 @@ func mayBeCutShort(tid int) bool {
 	first, _, _ := strings.Cut(strings.TrimSpace(text), " ")
 	nr, err := strconv.Atoi(first)
 	return first == "running" || err == nil && (failsWhenStopped[nr] || nr == unix.SYS_GETRANDOM || nr == unix.SYS_COPY_FILE_RANGE)
+}
+
+func hasExited(tid int) bool {
+	status, _ := tracee.ReadFields(tid, "status") // empty if it has gone
+	return isDead(status)
 }
 
 // isRunnable tells a thread that is about to stop, or just has, from one that waits for a file system or for memory.

@@ -3,6 +3,7 @@ package tracee
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -91,12 +92,21 @@ func (t *Thread) resume(request int) error {
 	return nil
 }
 
-// absorb deals with a stop that our own code did not ask for.
-func (t *Thread) absorb(status unix.WaitStatus) error {
+// ErrFlooded reports a thread that never gets to make a call for us, as a timer stops it again at once.
+var ErrFlooded = errors.New("it gets signals that cannot be blocked faster than it can run")
+
+// absorb deals with a stop that our own code did not ask for. absorbed counts those of one call.
+func (t *Thread) absorb(status unix.WaitStatus, absorbed *int) error {
+	const mostAbsorbed, firstQueued = 1000, 32
+	if *absorbed++; *absorbed > mostAbsorbed {
+		return fmt.Errorf("thread %d: %w", t.TID, ErrFlooded)
+	}
 	switch sig := status.StopSignal(); {
 	case event(status) != 0:
 	case sig == unix.SIGSTOP || sig == t.doorbell:
-		t.deferred = append(t.deferred, sig)
+		if sig >= firstQueued || !slices.Contains(t.deferred, sig) {
+			t.deferred = append(t.deferred, sig)
+		}
 	default: // all others are blocked, so this is a fault
 		return fmt.Errorf("thread %d got %v while making calls for us", t.TID, unix.SignalName(sig))
 	}
@@ -130,7 +140,7 @@ func (t *Thread) syscall(ip uint64, nr int, a [6]uint64, interrupt bool) (uint64
 	if err != nil {
 		return 0, err
 	}
-	for stops := 0; stops < 2; { // entry and exit
+	for stops, absorbed := 0, 0; stops < 2; { // entry and exit
 		if interrupt && stops == 1 {
 			_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0) // if it was killed, resume says so
 		}
@@ -147,7 +157,7 @@ func (t *Thread) syscall(ip uint64, nr int, a [6]uint64, interrupt bool) (uint64
 				_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(unix.SIGKILL), 0)
 				return 0, fmt.Errorf("thread %d ran other code than ours: %w", t.TID, ErrGone)
 			}
-		} else if err := t.absorb(status); err != nil {
+		} else if err := t.absorb(status, &absorbed); err != nil {
 			return 0, err
 		}
 	}

@@ -192,7 +192,8 @@ func (s *Scratch) Run(t *Thread, b *Batch) error {
 func (s *Scratch) finish(t *Thread, b *Batch) error {
 	table := s.Addr + codeSize
 	var regs unix.PtraceRegs
-	for {
+	var record uint64
+	for absorbed := 0; ; {
 		status, _, err := t.wait(0)
 		if err == nil {
 			err = getRegs(t.TID, &regs)
@@ -203,10 +204,13 @@ func (s *Scratch) finish(t *Thread, b *Batch) error {
 		if event(status) == 0 && status.StopSignal() == t.doorbell && regs.Rip == s.Addr+doorbellRung {
 			break
 		}
+		if regs.Rbx != record {
+			record, absorbed = regs.Rbx, 0
+		}
 		if e := event(status); e == unix.PTRACE_EVENT_FORK || e == unix.PTRACE_EVENT_CLONE {
 			err = t.adopt(b.callAt(regs.Rbx - table))
 		} else {
-			err = t.absorb(status)
+			err = t.absorb(status, &absorbed)
 		}
 		if err == nil {
 			err = t.resume(unix.PTRACE_CONT)

@@ -55,6 +55,7 @@ const (
 type Stats struct {
 	MemoryHits, DiskHits       int64
 	StoreReads, StoreReadBytes int64 // including those made for peers
+	StoreFailures              int64 // of those reads
 	PeerReads, PeerReadBytes   int64
 	PeerFailures               int64 // reads that went to the store after all
 	ServedBytes                int64 // to peers

@@ -169,6 +169,9 @@ func (c *Cache) readStore(s span) ([]byte, error) {
 	progress := c.storeReads.begin()
 	data, err := c.store.Get(progress.Watch(context.Background()), s.pack.String(), s.from, s.size())
 	c.storeReads.end(progress, err)
+	if err != nil {
+		c.count(func(s *Stats) { s.StoreFailures++ })
+	}
 	c.count(func(s *Stats) { s.StoreReads, s.StoreReadBytes = s.StoreReads+1, s.StoreReadBytes+int64(len(data)) })
 	return data, err
 }

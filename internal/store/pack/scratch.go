@@ -31,9 +31,9 @@ const (
 
 // Scratch is a directory of scratch packs. It counts each pack's users, and removes the file when none is left.
 type Scratch struct {
-	dir     string
-	spare   atomic.Uint64
-	sweeper pagecache.Sweeper
+	dir            string
+	spare, reserve atomic.Uint64
+	sweeper        pagecache.Sweeper
 
 	mu    sync.Mutex
 	users map[ID]int
@@ -63,12 +63,19 @@ func OpenScratch(dir string) (*Scratch, error) {
 // Dir returns the directory, for cache.Config.ScratchDir.
 func (s *Scratch) Dir() string { return s.dir }
 
-// Spare makes writers fail with ENOSPC once the disk has less than that free.
-func (s *Scratch) Spare(bytes uint64) { s.spare.Store(bytes) }
+// Spare makes writers fail with ENOSPC once the disk has less than that free. reserve is the part for UseReserve.
+func (s *Scratch) Spare(bytes, reserve uint64) {
+	s.spare.Store(bytes)
+	s.reserve.Store(reserve)
+}
 
-func (s *Scratch) checkSpare() error {
+func (s *Scratch) checkSpare(useReserve bool) error {
+	spare := s.spare.Load()
+	if useReserve {
+		spare -= min(spare, s.reserve.Load())
+	}
 	var disk unix.Statfs_t
-	if spare := s.spare.Load(); spare > 0 && unix.Statfs(s.dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < spare {
+	if spare > 0 && unix.Statfs(s.dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < spare {
 		return fmt.Errorf("the host's disk is short: %w", unix.ENOSPC)
 	}
 	return nil
@@ -142,6 +149,8 @@ type ScratchWriter struct {
 	lanes   [scratchLanes]lane
 	bytes   atomic.Int64
 
+	usesReserve bool
+
 	mu    sync.Mutex
 	packs []ID
 	err   error
@@ -158,6 +167,9 @@ type lane struct {
 
 // Compress has the writer compress, which suits chunks that will go to disk. Call it before any Add.
 func (w *ScratchWriter) Compress() { w.effort = chunk.Quick }
+
+// UseReserve lets the writer take the reserve that Spare has set. Call it before any Add.
+func (w *ScratchWriter) UseReserve() { w.usesReserve = true }
 
 var records = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -183,7 +195,7 @@ func (w *ScratchWriter) Add(_ context.Context, _ chunk.Hash, data []byte) (Locat
 		}
 	}
 	if at := int(l.size); at == 0 || at/checkBytes != (at+len(data))/checkBytes {
-		if err := w.note(w.scratch.checkSpare()); err != nil {
+		if err := w.note(w.scratch.checkSpare(w.usesReserve)); err != nil {
 			return Location{}, err
 		}
 	}

@@ -133,6 +133,7 @@ func inParallel(ctx context.Context, n, limit, perWorker int, fn func(i int) err
 		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
 			err := ctx.Err()
 			if err == nil {
+				NoteProgress(ctx)
 				err = fn(i)
 			}
 			if err != nil {

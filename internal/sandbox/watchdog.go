@@ -1,0 +1,130 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// Stopping threads and making calls in them means waiting in the kernel for what programs control, where no context
+// reaches. So such work runs beside its caller, who leaves it behind if it gets nowhere (rule 12). It has a limit on
+// silence, and none on its length. A sandbox whose work has been left behind is stuck until that ends, as killing it makes it.
+
+const (
+	// longestSilence is how long a capture may go without progress.
+	longestSilence = 2 * time.Minute
+	// Work that has been called off has one part in graceShare of that time to end.
+	graceShare = 24
+	// outageMemory is how long after an outage a sandbox may still be stuck for it.
+	outageMemory = 30 * time.Second
+)
+
+var errSilent = errors.New("no progress")
+
+// watched runs work, which takes the whole gate. If that succeeds after it has been left behind, undo gets its result.
+func watched[T any](ctx context.Context, s *Sandbox, work func(context.Context) (T, error), undo func(T)) (T, error) {
+	ctx, unbind := s.bind(ctx)
+	defer unbind()
+	ctx, callOff := context.WithCancelCause(snapshot.WithProgress(ctx, s.noteProgress))
+	defer callOff(nil)
+	var result T
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		err = s.contain(func() (err error) {
+			result, err = work(ctx)
+			return err
+		})
+	}()
+	if !s.awaitWork(done, callOff) {
+		unstuck := s.leaveBehind()
+		go func() {
+			<-done
+			if unstuck(); err == nil && undo != nil {
+				undo(result)
+			}
+		}()
+		var none T
+		return none, s.whyStuck()
+	}
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		err = api.Errorf(api.Unavailable, "its capture made no progress for %v: %v", s.rt.silence, err)
+	}
+	return result, err
+}
+
+func (s *Sandbox) noteProgress() { s.progress.Store(int64(time.Since(s.rt.began))) }
+
+// awaitWork reports whether done has been closed. Waiting for the gate is not silence while its holder makes progress.
+func (s *Sandbox) awaitWork(done <-chan struct{}, callOff func(error)) bool {
+	limit := s.rt.silence
+	for silent := time.Duration(0); silent < limit && s.life.Err() == nil; {
+		select {
+		case <-done:
+			return true
+		case <-s.life.Done():
+		case <-time.After(limit - silent):
+			silent = time.Since(s.rt.began) - time.Duration(s.progress.Load())
+		}
+	}
+	callOff(errSilent)
+	select {
+	case <-done:
+		return true
+	case <-time.After(limit / graceShare):
+		return false
+	}
+}
+
+// leaveBehind makes the sandbox stuck: whatever needs its gate fails, and its commands' deadlines run on.
+func (s *Sandbox) leaveBehind() (unstuck func()) {
+	slog.Warn("a capture does not end, and is left behind", "sandbox", s.id)
+	endStall := s.stalls.Begin(stall.Own, "its processes keep a capture from ending")
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.getStuck()
+	return func() {
+		endStall()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.stuck.Err() != nil {
+			s.stuck, s.getStuck = context.WithCancel(context.Background())
+		}
+	}
+}
+
+// whenStuck returns a context that has ended if the sandbox is stuck, or else will when it is.
+func (s *Sandbox) whenStuck() context.Context {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stuck
+}
+
+func (s *Sandbox) whyStuck() error {
+	if last := s.rt.lastOutage.Load(); last != nil && time.Since(*last) < outageMemory {
+		return api.Errorf(api.Unavailable, "a capture of the sandbox waits for etcd or the store")
+	}
+	return api.Errorf(api.Uncapturable, "the sandbox's processes have kept a capture from ending for over %v; it can only be destroyed or rolled back meanwhile", s.rt.silence)
+}
+
+// awaitGate waits for that much of the gate, unless the sandbox is stuck.
+func (s *Sandbox) awaitGate(ctx context.Context, weight int64) error {
+	if ctx.Err() == nil && s.gate.TryAcquire(weight) {
+		return nil
+	}
+	stuck := s.whenStuck()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(stuck, cancel)()
+	err := s.gate.Acquire(ctx, weight)
+	if err != nil && stuck.Err() != nil {
+		return s.whyStuck()
+	}
+	return err
+}

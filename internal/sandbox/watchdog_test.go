@@ -1,0 +1,125 @@
+package sandbox
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// leasedInterpreter holds an exec up for 45 s, and with it whoever attaches to that process.
+const leasedInterpreter = `cp /bin/true /interpreter; echo '#!/interpreter' >/script; chmod +x /script
+python3 -c '
+import fcntl, os, signal, time
+signal.signal(signal.SIGIO, lambda *_: open("/ready", "w"))
+fcntl.fcntl(os.open("/interpreter", os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK)
+if not os.fork(): os.execl("/script", "script")
+time.sleep(1000)' >/dev/null 2>&1 & echo $! >/pid
+until [ -e /ready ]; do sleep 0.02; done`
+
+var endlessPrograms = map[string]string{
+	"ATimerThatStops": `int main() {
+	timer_t t; struct sigevent e = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGSTOP};
+	struct itimerspec every = {{0, 1}, {1, 0}};
+	for (int i = 0; i < 16; i++) { timer_create(CLOCK_MONOTONIC, &e, &t); timer_settime(t, 0, &every, 0); }
+	for (;;) pause();
+}`,
+	"AnExecBesideATracedThread": `static volatile int tid;
+static void *idle(void *_) { tid = gettid(); pause(); return 0; }
+int main() {
+	pthread_t t; int p[2]; char c;
+	pthread_create(&t, 0, idle, 0); pipe(p);
+	while (!tid) {}
+	if (!fork()) { ptrace(PTRACE_SEIZE, tid, 0, 0); write(p[1], "", 1); pause(); }
+	read(p[0], &c, 1);
+	execl("/bin/true", "true", NULL);
+}`,
+}
+
+func TestCapturesEnd(t *testing.T) {
+	shared := newYard(t)
+	for name, program := range endlessPrograms {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := shared.create(t, nil)
+			source := "#define _GNU_SOURCE\n"
+			for header := range strings.FieldsSeq("pthread signal time unistd sys/ptrace") {
+				source += "#include <" + header + ".h>\n"
+			}
+			b.must(&api.ExecRequest{Stdin: []byte(source + program), Script: `gcc -w -pthread -xc -o /p -
+				/p >/dev/null 2>&1 & until grep -q ') [TZ]' /proc/$!/task/*/stat; do sleep 0.02; done`})
+			if c, err := b.Snapshot(t.Context()); err == nil { // a timer can be slow enough
+				c.Release()
+			} else {
+				wantKind(t, err, api.Uncapturable)
+			}
+			equal(t, b.sh("echo runs on"), "runs on\n")
+		})
+	}
+
+	y := shared.another(t, 1<<30, Config{})
+	y.silence = 8 * time.Second
+	stuck := func(t *testing.T, b box) {
+		b.sh("echo kept >/file; " + leasedInterpreter)
+		_, err := b.Stop(t.Context())
+		_, refusal := b.exec(&api.ExecRequest{Script: "true"})
+		if err == nil || refusal == nil || b.whenStuck().Err() == nil {
+			t.Fatalf("the capture gave %v, and a call %v", err, refusal)
+		}
+		if y.lastOutage.Load() == nil { // an overloaded machine may rightly have one
+			wantKind(t, err, api.Uncapturable)
+			wantKind(t, refusal, api.Uncapturable)
+		}
+	}
+	t.Run("OneThatIsStuckKeepsItsFiles", func(t *testing.T) {
+		t.Parallel()
+		b := y.create(t, nil)
+		stuck(t, b)
+		c, err := b.StopWithoutProcesses(t.Context())
+		check(t, err)
+		defer c.Release()
+		equal(t, y.start(t, c.Root, Options{}).sh("cat /file"), "kept\n")
+	})
+	t.Run("OneThatComesFreeRunsOn", func(t *testing.T) {
+		t.Parallel()
+		b := y.create(t, nil)
+		b.must(&api.ExecRequest{Target: key("k"), Script: "read", KeepStdin: true, Background: true, Timeout: durationpb.New(time.Hour)})
+		stuck(t, b)
+		for _, pid := range b.current().jail.Cgroup().PIDs() {
+			if status, _ := tracee.ReadFields(pid, "status"); status.Get("Name") == "python3" {
+				check(t, unix.Kill(pid, unix.SIGKILL))
+			}
+		}
+		eventually(t, "it is free", func() bool { return b.whenStuck().Err() == nil })
+		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+		equal(t, b.attach("k").exit.Code, 0)
+	})
+	t.Run("OneThatMovesHasNoLimit", func(t *testing.T) {
+		t.Parallel()
+		b := y.create(t, nil)
+		b.sh("head -c 8M /dev/zero | tr '\\0' x >/file")
+		// Its bytes are so slow to come that it takes longer than the limit.
+		began := time.Now()
+		c, err := watched(t.Context(), b.Sandbox, func(ctx context.Context) (*Capture, error) {
+			steps := make(chan struct{}, 1)
+			return b.Sandbox.snapshot(snapshot.WithProgress(ctx, func() {
+				steps <- struct{}{}
+				defer func() { <-steps }()
+				if snapshot.NoteProgress(ctx); time.Since(began) < y.silence*5/4 {
+					time.Sleep(y.silence / 10)
+				}
+			}))
+		}, nil)
+		check(t, err)
+		if c.Release(); time.Since(began) < y.silence*5/4 {
+			t.Error("the capture did not report its progress")
+		}
+	})
+}

@@ -1,0 +1,27 @@
+# A capture that never ended wedged its pause group, `destroy` and the host's shutdown
+
+**Ids:** SEC-2.
+
+**How it showed.** A program with a timer that sends `SIGSTOP` every nanosecond, or an `exec` beside a traced thread that is never reaped, was paused
+with a neighbour. The pause never returned, the neighbour was stopped and not saved, and `destroy` hung.
+
+**Cause.** The limit on a capture was only a context, which a wait in `ptrace` or `wait4` does not heed. The pause waited for every member before it
+committed a small upload, and `Destroy` for the same box.
+
+**Fix.** First the structure, as there are more such waits: the tests use a third, an `exec` whose interpreter is under a lease.
+- Every snapshot, stop, park and offload runs beside its caller (`sandbox/watchdog.go`). After two minutes without progress it is called off, and five
+  seconds later left behind. Until it ends the sandbox is *stuck*: what needs its gate gets `Uncapturable` (`Unavailable` around an outage), and its
+  commands' deadlines run on. Nothing is killed for a pause. If the wait ends, the sandbox runs on.
+- A pause commits what it has once no member has been added for three seconds.
+- `Destroy` kills a sandbox whose box it has not got within a second. A stopping host kills a stuck sandbox before it takes the gate, and saves its files.
+
+Then the two waits. One call of ours absorbs at most 1,000 signals, and a process with a traced thread is refused before any of its threads is attached to.
+
+**Test.** `TestCapturesEnd` (sandbox) and `TestAStuckCaptureHoldsUpNeitherItsGroupNorADestroy` (test/e2e). On the old code the second took the lease's 45 s, and
+the two programs of the first hung their snapshots.
+
+**Cost.** A goroutine for each capture, and one more read of `/proc` for each thread of a threaded process. The neighbours' boxes stay locked until the group is
+over, so resuming one on the same host can wait for those two minutes. A process that is refused for its signals can keep 128 KiB of our scratch mapping.
+A host's disk that moves no byte for two minutes cannot be told from a program that holds the capture up.
+
+**Attempts to break it.** None yet.

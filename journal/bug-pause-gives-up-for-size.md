@@ -1,0 +1,16 @@
+# A pause gave up on a sandbox for its size
+
+**Ids:** PR-1.
+
+**How it showed.** With 420 MiB of files on a disk that read 3 MiB/s, a pause failed as `Uncapturable` after two minutes. A stopping host then killed the processes.
+
+**Cause.** A capture had two minutes by the clock in a pause, five in a snapshot and one in a park, however well it was moving.
+
+**Fix.** All three now have a limit on silence only (`sandbox/watchdog.go`). Each piece that an editor takes and each name that is scanned is progress, also for
+whoever waits for the same sandbox. A capture that is called off for silence is `Unavailable`. The bytes are bounded by the sandbox's limits, since holes are not read.
+
+**Test.** `TestCapturesEnd/OneThatMovesHasNoLimit` (sandbox). It fails if editors do not report their progress.
+
+**Cost.** A large sandbox on a slow disk keeps its place among the host's pauses for as long as it needs.
+
+**Attempts to break it.** None yet.
