@@ -19,18 +19,29 @@ const (
 	// wakeLead starts a wake early, so that the program's timer fires on time.
 	wakeLead  = 50 * time.Millisecond
 	wakeRetry = time.Second
+	// longestNap is how long a sandbox stays parked while a call waits for it. It may wait for a timer that only the kernel knows of.
+	longestNap = 4 * time.Second
 )
 
 // Park moves the sandbox's memory to local disk and ends its processes, busy or
 // not. Outside connections are reset. It wakes for a call or its next timer;
-// one that was busy asks to wake at once, and so queues at Config.AdmitWake.
-func (s *Sandbox) Park(ctx context.Context) error {
+// one that was busy or had connections asks to wake at once, and so queues at Config.AdmitWake.
+func (s *Sandbox) Park(ctx context.Context) error { return s.parkNow(ctx, func() {}) }
+
+// Evict is a Park that no client has asked for. If it resets a connection, running commands are interrupted.
+func (s *Sandbox) Evict(ctx context.Context) error {
+	return s.parkNow(ctx, func() {
+		s.stalls.Interrupt("its host was short of memory, and parking it reset its outside connections")
+	})
+}
+
+func (s *Sandbox) parkNow(ctx context.Context, onReset func()) error {
 	_, err := watched(ctx, s, func(ctx context.Context) (bool, error) {
 		if err := s.acquire(ctx, wholeGate); err != nil {
 			return false, err
 		}
 		defer s.gate.Release(wholeGate)
-		return s.park(ctx, 0)
+		return s.park(ctx, 0, onReset)
 	}, nil)
 	return s.explain(err)
 }
@@ -50,7 +61,7 @@ func (s *Sandbox) parkIfIdle(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	ctx, finish := s.untilCalled(ctx)
-	parked, err := s.park(ctx, shortestNap)
+	parked, err := s.park(ctx, shortestNap, func() {})
 	if finish() && s.life.Err() == nil {
 		err = nil
 	}
@@ -126,17 +137,19 @@ func (s *Sandbox) offload(ctx context.Context, r *run) (tried bool, err error) {
 	return true, s.explain(err)
 }
 
-// park parks a sandbox that has nothing to do for at least that long. The caller holds the whole gate.
-func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error) {
+// park parks a sandbox that has nothing to do for at least that long, and calls onReset if that has ended a
+// connection with the outside. The caller holds the whole gate.
+func (s *Sandbox) park(ctx context.Context, atLeast time.Duration, onReset func()) (bool, error) {
 	r := s.current()
 	if r == nil {
 		return false, nil
 	}
-	// With its pipes held, only its own timers can rouse an idle sandbox.
+	// With its pipes held, only its own timers and the outside can rouse an idle sandbox.
 	s.commands.hold()
 	still := s.spec.GetStillBetweenCalls() && !s.inCall()
+	connected := r.jail.Network().Connections() > 0
 	idle, next, err := r.processes.Idle()
-	if err != nil || !idle || s.commands.flowing() {
+	if err != nil || !idle || connected || s.commands.flowing() {
 		next = 0
 	}
 	if !still && next < atLeast {
@@ -145,7 +158,10 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error)
 	}
 	var asked time.Time
 	confirm := func(nextTimer time.Duration) bool {
-		if asked = time.Now(); next > 0 {
+		asked = time.Now()
+		if connected = connected || r.jail.Network().Connections() > 0; connected {
+			next = 0
+		} else if next > 0 {
 			next = nextTimer
 		}
 		return still || next >= atLeast
@@ -154,12 +170,35 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error)
 		s.commands.release() // a capture that was refused has not
 		return false, err
 	}
+	if connected {
+		onReset()
+	}
+	running := s.stalls.Charging()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !still && next != process.Never {
 		s.setAlarmLocked(next - time.Since(asked) - wakeLead)
 	}
+	if running {
+		s.limitNapLocked()
+	}
 	return true, nil
+}
+
+// limitNapLocked has a parked sandbox wake if, after any longestNap, a call waits for it.
+func (s *Sandbox) limitNapLocked() {
+	since := s.residentSince
+	time.AfterFunc(longestNap, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		switch {
+		case s.run != nil || !s.residentSince.Equal(since) || s.stopped || s.life.Err() != nil:
+		case s.calls > 0:
+			s.setAlarmLocked(0)
+		default:
+			s.limitNapLocked()
+		}
+	})
 }
 
 func (s *Sandbox) inCall() bool {

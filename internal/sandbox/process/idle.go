@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
@@ -17,7 +18,7 @@ const Never = time.Duration(math.MaxInt64)
 // timeouts. It cannot see timers: Pending.NextTimer, from a capture that follows, has the last word.
 func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 	s.mu.Lock()
-	s.quiet = nil
+	s.quiet, s.quietSince = nil, time.Now()
 	s.mu.Unlock()
 	clocks, err := s.readOffsets()
 	if err != nil {
@@ -64,7 +65,8 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 // untilWake returns how long a sleeping thread will stay so if nobody wakes it, or zero if that is unknown.
 func (s *Sandbox) untilWake(tid int, clocks offsets, clock *schedClock) time.Duration {
 	o := observe(tid)
-	if !o.blocked || s.memory.InUse() && waitsForPager(tid) {
+	// The kernel ends a wait for a lease by itself.
+	if !o.blocked || strings.Contains(o.wchan, "break_lease") || s.memory.InUse() && waitsForPager(tid) {
 		return 0
 	}
 	sl := sleep{call: o.call, interrupted: true}
@@ -128,8 +130,11 @@ func (s sleep) untilWake(tid int, clocks offsets) time.Duration {
 	return 0
 }
 
+// hasReceiveTimeout reports whether a read of a socket or a terminal may end by itself.
 func hasReceiveTimeout(tid, number int) bool {
-	if link, _ := tracee.Readlink(tid, "fd/"+strconv.Itoa(number)); len(link) < 7 || link[:7] != "socket:" {
+	link, _ := tracee.Readlink(tid, "fd/"+strconv.Itoa(number))
+	terminal := strings.HasPrefix(link, "/dev/pts/") || link == "/dev/tty"
+	if !terminal && !strings.HasPrefix(link, "socket:") {
 		return false
 	}
 	fd, err := tracee.BorrowFD(tid, number)
@@ -137,6 +142,10 @@ func hasReceiveTimeout(tid, number int) bool {
 		return true
 	}
 	defer unix.Close(fd)
+	if terminal {
+		modes, err := unix.IoctlGetTermios(fd, unix.TCGETS)
+		return err != nil || modes.Lflag&unix.ICANON == 0 && modes.Cc[unix.VTIME] != 0
+	}
 	limit, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO)
 	return err != nil || limit.Nano() != 0
 }
@@ -144,8 +153,11 @@ func hasReceiveTimeout(tid, number int) bool {
 // nextTimer returns how long the captured sandbox would have done nothing, if left alone.
 func (c *capture) nextTimer() time.Duration {
 	c.sandbox.mu.Lock()
-	quiet := c.sandbox.quiet
+	quiet, since := c.sandbox.quiet, c.sandbox.quietSince
 	c.sandbox.mu.Unlock()
+	if !c.files.TCPQuietSince(since) {
+		return 0
+	}
 	next := Never
 	for _, t := range c.threads {
 		// A thread that has run since Idle may have given work to one that we had stopped already.

@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
@@ -104,16 +105,17 @@ type Sandbox struct {
 	mu sync.Mutex
 	// bases are the pager's files that are mapped, each with the offsets at which it stands for a program's data.
 	// The map is replaced, never changed.
-	bases     map[fileID]pages
-	loads     []load           // see LoadShared
-	trackers  map[int]*tracker // by process
-	sleeps    map[int]sleep    // by thread: the calls that restart_syscall stands for
-	quiet     map[int]uint64   // by thread: how often it had blocked when Idle last said yes
-	copies    map[uint64]int   // by inode number: see keepsRetrying
-	lastFiles *fds.State
-	empties   map[uint64]bool      // for fds, under the gate
-	readings  map[int]clockReading // by thread, under the gate
-	closed    bool
+	bases      map[fileID]pages
+	loads      []load           // see LoadShared
+	trackers   map[int]*tracker // by process
+	sleeps     map[int]sleep    // by thread: the calls that restart_syscall stands for
+	quiet      map[int]uint64   // by thread: how often it had blocked when Idle last said yes
+	quietSince time.Time        // when that Idle began
+	copies     map[uint64]int   // by inode number: see keepsRetrying
+	lastFiles  *fds.State
+	empties    map[uint64]bool      // for fds, under the gate
+	readings   map[int]clockReading // by thread, under the gate
+	closed     bool
 }
 
 type fileID struct{ dev, inode uint64 }

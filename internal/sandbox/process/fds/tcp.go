@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,6 +25,17 @@ type tcpSocket struct {
 	*description
 	route   route
 	waiting int // connections in a listener's queue
+	// lastHeard is about when a connection last got anything.
+	lastHeard time.Time
+}
+
+// TCPQuietSince reports whether no connection has moved since then, or is about to. The kernel sends what it has
+// held back on timers of its own, whether or not programs are stopped.
+func (c *Capture) TCPQuietSince(then time.Time) bool {
+	const tick = 10 * time.Millisecond // the longest that the kernel counts in
+	return !slices.ContainsFunc(c.tcp, func(s *tcpSocket) bool {
+		return s.Phase == TCPSocket_CONNECTING || s.InTransit > 0 || s.lastHeard.After(then.Add(-2*tick))
+	})
 }
 
 func tcpInfo(fd int) *unix.TCPInfo {
@@ -144,6 +156,9 @@ func (c *Capture) captureUnread(s *tcpSocket, fd int, peer *tcpSocket) (err erro
 		return err
 	}
 	s.InTransit = uint64(inTransit)
+	// Only now, so that bytes which arrive meanwhile count as the one or the other.
+	info := tcpInfo(fd)
+	s.lastHeard = time.Now().Add(-time.Duration(min(info.Last_data_recv, info.Last_ack_recv)) * time.Millisecond)
 	s.UnreadBlob, err = c.saveBytes(data)
 	return err
 }
