@@ -39,6 +39,8 @@ func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 				l.config.Chunks.DropPages()
 				l.config.Scratch.DropPages(l.scratchAge())
 			})
+		case policy.ReclaimNames:
+			l.once(&l.reclaimingNames, action, func() { l.runtime.ReclaimNames(action.Bytes) })
 		case policy.YieldCache:
 			l.once(&l.yielding, action, func() { l.config.Chunks.Yield(action.Bytes) })
 		case policy.Hold:

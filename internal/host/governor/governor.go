@@ -73,7 +73,7 @@ type Governor struct {
 	// sharedInUse is for policy.Memory.
 	sharedInUse atomic.Uint64
 	// Each of these is set while that work is under way.
-	reclaiming, droppingCopies, yielding, measuringShared atomic.Bool
+	reclaiming, reclaimingNames, droppingCopies, yielding, measuringShared atomic.Bool
 
 	mu       sync.Mutex
 	policy   *policy.Policy

@@ -85,6 +85,7 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	services, _ := l.config.Services.Memory()
 	sample.Memory.Used = l.config.Whole.MemoryTotal()
 	sample.Memory.Private = sandboxes.Private
+	sample.Memory.Names = l.config.Sandboxes.Names()
 	sample.Memory.Services = services.Anonymous
 	sample.Memory.SharedInUse = l.measureShared()
 	sample.Memory.SharedEvicted = l.runtime.SharedEvicted()

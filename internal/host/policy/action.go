@@ -53,6 +53,8 @@ const (
 	YieldCache
 	// DropCopies drops the page cache of packs, which mostly repeats what sandboxes have.
 	DropCopies
+	// ReclaimNames frees the records of files that count as pinned. If more than Bytes may be left, all sandboxes lose their page cache for it.
+	ReclaimNames
 	// DropUnused drops the page cache of files that nobody has attached, or has missed for minutes.
 	DropUnused
 	// DropFiles drops that of large files in use.
@@ -68,7 +70,7 @@ var verbNames = [verbCount]string{
 	ParkIdle: "park_idle", ParkBusy: "park_busy", Displace: "displace",
 	Hold: "hold", Release: "release", SetPriority: "set_priority",
 	YieldCache: "yield_cache", DropCopies: "drop_copies", DropUnused: "drop_unused", DropFiles: "drop_files",
-	DropIdleFamily: "drop_idle_family",
+	DropIdleFamily: "drop_idle_family", ReclaimNames: "reclaim_names",
 }
 
 func (v Verb) String() string { return verbNames[v] }

@@ -13,7 +13,7 @@
 //
 //	           used                        working set                pinned
 //	Low        drop second copies;         offload idle sandboxes     park idle sandboxes
-//	           limit commands to cores
+//	           limit commands to cores                                reclaim file names
 //	High       drop unattached files       drop cached file names     refuse forks; move to storage if the disk is spent
 //	Critical   drop files, idle families   park the long idle;        park busy sandboxes; commands and wakes take turns
 //	                                       refuse new groups
@@ -39,6 +39,7 @@ type Policy struct {
 	settings Settings
 	sample   Sample
 	memory   memoryState
+	names    namesState
 	disk     diskState
 	queue    queue
 	history  map[ID]*history
@@ -132,6 +133,7 @@ func (p *Policy) Step(sample Sample) Plan {
 	step := newStep(p)
 	step.holdGrowers()
 	step.relieveDisk()
+	step.reclaimNames()
 	step.park()
 	step.offload()
 	step.dropCaches()

@@ -30,6 +30,8 @@ type Memory struct {
 	Used, Limit uint64
 	// Private is the part of the sandboxes' memory that the kernel cannot reclaim. Ceiling is the most that it may be.
 	Private, Ceiling uint64
+	// Names is the most of Private that may be the kernel's records of files, which parking does not free.
+	Names uint64
 	// Services is the anonymous memory of the host's own processes.
 	Services uint64
 	// SharedInUse is the memory that families share, for those that have been called lately. Each counts with the

@@ -18,7 +18,7 @@ const mib = 1 << 20
 // Sizes are in MiB. A script starts with an idle host of 10,000 MiB, all of which sandboxes may have but for the
 // reserve, with 4 cores and plenty of disk. The commands are:
 //
-//	host KEY=VALUE...          changes the host; private memory is the sum of the sandboxes', and used is at least that
+//	host KEY=VALUE...          changes the host; private memory is the sum of the sandboxes' and names, and used is at least that
 //	sandbox id=N KEY=VALUE...  adds or changes a sandbox, on each line of the input if there is any
 //	step [after=D]             samples, and prints the plan; the slow actions are then under way
 //	done [id=N] [declined]     ends slow actions
@@ -59,7 +59,7 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 		m := &s.host.Memory
 		scan(t, d.CmdArgs, map[string]any{
 			"limit": &m.Limit, "ceiling": &m.Ceiling, "used": &m.Used, "services": &m.Services, "shared": &m.SharedInUse,
-			"stalled": &m.Stalled, "disk": &s.host.DiskFree, "store": &s.host.Store,
+			"names": &m.Names, "stalled": &m.Stalled, "disk": &s.host.DiskFree, "store": &s.host.Store,
 			"runnable": &s.host.Runnable, "max-sandboxes": &s.host.MaxSandboxes,
 		})
 	case "sandbox":
@@ -163,6 +163,7 @@ func (s *script) step(after time.Duration) {
 		b.Queued = slices.ContainsFunc(s.asked, func(r *askedRequest) bool { return r.waiting && r.sandbox == b.ID })
 	}
 	m := &sample.Memory
+	m.Private += m.Names
 	m.Used = max(m.Used, m.Private+m.Services+m.SharedInUse)
 	plan := s.policy.Step(sample)
 
@@ -184,6 +185,8 @@ func (s *script) apply(a Action) {
 	}
 	switch a.Verb {
 	case DropCopies:
+	case ReclaimNames:
+		fmt.Fprintf(&s.out, " to %d", a.Bytes/mib)
 	case YieldCache:
 		fmt.Fprintf(&s.out, " by %d", a.Bytes/mib)
 	case Hold:

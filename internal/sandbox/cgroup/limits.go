@@ -127,7 +127,7 @@ type Memory struct {
 	// Private is anonymous, shared-memory and kernel memory.
 	Private uint64
 	// Kernel is the kernel's part of Private. On v1 it includes cached
-	// directory entries and inodes, which could be dropped.
+	// directory entries and inodes, which ReclaimNames drops.
 	Kernel uint64
 	// Anonymous is the part of Private that is neither the kernel's nor shared. It may be two seconds old.
 	Anonymous uint64

@@ -12,6 +12,10 @@ import (
 // next jail is taken to use that much more.
 const maxLeftover = 256 << 10
 
+// A spare that is still charged largeLeftover after settleTime, when its mounts have gone, is reclaimed even if memory
+// is not short. Smaller ones are not worth the page cache that others would lose.
+const largeLeftover, settleTime = 8 << 20, time.Second
+
 // maxSpares bounds the groups that wait for their charges to go.
 const maxSpares = 512
 
@@ -56,6 +60,9 @@ func (s *Spares) Release(group *Group) error {
 		return group.Remove()
 	}
 	s.put(spare)
+	if spare.Names() > largeLeftover {
+		time.AfterFunc(settleTime, func() { spare.reclaimLeftover(largeLeftover) })
+	}
 	return nil
 }
 

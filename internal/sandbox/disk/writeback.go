@@ -77,3 +77,19 @@ func (d *Disk) DropNames() {
 		closeFD(fd)
 	}
 }
+
+// WriteBackNames writes the disk back if it has at least that many files. The kernel cannot drop its records of new ones before.
+func (d *Disk) WriteBackNames(least uint64) {
+	d.mu.RLock()
+	var st unix.Statfs_t
+	if d.upper == nil || unix.Fstatfs(d.upper.mount, &st) != nil || st.Files-st.Ffree < least {
+		d.mu.RUnlock()
+		return
+	}
+	root, err := unix.Openat(d.upper.mount, upperDir, unix.O_RDONLY|dirFlags, 0)
+	d.mu.RUnlock()
+	if err == nil {
+		_ = unix.Syncfs(root) // Err reports a lost write
+		closeFD(root)
+	}
+}

@@ -446,3 +446,6 @@ func (f *Factory) Close() error {
 	}
 	return nil
 }
+
+// ReclaimNames frees the kernel's records of files that closed jails have left.
+func (f *Factory) ReclaimNames() { f.spares.ReclaimNames() }
