@@ -10,8 +10,8 @@ committed a small upload, and `Destroy` for the same box.
 
 **Fix.** First the structure, as there are more such waits: the tests use a third, an `exec` whose interpreter is under a lease.
 - Every snapshot, stop, park and offload runs beside its caller (`sandbox/watchdog.go`). After two minutes without progress it is called off, and five
-  seconds later left behind. Until it ends the sandbox is *stuck*: what needs its gate gets `Uncapturable` (`Unavailable` around an outage), and its
-  commands' deadlines run on. Nothing is killed for a pause. If the wait ends, the sandbox runs on.
+  seconds later left behind. Until it ends the sandbox is *stuck*: what needs its gate gets `Uncapturable` and its
+  commands' deadlines run on, unless it waits for an outage or the host's disk, which are faults. Nothing is killed for a pause. If the wait ends, the sandbox runs on.
 - A pause commits what it has once no member has been added for three seconds.
 - `Destroy` kills a sandbox whose box it has not got within a second. A stopping host kills a stuck sandbox before it takes the gate, and saves its files.
 
@@ -22,6 +22,5 @@ the two programs of the first hung their snapshots.
 
 **Cost.** A goroutine for each capture, and one more read of `/proc` for each thread of a threaded process. The neighbours' boxes stay locked until the group is
 over, so resuming one on the same host can wait for those two minutes. A process that is refused for its signals can keep 128 KiB of our scratch mapping.
-A host's disk that moves no byte for two minutes cannot be told from a program that holds the capture up.
 
 **Attempts to break it.** None yet.

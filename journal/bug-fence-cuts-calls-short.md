@@ -12,7 +12,7 @@ that has. Once the warden has thawed, it lets them go through `HideFreeze`, a bo
 warden begins the exchange, a fence that closes just before a renewal is covered too.
 
 A capture, a restore or a copy-up holds the gate that `HideFreeze` needs. One that has every thread now says so, and the thaw goes ahead under it. One
-that a fence meets halfway catches the remaining threads itself. If a thread still cannot be caught, as under a debugger, the sandbox's running
+that a fence meets halfway catches the remaining threads itself. If a thread still cannot be caught, as under a debugger, or a jail cannot be frozen within 5 s, the sandbox's running
 commands and its next one are `Interrupted`.
 
 A sibling turned up: a freeze that failed, as for one traced process, did not restart the writes that it had cut short in the others. It does now.
@@ -21,6 +21,6 @@ A sibling turned up: a freeze that failed, as for one traced process, did not re
 the takeover the first counted 65536 bytes. So did `AFenceDuringACapture` and `ARefusedCapture`, each without its part of the fix.
 
 **Cost.** After a fence each sandbox's threads are stopped once, and that time is charged as `fence`. Warden and daemon exchange three new messages; they are
-always the same binary. The mark for the next command does not survive a pause. A call that is missed after a hold for memory or disk is still only logged.
+always the same binary. The mark for the next command is not saved, so a pause or a fork that comes before that command loses it. A call that is missed after a hold for memory or disk is still only logged.
 
 **Attempts to break it.** None yet.

@@ -304,7 +304,7 @@ func (h *Host) stop(ctx context.Context, in *instance, how pause, capture func(c
 	case !refused && (sawOutage.Load() || h.inOutage(ctx)):
 		return nil, api.Errorf(api.Unavailable, "it was not captured while etcd or the store was away: %v", err)
 	}
-	in.unexplained.Store(h.chunks.Stats().StoreFailures == failedReads)
+	in.unexplained.Store(h.chunks.Stats().StoreFailures == failedReads && !in.AwaitsDisk())
 	return nil, err
 }
 

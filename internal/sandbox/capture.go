@@ -174,6 +174,8 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 	if p.optional {    // then memory is short, and so it will not stay there
 		sink.Compress()
 	}
+	s.sink.Store(sink)
+	defer s.sink.Store(nil)
 	if p.leaves && budget.IsAlone(ctx) {
 		sink.UseReserve()
 	}

@@ -3,9 +3,13 @@ package sandbox
 import (
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
+
+// takeOverTimeout keeps one jail from holding all the others frozen (rule 12). It outlasts a thaw that is under way.
+const takeOverTimeout = 5 * time.Second
 
 // TakeOverFreeze is for a Ceiling that has been frozen, and stays so until this returns. Its thaw would cut system calls
 // short, so each sandbox is frozen by itself too. Once the Ceiling is thawed, release lets them go so that they cannot tell.
@@ -21,9 +25,14 @@ func (rt *Runtime) TakeOverFreeze() (release func()) {
 		}
 		frozen.Add(1)
 		released.Go(func() {
+			giveUp := time.AfterFunc(takeOverTimeout, func() {
+				s.noticedFence()
+				frozen.Done()
+			})
 			thaw := r.jail.Fence()
-			r.fenced.Store(true)
-			frozen.Done()
+			if r.fenced.Store(true); giveUp.Stop() {
+				frozen.Done()
+			}
 			<-thawed
 			defer s.stalls.Begin(stall.Fence, "its host could not reach etcd, and froze its sandboxes")()
 			thawing <- struct{}{}
@@ -43,9 +52,13 @@ func (s *Sandbox) hideFreeze(r *run, thaw func()) {
 	fenced := r.fenced.Swap(false)
 	r.processes.HideFreeze(thaw, func() {
 		if fenced {
-			const reason = "its host could not reach etcd, and freezing it may have cut a system call short"
-			s.stalls.Interrupt(reason)
-			s.stalls.InterruptNext(reason)
+			s.noticedFence()
 		}
 	})
+}
+
+func (s *Sandbox) noticedFence() {
+	const reason = "its host could not reach etcd, and freezing it may have cut a system call short"
+	s.stalls.Interrupt(reason)
+	s.stalls.InterruptNext(reason)
 }

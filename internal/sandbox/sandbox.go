@@ -71,6 +71,8 @@ type Sandbox struct {
 	holding sync.Mutex
 	// progress is when a capture last made any, counted from Runtime.began.
 	progress atomic.Int64
+	// sink is that of the capture under way, or nil.
+	sink atomic.Pointer[pack.ScratchWriter]
 	// processesDropped is set by StopWithoutProcesses. It then never wakes.
 	processesDropped atomic.Bool
 	// scratchHeld is for ScratchBytes.

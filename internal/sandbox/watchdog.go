@@ -85,7 +85,11 @@ func (s *Sandbox) awaitWork(done <-chan struct{}, callOff func(error)) bool {
 // leaveBehind makes the sandbox stuck: whatever needs its gate fails, and its commands' deadlines run on.
 func (s *Sandbox) leaveBehind() (unstuck func()) {
 	slog.Warn("a capture does not end, and is left behind", "sandbox", s.id)
-	endStall := s.stalls.Begin(stall.Own, "its processes keep a capture from ending")
+	cause, reason := stall.Own, "its processes keep a capture from ending"
+	if s.AwaitsDisk() {
+		cause, reason = stall.Host, "a capture waits for its host's disk"
+	}
+	endStall := s.stalls.Begin(cause, reason)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.getStuck()
@@ -106,7 +110,16 @@ func (s *Sandbox) whenStuck() context.Context {
 	return s.stuck
 }
 
+// AwaitsDisk reports whether a capture is reading its files or writing scratch. If that is stuck, the host is to blame (rule 13).
+func (s *Sandbox) AwaitsDisk() bool {
+	d, sink := s.currentDisk(), s.sink.Load()
+	return d != nil && d.Capturing() || sink != nil && sink.Writing()
+}
+
 func (s *Sandbox) whyStuck() error {
+	if s.AwaitsDisk() {
+		return api.Errorf(api.Unavailable, "a capture of the sandbox waits for its host's disk")
+	}
 	if last := s.rt.lastOutage.Load(); last != nil && time.Since(*last) < outageMemory {
 		return api.Errorf(api.Unavailable, "a capture of the sandbox waits for etcd or the store")
 	}

@@ -101,6 +101,18 @@ func TestCapturesEnd(t *testing.T) {
 		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 		equal(t, b.attach("k").exit.Code, 0)
 	})
+	t.Run("OneThatWaitsForTheDiskIsNotBlamed", func(t *testing.T) {
+		t.Parallel()
+		b := y.create(t, nil)
+		b.sh("echo new >/file")
+		disk := make(chan struct{})
+		defer close(disk)
+		_, err := watched(t.Context(), b.Sandbox, func(ctx context.Context) (*Capture, error) {
+			return b.Sandbox.snapshot(snapshot.WithProgress(ctx, func() { <-disk }))
+		}, (*Capture).Release)
+		wantKind(t, err, api.Unavailable)
+		equal(t, b.Usage().Held, "a capture waits for its host's disk")
+	})
 	t.Run("OneThatMovesHasNoLimit", func(t *testing.T) {
 		t.Parallel()
 		b := y.create(t, nil)

@@ -95,6 +95,8 @@ type capture struct {
 func (d *Disk) Capture(ctx context.Context, sink pack.Sink) (snapshot.Tree, error) {
 	d.capturing.Lock()
 	defer d.capturing.Unlock()
+	d.reading.Store(true)
+	defer d.reading.Store(false)
 	if d.upper == nil {
 		return snapshot.Tree{}, ErrClosed
 	}
@@ -184,3 +186,6 @@ func (c *capture) wait(group *sync.WaitGroup) error {
 }
 
 var errChanged = errors.New("a file changed while it was being read")
+
+// Capturing reports whether a Capture is under way.
+func (d *Disk) Capturing() bool { return d.reading.Load() }

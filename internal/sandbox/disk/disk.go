@@ -21,6 +21,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -43,6 +44,7 @@ type Disk struct {
 
 	// Lock order: capturing, then mu.
 	capturing sync.Mutex
+	reading   atomic.Bool          // see Capturing
 	last      *layer               // as of the last Capture
 	linked    map[uint64]*linkedTo // tree's files that have several names; nil until needed
 

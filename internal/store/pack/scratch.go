@@ -150,6 +150,7 @@ type ScratchWriter struct {
 	bytes   atomic.Int64
 
 	usesReserve bool
+	adding      atomic.Int32
 
 	mu    sync.Mutex
 	packs []ID
@@ -171,6 +172,9 @@ func (w *ScratchWriter) Compress() { w.effort = chunk.Quick }
 // UseReserve lets the writer take the reserve that Spare has set. Call it before any Add.
 func (w *ScratchWriter) UseReserve() { w.usesReserve = true }
 
+// Writing reports whether an Add is under way.
+func (w *ScratchWriter) Writing() bool { return w.adding.Load() > 0 }
+
 var records = sync.Pool{New: func() any { return new([]byte) }}
 
 // NewWriter returns a writer. It makes no file until it is given a chunk.
@@ -187,6 +191,8 @@ func (w *ScratchWriter) Add(_ context.Context, _ chunk.Hash, data []byte) (Locat
 	defer records.Put(record)
 	*record = chunk.EncodeInto(*record, data, w.effort)
 	data = *record
+	w.adding.Add(1)
+	defer w.adding.Add(-1)
 	l := w.lockLane()
 	defer l.mu.Unlock()
 	if l.file == nil || int(l.size)+len(data) > scratchPackSize {
