@@ -9,7 +9,7 @@ ended as `CommandTimeout`.
 
 **Fix.** A sandbox has no time to sleep if a TCP socket is connecting, has bytes on their way, or has heard anything since it was seen to be idle; if a thread reads a
 terminal with `VTIME` or waits for a lease; or if it has an outside connection. It is then not parked as idle, and after any other park it asks to wake at once. If the
-host parked it and so reset a connection, its running commands are `Interrupted`. For timers that nobody has thought of, a sandbox with a running command
+park reset a connection, its running commands are `Interrupted`. For timers that nobody has thought of, a sandbox with a running command
 wakes within 4 s while a call waits for it.
 
 **Test.** `TestAParkedCommandWakes` (sandbox). Without the fix every case stayed parked.

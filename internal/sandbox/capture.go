@@ -30,6 +30,9 @@ const (
 	parkPatience      = 250 * time.Millisecond // before captureByParking
 )
 
+// connectionsReset interrupts commands. The connections of a snapshot's children are reset too, but at the caller's wish.
+const connectionsReset = "its sandbox was paused or parked, which reset its outside connections"
+
 // A Capture is a snapshot that lies partly in scratch packs.
 type Capture struct {
 	Root snapshot.Root
@@ -264,6 +267,10 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 		return nil, err
 	}
 	at.commands = s.commands.save()
+	resets := r.jail.Network().Outbound() > 0
+	if resets && p.leaves {
+		interruptSaved(at.commands, connectionsReset)
+	}
 	var files sync.WaitGroup
 	var filesErr error
 	if p.files {
@@ -287,6 +294,9 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	kill := func() {
 		ending.Do(func() {
 			s.setImage(at.image, r.privateBytes())
+			if resets {
+				s.stalls.Interrupt(connectionsReset)
+			}
 			frozen.Kill()
 			s.retire(r)
 		})

@@ -103,3 +103,12 @@ func chargePause(table *CommandTable) {
 		}
 	}
 }
+
+// interruptSaved is stall.Meter.Interrupt for a table that has been saved.
+func interruptSaved(table *CommandTable, reason string) {
+	for _, c := range table.GetCommands() {
+		if c.Exit == nil && !c.Stalled.Interrupted {
+			c.Stalled.Interrupted, c.Stalled.Reason = true, reason
+		}
+	}
+}

@@ -11,6 +11,8 @@ import (
 // takeOverTimeout keeps one jail from holding all the others frozen (rule 12). It outlasts a thaw that is under way.
 const takeOverTimeout = 5 * time.Second
 
+const cutShort = "its host could not reach etcd, and freezing it may have cut a system call short"
+
 // TakeOverFreeze is for a Ceiling that has been frozen, and stays so until this returns. Its thaw would cut system calls
 // short, so each sandbox is frozen by itself too. Once the Ceiling is thawed, release lets them go so that they cannot tell.
 func (rt *Runtime) TakeOverFreeze() (release func()) {
@@ -26,7 +28,7 @@ func (rt *Runtime) TakeOverFreeze() (release func()) {
 		frozen.Add(1)
 		released.Go(func() {
 			giveUp := time.AfterFunc(takeOverTimeout, func() {
-				s.noticedFence()
+				s.faultOfFence(cutShort)
 				frozen.Done()
 			})
 			thaw := r.jail.Fence()
@@ -52,13 +54,13 @@ func (s *Sandbox) hideFreeze(r *run, thaw func()) {
 	fenced := r.fenced.Swap(false)
 	r.processes.HideFreeze(thaw, func() {
 		if fenced {
-			s.noticedFence()
+			s.faultOfFence(cutShort)
 		}
 	})
 }
 
-func (s *Sandbox) noticedFence() {
-	const reason = "its host could not reach etcd, and freezing it may have cut a system call short"
+// faultOfFence interrupts the running commands, and the next one, which may report the work of a background job.
+func (s *Sandbox) faultOfFence(reason string) {
 	s.stalls.Interrupt(reason)
 	s.stalls.InterruptNext(reason)
 }

@@ -68,7 +68,7 @@ func TestAParkedCommandWakes(t *testing.T) {
 		b := shared.another(t, 1<<30, Config{}).create(t, &api.Spec{Network: &api.Network{Open: true}})
 		b.must(&api.ExecRequest{Target: key("k"), Background: true, Script: "exec 3<>/dev/tcp/" + jailtest.ServerAddr + "/7; echo >&3; read <&3; >/ready; read <&3"})
 		b.sh("until [ -e /ready ]; do sleep 0.02; done")
-		parkAsleep(b, func() error { return b.Evict(t.Context()) })
+		parkAsleep(b, func() error { return b.Park(t.Context()) })
 		eventually(t, "it has woken with no call", func() bool { return !b.Parked() || !b.stalls.Charging() })
 		equal(t, b.attach("k").exit.Stalled.GetInterrupted(), true)
 	})

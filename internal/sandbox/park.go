@@ -26,22 +26,13 @@ const (
 // Park moves the sandbox's memory to local disk and ends its processes, busy or
 // not. Outside connections are reset. It wakes for a call or its next timer;
 // one that was busy or had connections asks to wake at once, and so queues at Config.AdmitWake.
-func (s *Sandbox) Park(ctx context.Context) error { return s.parkNow(ctx, func() {}) }
-
-// Evict is a Park that no client has asked for. If it resets a connection, running commands are interrupted.
-func (s *Sandbox) Evict(ctx context.Context) error {
-	return s.parkNow(ctx, func() {
-		s.stalls.Interrupt("its host was short of memory, and parking it reset its outside connections")
-	})
-}
-
-func (s *Sandbox) parkNow(ctx context.Context, onReset func()) error {
+func (s *Sandbox) Park(ctx context.Context) error {
 	_, err := watched(ctx, s, func(ctx context.Context) (bool, error) {
 		if err := s.acquire(ctx, wholeGate); err != nil {
 			return false, err
 		}
 		defer s.gate.Release(wholeGate)
-		return s.park(ctx, 0, onReset)
+		return s.park(ctx, 0)
 	}, nil)
 	return s.explain(err)
 }
@@ -61,7 +52,7 @@ func (s *Sandbox) parkIfIdle(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	ctx, finish := s.untilCalled(ctx)
-	parked, err := s.park(ctx, shortestNap, func() {})
+	parked, err := s.park(ctx, shortestNap)
 	if finish() && s.life.Err() == nil {
 		err = nil
 	}
@@ -137,9 +128,8 @@ func (s *Sandbox) offload(ctx context.Context, r *run) (tried bool, err error) {
 	return true, s.explain(err)
 }
 
-// park parks a sandbox that has nothing to do for at least that long, and calls onReset if that has ended a
-// connection with the outside. The caller holds the whole gate.
-func (s *Sandbox) park(ctx context.Context, atLeast time.Duration, onReset func()) (bool, error) {
+// park parks a sandbox that has nothing to do for at least that long. The caller holds the whole gate.
+func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error) {
 	r := s.current()
 	if r == nil {
 		return false, nil
@@ -147,7 +137,7 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration, onReset func(
 	// With its pipes held, only its own timers and the outside can rouse an idle sandbox.
 	s.commands.hold()
 	still := s.spec.GetStillBetweenCalls() && !s.inCall()
-	connected := r.jail.Network().Connections() > 0
+	connected := r.jail.Network().Connections() > 0 // one that ends from here on may leave its answer unread
 	idle, next, err := r.processes.Idle()
 	if err != nil || !idle || connected || s.commands.flowing() {
 		next = 0
@@ -159,7 +149,7 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration, onReset func(
 	var asked time.Time
 	confirm := func(nextTimer time.Duration) bool {
 		asked = time.Now()
-		if connected = connected || r.jail.Network().Connections() > 0; connected {
+		if r.jail.Network().Connections() > 0 {
 			next = 0
 		} else if next > 0 {
 			next = nextTimer
@@ -169,9 +159,6 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration, onReset func(
 	if _, err := s.capture(ctx, purpose{optional: atLeast > 0, confirm: confirm}); err != nil || !s.Parked() {
 		s.commands.release() // a capture that was refused has not
 		return false, err
-	}
-	if connected {
-		onReset()
 	}
 	running := s.stalls.Charging()
 	s.mu.Lock()

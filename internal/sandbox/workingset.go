@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"github.com/forkyard/forkyard/internal/wire/phase"
@@ -77,7 +78,14 @@ func (s *Sandbox) AwaitWarm(ctx context.Context) {
 	defer phase.Enter(ctx, phase.Fetch)()
 	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
 	defer cancel()
-	if r := s.current(); r != nil {
+	// Under the gate, since a run that is being launched is not whole yet.
+	if s.acquire(ctx, 1) != nil {
+		return
+	}
+	r := s.current()
+	s.gate.Release(1)
+	if r != nil {
+		defer panics.Recover(s.loseTo)
 		r.processes.LoadShared(ctx)
 	}
 }
@@ -87,6 +95,7 @@ func (s *Sandbox) LoadUsualFiles(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
 	defer cancel()
 	if d := s.currentDisk(); d != nil {
+		defer panics.Recover(s.loseTo)
 		d.Lower().LoadUsual(ctx)
 	}
 }

@@ -134,7 +134,7 @@ func (g *Governor) do(ctx context.Context, m *member, action policy.Action) (don
 	case policy.ParkIdle:
 		return m.ParkIfIdle(g.life)
 	case policy.ParkBusy:
-		err = m.Evict(g.life)
+		err = m.Park(g.life)
 	case policy.Displace:
 		err = g.displace(m, action.Why)
 	}

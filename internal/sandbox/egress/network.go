@@ -87,6 +87,9 @@ type Network struct {
 	life        context.Context
 	relay       *relay // nil without egress
 	connections atomic.Int32
+	// joined counts the connections that the relay is carrying.
+	joined   atomic.Int32
+	onFenced atomic.Pointer[func()]
 }
 
 // NewNetwork returns a Network whose connections are all reset when life ends.
@@ -96,6 +99,18 @@ func NewNetwork(life context.Context, config Config) *Network {
 
 // Connections counts the jail's connections with the outside, DNS queries included.
 func (n *Network) Connections() int { return int(n.connections.Load()) }
+
+// Outbound counts the established connections that the jail's programs have made.
+func (n *Network) Outbound() int { return int(n.joined.Load()) }
+
+// OnFenceReset has tell called before one of those is reset for a fence. It must not wait.
+func (n *Network) OnFenceReset(tell func()) { n.onFenced.Store(&tell) }
+
+func (n *Network) tellFenceReset() {
+	if tell := n.onFenced.Load(); tell != nil {
+		(*tell)()
+	}
+}
 
 // countConnection returns what uncounts it, which may be called again.
 func (n *Network) countConnection() (func(), error) {

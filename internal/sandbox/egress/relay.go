@@ -268,7 +268,12 @@ func (r *relay) awaitThaw(ctx context.Context) error {
 func (r *relay) join(ctx context.Context, inner, outer net.Conn) {
 	ctx, broken := context.WithCancel(ctx)
 	defer broken()
-	defer r.network.config.Host.onReset(broken)()
+	r.network.joined.Add(1)
+	defer r.network.joined.Add(-1)
+	defer r.network.config.Host.onReset(func() {
+		r.network.tellFenceReset()
+		broken()
+	})()
 	keep := context.AfterFunc(ctx, func() { reset(inner); reset(outer) })
 	var both sync.WaitGroup
 	for _, way := range [][2]net.Conn{{inner, outer}, {outer, inner}} {
@@ -307,6 +312,7 @@ func (r *relay) copy(ctx context.Context, from, to net.Conn) error {
 	for {
 		n, err := from.Read(buf)
 		if r.network.config.Fenced() {
+			r.network.tellFenceReset()
 			return errFenced
 		}
 		if errors.Is(err, io.EOF) {
