@@ -21,6 +21,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -43,7 +44,8 @@ type Disk struct {
 
 	// Lock order: capturing, then mu.
 	capturing sync.Mutex
-	last      *layer // as of the last Capture
+	reading   atomic.Bool // see Capturing
+	last      *layer      // as of the last Capture
 
 	mu       sync.RWMutex // write-locked only to close
 	upper    *upper       // nil once closed

@@ -35,6 +35,8 @@ type stopper struct {
 	clock   schedClock
 	// toMove asks that threads stop where a restore could carry on: with no tie, if that can be helped.
 	toMove bool
+	// stoppingAll is set from the start of stopAll until that has succeeded.
+	stoppingAll bool
 }
 
 func newStopper(s *Sandbox) *stopper {
@@ -50,6 +52,9 @@ func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) 
 		tids, err := tracee.ListNumbers(pid, "task")
 		if err != nil {
 			return nil, errors.Join(errUnsettled, err)
+		}
+		if err := st.refuseTraced(tids); err != nil {
+			return nil, err
 		}
 		var threads []*thread
 		settled := true
@@ -75,6 +80,21 @@ func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) 
 			return threads, nil
 		}
 	}
+}
+
+// refuseTraced is for the threads of one process. Attaching to any waits for an exec, and an exec waits until
+// its other threads have been reaped, which a debugger need never do.
+func (st *stopper) refuseTraced(tids []int) error {
+	for _, tid := range tids {
+		if len(tids) == 1 || st.threads[tid] != nil {
+			continue
+		}
+		status, _ := tracee.ReadFields(tid, "status") // empty if it has gone
+		if tracer := int(status.Uint("TracerPid", 10)); tracer != 0 && unix.Tgkill(unix.Getpid(), tracer, 0) != nil && unix.Kill(tracer, 0) == nil {
+			return transient(status, "it is being traced with ptrace")
+		}
+	}
+	return nil
 }
 
 func (st *stopper) interrupt(tid int) (*thread, error) {
@@ -156,6 +176,10 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 		}
 		if slow == nil {
 			return nil
+		}
+		// A fence has frozen the sandbox halfway, and its thaw cannot have the gate.
+		if st.stoppingAll && round%patience == patience-1 && st.sandbox.frozen() {
+			st.interruptAll(ctx)
 		}
 		if err := tracee.Backoff(ctx, round); err != nil || round == patience {
 			status, _ := tracee.ReadFields(slow.TID, "status")
