@@ -111,7 +111,7 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/devices
             - github.com/forkyard/forkyard/internal/image
         leaves:
-          files: ["**/internal/sandbox/{budget,cgroup,devices,egress,sockopt,tracee}/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/sandbox/{budget,cgroup,devices,egress,sockopt,spool,tracee}/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:

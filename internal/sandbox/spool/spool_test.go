@@ -1,0 +1,80 @@
+package spool
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"testing"
+)
+
+// stream returns n bytes from offset on of a stream that differs for each seed.
+func stream(seed int, offset uint64, n int) []byte {
+	data := make([]byte, n)
+	for i := range data {
+		data[i] = byte((offset + uint64(i)) * uint64(2*seed+3) / 251)
+	}
+	return data
+}
+
+func TestWantedBytesOutlastAFullPool(t *testing.T) {
+	const memory = 8 * PieceSize
+	p := NewPool(Config{Memory: memory, Disk: 1 << 30, Dir: t.TempDir()})
+	defer p.Close()
+	var all sync.WaitGroup
+	for seed := range 4 {
+		all.Go(func() {
+			random, b, read := rand.New(rand.NewPCG(uint64(seed), 0)), p.NewBuffer(7), uint64(7)
+			for range 300 {
+				b.Fill(stream(seed, b.End(), random.IntN(1<<random.IntN(18))))
+				if held, _ := p.Held(); held > memory+4*(PieceSize+2*pieceOverhead) {
+					t.Errorf("%d bytes are in memory", held)
+				}
+				if random.IntN(40) == 0 {
+					if got := b.Copy(read, b.End()); !bytes.Equal(got, stream(seed, read, int(b.End()-read))) {
+						t.Errorf("got other bytes from %d on", read)
+					}
+					read = b.End()
+					b.Want(read)
+				}
+			}
+			b.DropBefore(b.End())
+		})
+	}
+	all.Wait()
+	if memory, disk := p.Held(); memory != 0 || disk != 0 {
+		t.Errorf("%d and %d bytes are left", memory, disk)
+	}
+}
+
+func TestTheOldestGoesWhenTheDiskIsFullToo(t *testing.T) {
+	refuse := func(uint64) (func(), error) { return nil, errors.New("full") }
+	for name, cfg := range map[string]Config{"small": {Disk: 2 * PieceSize}, "refused": {Disk: 1 << 30, AdmitDisk: refuse}} {
+		cfg.Memory, cfg.Dir = 4*PieceSize, t.TempDir()
+		p := NewPool(cfg)
+		older, newer := p.NewBuffer(0), p.NewBuffer(0)
+		older.Fill(stream(1, 0, 8*PieceSize))
+		newer.Fill(stream(2, 0, 2*PieceSize))
+		start := older.Start()
+		if start == 0 || older.Read(0) != nil || !bytes.Equal(older.Copy(0, older.End()), stream(1, start, int(older.End()-start))) {
+			t.Errorf("%s: the older is wrong from %d on", name, start)
+		}
+		if !bytes.Equal(newer.Copy(0, newer.End()), stream(2, 0, 2*PieceSize)) {
+			t.Errorf("%s: the newer is not whole", name)
+		}
+		p.Close()
+	}
+}
+
+func TestDamageOnDiskIsALoss(t *testing.T) {
+	p := NewPool(Config{Memory: PieceSize, Disk: 1 << 30, Dir: t.TempDir()})
+	defer p.Close()
+	b := p.NewBuffer(0)
+	b.Fill(stream(1, 0, 4*PieceSize))
+	if _, err := p.disk.file.Load().WriteAt([]byte("damage"), 100); err != nil {
+		t.Fatal(err)
+	}
+	if b.Read(0) != nil || b.Start() != PieceSize {
+		t.Errorf("damaged bytes were served, and the buffer starts at %d", b.Start())
+	}
+}
