@@ -27,9 +27,9 @@ func Verdict(exit *Exit, failure *Failure) error {
 }
 
 // Uninterrupted returns the error that an interrupted command would have had otherwise, which is usually nil.
-// It returns any other error as it is.
+// It returns any other error as it is, and so an interruption that has cost more than time.
 func Uninterrupted(err error) error {
-	if failure := FailureOf(err); failure.GetKind() == Interrupted {
+	if failure := FailureOf(err); failure.GetKind() == Interrupted && failure.Exit.GetStalled().GetInterrupted() {
 		return failure.Otherwise.Err()
 	}
 	return err

@@ -58,7 +58,8 @@ const (
 	// Between roles only: the sandbox is not on this host.
 	Failure_MOVED Failure_Kind = 14
 	// A fault of ours held the command up while its clocks ran. It has ended,
-	// and `exit` says how. Do not score it, whatever its exit code.
+	// and `exit` says how. Or its input, output or result could not be kept;
+	// `exit` is then set if its end is known. Do not score it, whatever its exit code.
 	Failure_INTERRUPTED Failure_Kind = 15
 )
 
@@ -3633,7 +3634,7 @@ type ExecRequest struct {
 	Stdin   []byte            `protobuf:"bytes,7,opt,name=stdin,proto3" json:"stdin,omitempty"`
 	// Leave stdin open for Input.
 	KeepStdin bool `protobuf:"varint,8,opt,name=keep_stdin,json=keepStdin,proto3" json:"keep_stdin,omitempty"`
-	// The command's process group is killed after this long, not counting the time
+	// The command's session is killed after this long, not counting the time
 	// that it loses through no fault of its own (see Stalled). Zero means never.
 	Timeout *durationpb.Duration `protobuf:"bytes,9,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// End the stream after Started. The command can be attached to.
@@ -3864,8 +3865,9 @@ func (x *Window) GetCols() uint32 {
 }
 
 // ExecEvent streams are Started, any output, then Exit. A command ends when its
-// first process does, whatever that left running. Empty events, which may come
-// at any time, only show that the gateway is alive.
+// first process does. If that left others with its output open, it is read on
+// until they close it or have been quiet for half a second, for two seconds at
+// most. Empty events, which may come at any time, only show that the gateway is alive.
 type ExecEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Event:
@@ -3986,7 +3988,13 @@ type Started struct {
 	Pid        uint32                 `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// What it has lost so far, for one who attaches.
-	Stalled       *Stalled `protobuf:"bytes,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled *Stalled `protobuf:"bytes,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// Where this stream's output begins. A retry counts on from here.
+	StdoutOffset uint64 `protobuf:"varint,41,opt,name=stdout_offset,json=stdoutOffset,proto3" json:"stdout_offset,omitempty"`
+	StderrOffset uint64 `protobuf:"varint,42,opt,name=stderr_offset,json=stderrOffset,proto3" json:"stderr_offset,omitempty"`
+	// It begins later than was asked: a background command keeps only the last
+	// MiB of each output until somebody attaches. LIMIT_EXCEEDED takes the place of Exit, and carries it.
+	Cut           bool `protobuf:"varint,43,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4047,6 +4055,27 @@ func (x *Started) GetStalled() *Stalled {
 		return x.Stalled
 	}
 	return nil
+}
+
+func (x *Started) GetStdoutOffset() uint64 {
+	if x != nil {
+		return x.StdoutOffset
+	}
+	return 0
+}
+
+func (x *Started) GetStderrOffset() uint64 {
+	if x != nil {
+		return x.StderrOffset
+	}
+	return 0
+}
+
+func (x *Started) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
 }
 
 type Exit struct {
@@ -4438,7 +4467,9 @@ type AttachRequest struct {
 	// Skip the output so far.
 	FromNow bool `protobuf:"varint,5,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	// As in ExecRequest.
-	Begun         bool `protobuf:"varint,6,opt,name=begun,proto3" json:"begun,omitempty"`
+	Begun bool `protobuf:"varint,6,opt,name=begun,proto3" json:"begun,omitempty"`
+	// For a retry: Started has said so.
+	Cut           bool `protobuf:"varint,27,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4511,6 +4542,13 @@ func (x *AttachRequest) GetFromNow() bool {
 func (x *AttachRequest) GetBegun() bool {
 	if x != nil {
 		return x.Begun
+	}
+	return false
+}
+
+func (x *AttachRequest) GetCut() bool {
+	if x != nil {
+		return x.Cut
 	}
 	return false
 }
@@ -5888,14 +5926,17 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
 	"\x06stderr\x18\x03 \x01(\fH\x00R\x06stderr\x12'\n" +
 	"\x04exit\x18\x04 \x01(\v2\x11.forkyard.v1.ExitH\x00R\x04exitB\a\n" +
-	"\x05event\"\x85\x01\n" +
+	"\x05event\"\xe1\x01\n" +
 	"\aStarted\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12.\n" +
-	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\"\xf3\x01\n" +
+	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12#\n" +
+	"\rstdout_offset\x18) \x01(\x04R\fstdoutOffset\x12#\n" +
+	"\rstderr_offset\x18* \x01(\x04R\fstderrOffset\x12\x10\n" +
+	"\x03cut\x18+ \x01(\bR\x03cut\"\xf3\x01\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
@@ -5929,14 +5970,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bpause_us\x18\x05 \x01(\x03R\apauseUs\x12\x15\n" +
 	"\x06own_us\x18\x06 \x01(\x03R\x05ownUs\x12 \n" +
 	"\vinterrupted\x18\a \x01(\bR\vinterrupted\x12\x16\n" +
-	"\x06reason\x18\b \x01(\tR\x06reason\"\xd1\x01\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\"\xe3\x01\n" +
 	"\rAttachRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12#\n" +
 	"\rstdout_offset\x18\x03 \x01(\x04R\fstdoutOffset\x12#\n" +
 	"\rstderr_offset\x18\x04 \x01(\x04R\fstderrOffset\x12\x19\n" +
 	"\bfrom_now\x18\x05 \x01(\bR\afromNow\x12\x14\n" +
-	"\x05begun\x18\x06 \x01(\bR\x05begun\"\x7f\n" +
+	"\x05begun\x18\x06 \x01(\bR\x05begun\x12\x10\n" +
+	"\x03cut\x18\x1b \x01(\bR\x03cut\"\x7f\n" +
 	"\fInputRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +

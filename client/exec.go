@@ -39,23 +39,36 @@ func (s *Sandbox) Run(ctx context.Context, script string) (*Result, error) {
 // once, though the stream be cut or the sandbox paused and moved meanwhile.
 // It fills in the target, but keeps a key that is given there: calling again with
 // that key finds the same command. The result holds what came before any error.
-// If a fault of the cluster held the command up, the error is api.Interrupted and the result is whole.
+// If a fault of the cluster held the command up, the error is api.Interrupted, and the result is whole unless output had to be dropped.
 // Cancelling ctx leaves the command running.
 func (s *Sandbox) Exec(ctx context.Context, req *api.ExecRequest, out Output) (*Result, error) {
 	target := s.Target()
 	target.Key = cmp.Or(req.Target.GetKey(), target.Key)
-	return s.follow(ctx, target, out, req.Background, func(stdout, stderr uint64, begun bool) (*execStream, error) {
+	return s.follow(ctx, target, out, req.Background, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
 		try := proto.CloneOf(req)
-		try.Target, try.StdoutOffset, try.StderrOffset, try.Begun = target, stdout, stderr, begun
+		try.Target, try.StdoutOffset, try.StderrOffset, try.Begun = target, stdout, stderr, started != nil
 		return s.client.Guest.Exec(ctx, try)
 	})
 }
 
-// Attach follows a command that was started before, from the start of its output.
+// Attach follows a command that was started before, from the start of its output. If nobody had
+// followed it and that is gone, the result has the rest and the exit, and the error is api.LimitExceeded.
 func (s *Sandbox) Attach(ctx context.Context, command string, out Output) (*Result, error) {
+	return s.attach(ctx, command, out, false)
+}
+
+// AttachFromNow is Attach without the output so far.
+func (s *Sandbox) AttachFromNow(ctx context.Context, command string, out Output) (*Result, error) {
+	return s.attach(ctx, command, out, true)
+}
+
+func (s *Sandbox) attach(ctx context.Context, command string, out Output, fromNow bool) (*Result, error) {
 	target := s.Target()
-	return s.follow(ctx, target, out, false, func(stdout, stderr uint64, begun bool) (*execStream, error) {
-		return s.client.Guest.Attach(ctx, &api.AttachRequest{Target: target, Command: command, StdoutOffset: stdout, StderrOffset: stderr, Begun: begun})
+	return s.follow(ctx, target, out, false, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
+		return s.client.Guest.Attach(ctx, &api.AttachRequest{
+			Target: target, Command: command, StdoutOffset: stdout, StderrOffset: stderr,
+			FromNow: fromNow && started == nil, Begun: started != nil, Cut: started.GetCut(),
+		})
 	})
 }
 
@@ -79,10 +92,11 @@ func (t *tap) write(p []byte) (err error) {
 }
 
 func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, background bool,
-	open func(stdout, stderr uint64, begun bool) (*execStream, error),
+	open func(stdout, stderr uint64, started *api.Started) (*execStream, error),
 ) (*Result, error) {
 	result, stdout, stderr := &Result{}, tap{to: out.Stdout}, tap{to: out.Stderr}
-	started, tries := false, 0
+	var started *api.Started
+	tries := 0
 	err := s.client.retry(ctx, func(progressed func()) error {
 		tries++
 		stream, err := open(stdout.offset, stderr.offset, started)
@@ -96,10 +110,11 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 				target.Generation = e.Started.Generation
 				s.observe(e.Started.Generation)
 				result.Command, result.PID = e.Started.Command, e.Started.Pid
-				if !started && out.Started != nil {
+				if started == nil && out.Started != nil {
 					out.Started(e.Started)
 				}
-				started = true
+				started = e.Started
+				stdout.offset, stderr.offset = max(stdout.offset, started.StdoutOffset), max(stderr.offset, started.StderrOffset)
 			case *api.ExecEvent_Stdout:
 				progressed()
 				return stdout.write(e.Stdout)
@@ -109,13 +124,13 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 			case *api.ExecEvent_Exit:
 				result.Exit = e.Exit
 			case nil: // the gateway is alive, and waiting
-				if started {
+				if started != nil {
 					progressed()
 				}
 			}
 			return nil
 		})
-		done := result.Exit != nil || background && started
+		done := result.Exit != nil || background && started != nil
 		switch {
 		case done && api.KindOf(err) == api.Unavailable:
 			return nil

@@ -48,6 +48,12 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 
 func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.ServerStream[api.ExecEvent]) error {
 	f := follower{target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset, begun: req.Begun}
+	f.onStarted = func(started *api.Started) {
+		if req.FromNow || started.Cut {
+			req.StdoutOffset, req.StderrOffset = started.StdoutOffset, started.StderrOffset
+		}
+		req.FromNow, req.Cut = false, started.Cut
+	}
 	return g.follow(ctx, &f, out, func(ctx context.Context, p *peer) (*events, error) { return p.guest.Attach(ctx, req) })
 }
 
@@ -100,6 +106,8 @@ type follower struct {
 	started, begun bool
 	// starts says that the request starts the command, unless an earlier try has.
 	starts bool
+	// onStarted, if set, is told where the stream begins.
+	onStarted func(*api.Started)
 }
 
 func (f *follower) send(event *api.ExecEvent) error {
@@ -109,6 +117,9 @@ func (f *follower) send(event *api.ExecEvent) error {
 		}
 		// Output must never be pieced together from two generations.
 		f.started, f.begun, f.target.Generation = true, true, started.Generation
+		if f.onStarted != nil {
+			f.onStarted(started)
+		}
 	}
 	*f.stdout += uint64(len(event.GetStdout()))
 	*f.stderr += uint64(len(event.GetStderr()))

@@ -96,7 +96,7 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 	}
 	id, hint, reached := target.Sandbox, target.Host, time.Now()
 	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, longestWait(time.Since(reached))) {
-		if err := sleep(ctx, delay); err != nil {
+		if err := g.awaitRoute(ctx, id, delay); err != nil {
 			return err
 		}
 		p, ok := g.routes.GetIfPresent(id)
@@ -143,6 +143,20 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 			return err
 		}
 	}
+}
+
+// awaitRoute sleeps for that long, or until this gateway has resumed the sandbox: its commands run on at once.
+func (g *Gateway) awaitRoute(ctx context.Context, id string, d time.Duration) error {
+	const step = 250 * time.Millisecond
+	for ; d > step; d -= step {
+		if err := sleep(ctx, step); err != nil {
+			return err
+		}
+		if _, ok := g.routes.GetIfPresent(id); ok {
+			return nil
+		}
+	}
+	return sleep(ctx, d)
 }
 
 // holdPatience is how long one try of a call waits for a hold to end. Clients repeat it for as long as it takes.

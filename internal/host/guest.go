@@ -73,15 +73,18 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 	ctx = phase.Begin(ctx)
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
 		began := time.Now()
-		done, err := g.governor.AdmitCommand(ctx, in.Sandbox)
-		if err != nil {
-			return err
+		// A retry starts nothing, and its command may be waiting for it.
+		if !in.HasStarted(req.Target.GetKey()) {
+			done, err := g.governor.AdmitCommand(ctx, in.Sandbox)
+			if err != nil {
+				return err
+			}
+			defer done()
 		}
-		defer done()
 		queued := time.Since(began)
 		send := g.events(ctx, in, out)
 		var exit *api.ExecEvent
-		err = in.Exec(ctx, req, func(event *api.ExecEvent) error {
+		err := in.Exec(ctx, req, func(event *api.ExecEvent) error {
 			if event.GetExit() == nil {
 				return send(event)
 			}

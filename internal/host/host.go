@@ -166,6 +166,9 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 // One part in captureShare of the daemon's heap is the pool for captures. What they really take is a few times what they count.
 const captureShare = 8
 
+// As much again, up to mostStreamMemory, is for commands' input and output.
+const mostStreamMemory = 256 << 20
+
 func (h *Host) open() (err error) {
 	h.scratch, err = pack.OpenScratch(scratchDir(h.config))
 	if err != nil {
@@ -187,6 +190,7 @@ func (h *Host) open() (err error) {
 	config.Dir, config.Ceiling = filepath.Join(h.config.Dir, "run"), h.given.Ceiling
 	config.Files, config.Chunks, config.Scratch = h.files, h.chunks, h.scratch
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
+	config.StreamMemory = min(config.CaptureMemory, mostStreamMemory)
 	config.AdmitWake, config.AdmitCapture = h.governor.AdmitWake, h.governor.AdmitCapture
 	config.Keeper = h.given.Keeper
 	config.Fenced = func() bool { return !h.given.Fence.Open() }

@@ -170,11 +170,14 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 	}
 	r := s.current()
 	if r == nil {
-		at := &instant{clocks: s.clocks(), commands: s.commands.save(), image: s.image}
+		at := &instant{clocks: s.clocks(), image: s.image}
+		var err error
+		if at.commands, err = s.commands.save(ctx, p); err != nil {
+			return nil, err
+		}
 		if s.processesDropped {
 			at.commands.Commands = nil // but their keys stay, so that none runs twice
 		}
-		var err error
 		if at.tree, err = s.disk.Capture(ctx, sink); err != nil {
 			return nil, err
 		}
@@ -252,7 +255,9 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	if err := r.jail.Sync(ctx); err != nil {
 		return nil, err
 	}
-	at.commands = s.commands.save()
+	if at.commands, err = s.commands.save(ctx, p); err != nil {
+		return nil, err
+	}
 	var files sync.WaitGroup
 	var filesErr error
 	if p.files {
@@ -268,6 +273,9 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	files.Wait()
 	if err != nil {
 		return nil, err
+	}
+	if s.commands.ending() {
+		pending.NextTimer = 0
 	}
 	calledOff := p.confirm != nil && !p.confirm(pending.NextTimer)
 	if p.runsOn || calledOff {

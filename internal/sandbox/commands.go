@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"context"
-	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -10,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/spool"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 )
@@ -22,14 +21,8 @@ import (
 const (
 	// The last keptKeys are kept, and all of the last keyLife on the sandbox's
 	// clock, which stands still while it is paused.
-	keptKeys    = 4096
-	keyLife     = 10 * time.Minute
-	keptResults = 64
-	// Finished commands' output is kept up to keptOutput while it is fresh or has
-	// not been sent, and up to keptSentOutput after that and in snapshots.
-	keptOutput     = 32 << 20
-	keptSentOutput = 128 << 10
-	freshFor       = 30 * time.Second
+	keptKeys = 4096
+	keyLife  = 10 * time.Minute
 	// maxOpenCommands bounds the daemon's descriptors that one sandbox can tie up.
 	maxOpenCommands = 256
 )
@@ -55,7 +48,13 @@ type commands struct {
 	// While held, no pipe is read or written, and exits wait in deferred.
 	held     bool
 	deferred []exit
-	tidying  *time.Timer
+	// transfers counts the reads, writes and closes of pipes that are under way. A capture waits for them.
+	// stirred says that there were some when the table was last held.
+	transfers int
+	stirred   bool
+	// results is the table's part of Runtime.results.
+	results int
+	tidying *time.Timer
 	// denied is why the last wake failed, if no other will be tried unasked.
 	denied error
 }
@@ -67,24 +66,48 @@ type exit struct {
 
 type command struct {
 	*CommandState
-	outputs  [2]output
-	input    *os.File
-	feeding  bool
-	readers  map[*reader]bool
-	awaited  time.Time // until when output is kept for a caller that has gone
-	oomKills uint64    // the jail's count when the command began in it
-	timeout  *time.Timer
-	account  *stall.Account // nil once it has ended
+	outputs [2]output
+	input   *os.File
+	// pending is its input from fed on. Stdin.Pending is set only in a saved state.
+	pending *spool.Buffer
+	fed     uint64
+	feeding bool
+	readers map[*reader]bool
+	// awaited is until when output is kept for a caller that is not there.
+	awaited  time.Time
+	oomKills uint64 // the jail's count when the command began in it
+	// timer is for its deadline, and then for its ending.
+	timer   *time.Timer
+	account *stall.Account // nil once it has ended
+	// lastHeard is how much of its time it had had when its ending last showed life.
+	lastHeard time.Duration
+	forgotten bool
 }
 
-func newCommand(state *CommandState) *command {
-	c := &command{CommandState: state}
-	c.outputs[0].OutputState, c.outputs[1].OutputState = state.Stdout, state.Stderr
-	if c.Keyed && !c.Background {
+// newCommand moves state's input and output to the spool, and so may wait for the disk.
+func (t *commands) newCommand(state *CommandState) *command {
+	pool := t.sandbox.rt.spool
+	c := &command{CommandState: state, pending: pool.NewBuffer(0)}
+	c.pending.Fill(c.Stdin.Pending)
+	c.Stdin.Pending = nil
+	for i, saved := range []*OutputState{state.Stdout, state.Stderr} {
+		o := &c.outputs[i]
+		o.OutputState, o.kept = saved, pool.NewBuffer(saved.Start)
+		o.kept.Want(o.Sent)
+		o.kept.Fill(o.Data)
+		o.keepTail(nil)
+	}
+	switch {
+	case c.Awaited && c.Followed:
 		c.awaited = time.Now().Add(callerGrace)
+	case c.Awaited:
+		c.awaited = time.Now().Add(firstCallerGrace)
 	}
 	return c
 }
+
+// running reports whether its first process has yet to end.
+func (c *command) running() bool { return c.Exit == nil && c.Ending == nil }
 
 // open reports whether the command runs, or something that it left behind holds its output.
 func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || c.Stderr.Stream != 0 }
@@ -97,13 +120,20 @@ func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
 	}
 	for _, state := range saved.GetCommands() {
 		state.Keyed = state.Keyed && !child
-		c := newCommand(state)
-		if child && c.Exit != nil {
-			c.dropOutput()
+		state.Followed = state.Followed || !state.Background
+		if child {
+			if state.Exit != nil && state.Stdout.Stream == 0 && state.Stderr.Stream == 0 {
+				continue
+			}
+			state.Followed, state.Awaited = false, false
+			for _, o := range []*OutputState{state.Stdout, state.Stderr} {
+				if state.Exit != nil {
+					o.Start, o.Data = o.end(), nil
+				}
+				o.Unwanted = o.Start
+			}
 		}
-		if !child || c.open() {
-			t.list = append(t.list, c)
-		}
+		t.list = append(t.list, t.newCommand(state))
 	}
 	return t
 }
@@ -154,8 +184,7 @@ func (t *commands) once(ctx context.Context, key string, f func() error) (err er
 	if key == "" {
 		return f()
 	}
-	sum := chunk.Sum([]byte(key))
-	hash := le.Uint64(sum[:])
+	hash := hashKey(key)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for t.claimed[hash] {
@@ -177,6 +206,18 @@ func (t *commands) once(ctx context.Context, key string, f func() error) (err er
 	}
 	t.notifyLocked()
 	return err
+}
+
+func hashKey(key string) uint64 {
+	sum := chunk.Sum([]byte(key))
+	return le.Uint64(sum[:])
+}
+
+// knows reports whether a call has succeeded under this key.
+func (t *commands) knows(key string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Contains(t.keys, hashKey(key))
 }
 
 func (t *commands) ageKeysLocked() {
@@ -229,43 +270,14 @@ func (t *commands) serveLocked(c *command) {
 	t.openAccountLocked(c)
 	switch {
 	case c.Exit != nil:
+	case c.Ending != nil:
+		c.lastHeard = t.usedLocked(c)
+		t.watchEndingLocked(c)
 	case c.Failure != nil:
 		go t.kill(c)
-	case c.DeadlineNs != 0 && c.timeout == nil:
+	case c.DeadlineNs != 0 && c.timer == nil:
 		t.watchDeadlineLocked(c)
 	}
-}
-
-// condemnLocked has a running command killed, for a reason that its callers get as an error.
-func (t *commands) condemnLocked(c *command, kind api.Failure_Kind, message string) {
-	if c.Exit == nil && c.Failure == nil {
-		c.Failure = &api.Failure{Kind: kind, Message: message}
-		go t.kill(c)
-	}
-}
-
-func (t *commands) kill(c *command) {
-	s := t.sandbox
-	err := s.call(context.Background(), func(ctx context.Context) error {
-		return s.inside(ctx, func(r *run) error { return t.signal(ctx, r, c, unix.SIGKILL) })
-	})
-	if err != nil && s.Parked() {
-		s.wakeSoon() // which goes on trying; serveLocked then calls us again
-	}
-}
-
-// signal signals a command's process group, unless the command has ended.
-func (t *commands) signal(ctx context.Context, r *run, c *command, signal unix.Signal) error {
-	t.mu.Lock()
-	ended, pid := c.Exit != nil, int(c.Info.Pid)
-	t.mu.Unlock()
-	if ended {
-		return nil
-	}
-	if err := r.jail.Signal(ctx, -pid, signal); !errors.Is(err, unix.ESRCH) {
-		return err
-	}
-	return nil
 }
 
 // hearExits returns the next jail's OnExit. That can still be under way when its jail has been
@@ -288,47 +300,16 @@ func (t *commands) hearExits() func(pid int, status unix.WaitStatus) {
 	}
 }
 
-// settleLocked ends the commands whose first process has exited.
+// settleLocked begins the ending of the commands whose first process has exited.
 func (t *commands) settleLocked() {
 	for _, e := range t.deferred {
-		i := slices.IndexFunc(t.list, func(c *command) bool { return c.Exit == nil && int(c.Info.Pid) == e.pid })
+		i := slices.IndexFunc(t.list, func(c *command) bool { return c.running() && int(c.Info.Pid) == e.pid })
 		// A death that the sandbox's own end brought about is no result.
 		if i >= 0 && t.sandbox.life.Err() == nil {
-			t.endLocked(t.list[i], e.status)
+			t.beginEndingLocked(t.list[i], e.status)
 		}
 	}
 	t.deferred = nil
-}
-
-func (t *commands) endLocked(c *command, status unix.WaitStatus) {
-	for i := range c.outputs {
-		t.drainLocked(c, &c.outputs[i])
-	}
-	c.EndedNs = t.now()
-	c.Exit = &api.Exit{Code: int32(status.ExitStatus()), Timing: &api.Timing{RunUs: (c.EndedNs - c.StartedNs) / 1000}}
-	if status.Signaled() {
-		c.Exit.Signal = int32(status.Signal())
-		c.Exit.Code = 128 + c.Exit.Signal
-	}
-	c.Exit.Stalled = c.stalled()
-	c.stopTiming()
-	c.Exit.OomKills = t.killsDuring(c)
-	// With any other code the victim was some other process, or the command got over its death.
-	if c.Failure == nil && c.Exit.OomKills > 0 && c.Exit.Code == killedCode {
-		c.Failure = t.sandbox.outOfMemory()
-	}
-	c.Exit.Hint = t.sandbox.hintFor(c.CommandState)
-	if c.Entry != nil {
-		t.log.add(c.logEntry())
-		c.Entry = nil
-	}
-	c.Info = &api.CommandInfo{Command: c.Info.Command, Pid: c.Info.Pid, Pty: c.Info.Pty}
-	c.closeInput()
-	for i := range c.outputs {
-		c.closeIfSpent(&c.outputs[i])
-	}
-	t.tidyLocked()
-	t.notifyLocked()
 }
 
 // killedCode is the exit code of a process that was killed, and of a shell that passes that on.
@@ -345,36 +326,4 @@ func (t *commands) kills() uint64 {
 // killsDuring counts those since c began, in any jail. The caller holds mu.
 func (t *commands) killsDuring(c *command) uint32 {
 	return c.EarlierOomKills + uint32(max(t.kills(), c.oomKills)-c.oomKills)
-}
-
-// tidyLocked forgets old results, and looks again later if fresh ones are large.
-func (t *commands) tidyLocked() {
-	results, all, stale, now := 0, 0, 0, t.now()
-	for i, c := range slices.Backward(t.list) {
-		if c.Exit == nil || len(c.readers) > 0 {
-			continue
-		}
-		results++
-		size := len(c.Stdout.Data) + len(c.Stderr.Data)
-		old := c.allSent() && now-c.EndedNs > int64(freshFor)
-		switch {
-		case results > keptResults && !c.open() && (c.allSent() || results > 16*keptResults):
-			t.list = slices.Delete(t.list, i, i+1)
-		case all+size > keptOutput || old && stale+size > keptSentOutput:
-			c.dropOutput()
-		case old:
-			all, stale = all+size, stale+size
-		default:
-			all += size
-		}
-	}
-	if all > keptSentOutput && t.tidying == nil && slices.ContainsFunc(t.list, func(c *command) bool { return now-c.EndedNs <= int64(freshFor) }) {
-		t.tidying = time.AfterFunc(freshFor, func() {
-			defer panics.Recover(t.sandbox.loseTo)
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			t.tidying = nil
-			t.tidyLocked()
-		})
-	}
 }

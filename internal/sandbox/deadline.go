@@ -34,28 +34,39 @@ func (t *commands) openAccountLocked(c *command) {
 	}
 }
 
+// usedLocked returns how much of its time a command that has not ended has had.
+func (t *commands) usedLocked(c *command) time.Duration {
+	return time.Duration(t.now()-c.StartedNs+c.PausedNs) - c.account.Lost().Excused()
+}
+
 // watchDeadlineLocked has a running command killed once it has had all of its time.
 func (t *commands) watchDeadlineLocked(c *command) {
-	left := time.Duration(c.DeadlineNs-t.now()) + c.account.Lost().Excused() - time.Duration(c.PausedNs)
+	timeout := time.Duration(c.DeadlineNs - c.StartedNs)
+	left := timeout - t.usedLocked(c)
 	if left <= 0 && !t.sandbox.mayAwaitOutage.Load() {
-		t.condemnLocked(c, api.CommandTimeout, "the command was killed after "+time.Duration(c.DeadlineNs-c.StartedNs).String())
+		t.condemnLocked(c, api.CommandTimeout, "the command was killed after "+timeout.String())
 		return
 	}
-	c.timeout = time.AfterFunc(max(left, deadlineRecheck), func() {
+	c.timer = time.AfterFunc(max(left, deadlineRecheck), func() {
 		defer panics.Recover(t.sandbox.loseTo)
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if c.account != nil {
+		if c.account != nil && c.running() {
 			t.watchDeadlineLocked(c)
 		}
 	})
 }
 
+func (c *command) stopTimer() {
+	if c.timer != nil {
+		c.timer.Stop()
+		c.timer = nil
+	}
+}
+
 // stopTiming is for a command that has ended, or whose sandbox has.
 func (c *command) stopTiming() {
-	if c.timeout != nil {
-		c.timeout.Stop()
-	}
+	c.stopTimer()
 	if c.account != nil {
 		c.account.Close()
 		c.account = nil

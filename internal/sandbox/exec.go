@@ -12,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -44,7 +45,7 @@ func (s *Sandbox) Exec(ctx context.Context, req *api.ExecRequest, send func(*api
 		// A command that runs for long can outlast its key.
 		c := s.commands.find(id)
 		if c == nil || !c.Keyed {
-			if err := s.once(ctx, "exec "+id, func(r *run) error { return s.spawn(r, id, req) }); err != nil {
+			if err := s.once(ctx, execKey(id), func(r *run) error { return s.spawn(r, id, req) }); err != nil {
 				return err
 			}
 			c = s.commands.find(id)
@@ -52,41 +53,58 @@ func (s *Sandbox) Exec(ctx context.Context, req *api.ExecRequest, send func(*api
 			return err
 		}
 		if c == nil || !c.Keyed {
-			return api.Errorf(api.LimitExceeded, "command %s has run, but its result is no longer kept", id)
+			return resultForgotten(id)
 		}
 		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}, owner: true}
-		return s.stream(ctx, c, r, false, !req.Background, send)
+		if req.Background {
+			return send(s.commands.started(c, r))
+		}
+		return s.stream(ctx, c, r, send)
 	})
+}
+
+func execKey(id string) string { return "exec " + id }
+
+func resultForgotten(id string) error {
+	return api.Errorf(api.Interrupted, "command %s has run, but its result is no longer kept", id)
+}
+
+// HasStarted reports whether an Exec with that key would find its command, and start none.
+func (s *Sandbox) HasStarted(key string) bool {
+	c := s.commands.find(key)
+	return c != nil && c.Keyed
 }
 
 // Attach sends the events of a command that is running or has lately ended.
 func (s *Sandbox) Attach(ctx context.Context, req *api.AttachRequest, send func(*api.ExecEvent) error) error {
-	return s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
-		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}}
-		return s.stream(ctx, c, r, req.FromNow, true, func(event *api.ExecEvent) error {
+	err := s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
+		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}, fromNow: req.FromNow, cut: req.Cut}
+		return s.stream(ctx, c, r, func(event *api.ExecEvent) error {
 			if err := send(event); err != nil || event.GetStarted() == nil {
 				return err
 			}
 			return s.Wake(ctx) // only now, so that Started never waits for memory
 		})
 	})
+	if api.KindOf(err) == api.NotFound && s.commands.knows(execKey(req.Command)) {
+		return resultForgotten(req.Command)
+	}
+	return err
 }
 
-func (s *Sandbox) stream(ctx context.Context, c *command, r *reader, fromNow, follow bool, send func(*api.ExecEvent) error) error {
+func (s *Sandbox) stream(ctx context.Context, c *command, r *reader, send func(*api.ExecEvent) error) error {
 	t := s.commands
-	err := send(&api.ExecEvent{Event: &api.ExecEvent_Started{Started: t.attach(c, r, fromNow)}})
-	if err == nil && follow {
-		return t.follow(ctx, c, r, func(event *api.ExecEvent) error {
-			if err := cmp.Or(s.checkDisk(), s.checkOverrun()); err != nil {
-				return err
-			}
-			return send(event)
-		})
+	t.attach(c, r)
+	defer t.detach(c, r)
+	if err := send(t.started(c, r)); err != nil {
+		return err
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.detachLocked(c, r)
-	return err
+	return t.follow(ctx, c, r, func(event *api.ExecEvent) error {
+		if err := cmp.Or(s.checkDisk(), s.checkOverrun()); err != nil {
+			return err
+		}
+		return send(event)
+	})
 }
 
 func (s *Sandbox) withCommand(ctx context.Context, id string, f func(context.Context, *command) error) error {
@@ -114,23 +132,29 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
 	if req.Script != "" {
 		shown = []string{"bash", "-c", req.Script}
 	}
-	c := newCommand(&CommandState{
+	t := s.commands
+	c := t.newCommand(&CommandState{
 		Info:  &api.CommandInfo{Command: id, Argv: shown, Env: req.Env, Workdir: program.Dir, Tag: req.Tag, Pty: req.Pty != nil},
-		Entry: entry, Keyed: true, Background: req.Background, MaxOutput: cmp.Or(req.MaxOutput, defaultMaxOutput),
-		Stdout: &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: slices.Clip(req.Stdin), Closing: !req.KeepStdin && req.Pty == nil},
+		Entry: entry, Keyed: true, Background: req.Background, Followed: !req.Background, Awaited: true,
+		MaxOutput: cmp.Or(req.MaxOutput, defaultMaxOutput),
+		Stdout:    &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: req.Stdin, Closing: !req.KeepStdin && req.Pty == nil},
 	})
-	s.commands.mu.Lock()
-	c.oomKills = s.commands.kills()
-	s.commands.mu.Unlock()
+	t.mu.Lock()
+	c.oomKills = t.kills()
+	t.mu.Unlock()
 	var theirs []int
-	defer func() { closeAll(theirs...) }()
 	if req.Pty != nil {
 		theirs, err = c.openTerminal(s.life, r.jail, &program, req.Pty)
 	} else {
 		theirs, err = c.openPipes(&program)
 	}
 	if err == nil {
+		var stuck atomic.Bool
+		program.OnStuck = func() { stuck.Store(true) }
 		program.OnStart = func(pid int) {
+			if stuck.Load() {
+				c.Failure = &api.Failure{Kind: api.CommandTimeout, Message: "the command was killed, as another process of the sandbox kept it from starting"}
+			}
 			c.Info.Pid = uint32(pid)
 			// Only now: a frozen sandbox may have kept the start waiting.
 			c.StartedNs = s.commands.now()
@@ -141,13 +165,14 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
 		}
 		_, err = r.jail.Spawn(s.life, program)
 	}
+	t.mu.Lock()
+	t.closeLocked(func() { closeAll(theirs...) })
 	if err != nil {
-		s.commands.mu.Lock()
-		defer s.commands.mu.Unlock()
-		closeFile(c.input)
-		closeFile(c.outputs[0].file)
-		closeFile(c.outputs[1].file)
+		t.closeInputLocked(c)
+		t.closeFileLocked(c.outputs[0].file)
+		t.closeFileLocked(c.outputs[1].file)
 	}
+	t.mu.Unlock()
 	return s.spawnError(r, shown[0], program.Dir, err)
 }
 
@@ -255,7 +280,7 @@ func (c *command) openPipes(program *jail.Command) (theirs []int, err error) {
 	program.Files[0] = jail.NullInput
 	for i, ours := range []**os.File{&c.input, &c.outputs[0].file, &c.outputs[1].file} {
 		// Some programs, such as ripgrep, behave differently when their input is a pipe.
-		if i == 0 && c.Stdin.Closing && len(c.Stdin.Pending) == 0 {
+		if i == 0 && c.Stdin.Closing && c.unfed() == 0 {
 			continue
 		}
 		var ends [2]int
@@ -303,7 +328,7 @@ func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
 			return err
 		}
 		t.mu.Lock()
-		for err == nil && len(c.Stdin.Pending) >= maxPendingInput {
+		for err == nil && c.unfed() >= maxPendingInput {
 			err = t.awaitProgramLocked(ctx)
 		}
 		t.mu.Unlock()
@@ -311,14 +336,16 @@ func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
 			return err
 		}
 		return s.once(ctx, keyOf("input", req.Target), func(*run) error {
+			s.rt.spool.MakeRoom()
+			defer s.rt.spool.MakeRoom()
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			if c.Stdin.Closing && len(req.Data) > 0 {
 				return api.Errorf(api.Invalid, "the input of command %s is closed", req.Command)
 			}
-			c.Stdin.Pending = append(c.Stdin.Pending, req.Data...)
+			c.pending.Append(req.Data)
 			if req.Close && c.Info.Pty && !c.Stdin.Closing {
-				c.Stdin.Pending = append(c.Stdin.Pending, endOfFile)
+				c.pending.Append([]byte{endOfFile})
 			} else if req.Close {
 				c.Stdin.Closing = true
 			}
@@ -335,6 +362,9 @@ func (s *Sandbox) Signal(ctx context.Context, req *api.SignalRequest) error {
 	}
 	return s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
 		return s.once(ctx, keyOf("signal", req.Target), func(r *run) error {
+			if unix.Signal(req.Signal) == unix.SIGKILL {
+				return s.commands.killInside(s.life, r, c, false)
+			}
 			return s.commands.signal(s.life, r, c, unix.Signal(req.Signal))
 		})
 	})

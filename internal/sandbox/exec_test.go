@@ -143,11 +143,12 @@ dpkg-deb -Znone -b p >&2; apt-get install -y ./p.deb >&2; su agent -c 'as-mail -
 		}
 		all.Wait()
 		equal(t, b.must(&api.ExecRequest{Target: key("k"), Script: req.Script, StdoutOffset: 3}).out(), "lo\n")
+		b.makeStale("k")
 		for range keptResults + 1 {
 			b.sh("true")
 		}
 		_, err := b.exec(req)
-		wantKind(t, err, api.LimitExceeded)
+		wantKind(t, err, api.Interrupted)
 		equal(t, b.sh("cat /runs"), "x\n")
 	},
 	"CutCallerMissesNothing": func(t *testing.T, y *yard) {

@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"cmp"
+	"context"
 	"os"
 	"slices"
 	"time"
@@ -8,16 +10,19 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/spool"
 )
 
 // This is how the command table takes part in a capture, and moves from one jail to the next.
 
-// hold stops all use of the pipes, until release or connect.
+// hold stops all new use of the pipes, until release or connect.
 func (t *commands) hold() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.held = true
+	t.held, t.stirred = true, t.transfers > 0
 }
 
 func (t *commands) release() {
@@ -25,38 +30,111 @@ func (t *commands) release() {
 	defer t.mu.Unlock()
 	t.held = false
 	t.settleLocked()
+	for _, c := range slices.Clone(t.list) { // an end tidies the list
+		if c.Ending != nil {
+			t.endIfOverLocked(c)
+		}
+	}
 	t.notifyLocked()
 }
 
-// save returns a copy of a held table, for a snapshot.
-func (t *commands) save() *CommandTable {
+// transferPatience is how long a capture waits for transfers. With the programs frozen, only a slow disk holds one up.
+const transferPatience = time.Minute
+
+// save returns a copy of a held table, for a snapshot. The sandbox must be frozen or parked: a program may
+// hold up a transfer until then. A park needs no copy, and gets none.
+func (t *commands) save(ctx context.Context, p purpose) (*CommandTable, error) {
+	saved, parts, err := t.describe(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	// What has yet to be passed on comes first, and then the latest.
+	room := uint64(t.sandbox.rt.cfg.StreamMemory)
+	for i := range parts {
+		parts[i].from = parts[i].end
+	}
+	for _, all := range []bool{false, true} {
+		for i := range parts {
+			part := &parts[i]
+			from := max(part.worthFrom, part.buffer.Start())
+			if !all {
+				from = max(from, part.unsentFrom)
+			}
+			size := min(room, part.from-min(part.from, from))
+			part.from, room = part.from-size, room-size
+			if err := budget.Spend(ctx, int(size)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, part := range parts {
+		part.put(part.buffer.Copy(part.from, part.end))
+	}
+	return saved, nil
+}
+
+// A savedPart is the end of one stream, on its way into a saved table.
+type savedPart struct {
+	buffer                           *spool.Buffer
+	worthFrom, unsentFrom, from, end uint64
+	put                              func([]byte)
+}
+
+// describe returns the table without its streams' bytes, and where those are, latest first.
+func (t *commands) describe(ctx context.Context, p purpose) (saved *CommandTable, parts []savedPart, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.settleLocked()
-	saved := &CommandTable{
+	patient, cancel := context.WithTimeout(ctx, transferPatience)
+	defer cancel()
+	for t.settleLocked(); t.transfers > 0; {
+		if err := t.waitLocked(patient); err != nil {
+			return nil, nil, cmp.Or(ctx.Err(), api.Errorf(api.Unavailable, "a transfer of a command's input or output has not ended"))
+		}
+	}
+	if !p.files {
+		return nil, nil, nil
+	}
+	saved = &CommandTable{
 		Owner: t.sandbox.id, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
 		Log: t.log.encoded, LogDropped: t.log.dropped,
 	}
-	budget := keptSentOutput
+	now, staleRoom := t.now(), uint64(keptStaleOutput)
 	for _, c := range slices.Backward(t.list) {
 		state := proto.CloneOf(c.CommandState)
+		state.Awaited = len(c.readers) > 0 || time.Now().Before(c.awaited)
 		if c.Exit == nil {
 			state.Stalled = c.stalled()
 			state.EarlierOomKills = t.killsDuring(c)
 			saved.SavedAtUnixNs = time.Now().UnixNano()
 		}
-		for _, o := range []*OutputState{state.Stdout, state.Stderr} {
-			replay := savedReplay
-			if c.Exit != nil {
-				replay = min(budget, len(o.Data))
-				budget -= replay
+		if unfed := c.unfed(); unfed > 0 {
+			parts = append(parts, savedPart{buffer: c.pending, worthFrom: c.fed, end: c.pending.End(), put: func(data []byte) {
+				if uint64(len(data)) == unfed {
+					state.Stdin.Pending = data
+				} else if state.Stdin.Closing = false; state.Failure == nil {
+					state.Failure = &api.Failure{Kind: api.Interrupted, Message: inputLost}
+				}
+			}})
+		}
+		for i, copied := range []*OutputState{state.Stdout, state.Stderr} {
+			o := &c.outputs[i]
+			part := savedPart{buffer: o.kept, unsentFrom: c.needed(o), end: o.end()}
+			// Callers come back for what a pause has saved. A snapshot is for forks and rollbacks, which they do not follow.
+			if !p.leaves || c.stale(now) {
+				replay := uint64(snapshotReplay)
+				if c.Exit != nil {
+					replay = min(staleRoom, o.Sent-min(o.Sent, o.kept.Start()))
+					staleRoom -= replay
+				}
+				part.worthFrom = max(back(o.Sent, replay), back(o.end(), snapshotOutput))
 			}
-			o.dropBefore(o.Sent - min(o.Sent, uint64(replay)))
+			part.put = func(data []byte) { copied.Start, copied.Data = part.end-uint64(len(data)), data }
+			parts = append(parts, part)
 		}
 		saved.Commands = append(saved.Commands, state)
 	}
 	slices.Reverse(saved.Commands)
-	return saved
+	return saved, parts, nil
 }
 
 // streams returns the daemon's ends of all pipes and terminals.
@@ -77,12 +155,12 @@ func (t *commands) streams() map[uint64]*os.File {
 	return streams
 }
 
-// flowing reports whether bytes would move if the table were not held.
+// flowing reports whether bytes would move if the table were not held, or may have since it was.
 func (t *commands) flowing() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return slices.ContainsFunc(t.list, func(c *command) bool {
-		return c.feeding && ready(c.input, unix.POLLOUT) || ready(c.outputs[0].file, unix.POLLIN) || ready(c.outputs[1].file, unix.POLLIN)
+	return t.stirred || slices.ContainsFunc(t.list, func(c *command) bool {
+		return c.Ending != nil || c.feeding && ready(c.input, unix.POLLOUT) || ready(c.outputs[0].file, unix.POLLIN) || ready(c.outputs[1].file, unix.POLLIN)
 	})
 }
 
@@ -101,16 +179,17 @@ func (t *commands) connect(j *jail.Jail, streams map[uint64]*os.File) (err error
 	for _, c := range t.list {
 		c.oomKills = 0
 		if c.input = streams[c.Stdin.Stream]; c.input == nil {
-			c.closeInput()
+			t.closeInputLocked(c)
 		}
 		for i := range c.outputs {
 			o := &c.outputs[i]
-			if o.file, o.atEOF = streams[o.Stream], false; o.file == nil {
+			if o.file, o.reading, o.atEOF = streams[o.Stream], false, false; o.file == nil {
 				o.Stream = 0
 			}
 		}
 		t.serveLocked(c)
 	}
+	t.tidyLocked()
 	t.mu.Unlock()
 	t.release()
 	return nil
@@ -128,15 +207,34 @@ func (t *commands) disconnect() {
 	t.jail, t.held, t.deferred = nil, true, nil
 	t.disconnects++
 	for _, c := range t.list {
-		closeFile(c.input)
+		if !c.Info.Pty {
+			t.closeFileLocked(c.input)
+		}
 		c.input, c.feeding = nil, false
 		for i := range c.outputs {
-			closeFile(c.outputs[i].file)
+			t.closeFileLocked(c.outputs[i].file)
 			c.outputs[i].file = nil
 		}
-		if t.sandbox.life.Err() != nil {
-			c.stopTiming()
+		if c.Ending != nil {
+			c.stopTimer()
 		}
 	}
 	t.notifyLocked()
+}
+
+// close is disconnect for a sandbox that has ended. It gives back the table's part of the host's pools.
+func (t *commands) close() {
+	t.disconnect()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range t.list {
+		c.stopTiming()
+		c.dropOutput()
+		t.closeInputLocked(c)
+	}
+	t.sandbox.rt.results.Add(int64(-t.results))
+	t.list, t.results = nil, 0
+	if t.tidying != nil {
+		t.tidying.Stop()
+	}
 }

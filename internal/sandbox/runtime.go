@@ -9,6 +9,8 @@
 //     snapshot together or not at all.
 //   - Each byte of a command's output is in the kernel's pipe or in the command
 //     table, and a capture sees both at one instant.
+//   - No pipe is read, written or closed under commands.mu: a program that waits
+//     in splice holds the pipe's lock, and those calls wait for it.
 //   - A sandbox is killed before its pipes or its files are taken away.
 //
 // Lock order: Sandbox.waking, Sandbox.gate, Sandbox.holding, commands.mu, Sandbox.mu, Runtime.mu.
@@ -39,6 +41,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/spool"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -66,6 +69,9 @@ type Config struct {
 	AdmitCapture func(bytes uint64) (done func(), err error)
 	// CaptureMemory is the size of the budget.Pool for captures. Zero means no limit.
 	CaptureMemory int64
+	// StreamMemory is the size of the spool.Pool for commands' input and output, and the most of them that
+	// one capture saves. Zero means 128 MiB.
+	StreamMemory int64
 	// Deny is what egress never reaches, beside this machine and link-local addresses.
 	Deny []netip.Prefix
 	// AllowPrivate are the private ranges that open egress may reach, and AllowServices
@@ -84,8 +90,11 @@ type Runtime struct {
 	pager    *pager.Pager
 	overruns *cgroup.Overruns
 	budget   *budget.Pool
+	spool    *spool.Pool
 	stalls   *stall.Tracker
 	grown    hostGrowth
+	// results counts the commands that have ended and are remembered.
+	results atomic.Int64
 	// capacity is for LimitMemory, frozen for Frozen in nanoseconds, and slowFloods for SlowFloods.
 	capacity   atomic.Uint64
 	frozen     atomic.Int64
@@ -125,6 +134,7 @@ func poolSize(ceiling uint64) int {
 
 // NewRuntime kills whatever an earlier Runtime left beneath the ceiling, and starts a new one.
 func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
+	cfg.StreamMemory = cmp.Or(cfg.StreamMemory, 128<<20)
 	ready := poolSize(cfg.Ceiling.Ceiling())
 	jails, err := jail.NewFactory(ctx, jail.Config{
 		Parent: cfg.Ceiling,
@@ -152,6 +162,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	background, stop := context.WithCancel(context.Background())
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.stalls = stall.NewTracker()
+	rt.spool = spool.NewPool(spool.Config{Memory: cfg.StreamMemory, Disk: streamDisk * cfg.StreamMemory, Dir: cfg.Dir, AdmitDisk: cfg.AdmitCapture})
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect
 	rt.ceiling = limit
@@ -199,6 +210,7 @@ func (rt *Runtime) Close() error {
 	}
 	rt.stop()
 	rt.work.Wait()
+	rt.spool.Close()
 	rt.overruns.Close()
 	return errors.Join(rt.jails.Close(), rt.disks.Close(), rt.pager.Close())
 }

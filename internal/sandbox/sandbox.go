@@ -501,7 +501,7 @@ func (s *Sandbox) free() {
 	if r != nil {
 		r.close()
 	}
-	s.commands.disconnect()
+	s.commands.close()
 	closeFile(s.root)
 	if d != nil {
 		if err := d.Close(); err != nil {

@@ -326,6 +326,13 @@ type CommandState struct {
 	EarlierOomKills uint32       `protobuf:"varint,21,opt,name=earlier_oom_kills,json=earlierOomKills,proto3" json:"earlier_oom_kills,omitempty"`
 	// The part of stalled for which the sandbox's own clock stood still, so that its deadline need not move.
 	PausedNs int64 `protobuf:"varint,22,opt,name=paused_ns,json=pausedNs,proto3" json:"paused_ns,omitempty"`
+	// Set from the end of its first process until the last of its output has been read.
+	Ending *Ending `protobuf:"bytes,81,opt,name=ending,proto3" json:"ending,omitempty"`
+	// A caller has asked for its output, and was there when it was saved or had only just gone.
+	Followed bool `protobuf:"varint,82,opt,name=followed,proto3" json:"followed,omitempty"`
+	Awaited  bool `protobuf:"varint,83,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// When a caller was last sent its end, if one was.
+	ToldNs int64 `protobuf:"varint,84,opt,name=told_ns,json=toldNs,proto3" json:"told_ns,omitempty"`
 	// While it runs: the beginning of its entry in the log, unless it is to have none.
 	Entry         *api.LogEntry `protobuf:"bytes,60,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -467,11 +474,93 @@ func (x *CommandState) GetPausedNs() int64 {
 	return 0
 }
 
+func (x *CommandState) GetEnding() *Ending {
+	if x != nil {
+		return x.Ending
+	}
+	return nil
+}
+
+func (x *CommandState) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
+}
+
+func (x *CommandState) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
+func (x *CommandState) GetToldNs() int64 {
+	if x != nil {
+		return x.ToldNs
+	}
+	return 0
+}
+
 func (x *CommandState) GetEntry() *api.LogEntry {
 	if x != nil {
 		return x.Entry
 	}
 	return nil
+}
+
+type Ending struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As wait(2) gives it.
+	Status uint32 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
+	// How much of its time the command had had by then.
+	UsedNs        int64 `protobuf:"varint,2,opt,name=used_ns,json=usedNs,proto3" json:"used_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ending) Reset() {
+	*x = Ending{}
+	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ending) ProtoMessage() {}
+
+func (x *Ending) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ending.ProtoReflect.Descriptor instead.
+func (*Ending) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Ending) GetStatus() uint32 {
+	if x != nil {
+		return x.Status
+	}
+	return 0
+}
+
+func (x *Ending) GetUsedNs() int64 {
+	if x != nil {
+		return x.UsedNs
+	}
+	return 0
 }
 
 type OutputState struct {
@@ -482,14 +571,16 @@ type OutputState struct {
 	Start uint64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	Data  []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// How far any caller has been sent.
-	Sent          uint64 `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
+	Sent uint64 `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
+	// What came before this offset was dropped while nobody had asked for it, which is no fault.
+	Unwanted      uint64 `protobuf:"varint,25,opt,name=unwanted,proto3" json:"unwanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutputState) Reset() {
 	*x = OutputState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +592,7 @@ func (x *OutputState) String() string {
 func (*OutputState) ProtoMessage() {}
 
 func (x *OutputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +605,7 @@ func (x *OutputState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputState.ProtoReflect.Descriptor instead.
 func (*OutputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OutputState) GetStream() uint64 {
@@ -545,6 +636,13 @@ func (x *OutputState) GetSent() uint64 {
 	return 0
 }
 
+func (x *OutputState) GetUnwanted() uint64 {
+	if x != nil {
+		return x.Unwanted
+	}
+	return 0
+}
+
 type InputState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero once it is closed. For a terminal it is the same as stdout's.
@@ -557,7 +655,7 @@ type InputState struct {
 
 func (x *InputState) Reset() {
 	*x = InputState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +667,7 @@ func (x *InputState) String() string {
 func (*InputState) ProtoMessage() {}
 
 func (x *InputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +680,7 @@ func (x *InputState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputState.ProtoReflect.Descriptor instead.
 func (*InputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InputState) GetStream() uint64 {
@@ -639,7 +737,7 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x10saved_at_unix_ns\x18\x14 \x01(\x03R\rsavedAtUnixNs\x12\x10\n" +
 	"\x03log\x18< \x01(\fR\x03log\x12\x1f\n" +
 	"\vlog_dropped\x18= \x01(\x04R\n" +
-	"logDropped\"\x8b\x05\n" +
+	"logDropped\"\x8c\x06\n" +
 	"\fCommandState\x12,\n" +
 	"\x04info\x18\x01 \x01(\v2\x18.forkyard.v1.CommandInfoR\x04info\x12\x14\n" +
 	"\x05keyed\x18\x02 \x01(\bR\x05keyed\x12\x1e\n" +
@@ -661,13 +759,21 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\afailure\x18\f \x01(\v2\x14.forkyard.v1.FailureR\afailure\x12.\n" +
 	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12*\n" +
 	"\x11earlier_oom_kills\x18\x15 \x01(\rR\x0fearlierOomKills\x12\x1b\n" +
-	"\tpaused_ns\x18\x16 \x01(\x03R\bpausedNs\x12+\n" +
-	"\x05entry\x18< \x01(\v2\x15.forkyard.v1.LogEntryR\x05entry\"c\n" +
+	"\tpaused_ns\x18\x16 \x01(\x03R\bpausedNs\x120\n" +
+	"\x06ending\x18Q \x01(\v2\x18.forkyard.sandbox.EndingR\x06ending\x12\x1a\n" +
+	"\bfollowed\x18R \x01(\bR\bfollowed\x12\x18\n" +
+	"\aawaited\x18S \x01(\bR\aawaited\x12\x17\n" +
+	"\atold_ns\x18T \x01(\x03R\x06toldNs\x12+\n" +
+	"\x05entry\x18< \x01(\v2\x15.forkyard.v1.LogEntryR\x05entry\"9\n" +
+	"\x06Ending\x12\x16\n" +
+	"\x06status\x18\x01 \x01(\rR\x06status\x12\x17\n" +
+	"\aused_ns\x18\x02 \x01(\x03R\x06usedNs\"\x7f\n" +
 	"\vOutputState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
-	"\x04sent\x18\x04 \x01(\x04R\x04sent\"X\n" +
+	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x1a\n" +
+	"\bunwanted\x18\x19 \x01(\x04R\bunwanted\"X\n" +
 	"\n" +
 	"InputState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x18\n" +
@@ -686,37 +792,39 @@ func file_internal_sandbox_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_state_proto_rawDescData
 }
 
-var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_sandbox_state_proto_goTypes = []any{
 	(*State)(nil),           // 0: forkyard.sandbox.State
 	(*DiskGrowth)(nil),      // 1: forkyard.sandbox.DiskGrowth
 	(*CommandTable)(nil),    // 2: forkyard.sandbox.CommandTable
 	(*CommandState)(nil),    // 3: forkyard.sandbox.CommandState
-	(*OutputState)(nil),     // 4: forkyard.sandbox.OutputState
-	(*InputState)(nil),      // 5: forkyard.sandbox.InputState
-	(*api.CommandInfo)(nil), // 6: forkyard.v1.CommandInfo
-	(*api.Exit)(nil),        // 7: forkyard.v1.Exit
-	(*api.Failure)(nil),     // 8: forkyard.v1.Failure
-	(*api.Stalled)(nil),     // 9: forkyard.v1.Stalled
-	(*api.LogEntry)(nil),    // 10: forkyard.v1.LogEntry
+	(*Ending)(nil),          // 4: forkyard.sandbox.Ending
+	(*OutputState)(nil),     // 5: forkyard.sandbox.OutputState
+	(*InputState)(nil),      // 6: forkyard.sandbox.InputState
+	(*api.CommandInfo)(nil), // 7: forkyard.v1.CommandInfo
+	(*api.Exit)(nil),        // 8: forkyard.v1.Exit
+	(*api.Failure)(nil),     // 9: forkyard.v1.Failure
+	(*api.Stalled)(nil),     // 10: forkyard.v1.Stalled
+	(*api.LogEntry)(nil),    // 11: forkyard.v1.LogEntry
 }
 var file_internal_sandbox_state_proto_depIdxs = []int32{
 	2,  // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
 	1,  // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
 	3,  // 2: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
-	6,  // 3: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
-	4,  // 4: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
-	4,  // 5: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
-	5,  // 6: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
-	7,  // 7: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
-	8,  // 8: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
-	9,  // 9: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
-	10, // 10: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 3: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
+	5,  // 4: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
+	5,  // 5: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
+	6,  // 6: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
+	8,  // 7: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
+	9,  // 8: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
+	10, // 9: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
+	4,  // 10: forkyard.sandbox.CommandState.ending:type_name -> forkyard.sandbox.Ending
+	11, // 11: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_state_proto_init() }
@@ -730,7 +838,7 @@ func file_internal_sandbox_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_state_proto_rawDesc), len(file_internal_sandbox_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

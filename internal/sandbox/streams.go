@@ -6,89 +6,87 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox/spool"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
-const (
-	// A command waits once it is this far ahead of its slowest caller.
-	window = 1 << 20
-	// Output is kept this far back, for a caller whose connection broke with bytes in flight.
-	foregroundReplay = 8 << 20
-	backgroundReplay = 1 << 20
-	savedReplay      = 1 << 20
-	// callerGrace is how long a command waits for a caller that has gone, before it runs on and drops output.
-	callerGrace = time.Minute
+// This is the daemon's end of commands' pipes and terminals.
 
-	readSize  = 64 << 10
-	eventSize = 256 << 10
+const (
 	// maxDrain is the most that a program can make a pipe hold.
 	maxDrain = 1 << 20
-	// floodPause after each read slows a leftover process that floods output which nobody will see. On a host that
-	// serves others it also slows a command beyond floodAfter, as carrying output costs far more than writing it.
+	// floodPause after each read slows a leftover process that floods output which nobody will see, and a command that
+	// outruns its caller. On a host that serves others it also slows a command beyond floodAfter, as carrying output
+	// costs far more than writing it.
 	floodPause = 2 * time.Millisecond
 	floodAfter = 8 << 20
+	// streamDisk is how many times its memory the spool may have on disk.
+	streamDisk = 64
 )
 
 var (
 	le          = binary.LittleEndian
-	readBuffers = sync.Pool{New: func() any { return new([readSize]byte) }}
+	readBuffers = sync.Pool{New: func() any { return new([spool.PieceSize]byte) }}
 )
 
-// An output is a command's stdout or stderr. Bytes of Data never change, so
-// they can be sent without the table's lock.
+// An output is a command's stdout or stderr.
 type output struct {
+	// Its Data is only the tail that the log shows. The bytes for callers are in kept.
 	*OutputState
-	file  *os.File
-	atEOF bool
+	kept    *spool.Buffer
+	file    *os.File
+	reading bool
+	atEOF   bool
+	// late counts the bytes read since the command's first process ended, and drained says that all of its own are among them.
+	late    uint64
+	drained bool
 }
 
 func (o *OutputState) end() uint64 { return o.Start + uint64(len(o.Data)) }
 
-func (o *OutputState) dropBefore(offset uint64) {
-	if offset >= o.end() {
-		o.Start, o.Data = o.end(), nil
-	} else if offset > o.Start {
-		o.Start, o.Data = offset, o.Data[offset-o.Start:]
+// keepTail advances o by more. The bytes of Data never change, so a log entry can share them.
+func (o *OutputState) keepTail(more []byte) {
+	end, tail := o.end()+uint64(len(more)), more[max(0, len(more)-failedLogTail):]
+	o.Data = slices.Concat(o.tail(failedLogTail-len(tail)), tail)
+	o.Start = end - uint64(len(o.Data))
+}
+
+// transferLocked gives up mu while it runs f, which uses a pipe.
+func (t *commands) transferLocked(f func()) {
+	t.transfers++
+	t.mu.Unlock()
+	defer func() {
+		t.mu.Lock()
+		t.transfers--
+		t.notifyLocked()
+	}()
+	f()
+}
+
+// closeLocked has f run soon, which closes pipes.
+func (t *commands) closeLocked(f func()) {
+	t.transfers++
+	go func() {
+		f()
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.transfers--
+		t.notifyLocked()
+	}()
+}
+
+func (t *commands) closeFileLocked(f *os.File) {
+	if f != nil {
+		t.closeLocked(func() { closeFile(f) })
 	}
-}
-
-func (c *command) dropOutput() {
-	c.Stdout.dropBefore(c.Stdout.end())
-	c.Stderr.dropBefore(c.Stderr.end())
-}
-
-func (c *command) allSent() bool {
-	return c.Stdout.Sent >= c.Stdout.end() && c.Stderr.Sent >= c.Stderr.end()
-}
-
-// A reader is a caller's place in a command's two outputs.
-type reader struct {
-	offsets [2]uint64
-	// owner is set for Exec. Its retry takes its place, as it may be stuck on a dead connection.
-	owner bool
-}
-
-// needed returns the first offset of o that some caller has yet to be sent.
-func (c *command) needed(o *output) uint64 {
-	needed := o.end()
-	if len(c.readers) == 0 && time.Now().Before(c.awaited) {
-		needed = o.Sent
-	}
-	for r := range c.readers {
-		if o == &c.outputs[0] {
-			needed = min(needed, r.offsets[0])
-		} else {
-			needed = min(needed, r.offsets[1])
-		}
-	}
-	return min(needed, o.end())
 }
 
 // pump reads one output for as long as file is its pipe. After the command has
@@ -96,26 +94,9 @@ func (c *command) needed(o *output) uint64 {
 func (t *commands) pump(c *command, o *output, file *os.File) {
 	defer panics.Recover(t.sandbox.loseTo)
 	raw, _ := file.SyscallConn() // fails only for a nil file
-	for {
-		// Only wait here. Closing a file waits for this callback, and is done under the lock.
-		if raw.Read(func(fd uintptr) bool { return poll(fd, unix.POLLIN) != 0 }) != nil {
-			return
-		}
-		t.mu.Lock()
-		for o.file == file && (t.held || c.Exit == nil && o.end()-c.needed(o) >= window) {
-			ctx, cancel := context.WithTimeout(context.Background(), max(time.Until(c.awaited), callerGrace/4))
-			_ = t.waitLocked(ctx) // a caller's grace runs out with no change to tell of it
-			cancel()
-		}
-		if o.file != file {
-			t.mu.Unlock()
-			return
-		}
-		flooding := t.readLocked(c, o) > 0 && (c.Exit != nil || o.end() > floodAfter && t.sandbox.rt.slowFloods.Load())
-		c.closeIfSpent(o)
-		done := o.atEOF
-		t.mu.Unlock()
-		if done {
+	for raw.Read(func(fd uintptr) bool { return poll(fd, unix.POLLIN) != 0 }) == nil {
+		more, flooding := t.read(c, o, file)
+		if !more {
 			return
 		}
 		if flooding {
@@ -124,62 +105,82 @@ func (t *commands) pump(c *command, o *output, file *os.File) {
 	}
 }
 
-// readLocked reads what o's pipe holds, up to readSize, without waiting.
-func (t *commands) readLocked(c *command, o *output) int {
-	buf := readBuffers.Get().(*[readSize]byte)
+// read takes up to a piece of what o's pipe holds, once it may.
+func (t *commands) read(c *command, o *output, file *os.File) (more, flooding bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for t.awaitCallerLocked(c, o, file); o.file == file && t.held; {
+		_ = t.waitLocked(context.Background()) // fails only with its context
+	}
+	if o.file != file {
+		return false, false
+	}
+	var buf *[spool.PieceSize]byte
+	var n int
+	var err error
+	account := c.account
+	o.reading = true
+	t.transferLocked(func() {
+		if pool := t.sandbox.rt.spool; account != nil && !pool.TryMakeRoom() {
+			end := account.Begin(stall.Queue, "its output waits for its host's disk")
+			pool.MakeRoom()
+			end()
+		}
+		buf = readBuffers.Get().(*[spool.PieceSize]byte)
+		n, err = tryIO(file, unix.Read, buf[:])
+	})
 	defer readBuffers.Put(buf)
-	n, err := tryIO(o.file, unix.Read, buf[:])
+	if o.file != file {
+		return false, false
+	}
+	o.reading = false
 	if n <= 0 {
 		o.atEOF = !errors.Is(err, unix.EAGAIN) // a terminal says EIO
-		return 0
+		t.closeIfSpentLocked(c, o)
+	} else if c.Exit == nil {
+		t.keepLocked(c, o, buf[:n])
 	}
-	if c.Exit != nil {
-		return n
+	if c.Ending != nil {
+		t.noteLateLocked(c, o, max(n, 0))
 	}
-	room := c.MaxOutput - min(c.MaxOutput, c.Stdout.end()+c.Stderr.end())
-	if uint64(n) > room {
+	outruns := len(c.readers) > 0 && c.unsent(o) > window
+	return !o.atEOF, n > 0 && (c.Exit != nil || outruns || o.end() > floodAfter && t.sandbox.rt.slowFloods.Load())
+}
+
+func (t *commands) keepLocked(c *command, o *output, data []byte) {
+	if room := c.MaxOutput - min(c.MaxOutput, c.Stdout.end()+c.Stderr.end()); uint64(len(data)) > room {
 		t.condemnLocked(c, api.LimitExceeded, fmt.Sprintf("the command was killed for writing more than %d bytes of output", c.MaxOutput))
+		data = data[:room]
 	}
-	o.Data = append(o.Data, buf[:min(uint64(n), room)]...)
-	replay := uint64(foregroundReplay)
-	if c.Background {
-		replay = backgroundReplay
-	}
-	o.dropBefore(min(c.needed(o), o.end()-min(o.end(), replay)))
-	t.notifyLocked()
-	return n
+	o.kept.Append(data)
+	o.keepTail(data)
+	c.trim(o)
 }
 
-// drainLocked takes what a command wrote before it ended.
-func (t *commands) drainLocked(c *command, o *output) {
-	for total := 0; o.file != nil && total < maxDrain; {
-		n := t.readLocked(c, o)
-		if n == 0 {
-			return
-		}
-		total += n
-	}
-}
-
-// closeIfSpent closes an output that nothing writes to. A terminal stays open
+// closeIfSpentLocked closes an output that nothing writes to. A terminal stays open
 // while its command runs, as closing it would hang the command up.
-func (c *command) closeIfSpent(o *output) {
+func (t *commands) closeIfSpentLocked(c *command, o *output) {
 	if o.atEOF && (!c.Info.Pty || c.Exit != nil) {
-		closeFile(o.file)
+		t.closeFileLocked(o.file)
 		o.file, o.Stream = nil, 0
 	}
 }
 
-func (c *command) closeInput() {
+func (t *commands) closeInputLocked(c *command) {
 	if !c.Info.Pty {
-		closeFile(c.input)
+		t.closeFileLocked(c.input)
 	}
 	c.input, c.feeding, c.Stdin = nil, false, &InputState{Closing: true}
+	c.fed = c.pending.End()
+	c.pending.DropBefore(c.fed)
 }
+
+// unfed is how much input waits to be written.
+func (c *command) unfed() uint64 { return c.pending.End() - c.fed }
 
 // feedLocked sees to it that a command's pending input is written.
 func (t *commands) feedLocked(c *command) {
-	if c.input != nil && !c.feeding && (len(c.Stdin.Pending) > 0 || c.Stdin.Closing) {
+	if c.input != nil && !c.feeding && (c.unfed() > 0 || c.Stdin.Closing) {
 		c.feeding = true
 		go t.feed(c, c.input)
 	}
@@ -187,131 +188,60 @@ func (t *commands) feedLocked(c *command) {
 
 func (t *commands) feed(c *command, file *os.File) {
 	defer panics.Recover(t.sandbox.loseTo)
-	raw, _ := file.SyscallConn() // fails only for a nil file
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	defer t.notifyLocked()
 	for c.input == file {
-		in := c.Stdin
 		switch {
 		case t.held:
 			_ = t.waitLocked(context.Background()) // fails only with its context
-		case len(in.Pending) == 0 && in.Closing:
-			c.closeInput()
-		case len(in.Pending) == 0:
-			in.Pending, c.feeding = nil, false
+		case c.unfed() == 0 && c.Stdin.Closing:
+			t.closeInputLocked(c)
+		case c.unfed() == 0:
+			c.feeding = false
+			return
+		case c.fed < c.pending.Start():
+			t.condemnLocked(c, api.Interrupted, inputLost)
+			c.feeding = false
 			return
 		default:
-			n, err := tryIO(file, unix.Write, in.Pending)
-			if errors.Is(err, unix.EAGAIN) {
-				t.mu.Unlock()
-				var events int16
-				_ = raw.Write(func(fd uintptr) bool { events = poll(fd, unix.POLLOUT); return events != 0 }) // the loop notices a close
-				t.mu.Lock()
-				if events == unix.POLLHUP && c.input == file && !t.held {
-					c.closeInput()
-				}
-			} else if err != nil {
-				c.closeInput() // nobody reads it any more
-			} else {
-				in.Pending = in.Pending[n:]
-				t.notifyLocked()
-			}
+			t.writeLocked(c, file)
 		}
 	}
 }
 
-// follow sends a command's output from r's offsets on, and then its end.
-func (t *commands) follow(ctx context.Context, c *command, r *reader, send func(*api.ExecEvent) error) error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	defer t.detachLocked(c, r)
-	for turn := 0; ; turn++ {
-		event, i, err := c.next(r, turn%2)
-		if err != nil {
-			return err
+const inputLost = "the command was killed, as its host had no room to keep its input"
+
+// writeLocked writes some of a command's pending input, or else waits until its pipe has room.
+func (t *commands) writeLocked(c *command, file *os.File) {
+	var n int
+	var err error
+	fed := c.fed
+	t.transferLocked(func() {
+		if data := c.pending.Read(fed); data != nil {
+			n, err = tryIO(file, unix.Write, data)
 		}
-		if event == nil {
-			if err := t.awaitProgramLocked(ctx); err != nil {
-				return err
-			}
-			continue
-		}
+	})
+	switch {
+	case c.input != file:
+	case errors.Is(err, unix.EAGAIN):
+		raw, _ := file.SyscallConn() // fails only for a nil file
 		t.mu.Unlock()
-		err = send(event)
+		var events int16
+		_ = raw.Write(func(fd uintptr) bool { events = poll(fd, unix.POLLOUT); return events != 0 }) // the caller notices a close
 		t.mu.Lock()
-		if err != nil || event.GetExit() != nil {
-			return err
+		if events == unix.POLLHUP && c.input == file && !t.held {
+			t.closeInputLocked(c)
 		}
-		r.offsets[i] += uint64(len(event.GetStdout()) + len(event.GetStderr()))
-		c.outputs[i].Sent = max(c.outputs[i].Sent, r.offsets[i])
-		t.notifyLocked()
+	case err != nil:
+		t.closeInputLocked(c) // nobody reads it any more
+	default:
+		c.fed += uint64(n)
+		c.pending.DropBefore(c.fed)
 	}
 }
 
-// next returns r's next event and which output it is from, or nil if there is none yet.
-func (c *command) next(r *reader, first int) (*api.ExecEvent, int, error) {
-	for _, i := range []int{first, 1 - first} {
-		o, at := c.outputs[i], r.offsets[i]
-		if at < o.Start {
-			return nil, 0, api.Errorf(api.LimitExceeded, "command %s has run, but its output is kept only from byte %d on, not from %d", c.Info.Command, o.Start, at)
-		}
-		if at >= o.end() {
-			continue
-		}
-		data := o.Data[at-o.Start:]
-		n := min(len(data), eventSize)
-		if i == 0 {
-			return &api.ExecEvent{Event: &api.ExecEvent_Stdout{Stdout: data[:n:n]}}, i, nil
-		}
-		return &api.ExecEvent{Event: &api.ExecEvent_Stderr{Stderr: data[:n:n]}}, i, nil
-	}
-	if c.Exit == nil {
-		return nil, 0, nil
-	}
-	exit := proto.CloneOf(c.Exit)
-	if c.Failure != nil {
-		return nil, 0, api.Verdict(exit, c.Failure)
-	}
-	return &api.ExecEvent{Event: &api.ExecEvent_Exit{Exit: exit}}, 0, nil
-}
-
-// attach registers r, so that nothing that it has yet to be sent is dropped.
-func (t *commands) attach(c *command, r *reader, fromNow bool) *api.Started {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if fromNow {
-		r.offsets = [2]uint64{c.Stdout.end(), c.Stderr.end()}
-	}
-	if c.readers == nil {
-		c.readers = map[*reader]bool{}
-	}
-	for other := range c.readers {
-		if other.owner && r.owner {
-			delete(c.readers, other)
-		}
-	}
-	c.readers[r] = true
-	t.notifyLocked()
-	started := &api.Started{Command: c.Info.Command, Pid: c.Info.Pid}
-	if c.Exit == nil {
-		started.Stalled = c.stalled()
-	}
-	return started
-}
-
-func (t *commands) detachLocked(c *command, r *reader) {
-	delete(c.readers, r)
-	if !c.Background {
-		c.awaited = time.Now().Add(callerGrace)
-	}
-	if c.Exit != nil {
-		t.tidyLocked()
-	}
-	t.notifyLocked()
-}
-
-// tryIO reads or writes once, and never waits.
+// tryIO reads or writes once. It waits for no data or room, but may for the lock of a pipe.
 func tryIO(f *os.File, op func(int, []byte) (int, error), p []byte) (n int, err error) {
 	closed := control(f, func(fd uintptr) {
 		for n, err = op(int(fd), p); errors.Is(err, unix.EINTR); {

@@ -99,43 +99,29 @@ func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) 
 	guarded, cancel := g.guardDeadline(ctx, exec.Target.Key)
 	defer cancel()
 	result, err := g.box.Exec(guarded, exec, outputTo(e, req.Pty != nil))
+	return sendEnd(guarded, e, result, err)
+}
+
+// connectProcess sends the output from now on.
+func (g *guest) connectProcess(ctx context.Context, req *processRequest, e *events) error {
+	command, err := g.command(ctx, req)
+	if err != nil {
+		return err
+	}
+	result, err := g.box.AttachFromNow(ctx, command.Command, outputTo(e, command.Pty))
+	return sendEnd(ctx, e, result, err)
+}
+
+// sendEnd says how a command that was followed under ctx has ended.
+func sendEnd(ctx context.Context, e *events, result *client.Result, err error) error {
 	if api.KindOf(err) == api.Unavailable { // which the SDKs would raise as a timeout
-		return cmp.Or(context.Cause(guarded), api.Errorf(api.Interrupted, "the command was interrupted: %s", api.FailureOf(err).Message))
+		return cmp.Or(context.Cause(ctx), api.Errorf(api.Interrupted, "the command was interrupted: %s", api.FailureOf(err).Message))
 	}
 	// Our client accepts interruptions, for the sake of our own commands. The caller's may be scored.
 	if err = cmp.Or(api.Verdict(result.Exit, nil), err); err != nil {
 		return err
 	}
 	return sendExit(e, result.Exit)
-}
-
-// connectProcess sends the output from now on. Having no offsets, it cannot carry on if our own stream is cut.
-func (g *guest) connectProcess(ctx context.Context, req *processRequest, e *events) error {
-	command, err := g.command(ctx, req)
-	if err != nil {
-		return err
-	}
-	stream, err := g.yard.Guest.Attach(ctx, &api.AttachRequest{Target: g.box.Target(), Command: command.Command, FromNow: true})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for out := outputTo(e, command.Pty); err == nil && stream.Receive(); {
-		switch event := stream.Msg().Event.(type) {
-		case *api.ExecEvent_Started:
-			out.Started(event.Started)
-		case *api.ExecEvent_Stdout:
-			_, err = out.Stdout.Write(event.Stdout)
-		case *api.ExecEvent_Stderr:
-			_, err = out.Stderr.Write(event.Stderr)
-		case *api.ExecEvent_Exit:
-			return sendExit(e, event.Exit)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return stream.Err()
 }
 
 func (g *guest) commands(ctx context.Context) ([]*api.CommandInfo, error) {

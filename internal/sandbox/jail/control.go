@@ -74,6 +74,9 @@ func (c *control) run(ctx context.Context, t *table, forked func(pid int)) (*req
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	if t.watch != nil {
+		defer t.watch()()
+	}
 	r := &request{table: t, forked: forked, done: make(chan struct{})}
 	c.mu.Lock()
 	c.pending = r

@@ -32,6 +32,8 @@ type Command struct {
 	// OnStart is told the pid before OnExit can be, even if Spawn has given up
 	// waiting. It must not wait for any call on the jail.
 	OnStart func(pid int)
+	// OnStuck, if set, is called before OnStart if the command is killed as a program keeps it from starting.
+	OnStuck func()
 }
 
 // raisableOpenFiles is how far a program may raise its own limit on descriptors, as servers do. A restore must set
@@ -93,7 +95,7 @@ func (j *Jail) Spawn(ctx context.Context, c Command) (int, error) {
 			r.tolerate(unix.ENOENT, unix.ENOTDIR, unix.EACCES)
 		}
 	}
-	defer j.killStoppedChild()()
+	t.watch = func() (done func()) { return j.killStuckChild(c.OnStuck) }
 	r, err := j.run(ctx, t, c.OnStart)
 	if err != nil {
 		return 0, err
@@ -101,27 +103,41 @@ func (j *Jail) Spawn(ctx context.Context, c Command) (int, error) {
 	return r.pid, nil
 }
 
-// killStoppedChild kills any child that a program has stopped before its exec, until done is called.
-// Init would wait for it for ever, and it cannot be captured while it has init's privileges.
-func (j *Jail) killStoppedChild() (done func()) {
+// killStuckChild kills any child that a program keeps from its exec, until done is called.
+// Init would wait for it and do nothing else, and it cannot be captured while it has init's privileges.
+func (j *Jail) killStuckChild(onStuck func()) (done func()) {
 	const every = time.Second
 	var over atomic.Bool
 	timer := time.AfterFunc(every, func() {
-		for ; !over.Load(); time.Sleep(every) {
+		for looks := 1; !over.Load(); looks++ {
 			own, _ := os.Readlink(j.proc("exe")) // a dead init has no children either
 			children, _ := os.ReadFile(j.proc("task/" + strconv.Itoa(j.pid) + "/children"))
 			for child := range strings.FieldsSeq(string(children)) {
 				pid, _ := strconv.Atoi(child)
 				process, _ := os.FindProcess(pid) // holds a pidfd, and never fails
-				exe, _ := os.Readlink("/proc/" + child + "/exe")
-				if status, _ := os.ReadFile("/proc/" + child + "/status"); exe == own && FirstIDOf(pid) == j.firstID && bytes.Contains(status, []byte("\nState:\tT")) {
+				if exe, _ := os.Readlink("/proc/" + child + "/exe"); exe == own && FirstIDOf(pid) == j.firstID && isStuck(child, looks) {
+					if onStuck != nil {
+						onStuck()
+					}
 					_ = process.Kill() // it may be gone
 				}
 				_ = process.Release()
 			}
+			time.Sleep(every)
 		}
 	})
 	return func() { over.Store(true); timer.Stop() }
+}
+
+// isStuck reports whether a process has been stopped, or is still waiting in an open for a lease to be
+// given up or for the other end of a FIFO. Its other waits are for us, or for the disk.
+func isStuck(pid string, looks int) bool {
+	const patience = 3
+	status, _ := os.ReadFile("/proc/" + pid + "/status") // one that has ended is not stuck
+	function, _ := os.ReadFile("/proc/" + pid + "/wchan")
+	sleepsIn := func(name string) bool { return bytes.Contains(function, []byte(name)) }
+	return bytes.Contains(status, []byte("\nState:\tT")) ||
+		looks >= patience && (sleepsIn("break_lease") || sleepsIn("wait_for_partner") || sleepsIn("fifo_open"))
 }
 
 // Signal sends a signal as kill(2) in the jail would: a negative pid is a group.

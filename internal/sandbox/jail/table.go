@@ -10,6 +10,9 @@ import (
 // No call sees another's result, but descriptors are predictable: those passed
 // and opened take the lowest free numbers, and are closed when the table ends.
 type table struct {
+	// watch, if set, is called once it is the table's turn, and done when the wait for its outcome is over.
+	watch func() (done func())
+
 	key     uint64 // opens privileged calls; see policy.go
 	records []record
 	data    []byte

@@ -32,7 +32,7 @@ const (
 	// Growth: the sandbox is held for a shortage that its growth has just caused, though others have most of the room.
 	// It is charged as Queue, so its deadlines stop, and it is not interrupted.
 	Growth
-	// Host: the host stands still, or holds the sandbox for what others did.
+	// Host: the host stands still, holds the sandbox for what others did, or cannot reach a command's caller.
 	Host
 	// Pause: the sandbox is being captured, or is paused.
 	Pause
@@ -195,9 +195,9 @@ func (m *Meter) Charging() bool {
 	return len(m.accounts) > 0
 }
 
-func (m *Meter) inForceLocked() hold {
+func (m *Meter) inForceLocked(more ...*hold) hold {
 	first := hold{cause: none}
-	for _, holds := range [][]*hold{m.holds, m.tracker.holds} {
+	for _, holds := range [][]*hold{m.holds, m.tracker.holds, more} {
 		for _, h := range holds {
 			if h.cause < first.cause {
 				first = *h
@@ -214,6 +214,21 @@ type Account struct {
 	// through is how far lost has been counted, and stretch how long faults had lasted by then without a break.
 	through time.Time
 	stretch time.Duration
+	// holds are on this command alone.
+	holds []*hold
+}
+
+// Begin reports that this command alone is held up, until end is called.
+func (a *Account) Begin(cause Cause, reason string) (end func()) {
+	h, tracker := &hold{cause, reason}, a.meter.tracker
+	a.chargeLocked(tracker.lock())
+	defer tracker.mu.Unlock()
+	a.holds = append(a.holds, h)
+	return func() {
+		a.chargeLocked(tracker.lock())
+		defer tracker.mu.Unlock()
+		a.holds = slices.DeleteFunc(a.holds, func(other *hold) bool { return other == h })
+	}
 }
 
 // Open starts to charge a command, which may have lost time on another host before.
@@ -251,7 +266,7 @@ func (a *Account) chargeLocked(until time.Time) {
 		return
 	}
 	a.through = until
-	h := a.meter.inForceLocked()
+	h := a.meter.inForceLocked(a.holds...)
 	if h.cause != none {
 		a.lost.By[h.cause.chargedAs()] += elapsed
 	}

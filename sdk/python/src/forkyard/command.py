@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Literal
 
 from . import _wire
 from ._wire import Message
-from .errors import ForkyardError, Interrupted, Refused, Unavailable
+from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, Unavailable
 from .types import Output, Result
 
 if TYPE_CHECKING:
@@ -33,6 +33,8 @@ class AsyncCommand:
         self.pid: int | None = None
         self._sandbox = sandbox
         self._output = {stream: bytearray() for stream in _STREAMS}
+        # How much of each was gone before anybody asked for it.
+        self._skipped = dict.fromkeys(_STREAMS, 0)
         self._exit: Message | None = None
 
     def __repr__(self) -> str:
@@ -78,6 +80,9 @@ class AsyncCommand:
     def _result(self, exit: Message) -> Result:
         return _wire.result(exit, bytes(self._output["stdout"]), bytes(self._output["stderr"]))
 
+    def _received(self, stream: Literal["stdout", "stderr"]) -> int:
+        return self._skipped[stream] + len(self._output[stream])
+
     async def _follow(self, method: str, request: Message) -> AsyncGenerator[Output, None]:
         """Yields new output until the command ends or, if the request is for the background, until it starts."""
         transport, target = self._sandbox._transport, self._sandbox._target()
@@ -86,8 +91,10 @@ class AsyncCommand:
         attempts, repeated = transport.attempts(), False
         while self._exit is None:
             # The offsets are this stream's own, since several may follow one command at once.
-            offsets = {stream: len(self._output[stream]) for stream in _STREAMS}
+            offsets = {stream: self._received(stream) for stream in _STREAMS}
             message = {**request, "target": target, **{f"{stream}Offset": at for stream, at in offsets.items()}}
+            if any(self._skipped.values()):
+                message["cut"] = True
             try:
                 async with aclosing(transport.stream(f"Guest/{method}", message)) as events:
                     async for event in events:
@@ -99,10 +106,13 @@ class AsyncCommand:
                             target["generation"] = self._sandbox._observe(event["started"])
                             self.pid = event["started"].get("pid", 0)
                             request = {**request, "begun": True}
+                            for stream in _STREAMS:
+                                offsets[stream] = max(offsets[stream], int(event["started"].get(f"{stream}Offset", 0)))
+                                self._skipped[stream] += max(0, offsets[stream] - self._received(stream))
                         self._exit = event.get("exit", self._exit)
                         for stream in _STREAMS:
                             if data := base64.b64decode(event.get(stream, "")):
-                                self._output[stream] += data[len(self._output[stream]) - offsets[stream] :]
+                                self._output[stream] += data[self._received(stream) - offsets[stream] :]
                                 offsets[stream] += len(data)
                                 yield Output(stream, data)
                 raise Unavailable("the stream ended before the command did")
@@ -116,9 +126,9 @@ class AsyncCommand:
                     raise
                 await attempts.failed(Unavailable(f"an earlier try may have started the command, and now {error}"))
             except ForkyardError as error:
-                if error._exit is not None:
-                    result = self._result(error._exit)
+                if error._exit is not None or isinstance(error, Interrupted):
+                    result = self._result({"code": -1} if error._exit is None else error._exit)
                     error.stalled = result.stalled
-                    if isinstance(error, Interrupted):
+                    if isinstance(error, Interrupted | LimitExceeded):
                         error.result = result
                 raise

@@ -48,9 +48,12 @@ class CommandTimeout(ForkyardError):
 
 
 class Interrupted(ForkyardError):
-    """A fault of the cluster held the command up while its clocks ran. Do not score it, whatever its exit code."""
+    """A fault of the cluster held the command up while its clocks ran, or cost some of its input or output.
 
-    #: What the command gave.
+    Do not score it, whatever its exit code.
+    """
+
+    #: What the command gave. The exit code is -1 if it is not known.
     result: Result
 
 
@@ -60,6 +63,9 @@ class OutOfMemory(ForkyardError):
 
 class LimitExceeded(ForkyardError):
     """The sandbox passed its own limit on disk, output or processes."""
+
+    #: From a command that has ended, its exit code and the output that was kept.
+    result: Result | None = None
 
 
 class Uncapturable(ForkyardError):

@@ -1,0 +1,282 @@
+package sandbox
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+)
+
+// This is how output reaches a command's callers, and what is kept for them.
+//
+// That a byte has been sent does not mean that it has arrived, so it is kept for a while longer. A caller that finds
+// bytes gone is interrupted (rule 9), unless nobody had ever asked for them. A command runs far ahead of a caller
+// that is slow or away. If it must wait all the same, that is time that it has lost.
+
+const (
+	// A command waits once it is window ahead of its slowest caller, and all of its
+	// sandbox's together are mostAhead, or less on a small host.
+	window    = 1 << 20
+	mostAhead = 32 << 20
+	// firstCallerAhead is the most for a caller that may never come.
+	firstCallerAhead = 8 << 20
+	// Output is kept this far back from what has been sent, or from its end if nobody has asked for it.
+	followedReplay   = 8 << 20
+	unfollowedReplay = 1 << 20
+	// A snapshot, unlike a pause, keeps no more of each output than snapshotReplay that has been sent, and snapshotOutput in all.
+	snapshotReplay = 1 << 20
+	snapshotOutput = 3 << 20
+	// callerGrace is how long all output is kept for a caller that has gone, and firstCallerGrace for one who has yet to attach.
+	callerGrace      = time.Minute
+	firstCallerGrace = 3 * time.Second
+	// A wait for a caller to take one event is lost time from slowCaller on, and a fault from stuckCaller on.
+	slowCaller  = 20 * time.Millisecond
+	stuckCaller = 4 * time.Second
+)
+
+// A reader is a caller's place in a command's two outputs.
+type reader struct {
+	offsets [2]uint64
+	// owner is set for Exec. Its retry takes its place, as it may be stuck on a dead connection.
+	owner bool
+	// fromNow skips the output so far. cut says that it has skipped some that it had asked for.
+	fromNow, cut bool
+}
+
+// back returns the offset that is n before offset, or zero.
+func back(offset, n uint64) uint64 { return offset - min(offset, n) }
+
+func (c *command) offsetIn(o *output, r *reader) uint64 {
+	if o == &c.outputs[0] {
+		return r.offsets[0]
+	}
+	return r.offsets[1]
+}
+
+// needed returns the first offset of o that some caller, there or not, has yet to be sent.
+func (c *command) needed(o *output) uint64 {
+	needed := o.Sent
+	for r := range c.readers {
+		needed = min(needed, c.offsetIn(o, r))
+	}
+	return min(needed, o.end())
+}
+
+// unsent is how much of o is held for callers that are there, or are expected.
+func (c *command) unsent(o *output) uint64 {
+	if len(c.readers) == 0 && !time.Now().Before(c.awaited) {
+		return 0
+	}
+	return back(o.end(), max(c.needed(o), o.kept.Start()))
+}
+
+// trim drops what lies too far back in o, and tells the spool what must still be sent.
+func (c *command) trim(o *output) {
+	o.kept.Want(c.needed(o))
+	if from := o.end() - c.unsent(o); c.Followed {
+		o.kept.DropBefore(back(from, followedReplay))
+	} else {
+		o.dropUnwanted(back(from, unfollowedReplay))
+	}
+}
+
+func (o *output) dropUnwanted(offset uint64) {
+	o.Unwanted = max(o.Unwanted, offset)
+	o.kept.DropBefore(offset)
+}
+
+// keepLast drops all but the last n bytes of each output.
+func (c *command) keepLast(n uint64) {
+	for i := range c.outputs {
+		if o := &c.outputs[i]; c.Followed {
+			o.kept.DropBefore(back(o.end(), n))
+		} else {
+			o.dropUnwanted(back(o.end(), n))
+		}
+	}
+}
+
+func (c *command) dropOutput() { c.keepLast(0) }
+
+// tooFarAheadLocked reports whether o must wait for a caller. The limit leaves a pause room to save all that is unsent.
+func (t *commands) tooFarAheadLocked(c *command, o *output) bool {
+	if !c.running() || c.unsent(o) < window {
+		return false
+	}
+	if !c.Followed && c.unsent(o) >= firstCallerAhead {
+		return true
+	}
+	var unsent uint64
+	for _, other := range t.list {
+		unsent += other.unsent(&other.outputs[0]) + other.unsent(&other.outputs[1])
+	}
+	return unsent >= min(mostAhead, uint64(t.sandbox.rt.cfg.StreamMemory)/2)
+}
+
+// awaitCallerLocked waits while o is too far ahead, and charges the command for that.
+func (t *commands) awaitCallerLocked(c *command, o *output, file *os.File) {
+	began, charged, endCharge := time.Now(), stall.Own, func() {}
+	defer func() { endCharge() }()
+	for o.file == file && t.tooFarAheadLocked(c, o) {
+		waited := time.Since(began)
+		if waited >= stuckCaller && c.leaveSlowestBehind(o) {
+			continue
+		}
+		cause, reason := stall.Queue, "its caller is slow to take its output"
+		if c.Followed && len(c.readers) == 0 || waited >= stuckCaller {
+			cause, reason = stall.Host, "its output could not be passed to its caller"
+		}
+		if cause != charged && waited >= slowCaller {
+			endBefore := endCharge
+			charged, endCharge = cause, c.account.Begin(cause, reason)
+			endBefore()
+		}
+		// These times pass with no change to tell of it.
+		ctx, cancel := context.WithTimeout(context.Background(), min(max(waited, slowCaller), stall.Tolerated/4))
+		_ = t.waitLocked(ctx)
+		cancel()
+	}
+}
+
+// leaveSlowestBehind stops waiting for the slowest of several callers. It may be on a dead connection, and another its retry.
+func (c *command) leaveSlowestBehind(o *output) bool {
+	if len(c.readers) < 2 {
+		return false
+	}
+	var slowest *reader
+	for r := range c.readers {
+		if slowest == nil || c.offsetIn(o, r) < c.offsetIn(o, slowest) {
+			slowest = r
+		}
+	}
+	delete(c.readers, slowest)
+	return true
+}
+
+// attach registers r, so that nothing that it has yet to be sent is dropped.
+func (t *commands) attach(c *command, r *reader) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if c.readers == nil {
+		c.readers = map[*reader]bool{}
+	}
+	for other := range c.readers {
+		if other.owner && r.owner {
+			delete(c.readers, other)
+		}
+	}
+	c.readers[r], c.Followed = true, true
+	for i := range c.outputs {
+		o := &c.outputs[i]
+		if r.fromNow {
+			r.offsets[i] = o.end()
+		} else if r.offsets[i] < o.Unwanted {
+			r.offsets[i], r.cut = o.Unwanted, true
+		}
+		o.Sent = max(o.Sent, min(r.offsets[i], o.end()))
+		o.kept.Want(c.needed(o))
+	}
+	t.notifyLocked()
+}
+
+func (t *commands) detach(c *command, r *reader) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(c.readers, r)
+	c.awaited = time.Now().Add(callerGrace)
+	for i := range c.outputs {
+		c.outputs[i].kept.Want(c.needed(&c.outputs[i]))
+	}
+	if c.Exit != nil {
+		t.tidyLocked()
+	}
+	t.notifyLocked()
+}
+
+// started returns r's first event.
+func (t *commands) started(c *command, r *reader) *api.ExecEvent {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	started := &api.Started{Command: c.Info.Command, Pid: c.Info.Pid, StdoutOffset: r.offsets[0], StderrOffset: r.offsets[1], Cut: r.cut}
+	if c.Exit == nil {
+		started.Stalled = c.stalled()
+	}
+	return &api.ExecEvent{Event: &api.ExecEvent_Started{Started: started}}
+}
+
+// follow sends a command's output from r's offsets on, and then its end.
+func (t *commands) follow(ctx context.Context, c *command, r *reader, send func(*api.ExecEvent) error) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := 0; ; i = 1 - i {
+		if r.offsets[i] >= c.outputs[i].end() {
+			i = 1 - i
+		}
+		var err error
+		switch o, at := &c.outputs[i], r.offsets[i]; {
+		case at < o.kept.Start() && (c.Exit != nil || !r.owner):
+			return outputLost(c, at)
+		case at >= o.kept.Start() && at < o.end():
+			err = t.sendOutputLocked(c, r, i, send)
+		case c.Exit != nil:
+			return t.sendEndLocked(c, r, send)
+		default:
+			if at < o.kept.Start() { // it only waits to say how the command ended
+				delete(c.readers, r)
+				c.awaited = time.Time{}
+			}
+			err = t.awaitProgramLocked(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func outputLost(c *command, at uint64) error {
+	failure := api.FailureOf(api.Errorf(api.Interrupted, "command %s has run, but its output from byte %d on is no longer kept", c.Info.Command, at))
+	return api.Verdict(proto.CloneOf(c.Exit), failure)
+}
+
+// sendOutputLocked sends r's next event of output i, unless the spool has just dropped that.
+func (t *commands) sendOutputLocked(c *command, r *reader, i int, send func(*api.ExecEvent) error) (err error) {
+	o, at := &c.outputs[i], r.offsets[i]
+	data := func() []byte {
+		t.mu.Unlock()
+		defer t.mu.Lock()
+		data := o.kept.Read(at)
+		if data != nil && i == 0 {
+			err = send(&api.ExecEvent{Event: &api.ExecEvent_Stdout{Stdout: data}})
+		} else if data != nil {
+			err = send(&api.ExecEvent{Event: &api.ExecEvent_Stderr{Stderr: data}})
+		}
+		return data
+	}()
+	if err != nil {
+		return err
+	}
+	r.offsets[i] += uint64(len(data))
+	o.Sent = max(o.Sent, r.offsets[i])
+	o.kept.Want(c.needed(o))
+	t.notifyLocked()
+	return nil
+}
+
+func (t *commands) sendEndLocked(c *command, r *reader, send func(*api.ExecEvent) error) error {
+	c.ToldNs = t.now()
+	exit, failure := proto.CloneOf(c.Exit), c.Failure
+	if failure == nil && r.cut {
+		failure = api.FailureOf(api.Errorf(api.LimitExceeded,
+			"command %s ended with exit code %d, but the start of its output is gone: only the last MiB is kept until somebody attaches", c.Info.Command, exit.Code))
+	}
+	if failure != nil {
+		return api.Verdict(exit, failure)
+	}
+	t.mu.Unlock()
+	defer t.mu.Lock()
+	return send(&api.ExecEvent{Event: &api.ExecEvent_Exit{Exit: exit}})
+}

@@ -1,0 +1,332 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+)
+
+var errCallerGone = errors.New("the caller has gone")
+
+// abandon starts a command, and is cut off before any of its output.
+func (b box) abandon(req *api.ExecRequest) {
+	b.t.Helper()
+	if err := b.Exec(b.t.Context(), req, func(*api.ExecEvent) error { return errCallerGone }); err == nil {
+		b.t.Fatal("the call outlived its caller")
+	}
+}
+
+// awaitCommand waits until a command is in some state, without following it.
+func (b box) awaitCommand(id, what string, holds func(*command) bool) {
+	b.t.Helper()
+	c := b.commands.find(id)
+	eventually(b.t, id+" "+what, func() bool {
+		b.commands.mu.Lock()
+		defer b.commands.mu.Unlock()
+		return holds(c)
+	})
+}
+
+func (b box) awaitEnd(id string) {
+	b.t.Helper()
+	b.awaitCommand(id, "has ended", func(c *command) bool { return c.Exit != nil })
+}
+
+func (b box) age(id string, by time.Duration) {
+	c := b.commands.find(id)
+	b.commands.mu.Lock()
+	defer b.commands.mu.Unlock()
+	c.ToldNs -= int64(by)
+	c.EndedNs -= int64(by)
+	b.commands.tidyLocked()
+}
+
+func (b box) makeStale(id string) { b.age(id, freshFor+time.Second) }
+
+// wantLoss insists on an interruption that no client waves through.
+func wantLoss(t testing.TB, err error) {
+	t.Helper()
+	wantKind(t, api.Uninterrupted(err), api.Interrupted)
+}
+
+func printNumbers(n int) string { return fmt.Sprint("seq -f %099.0f ", n) }
+
+func TestOutputIsKeptForItsCallers(t *testing.T) {
+	y := newYard(t)
+	for name, test := range callerTests {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, y)
+		})
+	}
+}
+
+var callerTests = map[string]func(*testing.T, *yard){
+	"SentOutputOutlastsAHungGatewayAndAPause": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(30000)}
+		b.must(req)
+		b.age("k", 150*time.Second)
+		equal(t, b.must(req).out(), numbers(30000))
+		equal(t, b.move(y).must(req).out(), numbers(30000))
+	},
+	"DroppedOutputIsAFault": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(30000) + "; exit 3"}
+		_, err := b.exec(req)
+		check(t, err)
+		b.makeStale("k")
+		_, err = b.exec(req)
+		wantLoss(t, err)
+		equal(t, api.FailureOf(err).Exit.GetCode(), 3)
+	},
+	"AFollowedBackgroundCommandKeepsItsOutputThroughAPause": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.must(&api.ExecRequest{Target: key("k"), Script: "read; " + printNumbers(120000), KeepStdin: true, Background: true})
+		_ = b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, func(*api.ExecEvent) error { return errCallerGone })
+		b = b.move(y)
+		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
+		b.awaitEnd("k")
+		equal(t, b.move(y).attach("k").out(), numbers(120000))
+	},
+	"AnUnfollowedCommandGivesItsTailAndExit": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.must(&api.ExecRequest{Target: key("k"), Script: "read; " + printNumbers(30000) + "; exit 3", KeepStdin: true, Background: true})
+		b.awaitCommand("k", "awaits nobody", func(c *command) bool { return time.Now().After(c.awaited) })
+		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
+		b.awaitEnd("k")
+		r := &result{}
+		err := b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, r.take)
+		wantKind(t, err, api.LimitExceeded)
+		equal(t, api.FailureOf(err).Exit.GetCode(), 3)
+		equal(t, r.out(), numbers(30000)[3_000_000-unfollowedReplay:])
+	},
+	"ACommandRunsOnWhileItsCallerIsAway": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(120000), Timeout: durationpb.New(30 * time.Second)}
+		b.abandon(req)
+		b.awaitEnd("k")
+		equal(t, b.must(req).out(), numbers(120000))
+	},
+	"WaitingForACallerThatIsAwayIsAFault": func(t *testing.T, y *yard) {
+		b := y.another(t, 1<<30, Config{StreamMemory: 4 << 20}).create(t, nil)
+		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(50000), Timeout: durationpb.New(5 * time.Second)}
+		b.abandon(req)
+		b.must(&api.ExecRequest{Target: key("beside"), Script: "read", KeepStdin: true, Background: true})
+		b.awaitCommand("k", "has waited for longer than its timeout", func(c *command) bool { return c.Exit != nil || c.stalled().HostUs > 5e6 })
+		r := b.must(req)
+		equal(t, r.out(), numbers(50000))
+		equal(t, r.exit.Stalled.Interrupted, true)
+		check(t, b.Input(t.Context(), &api.InputRequest{Command: "beside", Data: []byte("\n")}))
+		equal(t, b.attach("beside").exit.Stalled.HostUs < 5e6, true)
+	},
+	"AHungCallerIsAFaultAndItsRetryGoesOn": func(t *testing.T, y *yard) {
+		b := y.another(t, 1<<30, Config{StreamMemory: 4 << 20}).create(t, nil)
+		b.must(&api.ExecRequest{Target: key("k"), Script: "read; " + printNumbers(50000), KeepStdin: true, Background: true})
+		go b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, func(*api.ExecEvent) error {
+			_ = b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true})
+			<-t.Context().Done()
+			return context.Canceled
+		})
+		b.awaitCommand("k", "is interrupted", func(c *command) bool { return c.stalled().Interrupted })
+		r := b.attach("k")
+		equal(t, r.out(), numbers(50000))
+		equal(t, r.exit.Stalled.QueueUs > 0, true)
+	},
+	"AResultOutlastsManyOthers": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.must(&api.ExecRequest{Target: key("long"), Script: "read; exit 5", KeepStdin: true, Background: true})
+		others := func() {
+			for range keptResults + 6 {
+				b.must(&api.ExecRequest{Argv: []string{"true"}})
+			}
+		}
+		others()
+		check(t, b.Input(t.Context(), &api.InputRequest{Command: "long", Close: true}))
+		b.awaitEnd("long")
+		others()
+		b = b.move(y)
+		equal(t, b.attach("long").exit.Code, 5)
+
+		b.makeStale("long")
+		wantLoss(t, b.Attach(t.Context(), &api.AttachRequest{Command: "long"}, (&result{}).take))
+	},
+	"AHostHoldsNoMoreThanItsPool": func(t *testing.T, y *yard) {
+		const pool = 4 << 20
+		y = y.another(t, 1<<30, Config{StreamMemory: pool})
+		var boxes []box
+		for range 4 {
+			b := y.create(t, nil)
+			boxes = append(boxes, b)
+			equal(t, b.sh(printNumbers(70000)), numbers(70000))
+			for _, id := range []string{"a", "b"} {
+				b.must(&api.ExecRequest{Target: key(id), Script: printNumbers(9000), Background: true})
+				b.awaitEnd(id)
+			}
+			b.must(&api.ExecRequest{Target: key("input"), Script: "until [ -e /go ]; do sleep 0.05; done; wc -c", Stdin: []byte(numbers(20000)), Background: true})
+		}
+		if memory, disk := y.spool.Held(); memory > pool+1<<20 || disk == 0 {
+			t.Fatalf("the pool has %d bytes in memory and %d on disk", memory, disk)
+		}
+		for _, b := range boxes {
+			b = b.move(y)
+			b.sh("touch /go")
+			equal(t, b.attach("a").out()+b.attach("b").out(), numbers(9000)+numbers(9000))
+			equal(t, b.attach("input").out(), "2000000\n")
+			b.Destroy()
+		}
+		eventually(t, "the pools are empty", func() bool {
+			memory, disk := y.spool.Held()
+			return memory == 0 && disk == 0 && y.results.Load() == 0
+		})
+	},
+	"WhatAFullHostDropsIsAFault": func(t *testing.T, y *yard) {
+		refuse := func(uint64) (func(), error) { return nil, api.Errorf(api.Refused, "the disk is full") }
+		b := y.another(t, 1<<30, Config{StreamMemory: 256 << 10, AdmitCapture: refuse}).create(t, nil)
+		b.must(&api.ExecRequest{Target: key("k"), Script: printNumbers(9000), Background: true})
+		b.awaitEnd("k")
+		wantLoss(t, b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, (&result{}).take))
+		_, err := b.exec(&api.ExecRequest{Script: "wc -c", Stdin: []byte(numbers(9000))})
+		wantLoss(t, err)
+	},
+}
+
+func TestCommandsEnd(t *testing.T) {
+	y := newYard(t)
+	for name, test := range endingTests {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, y)
+		})
+	}
+}
+
+// relay leaves bytes in its output, and then keeps that pipe locked by waiting in splice.
+const relay = `
+import os, select, socket, sys, threading, time
+a, b = socket.socketpair()
+def relay():
+    while True: os.splice(b.fileno(), 1, 4096)
+unread = os.open("/proc/self/fd/1", os.O_RDONLY)
+threading.Thread(target=relay, daemon=True).start()
+sent, stuck = 0, 0
+while stuck < 10:
+    if select.select([unread], [], [], 0)[0]: stuck += 1
+    else: sent, stuck = sent + a.send(b"x"), 0
+    time.sleep(0.02)
+open("/sent.new", "w").write(str(sent))
+os.rename("/sent.new", "/sent")
+time.sleep(1000)`
+
+var endingTests = map[string]func(*testing.T, *yard){
+	"OutputThroughTeeIsWhole": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		for range 20 {
+			equal(t, b.sh("exec > >(tee /dev/null) 2>&1; "+printNumbers(300)), numbers(300))
+		}
+		equal(t, b.sh("exec > >(sleep 0.05; cat); echo late"), "late\n")
+	},
+	"ALeftoverThatNeverStopsEndsNoLater": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		for _, leftover := range []string{"sleep 1000", "while sleep 0.1; do echo; done", "yes", "while :; do :; done"} {
+			r, err := b.exec(&api.ExecRequest{Script: "echo own; " + leftover + " & exit 3"})
+			check(t, err)
+			equal(t, fmt.Sprint(r.exit.Code, strings.HasPrefix(r.out(), "own\n")), "3 true")
+		}
+	},
+	"AnEndingOutlastsAPauseAndItsDeadline": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.sh("mkfifo /go")
+		req := &api.ExecRequest{Target: key("k"), Script: "cat /go & exit 3", Timeout: durationpb.New(5 * time.Second)}
+		resume := b.Stalls().Begin(stall.Queue, "a test stops its clock")
+		b.abandon(req)
+		b.awaitCommand("k", "is ending", func(c *command) bool { return !c.running() })
+		check(t, b.Park(t.Context()))
+		b.sh("echo late >/go")
+		b.awaitEnd("k")
+		r, err := b.exec(req)
+		check(t, err)
+		equal(t, fmt.Sprint(r.out(), r.exit.Code), "late\n3")
+
+		req = &api.ExecRequest{Target: key("moved"), Script: "sleep 1000 & exit 4"}
+		b.abandon(req)
+		b.awaitCommand("moved", "is ending", func(c *command) bool { return !c.running() })
+		b = b.move(y)
+		resume()
+		r, err = b.exec(req)
+		check(t, err)
+		equal(t, r.exit.Code, 4)
+	},
+	"ASpliceStopsNoTimeout": func(t *testing.T, y *yard) {
+		_, err := y.create(t, nil).exec(&api.ExecRequest{Argv: []string{"python3", "-c", relay}, Timeout: durationpb.New(3 * time.Second)})
+		wantKind(t, err, api.CommandTimeout)
+	},
+	"ASpliceStopsNoCaptureAndLosesNoByte": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.must(&api.ExecRequest{Target: key("k"), Argv: []string{"python3", "-c", relay}, Background: true})
+		sent := b.sh("until [ -e /sent ]; do sleep 0.05; done; cat /sent")
+		b = b.move(y)
+		check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "k", Signal: 9}))
+		equal(t, fmt.Sprint(len(b.attach("k").out())), sent)
+	},
+	"ALeftoverInSpliceKeepsNoOutputBack": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		r := b.must(&api.ExecRequest{Script: `python3 -c "$RELAY" & until [ -e /sent ]; do sleep 0.05; done`, Env: map[string]string{"RELAY": relay}})
+		equal(t, fmt.Sprint(len(r.out())), b.sh("cat /sent"))
+	},
+	"ATracerStopsNoTimeout": func(t *testing.T, y *yard) {
+		const tracer = `
+import ctypes, os, time
+command = os.getpid()
+if os.fork() == 0:
+    os.setsid()
+    assert ctypes.CDLL(None).ptrace(0x4206, command, 0, 0) == 0
+    print("seized", flush=True)
+time.sleep(1000)`
+		b := y.create(t, nil)
+		resume := b.Stalls().Begin(stall.Queue, "a test stops its clock")
+		_, done := b.inFlight(&api.ExecRequest{Argv: []string{"python3", "-c", tracer}, Timeout: durationpb.New(time.Second)})
+		resume()
+		eventually(t, "the call has ended", func() bool { return len(done) > 0 })
+		wantKind(t, <-done, api.CommandTimeout)
+	},
+	"ALeaseKeepsNoCommandFromEnding": func(t *testing.T, y *yard) {
+		const holder = `
+import fcntl, os, signal, time
+signal.signal(signal.SIGIO, signal.SIG_IGN)
+fcntl.fcntl(os.open("/grader", os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK)
+print("held", flush=True)
+time.sleep(1000)`
+		b := y.create(t, nil)
+		b.sh("cp /bin/true /grader")
+		b.inFlight(&api.ExecRequest{Argv: []string{"python3", "-c", holder}})
+		_, err := b.exec(&api.ExecRequest{Argv: []string{"/grader"}, Timeout: durationpb.New(time.Second)})
+		wantKind(t, err, api.CommandTimeout)
+	},
+	"AHeldSandboxReportsItsTimeout": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		resume := b.Stalls().Begin(stall.Queue, "a test stops its clock")
+		const large = `x = b"x" * (200 << 20); print("ready", flush=True); import time; time.sleep(1000)` // so it is slow to die
+		_, done := b.inFlight(&api.ExecRequest{Argv: []string{"python3", "-c", large}, Timeout: durationpb.New(time.Second)})
+		b.Hold(true)
+		resume()
+		eventually(t, "the call has ended", func() bool { return len(done) > 0 })
+		wantKind(t, <-done, api.CommandTimeout)
+	},
+	"ATimeoutKillsTheWholeSession": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		resume := b.Stalls().Begin(stall.Queue, "a test stops its clock")
+		_, done := b.inFlight(&api.ExecRequest{Script: "timeout 1000 sh -c 'echo began; sleep 1000'; true", Timeout: durationpb.New(time.Millisecond * 200)})
+		resume()
+		wantKind(t, <-done, api.CommandTimeout)
+		eventually(t, "no process is left", func() bool { return b.Usage().Threads == 0 })
+	},
+}

@@ -1,0 +1,89 @@
+package sandbox
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/panics"
+)
+
+// What is kept of commands that have ended.
+const (
+	// A result is stale once a caller was sent it freshFor ago. That is longer than a client
+	// takes to give up on a silent gateway and then to find another.
+	freshFor = 4 * time.Minute
+	// The latest keptResults are kept, and so are those that are not stale: up to mostResults
+	// that a caller has been sent, and as many that none has.
+	keptResults = 64
+	mostResults = 16 * keptResults
+	// resultBytes is about what one costs. While the host's together pass Config.StreamMemory, fresh ones count as stale.
+	resultBytes = 1 << 10
+	// The output of stale results is kept up to keptStaleOutput, and that of those
+	// which nobody is known to want up to keptUnclaimedOutput. Only the spool limits the rest.
+	keptStaleOutput     = 128 << 10
+	keptUnclaimedOutput = 32 << 20
+)
+
+func (c *command) stale(now int64) bool { return c.ToldNs != 0 && now-c.ToldNs > int64(freshFor) }
+
+func (c *command) keptBytes() (size uint64) {
+	for i := range c.outputs {
+		size += back(c.outputs[i].end(), c.outputs[i].kept.Start())
+	}
+	return size
+}
+
+// tidyLocked forgets old results, and looks again when fresh ones will have gone stale.
+func (t *commands) tidyLocked() {
+	rt, now := t.sandbox.rt, t.now()
+	ended := make([]*command, 0, len(t.list))
+	for _, c := range slices.Backward(t.list) {
+		if c.Exit != nil && len(c.readers) == 0 {
+			ended = append(ended, c)
+		}
+	}
+	slices.SortFunc(ended, func(a, b *command) int { return cmp.Compare(max(b.EndedNs, b.ToldNs), max(a.EndedNs, a.ToldNs)) })
+	crowded := rt.results.Load()*resultBytes > rt.cfg.StreamMemory
+	var told, untold, forgotten int
+	var stale, unclaimedBytes, fresh uint64
+	for i, c := range ended {
+		count := &untold
+		if c.ToldNs != 0 {
+			count = &told
+		}
+		*count++
+		unclaimed := !c.Followed && !time.Now().Before(c.awaited) || c.ToldNs == 0 && now-c.EndedNs > int64(keyLife)
+		switch size := c.keptBytes(); {
+		case !c.open() && (*count > mostResults || i >= keptResults && (c.stale(now) || crowded && *count > keptResults)):
+			c.dropOutput()
+			c.forgotten = true
+			forgotten++
+		case c.stale(now) && stale+size > keptStaleOutput:
+			c.dropOutput()
+		case unclaimed && unclaimedBytes+size > keptUnclaimedOutput:
+			c.keepLast((keptUnclaimedOutput - unclaimedBytes) / 2)
+			unclaimedBytes += c.keptBytes()
+		case c.stale(now):
+			stale += size
+		case unclaimed:
+			unclaimedBytes += size
+		case c.ToldNs != 0:
+			fresh += size + resultBytes
+		}
+	}
+	if forgotten > 0 {
+		t.list = slices.DeleteFunc(t.list, func(c *command) bool { return c.forgotten })
+	}
+	rt.results.Add(int64(len(ended) - forgotten - t.results))
+	t.results = len(ended) - forgotten
+	if fresh > keptStaleOutput/2 && t.tidying == nil {
+		t.tidying = time.AfterFunc(freshFor, func() {
+			defer panics.Recover(t.sandbox.loseTo)
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.tidying = nil
+			t.tidyLocked()
+		})
+	}
+}

@@ -1,0 +1,16 @@
+# Output that went through `tee` was cut off at random
+
+**Ids.** CL-3
+
+**How it showed.** `exec > >(tee log) 2>&1; seq 2000` returned all, some or none of its output, with exit code 0.
+
+**Cause.** A command ended at the instant that its first process did, and later bytes were discarded.
+
+**Fix.** It is now *ending* until its outputs are closed, or have been quiet for half a second with no thread of its session at work, for two seconds at most (`ending.go`). Those times stop as its deadline would.
+The exit status is part of the saved table, and a sandbox with such a command is not left parked.
+
+**Test.** `TestCommandsEnd`: `OutputThroughTeeIsWhole` and `AnEndingOutlastsAPauseAndItsDeadline` failed without the fix. `ALeftoverThatNeverStopsEndsNoLater` holds it to its bounds.
+
+**Cost.** `server &` without a redirection takes half a second longer, and two if the server is busy or keeps printing. What it prints meanwhile is in the result.
+
+**Attempts to break it.** Nobody else has tried yet.

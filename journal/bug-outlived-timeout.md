@@ -1,0 +1,17 @@
+# A command outlived its timeout
+
+**Ids.** SEC-9, HO-11, and the part of CL-20 on process groups
+
+**How it showed.** `exec(timeout=2)` never returned if a tracer did not reap the command, or if its sandbox was held. With a lease on its program it ended with 0 after 45 s.
+A program under `timeout` ran on after its command had been killed.
+
+**Cause.** The verdict waited for init to reap the command, which a tracer or a freeze prevents. The deadline began only after `execve`. Only the first process group was killed.
+
+**Fix.** The jail stays thawed until the death is heard, and after two seconds the command ends in the table, reaped or not (`killInside`). A timeout kills every group of the command's session.
+A child that still waits for a lease or a FIFO after three seconds is killed before its `exec`, and gives `CommandTimeout` (`killStuckChild`).
+
+**Test.** `TestCommandsEnd`: `ATracerStopsNoTimeout`, `AHeldSandboxReportsItsTimeout`, `ALeaseKeepsNoCommandFromEnding` and `ATimeoutKillsTheWholeSession`. Each failed without the fix.
+
+**Cost.** A held sandbox runs for up to two seconds after a kill. A program whose lease is not given up within three seconds cannot be started, where Linux would wait for 45.
+
+**Attempts to break it.** Nobody else has tried yet.

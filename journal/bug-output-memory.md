@@ -1,0 +1,17 @@
+# Ordinary output killed the daemon
+
+**Ids.** HO-2
+
+**How it showed.** 48 sandboxes printed 7 MiB a command on a host of 1 GiB. The kernel killed the daemon, and every sandbox was lost.
+
+**Cause.** Output and pending input lay in the daemon's heap, with bounds only for each sandbox.
+
+**Fix.** Both lie in one pool for the host (`sandbox/spool`). When it is full it drops what has been sent, and moves the rest to a file, with checksums. So what a command gives does not depend on its neighbours.
+Only when the disk has no room either is the oldest unsent data dropped, and its caller gets `Interrupted`. A capture charges what it saves to its own pool. Remembered results are counted for the host too.
+
+**Test.** `TestOutputIsKeptForItsCallers`: `AHostHoldsNoMoreThanItsPool` and `WhatAFullHostDropsIsAFault`, and the tests of `spool`. The old code has no pool to set or measure, so only the second could be run on it, and failed.
+The case that first showed the bug passes.
+
+**Cost.** An eighth of the daemon's heap, and up to 64 times that on its disk. On a host with much output a retry finds less of what was sent. The bodies of `WriteFile` calls that wait are not in this pool.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -1,0 +1,15 @@
+# A long command's result was thrown away as it ended
+
+**Ids.** CL-4
+
+**How it showed.** `start`, 70 polls and `wait` gave `NotFound`. An `exec` that ended just after a resume gave `LimitExceeded`, which is scored.
+
+**Cause.** The 64 results that were kept were counted in the order of their starts, and a command with no unsent output passed for one whose caller had been told.
+
+**Fix.** The table records when a result was last sent, and counts in that order (`results.go`). Those that are fresh or unsent are kept, up to 1,024 of each. One that has been forgotten gives `Interrupted`, also to `Attach`.
+
+**Test.** `TestOutputIsKeptForItsCallers/AResultOutlastsManyOthers`, which failed without the fix.
+
+**Cost.** About 1 KiB for each command of the last four minutes, in the daemon and in saves. A host that has too many goes back to 64 of each kind for a sandbox.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -1,0 +1,16 @@
+# A command that waited in `splice` on its stdout stopped its timeout, and every capture
+
+**Ids.** SEC-3
+
+**How it showed.** A relay from a quiet socket to stdout never timed out, and a pause of its sandbox never returned.
+
+**Cause.** `splice` holds the pipe's lock while it waits, and `read`, `write` and `close` wait for that lock even with `O_NONBLOCK`. The daemon made them under the lock of the command table.
+
+**Fix.** No pipe is read, written or closed under that lock (`streams.go`). Transfers are counted, and a capture waits for them after the freeze, which ends the splice.
+If a leftover process keeps an ended command's last bytes locked in, the sandbox is stopped for a moment to read them (`loosenPipes`).
+
+**Test.** `TestCommandsEnd`: `ASpliceStopsNoTimeout`, `ASpliceStopsNoCaptureAndLosesNoByte` and `ALeftoverInSpliceKeepsNoOutputBack`. Each failed without the fix.
+
+**Cost.** A goroutine for each close. A read that waits for the lock keeps a thread of the daemon, one for each thread of a sandbox that waits so.
+
+**Attempts to break it.** Nobody else has tried yet.
