@@ -22,6 +22,8 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"OverfillInOneCall":          testOverfillInOneCall,
 	"OuterLimitIsALoss":          testOuterLimitIsALoss,
 	"ProgramsSeeTheirLimits":     testProgramsSeeTheirLimits,
+	"RestoresNeedNoSpareProcess": testRestoreAtTheLimitOnProcesses,
+	"LocksAreTheSandboxesOwn":    testLocksAreTheSandboxesOwn,
 	"LimitFilesSurviveAMove":     testLimitFilesAndAffinitySurviveAMove,
 	"MonitorsFindWhatTheyExpect": testMonitorsFindWhatTheyExpect,
 	"StallsGoUnnoticed":          testStallsGoUnnoticed,

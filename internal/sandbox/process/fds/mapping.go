@@ -35,7 +35,7 @@ type placement struct {
 }
 
 // Mapping returns the description behind a mapping that has an inode, in a process given by its pid on the host.
-// The contents of shared memory are saved here; the private pages of a mapping are the caller's.
+// The mapping must have its flags. The contents of shared memory are saved here; its private pages are the caller's.
 func (c *Capture) Mapping(hostPID int, m *tracee.Mapping) (ID, error) {
 	id, err := c.mapping(hostPID, m)
 	if err != nil {
@@ -46,15 +46,8 @@ func (c *Capture) Mapping(hostPID int, m *tracee.Mapping) (ID, error) {
 
 func (c *Capture) mapping(pid int, m *tracee.Mapping) (ID, error) {
 	key := mappedKey{inode{m.Dev, m.Inode}, m.Path, unix.O_RDONLY, m.Shared}
-	if m.Shared {
-		// The link's mode says how the file was opened, which decides what mprotect will allow.
-		var st unix.Stat_t
-		if err := unix.Lstat(tracee.Path(pid, m.MapFile()), &st); err != nil {
-			return 0, err
-		}
-		if st.Mode&unix.S_IWUSR != 0 {
-			key.flags = unix.O_RDWR
-		}
+	if m.MayWriteFile() {
+		key.flags = unix.O_RDWR
 	}
 	known, ok := c.mapped[key]
 	if !ok {
@@ -121,7 +114,9 @@ func (c *Capture) copyUpWritten() error {
 		}
 	}
 	for _, file := range c.state.Files {
-		if path := file.GetPath(); file.Flags&unix.O_ACCMODE == unix.O_RDONLY && written[string(path.GetName())] {
+		// Access mode 3 needs the right to write, and yet copies nothing up.
+		mode := file.Flags & unix.O_ACCMODE
+		if path := file.GetPath(); (mode == unix.O_RDONLY || mode == unix.O_ACCMODE) && written[string(path.GetName())] {
 			path.CopyUp = true
 		}
 	}
@@ -137,9 +132,13 @@ func isOnDisk(path string) bool {
 // inUpperLayer reports whether a file's data is in the upper layer, whose file system alone keeps birth times.
 func inUpperLayer(via string) bool {
 	var st unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, via, 0, unix.STATX_BTIME, &st) == nil && st.Mask&unix.STATX_BTIME != 0 && isOnOverlay(via)
+}
+
+// isOnOverlay reports whether a link in /proc leads to the sandbox's disk. The overlay that shows /sys is read-only.
+func isOnOverlay(via string) bool {
 	var fs unix.Statfs_t
-	return unix.Statx(unix.AT_FDCWD, via, 0, unix.STATX_BTIME, &st) == nil && st.Mask&unix.STATX_BTIME != 0 &&
-		unix.Statfs(via, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC
+	return unix.Statfs(via, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC && fs.Flags&unix.ST_RDONLY == 0
 }
 
 // isStale reports whether a mapping was made before its file was copied up. Nothing in /proc tells, so it maps

@@ -202,6 +202,7 @@ type State struct {
 	Semaphores    []*Semaphores          `protobuf:"bytes,9,rep,name=semaphores,proto3" json:"semaphores,omitempty"`
 	MessageQueues []*MessageQueue        `protobuf:"bytes,10,rep,name=message_queues,json=messageQueues,proto3" json:"message_queues,omitempty"`
 	MemoryFiles   []*MemoryFile          `protobuf:"bytes,11,rep,name=memory_files,json=memoryFiles,proto3" json:"memory_files,omitempty"`
+	Zombies       []int32                `protobuf:"varint,22,rep,packed,name=zombies,proto3" json:"zombies,omitempty"` // their pids
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +310,13 @@ func (x *State) GetMessageQueues() []*MessageQueue {
 func (x *State) GetMemoryFiles() []*MemoryFile {
 	if x != nil {
 		return x.MemoryFiles
+	}
+	return nil
+}
+
+func (x *State) GetZombies() []int32 {
+	if x != nil {
+		return x.Zombies
 	}
 	return nil
 }
@@ -601,6 +609,8 @@ type File struct {
 	Owner  *SignalOwner `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	// It is there for mappings, and no descriptor refers to it.
 	Mapped bool `protobuf:"varint,6,opt,name=mapped,proto3" json:"mapped,omitempty"`
+	// For a running program whose file has no execute bit left: its mode.
+	UnrunnableMode *uint32 `protobuf:"varint,37,opt,name=unrunnable_mode,json=unrunnableMode,proto3,oneof" json:"unrunnable_mode,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*File_Path
@@ -695,6 +705,13 @@ func (x *File) GetMapped() bool {
 		return x.Mapped
 	}
 	return false
+}
+
+func (x *File) GetUnrunnableMode() uint32 {
+	if x != nil && x.UnrunnableMode != nil {
+		return *x.UnrunnableMode
+	}
+	return 0
 }
 
 func (x *File) GetKind() isFile_Kind {
@@ -926,7 +943,7 @@ type File_Namespace struct {
 }
 
 type File_Gone struct {
-	Gone string `protobuf:"bytes,26,opt,name=gone,proto3,oneof"` // "." or "stat": it stands for what was open under /proc/PID of a reaped process
+	Gone string `protobuf:"bytes,26,opt,name=gone,proto3,oneof"` // the name under /proc/PID that stands for what was open there, of a reaped process
 }
 
 func (*File_Path) isFile_Kind() {}
@@ -3191,7 +3208,7 @@ var File_internal_sandbox_process_fds_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xa6\x04\n" +
+	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xc0\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.forkyard.fds.FileR\x05files\x12+\n" +
@@ -3206,7 +3223,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"semaphores\x12A\n" +
 	"\x0emessage_queues\x18\n" +
 	" \x03(\v2\x1a.forkyard.fds.MessageQueueR\rmessageQueues\x12;\n" +
-	"\fmemory_files\x18\v \x03(\v2\x18.forkyard.fds.MemoryFileR\vmemoryFiles\"\x9b\x01\n" +
+	"\fmemory_files\x18\v \x03(\v2\x18.forkyard.fds.MemoryFileR\vmemoryFiles\x12\x18\n" +
+	"\azombies\x18\x16 \x03(\x05R\azombies\"\x9b\x01\n" +
 	"\x05Table\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12:\n" +
 	"\vdescriptors\x18\x02 \x03(\v2\x18.forkyard.fds.DescriptorR\vdescriptors\x12(\n" +
@@ -3235,14 +3253,15 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"_broken_by\"-\n" +
 	"\aHostEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04file\x18\x02 \x01(\rR\x04file\"\xdb\x06\n" +
+	"\x04file\x18\x02 \x01(\rR\x04file\"\x9d\a\n" +
 	"\x04File\x12\x14\n" +
 	"\x05flags\x18\x01 \x01(\rR\x05flags\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x03R\bposition\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\x05R\x06holder\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x05R\x06number\x12/\n" +
 	"\x05owner\x18\x05 \x01(\v2\x19.forkyard.fds.SignalOwnerR\x05owner\x12\x16\n" +
-	"\x06mapped\x18\x06 \x01(\bR\x06mapped\x12(\n" +
+	"\x06mapped\x18\x06 \x01(\bR\x06mapped\x12,\n" +
+	"\x0funrunnable_mode\x18% \x01(\rH\x01R\x0eunrunnableMode\x88\x01\x01\x12(\n" +
 	"\x04path\x18\n" +
 	" \x01(\v2\x12.forkyard.fds.PathH\x00R\x04path\x12\x16\n" +
 	"\x05ghost\x18\v \x01(\rH\x00R\x05ghost\x12\x14\n" +
@@ -3261,7 +3280,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\asegment\x18\x18 \x01(\rH\x00R\asegment\x12\x1e\n" +
 	"\tnamespace\x18\x19 \x01(\tH\x00R\tnamespace\x12\x14\n" +
 	"\x04gone\x18\x1a \x01(\tH\x00R\x04goneB\x06\n" +
-	"\x04kind\"\x82\x01\n" +
+	"\x04kindB\x12\n" +
+	"\x10_unrunnable_mode\"\x82\x01\n" +
 	"\vSignalOwner\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x16\n" +
