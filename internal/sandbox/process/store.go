@@ -19,14 +19,19 @@ const (
 	// A capture holds this much of a sandbox's memory at most, and all captures together that much.
 	maxBuffered    = 32 * bufferSize
 	maxAllBuffered = 256 * bufferSize
+	// All captures together hold this much more, of pages that they read from the pager.
+	maxAllOffloaded = 64 * bufferSize
 	// With more dirty runs than this, short ones are gathered into common chunks.
 	gatherAbove = 512
 	maxIovecs   = 1024
 )
 
 var (
-	buffers     = sync.Pool{New: func() any { return new([bufferSize]byte) }}
-	allBuffered = semaphore.NewWeighted(maxAllBuffered)
+	buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+	// A child's pages hold allBuffered while they wait for its parent's blob. So once a process has been copied out,
+	// its blob must need no more of that. It needs allOffloaded, whose holders wait for no blob.
+	allBuffered  = semaphore.NewWeighted(maxAllBuffered)
+	allOffloaded = semaphore.NewWeighted(maxAllOffloaded)
 )
 
 // A store turns copied pages into blobs. It puts off hashing until the sandbox has been thawed, unless its buffers
@@ -135,10 +140,10 @@ func (s *store) writeOffloaded(e *snapshot.BlobEditor, view *pager.View, gathers
 	for part := range pages(view.Offloaded).batches(bufferSize, maxIovecs) {
 		group.Go(func() error {
 			size := int64(part.bytes())
-			if err := allBuffered.Acquire(ctx, size); err != nil {
+			if err := allOffloaded.Acquire(ctx, size); err != nil {
 				return err
 			}
-			defer allBuffered.Release(size)
+			defer allOffloaded.Release(size)
 			data, free := borrowBuffer(size)
 			defer free()
 			if err := view.Read(ctx, part, data); err != nil {
