@@ -94,6 +94,7 @@ func TestPolicy(t *testing.T) {
 	}{
 		{unix.ENOSYS, []int{unix.SYS_IO_URING_SETUP}},
 		{unix.ENOSYS, []int{unix.SYS_KEYCTL}},
+		{unix.ENOSYS, []int{unix.SYS_VMSPLICE}},
 		{unix.ENOSYS, []int{unix.SYS_PROCESS_MADVISE}},
 		{unix.ENOSYS, []int{unix.SYS_LANDLOCK_RESTRICT_SELF}},
 		{unix.ENOSYS, []int{x32 | unix.SYS_GETPID}},
@@ -112,6 +113,7 @@ func TestPolicy(t *testing.T) {
 		{unix.EPERM, []int{unix.SYS_SETSOCKOPT, 0, unix.SOL_IP, unix.IP_TRANSPARENT}},
 		{unix.EPERM, []int{unix.SYS_SETSOCKOPT, 0, unix.SOL_IPV6, unix.IPV6_TRANSPARENT}},
 		{unix.EPERM, []int{unix.SYS_SETSOCKOPT, 0, unix.SOL_SOCKET, unix.SO_MARK}},
+		{unix.ENOPROTOOPT, []int{unix.SYS_SETSOCKOPT, 0, unix.SOL_SOCKET, unix.SO_ZEROCOPY}},
 		{unix.EINVAL, []int{unix.SYS_PRCTL, unix.PR_SET_SECCOMP, 1}},
 		{unix.EAFNOSUPPORT, []int{unix.SYS_SOCKET, unix.AF_VSOCK, unix.SOCK_STREAM}},
 		{unix.EAFNOSUPPORT, []int{unix.SYS_SOCKET, unix.AF_ALG, unix.SOCK_SEQPACKET}},

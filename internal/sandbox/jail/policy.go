@@ -20,6 +20,7 @@ var capabilities = []int{
 // policy is the seccomp allowlist. A call is left out if it is a way into the
 // kernel that programs do not need, or if it makes state that capture cannot
 // save. It then fails as on a kernel built without it, which programs expect.
+// So is vmsplice: a pipe would keep whole huge pages of a base alive, at the daemon's cost.
 //
 // Init lives under the same filter, and passes key as the sixth argument of the
 // calls that only it may make. That is a second lock: all of them also need a
@@ -182,5 +183,5 @@ var ordinaryCalls = []uint32{
 	unix.SYS_TIMER_DELETE, unix.SYS_TIMER_GETOVERRUN, unix.SYS_TIMER_GETTIME, unix.SYS_TIMER_SETTIME, unix.SYS_TIMERFD_CREATE,
 	unix.SYS_TIMERFD_GETTIME, unix.SYS_TIMERFD_SETTIME, unix.SYS_TIMES, unix.SYS_TKILL, unix.SYS_TRUNCATE, unix.SYS_UMASK,
 	unix.SYS_UNAME, unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_UTIME, unix.SYS_UTIMENSAT, unix.SYS_UTIMES, unix.SYS_VFORK,
-	unix.SYS_VMSPLICE, unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_WRITE, unix.SYS_WRITEV,
+	unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_WRITE, unix.SYS_WRITEV,
 }

@@ -17,13 +17,13 @@ type Level struct {
 
 const passRights, localPortRange = 83, 51 // SO_PASSRIGHTS, IP_LOCAL_PORT_RANGE
 
-// Levels is all that may be set.
+// Levels is all that may be set. SO_ZEROCOPY must stay out: a send queue would keep whole huge pages of a base alive.
 var Levels = []Level{{
 	Level: unix.SOL_SOCKET,
 	Kept: []int{unix.SO_REUSEADDR, unix.SO_REUSEPORT, unix.SO_KEEPALIVE, unix.SO_BROADCAST, unix.SO_LINGER,
 		unix.SO_OOBINLINE, unix.SO_DONTROUTE, unix.SO_NO_CHECK, unix.SO_RCVLOWAT, unix.SO_RCVTIMEO, unix.SO_SNDTIMEO,
 		unix.SO_PASSCRED, unix.SO_PASSSEC, unix.SO_PASSPIDFD, passRights, unix.SO_TIMESTAMP, unix.SO_TIMESTAMPNS,
-		unix.SO_TIMESTAMP_NEW, unix.SO_TIMESTAMPNS_NEW, unix.SO_PRIORITY, unix.SO_PEEK_OFF, unix.SO_RXQ_OVFL, unix.SO_ZEROCOPY,
+		unix.SO_TIMESTAMP_NEW, unix.SO_TIMESTAMPNS_NEW, unix.SO_PRIORITY, unix.SO_PEEK_OFF, unix.SO_RXQ_OVFL,
 		unix.SO_BUSY_POLL, unix.SO_MAX_PACING_RATE, unix.SO_BINDTODEVICE, unix.SO_LOCK_FILTER},
 	Others: []int{unix.SO_SNDBUF, unix.SO_RCVBUF, unix.SO_ATTACH_FILTER, unix.SO_DETACH_FILTER,
 		unix.SO_RCVTIMEO_NEW, unix.SO_SNDTIMEO_NEW, unix.SO_BSDCOMPAT, unix.SO_DEBUG, unix.SO_SNDBUFFORCE, unix.SO_RCVBUFFORCE},
