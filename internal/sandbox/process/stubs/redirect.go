@@ -228,9 +228,11 @@ func (r *redirection) move(address uint64) uint64 {
 		p := &r.placed[i]
 		offset := address - p.original
 		switch {
+		case offset == 0: // the jump is there, and a call that ends here restarts outside the site
 		case p.fresh && offset < uint64(len(p.Code)) && offset <= uint64(p.Call):
 			return p.address + offset
-		case p.fresh && offset < uint64(p.Replaced):
+		// A thread that waits in the call is just past it, and the kernel will take it back into the jump.
+		case p.fresh && (offset < uint64(p.Replaced) || p.Replaced > p.Call && offset == uint64(p.Call)+syscallLength):
 			return p.movedCall + offset - uint64(p.Call)
 		case !p.fresh && address > p.address && address/PageSize == p.address/PageSize:
 			// It may hold an answer about this mount, which it would translate as one about the next.
