@@ -215,29 +215,30 @@ func (g *Group) Spaces() int {
 // ErrNoSpace says that a process has no paged memory.
 var ErrNoSpace = fmt.Errorf("no userfaultfd belongs to the process: %w", tracee.ErrGone)
 
-// Find returns the Space of a stopped process that has one. Unless Spaces has just returned one, it needs a mark as
-// FindMarked does.
-func (g *Group) Find(mark Range) (*Space, error) {
-	g.mu.RLock()
-	spaces := slices.Clone(g.spaces)
-	g.mu.RUnlock()
-	if len(spaces) == 1 {
-		return spaces[0], nil
-	}
-	return g.FindMarked(mark)
-}
+// errTwoSpaces says that either of two tables may be the one that has a process's pages.
+var errTwoSpaces = errors.New("two userfaultfds belong to one process")
 
 // FindMarked returns the Space of a stopped process, or ErrNoSpace. The kernel does not say which process a fork has
 // made, so the caller must map anonymous memory at mark, where no other process has any.
-func (g *Group) FindMarked(mark Range) (*Space, error) {
+func (g *Group) FindMarked(mark Range) (found *Space, err error) {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	for _, s := range g.spaces {
-		if s.uffd.register(mark, trapWrites) == nil {
-			return s, s.uffd.unregister(mark)
+		if s.uffd.register(mark, trapWrites) != nil {
+			continue
 		}
+		if err := s.uffd.unregister(mark); err != nil {
+			return nil, err
+		}
+		if found != nil {
+			return nil, errTwoSpaces
+		}
+		found = s
 	}
-	return nil, ErrNoSpace
+	if found == nil {
+		return nil, ErrNoSpace
+	}
+	return found, nil
 }
 
 // tidySoon frees, in a moment, the slots that tables have let go of. The caller holds mu.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +34,9 @@ const (
 // Scan finds what a stopped process has written. paged must be all its mappings that are registered with the Space.
 func (s *Space) Scan(pid int, paged []Range, purpose Purpose) (*Stopped, error) {
 	s.cancelSweep()
+	if err := s.checkOwns(paged); err != nil {
+		return nil, err
+	}
 	fd, err := tracee.Open(pid, "pagemap", unix.O_RDONLY)
 	if err != nil {
 		return nil, err
@@ -70,6 +74,17 @@ func (s *Space) Scan(pid int, paged []Range, purpose Purpose) (*Stopped, error) 
 	e.finish()
 	g.tidySoon()
 	return &Stopped{space: s, pid: pid, present: present}, nil
+}
+
+// checkOwns fails if another userfaultfd has any of the ranges. This table would call their absent pages zeros.
+func (s *Space) checkOwns(paged []Range) error {
+	for _, r := range paged {
+		// Asking for what is trapped already changes nothing.
+		if err := s.uffd.register(r, trapMissing|trapWrites); errors.Is(err, unix.EBUSY) {
+			return fmt.Errorf("memory at %#x: %w", r.Start, errTwoSpaces)
+		}
+	}
+	return nil
 }
 
 // Held returns the pages that the process has not written since the pager was given them, and how many bytes of those

@@ -17,6 +17,7 @@
 //     and that none shrinks it as it moves, which Linux 6.12 reports with the old length. See also remap.go.
 //   - A table's leaves never change. So a reader needs no lock, and finds out by a leaf's identity whether what it
 //     has read still applies.
+//   - An address space has one Space at most, for as long as it lasts. FindMarked and Scan fail if they meet a second.
 //   - A userfaultfd is closed only once its process is dead, because the kernel would then show the base in place
 //     of every absent page. The Keeper holds a second reference, in case this process dies first.
 //   - Every byte that is installed has been checked: a blob's by its hash, and the disk's by a checksum. A page that

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -33,7 +34,7 @@ func (f *Frozen) installScratch(p *frozenProcess, all allMappings) (*tracee.Scra
 	if err != nil {
 		return nil, err
 	}
-	if pagedRanges(maps) != nil && f.sandbox.memory.Spaces() > 1 && f.everyMapping == nil {
+	if f.everyMapping == nil && f.sandbox.memory.Spaces() > 0 {
 		for _, read := range all {
 			theirs, err := read()
 			if err != nil {
@@ -49,12 +50,14 @@ func (f *Frozen) installScratch(p *frozenProcess, all allMappings) (*tracee.Scra
 	return tracee.Install(p.threads[0].Thread, maps, f.everyMapping...)
 }
 
-// findPaged returns the paged memory of the process that has those mappings and that scratch, or nil if it has none.
+// findPaged returns the Space of the process that has those mappings and that scratch, or nil if it has none. A Space
+// lasts as long as its address space, even with nothing left in it.
 func (f *Frozen) findPaged(maps []tracee.Mapping, scratch *tracee.Scratch) (*pager.Space, error) {
-	if pagedRanges(maps) == nil {
+	space, err := f.sandbox.memory.FindMarked(span{Start: scratch.Addr, End: scratch.Addr + scratch.Size})
+	if errors.Is(err, pager.ErrNoSpace) && pagedRanges(maps) == nil {
 		return nil, nil //nolint:nilnil // most processes have none
 	}
-	return f.sandbox.memory.Find(span{Start: scratch.Addr, End: scratch.Addr + scratch.Size})
+	return space, err
 }
 
 // attach has the task make a userfaultfd through its descriptor for the device, and gives that to the pager. It
