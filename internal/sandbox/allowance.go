@@ -20,6 +20,27 @@ type allowance struct {
 	needed, granted uint64
 	// begun and finished count all the bytes that have ever been given to raise, and those that have been installed.
 	begun, finished uint64
+	// capped says that the host is too small for what was granted, and kills is the cgroup's count when that was last looked at.
+	capped bool
+	kills  uint64
+	// short says that the kernel has killed a process meanwhile.
+	short bool
+}
+
+// fellShort reports whether a process has been killed while the cgroup's limit was lower than its copies needed.
+func (a *allowance) fellShort() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.setCappedLocked(a.capped)
+	return a.short
+}
+
+func (a *allowance) setCappedLocked(capped bool) {
+	if a.capped || capped {
+		kills := a.run.jail.Cgroup().OOMKills()
+		a.short = a.short || a.capped && kills > a.kills
+		a.capped, a.kills = capped, kills
+	}
 }
 
 func (a *allowance) inUse() bool {
@@ -69,4 +90,5 @@ func (a *allowance) grantLocked(bytes uint64) {
 		return
 	}
 	a.granted = bytes
+	a.setCappedLocked(limit+bytes > a.sandbox.rt.mostMemory)
 }

@@ -235,10 +235,12 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 		return nil, err
 	}
 	at := &instant{clocks: s.clocks()}
+	checkKills := s.watchFrozen(r)
 	// Exactly one of thawing and killing happens.
 	var ending sync.Once
 	thaw := func() {
 		ending.Do(func() {
+			_ = checkKills() // its calls are told
 			frozen.Thaw()
 			ranOn()
 			excused()
@@ -266,7 +268,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 		FailedReads: s.rt.failedReads, Unshared: s.wrote,
 	})
 	files.Wait()
-	if err != nil {
+	if err = cmp.Or(checkKills(), err); err != nil {
 		return nil, err
 	}
 	calledOff := p.confirm != nil && !p.confirm(pending.NextTimer)

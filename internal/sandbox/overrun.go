@@ -23,10 +23,26 @@ func (s *Sandbox) checkOverrun() error {
 		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as its host ran out of memory and killed one of its processes"))
 	case s.hostIsTooSmall() && r.jail.Cgroup().OOMKills()+s.limitKills.Load() > 0:
 		s.end(s.outgrewHost())
+	case r.allowance.fellShort():
+		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as its host ran out of memory for the copies that it gave to forked processes"))
 	default:
 		return nil
 	}
 	return s.Err()
+}
+
+// watchFrozen is for a sandbox whose processes have just been stopped. It returns a function, to be called before they
+// run again, that ends the sandbox if one has been killed for memory since. That was our doing, even at its own limit,
+// and another try would save the sandbox without it.
+func (s *Sandbox) watchFrozen(r *run) (check func() error) {
+	kills := r.jail.Cgroup().OOMKills()
+	return func() error {
+		if r.jail.Cgroup().OOMKills() <= kills {
+			return nil
+		}
+		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as it ran out of memory while it was being captured, and one of its processes was killed"))
+		return s.Err()
+	}
 }
 
 // MostMemory is the highest memory limit that this host can honour.

@@ -105,6 +105,32 @@ func (st *Stopped) Held() (held []Range, copied uint64) {
 	return held, copied
 }
 
+// Shared returns the private pages that another process maps too, since a fork.
+func (st *Stopped) Shared() (shared []Range, err error) {
+	const entrySize, isExclusive = 8, 1 << 56
+	fd, err := tracee.Open(st.pid, "pagemap", unix.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(fd)
+	var entries [windowPages * entrySize]byte
+	var window Range
+	for _, r := range st.present {
+		for addr := r.Start; addr < r.End; addr += pageSize {
+			if !contains(window, addr) {
+				window = around(addr, windowSize)
+				if _, err := unix.Pread(fd, entries[:], int64(window.Start/pageSize*entrySize)); err != nil {
+					return nil, fmt.Errorf("pagemap at %#x: %w", addr, err)
+				}
+			}
+			if le.Uint64(entries[indexOf(addr)*entrySize:])&isExclusive == 0 {
+				shared = extend(shared, pageAt(addr))
+			}
+		}
+	}
+	return shared, nil
+}
+
 // Offload frees the process's memory in some ranges. It stores the pages that only the process has, and then calls
 // drop, which must have the process discard the ranges that it is given. If ctx ends first, what has been stored is
 // not stored again the next time.

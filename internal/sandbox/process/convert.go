@@ -298,7 +298,7 @@ func copyPages(tid int, from span, addr uint64) error {
 	defer free()
 	var zeros [pageSize]byte
 	for batch := range (pages{from}).batches(bufferSize, 1) {
-		if err := tracee.ReadMemory(tid, batch[0].Start, data[:batch[0].Size()]); err != nil {
+		if err := tracee.ReadRanges(tid, batch, data); err != nil {
 			return err
 		}
 		var written pages

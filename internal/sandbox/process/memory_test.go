@@ -301,10 +301,15 @@ import hashlib, os, signal
 heap = bytearray(os.urandom(%d))
 print("ready"); input()
 for at in range(1024, len(heap), 4096): heap[at:at+200] = os.urandom(200)
-want, (gate, opener) = hashlib.sha1(heap).digest(), os.pipe()
+want, (gate, opener), (first_gate, first_opener), (hear, say) = hashlib.sha1(heap).digest(), os.pipe(), os.pipe(), os.pipe()
+def unshare():
+    for at in range(0, len(heap), 4096): heap[at] = heap[at]
 for _ in range(%d):
-    if not os.fork(): os.read(gate, 1); os._exit(hashlib.sha1(heap).digest() != want)
+    if not os.fork(): os.read(first_gate, 1); unshare(); os.write(say, b"x"); os.read(gate, 1); os._exit(hashlib.sha1(heap).digest() != want)
 print("forked"); input()
+os.write(first_opener, bytes(100)); unshare()
+for _ in range(%[2]d): os.read(hear, 1)
+print("unshared"); input()
 os.write(opener, bytes(100))
 print(sum(os.wait()[1] for _ in range(%[2]d)))'`, heap, processes-1))
 	b.expect("ready")
@@ -320,10 +325,13 @@ print(sum(os.wait()[1] for _ in range(%[2]d)))'`, heap, processes-1))
 			saved += blob.Size()
 		}
 	}
+	if got := b.ask(""); got != "unshared" { // an offload leaves shared pages where they are
+		t.Fatal(got)
+	}
 	if b.offload(); saved > maxDeltas+pageSize || b.memory.DiskBytes() < heap*processes/4 {
 		t.Errorf("%d bytes of deltas were saved, and only %d of pages went to disk", saved, b.memory.DiskBytes())
 	}
-	if b.ask("") != "0" || b.fork(s).ask("") != "0" {
+	if child := b.fork(s); b.ask("") != "0" || child.ask("") != "unshared" || child.ask("") != "0" {
 		t.Error("a child's heap changed")
 	}
 }

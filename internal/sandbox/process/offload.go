@@ -21,8 +21,8 @@ const (
 	leastAdopted = 256 << 10
 )
 
-// Offload frees the memory that the processes have written, which the pager brings back as they touch it. They stand
-// still meanwhile. Init must not start commands. If it fails, or ctx ends, they run on.
+// Offload frees the memory that the processes have written, which the pager brings back as they touch it, but for
+// what they share since a fork. They stand still meanwhile. Init must not start commands. If it fails, or ctx ends, they run on.
 func (s *Sandbox) Offload(ctx context.Context) error {
 	f, err := s.freeze(ctx, false)
 	if err != nil {
@@ -129,6 +129,12 @@ func (v *visit) offload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Each process would get its own copy of a shared page back. Small gaps between those are not worth a call each.
+	shared, err := stopped.Shared()
+	if err != nil {
+		return err
+	}
+	kept = kept.union(pages(shared).coarse(smallArea))
 	return stopped.Offload(ctx, movable.union(adopted).minus(kept), func(ranges []span) error {
 		v.sandbox.absent.Add(writtenBytes(v.process))
 		for _, r := range ranges {

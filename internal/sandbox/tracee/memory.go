@@ -10,7 +10,7 @@ import (
 // PageSize is the size of a page.
 const PageSize = 4096
 
-// ReadMemory reads the memory of a process, whatever its protection. It may be called from any goroutine.
+// ReadMemory reads a little of the memory of a process, whatever its protection. It may be called from any goroutine.
 func ReadMemory(pid int, addr uint64, p []byte) error {
 	return transfer(pid, addr, p, unix.ProcessVMReadv, unix.Pread)
 }
@@ -53,28 +53,39 @@ func transfer(pid int, addr uint64, p []byte,
 	return nil
 }
 
-// ReadRanges is ReadMemory for at most 1,024 ranges, which lie end to end in data.
+// ReadRanges reads ranges, which lie end to end in data. It is the way to read many pages, as it leaves them shared.
+// ReadMemory pins a page, and the kernel first gives the process its own copy of one that it shares since a fork.
 func ReadRanges(pid int, where []Range, data []byte) error {
-	return transferRanges(pid, where, data, unix.ProcessVMReadv, ReadMemory)
+	fd, err := Open(pid, "mem", unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	for _, r := range where {
+		for r.Start < r.End {
+			n, _ := unix.Pread(fd, data[:r.Size()], int64(r.Start))
+			if n <= 0 { // /proc cannot wait for the pager, and a page that is absent is not shared
+				n = int(min(PageSize-r.Start%PageSize, r.Size()))
+				if err := ReadMemory(pid, r.Start, data[:n]); err != nil {
+					return err
+				}
+			}
+			r.Start, data = r.Start+uint64(n), data[n:]
+		}
+	}
+	return nil
 }
 
 // WriteRanges is WriteMemory for at most 1,024 ranges, which lie end to end in data.
 func WriteRanges(pid int, where []Range, data []byte) error {
-	return transferRanges(pid, where, data, unix.ProcessVMWritev, WriteMemory)
-}
-
-func transferRanges(pid int, where []Range, data []byte,
-	direct func(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error),
-	forced func(int, uint64, []byte) error,
-) error {
 	remote := make([]unix.RemoteIovec, len(where))
 	for i, r := range where {
 		remote[i] = unix.RemoteIovec{Base: uintptr(r.Start), Len: int(r.Size())}
 	}
-	done, _ := direct(pid, []unix.Iovec{{Base: &data[0], Len: uint64(len(data))}}, remote, 0)
+	done, _ := unix.ProcessVMWritev(pid, []unix.Iovec{{Base: &data[0], Len: uint64(len(data))}}, remote, 0)
 	for _, r := range where {
 		if done -= int(r.Size()); done < 0 {
-			if err := forced(pid, r.Start, data[:r.Size()]); err != nil {
+			if err := WriteMemory(pid, r.Start, data[:r.Size()]); err != nil {
 				return err
 			}
 		}

@@ -236,11 +236,14 @@ func (c *Capture) captureStale(pid int, m *tracee.Mapping) (ID, error) {
 
 // readOrEnd reads a mapped page, or reports that it lies past the end of its file. One whose chunk is lost fails alike.
 func (c *Capture) readOrEnd(pid int, addr uint64, page []byte) (ended bool, err error) {
-	if ended = tracee.ReadMemory(pid, addr, page) != nil; !ended || c.sandbox.FailedReads == nil {
+	read := func() error {
+		return tracee.ReadRanges(pid, []tracee.Range{{Start: addr, End: addr + tracee.PageSize}}, page)
+	}
+	if ended = read() != nil; !ended || c.sandbox.FailedReads == nil {
 		return ended, nil
 	}
 	before, err := c.sandbox.FailedReads(c.ctx)
-	if err != nil || tracee.ReadMemory(pid, addr, page) == nil {
+	if err != nil || read() == nil {
 		return false, err
 	}
 	after, err := c.sandbox.FailedReads(c.ctx)

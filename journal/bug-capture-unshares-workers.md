@@ -1,0 +1,19 @@
+# A capture copied what forked workers shared, got them killed, and succeeded
+
+**Ids.** MEM-1, HO-1
+
+**How it showed.** A pool of 7 workers over 100 MiB used 121 MiB, and 856 after one snapshot. Under a limit of 512 the kernel killed the program
+during the capture, which tried again and was acknowledged without it. Pauses, parks and offloads did the same.
+
+**Cause.** Pages were read with `process_vm_readv`. That pins them, and the kernel first gives the process its own copy of a shared one.
+
+**Fix.** `tracee.ReadRanges` reads through `/proc/PID/mem`, which pins nothing, and falls back only for a page that is absent. And if the kernel kills a
+process for memory while we have its sandbox stopped for a capture, the capture fails and the sandbox ends as `SandboxLost`. It cannot run on: the caller's
+next try would save it without that process.
+
+**Test.** `TestForkedWorkersStillShareTheirMemory/captured` (6 MiB became 42 without the fix), and in `TestSandbox`, `WorkersStayWithinTheLimit` and
+`AKillInACaptureIsALoss`, which both failed.
+
+**Cost.** The kernel copies each page twice, and scattered pages take a call for each run. Not timed.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -1,0 +1,19 @@
+# After an offload, workers that only read were killed
+
+**Ids.** MEM-7, HO-7
+
+**How it showed.** 15 workers shared 150 MiB under a limit of 512, on a host of 2 GiB. They were offloaded, all read, and one was killed as if by its own fault.
+
+**Cause.** The pager gives each process its own copy. The cgroup's limit is raised for those, but only as far as the host's size.
+
+**Fix.** An offload leaves the pages that pagemap says another process maps too. A resume gives at most 64 MiB of such copies, and maps the rest from bases, which
+the host can evict. Workers that are forked *after* an offload still get a copy each. If the kernel kills one while the raise is capped, the sandbox ends
+as `SandboxLost`, so that nothing is scored.
+
+**Test.** `TestForkedWorkersStillShareTheirMemory/offloaded`, `paged_and_offloaded` and `resumed_changes`, and `TestSandbox/AKillForCopiesIsALoss`. All failed without the fix.
+`TestDeltasOfManyProcessesAreBounded` demanded that an offload write shared pages once for each process. Its processes now make the pages their own after
+the capture and before the offload; its limits are as they were.
+
+**Cost.** Only a park frees memory that workers share. An offload reads pagemap once more.
+
+**Attempts to break it.** Nobody else has tried yet.
