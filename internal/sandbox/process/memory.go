@@ -26,6 +26,9 @@ const (
 	// A waking sandbox is given this much of its own pages at once, rather than at faults, and a resumed one that much.
 	wakeLoadBudget   = 4 << 20
 	resumeLoadBudget = 2 << 20
+	// The pager would give each process its own copy of private pages that they shared. Beyond this much of those they are
+	// mapped from bases, which the host can evict.
+	maxRepeated = 64 << 20
 	// maxPaged bounds the pager's tables, which a hostile image could otherwise make vast.
 	maxPaged    = 1 << 40
 	maxReserved = 256 << 20
@@ -47,6 +50,8 @@ func (l *layout) paged() pages { return l.base.union(l.own).union(l.private) }
 type areaLayout struct {
 	*state.Area
 	base, own, private, copied, patched pages
+	// template is set if it shares copied pages with other processes.
+	template *template
 }
 
 func (a areaLayout) isPaged() bool { return a.base != nil || a.own != nil }
@@ -98,7 +103,8 @@ func planArea(area *state.Area, occasion Occasion) (areaLayout, error) {
 func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error) {
 	layouts := map[int32]*layout{}
 	budget := map[Occasion]uint64{Waking: wakeLoadBudget, Resuming: resumeLoadBudget}[occasion]
-	var allPaged uint64
+	var allPaged, repeated uint64
+	var private pages // of the processes so far
 	for _, p := range saved.Processes {
 		l := &layout{}
 		var paged uint64
@@ -118,6 +124,11 @@ func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error
 			if paged < smallProcess && a.isPaged() {
 				*a = areaLayout{Area: a.Area, copied: a.base.union(a.own).union(a.private), patched: a.patched}
 			}
+			if again := private.within(span{Start: a.Start, End: a.End}).intersect(a.private).bytes(); repeated+again <= maxRepeated {
+				repeated += again
+			} else {
+				*a = areaLayout{Area: a.Area, own: a.base.union(a.private), patched: a.patched}
+			}
 			l.base = l.base.addAll(a.base)
 			l.own = l.own.addAll(a.own)
 			l.private = l.private.addAll(a.private)
@@ -128,7 +139,7 @@ func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error
 			l.early = written.minus(middles(p))
 			budget -= l.early.bytes()
 		}
-		layouts[p.Pid] = l
+		layouts[p.Pid], private = l, private.union(l.private)
 	}
 	return layouts, nil
 }
@@ -173,6 +184,7 @@ func (r *restorer) loadMemory(p *state.Process, t *task) error {
 			r.mapArea(b, p.Memory, a)
 		}
 	}
+	r.dropTemplates(b)
 	deltas, err := r.readDeltas(p.Memory, l.patched)
 	if err != nil {
 		return err
@@ -180,7 +192,7 @@ func (r *restorer) loadMemory(p *state.Process, t *task) error {
 	if err := r.startPaging(p, t, deltas); err != nil {
 		return err
 	}
-	if err := r.copyIn(t.threads[0].TID, r.blobs[p.Memory.Own-1], l.copied, deltas); err != nil {
+	if err := r.copyIn(t.threads[0].TID, r.blobs[p.Memory.Own-1], l, deltas); err != nil {
 		return err
 	}
 	for _, a := range l.areas {
@@ -230,14 +242,22 @@ func (a areaLayout) mapFlags() int {
 }
 
 func (r *restorer) mapArea(b *tracee.Batch, memory *state.Memory, a areaLayout) {
-	size, prot, flags := a.End-a.Start, a.protection(), a.mapFlags()
-	switch {
+	switch size := a.End - a.Start; {
 	case a.isPaged():
-		b.Call(unix.SYS_MMAP, a.Start, size, prot, flags, r.passed[a.blobNumber(memory)], a.Start).Label("paged memory")
-	case a.File != 0:
-		r.files.Map(b, a.File, a.Start, size, prot, flags, a.Offset)
+		b.Call(unix.SYS_MMAP, a.Start, size, a.protection(), a.mapFlags(), r.passed[a.blobNumber(memory)], a.Start).Label("paged memory")
+	case a.template != nil:
+		a.takeTemplate(b)
 	default:
-		b.Call(unix.SYS_MMAP, a.Start, size, prot, flags|unix.MAP_ANONYMOUS, -1, 0).Label("anonymous memory")
+		r.mapPlain(b, a, a.Start, size)
+	}
+}
+
+// mapPlain maps an area's file, or zeros, at some addresses.
+func (r *restorer) mapPlain(b *tracee.Batch, a areaLayout, start, size uint64) {
+	if a.File != 0 {
+		r.files.Map(b, a.File, start, size, a.protection(), a.mapFlags(), a.Offset)
+	} else {
+		b.Call(unix.SYS_MMAP, start, size, a.protection(), a.mapFlags()|unix.MAP_ANONYMOUS, -1, 0).Label("anonymous memory")
 	}
 }
 
@@ -319,8 +339,24 @@ func pin(tid int, where pages) error {
 	return nil
 }
 
-// copyIn writes pages of a blob into a process, with their deltas.
-func (r *restorer) copyIn(pid int, blob snapshot.Blob, where pages, deltas []pager.Delta) error {
+// copyIn gives a process the pages of its blob that are copied, with their deltas.
+func (r *restorer) copyIn(pid int, blob snapshot.Blob, l *layout, deltas []pager.Delta) error {
+	given := l.fromTemplates()
+	err := r.readPages(blob, l.copied.minus(given), func(part pages, data []byte) error {
+		applyDeltas(deltas, part, data)
+		return tracee.WriteRanges(pid, part, data)
+	})
+	if err != nil {
+		return err
+	}
+	return r.readPages(blob, given, func(part pages, data []byte) error {
+		applyDeltas(deltas, part, data)
+		return writeChanged(pid, part, data)
+	})
+}
+
+// readPages passes pages of a blob to use, in several parts at once.
+func (r *restorer) readPages(blob snapshot.Blob, where pages, use func(part pages, data []byte) error) error {
 	group, ctx := errgroup.WithContext(r.ctx)
 	reader := r.options.Reader
 	if r.options.Occasion == Forking && where.bytes() <= resumeLoadBudget {
@@ -338,8 +374,7 @@ func (r *restorer) copyIn(pid int, blob snapshot.Blob, where pages, deltas []pag
 			if _, err := (snapshot.Excerpt{Blob: blob, Selection: snapshot.Select(part.ranges())}).ReadAt(ctx, reader, data, 0); err != nil {
 				return fmt.Errorf("reading memory at %#x: %w", part[0].Start, err)
 			}
-			applyDeltas(deltas, part, data)
-			return tracee.WriteRanges(pid, part, data)
+			return use(part, data)
 		})
 	}
 	return group.Wait()

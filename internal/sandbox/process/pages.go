@@ -82,6 +82,25 @@ func (p pages) within(limit span) (out pages) {
 	return out
 }
 
+// each yields the address of every page.
+func (p pages) each(yield func(uint64) bool) {
+	for _, s := range p {
+		for addr := s.Start; addr < s.End; addr += pageSize {
+			if !yield(addr) {
+				return
+			}
+		}
+	}
+}
+
+// shifted returns the set at other addresses. The distance wraps around for lower ones.
+func (p pages) shifted(distance uint64) (out pages) {
+	for _, s := range p {
+		out = append(out, span{Start: s.Start + distance, End: s.End + distance})
+	}
+	return out
+}
+
 // coarse fills the gaps of up to gap bytes.
 func (p pages) coarse(gap uint64) (out pages) {
 	for _, s := range p {

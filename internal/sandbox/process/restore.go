@@ -58,7 +58,9 @@ type restorer struct {
 	initKernel []tracee.Mapping // its vDSO and the like
 	limits     []uint64         // its hard limits
 	layouts    map[int32]*layout
-	deltaBytes int64 // read so far
+	deltaBytes int64  // read so far
+	used       []span // the addresses of init and of every process
+	templates  span   // where init has those, if any
 	// passed are the descriptors that init has been given: the bases by their blobs' numbers, and some others.
 	passed  map[uint32]int
 	sources map[uint32]*pager.Source // the shared blobs, by their numbers
@@ -168,6 +170,9 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.files.Begin(init.forFiles()); err != nil {
 		return nil, err
 	}
+	if err := r.mapTemplates(init); err != nil {
+		return nil, fmt.Errorf("memory that processes share: %w", err)
+	}
 	// Leaders that are dead stand in for a little longer, as a socket may remember them.
 	last := len(steps)
 	for last > 0 && steps[last-1].kind == reap {
@@ -206,6 +211,7 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.each(r.finishProcess); err != nil {
 		return external, err
 	}
+	r.dropTemplates(init.batch)
 	for _, fd := range r.passed {
 		init.batch.Call(unix.SYS_CLOSE, fd)
 	}
@@ -272,13 +278,15 @@ func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 	if err != nil {
 		return err
 	}
-	var avoid []span
+	for _, m := range mappings {
+		r.used = append(r.used, m.Range)
+	}
 	for _, p := range r.state.Processes {
 		for _, area := range p.GetMemory().GetAreas() {
-			avoid = append(avoid, span{Start: area.Start, End: area.End})
+			r.used = append(r.used, span{Start: area.Start, End: area.End})
 		}
 	}
-	scratch, err := tracee.Install(thread, mappings, avoid...)
+	scratch, err := tracee.Install(thread, mappings, r.used...)
 	if err != nil {
 		return err
 	}

@@ -1,15 +1,18 @@
 package process
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 // followSteps does to a sandbox what its program asks for, until that says how it went.
 func followSteps(t *testing.T, b *box) {
+	var measured uint64
 	line, _ := b.line(time.Minute)
 	for ; strings.HasPrefix(line, "do "); line = b.ask("") {
 		switch line[len("do "):] {
@@ -21,6 +24,14 @@ func followSteps(t *testing.T, b *box) {
 			b = b.move(Forking)
 		case "pause":
 			b = b.move(Resuming)
+		case "measure":
+			now := b.anonymousBytes(b.init)
+			if measured != 0 && now > measured+4<<20 {
+				t.Errorf("its processes held %d MiB, and now hold %d", measured>>20, now>>20)
+			}
+			measured = cmp.Or(measured, now)
+		case "allow for private pages":
+			measured += maxRepeated
 		default:
 			t.Fatal(line)
 		}
@@ -30,9 +41,27 @@ func followSteps(t *testing.T, b *box) {
 	}
 }
 
+// anonymousBytes returns the private pages of a process and its descendants. One that they share counts once.
+func (b *box) anonymousBytes(pid int) uint64 {
+	rollup, err := tracee.ReadFields(pid, "smaps_rollup")
+	check(b, err)
+	bytes := rollup.Uint("Pss_Anon", 10) << 10
+	children, err := childrenOf(pid)
+	check(b, err)
+	for _, child := range children {
+		bytes += b.anonymousBytes(child)
+	}
+	return bytes
+}
+
 func TestMemorySurvivesSteps(t *testing.T) {
 	t.Parallel()
 	eachCase(t, "steps.c", followSteps)
+}
+
+func TestForkedWorkersStillShareTheirMemory(t *testing.T) {
+	t.Parallel()
+	eachCase(t, "workers.c", followSteps)
 }
 
 // Nothing gives a process a second userfaultfd. If something did, no table may be taken for the right one.

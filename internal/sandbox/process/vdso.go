@@ -90,8 +90,8 @@ var clockSite = sync.OnceValue(func() *stubs.ClockSite {
 	return nil
 })
 
-// clearAddressSpace appends the calls that unmap all of init but the scratch and the kernel's areas. It leaves
-// those just below the scratch, where no process has anything, and returns them.
+// clearAddressSpace appends the calls that unmap all of init but the scratch, the templates and the kernel's
+// areas. It leaves those just below the scratch, where no process has anything, and returns them.
 func (r *restorer) clearAddressSpace(b *tracee.Batch, scratch uint64) (parked map[string]span, low uint64) {
 	parked, low = map[string]span{}, scratch
 	for _, m := range slices.Backward(r.initKernel) { // they lie end to end
@@ -99,8 +99,9 @@ func (r *restorer) clearAddressSpace(b *tracee.Batch, scratch uint64) (parked ma
 		parked[m.Path] = span{Start: low, End: low + m.Size()}
 		moveArea(b, m.Range, low)
 	}
-	b.Call(unix.SYS_MUNMAP, 0, low)
-	b.Call(unix.SYS_MUNMAP, scratch+tracee.MaxScratch, tracee.UserTop-scratch-tracee.MaxScratch)
+	for _, run := range (pages{{End: low}, {Start: scratch + tracee.MaxScratch, End: tracee.UserTop}}).minus(pages{}.add(r.templates)) {
+		b.Call(unix.SYS_MUNMAP, run.Start, run.Size())
+	}
 	return parked, low
 }
 

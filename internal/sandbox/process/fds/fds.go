@@ -11,10 +11,10 @@
 //
 // A restore has these steps, all on the tracer's thread:
 //
-//	Begin    in init, alone
+//	Begin    in init, alone; it opens the files, which init may then Map
 //	         the caller clones every process with CLONE_FILES, so that all share init's table
 //	Session  in each session leader, after setsid and before it clones: only fork passes on a terminal
-//	Open     makes every description in the shared table, from the process on which it depends
+//	Open     makes every other description in the shared table, from the process on which it depends
 //	Map, FD  give each process its mappings, directories and executable
 //	Place    leaves each process with its own descriptors, once it has a table of its own
 //	Finish   once all threads exist, and while they can still run calls

@@ -59,7 +59,7 @@ func NewRestorer(ctx context.Context, state *State, blobs []snapshot.Blob, reade
 	return r
 }
 
-// Begin checks the State and makes what must exist before any process does.
+// Begin checks the State and makes what must exist before any process does, and the files that can be mapped privately.
 func (r *Restorer) Begin(init Task) error {
 	if err := validate(r.state, len(r.blobs)); err != nil {
 		return err
@@ -73,6 +73,9 @@ func (r *Restorer) Begin(init Task) error {
 	r.top = r.base + len(r.state.Files) + 1
 	r.growTable()
 	r.openTerminals()
+	r.fillMemoryDir()
+	r.openPaths()
+	r.openGhosts()
 	return r.flush()
 }
 
@@ -102,12 +105,12 @@ func (s *State) slots() int {
 	return n
 }
 
-// Open makes every description. tasks returns the main thread of a process by its pid in the sandbox, even one
+// Open makes every other description. tasks returns the main thread of a process by its pid in the sandbox, even one
 // that is to be a zombie or to be reaped. All must still have init's root and capabilities, and be in their sessions and groups.
 func (r *Restorer) Open(tasks func(pid int) Task) error {
 	r.tasks = tasks
 	for _, step := range []func(){
-		r.fillMemoryDir, r.openPaths, r.openProc, r.openGhosts, r.openPipes, r.openEvents, r.openPidfds, r.restoreIPC, r.openNetlink, r.openUDP,
+		r.openProc, r.openPipes, r.openEvents, r.openPidfds, r.restoreIPC, r.openNetlink, r.openUDP,
 		r.openTCP, r.openUnix, r.setFlags, r.fillEpolls, r.settleTerminals,
 	} {
 		step()

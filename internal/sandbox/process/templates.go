@@ -1,0 +1,311 @@
+package process
+
+import (
+	"cmp"
+	"hash/maphash"
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// Forked processes share pages until they write them. If a restore copied those into each, they might no longer fit
+// their limit. Only a fork can share private pages, so init first maps a template of each such area, and every process
+// is cloned with it. One that has the area moves the template into place, and changes the pages in which it differs.
+//
+// Hashes decide only what is shared. What a process gets is compared with its own bytes.
+
+const (
+	// With no more than this copied to the same addresses again, templates are not worth a second reading.
+	leastRepeated = 1 << 20
+	// maxHashed bounds the pages that are hashed for one area. Further processes use its first template.
+	maxHashed = 4 << 20
+	// maxVersions bounds the templates of one area, for processes that were forked at different times.
+	maxVersions = 16
+)
+
+// A template is a mapping in init, which stands for some addresses of its users.
+type template struct {
+	span
+	users []*sharer
+	// filled are the pages that it has, and from says which of them it takes from whom.
+	filled pages
+	from   map[*sharer]pages
+	at     uint64 // where init has span.Start
+}
+
+// A sharer is an area of one process that is copied.
+type sharer struct {
+	*areaLayout
+	blob snapshot.Blob
+	// hashes are of the pages that it may have in common with others. One that it lacks has zero.
+	hashes []uint32
+}
+
+// alikeAreas returns the groups of areas that overlap, and could be parts of one mapping.
+func (r *restorer) alikeAreas() (groups [][]*sharer) {
+	type kind struct {
+		file        uint32
+		origin      uint64
+		prot, flags int
+	}
+	var kinds []kind
+	byKind := map[kind][]*sharer{}
+	for _, p := range r.state.Processes {
+		areas := r.layouts[p.Pid].areas
+		for i, a := range areas {
+			if a.copied == nil {
+				continue
+			}
+			k := kind{file: a.File, prot: a.protection(), flags: a.mapFlags()}
+			if a.File != 0 {
+				k.origin = a.Start - a.Offset
+			}
+			if byKind[k] == nil {
+				kinds = append(kinds, k)
+			}
+			byKind[k] = append(byKind[k], &sharer{areaLayout: &areas[i], blob: r.blobs[p.Memory.Own-1]})
+		}
+	}
+	for _, k := range kinds {
+		slices.SortStableFunc(byKind[k], func(a, b *sharer) int { return cmp.Compare(a.Start, b.Start) })
+		var end uint64
+		for i, s := range byKind[k] {
+			if i == 0 || s.Start >= end {
+				groups = append(groups, nil)
+			}
+			groups[len(groups)-1], end = append(groups[len(groups)-1], s), max(end, s.End)
+		}
+	}
+	return slices.DeleteFunc(groups, func(group []*sharer) bool { return len(group) == 1 })
+}
+
+// repeatedPages returns the pages that several of a group have, and the size of all copies but the first.
+func repeatedPages(group []*sharer) (repeated pages, bytes uint64) {
+	var seen pages
+	for _, s := range group {
+		again := s.copied.intersect(seen)
+		repeated, seen, bytes = repeated.union(again), seen.union(s.copied), bytes+again.bytes()
+	}
+	return repeated, bytes
+}
+
+// planTemplates reads what may be shared, and returns the templates for it.
+func (r *restorer) planTemplates() (templates []*template, err error) {
+	groups := r.alikeAreas()
+	repeated := make([]pages, len(groups))
+	var total, bytes uint64
+	for i, group := range groups {
+		repeated[i], bytes = repeatedPages(group)
+		total += bytes
+	}
+	if total <= leastRepeated {
+		return nil, nil
+	}
+	for i, group := range groups {
+		count := int(repeated[i].bytes() / pageSize)
+		if count == 0 || count > maxHashed/2 {
+			continue
+		}
+		hashed := group[:min(len(group), maxHashed/count)]
+		for _, s := range hashed {
+			if err := r.hashPages(s, repeated[i]); err != nil {
+				return nil, err
+			}
+		}
+		for n, users := range sortIntoVersions(hashed) {
+			t := newTemplate(users, repeated[i])
+			if n == 0 {
+				t.users = slices.Concat(users, group[len(hashed):])
+			}
+			if t.filled != nil {
+				templates = append(templates, t)
+			}
+		}
+		for _, s := range hashed {
+			s.hashes = nil
+		}
+	}
+	return templates, nil
+}
+
+var pageSeed = maphash.MakeSeed()
+
+func (r *restorer) hashPages(s *sharer, repeated pages) error {
+	s.hashes = make([]uint32, repeated.bytes()/pageSize)
+	before := make([]uint64, len(repeated)) // the pages before each run
+	for i := 1; i < len(repeated); i++ {
+		before[i] = before[i-1] + repeated[i-1].Size()/pageSize
+	}
+	return r.readPages(s.blob, s.copied.intersect(repeated), func(part pages, data []byte) error {
+		for addr := range part.each {
+			i, _ := slices.BinarySearchFunc(repeated, addr, func(run span, addr uint64) int { return cmp.Compare(run.End, addr+1) })
+			s.hashes[before[i]+(addr-repeated[i].Start)/pageSize] = uint32(maphash.Bytes(pageSeed, data[:pageSize])) | 1
+			data = data[pageSize:]
+		}
+		return nil
+	})
+}
+
+// A tally says what one template would do for a group.
+type tally struct {
+	// donors has, for each page, one of the most who have it alike, or nil if no two do. size counts those pages.
+	donors []*sharer
+	size   int
+	// missed counts the pages that each has like some other, but not like the template.
+	missed map[*sharer]int
+}
+
+func tallyOf(group []*sharer) tally {
+	t := tally{donors: make([]*sharer, len(group[0].hashes)), missed: map[*sharer]int{}}
+	votes := map[uint32]int{}
+	for i := range t.donors {
+		clear(votes)
+		most := 1
+		for _, s := range group {
+			if hash := s.hashes[i]; hash != 0 {
+				if votes[hash]++; votes[hash] > most {
+					t.donors[i], most = s, votes[hash]
+				}
+			}
+		}
+		if t.donors[i] == nil {
+			continue
+		}
+		t.size++
+		for _, s := range group {
+			if hash := s.hashes[i]; votes[hash] > 1 && hash != t.donors[i].hashes[i] {
+				t.missed[s]++
+			}
+		}
+	}
+	return t
+}
+
+// sortIntoVersions splits a group for as long as those whom a template serves worst gain by another.
+func sortIntoVersions(group []*sharer) (versions [][]*sharer) {
+	for all := tallyOf(group); len(all.missed) > 0 && len(versions) < maxVersions-1; {
+		worst := slices.Max(slices.Collect(maps.Values(all.missed)))
+		var served, others []*sharer
+		var gain int
+		for _, s := range group {
+			if 2*all.missed[s] < worst {
+				served = append(served, s)
+			} else {
+				others, gain = append(others, s), gain+all.missed[s]
+			}
+		}
+		theirs := tallyOf(others)
+		if served == nil || gain <= theirs.size {
+			break
+		}
+		versions, group, all = append(versions, served), others, theirs
+	}
+	return append(versions, group)
+}
+
+func newTemplate(users []*sharer, repeated pages) *template {
+	t := &template{users: users, from: map[*sharer]pages{}}
+	donors := tallyOf(users).donors
+	for addr := range repeated.each {
+		if donor, page := donors[0], (span{Start: addr, End: addr + pageSize}); donor != nil {
+			t.filled, t.from[donor] = t.filled.add(page), t.from[donor].add(page)
+		}
+		donors = donors[1:]
+	}
+	return t
+}
+
+// mapTemplates makes them in init, at r.templates, where no process has anything.
+func (r *restorer) mapTemplates(init *task) error {
+	templates, err := r.planTemplates()
+	if err != nil || templates == nil {
+		return err
+	}
+	var size uint64
+	for _, t := range templates {
+		t.span = span{Start: t.users[0].Start}
+		for _, s := range t.users {
+			t.End = max(t.End, s.End)
+		}
+		t.at, size = size, min(size+t.Size()+pageSize, tracee.UserTop) // with a gap, so that the kernel joins no two
+	}
+	used := append(slices.Clip(r.used), span{Start: init.scratch.Addr - tracee.MaxScratch, End: init.scratch.Addr + tracee.MaxScratch})
+	start, err := tracee.FindRoom(used)
+	zone := span{Start: start, End: start + size}
+	if err != nil || zone.End > tracee.UserTop || pages(used).union(nil).within(zone) != nil {
+		return nil //nolint:nilerr // each then gets its own copies, which may still fit
+	}
+	r.templates = zone
+	for _, t := range templates {
+		t.at += start
+		r.mapPlain(init.batch, *t.users[0].areaLayout, t.at, t.Size())
+		for _, s := range t.users {
+			s.template = t
+		}
+	}
+	if err := init.flush(); err != nil {
+		return err
+	}
+	for _, t := range templates {
+		for donor, where := range t.from {
+			err := r.readPages(donor.blob, where, func(part pages, data []byte) error {
+				return tracee.WriteRanges(r.sandbox.init, part.shifted(t.at-t.Start), data)
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// takeTemplate appends the calls that make an area out of its template, without the pages that it must not have.
+func (a areaLayout) takeTemplate(b *tracee.Batch) {
+	t, size := a.template, a.End-a.Start
+	b.Call(unix.SYS_MREMAP, t.at+a.Start-t.Start, size, size, moveTo, a.Start).Label("memory shared since a fork")
+	for _, run := range t.filled.within(span{Start: a.Start, End: a.End}).minus(a.copied) {
+		b.Call(unix.SYS_MADVISE, run.Start, run.Size(), unix.MADV_DONTNEED)
+	}
+}
+
+// dropTemplates appends the call that unmaps those that a task still has.
+func (r *restorer) dropTemplates(b *tracee.Batch) {
+	if r.templates.Size() > 0 {
+		b.Call(unix.SYS_MUNMAP, r.templates.Start, r.templates.Size())
+	}
+}
+
+// fromTemplates returns the pages that a process has once it has taken its templates.
+func (l *layout) fromTemplates() (given pages) {
+	for _, a := range l.areas {
+		if a.template != nil {
+			given = given.addAll(a.copied.intersect(a.template.filled))
+		}
+	}
+	return given
+}
+
+// writeChanged writes those of some pages that the process does not have as they are in data, which it overwrites.
+func writeChanged(pid int, where pages, data []byte) error {
+	present, free := borrowBuffer(int64(len(data)))
+	defer free()
+	if err := tracee.ReadRanges(pid, where, present); err != nil {
+		return err
+	}
+	var changed pages
+	packed := data[:0]
+	for addr := range where.each {
+		if [pageSize]byte(data) != [pageSize]byte(present) {
+			changed, packed = changed.add(span{Start: addr, End: addr + pageSize}), append(packed, data[:pageSize]...)
+		}
+		data, present = data[pageSize:], present[pageSize:]
+	}
+	if changed == nil {
+		return nil
+	}
+	return tracee.WriteRanges(pid, changed, packed)
+}

@@ -1,0 +1,82 @@
+package sandbox
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// forkReaders has Python fork 8 workers, each of which hashes heap whenever askReaders runs.
+const (
+	forkReaders  = `import itertools; want, (go, tell), (hear, say) = hashlib.sha1(heap).digest(), os.pipe(), os.pipe(); ` + startReaders
+	startReaders = `workers = [os.fork() or [os.read(go, 1) and os.write(say, b"%d" % (hashlib.sha1(heap).digest() == want)) and time.sleep(0.5) ` +
+		`for _ in itertools.count()] for _ in range(8)]`
+	askReaders  = `os.write(tell, bytes(8)); assert all(os.read(hear, 1) == b"1" for _ in workers)`
+	countLiving = `ps -C python3 -o stat= | grep -vc Z`
+)
+
+func (b box) have(python string) {
+	b.t.Helper()
+	b.tell(python)
+	equal(b.t, b.sh("timeout 120 cat /out"), "done\n")
+}
+
+func testForkedWorkersStayWithinTheLimit(t *testing.T, y *yard) {
+	for name, heap := range map[string]string{
+		"anonymous": "heap = os.urandom(32 << 20)",
+		"a file":    `import mmap; f = open("/data", "w+"); f.truncate(32 << 20); heap = mmap.mmap(f.fileno(), 0, mmap.MAP_PRIVATE); heap.write(os.urandom(32 << 20))`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := y.startObeying(t, 128)
+			b.have(heap)
+			b.have(forkReaders)
+			for _, interlude := range []string{"an offload", "a pause", "a park"} {
+				b = interludes[interlude](b, y)
+				b.have(askReaders)
+				equal(t, b.sh(countLiving), "9\n")
+			}
+		})
+	}
+}
+
+// Workers that are forked after an offload each get a copy of what they read, and the host is too small for those.
+func testAKillForCopiesIsALoss(t *testing.T, y *yard) {
+	b := y.another(t, 300<<20, Config{}).startObeying(t, 128)
+	b.have("heap = os.urandom(64 << 20)")
+	b.have(strings.TrimSuffix(forkReaders, "; "+startReaders))
+	b.offloadWhenIdle()
+	b.have(startReaders)
+	_, err := b.exec(&api.ExecRequest{Script: fmt.Sprintf("echo '%s' >/in; until [ $(%s) -lt 9 ]; do sleep 0.1; done", askReaders, countLiving)})
+	wantLostForMemory(t, err)
+}
+
+func testAKillDuringACaptureIsALoss(t *testing.T, y *yard) {
+	b := y.startObeying(t, 64)
+	b.have(`import ctypes, mmap; area = mmap.mmap(-1, 128 << 20, mmap.MAP_PRIVATE); print(ctypes.addressof(ctypes.c_char.from_buffer(area)), file=open("/address", "w"), flush=True)`)
+	var address uint64
+	_, err := fmt.Sscan(b.sh("cat /address"), &address)
+	check(t, err)
+	children, err := tracee.ReadFile(b.current().jail.PID(), fmt.Sprintf("task/%d/children", b.current().jail.PID()))
+	check(t, err)
+	var python int
+	_, err = fmt.Sscan(children, &python)
+	check(t, err)
+
+	ctx, cancel := b.bind(context.Background())
+	defer cancel()
+	check(t, b.acquire(ctx, wholeGate))
+	overfill := func(time.Duration) bool {
+		_ = tracee.WriteMemory(python, address, make([]byte, 128<<20)) // it is killed before the end
+		return true
+	}
+	c, _ := b.capture(ctx, purpose{files: true, runsOn: true, confirm: overfill})
+	if b.gate.Release(wholeGate); c != nil {
+		c.Release()
+	}
+	wantLostForMemory(t, b.Err())
+}
