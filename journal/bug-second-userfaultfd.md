@@ -13,6 +13,7 @@ Spaces answer, and `Scan` fails if a range belongs to another userfaultfd.
 
 **Test.** `TestMemorySurvivesSteps/paged_again` and `paged_again_beside_another`; both read zeros without the fix. `TestASecondSpaceIsNoticed` is for the guards.
 
-**Cost.** At a capture or an offload, one `ioctl` for each pair of a process and a Space of the sandbox, and one for each paged range. Not timed.
+**Cost.** At a capture or an offload, one `ioctl` for each pair of a process and a Space of the sandbox, and one for each paged range.
+That is a million for 1,000 forked workers, twice as many as before. Not timed.
 
 **Attempts to break it.** Nobody else has tried yet.

@@ -38,6 +38,7 @@ func inherit(t *testing.T, y *yard) (b box, run string) {
 }
 
 var copyUpTests = map[string]func(*testing.T, *yard){
+	"LoadedLibrariesKeepTheirBytes": testLoadedLibrariesKeepTheirBytes,
 	"ReadersSeeWritesToInheritedFiles": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)
 		for _, name := range []string{"mappings", "descriptors", "locks", "traced", "ticking", "attributes"} {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -34,7 +35,7 @@ type Group struct {
 
 	offloadedBytes atomic.Uint64
 	overhead       overhead
-	// sources and segments are replaced, never changed.
+	// sources is replaced, never changed.
 	sources         atomic.Pointer[[]*Source]
 	beforeDuplicate func(bytes uint64) (done func())
 
@@ -42,10 +43,9 @@ type Group struct {
 	offloading sync.Mutex
 
 	// mu guards the rest, and the tables of all its spaces.
-	mu       sync.RWMutex
-	spaces   []*Space
-	views    []*View
-	segments []*Segment
+	mu     sync.RWMutex
+	spaces []*Space
+	views  []*View
 	// reapAt is the number of spaces at which to look for dead ones.
 	reapAt   int
 	tidying  *time.Timer
@@ -95,10 +95,10 @@ func (g *Group) Device() *os.File { return g.pager.device }
 
 // A Segment is a private mapping of a file, such as a program's data, in whose place a base is mapped.
 type Segment struct {
-	// File has the pages that the process has not written, or has discarded. The Group closes it.
-	File *os.File
-	// Start is the address at which the file had Offset, and Header the one at which its first page is mapped.
-	Start, Offset, Header uint64
+	// File has the pages that the process has not written, or has discarded. It is read a page at a time.
+	File io.ReaderAt
+	// Start is the address at which the file had Offset.
+	Start, Offset uint64
 }
 
 // Touch notes that the sandbox was in use at that time, which puts off the eviction of its bases.
@@ -145,9 +145,6 @@ func (g *Group) Close() {
 	defer g.offloading.Unlock()
 	g.disk.close()
 	g.endDebugging()
-	for _, segment := range g.segments {
-		_ = segment.File.Close() // it was only read
-	}
 	for _, source := range g.shared() {
 		g.pager.releaseBase(source.base)
 	}

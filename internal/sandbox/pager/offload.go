@@ -79,7 +79,7 @@ func (s *Space) Scan(pid int, paged []Range, purpose Purpose) (*Stopped, error) 
 // checkOwns fails if another userfaultfd has any of the ranges. This table would call their absent pages zeros.
 func (s *Space) checkOwns(paged []Range) error {
 	for _, r := range paged {
-		// Asking for what is trapped already changes nothing.
+		// Every range traps these. The kernel passes over a mapping that traps all that is asked for, whatever else it does.
 		if err := s.uffd.register(r, trapMissing|trapWrites); errors.Is(err, unix.EBUSY) {
 			return fmt.Errorf("memory at %#x: %w", r.Start, errTwoSpaces)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -75,9 +76,6 @@ func (s *Space) Add(areas []Area) error {
 		for _, d := range a.Deltas {
 			e.setDelta(d.Addr, d.bytes, 0)
 		}
-		if a.Segment != nil {
-			g.segments = append(g.segments, a.Segment)
-		}
 		mapped = extend(mapped, a.Range)
 	}
 	e.finish()
@@ -108,8 +106,9 @@ func (s *Space) Adopt(r Range) error {
 // A SegmentPart is where some of a Segment is now.
 type SegmentPart struct {
 	Range
-	// Offset is that of the first page in the file, and Header is the Segment's.
-	Offset, Header uint64
+	// Offset is that of the first page in the Segment's File.
+	Offset uint64
+	File   io.ReaderAt
 }
 
 // Segments returns the parts of the address space that stand for files.
@@ -118,7 +117,7 @@ func (s *Space) Segments() (parts []SegmentPart) {
 	defer s.group.mu.RUnlock()
 	for _, r := range s.table.regions {
 		if r.segment != nil {
-			parts = append(parts, SegmentPart{r.Range, r.fileOffset(r.Start), r.segment.Header})
+			parts = append(parts, SegmentPart{r.Range, r.fileOffset(r.Start), r.segment.File})
 		}
 	}
 	return parts

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
+	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -113,7 +114,7 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, paged *page
 		}
 	}
 	var last *state.Area
-	headers, headed := map[uint64]uint32{}, map[uint32]bool{} // see segments.go
+	headed := map[uint32]bool{} // the files whose first pages it has mapped
 	var spelt, unknown string
 	var spelling uint32
 	area, tracking := new(state.Area), space.tracker.active()
@@ -138,10 +139,11 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, paged *page
 		case m.End > tracee.UserTop:
 			return nil, uncapturable(status, "it has memory above 47 bits")
 		case segment != nil:
-			area.File, area.Offset, area.Segment = headers[segment.Header], m.Offset, true
-			if area.File == 0 {
-				return nil, uncapturable(status, "it has unmapped the start of a library, and kept its data at %#x", m.Start)
+			file, err := c.files.Original(segment.File.(*fds.Original), m.Offset, m.Size())
+			if err != nil {
+				return nil, err
 			}
+			area.File, area.Offset, area.Segment = file, m.Offset, true
 		case isPaged(m):
 		case m.Has("uw") && !tracking:
 			return nil, uncapturable(status, "it uses userfaultfd")
@@ -153,7 +155,7 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, paged *page
 			area.File, area.Offset, area.Shared = file, m.Offset, m.Shared
 			area.Segment = !m.Shared && programs[id] && m.Prot&unix.PROT_EXEC == 0 && m.Offset != 0 && headed[file]
 			if isHeader(m) {
-				headers[m.Start], headed[file] = file, true
+				headed[file] = true
 			}
 		}
 		area.Flags = flags

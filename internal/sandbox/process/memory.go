@@ -3,9 +3,7 @@ package process
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"os"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -272,12 +270,8 @@ func (r *restorer) startPaging(p *state.Process, t *task, deltas []pager.Delta) 
 		return err
 	}
 	r.own[p.Pid] = pager.NewSource(r.blobs[p.Memory.Own-1])
-	headers := map[uint32]uint64{}
 	var areas []pager.Area
 	for _, a := range l.areas {
-		if a.File != 0 && a.Offset == 0 {
-			headers[a.File] = a.Start
-		}
 		if !a.isPaged() {
 			continue
 		}
@@ -288,16 +282,15 @@ func (r *restorer) startPaging(p *state.Process, t *task, deltas []pager.Delta) 
 		}
 		area.Deltas = deltasIn(deltas, area.Range)
 		if a.File != 0 {
-			var file int
-			if file, err = tracee.BorrowFD(r.sandbox.init, r.files.FD(a.File)); err != nil {
-				break
+			file, err := r.files.Original(a.File, a.Offset, a.End-a.Start)
+			if err != nil {
+				return err
 			}
-			area.Segment = &pager.Segment{File: os.NewFile(uintptr(file), "segment"), Start: a.Start, Offset: a.Offset, Header: headers[a.File]}
+			area.Segment = &pager.Segment{File: file, Start: a.Start, Offset: a.Offset}
 		}
 		areas = append(areas, area)
 	}
-	// Even after a failure, as the pager is to close the segments' files.
-	if err := errors.Join(err, space.Add(areas)); err != nil {
+	if err := space.Add(areas); err != nil {
 		return err
 	}
 	return space.LoadOwn(r.ctx, l.early)

@@ -8,8 +8,8 @@ import (
 )
 
 // A segment is the data of a program or library. A restore pages a large one, so that siblings share it, and a
-// capture must then turn it back into written pages of its file. The process has no descriptor for that file, so the
-// capture finds it through the mapping of its first page, the header.
+// capture must then turn it back into written pages of its file. The process has no mapping of that part of the file, so
+// init keeps one (fds.Original), from which the pager reads the other pages and by which a capture finds the file.
 
 // splitAtSegments yields mappings, cut where segments begin and end, since the kernel joins a segment's last pages
 // with the zeroed variables that follow them. A part that is a segment has the offset in its file. paged may be nil.

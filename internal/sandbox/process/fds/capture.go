@@ -16,6 +16,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -48,6 +49,11 @@ type Capture struct {
 	locked     map[inode]int  // how many locks belong to descriptions that have a descriptor
 	leased     map[inode]bool // for writing
 	listings   map[string][]string
+	// lastStale says, by process and file, whether the last mapping that could tell was from before a copy-up.
+	lastStale  map[placement]bool
+	originals  map[tracee.Range]ID // by init's addresses
+	staleFiles map[chunk.Hash]ID
+	initMaps   []tracee.Mapping
 	// spent counts against maxState, and stale against maxStale.
 	spent, stale int
 	diagFD       int
@@ -77,6 +83,8 @@ func NewCapture(ctx context.Context, sandbox Sandbox, reader snapshot.Reader, si
 		locked:  map[inode]int{},
 		leased:  map[inode]bool{},
 		diagFD:  -1,
+
+		lastStale: map[placement]bool{}, originals: map[tracee.Range]ID{}, staleFiles: map[chunk.Hash]ID{},
 	}
 }
 

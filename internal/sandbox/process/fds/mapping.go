@@ -37,14 +37,15 @@ type placement struct {
 // Mapping returns the description behind a mapping that has an inode, in a process given by its pid on the host.
 // The contents of shared memory are saved here; the private pages of a mapping are the caller's.
 func (c *Capture) Mapping(hostPID int, m *tracee.Mapping) (ID, error) {
-	id, err := c.mapping(hostPID, m)
+	id, err := c.mapping(hostPID, m, m.Range)
 	if err != nil {
 		return 0, fmt.Errorf("mapping of %s: %w", m.Path, blame(c.innerPID(hostPID), err))
 	}
 	return id, nil
 }
 
-func (c *Capture) mapping(pid int, m *tracee.Mapping) (ID, error) {
+// mapping returns a description that is right for a part of m, at least.
+func (c *Capture) mapping(pid int, m *tracee.Mapping, part tracee.Range) (ID, error) {
 	key := mappedKey{inode{m.Dev, m.Inode}, m.Path, unix.O_RDONLY, m.Shared}
 	if m.Shared {
 		// The link's mode says how the file was opened, which decides what mprotect will allow.
@@ -70,8 +71,17 @@ func (c *Capture) mapping(pid int, m *tracee.Mapping) (ID, error) {
 		return known.id, nil
 	}
 	stale, sure, err := isStale(pid, m)
+	// With no page of the file to tell by, it goes with the rest of its library. Or else it has pages of its own that
+	// it could not have of the new file, which a restore could not give it either.
+	if library := (placement{pid: pid, id: known.id}); sure {
+		c.lastStale[library] = stale
+	} else if err == nil && !m.Shared && pid != c.sandbox.InitPID {
+		if stale = c.lastStale[library]; !stale {
+			stale, err = hasPagesPastEnd(pid, m)
+		}
+	}
 	if stale {
-		return c.captureStale(pid, m)
+		return c.captureStale(pid, part, m.Offset+part.Start-m.Start)
 	}
 	c.current[at] = sure
 	return known.id, err
@@ -173,18 +183,38 @@ const pagePresent, pageSwapped, pageOfFile, pageFrame = 1 << 63, 1 << 62, 1 << 6
 
 // firstFilePage returns the first page of a mapping that is not a private copy, or its end.
 func firstFilePage(pid int, m *tracee.Mapping) (uint64, error) {
+	return firstPage(pid, m.Range, func(bits uint64) bool { return bits&pageOfFile != 0 || bits&(pagePresent|pageSwapped) == 0 })
+}
+
+// firstPage returns the first page of a range whose entry in pagemap is wanted, or its end.
+func firstPage(pid int, r tracee.Range, wanted func(bits uint64) bool) (uint64, error) {
 	entries := make([]byte, 4096)
-	for addr := m.Start; addr < m.End; {
+	for addr := r.Start; addr < r.End; {
 		if err := readPagemap(pid, addr, entries); err != nil {
 			return 0, err
 		}
-		for p := entries; len(p) > 0 && addr < m.End; p, addr = p[8:], addr+tracee.PageSize {
-			if bits := le.Uint64(p); bits&pageOfFile != 0 || bits&(pagePresent|pageSwapped) == 0 {
+		for p := entries; len(p) > 0 && addr < r.End; p, addr = p[8:], addr+tracee.PageSize {
+			if wanted(le.Uint64(p)) {
 				return addr, nil
 			}
 		}
 	}
-	return m.End, nil
+	return r.End, nil
+}
+
+// hasPagesPastEnd reports whether a mapping has pages beyond the end of its file. Cutting the file that it maps would
+// have taken those.
+func hasPagesPastEnd(pid int, m *tracee.Mapping) (bool, error) {
+	var st unix.Stat_t
+	if err := unix.Stat(tracee.Path(pid, m.MapFile()), &st); err != nil {
+		return false, err
+	}
+	inFile := max((uint64(st.Size)+tracee.PageSize-1)&^(tracee.PageSize-1), m.Offset) - m.Offset
+	if !m.Private || inFile >= m.Size() {
+		return false, nil
+	}
+	addr, err := firstPage(pid, tracee.Range{Start: m.Start + inFile, End: m.End}, func(bits uint64) bool { return bits&pagePresent != 0 })
+	return err == nil && addr < m.End, err
 }
 
 // frameOf faults a page in and returns its physical number, or zero if it is past the end of its file.
@@ -210,18 +240,18 @@ func readPagemap(pid int, addr uint64, entries []byte) error {
 const maxStale = 4 << 30
 
 // captureStale saves the old bytes, which only the mapping can still reach, as a file without a name.
-func (c *Capture) captureStale(pid int, m *tracee.Mapping) (ID, error) {
-	size := int64(m.Offset + m.End - m.Start)
+func (c *Capture) captureStale(pid int, part tracee.Range, offset uint64) (ID, error) {
+	size := int64(offset + part.Size())
 	blob, err := c.saveBlob(size, func(e *snapshot.BlobEditor) error {
 		page := make([]byte, tracee.PageSize)
-		for at := uint64(0); at < m.End-m.Start; at += tracee.PageSize {
-			if ended, err := c.readOrEnd(pid, m.Start+at, page); ended || err != nil {
+		for at := uint64(0); at < part.Size(); at += tracee.PageSize {
+			if ended, err := c.readOrEnd(pid, part.Start+at, page); ended || err != nil {
 				return cmp.Or(err, c.ctx.Err())
 			}
 			if c.stale += len(page); c.stale > maxStale {
 				return refuse("more than %d GiB of mappings of files that have been written since", maxStale>>30)
 			}
-			if err := e.Write(c.ctx, int64(m.Offset+at), page); err != nil {
+			if err := e.Write(c.ctx, int64(offset+at), page); err != nil {
 				return err
 			}
 		}
@@ -230,8 +260,15 @@ func (c *Capture) captureStale(pid int, m *tracee.Mapping) (ID, error) {
 	if err != nil {
 		return 0, err
 	}
+	// Forked processes then map one file again, and can share pages of it.
+	hash := c.blobs[blob-1].Hash()
+	if id := c.staleFiles[hash]; id != 0 {
+		c.blobs = c.blobs[:blob-1]
+		return id, nil
+	}
 	ghost := &Ghost{Attributes: &Attributes{Mode: unix.S_IFREG | 0o555}, Directory: []byte("/"), Size: size, Blob: blob}
-	return c.add(&File{Kind: &File_Ghost{c.addGhost(ghost)}}).id, nil
+	c.staleFiles[hash] = c.add(&File{Kind: &File_Ghost{c.addGhost(ghost)}}).id
+	return c.staleFiles[hash], nil
 }
 
 // readOrEnd reads a mapped page, or reports that it lies past the end of its file. One whose chunk is lost fails alike.

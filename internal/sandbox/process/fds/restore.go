@@ -47,12 +47,14 @@ type Restorer struct {
 	routes map[route]bool // of the TCP connections made so far
 	slaves []int          // by terminal
 	last   []func()       // for Finish
+
+	originals map[originalKey]*Original
 }
 
 // NewRestorer prepares to restore a State under an init that has no children.
 func NewRestorer(ctx context.Context, state *State, blobs []snapshot.Blob, reader snapshot.Reader, initPID int) *Restorer {
 	r := &Restorer{ctx: ctx, state: state, blobs: blobs, reader: reader, initPID: initPID, ids: idMap{pid: initPID},
-		batch: new(tracee.Batch), tables: map[int32]*Table{}}
+		batch: new(tracee.Batch), tables: map[int32]*Table{}, originals: map[originalKey]*Original{}}
 	for _, table := range state.GetTables() {
 		r.tables[table.Pid] = table
 	}
