@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -34,7 +35,7 @@ type Group struct {
 
 	offloadedBytes atomic.Uint64
 	overhead       overhead
-	// sources and segments are replaced, never changed.
+	// sources is replaced, never changed.
 	sources         atomic.Pointer[[]*Source]
 	beforeDuplicate func(bytes uint64) (done func())
 
@@ -42,10 +43,9 @@ type Group struct {
 	offloading sync.Mutex
 
 	// mu guards the rest, and the tables of all its spaces.
-	mu       sync.RWMutex
-	spaces   []*Space
-	views    []*View
-	segments []*Segment
+	mu     sync.RWMutex
+	spaces []*Space
+	views  []*View
 	// reapAt is the number of spaces at which to look for dead ones.
 	reapAt   int
 	tidying  *time.Timer
@@ -95,10 +95,10 @@ func (g *Group) Device() *os.File { return g.pager.device }
 
 // A Segment is a private mapping of a file, such as a program's data, in whose place a base is mapped.
 type Segment struct {
-	// File has the pages that the process has not written, or has discarded. The Group closes it.
-	File *os.File
-	// Start is the address at which the file had Offset, and Header the one at which its first page is mapped.
-	Start, Offset, Header uint64
+	// File has the pages that the process has not written, or has discarded. It is read a page at a time.
+	File io.ReaderAt
+	// Start is the address at which the file had Offset.
+	Start, Offset uint64
 }
 
 // Touch notes that the sandbox was in use at that time, which puts off the eviction of its bases.
@@ -145,9 +145,6 @@ func (g *Group) Close() {
 	defer g.offloading.Unlock()
 	g.disk.close()
 	g.endDebugging()
-	for _, segment := range g.segments {
-		_ = segment.File.Close() // it was only read
-	}
 	for _, source := range g.shared() {
 		g.pager.releaseBase(source.base)
 	}
@@ -215,29 +212,30 @@ func (g *Group) Spaces() int {
 // ErrNoSpace says that a process has no paged memory.
 var ErrNoSpace = fmt.Errorf("no userfaultfd belongs to the process: %w", tracee.ErrGone)
 
-// Find returns the Space of a stopped process that has one. Unless Spaces has just returned one, it needs a mark as
-// FindMarked does.
-func (g *Group) Find(mark Range) (*Space, error) {
-	g.mu.RLock()
-	spaces := slices.Clone(g.spaces)
-	g.mu.RUnlock()
-	if len(spaces) == 1 {
-		return spaces[0], nil
-	}
-	return g.FindMarked(mark)
-}
+// errTwoSpaces says that either of two tables may be the one that has a process's pages.
+var errTwoSpaces = errors.New("two userfaultfds belong to one process")
 
 // FindMarked returns the Space of a stopped process, or ErrNoSpace. The kernel does not say which process a fork has
 // made, so the caller must map anonymous memory at mark, where no other process has any.
-func (g *Group) FindMarked(mark Range) (*Space, error) {
+func (g *Group) FindMarked(mark Range) (found *Space, err error) {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	for _, s := range g.spaces {
-		if s.uffd.register(mark, trapWrites) == nil {
-			return s, s.uffd.unregister(mark)
+		if s.uffd.register(mark, trapWrites) != nil {
+			continue
 		}
+		if err := s.uffd.unregister(mark); err != nil {
+			return nil, err
+		}
+		if found != nil {
+			return nil, errTwoSpaces
+		}
+		found = s
 	}
-	return nil, ErrNoSpace
+	if found == nil {
+		return nil, ErrNoSpace
+	}
+	return found, nil
 }
 
 // tidySoon frees, in a moment, the slots that tables have let go of. The caller holds mu.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +34,9 @@ const (
 // Scan finds what a stopped process has written. paged must be all its mappings that are registered with the Space.
 func (s *Space) Scan(pid int, paged []Range, purpose Purpose) (*Stopped, error) {
 	s.cancelSweep()
+	if err := s.checkOwns(paged); err != nil {
+		return nil, err
+	}
 	fd, err := tracee.Open(pid, "pagemap", unix.O_RDONLY)
 	if err != nil {
 		return nil, err
@@ -72,6 +76,17 @@ func (s *Space) Scan(pid int, paged []Range, purpose Purpose) (*Stopped, error) 
 	return &Stopped{space: s, pid: pid, present: present}, nil
 }
 
+// checkOwns fails if another userfaultfd has any of the ranges. This table would call their absent pages zeros.
+func (s *Space) checkOwns(paged []Range) error {
+	for _, r := range paged {
+		// Every range traps these. The kernel passes over a mapping that traps all that is asked for, whatever else it does.
+		if err := s.uffd.register(r, trapMissing|trapWrites); errors.Is(err, unix.EBUSY) {
+			return fmt.Errorf("memory at %#x: %w", r.Start, errTwoSpaces)
+		}
+	}
+	return nil
+}
+
 // Held returns the pages that the process has not written since the pager was given them, and how many bytes of those
 // it has private copies of. It is not charged for the others.
 func (st *Stopped) Held() (held []Range, copied uint64) {
@@ -88,6 +103,32 @@ func (st *Stopped) Held() (held []Range, copied uint64) {
 		}
 	}
 	return held, copied
+}
+
+// Shared returns the private pages that another process maps too, since a fork.
+func (st *Stopped) Shared() (shared []Range, err error) {
+	const entrySize, isExclusive = 8, 1 << 56
+	fd, err := tracee.Open(st.pid, "pagemap", unix.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(fd)
+	var entries [windowPages * entrySize]byte
+	var window Range
+	for _, r := range st.present {
+		for addr := r.Start; addr < r.End; addr += pageSize {
+			if !contains(window, addr) {
+				window = around(addr, windowSize)
+				if _, err := unix.Pread(fd, entries[:], int64(window.Start/pageSize*entrySize)); err != nil {
+					return nil, fmt.Errorf("pagemap at %#x: %w", addr, err)
+				}
+			}
+			if le.Uint64(entries[indexOf(addr)*entrySize:])&isExclusive == 0 {
+				shared = extend(shared, pageAt(addr))
+			}
+		}
+	}
+	return shared, nil
 }
 
 // Offload frees the process's memory in some ranges. It stores the pages that only the process has, and then calls

@@ -16,6 +16,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -49,6 +50,11 @@ type Capture struct {
 	leased     map[inode]bool  // for writing
 	programs   map[inode]int32 // on the disk, each with a process that runs it
 	listings   map[string][]string
+	// lastStale says, by process and file, whether the last mapping that could tell was from before a copy-up.
+	lastStale  map[placement]bool
+	originals  map[tracee.Range]ID // by init's addresses
+	staleFiles map[chunk.Hash]ID
+	initMaps   []tracee.Mapping
 	// spent counts against maxState, and stale against maxStale.
 	spent, stale int
 	diagFD       int
@@ -79,6 +85,8 @@ func NewCapture(ctx context.Context, sandbox Sandbox, reader snapshot.Reader, si
 		leased:   map[inode]bool{},
 		programs: map[inode]int32{},
 		diagFD:   -1,
+
+		lastStale: map[placement]bool{}, originals: map[tracee.Range]ID{}, staleFiles: map[chunk.Hash]ID{},
 	}
 }
 
