@@ -44,6 +44,12 @@ linters:
           allow:
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
+        quota:
+          files: ["**/internal/quota/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/api
         cpuclass:
           files: ["**/internal/{cpuclass,version}/**", "!$test"]
           list-mode: lax
@@ -86,6 +92,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/internal/store
         ledger:
@@ -104,6 +111,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/store/chunk
             - github.com/forkyard/forkyard/internal/store/pack
@@ -111,7 +119,7 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/devices
             - github.com/forkyard/forkyard/internal/image
         leaves:
-          files: ["**/internal/sandbox/{budget,cgroup,devices,egress,sockopt,tracee}/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/sandbox/{budget,cgroup,devices,egress,sockopt,spool,tracee}/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
@@ -196,6 +204,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
@@ -234,6 +243,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/internal/wire
@@ -248,6 +258,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/internal/image
@@ -256,6 +267,8 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/quota
+            - github.com/forkyard/forkyard/internal/wire
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/client
             - github.com/forkyard/forkyard/internal/image
@@ -301,7 +314,7 @@ formatters:
 
 run:
   allow-parallel-runners: true
-  build-tags: [ceph, stock]
+  build-tags: [ceph, known, stock]
 
 issues:
   max-same-issues: 0

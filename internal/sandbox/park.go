@@ -19,25 +19,31 @@ const (
 	// wakeLead starts a wake early, so that the program's timer fires on time.
 	wakeLead  = 50 * time.Millisecond
 	wakeRetry = time.Second
+	// longestNap is how long a sandbox stays parked while a call waits for it. It may wait for a timer that only the kernel knows of.
+	longestNap = 4 * time.Second
 )
 
 // Park moves the sandbox's memory to local disk and ends its processes, busy or
 // not. Outside connections are reset. It wakes for a call or its next timer;
-// one that was busy asks to wake at once, and so queues at Config.AdmitWake.
+// one that was busy or had connections asks to wake at once, and so queues at Config.AdmitWake.
 func (s *Sandbox) Park(ctx context.Context) error {
-	ctx, cancel := s.bind(ctx)
-	defer cancel()
-	if err := s.acquire(ctx, wholeGate); err != nil {
-		return s.explain(err)
-	}
-	defer s.gate.Release(wholeGate)
-	_, err := s.park(ctx, 0)
+	_, err := watched(ctx, s, func(ctx context.Context) (bool, error) {
+		if err := s.acquire(ctx, wholeGate); err != nil {
+			return false, err
+		}
+		defer s.gate.Release(wholeGate)
+		return s.park(ctx, 0)
+	}, nil)
 	return s.explain(err)
 }
 
 // ParkIfIdle parks the sandbox if no program could notice, and reports whether
 // it did. It never waits for a call or a capture, and gives way to a call.
 func (s *Sandbox) ParkIfIdle(ctx context.Context) (bool, error) {
+	return watched(ctx, s, s.parkIfIdle, nil)
+}
+
+func (s *Sandbox) parkIfIdle(ctx context.Context) (bool, error) {
 	if s.inCall() || !s.gate.TryAcquire(wholeGate) {
 		return false, nil
 	}
@@ -57,6 +63,10 @@ func (s *Sandbox) ParkIfIdle(ctx context.Context) (bool, error) {
 // they touch again. Unlike parking it costs the next call next to nothing. It never waits for a call or a capture,
 // gives way to a call, and reports whether it got to try.
 func (s *Sandbox) Offload(ctx context.Context) (tried bool, err error) {
+	return watched(ctx, s, s.offloadIfIdle, nil)
+}
+
+func (s *Sandbox) offloadIfIdle(ctx context.Context) (tried bool, err error) {
 	if s.inCall() || !s.gate.TryAcquire(wholeGate) {
 		return false, nil
 	}
@@ -74,20 +84,23 @@ func (s *Sandbox) Offload(ctx context.Context) (tried bool, err error) {
 // OffloadNow is Offload for a sandbox that need not be idle. It waits for calls and captures, and tries again
 // for a while if it is refused.
 func (s *Sandbox) OffloadNow(ctx context.Context) error {
-	ctx, cancel := s.bind(ctx)
-	defer cancel()
+	_, err := watched(ctx, s, s.offloadNow, nil)
+	return s.explain(err)
+}
+
+func (s *Sandbox) offloadNow(ctx context.Context) (tried bool, err error) {
 	if err := s.acquire(ctx, wholeGate); err != nil {
-		return s.explain(err)
+		return false, err
 	}
 	defer s.gate.Release(wholeGate)
 	r := s.current()
 	if r == nil {
-		return nil // it is parked
+		return false, nil // it is parked
 	}
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		_, err := s.offload(ctx, r)
+		tried, err := s.offload(ctx, r)
 		if api.KindOf(err) != api.Uncapturable || time.Since(began) > transientPatience {
-			return err
+			return tried, err
 		}
 	}
 }
@@ -121,11 +134,12 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error)
 	if r == nil {
 		return false, nil
 	}
-	// With its pipes held, only its own timers can rouse an idle sandbox.
+	// With its pipes held, only its own timers and the outside can rouse an idle sandbox.
 	s.commands.hold()
 	still := s.spec.GetStillBetweenCalls() && !s.inCall()
+	connected := r.jail.Network().Connections() > 0 // one that ends from here on may leave its answer unread
 	idle, next, err := r.processes.Idle()
-	if err != nil || !idle || s.commands.flowing() {
+	if err != nil || !idle || connected || s.commands.flowing() {
 		next = 0
 	}
 	if !still && next < atLeast {
@@ -134,7 +148,10 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error)
 	}
 	var asked time.Time
 	confirm := func(nextTimer time.Duration) bool {
-		if asked = time.Now(); next > 0 {
+		asked = time.Now()
+		if r.jail.Network().Connections() > 0 {
+			next = 0
+		} else if next > 0 {
 			next = nextTimer
 		}
 		return still || next >= atLeast
@@ -143,12 +160,32 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error)
 		s.commands.release() // a capture that was refused has not
 		return false, err
 	}
+	running := s.stalls.Charging()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !still && next != process.Never {
 		s.setAlarmLocked(next - time.Since(asked) - wakeLead)
 	}
+	if running {
+		s.limitNapLocked()
+	}
 	return true, nil
+}
+
+// limitNapLocked has a parked sandbox wake if, after any longestNap, a call waits for it.
+func (s *Sandbox) limitNapLocked() {
+	since := s.residentSince
+	time.AfterFunc(longestNap, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		switch {
+		case s.run != nil || !s.residentSince.Equal(since) || s.stopped || s.life.Err() != nil:
+		case s.calls > 0:
+			s.setAlarmLocked(0)
+		default:
+			s.limitNapLocked()
+		}
+	})
 }
 
 func (s *Sandbox) inCall() bool {
@@ -221,7 +258,7 @@ func (s *Sandbox) wake(ctx context.Context) error {
 		return err
 	}
 	defer s.gate.Release(wholeGate)
-	if s.processesDropped {
+	if s.processesDropped.Load() {
 		return api.Errorf(api.Unavailable, "the sandbox's host is stopping")
 	}
 	defer phase.Enter(ctx, phase.Restore)()

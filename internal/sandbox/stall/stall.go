@@ -13,6 +13,7 @@
 package stall
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -32,7 +33,7 @@ const (
 	// Growth: the sandbox is held for a shortage that its growth has just caused, though others have most of the room.
 	// It is charged as Queue, so its deadlines stop, and it is not interrupted.
 	Growth
-	// Host: the host stands still, or holds the sandbox for what others did.
+	// Host: the host stands still, holds the sandbox for what others did, or cannot reach a command's caller.
 	Host
 	// Pause: the sandbox is being captured, or is paused.
 	Pause
@@ -58,7 +59,7 @@ const Tolerated = time.Second
 // Lost is the time that one command has lost.
 type Lost struct {
 	By [none]time.Duration
-	// Interruption is the reason of the first fault that lasted longer than Tolerated, if any did.
+	// Interruption is the reason of the first fault that lasted longer than Tolerated, or was given to Interrupt.
 	Interruption string
 }
 
@@ -174,11 +175,15 @@ func (t *Tracker) Stalled(limit time.Duration) (reason string) {
 }
 
 // A Meter takes the holds of one sandbox.
-type Meter struct{ scope }
+type Meter struct {
+	scope
+	// forNext is the reason for which the next command is interrupted, if any.
+	forNext string
+}
 
 // NewMeter returns the Meter of a new sandbox. It needs no closing.
 func (t *Tracker) NewMeter() *Meter {
-	return &Meter{scope{tracker: t, accounts: map[*Account]struct{}{}}}
+	return &Meter{scope: scope{tracker: t, accounts: map[*Account]struct{}{}}}
 }
 
 // Reason says why the sandbox is held up now. It is empty if it is not.
@@ -188,6 +193,22 @@ func (m *Meter) Reason() string {
 	return m.inForceLocked().reason
 }
 
+// Interrupt interrupts the running commands, for something that we did to them, however little time it took.
+func (m *Meter) Interrupt(reason string) {
+	m.tracker.lock()
+	defer m.tracker.mu.Unlock()
+	for a := range m.accounts {
+		a.lost.Interruption = cmp.Or(a.lost.Interruption, reason)
+	}
+}
+
+// InterruptNext interrupts the next command, which may report the work of a job that belongs to none.
+func (m *Meter) InterruptNext(reason string) {
+	m.tracker.lock()
+	defer m.tracker.mu.Unlock()
+	m.forNext = reason
+}
+
 // Charging reports whether the sandbox has an open Account.
 func (m *Meter) Charging() bool {
 	m.tracker.lock()
@@ -195,9 +216,9 @@ func (m *Meter) Charging() bool {
 	return len(m.accounts) > 0
 }
 
-func (m *Meter) inForceLocked() hold {
+func (m *Meter) inForceLocked(more ...*hold) hold {
 	first := hold{cause: none}
-	for _, holds := range [][]*hold{m.holds, m.tracker.holds} {
+	for _, holds := range [][]*hold{m.holds, m.tracker.holds, more} {
 		for _, h := range holds {
 			if h.cause < first.cause {
 				first = *h
@@ -214,6 +235,21 @@ type Account struct {
 	// through is how far lost has been counted, and stretch how long faults had lasted by then without a break.
 	through time.Time
 	stretch time.Duration
+	// holds are on this command alone.
+	holds []*hold
+}
+
+// Begin reports that this command alone is held up, until end is called.
+func (a *Account) Begin(cause Cause, reason string) (end func()) {
+	h, tracker := &hold{cause, reason}, a.meter.tracker
+	a.chargeLocked(tracker.lock())
+	defer tracker.mu.Unlock()
+	a.holds = append(a.holds, h)
+	return func() {
+		a.chargeLocked(tracker.lock())
+		defer tracker.mu.Unlock()
+		a.holds = slices.DeleteFunc(a.holds, func(other *hold) bool { return other == h })
+	}
 }
 
 // Open starts to charge a command, which may have lost time on another host before.
@@ -221,6 +257,7 @@ func (m *Meter) Open(before Lost) *Account {
 	now := m.tracker.lock()
 	defer m.tracker.mu.Unlock()
 	a := &Account{meter: m, lost: before, through: now}
+	a.lost.Interruption, m.forNext = cmp.Or(before.Interruption, m.forNext), ""
 	m.accounts[a] = struct{}{}
 	m.tracker.accounts[a] = struct{}{}
 	return a
@@ -251,7 +288,7 @@ func (a *Account) chargeLocked(until time.Time) {
 		return
 	}
 	a.through = until
-	h := a.meter.inForceLocked()
+	h := a.meter.inForceLocked(a.holds...)
 	if h.cause != none {
 		a.lost.By[h.cause.chargedAs()] += elapsed
 	}
