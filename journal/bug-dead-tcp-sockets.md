@@ -1,15 +1,20 @@
-# Dead TCP sockets come back as something else
+# Dead TCP sockets came back as something else
 
-**Ids:** ST-5. It is open.
+**Ids.** ST-5
 
-**How it shows.** Dead TCP sockets come back with other errors, and a failed `connect` takes the port that it tried.
+**How it showed.** A probe that had been refused kept a server from the port that it had tried. A reset connection gave `ECONNREFUSED` after
+two captures. A read after a write to a closed peer gave `ECONNRESET` in place of the end.
 
-**Cause.** A failed connect whose error has been read is taken for a finished connection (`fds/tcp.go`), and its stand-in is left in `TIME_WAIT`. A restored reset cannot
-be told from a refusal, and `RESET` does not record that a FIN came first.
+**Cause.** A failed connect whose error had been read was taken for a finished connection, whose stand-in was left in `TIME_WAIT` on the
+remote port. A restored reset looked like a refusal. `RESET` did not record that a FIN came first.
 
-**Test.** Expected to fail:
-- `test_a_reset_connection_stays_reset` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_a_failed_connect_takes_no_port` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_a_closed_peer_still_reads_as_the_end` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
+**Fix.** A socket that never agreed on SACK was never connected; it is refused again, and its error is taken if it had been. The stand-in of
+a finished connection uses port 1. `TCP_ZEROCOPY_RECEIVE` tells, without taking the error, that a FIN came first. It does so only while
+nothing is unread, so with unread data the last difference remains.
 
-**Fix.** None has been tried yet.
+**Test.** `keeps_the_errors_of_dead_connections` and `keeps_the_ports_of_dead_connections_free` in `fds/testdata/rare.py`. Both failed
+without the fix.
+
+**Cost.** `TCPSocket` has a new field.
+
+**Attempts to break it.** Nobody who did not write the fix has tried yet.

@@ -1,20 +1,20 @@
-# Six rare states never restore
+# Six rare states lost the sandbox
 
-**Ids:** ST-11. It is open.
+**Ids.** ST-11
 
-**How it shows.** Five rare states of sockets, message queues and terminals give a save that is acknowledged and never restores. A sixth makes a snapshot lose its
-sandbox.
+**How it showed.** Saves never restored with: an abstract name that a client used again; `TCP_FASTOPEN` on a client; a UDP socket connected
+to one family and then the other; a message queue over its limit; terminal 127 beside one that had hung up. Urgent data on a Unix connection
+that was not yet accepted made even a snapshot end as `SandboxLost`.
 
-**Cause.** An abstract name that a client uses again: the stand-in takes it (`fds/unix_restore.go`). `TCP_FASTOPEN` on a client cannot be set once connected. A UDP socket
-that changed its family is bound explicitly, which makes it IPv6 only. A message queue's limit is set before its contents. One terminal more than the 128 is opened.
-Urgent data on a Unix connection is refused after the accept.
+**Cause.** A stand-in kept the name. The option cannot be set once connected. An explicit bind made the socket IPv6 only. The limit was set
+before the contents. One terminal too many was opened. The capture refused after it had accepted.
 
-**Test.** Expected to fail:
-- `test_an_abstract_name_that_is_used_again_is_restored` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_fastopen_on_a_client_is_restored` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_udp_that_changed_its_family_is_restored` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_an_overfull_message_queue_is_restored` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_the_last_terminal_is_restored_beside_one_that_hung_up` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_urgent_data_that_is_not_yet_accepted_loses_nothing` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
+**Fix.** The stand-in is filled and closed at once; if descriptors are in flight from it, it does without a name that is taken. The option
+is left out. The address is left to `connect`. The limit is set last. The hung-up terminal takes a gap. The urgent stream is read, and sent
+again with its mark.
 
-**Fix.** None has been tried yet.
+**Test.** One case for each in `fds/testdata/rare.py`. All six failed without the fix.
+
+**Cost.** `Packet` has a new field.
+
+**Attempts to break it.** Nobody who did not write the fix has tried yet.

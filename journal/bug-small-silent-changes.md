@@ -1,26 +1,25 @@
 # Small things change in silence
 
-**Ids:** ST-12. It is open.
+**Ids.** ST-12. Nine of its twelve are fixed, and three are open.
 
-**How it shows.** A dozen rare things change in silence. The worst loses TCP data behind an urgent byte.
+**How it showed.** TCP data behind an urgent byte was lost. A process became dumpable. A UDP socket kept its address after a disconnect.
+Datagrams, and waiting connections, moved between sockets that share a port. An unlinked FIFO reported a hangup. A leader without its first
+thread lost its terminal. `F_NOTIFY` was dropped. Nice was reset under `SCHED_IDLE`. **Still open:** a spent one-shot epoll watch fires on a
+hangup; `waitpid(WCONTINUED)` does not hear of an earlier continue; a second hard link to a socket's file refuses connections.
 
-**Cause.** Each has a cause of its own. `SIOCINQ` and a peek stop at the urgent mark (`fds/tcp.go`). UDP sockets are bound explicitly, and filled before they are
-connected. The kernel chooses again among listeners that share a port. A spent one-shot watch stays armed for hangups. An unlinked FIFO becomes a pipe. Continues are not
-asked for. `fds/terminal.go` compares a session with a thread's id. `F_NOTIFY` is accepted and dropped. Only one name of a socket is bound again. `sched_setattr` ignores
-nice under `SCHED_IDLE`.
+**Cause.** Each has a cause of its own. Of the open ones: a watch can be spent only by firing; continues are not asked for; only one name of
+a socket is bound again.
 
-**Test.** Expected to fail:
-- `test_data_behind_an_urgent_byte_is_kept` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_a_process_stays_undumpable` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_udp_can_be_disconnected` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_datagrams_stay_with_their_socket` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_waiting_connections_stay_with_their_listener` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_a_spent_one_shot_watch_stays_quiet` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_an_unlinked_fifo_reports_no_hangup` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_a_continue_is_still_reported` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_a_leader_without_its_first_thread_keeps_its_terminal` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_f_notify_is_kept_or_denied` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_a_second_link_to_a_socket_still_connects` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
-- `test_nice_is_kept_under_sched_idle` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
+**Fix.** Data behind the mark refuses the capture by name. For dumpable, see [bug-proc-files-of-the-dead.md](bug-proc-files-of-the-dead.md).
+An address that `connect` would choose is left to it. A datagram is steered by connecting its socket to the sender for a moment, and a
+connection by `SO_INCOMING_CPU`. An unlinked FIFO is made again as one. The session is compared with the process, and not the thread.
+`F_NOTIFY` is denied as on a kernel without it, so its test now asks for that. Nice is set by `setpriority`. No fix has been tried for the
+open three.
 
-**Fix.** None has been tried yet.
+**Test.** The cases in `fds/testdata/rare.py`, which all failed without the fix, and the jail's list of denied calls. Expected to fail, in
+[test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`: `test_a_spent_one_shot_watch_stays_quiet`,
+`test_a_continue_is_still_reported` and `test_a_second_link_to_a_socket_still_connects`.
+
+**Cost.** The filter looks at the arguments of every `fcntl`. A capture makes five more calls for each TCP socket. `Pipe` has a new field.
+
+**Attempts to break it.** Nobody who did not write the fix has tried yet.

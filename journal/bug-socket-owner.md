@@ -1,12 +1,15 @@
-# Restored sockets belong to root
+# Every socket belonged to root after a restore
 
-**Ids:** ST-6. It is open.
+**Ids.** ST-6
 
-**How it shows.** Every socket belongs to root after a restore, so another user's server cannot share its own port.
+**How it showed.** A user's server that listened with `SO_REUSEPORT` got `EADDRINUSE` for its next worker.
 
-**Cause.** Init makes all sockets (`fds/socket.go`), and the owner is not saved.
+**Cause.** Init makes all sockets, and the owner was not saved. The kernel shares a port only between sockets of one user.
 
-**Test.** Expected to fail:
-- `test_a_users_server_can_share_its_own_port` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
+**Fix.** The owner is saved, and each socket is given to it before it is bound.
 
-**Fix.** None has been tried yet.
+**Test.** `keeps_the_owners_of_sockets` in `fds/testdata/rare.py`, for TCP, UDP, Unix and netlink. It failed without the fix.
+
+**Cost.** One `fstat` for each socket in a capture. `File` has two new fields.
+
+**Attempts to break it.** Nobody who did not write the fix has tried yet.

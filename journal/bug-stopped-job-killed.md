@@ -1,12 +1,16 @@
-# A restore kills a stopped job
+# A restore killed a stopped process whose group had a zombie
 
-**Ids:** ST-10. It is open.
+**Ids.** ST-10
 
-**How it shows.** A restore kills a stopped process whose group has a zombie.
+**How it showed.** A job's leader had exited and was not yet reaped, and the rest was stopped. After a restore the rest was gone.
 
-**Cause.** `endOrStop` (`process/tree_restore.go`) does both in one pass. If the stop comes first, the zombie's exit orphans the group, and the kernel sends it `SIGHUP`.
+**Cause.** Zombies and stops were made in one pass. If the stop came first, the zombie's exit orphaned the group, and the kernel hung up on
+it.
 
-**Test.** Expected to fail:
-- `test_a_stopped_job_survives_beside_a_zombie` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
+**Fix.** All zombies are made first, and then all stops.
 
-**Fix.** None has been tried yet.
+**Test.** `keeps_a_stopped_job_beside_a_zombie` in `fds/testdata/rare.py`. It failed without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** Nobody who did not write the fix has tried yet.

@@ -1,12 +1,18 @@
-# A watch on a removed directory prevents every capture
+# A watch on a removed directory that was still in use kept a sandbox from being saved
 
-**Ids:** ST-9. It is open.
+**Ids.** ST-9
 
-**How it shows.** A sandbox cannot be paused while a file watcher watches a directory that has been removed and is still in use.
+**How it showed.** A watcher watched `logs/`, a server had `logs/a` open, and `logs/` was removed. Every capture was refused until the
+server ended.
 
-**Cause.** The watch lives for as long as anything holds the directory, and `linkWatches` (`fds/inotify.go`) knows only descriptors and paths.
+**Cause.** The watch lives for as long as anything holds the directory, and the capture knew only descriptors and paths.
 
-**Test.** Expected to fail:
-- `test_a_watch_on_a_removed_directory_is_captured` in [sdk/python/tests/bugs/test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`
+**Fix.** A watch on the disk's device that a complete search does not find is on a removed file. It is ended at the capture, with
+`IN_DELETE_SELF` and `IN_IGNORED` queued, which is earlier than the kernel would. The search now takes in the part of `/dev` that is on the
+disk. Watches on other file systems, or after a search that could not read a directory, are still refused.
 
-**Fix.** None has been tried yet.
+**Test.** `keeps_a_watcher_of_a_removed_directory` in `fds/testdata/rare.py`. Without the fix it was refused.
+
+**Cost.** One search of the whole disk, at the first capture that meets such a watch.
+
+**Attempts to break it.** Nobody who did not write the fix has tried yet.

@@ -201,7 +201,10 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.buildTree(steps[last:]); err != nil {
 		return nil, err
 	}
-	if err := r.each(r.endOrStop); err != nil {
+	if err := r.each(r.endZombie); err != nil {
+		return nil, err
+	}
+	if err := r.each(r.stopJob); err != nil {
 		return nil, err
 	}
 	if err := r.leaveTableToKeeper(); err != nil {

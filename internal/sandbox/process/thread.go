@@ -115,6 +115,9 @@ func setThread(b *tracee.Batch, pid int32, in *state.Thread) {
 		copy(attr[4:20], in.Scheduling)
 		le.PutUint32(attr, schedAttrSize)
 		b.Call(unix.SYS_SCHED_SETATTR, 0, attr, 0).Label("scheduling policy")
+		if policy, nice := le.Uint32(attr[4:]), int32(le.Uint32(attr[16:])); policy == unix.SCHED_IDLE && nice != 0 { // there it is ignored
+			b.Call(unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, nice).Label("nice")
+		}
 	}
 	for _, info := range in.Pending {
 		b.Call(unix.SYS_RT_TGSIGQUEUEINFO, pid, in.Tid, signalOf(info), info).Label("pending signal")

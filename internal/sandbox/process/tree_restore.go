@@ -101,28 +101,33 @@ func (r *restorer) end(pid int32, status unix.WaitStatus) error {
 	return nil
 }
 
-// endOrStop makes a zombie of a process that was one, and stops one that was stopped. Either tells the parent,
-// which must hear of it exactly as often as the original would have.
-func (r *restorer) endOrStop(p *state.Process, t *task) error {
-	parent := r.tasks[p.Parent]
-	switch {
-	case p.Zombie:
-		t.batch.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, string(p.Threads[0].Name))
-		setCredentials(t.batch, p.Threads[0].Credentials, r.init)
-		if err := r.end(p.Pid, unix.WaitStatus(p.WaitStatus)); err != nil {
-			return err
-		}
-		parent.batch.Call(unix.SYS_WAITID, unix.P_PID, p.Pid, nil, unix.WEXITED|unix.WNOWAIT|unix.WALL, nil)
-		if p.ExitSignal != 0 {
-			dropSignal(parent.batch, unix.Signal(p.ExitSignal))
-		}
-	case p.StopSignal != 0:
-		if err := t.threads[0].JobStop(unix.Signal(p.StopSignal)); err != nil || p.StopUnreported {
-			return err
-		}
-		parent.batch.Call(unix.SYS_WAITID, unix.P_PID, p.Pid, nil, unix.WSTOPPED|unix.WNOHANG|unix.WALL, nil)
-	default:
+// endZombie and stopJob tell the parent, which must hear of it exactly as often as the original would have.
+func (r *restorer) endZombie(p *state.Process, t *task) error {
+	if !p.Zombie {
 		return nil
 	}
+	t.batch.Call(unix.SYS_PRCTL, unix.PR_SET_NAME, string(p.Threads[0].Name))
+	setCredentials(t.batch, p.Threads[0].Credentials, r.init)
+	if err := r.end(p.Pid, unix.WaitStatus(p.WaitStatus)); err != nil {
+		return err
+	}
+	parent := r.tasks[p.Parent]
+	parent.batch.Call(unix.SYS_WAITID, unix.P_PID, p.Pid, nil, unix.WEXITED|unix.WNOWAIT|unix.WALL, nil)
+	if p.ExitSignal != 0 {
+		dropSignal(parent.batch, unix.Signal(p.ExitSignal))
+	}
+	return parent.flush()
+}
+
+// stopJob comes after every endZombie: the kernel hangs up on a group with a stopped process when an exit orphans it.
+func (r *restorer) stopJob(p *state.Process, t *task) error {
+	if p.StopSignal == 0 {
+		return nil
+	}
+	if err := t.threads[0].JobStop(unix.Signal(p.StopSignal)); err != nil || p.StopUnreported {
+		return err
+	}
+	parent := r.tasks[p.Parent]
+	parent.batch.Call(unix.SYS_WAITID, unix.P_PID, p.Pid, nil, unix.WSTOPPED|unix.WNOHANG|unix.WALL, nil)
 	return parent.flush()
 }

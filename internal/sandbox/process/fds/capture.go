@@ -56,6 +56,8 @@ type Capture struct {
 	originals  map[tracee.Range]ID // by init's addresses
 	staleFiles map[chunk.Hash]ID
 	initMaps   []tracee.Mapping
+	// unsearched says that a search has had to pass over a directory.
+	unsearched bool
 	// spent counts against maxState, and stale against maxStale.
 	spent, stale int
 	diagFD       int

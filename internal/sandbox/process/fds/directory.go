@@ -164,10 +164,12 @@ func (c *Capture) search(near string, done func(path string, st *unix.Stat_t) bo
 func (c *Capture) searchDirectory(dir string, done func(string, *unix.Stat_t) bool) (below []string, finished bool) {
 	fd, err := c.openInside(dir, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOATIME)
 	if err != nil {
+		c.unsearched = c.unsearched || err != unix.ENOENT
 		return nil, false
 	}
 	defer unix.Close(fd)
-	entries, _ := readEntries(fd) // search what there is
+	entries, err := readEntries(fd) // search what there is
+	c.unsearched = c.unsearched || err != nil
 	for _, e := range entries {
 		var st unix.Stat_t
 		if e.isDot() || unix.Fstatat(fd, e.name, &st, unix.AT_SYMLINK_NOFOLLOW) != nil {

@@ -50,9 +50,13 @@ type binding struct {
 }
 
 // sharedPorts counts the sockets that have to be bound to each port.
-func (s *State) sharedPorts() map[binding]int {
+func (r *Restorer) sharedPorts() map[binding]int {
+	if r.ports != nil {
+		return r.ports
+	}
 	counts := map[binding]int{}
-	for _, file := range s.Files {
+	r.ports = counts
+	for _, file := range r.state.Files {
 		if udp := file.GetUdp(); udp != nil {
 			counts[binding{int(udp.Family), unix.SOCK_DGRAM, parseAddress(udp.Local).Port()}]++
 		} else if tcp := file.GetTcp(); tcp != nil && tcp.Phase <= TCPSocket_LISTENING {
@@ -80,10 +84,7 @@ func (r *Restorer) bindInet(slot, kind int, raw []byte, options []*Option) (undo
 	if !egress.IsLocal(a.Addr()) && !a.Addr().IsUnspecified() {
 		lend(unix.SOL_IP, unix.IP_FREEBIND)
 	}
-	if r.ports == nil {
-		r.ports = r.state.sharedPorts()
-	}
-	if r.ports[binding{int(le.Uint16(raw)), kind, a.Port()}] > 1 {
+	if r.sharedPorts()[binding{int(le.Uint16(raw)), kind, a.Port()}] > 1 {
 		lend(unix.SOL_SOCKET, unix.SO_REUSEPORT)
 	}
 	r.call(unix.SYS_BIND, slot, raw, len(raw)).Label("binding to " + a.String())

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/devices"
 )
 
 const inotifySetNextWatch = 0x40044900 // INOTIFY_IOC_SETNEXTWD
@@ -18,6 +20,8 @@ type inotify struct {
 	*Inotify
 	*description
 	unread int // the size of the program's events, until they are taken
+	// ended are the watches on files that were removed, and that only a program's use of them keeps alive.
+	ended []*Inotify_Watch
 }
 
 // measureEvents tells the programs' events from those that our own opening and reading of files will add.
@@ -41,7 +45,7 @@ func (c *Capture) captureInotify(d *description) error {
 		if err := cmp.Or(err, c.spend(4*unread)); err != nil {
 			return err
 		}
-		n := &inotify{&Inotify{}, d, unread}
+		n := &inotify{Inotify: &Inotify{}, description: d, unread: unread}
 		d.file.Kind, c.inotifies = &File_Inotify{n.Inotify}, append(c.inotifies, n)
 		return nil
 	})
@@ -59,14 +63,23 @@ func (n *inotify) hasOurEvents() (grown bool) {
 // takeEvents must follow linkWatches, without whose paths they could not be put back.
 func (c *Capture) takeEvents() error {
 	for _, n := range c.inotifies {
-		if n.unread == 0 {
-			continue
+		if n.unread > 0 {
+			raw := make([]byte, n.unread)
+			if err := n.borrow(func(fd int) error { _, err := unix.Read(fd, raw); return err }); err != nil {
+				return n.blame(err)
+			}
+			n.Events, n.unread = parseEvents(raw), 0
 		}
-		raw := make([]byte, n.unread)
-		if err := n.borrow(func(fd int) error { _, err := unix.Read(fd, raw); return err }); err != nil {
-			return n.blame(err)
+		// Such a watch could not be made again. It reports its end now, in this sandbox too.
+		for _, watch := range n.ended {
+			if watch.Mask&unix.IN_DELETE_SELF != 0 {
+				n.Events = append(n.Events, &Inotify_Event{Watch: watch.Number, Mask: unix.IN_DELETE_SELF})
+			}
+			n.Events = append(n.Events, &Inotify_Event{Watch: watch.Number, Mask: unix.IN_IGNORED})
+			// That fails only if our own event has ended a one-shot, or the process has been killed.
+			_ = n.borrow(func(fd int) error { _, err := unix.InotifyRmWatch(fd, uint32(watch.Number)); return err })
 		}
-		n.Events, n.unread = parseEvents(raw), 0
+		n.ended = nil
 	}
 	return nil
 }
@@ -142,8 +155,10 @@ func (n *Inotify) nextWatch() (next int32) {
 // A watched is the file that an inotify watch is on. Inode numbers repeat between an overlay's layers, so it
 // takes the handle to be sure.
 type watched struct {
+	by     *inotify
 	watch  *Inotify_Watch
 	handle string
+	device uint64
 }
 
 // linkWatches finds a path for every inotify watch. The kernel shows none, and an overlay cannot open a file by
@@ -151,7 +166,7 @@ type watched struct {
 func (c *Capture) linkWatches() error {
 	missing := map[uint64][]watched{}
 	for _, inotify := range c.inotifies {
-		inotify.Watches = nil
+		inotify.Watches, inotify.ended = nil, nil
 		for line := range strings.Lines(string(inotify.info)) {
 			var watch Inotify_Watch
 			var ino, dev uint64
@@ -161,14 +176,14 @@ func (c *Capture) linkWatches() error {
 			_, handle, _ := strings.Cut(strings.TrimSpace(line), "f_handle:")
 			inotify.Watches = append(inotify.Watches, &watch)
 			if watch.File = c.openAs(ino, handle); watch.File == 0 {
-				missing[ino] = append(missing[ino], watched{&watch, handle})
+				missing[ino] = append(missing[ino], watched{inotify, &watch, handle, unix.Mkdev(uint32(dev>>20), uint32(dev&(1<<20-1)))})
 			}
 		}
 	}
 	if len(missing) == 0 {
 		return nil
 	}
-	err := c.search("", func(path string, st *unix.Stat_t) bool {
+	match := func(path string, st *unix.Stat_t) bool {
 		if missing[st.Ino] == nil {
 			return false
 		}
@@ -187,11 +202,29 @@ func (c *Capture) linkWatches() error {
 			delete(missing, st.Ino)
 		}
 		return len(missing) == 0
-	})
-	if err == nil && len(missing) > 0 {
-		return refuse("an inotify watch on a file that is neither open nor on the sandbox's disk")
 	}
-	return err
+	if err := c.search("", match); err != nil || len(missing) == 0 {
+		return err
+	}
+	// A search passes over /dev, though that is on the disk but for its mounts.
+	for queue := []string{"/dev"}; len(queue) > 0 && len(missing) > 0; queue = queue[1:] {
+		below, _ := c.searchDirectory(queue[0], match)
+		queue = append(queue, slices.DeleteFunc(below, func(dir string) bool { return parent(dir) == "/dev" && devices.IsMountPoint(dir[len("/dev/"):]) })...)
+	}
+	root, err := c.statInside("/")
+	if err := cmp.Or(err, c.ctx.Err()); err != nil {
+		return err
+	}
+	for _, watches := range missing {
+		for _, w := range watches {
+			if w.device != root.Dev || c.unsearched {
+				return refuse("an inotify watch on a file that is neither open nor on the sandbox's disk")
+			}
+			w.by.Watches = slices.DeleteFunc(w.by.Watches, func(watch *Inotify_Watch) bool { return watch == w.watch })
+			w.by.ended = append(w.by.ended, w.watch)
+		}
+	}
+	return nil
 }
 
 func hasHandle(fd int, want string) bool {

@@ -148,11 +148,15 @@ func (r *Restorer) makeIPC(kind ipcKind, o *IPCObject, size, capacity uint64) er
 	if err != nil || id != int(o.GetId()) {
 		return fmt.Errorf("making System V %s %d gave %d: %w", kind.name, o.GetId(), id, cmp.Or(err, ErrInvalid))
 	}
+	return r.setIPC(kind, o, capacity)
+}
+
+func (r *Restorer) setIPC(kind ipcKind, o *IPCObject, capacity uint64) error {
 	stat := make([]byte, ipcStatSize)
 	uid, gid := r.ids.outer(o.GetUid(), o.GetGid())
 	copy(stat[ipcUID:], ints(uid, gid, 0, 0, o.GetMode()&0o777))
 	le.PutUint64(stat[queueCapacity:], capacity)
-	_, err = ipcControl(kind.control, id, unix.IPC_SET, stat)
+	_, err := ipcControl(kind.control, int(o.GetId()), unix.IPC_SET, stat)
 	return err
 }
 
@@ -170,10 +174,12 @@ func (r *Restorer) restoreIPC() {
 			}
 		}
 		for _, queue := range r.state.MessageQueues {
-			err = errors.Join(err, r.makeIPC(ipcMessages, queue.Object, 0, queue.Capacity))
+			const largest = 16384 // msgmnb, which a sandbox cannot raise. Its own limit may be below the contents.
+			err = errors.Join(err, r.makeIPC(ipcMessages, queue.Object, 0, max(queue.Capacity, largest)))
 			for i := 0; err == nil && i < len(queue.Messages); i++ {
 				_, err = ipcMessage(unix.SYS_MSGSND, int(queue.Object.GetId()), queue.Messages[i], unix.IPC_NOWAIT, 0)
 			}
+			err = errors.Join(err, r.setIPC(ipcMessages, queue.Object, queue.Capacity))
 		}
 		return err
 	})

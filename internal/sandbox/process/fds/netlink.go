@@ -32,6 +32,7 @@ func (r *Restorer) openNetlink() {
 			continue
 		}
 		r.keep(r.socket(unix.AF_NETLINK, s.Type, s.Protocol), slot)
+		r.own(slot)
 		if s.Port != 0 {
 			r.call(unix.SYS_BIND, slot, ints(unix.AF_NETLINK, s.Port, s.Groups), unix.SizeofSockaddrNetlink)
 		}

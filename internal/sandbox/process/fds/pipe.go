@@ -33,7 +33,7 @@ func (c *Capture) capturePipe(d *description, link string) error {
 		pipe := c.state.Pipes[index]
 		if d.file.Flags&unix.O_ACCMODE != unix.O_RDONLY {
 			pipe.Packets = pipe.Packets || d.file.Flags&unix.O_DIRECT != 0
-		} else if pipe.Fifo != nil {
+		} else if pipe.Fifo != nil || pipe.Unlinked {
 			pipe.HungUp = pipe.HungUp || ready(fd)&unix.POLLHUP != 0
 		}
 		return nil
@@ -47,10 +47,10 @@ func (c *Capture) describePipe(d *description, fd int, link string, st *unix.Sta
 	}
 	pipe := &Pipe{Capacity: uint32(capacity), Attributes: c.attributes(st)}
 	if strings.HasSuffix(link, deleted) {
-		// With no name left, it is as good as a pipe.
 		if link, err = c.otherName(d.path(), link, st); err != nil {
 			return nil, err
 		}
+		pipe.Unlinked = link == ""
 	}
 	if link != "" {
 		pipe.Fifo = []byte(link)
@@ -110,9 +110,16 @@ func (r *Restorer) openPipes() {
 	}
 	for i, pipe := range r.state.Pipes {
 		r.in(1)
-		if pipe.Fifo != nil {
-			r.openFIFO(pipe, ends[i])
-		} else {
+		switch {
+		case pipe.Fifo != nil:
+			r.openFIFO(pipe, unix.AT_FDCWD, string(pipe.Fifo), ends[i])
+		case pipe.Unlinked:
+			dir := r.openTmpfs()
+			r.call(unix.SYS_MKNODAT, dir, "fifo", unix.S_IFIFO|0o600, 0)
+			r.openFIFO(pipe, dir, "fifo", ends[i])
+			r.call(unix.SYS_UNLINKAT, dir, "fifo", 0)
+			r.release(dir)
+		default:
 			r.openPipe(pipe, ends[i])
 		}
 	}
@@ -138,11 +145,10 @@ func (r *Restorer) openPipe(pipe *Pipe, ends []ID) {
 	r.release(slots...)
 }
 
-func (r *Restorer) openFIFO(pipe *Pipe, ends []ID) {
-	path := string(pipe.Fifo)
-	reader, writer := r.hold(r.open(path, unix.O_RDONLY)), r.hold(r.open(path, unix.O_WRONLY))
+func (r *Restorer) openFIFO(pipe *Pipe, dir int, path string, ends []ID) {
+	reader, writer := r.hold(r.openAt(dir, path, unix.O_RDONLY)), r.hold(r.openAt(dir, path, unix.O_WRONLY))
 	r.fillPipe(pipe, writer)
-	if len(pipe.Data) > 0 {
+	if len(pipe.Data) > 0 || pipe.Unlinked {
 		r.setAttributes(reader, pipe.Attributes)
 	}
 	// A reader reports a hangup only for a writer that it has seen.
@@ -150,7 +156,7 @@ func (r *Restorer) openFIFO(pipe *Pipe, ends []ID) {
 		r.release(writer)
 	}
 	for _, id := range ends {
-		r.keep(r.open(path, r.file(id).Flags), r.FD(id))
+		r.keep(r.openAt(dir, path, r.file(id).Flags), r.FD(id))
 	}
 	if pipe.HungUp {
 		r.release(writer)

@@ -34,6 +34,11 @@ func (c *Capture) captureSocket(d *description, fd int) error {
 			return err
 		}
 	}
+	var st unix.Stat_t
+	if err := unix.Fstat(fd, &st); err != nil {
+		return err
+	}
+	d.file.Uid, d.file.Gid = c.ids.inner(st.Uid, st.Gid)
 	inet := k.family == unix.AF_INET || k.family == unix.AF_INET6
 	switch {
 	case k.family == unix.AF_UNIX:
@@ -146,6 +151,13 @@ func (r *Restorer) setOptions(slot int, options []*Option) {
 
 func (r *Restorer) socket(family, kind, protocol int32) any {
 	return r.call(unix.SYS_SOCKET, family, kind|unix.SOCK_NONBLOCK, protocol)
+}
+
+// own gives the socket in a slot its owner. That comes before binding it.
+func (r *Restorer) own(slot int) {
+	if file := r.file(ID(slot - r.base)); file.Uid != 0 || file.Gid != 0 {
+		r.call(unix.SYS_FCHOWN, slot, file.Uid, file.Gid).Label("a socket's owner")
+	}
 }
 
 // buffers are the sizes of a socket's two buffers, and whether the program has set them.

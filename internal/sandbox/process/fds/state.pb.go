@@ -611,6 +611,9 @@ type File struct {
 	Mapped bool `protobuf:"varint,6,opt,name=mapped,proto3" json:"mapped,omitempty"`
 	// For a running program whose file has no execute bit left: its mode.
 	UnrunnableMode *uint32 `protobuf:"varint,37,opt,name=unrunnable_mode,json=unrunnableMode,proto3,oneof" json:"unrunnable_mode,omitempty"`
+	// For a socket: who made it. Only the sockets of one user can share a port.
+	Uid uint32 `protobuf:"varint,38,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid uint32 `protobuf:"varint,39,opt,name=gid,proto3" json:"gid,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*File_Path
@@ -710,6 +713,20 @@ func (x *File) GetMapped() bool {
 func (x *File) GetUnrunnableMode() uint32 {
 	if x != nil && x.UnrunnableMode != nil {
 		return *x.UnrunnableMode
+	}
+	return 0
+}
+
+func (x *File) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *File) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
 	}
 	return 0
 }
@@ -1395,7 +1412,9 @@ type Pipe struct {
 	Packets    bool                   `protobuf:"varint,4,opt,name=packets,proto3" json:"packets,omitempty"` // each piece of data is a packet (O_DIRECT)
 	Attributes *Attributes            `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// Readers of the FIFO have seen a writer come and go.
-	HungUp        bool `protobuf:"varint,6,opt,name=hung_up,json=hungUp,proto3" json:"hung_up,omitempty"`
+	HungUp bool `protobuf:"varint,6,opt,name=hung_up,json=hungUp,proto3" json:"hung_up,omitempty"`
+	// It is a FIFO that has no name left.
+	Unlinked      bool `protobuf:"varint,17,opt,name=unlinked,proto3" json:"unlinked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1468,6 +1487,13 @@ func (x *Pipe) GetAttributes() *Attributes {
 func (x *Pipe) GetHungUp() bool {
 	if x != nil {
 		return x.HungUp
+	}
+	return false
+}
+
+func (x *Pipe) GetUnlinked() bool {
+	if x != nil {
+		return x.Unlinked
 	}
 	return false
 }
@@ -2033,6 +2059,7 @@ type Packet struct {
 	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"` // a sockaddr
 	Rights        []uint32               `protobuf:"varint,3,rep,packed,name=rights,proto3" json:"rights,omitempty"`
 	Credentials   *Credentials           `protobuf:"bytes,4,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	Urgent        bool                   `protobuf:"varint,15,opt,name=urgent,proto3" json:"urgent,omitempty"` // it is the one byte that MSG_OOB reads
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2093,6 +2120,13 @@ func (x *Packet) GetCredentials() *Credentials {
 		return x.Credentials
 	}
 	return nil
+}
+
+func (x *Packet) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
 }
 
 type UnixSocket struct {
@@ -2285,10 +2319,12 @@ type TCPSocket struct {
 	InTransit     uint64 `protobuf:"varint,11,opt,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"`
 	SendBuffer    uint32 `protobuf:"varint,12,opt,name=send_buffer,json=sendBuffer,proto3" json:"send_buffer,omitempty"`
 	ReceiveBuffer uint32 `protobuf:"varint,13,opt,name=receive_buffer,json=receiveBuffer,proto3" json:"receive_buffer,omitempty"`
-	// Reads do not wait: a FIN has arrived, or the program has called shutdown.
-	ReadShut      bool                 `protobuf:"varint,14,opt,name=read_shut,json=readShut,proto3" json:"read_shut,omitempty"`
-	Pending       []*TCPSocket_Pending `protobuf:"bytes,9,rep,name=pending,proto3" json:"pending,omitempty"`
-	Options       []*Option            `protobuf:"bytes,10,rep,name=options,proto3" json:"options,omitempty"`
+	// Reads do not wait: a FIN has arrived, or the program has called shutdown. If it is RESET: a FIN came first.
+	ReadShut bool                 `protobuf:"varint,14,opt,name=read_shut,json=readShut,proto3" json:"read_shut,omitempty"`
+	Pending  []*TCPSocket_Pending `protobuf:"bytes,9,rep,name=pending,proto3" json:"pending,omitempty"`
+	Options  []*Option            `protobuf:"bytes,10,rep,name=options,proto3" json:"options,omitempty"`
+	// It is REFUSED, and the program has read the error.
+	Reported      bool `protobuf:"varint,25,opt,name=reported,proto3" json:"reported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2419,6 +2455,13 @@ func (x *TCPSocket) GetOptions() []*Option {
 		return x.Options
 	}
 	return nil
+}
+
+func (x *TCPSocket) GetReported() bool {
+	if x != nil {
+		return x.Reported
+	}
+	return false
 }
 
 type UDPSocket struct {
@@ -3262,7 +3305,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"_broken_by\"-\n" +
 	"\aHostEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04file\x18\x02 \x01(\rR\x04file\"\x9d\a\n" +
+	"\x04file\x18\x02 \x01(\rR\x04file\"\xc1\a\n" +
 	"\x04File\x12\x14\n" +
 	"\x05flags\x18\x01 \x01(\rR\x05flags\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x03R\bposition\x12\x16\n" +
@@ -3270,7 +3313,9 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x06number\x18\x04 \x01(\x05R\x06number\x12/\n" +
 	"\x05owner\x18\x05 \x01(\v2\x19.forkyard.fds.SignalOwnerR\x05owner\x12\x16\n" +
 	"\x06mapped\x18\x06 \x01(\bR\x06mapped\x12,\n" +
-	"\x0funrunnable_mode\x18% \x01(\rH\x01R\x0eunrunnableMode\x88\x01\x01\x12(\n" +
+	"\x0funrunnable_mode\x18% \x01(\rH\x01R\x0eunrunnableMode\x88\x01\x01\x12\x10\n" +
+	"\x03uid\x18& \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18' \x01(\rR\x03gid\x12(\n" +
 	"\x04path\x18\n" +
 	" \x01(\v2\x12.forkyard.fds.PathH\x00R\x04path\x12\x16\n" +
 	"\x05ghost\x18\v \x01(\rH\x00R\x05ghost\x12\x14\n" +
@@ -3327,7 +3372,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\n" +
 	"MemoryFile\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\fR\x05names\x12/\n" +
-	"\bcontents\x18\x02 \x01(\v2\x13.forkyard.fds.GhostR\bcontents\"\xb7\x01\n" +
+	"\bcontents\x18\x02 \x01(\v2\x13.forkyard.fds.GhostR\bcontents\"\xd3\x01\n" +
 	"\x04Pipe\x12\x12\n" +
 	"\x04fifo\x18\x01 \x01(\fR\x04fifo\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x12\n" +
@@ -3336,7 +3381,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x05 \x01(\v2\x18.forkyard.fds.AttributesR\n" +
 	"attributes\x12\x17\n" +
-	"\ahung_up\x18\x06 \x01(\bR\x06hungUp\"\x84\x03\n" +
+	"\ahung_up\x18\x06 \x01(\bR\x06hungUp\x12\x1a\n" +
+	"\bunlinked\x18\x11 \x01(\bR\bunlinked\"\x84\x03\n" +
 	"\bTerminal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +
 	"\atermios\x18\x02 \x01(\fR\atermios\x12\x16\n" +
@@ -3400,12 +3446,13 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x04 \x03(\rR\x06groups\"\x85\x01\n" +
+	"\x06groups\x18\x04 \x03(\rR\x06groups\"\x9d\x01\n" +
 	"\x06Packet\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x16\n" +
 	"\x06rights\x18\x03 \x03(\rR\x06rights\x12;\n" +
-	"\vcredentials\x18\x04 \x01(\v2\x19.forkyard.fds.CredentialsR\vcredentials\"\xc7\x05\n" +
+	"\vcredentials\x18\x04 \x01(\v2\x19.forkyard.fds.CredentialsR\vcredentials\x12\x16\n" +
+	"\x06urgent\x18\x0f \x01(\bR\x06urgent\"\xc7\x05\n" +
 	"\n" +
 	"UnixSocket\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x124\n" +
@@ -3434,7 +3481,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x04IDLE\x10\x00\x12\r\n" +
 	"\tLISTENING\x10\x01\x12\r\n" +
 	"\tCONNECTED\x10\x02\x12\v\n" +
-	"\aPENDING\x10\x03\"\xd4\x05\n" +
+	"\aPENDING\x10\x03\"\xf0\x05\n" +
 	"\tTCPSocket\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x05R\x06family\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.forkyard.fds.TCPSocket.PhaseR\x05phase\x12\x14\n" +
@@ -3453,7 +3500,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\tread_shut\x18\x0e \x01(\bR\breadShut\x129\n" +
 	"\apending\x18\t \x03(\v2\x1f.forkyard.fds.TCPSocket.PendingR\apending\x12.\n" +
 	"\aoptions\x18\n" +
-	" \x03(\v2\x14.forkyard.fds.OptionR\aoptions\x1a\x8c\x01\n" +
+	" \x03(\v2\x14.forkyard.fds.OptionR\aoptions\x12\x1a\n" +
+	"\breported\x18\x19 \x01(\bR\breported\x1a\x8c\x01\n" +
 	"\aPending\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\rR\x06client\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\fR\x05local\x12\x16\n" +

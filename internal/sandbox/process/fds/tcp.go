@@ -65,20 +65,23 @@ func (c *Capture) captureTCP(d *description, fd int, k socketKind) (err error) {
 	b := readBuffers(fd)
 	s.SendBuffer, s.ReceiveBuffer = uint32(b.send), uint32(b.receive)
 
-	const initialSegment = 1220
+	const initialSegment, agreedOnSACK = 1220, 2 // TCPI_OPT_SACK
 	info, events := tcpInfo(fd), ready(fd)
 	closed := info.State == unix.BPF_TCP_CLOSE
+	neverConnected := closed && info.Segs_in <= 1 && info.Snd_mss <= initialSegment && info.Options&agreedOnSACK == 0
 	switch {
 	case info.State == unix.BPF_TCP_LISTEN:
 		s.Phase, s.Backlog, s.waiting = TCPSocket_LISTENING, info.Sacked, int(info.Unacked)
-	case events&unix.POLLPRI != 0:
+	case events&unix.POLLPRI != 0 || hidesDataBehindMark(fd):
 		return notNow("urgent TCP data")
 	case info.State == unix.BPF_TCP_SYN_SENT:
 		s.Phase = TCPSocket_CONNECTING
-	case closed && events&unix.POLLERR != 0 && info.Segs_in <= 1 && info.Snd_mss <= initialSegment:
+	case neverConnected && events&unix.POLLERR != 0:
 		s.Phase = TCPSocket_REFUSED
+	case neverConnected && events&unix.POLLRDHUP != 0 && s.Remote != nil:
+		s.Phase, s.Reported = TCPSocket_REFUSED, true
 	case closed && events&unix.POLLERR != 0:
-		s.Phase = TCPSocket_RESET
+		s.Phase, s.ReadShut = TCPSocket_RESET, readsAsEnded(fd)
 	case closed && events&unix.POLLRDHUP == 0:
 		s.Phase = TCPSocket_IDLE
 		if s.route.local.Port() != 0 && !c.holdsPort(s) {
@@ -91,6 +94,26 @@ func (c *Capture) captureTCP(d *description, fd int, k socketKind) (err error) {
 		s.ReadShut = events&unix.POLLRDHUP != 0
 	}
 	return nil
+}
+
+// hidesDataBehindMark reports whether data follows an urgent byte that has been read. A peek stops at that byte's place.
+func hidesDataBehindMark(fd int) bool {
+	inline, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE)
+	if inline != 0 || unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1) != nil {
+		return false
+	}
+	// In this order, data that arrives meanwhile does not look hidden.
+	all, _ := ioctlInt(fd, unix.SIOCINQ)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 0) // it has just worked
+	shown, _ := ioctlInt(fd, unix.SIOCINQ)
+	return all > shown+1
+}
+
+// readsAsEnded reports whether a FIN came before the reset, without taking the error as a read would. The kernel tells
+// only while nothing is unread.
+func readsAsEnded(fd int) bool {
+	_, err := getsockopt(fd, unix.SOL_TCP, unix.TCP_ZEROCOPY_RECEIVE, make([]byte, 16))
+	return errors.Is(err, unix.EIO)
 }
 
 // holdsPort tells a bound socket from one that still shows the port of a connect that failed.
@@ -123,7 +146,9 @@ func (c *Capture) linkTCP() error {
 	}
 	for _, s := range c.tcp {
 		if s.waiting > 0 {
-			if err := s.borrow(func(fd int) error { return c.capturePending(s, fd, byRoute) }); err != nil {
+			if err := s.borrow(func(fd int) error {
+				return steerTo(fd, func() error { return c.capturePending(s, fd, byRoute) })
+			}); err != nil {
 				return s.blame(err)
 			}
 		}

@@ -3,6 +3,7 @@ package fds
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -168,4 +169,28 @@ func (r *Restorer) restorePending(p *TCPSocket_Pending) {
 		return
 	}
 	r.borrow(r.FD(p.Client), func(fd int) error { return p.redial(fd, r.file(p.Client).GetTcp().Family, data) })
+}
+
+// steerTo has the connections that f makes go to a listener, and not to others that share its port. The kernel prefers
+// the one that names the processor on which a connection arrives, which on loopback is that of its client.
+func steerTo(listener int, f func() error) error {
+	if shared, _ := unix.GetsockoptInt(listener, unix.SOL_SOCKET, unix.SO_REUSEPORT); shared == 0 {
+		return f()
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var allowed, one unix.CPUSet
+	before, err := unix.GetsockoptInt(listener, unix.SOL_SOCKET, unix.SO_INCOMING_CPU)
+	if err := errors.Join(err, unix.SchedGetaffinity(0, &allowed)); err != nil {
+		return err
+	}
+	var cpu int
+	for !allowed.IsSet(cpu) {
+		cpu++
+	}
+	one.Set(cpu)
+	if err := errors.Join(unix.SchedSetaffinity(0, &one), unix.SetsockoptInt(listener, unix.SOL_SOCKET, unix.SO_INCOMING_CPU, cpu)); err != nil {
+		return errors.Join(err, unix.SchedSetaffinity(0, &allowed))
+	}
+	return errors.Join(f(), unix.SetsockoptInt(listener, unix.SOL_SOCKET, unix.SO_INCOMING_CPU, before), unix.SchedSetaffinity(0, &allowed))
 }

@@ -25,6 +25,7 @@ func (r *Restorer) openTCP() {
 	for slot, file := range r.files {
 		if s := file.GetTcp(); s != nil {
 			r.keep(r.socket(s.Family, unix.SOCK_STREAM, 0), slot)
+			r.own(slot)
 			if s.Phase != TCPSocket_CONNECTED && s.Phase != TCPSocket_RESET && s.Phase != TCPSocket_REFUSED {
 				r.setOptions(slot, s.Options)
 			}
@@ -34,6 +35,13 @@ func (r *Restorer) openTCP() {
 	each(func(slot int, s *TCPSocket) {
 		nowhere := rawAddress(s.Family, netip.AddrPortFrom(loopback4, 1))
 		r.call(unix.SYS_CONNECT, slot, nowhere, len(nowhere)).MayFail()
+		if s.Reported {
+			r.borrow(slot, func(fd int) error {
+				await(func() bool { return tcpInfo(fd).State == unix.BPF_TCP_CLOSE })
+				_, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+				return err
+			})
+		}
 	}, TCPSocket_REFUSED)
 	// Sockets can share a port only until one of them listens. Those in repair mode can at any time.
 	var undo []func()
@@ -44,10 +52,15 @@ func (r *Restorer) openTCP() {
 		r.call(unix.SYS_LISTEN, slot, int(s.Backlog)+len(s.Pending)).Label("listening on " + parseAddress(s.Local).String())
 	}, TCPSocket_LISTENING)
 	each(func(slot int, s *TCPSocket) {
-		for _, pending := range s.Pending {
-			r.restorePending(pending)
-		}
 		if len(s.Pending) > 0 {
+			r.borrow(slot, func(fd int) error {
+				return steerTo(fd, func() error {
+					for _, pending := range s.Pending {
+						r.restorePending(pending)
+					}
+					return nil
+				})
+			})
 			r.call(unix.SYS_LISTEN, slot, s.Backlog)
 		}
 	}, TCPSocket_LISTENING)
@@ -75,8 +88,8 @@ func (r *Restorer) openTCP() {
 	}, TCPSocket_CONNECTED, TCPSocket_PENDING)
 	each(func(slot int, s *TCPSocket) {
 		for _, o := range s.Options {
-			// Too late for a socket that is bound, and by then it has no more effect.
-			if o.Level != unix.SOL_IPV6 || o.Name != unix.IPV6_V6ONLY {
+			// Too late for a socket that is connected, and by then they have no more effect.
+			if late := o.Level == unix.SOL_IPV6 && o.Name == unix.IPV6_V6ONLY || o.Level == unix.SOL_TCP && o.Name == unix.TCP_FASTOPEN; !late {
 				r.setOptions(slot, []*Option{o})
 			}
 		}
@@ -107,6 +120,10 @@ func (r *Restorer) reconnect(slot int, s *TCPSocket) {
 		if !egress.IsLocal(way.local.Addr()) || !egress.IsLocal(way.remote.Addr()) || way.local.Port() == 0 {
 			way = standInRoute(way, slot)
 		}
+		if s.Peer == 0 && s.Phase == TCPSocket_CONNECTED && s.SentFin && way.local != way.remote {
+			// It has ended, and its stand-in would keep a server from the peer's port while in TIME_WAIT.
+			way.remote = netip.AddrPortFrom(way.remote.Addr(), 1)
+		}
 		// Only a connection that has ended can find them taken, and getpeername no longer shows its peer's port.
 		for port := uint16(math.MaxUint16); !r.claim(way) && port > 0; port-- {
 			way.remote = netip.AddrPortFrom(way.remote.Addr(), port)
@@ -127,7 +144,7 @@ func (r *Restorer) reconnect(slot int, s *TCPSocket) {
 		} else {
 			defer unix.Close(other)
 		}
-		return r.join(a, &tcpEnd{TCPSocket: &TCPSocket{Family: family, Options: sharesPort, SentFin: s.Phase != TCPSocket_RESET}, fd: other}, way)
+		return r.join(a, &tcpEnd{TCPSocket: &TCPSocket{Family: family, Options: sharesPort, SentFin: s.Phase != TCPSocket_RESET || s.ReadShut}, fd: other}, way)
 	})
 }
 

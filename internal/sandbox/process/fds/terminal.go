@@ -104,10 +104,10 @@ func (c *Capture) captureSessions() error {
 		device := uint64(uint32(stat.Field(ttyField)))
 		if device == 0 {
 			sessions[i] = stat.Field(sessionField)
-		} else if stat.Field(sessionField) == int64(p.HostPID) {
+		} else if session := stat.Field(sessionField); unix.Tgkill(int(session), p.HostPID, 0) == nil { // it is a thread of the leader
 			t := c.terminal(unix.Minor(device))
 			t.Session, t.Foreground = int32(p.PID), c.innerGroup(int(stat.Field(foregroundField)))
-			controlled[int64(p.HostPID)] = true
+			controlled[session] = true
 		}
 	}
 	for i, session := range sessions {
@@ -171,8 +171,14 @@ func (r *Restorer) openTerminals() {
 			r.openTerminal(i, masters[t.Index])
 			continue
 		}
-		masters = append(masters, r.openMaster())
-		r.openEnds(i, masters[len(masters)-1])
+		gap := 0 // the number after the last may be past the limit
+		for slices.ContainsFunc(r.state.Terminals, func(t *Terminal) bool { return int(t.Index) == gap }) {
+			gap++
+		}
+		if gap == len(masters) {
+			masters = append(masters, r.openMaster())
+		}
+		r.openEnds(i, masters[gap])
 	}
 	r.release(masters...)
 }

@@ -83,28 +83,77 @@ func (c *Capture) udpShutdown(d *description, s *UDPSocket) (uint32, error) {
 func (r *Restorer) openUDP() {
 	// An error is provoked again, before anything can be listening.
 	for _, refused := range []bool{true, false} {
+		var connects []func()
 		for slot, file := range r.files {
 			if s := file.GetUdp(); s != nil && s.Refused == refused {
 				defer r.openUDPSocket(slot, s)()
+				connects = append(connects, func() { r.connectUDP(slot, s) })
 			}
+		}
+		// Not before all are filled: one that is connected would take its neighbours' datagrams.
+		for _, connect := range connects {
+			connect()
 		}
 	}
 }
 
 func (r *Restorer) openUDPSocket(slot int, s *UDPSocket) (undo func()) {
 	r.keep(r.socket(s.Family, unix.SOCK_DGRAM, s.Protocol), slot)
+	r.own(slot)
 	r.setOptions(slot, s.Options)
-	undo = r.bindInet(slot, unix.SOCK_DGRAM, s.Local, s.Options)
+	local := s.Local
+	if r.leftToConnect(s) {
+		local = slices.Concat(local[:4], make([]byte, len(local)-4)) // the family and the port
+	}
+	undo = r.bindInet(slot, unix.SOCK_DGRAM, local, s.Options)
 	if len(s.Queue) > 0 {
-		r.borrow(slot, func(fd int) error {
-			defer widen(fd).set(fd)
-			for _, packet := range s.Queue {
-				if err := r.inject(packet, parseAddress(s.Local)); err != nil {
-					return fmt.Errorf("filling a UDP socket: %w", err)
-				}
-			}
-			return nil
-		})
+		r.borrow(slot, func(fd int) error { return r.fillUDP(fd, s) })
+	}
+	return undo
+}
+
+// leftToConnect reports whether a socket's address looks like the choice of a connect. Binding to it would keep it
+// after a disconnect, and would shut an IPv6 socket to IPv4.
+func (r *Restorer) leftToConnect(s *UDPSocket) bool {
+	const firstAutomaticPort = 32768
+	local, remote := parseAddress(s.Local), parseAddress(s.Remote)
+	if s.Remote == nil || s.Protocol != unix.IPPROTO_UDP || !egress.IsLocal(local.Addr()) || !egress.IsLocal(remote.Addr()) {
+		return false
+	}
+	if local.Addr().Is4() != remote.Addr().Is4() {
+		return true // nothing else leads to that
+	}
+	isAlias := local.Addr().Is4() && local.Addr().IsLoopback() && local.Addr() != loopback4 // no connect chooses 127.0.0.2
+	return local.Addr() == remote.Addr() && !isAlias && local.Port() >= firstAutomaticPort && r.udpSocketsOn(local.Port()) == 1
+}
+
+func (r *Restorer) udpSocketsOn(port uint16) int {
+	return r.sharedPorts()[binding{unix.AF_INET, unix.SOCK_DGRAM, port}] + r.sharedPorts()[binding{unix.AF_INET6, unix.SOCK_DGRAM, port}]
+}
+
+func (r *Restorer) fillUDP(fd int, s *UDPSocket) (err error) {
+	defer widen(fd).set(fd)
+	local := parseAddress(s.Local)
+	for _, packet := range s.Queue {
+		// Among those that share a port, the kernel prefers the one that is connected to the sender.
+		steers := r.udpSocketsOn(local.Port()) > 1 && egress.IsLocal(parseAddress(packet.From).Addr()) && sockcall(unix.SYS_CONNECT, fd, packet.From) == nil
+		to := local
+		if steers {
+			to = parseAddress(sockname(unix.SYS_GETSOCKNAME, fd))
+		}
+		if err = r.inject(packet, to); steers {
+			err = errors.Join(err, sockcall(unix.SYS_CONNECT, fd, make([]byte, len(packet.From)))) // AF_UNSPEC disconnects
+		}
+		if err != nil {
+			return fmt.Errorf("filling a UDP socket: %w", err)
+		}
+	}
+	return nil
+}
+
+func (r *Restorer) connectUDP(slot int, s *UDPSocket) {
+	if r.leftToConnect(s) { // the first connect chooses the address, whatever follows
+		r.call(unix.SYS_CONNECT, slot, s.Local, len(s.Local))
 	}
 	if s.Remote != nil {
 		if call := r.call(unix.SYS_CONNECT, slot, s.Remote, len(s.Remote)); !egress.IsLocal(parseAddress(s.Remote).Addr()) {
@@ -115,7 +164,6 @@ func (r *Restorer) openUDPSocket(slot int, s *UDPSocket) (undo func()) {
 		r.call(unix.SYS_SENDTO, slot, nil, 0, 0, nil, 0)
 	}
 	r.shutdown(slot, s.Shutdown)
-	return undo
 }
 
 // inject delivers a datagram from its old sender, which may be gone or outside, through a raw socket.

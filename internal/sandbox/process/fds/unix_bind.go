@@ -31,12 +31,18 @@ func (u *unixRestore) bindName(slot int, name, at []byte) {
 
 func (u *unixRestore) openHideout() int {
 	if u.hideout == 0 {
-		config := u.call(unix.SYS_FSOPEN, "tmpfs", 0)
-		u.call(unix.SYS_FSCONFIG, config, unix.FSCONFIG_CMD_CREATE, nil, nil, 0)
-		u.hideout = u.hold(u.call(unix.SYS_FSMOUNT, config, 0, 0))
-		u.call(unix.SYS_CLOSE, config)
+		u.hideout = u.openTmpfs()
 	}
 	return u.hideout
+}
+
+// openTmpfs returns a slot with an empty directory in memory, to which no path leads.
+func (r *Restorer) openTmpfs() int {
+	config := r.call(unix.SYS_FSOPEN, "tmpfs", 0)
+	r.call(unix.SYS_FSCONFIG, config, unix.FSCONFIG_CMD_CREATE, nil, nil, 0)
+	slot := r.hold(r.call(unix.SYS_FSMOUNT, config, 0, 0))
+	r.call(unix.SYS_CLOSE, config)
+	return slot
 }
 
 func (u *unixRestore) bindOnDisk(slot int, name, at string) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -73,6 +74,9 @@ func (c *Capture) Consume() (taken bool, err error) {
 			early := &unixSocket{UnixSocket: &UnixSocket{Type: s.Type}, description: &description{pid: s.pid, fd: int(accept.Result())}}
 			err := early.borrow(func(fd int) error {
 				early.PeerName = sunPath(sockname(unix.SYS_GETPEERNAME, fd))
+				if ready(fd)&unix.POLLPRI != 0 {
+					return cmp.Or(c.capturePeer(early, fd), takeUrgentStream(early, fd))
+				}
 				return cmp.Or(c.capturePeer(early, fd), c.captureUnixQueue(early, fd))
 			})
 			b = tracee.Batch{}
@@ -86,6 +90,27 @@ func (c *Capture) Consume() (taken bool, err error) {
 	return taken, nil
 }
 
+// takeUrgentStream reads a stream that has urgent data, which cannot be peeked past. By now it is too late to refuse.
+func takeUrgentStream(s *unixSocket, fd int) error {
+	if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1); err != nil {
+		return err
+	}
+	for buf := make([]byte, 32<<10); ; {
+		atMark, _ := ioctlInt(fd, unix.SIOCATMARK)
+		piece, urgent := buf, atMark != 0 && ready(fd)&unix.POLLPRI != 0
+		if urgent {
+			piece = buf[:1]
+		}
+		n, err := unix.Read(fd, piece)
+		if n == 0 || err == unix.EAGAIN {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		s.Queue = append(s.Queue, &Packet{Data: slices.Clone(piece[:n]), Urgent: urgent})
+	}
+}
+
 // dialPending makes the connections that wait for a listener, in their order.
 func (u *unixRestore) dialPending(slot int, s *UnixSocket) {
 	for i, id := range s.Pending {
@@ -96,7 +121,7 @@ func (u *unixRestore) dialPending(slot int, s *UnixSocket) {
 		client, early := u.FD(id), s.Unaccepted[i]
 		if id == 0 {
 			if client = u.hold(u.socket(unix.AF_UNIX, s.Type, 0)); early.PeerName != nil {
-				u.bindName(client, early.PeerName, nil)
+				u.bindStandIn(client, early.PeerName)
 			}
 		}
 		u.dial(client, slot, s.Name, early.PeerCredentials)

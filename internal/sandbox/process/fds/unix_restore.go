@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"bytes"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -9,18 +10,19 @@ import (
 // unixRestore is the state of restoring all Unix sockets.
 type unixRestore struct {
 	*Restorer
-	peers   map[int]int    // the slot of each socket's peer, or of the stand-in for one that has closed
-	nodes   map[int]int    // for each socket that is bound to a path, a slot with an O_PATH of its file
-	named   map[string]int // datagram sockets by name
-	closed  []int          // the stand-ins
-	hideout int            // a slot with a directory in memory, or zero
+	peers    map[int]int    // the slot of each socket's peer, or of the stand-in for one that has closed
+	nodes    map[int]int    // for each socket that is bound to a path, a slot with an O_PATH of its file
+	named    map[string]int // datagram sockets by name
+	closed   []int          // the stand-ins
+	orphaned map[int]bool   // the sockets whose stand-ins have been closed already
+	hideout  int            // a slot with a directory in memory, or zero
 }
 
 func (r *Restorer) openUnix() {
 	if !slices.ContainsFunc(r.state.Files, func(f *File) bool { return f.GetUnix() != nil }) {
 		return
 	}
-	u := &unixRestore{Restorer: r, peers: map[int]int{}, nodes: map[int]int{}, named: map[string]int{}}
+	u := &unixRestore{Restorer: r, peers: map[int]int{}, nodes: map[int]int{}, named: map[string]int{}, orphaned: map[int]bool{}}
 	// Connections come before binding, since the listeners that stand in for the real ones need the same names.
 	// Queues come after every socket exists, since any may be in flight.
 	for _, step := range []func(int, *UnixSocket){u.create, u.join, u.bind, u.connect, u.fill, u.settle} {
@@ -105,8 +107,40 @@ func (u *unixRestore) join(slot int, s *UnixSocket) {
 	u.keep(u.call(unix.SYS_ACCEPT4, listener, nil, nil, unix.SOCK_NONBLOCK), serverSlot)
 	u.discard(listener)
 	if s.Peer == 0 && client == peer && peer.Name != nil {
-		u.bindName(other, peer.Name, nil)
+		u.nameClosedClient(slot, s)
 	}
+}
+
+// nameClosedClient binds the stand-in for a socket's peer. An abstract name may have been taken again since, and only
+// closing frees it. So the stand-in does its work at once, unless that needs descriptors which may not exist yet.
+func (u *unixRestore) nameClosedClient(slot int, s *UnixSocket) {
+	other := u.peers[slot]
+	if isPathName(s.PeerName) || slices.ContainsFunc(s.Queue, func(p *Packet) bool { return len(p.Rights) > 0 }) {
+		u.lendName(other, s.PeerName)
+		return
+	}
+	u.bindStandIn(other, s.PeerName)
+	u.fill(slot, s)
+	u.abort(slot, s)
+	u.discard(other)
+	u.closed, u.orphaned[slot] = u.closed[:len(u.closed)-1], true
+}
+
+// lendName is bindStandIn for one that stays open while others are bound. It does without a name that one of them has.
+func (u *unixRestore) lendName(slot int, name []byte) {
+	if isPathName(name) || !slices.ContainsFunc(u.state.Files, func(f *File) bool { return f.GetUnix().GetBound() && bytes.Equal(f.GetUnix().Name, name) }) {
+		u.bindStandIn(slot, name)
+	}
+}
+
+// bindStandIn does without an abstract name that is taken.
+func (u *unixRestore) bindStandIn(slot int, name []byte) {
+	if isPathName(name) {
+		u.bindName(slot, name, nil)
+		return
+	}
+	addr := unixAddress(name)
+	u.call(unix.SYS_BIND, slot, addr, len(addr)).MayFail()
 }
 
 func (u *unixRestore) discard(slot int) {
@@ -164,7 +198,7 @@ func (u *unixRestore) connect(slot int, s *UnixSocket) {
 func (u *unixRestore) fill(slot int, s *UnixSocket) {
 	sender, connected := u.peers[slot]
 	switch {
-	case len(s.Queue) == 0:
+	case len(s.Queue) == 0 || u.orphaned[slot]:
 	case connected && (s.Peer == 0 || u.peers[sender] == slot):
 		u.send(sender, nil, s.Queue)
 	case connected:
@@ -215,15 +249,27 @@ func (u *unixRestore) send(sender int, to []byte, packets []*Packet) {
 		if to != nil {
 			header.Point(0, b.Bytes(to))
 		}
-		u.call(unix.SYS_SENDMSG, sender, header, unix.MSG_NOSIGNAL).Label("filling a Unix socket").Moves(len(packet.Data))
+		flags := unix.MSG_NOSIGNAL
+		if packet.Urgent {
+			flags |= unix.MSG_OOB
+		}
+		u.call(unix.SYS_SENDMSG, sender, header, flags).Label("filling a Unix socket").Moves(len(packet.Data))
 	}
 	u.borrow(sender, func(fd int) error { old.set(fd); return nil })
 }
 
-func (u *unixRestore) settle(slot int, s *UnixSocket) {
+// abort sends a byte for the stand-in to leave unread, if the peer did so.
+func (u *unixRestore) abort(slot int, s *UnixSocket) {
 	if s.Aborted && s.Peer == 0 {
-		u.call(unix.SYS_SENDTO, slot, []byte{0}, 1, unix.MSG_NOSIGNAL, nil, 0).MayFail() // for the stand-in to leave unread
+		u.call(unix.SYS_SENDTO, slot, []byte{0}, 1, unix.MSG_NOSIGNAL, nil, 0).MayFail()
 	}
+}
+
+func (u *unixRestore) settle(slot int, s *UnixSocket) {
+	if !u.orphaned[slot] {
+		u.abort(slot, s)
+	}
+	u.own(slot)
 	u.setOptions(slot, s.Options)
 	u.shutdown(slot, s.Shutdown)
 	if node, ok := u.nodes[slot]; ok {

@@ -82,7 +82,6 @@ def same(yard, body, want, forks=2, user=None, rare=False):
         expect("after a fork", got, want)
 
 
-@pytest.mark.bug("ST-5", "after a fork: 'ECONNREFUSED'$")
 def test_a_reset_connection_stays_reset(yard):
     body = """
 a, b = tcp_pair(); b.setsockopt(SOL_SOCKET, SO_LINGER, struct.pack('ii', 1, 0)); b.close(); time.sleep(.05)
@@ -92,7 +91,6 @@ return attempt(a.recv, 10)
     same(yard, body, "'ECONNRESET'")
 
 
-@pytest.mark.bug("ST-5", "after a fork: 'EADDRINUSE'$")
 def test_a_failed_connect_takes_no_port(yard):
     body = """
 probe = socket(); probe.settimeout(1); probe.connect_ex(("127.0.0.1", 8000))
@@ -102,7 +100,6 @@ return attempt(socket().bind, ("", 8000))
     same(yard, body, "None")
 
 
-@pytest.mark.bug("ST-5", "after a fork: 'ECONNRESET'$")
 def test_a_closed_peer_still_reads_as_the_end(yard):
     body = """
 a, b = tcp_pair(); b.close(); time.sleep(.05); a.send(b"x"); time.sleep(.05)
@@ -112,7 +109,6 @@ return attempt(a.recv, 10)
     same(yard, body, "b''", forks=1)
 
 
-@pytest.mark.bug("ST-6", r"after a fork: \('EADDRINUSE', 0\)$")
 def test_a_users_server_can_share_its_own_port(yard):
     body = """
 a = create_server(("127.0.0.1", 8000), reuse_port=True)
@@ -122,7 +118,6 @@ return attempt(lambda: create_server(("127.0.0.1", 8000), reuse_port=True) and "
     same(yard, body, "('listening', 65534)", user="nobody")
 
 
-@pytest.mark.bug("ST-9", "after a fork: refused: .*inotify watch")
 def test_a_watch_on_a_removed_directory_is_captured(yard):
     body = """
 os.mkdir("logs"); log = open("logs/a", "w"); watcher = libc.inotify_init()
@@ -133,7 +128,6 @@ yield
     same(yard, body, "None")
 
 
-@pytest.mark.bug("ST-10", "after a fork: 'ENOENT'$")
 def test_a_stopped_job_survives_beside_a_zombie(yard):
     body = """
 r, w = os.pipe()
@@ -146,7 +140,6 @@ return attempt(lambda: open(f"/proc/{member}/status").read().split("State:")[1].
     same(yard, body, "'T'")
 
 
-@pytest.mark.bug("ST-11", r"after a fork: [A-Z]\w+: .*abstract name")
 def test_an_abstract_name_that_is_used_again_is_restored(yard):
     body = r"""
 l = socket(AF_UNIX); l.bind("\0server"); l.listen()
@@ -158,7 +151,6 @@ yield
     same(yard, body, "None", rare=True)
 
 
-@pytest.mark.bug("ST-11", r"after a fork: [A-Z]\w+: .*socket option")
 def test_fastopen_on_a_client_is_restored(yard):
     body = """
 l = create_server(("127.0.0.1", 0)); a = socket(); a.setsockopt(6, TCP_FASTOPEN, 5)
@@ -168,7 +160,6 @@ yield
     same(yard, body, "None", rare=True)
 
 
-@pytest.mark.bug("ST-11", r"after a fork: [A-Z]\w+: .*network is unreachable")
 def test_udp_that_changed_its_family_is_restored(yard):
     body = """
 s = socket(AF_INET6, SOCK_DGRAM); s.connect(("::1", 80)); s.connect(("::ffff:127.0.0.1", 80))
@@ -177,7 +168,6 @@ yield
     same(yard, body, "None", rare=True)
 
 
-@pytest.mark.bug("ST-11", r"after a fork: [A-Z]\w+: .*temporarily unavailable")
 def test_an_overfull_message_queue_is_restored(yard):
     body = """
 q = libc.msgget(0, 0o600); assert libc.msgsnd(q, struct.pack("q", 1) + bytes(1000), 1000, 0) == 0
@@ -188,7 +178,6 @@ yield
     same(yard, body, "None", rare=True)
 
 
-@pytest.mark.bug("ST-11", r"after a fork: [A-Z]\w+: .*opening a pty")
 def test_the_last_terminal_is_restored_beside_one_that_hung_up(yard):
     body = """
 ptys = [os.openpty() for _ in range(128)]; os.close(ptys[0][0])
@@ -197,7 +186,6 @@ yield
     same(yard, body, "None", rare=True)
 
 
-@pytest.mark.bug("ST-11", r"after a fork: [A-Z]\w+: .*urgent data")
 def test_urgent_data_that_is_not_yet_accepted_loses_nothing(yard):
     body = """
 l = socket(AF_UNIX); l.bind("s"); l.listen(); c = socket(AF_UNIX); c.connect("s"); c.send(b"!", MSG_OOB)
@@ -206,7 +194,6 @@ yield
     same(yard, body, "None", rare=True)
 
 
-@pytest.mark.bug("ST-12", "after a fork: b'abc'$")
 def test_data_behind_an_urgent_byte_is_kept(yard):
     body = """
 a, b = tcp_pair(); a.send(b"abc"); a.send(b"!", MSG_OOB); a.send(b"def"); time.sleep(.1); b.recv(1, MSG_OOB)
@@ -216,7 +203,6 @@ return drain(b.fileno())
     same(yard, body, "b'abcdef'", rare=True)
 
 
-@pytest.mark.bug("ST-12", "after a fork: 1$")
 def test_a_process_stays_undumpable(yard):
     body = """
 libc.prctl(4, 0, 0, 0, 0); f = open("/proc/meminfo")
@@ -226,7 +212,6 @@ return libc.prctl(3, 0, 0, 0, 0)
     same(yard, body, "0", rare=True)
 
 
-@pytest.mark.bug("ST-12", "after a fork: 'ENETUNREACH'$")
 def test_udp_can_be_disconnected(yard):
     body = """
 s = socket(AF_INET6, SOCK_DGRAM); s.connect(("::1", 80))
@@ -237,7 +222,6 @@ return attempt(s.connect, ("::ffff:127.0.0.1", 80))
     same(yard, body, "None", rare=True)
 
 
-@pytest.mark.bug("ST-12", r"after a fork: \(b'for afor b', b''\)$")
 def test_datagrams_stay_with_their_socket(yard):
     body = """
 def udp(port):
@@ -250,7 +234,6 @@ return drain(a.fileno()), drain(b.fileno())
     same(yard, body, "(b'for a', b'for b')", rare=True)
 
 
-@pytest.mark.bug("ST-12", "after a fork: True$")
 def test_waiting_connections_stay_with_their_listener(yard):
     body = """
 a = create_server(("127.0.0.1", 8000), reuse_port=True)
@@ -273,7 +256,6 @@ os.close(w); return e.poll(0)
     same(yard, body, "[]", rare=True)
 
 
-@pytest.mark.bug("ST-12", r"after a fork: \[3\]$")
 def test_an_unlinked_fifo_reports_no_hangup(yard):
     body = """
 os.mkfifo("f"); r = os.open("f", os.O_NONBLOCK); os.unlink("f")
@@ -294,7 +276,6 @@ return os.WIFCONTINUED(os.waitpid(p, os.WCONTINUED | os.WNOHANG)[1])
     same(yard, body, "True", rare=True)
 
 
-@pytest.mark.bug("ST-12", "after a fork: 0$")
 def test_a_leader_without_its_first_thread_keeps_its_terminal(yard):
     body = r"""
 pid, master = pty.fork()
@@ -309,15 +290,14 @@ return os.waitpid(pid, os.WNOHANG)[1]
     same(yard, body, "2", rare=True)
 
 
-@pytest.mark.bug("ST-12", r"after a fork: \(0, \[\]\)$")
-def test_f_notify_is_kept_or_denied(yard):
+def test_f_notify_is_denied(yard):
     body = """
-os.mkdir("d"); d = os.open("d", 0); got = []; signal.signal(signal.SIGIO, lambda *_: got.append(1))
+os.mkdir("d"); d = os.open("d", 0)
 denied = attempt(fcntl.fcntl, d, fcntl.F_NOTIFY, fcntl.DN_CREATE)
 yield
-open("d/x", "w").close(); time.sleep(.1); return denied, got
+return denied
 """
-    same(yard, body, "(0, [1])", rare=True)
+    same(yard, body, "'EINVAL'")
 
 
 @pytest.mark.bug("ST-12", "after a fork: 'ECONNREFUSED'$")
@@ -330,7 +310,6 @@ return attempt(socket(AF_UNIX).connect, "t")
     same(yard, body, "None", rare=True)
 
 
-@pytest.mark.bug("ST-12", "after a fork: 0$")
 def test_nice_is_kept_under_sched_idle(yard):
     body = """
 os.nice(5); os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))

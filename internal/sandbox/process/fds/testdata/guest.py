@@ -12,13 +12,14 @@ import files
 import objects
 import pipes
 import procfiles
+import rare
 import reopening
 import sockets
 import terminals
 
 CASES = {
     f"{module.__name__}.{name}": case
-    for module in (files, objects, pipes, procfiles, reopening, sockets, terminals)
+    for module in (files, objects, pipes, procfiles, rare, reopening, sockets, terminals)
     for name, case in vars(module).items()
     if name.startswith(("keeps_", "refuses_"))
 }
