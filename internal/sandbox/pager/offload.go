@@ -87,6 +87,41 @@ func (s *Space) checkOwns(paged []Range) error {
 	return nil
 }
 
+// ForgetReclaimed notes which pages the kernel has taken after MADV_FREE, in ranges that the process may not read.
+// Elsewhere reading one faults, and gives zeros. There it would fail.
+func (st *Stopped) ForgetReclaimed(unreadable []Range) error {
+	var listed []Range
+	for _, p := range st.space.piecesIn(unreadable) {
+		for addr, e := range p.pages() {
+			if e.kind() == resident {
+				listed = extend(listed, pageAt(addr))
+			}
+		}
+	}
+	if listed == nil {
+		return nil
+	}
+	fd, err := tracee.Open(st.pid, "pagemap", unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	var kept []Range
+	if err := (&pagemap{fd: fd}).scan(pageQuery{reported: isPresent}, listed, func(found pageRun) { kept = extend(kept, found.Range) }); err != nil {
+		return err
+	}
+	st.space.group.mu.Lock()
+	defer st.space.group.mu.Unlock()
+	e := editor{table: &st.space.table}
+	for _, r := range listed {
+		for _, gone := range gaps(kept, r) {
+			e.fill(gone, none)
+		}
+	}
+	e.finish()
+	return nil
+}
+
 // Held returns the pages that the process has not written since the pager was given them, and how many bytes of those
 // it has private copies of. It is not charged for the others.
 func (st *Stopped) Held() (held []Range, copied uint64) {

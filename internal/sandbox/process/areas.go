@@ -91,9 +91,9 @@ type addressSpace struct {
 	reread  pages
 	tracker *tracker
 	content *content
-	// paged is nil unless the pager serves some of it, in pagedRanges.
-	paged       *pager.Space
-	pagedRanges []span
+	// paged is nil unless the pager serves some of its mappings.
+	paged *pager.Space
+	maps  []tracee.Mapping
 	// untracked are the pages that are read again only because their areas are too small to track.
 	untracked pages
 	// What a capture makes beside content: the blob that it shares with its relatives, if any, and its deltas.
@@ -106,7 +106,7 @@ type addressSpace struct {
 func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, paged *pager.Space, out *state.Process) (*addressSpace, error) {
 	status := p.threads[0].status
 	out.Memory = &state.Memory{}
-	space := &addressSpace{pid: p.pid, threads: p.threads, process: out, out: out.Memory, paged: paged, pagedRanges: pagedRanges(maps), tracker: c.sandbox.trackerOf(p.id)}
+	space := &addressSpace{pid: p.pid, threads: p.threads, process: out, out: out.Memory, paged: paged, maps: maps, tracker: c.sandbox.trackerOf(p.id)}
 	programs := map[fileID]bool{}
 	for _, m := range maps {
 		if m.Prot&unix.PROT_EXEC != 0 {
@@ -279,7 +279,7 @@ func (c *capture) viewPaged(space *addressSpace, captured *pager.Space) (*pager.
 	if c.options.RunsOn {
 		purpose = pager.ForViews
 	}
-	stopped, err := space.paged.Scan(space.pid, space.pagedRanges, purpose)
+	stopped, err := scanPaged(space.paged, space.pid, space.maps, nil, purpose)
 	if err != nil {
 		return nil, err
 	}

@@ -31,6 +31,8 @@ type intervention struct {
 	convert []tracee.Mapping
 	// remapping is set for an mremap that the pager must be told of.
 	remapping *pager.Remapping
+	// refusal is set for a call that must not be made.
+	refusal unix.Errno
 }
 
 // A callPlanner says what a call needs.
@@ -97,6 +99,9 @@ func (s *Sandbox) planRemap(n *notice) (plan intervention, err error) {
 			return plan, errors.New("a program's data cannot shrink as it moves")
 		}
 	}
+	if first.End < from.End && plan.convert == nil && size == from.Size() && flags&unix.MREMAP_FIXED != 0 {
+		return s.planSeveral(tid, from)
+	}
 	remapping := pager.Remapping{From: from, NewSize: size, KeepsSource: flags&unix.MREMAP_DONTUNMAP != 0}
 	if paged && plan.convert == nil && s.memory.NeedsRemap(remapping) {
 		plan.remapping = &remapping
@@ -106,6 +111,29 @@ func (s *Sandbox) planRemap(n *notice) (plan intervention, err error) {
 		status, err := tracee.ReadFields(tid, "status")
 		plan.needed = status.Uint("Threads", 10) != 1
 		return plan, err
+	}
+	return plan, nil
+}
+
+// planSeveral is for an mremap that moves several mappings. Since Linux 6.17 the kernel moves them one by one, and fails
+// halfway at one that is registered. A tracker can let go. For paged memory the call fails whole, as on older kernels.
+func (s *Sandbox) planSeveral(tid int, from span) (plan intervention, err error) {
+	maps, err := tracee.ReadSmaps(tid)
+	if err != nil {
+		return plan, err
+	}
+	status, err := tracee.ReadFields(tid, "status")
+	if err != nil {
+		return plan, err
+	}
+	for i := range maps {
+		switch m := &maps[i]; {
+		case m.End <= from.Start || m.Start >= from.End:
+		case isPaged(m):
+			plan.refusal = unix.EFAULT
+		case m.Has("uw"):
+			s.trackerOf(int(status.Uint("Tgid", 10))).release(m.Range)
+		}
 	}
 	return plan, nil
 }
@@ -136,6 +164,10 @@ func (s *Sandbox) intervene(n *notice, planFor callPlanner) {
 	s.planning.Lock()
 	plan, err := planFor(n)
 	s.planning.Unlock()
+	if plan.refusal != 0 {
+		n.fail(plan.refusal)
+		return
+	}
 	if err == nil && !plan.needed {
 		n.proceed()
 		return
@@ -211,7 +243,9 @@ func (st *stopper) callFor(ctx context.Context, n *notice, t *thread, planFor ca
 // makeCall makes the call of a notice in its stopped thread.
 func (st *stopper) makeCall(n *notice, t *thread, plan intervention) (uint64, error) {
 	call := func() (uint64, error) { return t.Syscall(n.ip-2, int(n.nr), n.args[:]...) }
-	if plan.remapping == nil {
+	if plan.refusal != 0 {
+		return 0, &tracee.CallError{Errno: plan.refusal}
+	} else if plan.remapping == nil {
 		return call()
 	}
 	c := &converter{Thread: t.Thread, ip: n.ip - 2}

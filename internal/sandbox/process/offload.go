@@ -94,7 +94,7 @@ func (f *Frozen) visit(p *frozenProcess, all allMappings, fn func(*visit) error)
 }
 
 func (v *visit) offload(ctx context.Context) error {
-	paged, movable := pagedRanges(v.maps), pages(nil)
+	var movable pages
 	var adopted []span
 	for i := range v.maps {
 		m := &v.maps[i]
@@ -125,7 +125,7 @@ func (v *visit) offload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stopped, err := v.paged.Scan(v.process.pid, paged.union(adopted), pager.ForAnything)
+	stopped, err := scanPaged(v.paged, v.process.pid, v.maps, adopted, pager.ForAnything)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,21 @@ func pagedRanges(maps []tracee.Mapping) (paged pages) {
 	return paged
 }
 
+// scanPaged finds what a stopped process with those mappings has written, in those that were paged or have been adopted since.
+func scanPaged(space *pager.Space, pid int, maps []tracee.Mapping, adopted pages, purpose pager.Purpose) (*pager.Stopped, error) {
+	stopped, err := space.Scan(pid, pagedRanges(maps).union(adopted), purpose)
+	if err != nil {
+		return nil, err
+	}
+	var unreadable pages
+	for i := range maps {
+		if isPaged(&maps[i]) && maps[i].Prot&unix.PROT_READ == 0 {
+			unreadable = unreadable.add(maps[i].Range)
+		}
+	}
+	return stopped, stopped.ForgetReclaimed(unreadable)
+}
+
 // waitsForPager reports whether a thread waits for a page. Its state is then that of any other sleep.
 func waitsForPager(tid int) bool {
 	function, _ := tracee.ReadFile(tid, "wchan") // empty if it is gone

@@ -2,6 +2,7 @@ package process
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
@@ -166,14 +167,16 @@ func (space *addressSpace) scan(trusted, runsOn bool) (private, dirty pages, err
 	defer unix.Close(pagemap)
 	buf := make([]scanned, 512)
 	for _, s := range space.private {
-		var found, clean pages
+		var found, clean, absent pages
 		scan := func(protect bool) error {
-			found, clean = nil, nil
+			found, clean, absent = nil, nil, nil
 			limits := span{Start: s.written[0].Start, End: s.written[len(s.written)-1].End}
 			return scanPages(pagemap, limits, s.anonymous, protect, buf, func(run scanned) {
 				// A protected page that was discarded shows as swapped out, so those are never trusted.
 				if found = found.add(run.span); trusted && run.categories == pagePresent {
 					clean = clean.add(run.span)
+				} else if run.categories&pagePresent == 0 {
+					absent = absent.add(run.span)
 				}
 			})
 		}
@@ -186,10 +189,35 @@ func (space *addressSpace) scan(trusted, runsOn bool) (private, dirty pages, err
 		if err != nil {
 			return nil, nil, err
 		}
+		if !s.anonymous {
+			gone, err := markersIn(pagemap, absent)
+			if err != nil {
+				return nil, nil, err
+			}
+			found = found.minus(gone)
+		}
 		private, dirty = private.addAll(found), dirty.addAll(found.minus(clean.intersect(s.tracked)))
 		if trusted && small {
 			space.untracked = space.untracked.addAll(found)
 		}
 	}
 	return private, dirty, nil
+}
+
+// markersIn returns those of some swapped pages that are only the marks of protected ones, which have been discarded or
+// cut off with their file. The second kind cannot be read.
+func markersIn(pagemap int, swapped pages) (markers pages, err error) {
+	const entrySize, isSwapped, swapType, marker = 8, 1 << 62, 1<<5 - 1, 31
+	var entries [pageSize]byte
+	for part := range swapped.batches(pageSize/entrySize*pageSize, 1) {
+		if _, err := unix.Pread(pagemap, entries[:part.bytes()/pageSize*entrySize], int64(part[0].Start/pageSize*entrySize)); err != nil {
+			return nil, fmt.Errorf("pagemap at %#x: %w", part[0].Start, err)
+		}
+		for addr := range part.each {
+			if le.Uint64(entries[(addr-part[0].Start)/pageSize*entrySize:])&(isSwapped|swapType) == isSwapped|marker {
+				markers = markers.add(span{Start: addr, End: addr + pageSize})
+			}
+		}
+	}
+	return markers, nil
 }

@@ -55,4 +55,65 @@ static long blocked_in(void *function) {
 static void blocked_at_end_of_site_case(void) { CHECK(blocked_in(tight) == 1); }
 static void blocked_at_start_of_site_case(void) { CHECK(blocked_in(before_site) == 0); }
 
-MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of_site), TEST(blocked_at_start_of_site))
+static char *private_file(long pages, int fill, int *fd) {
+	char name[] = "/tmp/stepsXXXXXX";
+	CHECK((*fd = mkstemp(name)) >= 0 && !ftruncate(*fd, pages * PAGE));
+	return filled(mmap(0, pages * PAGE, RW, MAP_PRIVATE, *fd, 0), pages, fill);
+}
+
+static void file_cut_under_tracked_pages_case(void) {
+	int fd;
+	char *a = private_file(1000, 3, &fd);
+	host("snapshot");
+	CHECK(!ftruncate(fd, 500 * PAGE));
+	host("snapshot");
+	host("pause");
+	CHECK(holds(a, 500, 3) && !ftruncate(fd, 1000 * PAGE) && holds(a + 500 * PAGE, 500, 0));
+}
+
+// Memory is freed lazily and hidden, as allocators do, and the kernel takes it after a snapshot.
+static void reclaimed_and_hidden(const char *next) {
+	char *a = area(1000, 1);
+	host("offload");
+	filled(a, 1000, 2);
+	CHECK(!madvise(a, 500 * PAGE, MADV_FREE) && !mprotect(a, 600 * PAGE, PROT_NONE));
+	host("snapshot");
+	CHECK(!madvise(a, 500 * PAGE, MADV_PAGEOUT));
+	if (!strcmp(next, "pause") && !fork())
+		pause();
+	host(next);
+	CHECK(!mprotect(a, 600 * PAGE, RW) && holds(a + 500 * PAGE, 500, 2));
+}
+
+static void reclaimed_then_paused_case(void) { reclaimed_and_hidden("pause"); }
+static void reclaimed_then_offloaded_case(void) { reclaimed_and_hidden("offload"); }
+
+// Since Linux 6.17 one mremap can move several mappings. It reports whether it did; if not, none may have moved.
+static int moves_whole(char *a, int fill) {
+	char *to = area(1000, 0);
+	int moved = mremap(a, 1000 * PAGE, 1000 * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, to) != MAP_FAILED;
+	CHECK(moved || (errno == EFAULT && !msync(a, 1000 * PAGE, MS_ASYNC)));
+	CHECK(holds(moved ? to : a, 1000, fill));
+	return moved;
+}
+
+static void tracked_mappings_move_case(void) {
+	int fd;
+	char *before = private_file(1000, 3, &fd), *after = private_file(1000, 4, &fd);
+	CHECK(!mprotect(before, PAGE, PROT_READ) && !mprotect(after, PAGE, PROT_READ));
+	int can = moves_whole(before, 3);
+	host("snapshot");
+	CHECK(moves_whole(after, 4) == can);
+	host("pause");
+}
+
+static void paged_mappings_move_case(void) {
+	char *a = area(1000, 5);
+	CHECK(!mprotect(a, PAGE, PROT_READ));
+	host("fork");
+	moves_whole(a, 5);
+}
+
+MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of_site), TEST(blocked_at_start_of_site),
+	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
+	TEST(paged_mappings_move))
