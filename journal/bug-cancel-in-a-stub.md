@@ -1,12 +1,15 @@
-# Under musl, a cancellation can be lost
+# Under musl, a cancellation could be lost
 
-**Ids:** MEM-12. It is open.
+**Ids.** MEM-12
 
-**How it shows.** Under musl, a `pthread_cancel` that arrives while its thread is in one of our stubs is lost.
+**How it showed.** Under musl, a `pthread_cancel` that arrived while its thread was in one of our stubs was lost.
 
-**Cause.** musl's handler acts only if the thread is between `__cp_begin` and `__cp_end`, and that call's stub is outside the range.
+**Cause.** musl's handler acts only if the thread is between `__cp_begin` and `__cp_end`, and that call's stub was outside the range.
 
-**Test.** Expected to fail:
-- `TestAThreadInAStubCanBeCancelled` in [internal/sandbox/process/rare_memory_test.go](../internal/sandbox/process/rare_memory_test.go), run by `make known`
+**Fix.** The search knows the instructions before that call, and leaves it alone. No call that stubs translate is a cancellation point. glibc 2.41 is meant to have the same instructions; that was not run.
 
-**Fix.** None has been tried yet.
+**Test.** `TestAThreadInAStubCanBeCancelled`, which was expected to fail until this fix.
+
+**Cost.** None.
+
+**Attempts to break it.** Nobody else has tried yet.

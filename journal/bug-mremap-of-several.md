@@ -1,12 +1,15 @@
-# An mremap of several mappings moves some
+# An mremap of several mappings moved some
 
-**Ids:** MEM-13. It is open.
+**Ids.** MEM-13
 
-**How it shows.** After a snapshot, an `mremap` of several mappings of a file moves some and then fails (Linux 6.17 and later).
+**How it showed.** After a snapshot, an `mremap` of several mappings of a file moved some and then failed (Linux 6.17 and later). The test found the same for paged memory of two protections.
 
-**Cause.** The kernel gives `EFAULT` at the first mapping that the tracker has registered. `planRemap` (`process/convert.go`) joins only anonymous ones.
+**Cause.** The kernel moves mappings one by one, and gives `EFAULT` at the first that has a userfaultfd.
 
-**Test.** Expected to fail:
-- `TestSeveralMappingsMoveOrNone` in [internal/sandbox/process/rare_memory_test.go](../internal/sandbox/process/rare_memory_test.go), run by `make known`; it depends on timing
+**Fix.** The tracker lets go of its mappings in the range, so the call succeeds. If the range has paged memory and cannot be joined, the call fails with `EFAULT` and moves nothing, as on every kernel before 6.17.
 
-**Fix.** None has been tried yet.
+**Test.** `TestMemorySurvivesSteps/tracked_mappings_move` and `paged_mappings_move`; without the fix both lost part of their range. `TestSeveralMappingsMoveOrNone` was expected to fail, and now passes.
+
+**Cost.** The next capture reads the moved pages again.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -1,14 +1,17 @@
-# A page that is gone fails every capture
+# A page that was gone failed every capture
 
-**Ids:** MEM-9. It is open.
+**Ids.** MEM-9
 
-**How it shows.** Every save fails with `EIO` once a privately mapped file has been cut short, or the kernel has reclaimed lazily freed memory that had been offloaded.
+**How it showed.** Every save failed with `EIO` once a privately mapped file had been cut short, or the kernel had reclaimed lazily freed memory that was paged and `PROT_NONE`.
+So did an offload, in the second case.
 
-**Cause.** Truncation leaves the tracker's markers, which `scan` (`process/tracker.go`) takes for swapped pages. In the second case the pager's table still says
-`resident`, and `/proc/PID/mem` cannot wait for the pager.
+**Cause.** Truncation leaves the tracker's markers, which `scan` took for swapped pages. In the second case the pager's table still said `resident`, and `/proc/PID/mem` cannot wait for the pager.
 
-**Test.** Expected to fail:
-- `TestAMappingOfATruncatedFileIsCaptured` in [internal/sandbox/process/rare_memory_test.go](../internal/sandbox/process/rare_memory_test.go), run by `make known`
-- `TestAReclaimedPageIsCaptured` in [internal/sandbox/process/rare_memory_test.go](../internal/sandbox/process/rare_memory_test.go), run by `make known`
+**Fix.** In mappings of files, `scan` leaves out what pagemap shows to be a marker. In paged mappings that cannot be read, a capture or an offload first forgets the resident pages that are neither present nor swapped.
 
-**Fix.** None has been tried yet.
+**Test.** `TestMemorySurvivesSteps/file_cut_under_tracked_pages`, `reclaimed_then_paused` and `reclaimed_then_offloaded`, which all gave `EIO` without the fix. `TestAMappingOfATruncatedFileIsCaptured` and
+`TestAReclaimedPageIsCaptured` were expected to fail, and now pass.
+
+**Cost.** One more scan, of such pages only.
+
+**Attempts to break it.** Nobody else has tried yet.

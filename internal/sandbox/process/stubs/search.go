@@ -30,6 +30,16 @@ const (
 
 var syscallOpcode = []byte{0x0f, 0x05}
 
+// beforeCancellable leads up to the call that musl makes for every cancellation point, as glibc does since 2.41. Their
+// signal handlers cancel a thread only at those addresses, so it must not go through a stub. No call that stubs translate is
+// made there.
+var beforeCancellable = []byte{
+	0x49, 0x89, 0xfb, 0x48, 0x89, 0xf0, 0x48, 0x89, 0xd7, // mov r11, rdi; mov rax, rsi; mov rdi, rdx
+	0x48, 0x89, 0xce, 0x4c, 0x89, 0xc2, 0x4d, 0x89, 0xca, // mov rsi, rcx; mov rdx, r8; mov r10, r9
+	0x4c, 0x8b, 0x44, 0x24, 0x08, 0x4c, 0x8b, 0x4c, 0x24, 0x10, // mov r8, [rsp+8]; mov r9, [rsp+16]
+	0x4c, 0x89, 0x5c, 0x24, 0x08, // mov [rsp+8], r11
+}
+
 // Search finds the sites in a file. One that is not an ELF file for x86-64 has none. It fails only if the file
 // cannot be read, if ctx ends, or with ErrTooMuchCode.
 func Search(ctx context.Context, file io.ReaderAt, size int64, budget *Budget) (found *Findings, err error) {
@@ -77,7 +87,7 @@ type search struct {
 func (s *search) consider(offset uint64, text extent) {
 	l := s.listingAround(offset, text)
 	call, isInstruction := l.indexOf(int32(offset - l.start))
-	if !isInstruction || l.all[call].op != x86asm.SYSCALL {
+	if !isInstruction || l.all[call].op != x86asm.SYSCALL || bytes.HasSuffix(l.code[:l.all[call].at], beforeCancellable) {
 		return
 	}
 	calls, evident := l.callsAt(call, s.budget)
