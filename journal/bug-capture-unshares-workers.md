@@ -7,13 +7,15 @@ during the capture, which tried again and was acknowledged without it. Pauses, p
 
 **Cause.** Pages were read with `process_vm_readv`. That pins them, and the kernel first gives the process its own copy of a shared one.
 
-**Fix.** `tracee.ReadRanges` reads through `/proc/PID/mem`, which pins nothing, and falls back only for a page that is absent. And if the kernel kills a
-process for memory while we have its sandbox stopped for a capture, the capture fails and the sandbox ends as `SandboxLost`. It cannot run on: the caller's
+**Fix.** `tracee.ReadRanges` reads through `/proc/PID/mem`, which pins nothing, and falls back only for a page that is absent. A sandbox that is near its limit
+gets headroom for what a capture, an offload or a restore takes itself: 2 MiB, and 96 KiB a thread. If the kernel kills a
+process for memory all the same while we have its sandbox stopped for a capture or an offload, the capture fails and the sandbox ends as `SandboxLost`. It cannot run on: the caller's
 next try would save it without that process.
 
-**Test.** `TestForkedWorkersStillShareTheirMemory/captured` (6 MiB became 42 without the fix), and in `TestSandbox`, `WorkersStayWithinTheLimit` and
-`AKillInACaptureIsALoss`, which both failed.
+**Test.** `TestForkedWorkersStillShareTheirMemory/captured` (6 MiB became 42 without the fix), and in `TestSandbox`, `WorkersStayWithinTheLimit`,
+`AKillInACaptureIsALoss` and `ASandboxAtItsLimitIsSaved`, which all failed.
 
-**Cost.** The kernel copies each page twice, and scattered pages take a call for each run. Not timed.
+**Cost.** The kernel copies each page twice, and scattered pages take a call for each run. A restore writes the cgroup's limit twice more. Not timed.
+A sandbox that was near its limit when it was stopped may use its headroom afterwards.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix pointed out that our own pages could tip a full sandbox over, which the guard then made a loss. The headroom came of that.

@@ -12,7 +12,8 @@ as `SandboxLost`, so that nothing is scored.
 
 **Test.** `TestForkedWorkersStillShareTheirMemory/offloaded`, `paged_and_offloaded` and `resumed_changes`, and `TestSandbox/AKillForCopiesIsALoss`. All failed without the fix.
 `TestDeltasOfManyProcessesAreBounded` demanded that an offload write shared pages once for each process. Its processes now make the pages their own after
-the capture and before the offload; its limits are as they were.
+the capture and before the offload; its limits are as they were. That is as strict: the capture still meets eight tables over shared pages, and the offload
+still has eight heaps that could all be deltas, of which a quarter must go to disk.
 
 **Cost.** Only a park frees memory that workers share. An offload reads pagemap once more.
 

@@ -33,6 +33,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"WorkersStayWithinTheLimit":  testForkedWorkersStayWithinTheLimit,
 	"AKillForCopiesIsALoss":      testAKillForCopiesIsALoss,
 	"AKillInACaptureIsALoss":     testAKillDuringACaptureIsALoss,
+	"ASandboxAtItsLimitIsSaved":  testASandboxAtItsLimitIsSaved,
 	"MemoryHogIsKilled": func(t *testing.T, y *yard) {
 		b := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 64}})
 		_, err := b.exec(&api.ExecRequest{Script: `python3 -c 'x = b"x" * (200 << 20)' && echo survived`})

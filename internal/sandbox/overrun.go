@@ -31,16 +31,18 @@ func (s *Sandbox) checkOverrun() error {
 	return s.Err()
 }
 
-// watchFrozen is for a sandbox whose processes have just been stopped. It returns a function, to be called before they
-// run again, that ends the sandbox if one has been killed for memory since. That was our doing, even at its own limit,
-// and another try would save the sandbox without it.
+// watchFrozen is for a sandbox whose processes have just been stopped. It gives them headroom, and returns a function,
+// to be called before they run again, that ends the sandbox if one has been killed for memory all the same.
+// That was our doing, even at its own limit, and another try would save the sandbox without it.
 func (s *Sandbox) watchFrozen(r *run) (check func() error) {
+	r.allowance.raiseHeadroom()
 	kills := r.jail.Cgroup().OOMKills()
 	return func() error {
+		r.allowance.settleHeadroom()
 		if r.jail.Cgroup().OOMKills() <= kills {
 			return nil
 		}
-		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as it ran out of memory while it was being captured, and one of its processes was killed"))
+		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as it ran out of memory while it was being captured or offloaded, and one of its processes was killed"))
 		return s.Err()
 	}
 }

@@ -118,7 +118,7 @@ func (s *Sandbox) offload(ctx context.Context, r *run) (tried bool, err error) {
 	defer r.jail.Excuse()()
 	defer s.stalls.Begin(stall.Pause, "its sandbox's memory is being offloaded")()
 	ctx, finish := s.untilCalled(ctx)
-	err = s.contain(func() error { return r.processes.Offload(ctx) })
+	err = s.contain(func() error { return r.processes.OffloadWatched(ctx, func() func() error { return s.watchFrozen(r) }) })
 	called := finish()
 	if errors.Is(err, process.ErrTorn) {
 		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as offloading its memory failed halfway: %v", err))

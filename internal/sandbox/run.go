@@ -129,18 +129,23 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	return nil
 }
 
-// restore lifts the limit on processes until the programs are about to run.
+// restore lifts the limit on processes, and gives headroom in memory, until the programs are about to run.
 func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, options process.RestoreOptions) (map[uint64]*os.File, error) {
 	if len(image.State) == 0 {
 		return nil, nil
 	}
-	const unlimited = 1 << 22
+	const unlimited, manyThreads = 1 << 22, 4096
 	group := r.jail.Cgroup()
 	limit := group.MaxProcesses()
 	if err := group.SetProcesses(unlimited); err != nil {
 		return nil, err
 	}
+	r.allowance.setHeadroom(headroomFor(min(limit, manyThreads)))
 	options.Rebuilt = func() error {
+		if room, over := r.allowance.nearLimit(); over > room && options.Occasion == process.Forking {
+			return api.Errorf(api.LimitExceeded, "the snapshot's processes need more memory than the limit of %d MiB", s.memoryLimit()>>20)
+		}
+		r.allowance.settleHeadroom()
 		if threads := group.Threads(); threads > limit && options.Occasion == process.Forking {
 			return api.Errorf(api.LimitExceeded, "the snapshot has %d processes and threads, and the limit is %d", threads-1, s.limits.Processes) // less init
 		}

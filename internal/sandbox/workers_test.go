@@ -80,3 +80,41 @@ func testAKillDuringACaptureIsALoss(t *testing.T, y *yard) {
 	}
 	wantLostForMemory(t, b.Err())
 }
+
+// fillToTheLimit starts 100 processes, and has one more take all that is left. It learns how much from others that are killed.
+const fillToTheLimit = `for _ in $(seq 100); do sleep 1000 & done; exec python3 -uc '
+import mmap, os, sys
+progress, most = mmap.mmap(-1, 8), 1 << 30
+with open("/data", "w") as f: f.truncate(most)
+while True:
+    if not os.fork():
+        area = mmap.mmap(os.open("/data", os.O_RDONLY), most, mmap.MAP_PRIVATE)
+        for at in range(0, most, 4096): area[at] = 1; progress[:] = at.to_bytes(8, "little")
+        print("full"); input(); print(sum(area[::4096]) == most >> 12); os._exit(0)
+    if not os.wait()[1]: break
+    most = int.from_bytes(progress, "little") - (256 << 10)'`
+
+// What a capture or a restore takes in each process must not get one killed.
+func testASandboxAtItsLimitIsSaved(t *testing.T, y *yard) {
+	b := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 96}})
+	b.must(&api.ExecRequest{Target: key("fill"), Script: fillToTheLimit, KeepStdin: true, Background: true})
+	awaitOutput := func(want string) {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		r := &result{}
+		_ = b.Attach(ctx, &api.AttachRequest{Command: "fill"}, func(e *api.ExecEvent) error {
+			if _ = r.take(e); strings.HasSuffix(r.out(), want) {
+				cancel()
+			}
+			return nil
+		})
+		equal(t, strings.HasSuffix(r.out(), want), true)
+	}
+	awaitOutput("full\n")
+	b.snapshot()
+	check(t, b.OffloadNow(t.Context()))
+	b = b.move(y)
+	check(t, b.Input(t.Context(), &api.InputRequest{Command: "fill", Data: []byte("\n")}))
+	awaitOutput("True\n")
+}

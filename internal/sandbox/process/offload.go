@@ -24,12 +24,19 @@ const (
 // Offload frees the memory that the processes have written, which the pager brings back as they touch it, but for
 // what they share since a fork. They stand still meanwhile. Init must not start commands. If it fails, or ctx ends, they run on.
 func (s *Sandbox) Offload(ctx context.Context) error {
+	return s.OffloadWatched(ctx, func() func() error { return func() error { return nil } })
+}
+
+// OffloadWatched is Offload that calls watch once the processes have stopped, and its result before they run again.
+func (s *Sandbox) OffloadWatched(ctx context.Context, watch func() (check func() error)) error {
 	f, err := s.freeze(ctx, false)
 	if err != nil {
 		return err
 	}
 	defer f.Thaw()
-	return f.visitEach(ctx, leastOffload, func(v *visit) error { return v.offload(ctx) })
+	check := watch()
+	err = f.visitEach(ctx, leastOffload, func(v *visit) error { return v.offload(ctx) })
+	return errors.Join(check(), err)
 }
 
 // A visit is one process of a frozen sandbox, with a scratch in it.
