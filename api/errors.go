@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 )
 
 // KeyHeader carries the API key on public calls.
@@ -88,6 +89,9 @@ func FailureOf(err error) *Failure {
 			}
 		}
 	}
+	if inner := (*connect.Error)(nil); errors.As(wire.Unwrap(), &inner) { // as from a codec
+		return FailureOf(inner)
+	}
 	kind := Unavailable
 	switch wire.Code() {
 	case connect.CodeUnauthenticated:
@@ -126,8 +130,19 @@ func (c classifier) WrapStreamingClient(next connect.StreamingClientFunc) connec
 
 func (c classifier) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return c.convert(next(ctx, conn))
+		return c.convert(next(ctx, decodingConn{conn}))
 	}
+}
+
+// A decodingConn tells a message that can never be decoded from one that was cut off. Connect gives both one code.
+type decodingConn struct{ connect.StreamingHandlerConn }
+
+func (c decodingConn) Receive(message any) error {
+	err := c.StreamingHandlerConn.Receive(message)
+	if errors.Is(err, proto.Error) {
+		return Errorf(Invalid, "%s", FailureOf(err).Message)
+	}
+	return err
 }
 
 // valid makes text fit for protobuf. Messages quote names that a sandbox chose, and one bad byte would spoil a whole reply.

@@ -93,7 +93,7 @@ func New(urls, key string, options ...Option) (*Client, error) {
 	}
 	// The pool replaces this host with a gateway's. Compression costs more than it saves in a data centre.
 	const base = "http://gateway"
-	web, plain := &http.Client{Transport: c.pool}, connect.WithAcceptCompression("gzip", nil, nil)
+	web, plain := &http.Client{Transport: c.pool}, connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithCodec(codec{}))
 	c.Yard = apiconnect.NewYardClient(web, base, plain, connect.WithInterceptors(c.interceptors...))
 	c.Guest = apiconnect.NewGuestClient(web, base, plain, connect.WithInterceptors(c.interceptors...))
 	return c, nil
