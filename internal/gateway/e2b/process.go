@@ -83,23 +83,25 @@ func sendExit(e *events, exit *api.Exit) error {
 }
 
 func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) error {
-	who, err := g.actor(ctx)
+	key := client.NewKey()
+	guarded, cancel := g.guardDeadline(ctx, key)
+	defer cancel()
+	who, err := g.actor(guarded) // which may have to ask the sandbox
 	if err != nil {
-		return err
+		return notTimeout(guarded, err)
 	}
 	exec := &api.ExecRequest{
-		Argv: append([]string{req.Process.Cmd}, req.Process.Args...), Env: req.Process.Envs, Workdir: who.resolve(req.Process.Cwd),
+		Target: &api.Target{Key: key},
+		Argv:   append([]string{req.Process.Cmd}, req.Process.Args...), Env: req.Process.Envs, Workdir: who.resolve(req.Process.Cwd),
 		User: who.user, Tag: req.Tag, Pty: req.Pty.window(), KeepStdin: req.Pty != nil || req.Stdin == nil || *req.Stdin,
 	}
 	// As in envd, the call's deadline is also the process's, whether or not the caller stays.
 	if deadline, ok := ctx.Deadline(); ok {
 		exec.Timeout = durationpb.New(max(time.Until(deadline), time.Millisecond))
 	}
-	exec.Target = &api.Target{Key: client.NewKey()}
-	guarded, cancel := g.guardDeadline(ctx, exec.Target.Key)
-	defer cancel()
-	result, err := g.box.Exec(guarded, exec, outputTo(e, req.Pty != nil))
-	return sendEnd(guarded, e, result, err)
+	out := outputTo(e, req.Pty != nil)
+	result, err := g.box.Exec(guarded, exec, out)
+	return sendEnd(guarded, e, out, result, err)
 }
 
 // connectProcess sends the output from now on.
@@ -108,20 +110,34 @@ func (g *guest) connectProcess(ctx context.Context, req *processRequest, e *even
 	if err != nil {
 		return err
 	}
-	result, err := g.box.AttachFromNow(ctx, command.Command, outputTo(e, command.Pty))
-	return sendEnd(ctx, e, result, err)
+	out := outputTo(e, command.Pty)
+	result, err := g.box.AttachFromNow(ctx, command.Command, out)
+	return sendEnd(ctx, e, out, result, err)
+}
+
+// notTimeout makes an interruption of an outage that a call under ctx has met. The SDKs would raise it as a timeout.
+func notTimeout(ctx context.Context, err error) error {
+	if api.KindOf(err) == api.Unavailable {
+		return cmp.Or(context.Cause(ctx), api.Errorf(api.Interrupted, "the command was interrupted: %s", api.FailureOf(err).Message))
+	}
+	return err
 }
 
 // sendEnd says how a command that was followed under ctx has ended.
-func sendEnd(ctx context.Context, e *events, result *client.Result, err error) error {
-	if api.KindOf(err) == api.Unavailable { // which the SDKs would raise as a timeout
-		return cmp.Or(context.Cause(ctx), api.Errorf(api.Interrupted, "the command was interrupted: %s", api.FailureOf(err).Message))
-	}
+func sendEnd(ctx context.Context, e *events, out client.Output, result *client.Result, err error) error {
 	// Our client accepts interruptions, for the sake of our own commands. The caller's may be scored.
-	if err = cmp.Or(api.Verdict(result.Exit, nil), err); err != nil {
+	failure := api.FailureOf(cmp.Or(api.Verdict(result.Exit, nil), notTimeout(ctx, err)))
+	if failure == nil {
+		return sendExit(e, result.Exit)
+	}
+	if failure.Exit == nil || failure.Kind != api.OutOfMemory && failure.Kind != api.LimitExceeded {
+		return failure.Err()
+	}
+	// A limit of its own is the command's failure, which is to be scored. The SDKs have no other error that is.
+	if _, err := fmt.Fprintln(out.Stderr, failure.Message); err != nil {
 		return err
 	}
-	return sendExit(e, result.Exit)
+	return sendExit(e, &api.Exit{Code: cmp.Or(failure.Exit.Code, 128+int32(syscall.SIGKILL)), Signal: failure.Exit.Signal})
 }
 
 func (g *guest) commands(ctx context.Context) ([]*api.CommandInfo, error) {

@@ -1,0 +1,15 @@
+# Through E2B, a gateway's first command in a held sandbox ended as a timeout
+
+**Ids.** CL-6
+
+**How it showed.** `commands.run` in a sandbox that was paused with a hold raised `TimeoutException`, which is scored, unless that gateway had served it before.
+
+**Cause.** The sandbox's users were read before the guard on the deadline was set up.
+
+**Fix.** The guard comes first, and an outage during that read is an interruption.
+
+**Test.** `test_commands.py::test_e2b_first_command_under_a_hold_is_no_timeout`, which failed without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** Nobody else has tried yet.
