@@ -138,7 +138,8 @@ class AsyncClient:
     ) -> list[Outcome]:
         """Starts those that are paused, and takes lost ones back to their last acknowledged state.
 
-        This client's handles accept that state, and show it by a higher `generation`. Failures are as in `pause`.
+        This client's handles accept that state, and show it by a higher `generation`. By `labels`, one that has
+        not yet raised SandboxLost does so once first. Failures are as in `pause`.
         With `or_elsewhere`, any host but those in `avoid` may stand in for a `host` that refuses or is gone.
         """
         where = present(host=host, orElsewhere=or_elsewhere, avoid=list(avoid), queue=duration(queue))
@@ -292,7 +293,7 @@ class AsyncClient:
                             done[id] = decode(Outcome, outcome)
                             failures.pop(id, None)
                             if method == "Resume" and (handle := self._sandboxes.get(id)):
-                                handle._adopt(outcome)
+                                (handle._offer if labels else handle._adopt)(outcome)
                         total = max(total, int(page.get("total", 0)))
                         if on_progress and page:
                             on_progress(len(done), total)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Literal
 
 from . import _wire
 from ._wire import Message
-from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, Unavailable
+from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, SandboxLost, Unavailable
 from .types import Output, Result
 
 if TYPE_CHECKING:
@@ -36,6 +36,8 @@ class AsyncCommand:
         # How much of each was gone before anybody asked for it.
         self._skipped = dict.fromkeys(_STREAMS, 0)
         self._exit: Message | None = None
+        # The state of its sandbox that it was first seen in. After a loss or a rollback it is another command.
+        self._generation = 0
 
     def __repr__(self) -> str:
         return f"<Command {self.id} in {self._sandbox.id}>"
@@ -86,6 +88,7 @@ class AsyncCommand:
     async def _follow(self, method: str, request: Message) -> AsyncGenerator[Output, None]:
         """Yields new output until the command ends or, if the request is for the background, until it starts."""
         transport, target = self._sandbox._transport, self._sandbox._target()
+        target["generation"] = self._generation or target["generation"]
         if method == "Exec":
             target["key"] = self.id
         attempts, repeated = transport.attempts(), False
@@ -103,7 +106,7 @@ class AsyncCommand:
                             attempts.progressed()
                         if "started" in event:
                             # From here on a retry must find this very state, or it would run the command again.
-                            target["generation"] = self._sandbox._observe(event["started"])
+                            target["generation"] = self._generation = self._sandbox._observe(event["started"])
                             self.pid = event["started"].get("pid", 0)
                             request = {**request, "begun": True}
                             for stream in _STREAMS:
@@ -125,6 +128,9 @@ class AsyncCommand:
                 if not repeated:
                     raise
                 await attempts.failed(Unavailable(f"an earlier try may have started the command, and now {error}"))
+            except SandboxLost:
+                with self._sandbox._noting_loss(target):
+                    raise
             except ForkyardError as error:
                 if error._exit is not None or isinstance(error, Interrupted):
                     result = self._result({"code": -1} if error._exit is None else error._exit)

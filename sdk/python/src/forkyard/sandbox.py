@@ -5,8 +5,8 @@ from __future__ import annotations
 import base64
 import os
 import warnings
-from collections.abc import Mapping, Sequence
-from contextlib import aclosing
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import aclosing, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -14,7 +14,7 @@ from . import _copy, _wire
 from ._transport import new_key
 from ._wire import Message, decode, duration, present
 from .command import AsyncCommand, OnText
-from .errors import Invalid, Unavailable
+from .errors import Invalid, SandboxLost, Unavailable
 from .ports import AsyncForward
 from .types import Change, CommandInfo, FileInfo, Image, Log, Result, SandboxInfo, SnapshotInfo
 
@@ -45,6 +45,9 @@ class AsyncSandbox:
         self.host = ""
         self._client = client
         self._transport = client._transport
+        # The generation whose loss a call has raised, and a later one that waits for that.
+        self._lost = 0
+        self._offered = 0
 
     def __repr__(self) -> str:
         return f"<Sandbox {self.id}>"
@@ -140,11 +143,12 @@ class AsyncSandbox:
         while length is None or len(data) < length:
             request = present(target=target, path=path, offset=offset + len(data), length=length and length - len(data))
             try:
-                async with aclosing(self._transport.stream("Guest/ReadFile", request)) as pieces:
-                    async for piece in pieces:
-                        attempts.progressed()
-                        target["generation"] = self._observe(piece) or target["generation"]
-                        data += base64.b64decode(piece.get("data", ""))
+                with self._noting_loss(target):
+                    async with aclosing(self._transport.stream("Guest/ReadFile", request)) as pieces:
+                        async for piece in pieces:
+                            attempts.progressed()
+                            target["generation"] = self._observe(piece) or target["generation"]
+                            data += base64.b64decode(piece.get("data", ""))
                 break
             except Unavailable as error:
                 await attempts.failed(error)
@@ -224,7 +228,9 @@ class AsyncSandbox:
         return {"sandbox": self.id, "generation": self.generation, "key": new_key(), "host": self.host}
 
     async def _call(self, method: str, slow: float = 0, /, **fields: Any) -> Message:
-        answer = await self._transport.call(method, present(target=self._target(), **fields), slow=slow)
+        target = self._target()
+        with self._noting_loss(target):
+            answer = await self._transport.call(method, present(target=target, **fields), slow=slow)
         self._observe(answer)
         return answer
 
@@ -236,6 +242,22 @@ class AsyncSandbox:
     def _adopt(self, answer: Message) -> None:
         self.generation = max(self.generation, int(answer.get("generation", 0)))
         self.host = answer.get("host", "")
+
+    def _offer(self, answer: Message) -> None:
+        """Adopts a resume that did not name this sandbox. A loss that nobody has heard of is raised once first."""
+        if self.generation in (0, self._lost):
+            self._adopt(answer)
+        else:
+            self._offered, self.host = int(answer.get("generation", 0)), answer.get("host", "")
+
+    @contextmanager
+    def _noting_loss(self, target: Message) -> Iterator[None]:
+        try:
+            yield
+        except SandboxLost:
+            if target["generation"] == self.generation:
+                self._lost, self.generation = self.generation, max(self.generation, self._offered)
+            raise
 
 
 class AsyncGroup(list[AsyncSandbox]):
