@@ -1,12 +1,15 @@
-# E2B's connect skips output
+# E2B's `commands.connect` skipped output across a pause
 
-**Ids:** CL-7. It is open.
+**Ids.** CL-7
 
-**How it shows.** E2B's `commands.connect` skips output across a pause, and reports success.
+**How it showed.** About 30 lines of 300 were missing from the middle, with exit code 0.
 
-**Cause.** The gateway repeats the request on the new host with `from_now` still set (`gateway/guest.go`), and never learnt the offsets at which it began.
+**Cause.** The gateway repeated the request on the new host with `from_now` still set.
 
-**Test.** Expected to fail:
-- `test_e2b_connect_skips_no_output` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make known`; it depends on timing
+**Fix.** `Started` says where a stream begins, and the gateway and the clients count on from there. `connect` uses the client that retries.
 
-**Fix.** None has been tried yet.
+**Test.** `test_commands.py::test_e2b_connect_misses_nothing_across_a_pause`, which failed without the fix.
+
+**Cost.** Two fields in `Started`.
+
+**Attempts to break it.** Nobody else has tried yet.
