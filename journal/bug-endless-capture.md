@@ -10,7 +10,7 @@ committed a small upload, and `Destroy` for the same box.
 
 **Fix.** First the structure, as there are more such waits: the tests use a third, an `exec` whose interpreter is under a lease.
 - Every snapshot, stop, park and offload runs beside its caller (`sandbox/watchdog.go`). After two minutes without progress it is called off, and five
-  seconds later left behind. Until it ends the sandbox is *stuck*: what needs its gate gets `Uncapturable` and its
+  seconds later left behind. Until it ends the sandbox is *stuck*: what needs its gate or waits for a command gets `Uncapturable` and its
   commands' deadlines run on, unless it waits for an outage or the host's disk, which are faults. Nothing is killed for a pause. If the wait ends, the sandbox runs on.
 - A pause commits what it has once no member has been added for three seconds.
 - `Destroy` kills a sandbox whose box it has not got within a second. A stopping host kills a stuck sandbox before it takes the gate, and saves its files.

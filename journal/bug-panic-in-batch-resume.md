@@ -1,12 +1,16 @@
-# A batch resume can crash the daemon
+# A batch resume could crash the daemon if one of its sandboxes was waking
 
-**Ids:** HO-15. It is open.
+**Ids:** HO-15.
 
-**How it shows.** A batch resume can crash the daemon if one of its sandboxes is waking.
+**How it showed.** A nil pointer in `LoadShared`, in a goroutine with no recovery.
 
-**Cause.** `launch` publishes the run before it has processes. `AwaitWarm` takes no gate, and runs in a goroutine without recovery.
+**Cause.** A launch publishes its run before that has its processes, and `AwaitWarm` looked without the gate.
 
-**Test.** Expected to fail:
-- `TestAwaitWarmDuringAWake` in [internal/sandbox/warm_while_waking_test.go](../internal/sandbox/warm_while_waking_test.go), run by `make known`; it depends on timing
+**Fix.** It takes the gate to find the run. A panic there, or in `LoadUsualFiles`, ends only that sandbox. The other goroutines that the review named, those of
+`prefetch`, `setHold` and `commitStoredLocked`, still have no recovery; nothing is known to panic in them.
 
-**Fix.** None has been tried yet.
+**Test.** `TestAwaitingWarmthDuringAWake` (sandbox), which panicked without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.

@@ -1,12 +1,20 @@
-# We reset an outside connection, and the failure is scored
+# We reset a command's outside connections, and its failure was scored
 
-**Ids:** KN-3, HO-5. It is open.
+**Ids:** KN-3 and HO-5, for running commands.
 
-**How it shows.** A drain, a move or a short fence resets a command's outside connections, and its failure is scored.
+**How it showed.** `curl: (56) Connection reset by peer`, as an ordinary result, after a drain, a move to storage or a fence of 0.17 s.
 
-**Cause.** `host/stalls.go` resets at the first instant of a fence, and a pause ends the relay. Neither tells the command, and the cause `pause` never interrupts.
+**Cause.** Only lost time interrupted a command, and only that of a fault that lasted a second. Nothing told it of the reset.
 
-**Test.** Expected to fail:
-- `test_a_download_that_we_reset_is_not_scored` in [sdk/python/tests/bugs/test_faults_that_are_scored.py](../sdk/python/tests/bugs/test_faults_that_are_scored.py), run by `make known`
+**Fix.** A capture that ends the processes marks the running commands as interrupted if the relay is carrying a connection, in the saved table too. The
+relay does the same before it resets one for a fence, and then marks the sandbox's next command as well. A snapshot's children are not marked.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [stale-copies.md](stale-copies.md).
+**Still open.** A background job that belongs to no command, and whose connection a pause or a park resets, is reported to nobody. That needs a mark that is saved (KN-2).
+`test_a_background_download_that_we_reset_is_reported`, run by `make known`, is expected to fail for it.
+
+**Test.** `TestResettingAConnectionInterrupts` (sandbox). Without the fix neither the pause nor the fence interrupted the command.
+
+**Cost.** A command is interrupted even if the connection was idle or another process's, and also when its own client asked for the pause. So a program can earn this
+excuse by holding a connection through a preemption, though it cannot bring one about.
+
+**Attempts to break it.** None yet.

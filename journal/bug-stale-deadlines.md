@@ -1,12 +1,15 @@
-# A warden that stood still acts on stale deadlines
+# A warden that stood still acted on stale deadlines
 
-**Ids:** HO-16. It is open.
+**Ids:** HO-16.
 
-**How it shows.** A warden that has stood still freezes its sandboxes for no reason, and a program can see `EINTR`.
+**How it showed.** The warden was stopped for 9 s while renewals succeeded. When it went on it froze the sandboxes, and a program saw `EINTR`.
 
-**Cause.** `warden/fence.go` acts on each queued deadline in turn.
+**Cause.** It judged each queued deadline in turn.
 
-**Test.** Expected to fail:
-- `test_a_warden_that_stood_still_freezes_nobody` in [sdk/python/tests/bugs/test_faults_that_are_scored.py](../sdk/python/tests/bugs/test_faults_that_are_scored.py), run by `make known`; it depends on timing
+**Fix.** It reads all that is queued before it freezes. A needless freeze would now be hidden as well ([the fence](bug-fence-cuts-calls-short.md)).
 
-**Fix.** None has been tried yet.
+**Test.** `TestStaleDeadlinesFreezeNobody` (warden), which failed without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** None yet.

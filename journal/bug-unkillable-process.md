@@ -1,13 +1,15 @@
-# An end during a restore leaves a process
+# A sandbox that was ended while it woke could leave a process that nothing could kill
 
-**Ids:** CHK-5. It is open.
+**Ids:** CHK-5.
 
-**How it shows.** A sandbox that is ended while it wakes can leave a process that nothing can kill.
+**How it showed.** `cannot free a jail`, about once in 200 destroys during a wake. Its init waited for a thread that the daemon still traced.
 
-**Cause.** If the kill comes after a `clone` in a batch and before the child is adopted (`tracee/scratch.go`), the child stays traced by a thread of the daemon that is
-kept alive.
+**Cause.** A kill between a restore's `clone` and its hearing of the child left a traced thread that the tracer did not know, and so never let go.
 
-**Test.** Expected to fail:
-- `TestASandboxEndedWhileWakingLeavesNoProcess` in [test/bugs/ended_while_waking_test.go](../test/bugs/ended_while_waking_test.go), run by `make known`; it depends on timing
+**Fix.** If a thread whose clones are traced is found gone, the tracer ends its OS thread, which frees all that it traces.
 
-**Fix.** None has been tried yet.
+**Test.** `TestAnUnknownCloneIsLetGo` (tracee), which failed without the fix.
+
+**Cost.** Such a restore ends one thread of the daemon.
+
+**Attempts to break it.** None yet.

@@ -55,7 +55,7 @@ type commands struct {
 	// results is the table's part of Runtime.results.
 	results int
 	tidying *time.Timer
-	// denied is why the last wake failed, if no other will be tried unasked.
+	// denied is why the last wake failed, if no other will be tried unasked, or why the sandbox is stuck.
 	denied error
 }
 

@@ -47,6 +47,8 @@ func (t *commands) kill(c *command) {
 	})
 	if err != nil && s.Parked() {
 		s.wakeSoon() // which goes on trying; serveLocked then calls us again
+	} else if err != nil && s.life.Err() == nil { // as while it is stuck
+		time.AfterFunc(time.Second, func() { t.kill(c) })
 	}
 }
 
@@ -189,7 +191,10 @@ func (t *commands) judgeQuietLocked(c *command, stillQuiet func() bool) {
 		t.mu.Unlock()
 		defer t.mu.Lock()
 		if r := t.sandbox.current(); stuck {
-			t.loosenPipes(c)
+			_, _ = watched(t.sandbox.life, t.sandbox, func(ctx context.Context) (any, error) {
+				t.loosenPipes(ctx, c)
+				return nil, nil
+			}, nil)
 		} else if r != nil {
 			_, busy = r.session(pid)
 		}
@@ -204,9 +209,9 @@ func (t *commands) judgeQuietLocked(c *command, stillQuiet func() bool) {
 }
 
 // loosenPipes stops the sandbox until c's pipes have been read. A process that waits in splice keeps them locked otherwise.
-func (t *commands) loosenPipes(c *command) {
+func (t *commands) loosenPipes(ctx context.Context, c *command) {
 	s := t.sandbox
-	ctx, cancel := context.WithTimeout(s.life, longestEnding)
+	ctx, cancel := context.WithTimeout(ctx, longestEnding)
 	defer cancel()
 	if s.acquire(ctx, wholeGate) != nil {
 		return

@@ -82,7 +82,7 @@ func (s *Sandbox) awaitWork(done <-chan struct{}, callOff func(error)) bool {
 	}
 }
 
-// leaveBehind makes the sandbox stuck: whatever needs its gate fails, and its commands' deadlines run on.
+// leaveBehind makes the sandbox stuck: whatever needs its gate or waits for its programs fails, and its commands' deadlines run on.
 func (s *Sandbox) leaveBehind() (unstuck func()) {
 	slog.Warn("a capture does not end, and is left behind", "sandbox", s.id)
 	cause, reason := stall.Own, "its processes keep a capture from ending"
@@ -90,11 +90,15 @@ func (s *Sandbox) leaveBehind() (unstuck func()) {
 		cause, reason = stall.Host, "a capture waits for its host's disk"
 	}
 	endStall := s.stalls.Begin(cause, reason)
+	if why := s.whyStuck(); api.KindOf(why) == api.Uncapturable {
+		s.commands.setDenied(why)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.getStuck()
 	return func() {
 		endStall()
+		s.commands.setDenied(nil)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.stuck.Err() != nil {

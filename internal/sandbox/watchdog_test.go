@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
@@ -81,7 +80,10 @@ func TestCapturesEnd(t *testing.T) {
 	t.Run("OneThatIsStuckKeepsItsFiles", func(t *testing.T) {
 		t.Parallel()
 		b := y.create(t, nil)
-		stuck(t, b)
+		_, waited := b.inFlight(&api.ExecRequest{Target: key("k"), Script: "echo began; read", KeepStdin: true})
+		if stuck(t, b); y.lastOutage.Load() == nil {
+			wantKind(t, <-waited, api.Uncapturable)
+		}
 		c, err := b.StopWithoutProcesses(t.Context())
 		check(t, err)
 		defer c.Release()
@@ -90,8 +92,10 @@ func TestCapturesEnd(t *testing.T) {
 	t.Run("OneThatComesFreeRunsOn", func(t *testing.T) {
 		t.Parallel()
 		b := y.create(t, nil)
-		b.must(&api.ExecRequest{Target: key("k"), Script: "read", KeepStdin: true, Background: true, Timeout: durationpb.New(time.Hour)})
+		b.must(&api.ExecRequest{Target: key("k"), Script: "read", KeepStdin: true, Background: true})
+		b.must(&api.ExecRequest{Target: key("doomed"), Script: "sleep 1000", Background: true})
 		stuck(t, b)
+		b.commands.kill(b.commands.find("doomed"))
 		for _, pid := range b.current().jail.Cgroup().PIDs() {
 			if status, _ := tracee.ReadFields(pid, "status"); status.Get("Name") == "python3" {
 				check(t, unix.Kill(pid, unix.SIGKILL))
@@ -100,6 +104,7 @@ func TestCapturesEnd(t *testing.T) {
 		eventually(t, "it is free", func() bool { return b.whenStuck().Err() == nil })
 		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 		equal(t, b.attach("k").exit.Code, 0)
+		equal(t, b.attach("doomed").exit.Code, killedCode)
 	})
 	t.Run("OneThatWaitsForTheDiskIsNotBlamed", func(t *testing.T) {
 		t.Parallel()

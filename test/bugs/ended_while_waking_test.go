@@ -15,15 +15,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
 // A sandbox that is ended while its processes are being restored must leave no process behind.
 func TestASandboxEndedWhileWakingLeavesNoProcess(t *testing.T) {
-	if knownbug.MayShow(t, "CHK-5", `was killed over 10 s ago, and cannot exit`) {
-		return
-	}
 	c, ctx := twoHosts(t)
 	parent, err := c.Create(ctx, "base")
 	if err == nil {

@@ -55,6 +55,15 @@ func receive(conn *os.File) (Instant, error) {
 	return Instant(binary.LittleEndian.Uint64(message[:])), err
 }
 
+func hasMessage(conn *os.File) (has bool) {
+	raw, _ := conn.SyscallConn() // fails only for a nil file
+	_ = raw.Control(func(fd uintptr) {
+		n, _, _ := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		has = n > 0
+	})
+	return has
+}
+
 // tick bounds each wait, since Go's timers stand still while the machine sleeps.
 const tick = 100 * time.Millisecond
 
@@ -92,6 +101,8 @@ func enforce(daemon *os.File, sandboxes *cgroup.Group, wedgedAfter time.Duration
 		}
 		expired := deadline != 0 && Now() >= deadline
 		switch {
+		case expired && !frozen && hasMessage(daemon): // if we have stood still, it may be a later deadline
+			continue
 		case expired && (!frozen || renewed):
 			slog.Warn("the host's term has run out: freezing its sandboxes")
 			if err = sandboxes.Freeze(); err == nil {

@@ -2,6 +2,7 @@ package warden
 
 import (
 	"crypto/rand"
+	"os"
 	"testing"
 	"time"
 
@@ -10,21 +11,26 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 )
 
-func TestThawsOnlyOnceTheDaemonHasTakenOver(t *testing.T) {
+func fenceParts(t *testing.T) (group *cgroup.Group, ours, theirs *os.File) {
 	own, err := cgroup.Own()
 	if err != nil {
 		t.Fatal(err)
 	}
-	group, err := own.Child("fence-test-" + rand.Text())
+	group, err = own.Child("fence-test-" + rand.Text())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer group.Remove()
-	ours, theirs, err := socketPair(unix.SOCK_SEQPACKET)
+	t.Cleanup(func() { group.Remove() })
+	ours, theirs, err = socketPair(unix.SOCK_SEQPACKET)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer ours.Close()
+	t.Cleanup(func() { ours.Close(); theirs.Close() })
+	return group, ours, theirs
+}
+
+func TestThawsOnlyOnceTheDaemonHasTakenOver(t *testing.T) {
+	group, ours, theirs := fenceParts(t)
 	go enforce(ours, group, time.Minute)
 	fence, err := newFence(theirs)
 	if err != nil {
@@ -51,5 +57,20 @@ func TestThawsOnlyOnceTheDaemonHasTakenOver(t *testing.T) {
 	close(proceed)
 	if <-frozen {
 		t.Error("the daemon let go before the thaw")
+	}
+}
+
+func TestStaleDeadlinesFreezeNobody(t *testing.T) {
+	group, ours, theirs := fenceParts(t)
+	// These have waited for a warden that stood still.
+	for _, deadline := range []Instant{Now() - 2, Now() - 1, Now() + Instant(time.Hour)} {
+		if err := send(theirs, deadline); err != nil {
+			t.Fatal(err)
+		}
+	}
+	go enforce(ours, group, time.Minute)
+	eventually(t, "the warden has read them", func() bool { return !hasMessage(ours) })
+	if group.Frozen() || hasMessage(theirs) {
+		t.Error("the warden has frozen the sandboxes")
 	}
 }

@@ -156,6 +156,9 @@ func (t *Thread) wait(flags int) (status unix.WaitStatus, ok bool, err error) {
 		case err != nil: // it was reaped meanwhile, or an exec gave it its leader's id
 			t.tracer.lost = true
 		}
+		if t.rebuilding() { // it may have cloned a thread that we trace, and never heard of
+			t.tracer.lost = true
+		}
 		t.state = released
 		return 0, false, fmt.Errorf("thread %d: %w", t.TID, ErrGone)
 	}

@@ -59,7 +59,6 @@ class SlowDownload(http.server.BaseHTTPRequestHandler):
         pass
 
 
-@pytest.mark.bug("KN-3", r"across a (drain|short fence): .*\[exit (18|56)\]")
 @pytest.mark.parametrize("fault", ["drain", "short fence"])
 def test_a_download_that_we_reset_is_not_scored(cluster, fault):
     cluster.own_network(SERVICE)
@@ -79,7 +78,23 @@ def test_a_download_that_we_reset_is_not_scored(cluster, fault):
     expect(f"across a {fault}", download(faults[fault]), "100000", "excused")
 
 
-@pytest.mark.bug("KN-26", r"after a short fence: \d+$", sometimes=True)
+@pytest.mark.bug("KN-3", "across a drain: failed")
+def test_a_background_download_that_we_reset_is_reported(cluster):
+    cluster.own_network(SERVICE)
+    background(http.server.ThreadingHTTPServer((SERVICE, 8000), SlowDownload).serve_forever)
+    yard = cluster.start("--allow", f"{SERVICE}:8000", hosts=2)
+
+    def download(meanwhile):
+        box = yard.create("base", network=[SERVICE])
+        job = f"curl -sN --noproxy '*' -o /file http://{SERVICE}:8000/ && echo passed || echo failed"
+        box.exec(f"({job}) &>/job </dev/null & until [ -s /file ]; do sleep 0.02; done", timeout=20)
+        meanwhile(box.host)
+        return verdict(box.exec, "until [ -s /job ]; do sleep 0.05; done; cat /job")
+
+    control(download(lambda host: None), "passed")
+    expect("across a drain", download(lambda host: cluster.cli("drain", host)), "passed", "excused")
+
+
 def test_a_thaw_does_not_cut_a_traced_threads_write_short(cluster):
     program = """
 r, w = os.pipe()
@@ -264,7 +279,6 @@ print("written")"""
     expect("held for a store that others filled", answer(writing, 60), "written", "excused")
 
 
-@pytest.mark.bug("HO-16", "after the warden stood still: EINTR", sometimes=True)
 def test_a_warden_that_stood_still_freezes_nobody(cluster):
     program = """
 poller = __import__("select").epoll()

@@ -1,18 +1,0 @@
-# We reset a command's outside connections, and its failure was scored
-
-**Ids:** KN-3 and HO-5, for running commands.
-
-**How it showed.** `curl: (56) Connection reset by peer`, as an ordinary result, after a drain, a move to storage or a fence of 0.17 s.
-
-**Cause.** Only lost time interrupted a command, and only that of a fault that lasted a second. Nothing told it of the reset.
-
-**Fix.** A capture that ends the processes marks the running commands as interrupted if the relay is carrying a connection, in the saved table too. The
-relay does the same before it resets one for a fence, and then marks the sandbox's next command as well. A snapshot's children are not marked.
-
-**Still open.** A background job that belongs to no command, and whose connection a pause or a park resets, is reported to nobody. That needs a mark that is saved (KN-2).
-
-**Test.** `TestResettingAConnectionInterrupts` (sandbox). Without the fix neither the pause nor the fence interrupted the command.
-
-**Cost.** A command is interrupted even if the connection was idle or another process's, and also when its own client asked for the pause.
-
-**Attempts to break it.** None yet.
