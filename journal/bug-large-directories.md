@@ -18,6 +18,11 @@ half-read listing is listed from a table of its names.
 **Cost.** Not measured. A miss in a directory that is not cached decodes a page of about 500 entries. The listing of a directory with a kept order
 carries no attributes, so its files are looked up one by one, and are not warmed together.
 
-**Not fixed by this.** lazyfs still keeps about 300 bytes for each file that it has shown, until the tree is dropped, as overlayfs may ask for it by its node id.
+**A sibling,** found by reading: lazyfs kept about 300 bytes for every file that it had ever shown, in open trees and in up to 256 closed ones. Now, once those take half its heap, it drops the
+closed trees, lists directories without making nodes, and sweeps the files that the kernel has forgotten. It keeps those that may have been copied up, since overlayfs stores their node ids;
+every copy-up lists the original's extended attributes, which is how it knows. What is left is in proportion to the kernel's inodes, which sandboxes pay for.
+`TestTheServerForgetsFilesButNotTheOriginalsOfCopies` fails both without the sweep and without that exception.
+
+**Still unbounded for the host:** the table of names of a directory with a kept order, 32 bytes and the name for each entry, while a sandbox that has listed it runs.
 
 **Attempts to break it.** None yet.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -108,4 +109,27 @@ func TestACaptureWithoutMemoryStopsBeforeItTakesIt(t *testing.T) {
 	if !errors.Is(err, budget.ErrShort) || read.Load() > 0 {
 		t.Errorf("got %v after reading %d files", err, read.Load())
 	}
+}
+
+func TestTheServerForgetsFilesButNotTheOriginalsOfCopies(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "120KiB") // the server's, which then keeps about 200 files
+	h := newHost(t)
+	const count = 800
+	entries := emptyFiles(count)
+	for _, i := range []int{10, 710} {
+		entries[i].Ino, entries[i].Nlink = 110, 2
+	}
+	b := h.attach(must(snapshot.WriteDir(t.Context(), h.Sink, entries)))
+	b.write("000010", "through one of two names")
+	check(os.Chmod(b.path("000011"), 0o600), os.Rename(b.path("000012"), b.path("moved")))
+	want := b.list()
+	nodes := func() int { return must(h.Files.Stats(t.Context())).Nodes }
+	for deadline := time.Now().Add(time.Minute); nodes() > count/2; time.Sleep(10 * time.Millisecond) {
+		if b.dropInodes(); time.Now().After(deadline) {
+			t.Fatalf("the server keeps %d files that the kernel has forgotten", nodes())
+		}
+	}
+	compare(t, want, b.list())
+	b.dropInodes()
+	b.fork()
 }

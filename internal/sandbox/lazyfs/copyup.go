@@ -140,17 +140,30 @@ func (fs *filesystem) announceCopyUp(req *fuse.InHeader, up CopyUp) fuse.Status 
 
 var copyingCalls = []int{unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_CREAT, unix.SYS_TRUNCATE}
 
-// copiesContents reports whether a thread that awaits our answer is in a call that copies more than attributes up.
-func copiesContents(thread uint32) bool {
+var listingCalls = []int{unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_FLISTXATTR, unix.SYS_LISTXATTRAT}
+
+// A call is the system call that a thread is in. Its number is -1 if that cannot be known.
+type call struct {
+	nr   int
+	args [6]uint64
+}
+
+// copiesContents reports whether it copies more than attributes up.
+func (c call) copiesContents() bool {
+	return slices.Contains(copyingCalls, c.nr) && c.args[5] != Unreported
+}
+
+// callOf returns the call of a thread that awaits our answer.
+func callOf(thread uint32) call {
 	for pause := 10 * time.Microsecond; ; pause = min(2*pause, 10*time.Millisecond) {
 		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
 		if err != nil {
-			return false // it is dead, or outside our pid namespace
+			return call{nr: -1} // it is dead, or outside our pid namespace
 		}
 		var nr int
 		var args [6]uint64
 		if n, _ := fmt.Sscan(string(text), &nr, &args[0], &args[1], &args[2], &args[3], &args[4], &args[5]); n > 0 {
-			return slices.Contains(copyingCalls, nr) && args[5] != Unreported
+			return call{nr, args}
 		}
 		// It has not gone to sleep yet. time.Sleep would take a millisecond.
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(pause))), nil)

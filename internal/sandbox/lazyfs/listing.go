@@ -186,6 +186,10 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 				if slot == nil {
 					return
 				}
+				if fs.crowdedLocked() {
+					fs.noteChurnLocked()
+					continue
+				}
 				fillEntry(slot, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(page), int32(i)}, e), e)
 			}
 			n.dir.whole = n.dir.whole || page >= len(l.ends)-1

@@ -11,8 +11,8 @@
 //     records are equal. Content alone is not enough: overlayfs would take two
 //     equal files for links to one.
 //   - A directory belongs to one attachment, since a dentry has one parent.
-//   - A file keeps its node id while any attachment that has shown it is open:
-//     overlayfs stores the id in the upper layer.
+//   - A file that may have been copied up keeps its node id while any attachment
+//     that has shown it is open: overlayfs stores the id in the upper layer.
 //   - Chunks are read only through the locations of an open attachment. Those of
 //     a closed one may have been collected.
 //   - A request holds one page of a directory, however large that is.

@@ -31,6 +31,8 @@ type filesystem struct {
 	byName   map[string]*attachment
 	large    map[*node]*usage
 	closed   list.List // of *attachment, oldest first
+	churn    int       // since the last sweep
+	sweeping bool
 }
 
 // A listing is a directory as stored at one location. Any attachment that has
@@ -56,7 +58,7 @@ type dirKey struct {
 }
 
 // A node is an inode. A directory lives until the kernel forgets it, and a file
-// until it has no source either.
+// until it has no source either, or is swept.
 type node struct {
 	id      uint64
 	lookups uint64
@@ -67,6 +69,7 @@ type node struct {
 	ino     uint64
 	filled  moment // when a small file was last read or warmed, unless the kernel has forgotten it since
 	usual   bool   // it has ever been
+	copied  bool   // overlayfs may have stored its id
 	named   bool   // the client has been given a name for it
 }
 
@@ -167,6 +170,7 @@ func (fs *filesystem) newNodeLocked() *node {
 	fs.lastID++
 	n := &node{id: fs.lastID}
 	fs.nodes[n.id] = n
+	fs.noteChurnLocked()
 	return n
 }
 
@@ -191,6 +195,7 @@ func (fs *filesystem) Forget(id, lookups uint64) {
 	if n := fs.nodes[id]; n != nil {
 		if n.lookups -= lookups; n.lookups == 0 {
 			n.filled = 0
+			fs.noteChurnLocked()
 		}
 		fs.reapLocked(n)
 	}

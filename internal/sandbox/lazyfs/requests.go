@@ -158,7 +158,7 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 }
 
 func (fs *filesystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	if in.Offset == 0 && in.Whence == unix.SEEK_DATA && copiesContents(in.Pid) {
+	if in.Offset == 0 && in.Whence == unix.SEEK_DATA && callOf(in.Pid).copiesContents() {
 		if status := fs.beginCopy(&in.InHeader); !status.Ok() {
 			return status
 		}
@@ -203,7 +203,11 @@ func (fs *filesystem) GetXAttr(_ <-chan struct{}, req *fuse.InHeader, name strin
 }
 
 func (fs *filesystem) ListXAttr(_ <-chan struct{}, req *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
-	if copiesContents(req.Pid) {
+	call := callOf(req.Pid)
+	if !slices.Contains(listingCalls, call.nr) {
+		fs.noteCopy(req.NodeId)
+	}
+	if call.copiesContents() {
 		if status := fs.announceCopyUp(req, CopyUp{}); !status.Ok() {
 			return 0, status
 		}
