@@ -60,7 +60,7 @@ func Pull(ctx context.Context, reference string, login *Login, stored Stored) (i
 	if size := manifest.Config.Size; size < 0 || size > maxConfig {
 		return nil, nil, fmt.Errorf("the image's configuration claims %d bytes", size)
 	}
-	return stackLayers(img, stored, func() {})
+	return stackLayers(img, false, stored, func() {})
 }
 
 // transport keeps a registry's redirects away from a cloud's metadata server.
@@ -85,7 +85,7 @@ func openLayout(dir string, stored Stored, done func()) (io.ReadCloser, *api.Spe
 		done()
 		return nil, nil, fmt.Errorf("reading the OCI layout: %w", err)
 	}
-	return stackLayers(img, stored, done)
+	return stackLayers(img, true, stored, done)
 }
 
 // pickImage returns the first image for this platform, at most depth indexes down.
@@ -98,7 +98,11 @@ func pickImage(index v1.ImageIndex, depth int) (v1.Image, error) {
 		switch {
 		case entry.Platform != nil && !entry.Platform.Satisfies(platform):
 		case entry.MediaType.IsImage():
-			return index.Image(entry.Digest)
+			img, err := index.Image(entry.Digest)
+			if err != nil {
+				return nil, err
+			}
+			return img, checkDescription(img, entry.Digest)
 		case entry.MediaType.IsIndex() && depth > 0:
 			child, err := index.ImageIndex(entry.Digest)
 			if err != nil {
@@ -110,15 +114,35 @@ func pickImage(index v1.ImageIndex, depth int) (v1.Image, error) {
 	return nil, errors.New("it holds no image for " + platform.String())
 }
 
+// checkDescription compares an image's manifest and configuration with their digests, which a layout does not.
+func checkDescription(img v1.Image, digest v1.Hash) error {
+	manifest, err := img.Manifest()
+	if err != nil {
+		return err
+	}
+	for want, read := range map[v1.Hash]func() ([]byte, error){digest: img.RawManifest, manifest.Config.Digest: img.RawConfigFile} {
+		data, err := read()
+		if err != nil {
+			return err
+		}
+		if want.Algorithm == "sha256" && want.Hex != fmt.Sprintf("%x", sha256.Sum256(data)) {
+			return fmt.Errorf("the blob %s is damaged", want)
+		}
+	}
+	return nil
+}
+
 // stackLayers streams an image's layers, lowest first and without those that are stored, and calls done when it no longer needs them.
+// A local image's layers must be what its configuration says. A registry's are checked against its manifest as they are read.
 //
 // Whiteouts are left for Import to apply. Flattening here would take a second
 // pass to get hard links and linked directories right, and Import has the tree anyway.
-func stackLayers(img v1.Image, stored Stored, done func()) (io.ReadCloser, *api.Spec, error) {
+func stackLayers(img v1.Image, local bool, stored Stored, done func()) (io.ReadCloser, *api.Spec, error) {
 	spec, err := specOf(img)
 	var layers []v1.Layer
+	var digests []v1.Hash
 	if err == nil {
-		layers, err = img.Layers()
+		layers, digests, err = layersOf(img)
 	}
 	if err != nil {
 		done()
@@ -126,11 +150,24 @@ func stackLayers(img v1.Image, stored Stored, done func()) (io.ReadCloser, *api.
 	}
 	return stacked{pipeTar(func(w *tar.Writer) error {
 		defer done()
-		if err := copyLayers(w, layers, stored); err != nil || spec.Workdir == "" {
+		if err := copyLayers(w, layers, digests, local, stored); err != nil || spec.Workdir == "" {
 			return err
 		}
 		return writeRecord(w, workdirRecord, spec.Workdir)
 	})}, spec, nil
+}
+
+// layersOf also returns the digest that the configuration gives each layer. A layer's own DiffID may be computed from whatever bytes it has.
+func layersOf(img v1.Image) ([]v1.Layer, []v1.Hash, error) {
+	config, err := img.ConfigFile()
+	if err != nil {
+		return nil, nil, err
+	}
+	layers, err := img.Layers()
+	if err == nil && len(layers) != len(config.RootFS.DiffIDs) {
+		err = fmt.Errorf("the image has %d layers, and its configuration names %d", len(layers), len(config.RootFS.DiffIDs))
+	}
+	return layers, config.RootFS.DiffIDs, err
 }
 
 type stacked struct{ io.ReadCloser }
@@ -147,11 +184,8 @@ func writeRecord(w *tar.Writer, name, value string) error {
 
 // copyLayers names a chain only once all its layers have proved to be what the image says.
 // Otherwise a hostile image could put its files in place of another's.
-func copyLayers(w *tar.Writer, layers []v1.Layer, stored Stored) error {
-	digests, chains, err := chainsOf(layers)
-	if err != nil {
-		return err
-	}
+func copyLayers(w *tar.Writer, layers []v1.Layer, digests []v1.Hash, local bool, stored Stored) error {
+	chains := chainsOf(digests)
 	first := len(layers)
 	for first > 0 && (stored == nil || !stored(chains[first-1])) {
 		first--
@@ -167,7 +201,11 @@ func copyLayers(w *tar.Writer, layers []v1.Layer, stored Stored) error {
 		if err := copyLayer(w, layers[i], hash); err != nil {
 			return fmt.Errorf("layer %d of %d: %w", i+1, len(layers), err)
 		}
-		if proved = proved && digests[i] == fmt.Sprintf("sha256:%x", hash.Sum(nil)); !proved {
+		proved = proved && digests[i].String() == fmt.Sprintf("sha256:%x", hash.Sum(nil))
+		if !proved && local {
+			return api.Errorf(api.Invalid, "layer %d of %d is damaged: it does not have the digest %s", i+1, len(layers), digests[i])
+		}
+		if !proved {
 			continue
 		}
 		if err := writeRecord(w, chainRecord, chains[i]); err != nil {
@@ -177,19 +215,14 @@ func copyLayers(w *tar.Writer, layers []v1.Layer, stored Stored) error {
 	return nil
 }
 
-// chainsOf returns the digest that each layer claims, and the id of the chain that ends with it.
-func chainsOf(layers []v1.Layer) (digests, chains []string, err error) {
+// chainsOf returns the id of the chain that ends with each layer.
+func chainsOf(digests []v1.Hash) (chains []string) {
 	hash := sha256.New()
-	for _, layer := range layers {
-		digest, err := layer.DiffID()
-		if err != nil {
-			return nil, nil, err
-		}
+	for _, digest := range digests {
 		fmt.Fprintln(hash, digest)
-		digests = append(digests, digest.String())
 		chains = append(chains, hex.EncodeToString(hash.Sum(nil)))
 	}
-	return digests, chains, nil
+	return chains
 }
 
 // copyLayer also writes the layer's own bytes to hash.

@@ -95,7 +95,7 @@ func openArchive(file string, stored Stored) (io.ReadCloser, *api.Spec, error) {
 		if err != nil {
 			return nil, nil, fmt.Errorf("reading %s as a docker archive: %w", file, err)
 		}
-		return stackLayers(img, stored, func() {})
+		return stackLayers(img, true, stored, func() {})
 	}
 	r, err := open()
 	return r, plainSpec(), err
