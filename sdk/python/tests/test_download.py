@@ -31,14 +31,14 @@ async def test_a_link_that_appears_meanwhile_is_not_followed(box, tmp_path, monk
     outside, destination = tmp_path / "outside", tmp_path / "destination"
     outside.mkdir()
     await box.write("/out/directory/file", "the sandbox's")
-    read = type(box).read
+    read = type(box)._read_pieces
 
-    async def swap_and_read(*args, **kwargs):
+    def swap_and_read(*args, **kwargs):
         (destination / "directory").rmdir()
         (destination / "directory").symlink_to(outside)
-        return await read(*args, **kwargs)
+        return read(*args, **kwargs)
 
-    monkeypatch.setattr(type(box), "read", swap_and_read)
+    monkeypatch.setattr(type(box), "_read_pieces", swap_and_read)
     [outcome] = await asyncio.gather(box.download("/out", destination), return_exceptions=True)
     assert not os.listdir(outside) and isinstance(outcome, OSError)
 
@@ -63,3 +63,11 @@ async def test_holes_take_no_room(box, tmp_path):
     await box.download("/sparse", tmp_path / "sparse")
     assert (tmp_path / "sparse").read_bytes() == b"start\n".ljust(32 << 20, b"\0")
     assert (tmp_path / "sparse").stat().st_blocks * 512 < 8 << 20
+
+
+async def test_a_file_that_is_replaced_meanwhile_is_copied_whole(box, tmp_path):
+    await box.exec("for c in a b; do head -c 9M /dev/zero | tr '\\0' $c >/$c; done; ln /a /file")
+    await box.start("while :; do for c in b a; do ln /$c /new; mv /new /file; sleep 0.01; done; done")
+    for _ in range(8):
+        await box.download("/file", tmp_path / "file")
+        assert len(set((tmp_path / "file").read_bytes())) == 1 and (tmp_path / "file").stat().st_size == 9 << 20

@@ -212,13 +212,14 @@ def _stays_inside(target: str, depth: int) -> bool:
 
 
 async def _download_file(box: AsyncSandbox, source: str, create: Callable[[], IO[bytes]], mode: int) -> None:
-    data = await box.read(source, length=_PIECE)  # first, so that a missing file leaves nothing here
-    with create() as file:
-        while len(data) == _PIECE:
-            if data.count(0) == _PIECE:  # a hole costs the sandbox nothing, so it must not fill this disk
-                file.truncate(file.seek(_PIECE, os.SEEK_CUR))
-            else:
-                await asyncio.to_thread(file.write, data)
-            data = await box.read(source, offset=file.tell(), length=_PIECE)
-        await asyncio.to_thread(file.write, data)
-        os.fchmod(file.fileno(), mode & 0o755 | 0o600)
+    async with contextlib.aclosing(box._read_pieces(source)) as pieces:
+        data = await anext(pieces, None)  # first, so that a missing file leaves nothing here
+        with create() as file:
+            while data is not None:
+                # A hole costs the sandbox nothing, so it must not fill this disk.
+                if 0 < len(data) == data.count(0) and stat.S_ISREG(os.fstat(file.fileno()).st_mode):
+                    file.truncate(file.seek(len(data), os.SEEK_CUR))
+                else:
+                    await asyncio.to_thread(file.write, data)
+                data = await anext(pieces, None)
+            os.fchmod(file.fileno(), mode & 0o755 | 0o600)

@@ -5,7 +5,7 @@ from __future__ import annotations
 import base64
 import os
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncGenerator, Mapping, Sequence
 from contextlib import aclosing
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -137,19 +137,27 @@ class AsyncSandbox:
 
     async def read(self, path: str, *, offset: int = 0, length: int | None = None) -> bytes:
         """Returns a file's bytes."""
-        data, target, attempts = bytearray(), self._target(), self._transport.attempts()
-        while length is None or len(data) < length:
-            request = present(target=target, path=path, offset=offset + len(data), length=length and length - len(data))
+        data = bytearray()
+        async for piece in self._read_pieces(path, offset, length):
+            data += piece
+        return bytes(data)
+
+    async def _read_pieces(self, path: str, offset: int = 0, length: int | None = None) -> AsyncGenerator[bytes, None]:
+        """One stream reads one file, even if another takes its name meanwhile."""
+        done, target, attempts = 0, self._target(), self._transport.attempts()
+        while length is None or done < length:
+            request = present(target=target, path=path, offset=offset + done, length=length and length - done)
             try:
                 async with aclosing(self._transport.stream("Guest/ReadFile", request)) as pieces:
                     async for piece in pieces:
                         attempts.progressed()
                         target["generation"] = self._observe(piece) or target["generation"]
-                        data += base64.b64decode(piece.get("data", ""))
+                        data = base64.b64decode(piece.get("data", ""))
+                        done += len(data)
+                        yield data
                 break
             except Unavailable as error:
                 await attempts.failed(error)
-        return bytes(data)
 
     async def write(self, path: str, data: bytes | str, *, mode: int | None = None, user: str | None = None) -> None:
         """Creates or replaces a file, and its parents as needed."""

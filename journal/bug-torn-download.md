@@ -1,0 +1,18 @@
+# `download` joined two versions of a file
+
+**Ids:** CL-19. **Partly fixed.**
+
+**How it showed.** A file of over 4 MiB that was replaced whole during a download arrived as parts of both versions, 8 or 9 times in 10.
+
+**Cause.** Each piece was a call of its own, which opened the path again.
+
+**Fix.** A download is one stream, as `read` is, and the host keeps the file open for it.
+
+**Still open.** If that stream is cut by a fault or a pause, the SDKs and the gateway carry on at the same offset of whatever then has the name. A fix needs the file's identity
+in the protocol, and an inode number is not enough, as ext4 uses those again at once.
+
+**Test.** `test_a_file_that_is_replaced_meanwhile_is_copied_whole`, which failed without the fix.
+
+**Cost.** None known.
+
+**Attempts to break it.** None yet.
