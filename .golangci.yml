@@ -119,7 +119,7 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/devices
             - github.com/forkyard/forkyard/internal/image
         leaves:
-          files: ["**/internal/sandbox/{budget,cgroup,devices,egress,sockopt,tracee}/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/sandbox/{budget,cgroup,devices,egress,sockopt,spool,tracee}/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
@@ -314,7 +314,7 @@ formatters:
 
 run:
   allow-parallel-runners: true
-  build-tags: [ceph, stock]
+  build-tags: [ceph, known, stock]
 
 issues:
   max-same-issues: 0

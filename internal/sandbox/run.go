@@ -35,6 +35,8 @@ type run struct {
 	// capturedBytes is the size of the memory in its last capture. sparse says that it holds far more scratch than that.
 	capturedBytes uint64
 	sparse        atomic.Bool
+	// fenced says that its next thaw ends a fence.
+	fenced atomic.Bool
 }
 
 // launch makes the sandbox resident, with the processes of image if there is one.
@@ -89,7 +91,8 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	if r.processes, err = process.Open(j.PID(), r.memory); err != nil {
 		return err
 	}
-	j.WrapThaws(r.processes.HideFreeze)
+	j.WrapThaws(func(thaw func()) { s.hideFreeze(r, thaw) })
+	j.Network().OnFenceReset(func() { s.faultOfFence("its host could not reach etcd, and reset its outside connections") })
 	r.processes.SetFreezer(j)
 	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten, Filler: s.disk})
 	r.processes.ShowMachine(process.Machine{
@@ -100,7 +103,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		options.Reader = s.rt.cfg.Chunks
 		options.OpenMark = lazyfs.Unreported
 		options.StatDir = s.rt.cfg.Files.StatDir()
-		if streams, err = r.processes.Restore(ctx, image, options); err != nil {
+		if streams, err = s.restore(ctx, r, image, options); err != nil {
 			return err
 		}
 	}
@@ -115,7 +118,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	}
 	go func() {
 		s.watchLimit(r)
-		if s.current() == r && s.checkOverrun() == nil {
+		if s.current() == r && !s.processesDropped.Load() && s.checkOverrun() == nil {
 			why := "the sandbox's init was killed"
 			if j.Cgroup().OOMKills() > 0 {
 				why += ", and the sandbox had passed its own memory limit"
@@ -124,6 +127,26 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		}
 	}()
 	return nil
+}
+
+// restore lifts the limit on processes until the programs are about to run.
+func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, options process.RestoreOptions) (map[uint64]*os.File, error) {
+	if len(image.State) == 0 {
+		return nil, nil
+	}
+	const unlimited = 1 << 22
+	group := r.jail.Cgroup()
+	limit := group.MaxProcesses()
+	if err := group.SetProcesses(unlimited); err != nil {
+		return nil, err
+	}
+	options.Rebuilt = func() error {
+		if threads := group.Threads(); threads > limit && options.Occasion == process.Forking {
+			return api.Errorf(api.LimitExceeded, "the snapshot has %d processes and threads, and the limit is %d", threads-1, s.limits.Processes) // less init
+		}
+		return group.SetProcesses(limit)
+	}
+	return r.processes.Restore(ctx, image, options)
 }
 
 // memoryLimit is the sandbox's own, unless the host could never give it that
