@@ -1,14 +1,16 @@
-# Bad replies are taken for damage in the store
+# Bad replies were taken for damage in the store
 
-**Ids:** RS-6. It is open.
+**Ids:** RS-6.
 
-**How it shows.** A few short or corrupted replies from an intact store end sandboxes as `Corrupt`, or fail forks, even beside a sound endpoint.
+**How it showed.** Three seconds of short replies from an intact store ended sandboxes as `Corrupt`. One endpoint of two that flipped bits failed most cold forks.
 
-**Cause.** `blob/s3.go` checks where a range starts, but not that the body is as long. `cache/cache.go` believes two bad reads in a row, each from an endpoint that is
-picked at random.
+**Cause.** A reply was checked for where its range starts, but not for its length. Two bad reads in a row were believed, each from an endpoint picked at random.
 
-**Test.** Expected to fail:
-- `test_short_replies_end_no_sandbox` in [sdk/python/tests/bugs/test_bad_store.py](../sdk/python/tests/bugs/test_bad_store.py), run by `make known`
-- `test_one_endpoint_that_flips_bits_fails_no_fork` in [sdk/python/tests/bugs/test_bad_store.py](../sdk/python/tests/bugs/test_bad_store.py), run by `make known`; it depends on timing
+**Fix.** A reply must be as long as its `Content-Range` says, and that as long as was asked for, or reach the object's end. Otherwise the try has failed. After a bad hash the cache
+reads again with `blob.WithCheck`, which asks every endpoint until one gives the right bytes, and rests those that did not. Only two such rounds without them are damage.
 
-**Fix.** None has been tried yet.
+**Test.** `TestBadRepliesOfTheOnlyEndpointAreTriedAgain` and `TestDamageIsBelievedOnlyFromEveryEndpoint`, which failed without the fix, and two tests in sdk/python/tests/bugs/test_bad_store.py.
+
+**Cost.** True damage takes two reads from each endpoint to find. If every endpoint flips bits for longer than a reader's 300 ms of patience, that is still taken for damage.
+
+**Attempts to break it.** None yet.

@@ -11,7 +11,8 @@
 **Still open.** If that stream is cut by a fault or a pause, the SDKs and the gateway carry on at the same offset of whatever then has the name. A fix needs the file's identity
 in the protocol, and an inode number is not enough, as ext4 uses those again at once.
 
-**Test.** `test_a_file_that_is_replaced_meanwhile_is_copied_whole`, which failed without the fix.
+**Test.** `test_a_file_that_is_replaced_meanwhile_is_copied_whole`, which failed without the fix. For what is open, `test_download_does_not_join_two_versions_across_a_cut`
+in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py) is expected to fail.
 
 **Cost.** None known.
 

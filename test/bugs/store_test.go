@@ -9,7 +9,6 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
@@ -28,9 +27,6 @@ func withColdFile(t *testing.T, c *clustertest.Cluster, size string) *client.San
 
 // For five seconds a proxy in front of the store has no backend. Some say 503 then, and some 404.
 func TestAProxysNotFoundIsAnOutage(t *testing.T) {
-	if knownbug.Shows(t, "PR-4", `after a plain 404`) {
-		return
-	}
 	store := newBucket().listen(t)
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "512MiB", "--store", store.url).AcceptInterrupted()
 	for _, status := range []int{http.StatusServiceUnavailable, http.StatusNotFound} { // the first is the control

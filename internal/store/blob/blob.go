@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// ErrNotFound is the store's own answer that an object does not exist.
+// ErrNotFound is the store's own answer that an object does not exist, which no endpoint that answers has gainsaid.
 var ErrNotFound = errors.New("object not found")
 
 // ToEnd, as the length of a Get, asks for the rest of the object.
@@ -27,6 +27,13 @@ type Store interface {
 	List(ctx context.Context, prefix string, fn func(Info) error) error
 	// Delete removes an object, if it exists.
 	Delete(ctx context.Context, name string) error
+}
+
+type checkKey struct{}
+
+// WithCheck has a Get ask all of the store's endpoints before it returns bytes for which isRight is false.
+func WithCheck(ctx context.Context, isRight func([]byte) bool) context.Context {
+	return context.WithValue(ctx, checkKey{}, isRight)
 }
 
 // Info describes an object.

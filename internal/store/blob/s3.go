@@ -153,15 +153,27 @@ func explainTLS(err error) error {
 
 func errorCode(err error) string { return minio.ToErrorResponse(err).Code }
 
-// isFinal reports whether err is the store's considered answer, which another try would only repeat.
+// errRejected is an endpoint's answer that has failed the caller's check.
+var errRejected = errors.New("the bytes are not the expected ones")
+
+// isFinal reports whether err is an endpoint's considered answer, which another try there would only repeat.
 func isFinal(err error) bool {
 	switch e := minio.ToErrorResponse(err); {
+	case errors.Is(err, errRejected):
+		return true
+	case e.StatusCode == http.StatusNotFound && e.XMLName.Local != "Error":
+		return false // a proxy's, for which minio has made up NoSuchKey
 	case e.StatusCode == http.StatusRequestTimeout, e.StatusCode == http.StatusTooManyRequests,
 		e.Code == "RequestTimeout", e.Code == "BadDigest", e.Code == "IncompleteBody", e.Code == "OperationAborted":
 		return false
 	default:
 		return e.StatusCode >= 400 && e.StatusCode < 500
 	}
+}
+
+// isAboutObject tells a refusal that says something of an object from one of a key or a clock.
+func isAboutObject(err error) bool {
+	return errors.Is(err, errRejected) || errorCode(err) == minio.NoSuchKey
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
@@ -215,9 +227,15 @@ func (s *s3Store) Get(ctx context.Context, name string, off, n int64) ([]byte, e
 		limit, expected = maxObjectSize, 4<<20
 	}
 	data, err := call(ctx, s.endpoints, s.reads, expected, func(ctx context.Context, c *minio.Core) ([]byte, error) {
-		return s.read(ctx, c, name, off, limit)
+		data, err := s.read(ctx, c, name, off, limit)
+		if isRight, ok := ctx.Value(checkKey{}).(func([]byte) bool); ok && err == nil && !isRight(data) {
+			err = errRejected
+		}
+		return data, err
 	})
-	if errorCode(err) == minio.NoSuchKey {
+	if errors.Is(err, errRejected) {
+		err = nil
+	} else if errorCode(err) == minio.NoSuchKey {
 		err = ErrNotFound
 	}
 	return data, describe("get", name, err)
@@ -234,12 +252,22 @@ func (s *s3Store) read(ctx context.Context, c *minio.Core, name string, off, lim
 		return nil, err
 	}
 	defer body.Close()
-	if info.Size < 0 || off > 0 && info.Size > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", off)) {
+	if !isWholeRange(header.Get("Content-Range"), info.Size, off, max(limit, 1)) {
 		return nil, errors.New("the reply is not the range that was asked for")
 	}
 	data := make([]byte, min(info.Size, limit))
 	_, err = io.ReadFull(&watchedReader{ctx: ctx, body: body}, data)
 	return data, err
+}
+
+// isWholeRange reports whether a reply of that length has all that its object has of n bytes from off.
+func isWholeRange(contentRange string, length, off, n int64) bool {
+	if contentRange == "" || length < 0 { // the whole object
+		return length == 0 || length > 0 && off == 0
+	}
+	var first, last, size int64
+	_, err := fmt.Sscanf(contentRange, "bytes %d-%d/%d", &first, &last, &size)
+	return err == nil && first == off && length == last-first+1 && length >= min(n, size-off)
 }
 
 func (s *s3Store) List(ctx context.Context, prefix string, fn func(Info) error) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	maxBackoff = 2 * time.Second
 	// endpointRest is how long an endpoint that failed, or was overtaken, is passed over.
 	endpointRest = 5 * time.Second
+	// awayAfter is how many of a call's tries an endpoint must fail before another's refusal is believed without it.
+	awayAfter = 3
 
 	// A try is late at lateFactor times the recent mean. Each success earns a tenth of a hedge, so that hedging
 	// cannot add much to the load of a store that is slow for everybody. A large request pays the square of its
@@ -48,15 +51,15 @@ type endpoints struct {
 	all []*endpoint
 }
 
-// pick returns an endpoint at random, avoiding last and those at rest if it can. One whose rest is over gets a single
-// request, and rests on unless it answers.
-func (es *endpoints) pick(last *endpoint) *endpoint {
+// pick returns an endpoint at random from those that have not refused, avoiding last and those at rest if it can.
+// One whose rest is over gets a single request, and rests on unless it answers.
+func (es *endpoints) pick(last *endpoint, refused map[*endpoint]bool) *endpoint {
 	es.mu.Lock()
 	defer es.mu.Unlock()
 	now, fallback := time.Now(), last
 	for _, i := range rand.Perm(len(es.all)) {
 		switch e := es.all[i]; {
-		case e == last:
+		case e == last || refused[e]:
 		case e.resting.IsZero():
 			return e
 		case e.resting.Before(now):
@@ -138,6 +141,7 @@ func (p *pace) spend(cost float64) bool {
 }
 
 // call runs try, which moves about size bytes and is safe to repeat, until the store answers. At most two run at once.
+// One endpoint may be broken in any way, so a refusal is the answer only once each of the others has refused too, or is away.
 func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try func(context.Context, *minio.Core) (T, error)) (T, error) {
 	ctx, cancel := untilSilent(ctx, callTimeout, errSilent)
 	defer cancel()
@@ -155,6 +159,9 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 		last    *endpoint
 		patient *attempt // the try that waits as long as a slow store may need
 		lastErr error
+		refusal *attempt
+		refused = map[*endpoint]bool{}
+		failed  = map[*endpoint]int{}
 		units   = time.Duration(1 + size/sizeUnit)
 		cost    = min(float64(units*units), maxHedges)
 		timeout = tryTimeout
@@ -195,7 +202,7 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 			} else {
 				patient = a
 			}
-			last = es.pick(last)
+			last = es.pick(last, refused)
 			a.endpoint, running[a] = last, true
 			go func() {
 				ctx, cancel := untilSilent(ctx, limit, context.DeadlineExceeded)
@@ -207,7 +214,10 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 
 		case a := <-ended:
 			delete(running, a)
-			if a.err == nil || isFinal(a.err) {
+			if a.err == nil {
+				for e := range refused {
+					es.judge(e, false)
+				}
 				for other := range running {
 					if other.began.Before(a.began) {
 						es.judge(other.endpoint, false)
@@ -216,12 +226,26 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 				}
 				es.judge(a.endpoint, true)
 				p.observe(time.Since(a.began) / units)
-				return a.value, a.err
+				return a.value, nil
 			}
-			if ctx.Err() == nil {
+			if ctx.Err() != nil {
+				continue
+			}
+			if isFinal(a.err) {
+				es.judge(a.endpoint, true)
+				p.observe(time.Since(a.began) / units)
+				next.Reset(0)
+				if refused[a.endpoint] = true; refusal == nil || !isAboutObject(refusal.err) {
+					refusal = a
+				}
+			} else {
+				failed[a.endpoint]++
 				es.judge(a.endpoint, false)
 				next.Reset(rand.N(backoff))
 				lastErr, timeout, backoff = a.err, min(2*timeout, maxTryTimeout), min(2*backoff, maxBackoff)
+			}
+			if refusal != nil && !slices.ContainsFunc(es.all, func(e *endpoint) bool { return !refused[e] && failed[e] < awayAfter }) {
+				return refusal.value, refusal.err
 			}
 		}
 	}

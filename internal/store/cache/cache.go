@@ -48,7 +48,7 @@ const (
 	// decodedGrowth is about how much larger a node is in memory than as bytes.
 	decodedGrowth = 6
 	entryOverhead = 200
-	// storeTries is how often the store must give bad bytes before they are believed: a network can flip bits too.
+	// storeTries is how often all of the store's endpoints must give bad bytes before they are believed: a network can flip bits too.
 	storeTries = 2
 )
 
@@ -194,9 +194,9 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 				return data, nil
 			}
 		}
-		f = c.start(recordOf(ref), withLead(ref), anySource)
+		f = c.start(recordOf(ref), withLead(ref), nil)
 	}
-	for bad := 0; ; f = c.start(recordOf(ref), recordOf(ref), storeOnly) {
+	for bad := 0; ; f = c.start(recordOf(ref), recordOf(ref), &ref) {
 		f.promote()
 		if err := f.wait(ctx); err != nil {
 			return nil, err
@@ -207,7 +207,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 		}
 		c.count(func(s *Stats) { s.Rejected++ })
 		c.flights.remove(f)
-		if !f.fromPeers {
+		if f.doubted != nil && *f.doubted == ref {
 			if bad++; bad == storeTries {
 				return nil, fmt.Errorf("%s at %d: %w", ref.Pack, ref.Offset, err)
 			}

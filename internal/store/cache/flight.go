@@ -1,10 +1,13 @@
 package cache
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
 
+	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
@@ -26,16 +29,11 @@ func withLead(ref pack.Ref) span {
 	return s
 }
 
-type source int
-
-const (
-	anySource source = iota
-	storeOnly
-)
-
 // flight is one fetch, shared by all who want its bytes. It outlives the caller that started it.
 type flight struct {
 	span
+	// doubted is the chunk that it fetches, if that has had a bad hash. It then asks no peer, and if need be every endpoint of the store.
+	doubted *pack.Ref
 	promote func()          // says that somebody is waiting for it
 	urgent  <-chan struct{} // closed by promote
 	done    chan struct{}   // closed once the fields below are set
@@ -122,36 +120,38 @@ func (fs *flights) drop(goes func(pack.ID) bool) {
 }
 
 // start returns a flight that covers need, starting one for want if there is none.
-func (c *Cache) start(need, want span, from source) *flight {
+func (c *Cache) start(need, want span, doubted *pack.Ref) *flight {
 	c.flights.mu.Lock()
 	defer c.flights.mu.Unlock()
 	f := c.flights.findLocked(need)
 	if f == nil {
-		f = c.startLocked(want, from)
+		f = c.startLocked(want, doubted)
 	}
 	return f
 }
 
 // startLocked starts a flight, as a prefetch until it is promoted. The caller holds flights.mu.
-func (c *Cache) startLocked(s span, from source) *flight {
+func (c *Cache) startLocked(s span, doubted *pack.Ref) *flight {
 	urgent := make(chan struct{})
-	f := &flight{span: s, urgent: urgent, promote: sync.OnceFunc(func() { close(urgent) }), done: make(chan struct{})}
+	f := &flight{span: s, doubted: doubted, urgent: urgent, promote: sync.OnceFunc(func() { close(urgent) }), done: make(chan struct{})}
 	c.flights.byPack[s.pack] = append(c.flights.byPack[s.pack], f)
-	go c.fly(f, from)
+	go c.fly(f)
 	return f
 }
 
-func (c *Cache) fly(f *flight, from source) {
+func (c *Cache) fly(f *flight) {
 	// Prefetches queue here, and so can never take all the store's slots, nor stand in line before a demand.
 	select {
 	case c.prefetchSlots <- struct{}{}:
 		defer func() { <-c.prefetchSlots }()
 	case <-f.urgent:
 	}
-	if from == anySource {
-		f.data, f.fromPeers = c.readPeers(f.span)
-	}
-	if !f.fromPeers {
+	if f.doubted != nil {
+		f.data, f.err = c.readStoreIn(blob.WithCheck(context.Background(), func(record []byte) bool {
+			_, err := chunk.Decode(f.doubted.Hash, bytes.Clone(record))
+			return err == nil
+		}), f.span)
+	} else if f.data, f.fromPeers = c.readPeers(f.span); !f.fromPeers {
 		f.data, f.err = c.readStore(f.span)
 	}
 	if f.err != nil || c.mirror.write(f.pack, f.from, f.data) {
@@ -163,11 +163,13 @@ func (c *Cache) fly(f *flight, from source) {
 }
 
 // readStore has no deadline of its own: the store bounds its tries, and each waiter has a context.
-func (c *Cache) readStore(s span) ([]byte, error) {
+func (c *Cache) readStore(s span) ([]byte, error) { return c.readStoreIn(context.Background(), s) }
+
+func (c *Cache) readStoreIn(ctx context.Context, s span) ([]byte, error) {
 	c.storeSlots <- struct{}{}
 	defer func() { <-c.storeSlots }()
 	progress := c.storeReads.begin()
-	data, err := c.store.Get(progress.Watch(context.Background()), s.pack.String(), s.from, s.size())
+	data, err := c.store.Get(progress.Watch(ctx), s.pack.String(), s.from, s.size())
 	c.storeReads.end(progress, err)
 	if err != nil {
 		c.count(func(s *Stats) { s.StoreFailures++ })

@@ -41,7 +41,7 @@ func (c *Cache) PrefetchWhole(ids []pack.ID) {
 		}
 		c.flights.mu.Lock()
 		if len(c.flights.byPack[id]) == 0 {
-			c.startLocked(span{id, 0, pack.Size}, anySource)
+			c.startLocked(span{id, 0, pack.Size}, nil)
 		}
 		c.flights.mu.Unlock()
 	}
@@ -85,7 +85,7 @@ func (c *Cache) fetch(refs []pack.Ref) []*flight {
 		missing = c.mirror.missing(missing)
 		c.flights.mu.Lock()
 		for _, s := range coalesce(c.joinLocked(missing, &flights)) {
-			flights = append(flights, c.startLocked(s, anySource))
+			flights = append(flights, c.startLocked(s, nil))
 		}
 		c.flights.mu.Unlock()
 		wanted = wanted[n:]

@@ -20,7 +20,6 @@ def saved_keeper(yard):
         return box.exec(ASK).stdout.strip(), box.snapshot()
 
 
-@pytest.mark.bug("RS-6", "after 3 s of short replies: (Corrupt|SandboxLost)")
 def test_short_replies_end_no_sandbox(cluster):
     store = Endpoint({})
     yard = cluster.start("--store", url(store))
@@ -33,7 +32,6 @@ def test_short_replies_end_no_sandbox(cluster):
     assert verdict(box.exec, ASK, timeout=60) == total
 
 
-@pytest.mark.bug("RS-6", "beside a sound endpoint: .*Corrupt", sometimes=True)
 def test_one_endpoint_that_flips_bits_fails_no_fork(cluster):
     objects = {}
     bad = Endpoint(objects)

@@ -1,5 +1,6 @@
 """What the SDKs, Forkyard's and E2B's, tell their callers."""
 
+import asyncio
 import contextlib
 import os
 import signal
@@ -10,7 +11,8 @@ import warnings
 import pytest
 from e2b import Sandbox, SandboxException, Template, TimeoutException
 
-from forkyard import Client, ForkyardError, Invalid, SandboxLost
+from forkyard import Client, ForkyardError, Invalid, SandboxLost, Unavailable
+from forkyard._transport import Transport
 
 from .rig import BINARY, answer, background, control, expect, outcome, until, verdict
 
@@ -110,16 +112,25 @@ def test_a_resume_gets_a_connection(cluster):
     expect("with every connection waiting for it", resume_beside(4), "done")
 
 
-@known
-@pytest.mark.bug("CL-19", "versions in one download: 2", sometimes=True)
-def test_download_does_not_join_two_versions(yard, tmp_path):
+@pytest.mark.bug("CL-19", "versions in one download: 2")
+def test_download_does_not_join_two_versions_across_a_cut(yard, tmp_path, monkeypatch):
     box = yard.create("base", memory_mb=256)
     box.exec("for c in a b; do head -c 9M /dev/zero | tr '\\0' $c >/$c; done; ln /a /file")
-    box.start("while :; do for c in b a; do ln /$c /new; mv /new /file; sleep 0.01; done; done")
-    for _ in range(10):
-        with contextlib.suppress(ForkyardError):
-            box.download("/file", tmp_path / "file")
-            expect("versions in one download", len(set((tmp_path / "file").read_bytes())), 1)
+    stream, cuts = Transport.stream, []
+
+    async def cut_once(transport, method, *args, **options):
+        async with contextlib.aclosing(stream(transport, method, *args, **options)) as pieces:
+            async for piece in pieces:
+                yield piece
+                if method == "Guest/ReadFile" and not cuts:
+                    cuts.append(piece)
+                    await asyncio.to_thread(box.exec, "mv /b /file")
+                    raise Unavailable("the stream is cut")
+
+    monkeypatch.setattr(Transport, "stream", cut_once)
+    with contextlib.suppress(ForkyardError):
+        box.download("/file", tmp_path / "file")
+        expect("versions in one download", len(set((tmp_path / "file").read_bytes())), 1)
 
 
 @pytest.mark.bug("CL-20", "a negative length gives: b''")

@@ -66,7 +66,6 @@ def imported(yard, directory, script, **options):
     return verdict(yard.create("it").exec, script, **options)
 
 
-@pytest.mark.bug("RS-7", "with a changed byte: assert answer != 42")
 def test_a_damaged_layer_is_refused(yard, tools, tmp_path):
     sound = layer({"name": "check.py", "data": b"assert answer == 42\n"})
     blob_of(layout(tmp_path, it=[tools, sound]), sound).write_bytes(sound.replace(b"== 42", b"!= 42"))

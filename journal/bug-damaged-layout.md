@@ -1,16 +1,0 @@
-# A damaged OCI layout was imported without an error
-
-**Ids:** RS-7.
-
-**How it showed.** A changed byte in an uncompressed layer reached the sandbox, and a layer cut short lost its last files.
-
-**Cause.** Nothing checked a layout's blobs. The digest that a layer was compared with was computed from the same bytes, and a mismatch only kept its chain from being named.
-
-**Fix.** The digests come from the image's configuration. For a layout or a `docker save` archive a mismatch fails the import as `Invalid`. A layout's manifest and configuration are
-compared with their digests too. A registry's blobs were already checked as they are read.
-
-**Test.** `TestADamagedLayoutIsNotImported`; without the fix all three kinds of damage were imported.
-
-**Cost.** A local image whose configuration has wrong `diff_ids`, which Docker refuses too, is refused.
-
-**Attempts to break it.** None yet.
