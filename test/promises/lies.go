@@ -110,15 +110,14 @@ func stall(disk string) breaker {
 	}
 }
 
-// fail has the loop device of a host's disk give EIO beyond its first MiB. Only replace mends that.
+// fail shuts a host's file system down, so that all its reads and writes give EIO. Only replace mends that.
+// Shrinking its device instead makes ext4 retry for ever, in processes that nothing can kill.
 func fail(disk string) breaker {
+	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN
 	return func() func() {
-		device, err := os.Open(shell(`findmnt -no SOURCE "$1"`, disk))
+		root, err := os.Open(disk)
 		must(err)
-		info, err := unix.IoctlLoopGetStatus64(int(device.Fd()))
-		must(err)
-		info.Sizelimit = 1 << 20
-		must(errors.Join(unix.IoctlLoopSetStatus64(int(device.Fd()), info), device.Close()))
+		must(errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), shutdown, noLogFlush), root.Close()))
 		return func() {}
 	}
 }

@@ -37,8 +37,9 @@ func python(args, promise string, limits *api.Limits) program {
 
 var (
 	blockedWrite = python("blocked_write", "P9", nil)
+	workers      = python("pool anonymous 32 7", "P91", &api.Limits{MemoryMb: 160})
 	programs     = []program{
-		python("pool anonymous 32 7", "P91", &api.Limits{MemoryMb: 160}),
+		workers,
 		python("pool file 32 7", "P91", &api.Limits{MemoryMb: 160}),
 		{"refill", "/kit/refill", "", nil},
 		python("mapped_again", "P9", nil),
@@ -259,8 +260,9 @@ func (l *load) shaken(rng *rand.Rand, name string) {
 					l.batch(b, b.call(how))
 				}
 			}
+			l.batch(b, b.call("park")) // no call follows, so the sandbox must wake by itself
 		})
-		time.AfterFunc(3*time.Second, stop) // the last move must be one that the command gets over by itself
+		time.AfterFunc(3*time.Second, stop)
 		for began := l.now(); l.grade(b, commands[name]).Err == "" && l.now()-began < 3; {
 		}
 		moves.Wait()
@@ -274,7 +276,7 @@ func (l *load) attached(*rand.Rand) {
 		defer l.destroy(b)
 		s, start := l.SandboxAt(b.id, 1), b.call("start")
 		l.do(start, func(ctx context.Context) error {
-			_, err := s.Exec(ctx, &api.ExecRequest{Target: start.target(), Script: "until [ -e /go ]; do sleep 0.1; done; seq 3000; touch /gone", Background: true}, client.Output{})
+			_, err := s.Exec(ctx, &api.ExecRequest{Target: start.target(), Script: "until [ -e /go ]; do sleep 0.1; done; touch /gone; exit 7", Background: true}, client.Output{})
 			return err
 		})
 		ok := start.Err == ""
@@ -285,10 +287,10 @@ func (l *load) attached(*rand.Rand) {
 			return
 		}
 		c := b.call("graded")
-		c.For, c.Want = "P83", numbered(3000)
+		c.For, c.Want = "P83", "7"
 		l.do(c, func(ctx context.Context) error {
 			res, err := s.Attach(ctx, start.Key, client.Output{})
-			c.Got = shortened(string(res.Stdout))
+			c.Got = fmt.Sprint(res.Exit.GetCode())
 			return api.Uninterrupted(err)
 		})
 	}

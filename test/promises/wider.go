@@ -28,6 +28,11 @@ var wider = []scene{
 				t.end()
 			})
 		}
+		all = append(all, func(rng *rand.Rand) { // once they are offloaded, they share nothing more
+			t := s.begin(workers, "")
+			t.travel(rng, "snapshot", "park", "pause", "fork")
+			t.end()
+		})
 		for _, name := range []string{"large output", "spliced output", "late output", "loopback requests", "loopback requests"} {
 			all = append(all, func(rng *rand.Rand) { s.shaken(rng, name) })
 		}
@@ -80,12 +85,12 @@ var wider = []scene{
 	}},
 	{"a flood of output", true, func(s *stage, _ *rand.Rand, h *rig.Node) {
 		s.beside(h, "a flood of output", func() {
-			end, flood := s.now()+15, task{"P82", "head -c 7M /dev/zero", ample, shortened(string(make([]byte, 7<<20)))}
+			flood := task{"P82", "head -c 7M /dev/zero", ample, shortened(string(make([]byte, 7<<20)))}
 			boxes := s.fork(&Call{Op: "fork", Snap: s.kit, Count: 32, Host: h.Name}, 60, nil)
 			var writers []func()
 			for some := range slices.Chunk(boxes, 8) {
 				writers = append(writers, func() {
-					for i := 0; s.now() < end && s.grade(some[i%len(some)], flood).Err == ""; i++ {
+					for i := 0; i < 5*len(some) && s.grade(some[i%len(some)], flood).Err == ""; i++ {
 					}
 				})
 			}
@@ -127,7 +132,7 @@ var wider = []scene{
 		for _, lie := range []string{"a page", "short bodies", "flipped bits at one endpoint", "denials at one endpoint"} {
 			const write, read = "head -c 8M /dev/urandom | tee /cold | md5sum >/sum", "md5sum </cold | cmp - /sum; printf $?"
 			check, boxes := task{"P7", read, ample, "0"}, slices.Concat(s.fresh(lie, h.Name, nil), s.fresh(lie, h.Name, nil))
-			if len(boxes) < 2 || s.run(boxes[0].call("prepare"), write).Err+s.run(boxes[1].call("prepare"), write).Err != "" {
+			if len(boxes) < 2 || s.run(boxes[0].call("prepare"), write).Err != "" {
 				s.destroy(boxes...)
 				continue
 			}
@@ -137,17 +142,23 @@ var wider = []scene{
 			back.Host = h.Name
 			s.batch(reader, back)
 			s.evict("")
+			if warm := s.snapshot(boxes[1].call("snapshot")); warm.Err == "" { // so that the next capture has nothing to read
+				s.delete(warm.Snap)
+			}
+			written := s.run(boxes[1].call("prepare"), write).Err == ""
 			together(func() { s.fault("bad replies", h, harmless, liar.tell(lie), sleep(4)) },
 				func() { sleep(0.2)(); s.grade(reader, check) }, func() { sleep(0.2)(); s.snapshot(saver) })
-			if s.destroy(boxes...); saver.Err == "" {
-				s.evict("")
-				for _, b := range s.fork(&Call{Op: "fork", For: "P1", Program: lie, Snap: saver.Snap, Count: 1}, 20, nil) {
-					b.program, check.promise = lie, "P1"
-					s.grade(b, check)
-					s.destroy(b)
-				}
-				s.delete(saver.Snap)
+			if s.destroy(boxes...); saver.Err != "" {
+				continue
 			}
+			s.evict("")
+			for _, b := range s.fork(&Call{Op: "fork", For: "P1", Program: lie, Snap: saver.Snap, Count: 1}, 20, nil) {
+				if b.program, check.promise = lie, "P1"; written {
+					s.grade(b, check)
+				}
+				s.destroy(b)
+			}
+			s.delete(saver.Snap)
 		}
 		s.evict("")
 		s.fault("shut down", h, harmless, liar.tell("denials at one endpoint"), func() { s.restart(h) })
@@ -229,14 +240,13 @@ func (s *stage) refusal() {
 
 // earning fills a sandbox's own limit with memory that no kill frees.
 func (s *stage) earning() {
-	const script = `python3 -Sc 'import ctypes
-libc = ctypes.CDLL(None); libc.shmat.restype = ctypes.c_void_p
-while True: at = libc.shmat(libc.shmget(0, 1 << 16, 0o1600), None, 0); ctypes.memset(at, 1, 1 << 16); libc.shmdt(ctypes.c_void_p(at))'`
+	script := "for i in $(seq 50); do /kit/segments & done; wait"
 	for _, b := range s.fresh("shared segments", "", &api.Spec{Limits: &api.Limits{MemoryMb: 64}}) {
-		for range 8 {
+		for range 20 {
 			c := b.call("offend")
 			c.Limit = ample
 			s.run(c, script)
+			script = "exec /kit/segments"
 			if s.expect("P55", "whether a sandbox that fills its own memory earns an excuse "+c.Msg, false, c.Interrupted || c.Err == "SANDBOX_LOST"); c.Err == "SANDBOX_LOST" {
 				break
 			}

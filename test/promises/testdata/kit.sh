@@ -2,6 +2,11 @@
 set -e
 cd /kit
 gcc -O1 -o refill refill.c
+gcc -static -include string.h -include sys/shm.h -xc -o segments - <<'END'
+int main(void) {
+	for (;;) shmdt(memset(shmat(shmget(0, 1 << 16, 0600), 0, 0), 1, 1 << 16));
+}
+END
 library() { echo "$2 char *get(void) { return table; }" | gcc -shared -fPIC -xc -o "$1" -; }
 library large.so 'char table[1 << 20] = {[0 ... (1 << 20) - 1] = 7};'
 library other.so 'char table[1 << 20] = {[0 ... (1 << 20) - 1] = 9};'
