@@ -38,11 +38,22 @@ func inherit(t *testing.T, y *yard) (b box, run string) {
 }
 
 var copyUpTests = map[string]func(*testing.T, *yard){
+	"LoadedLibrariesKeepTheirBytes": testLoadedLibrariesKeepTheirBytes,
 	"ReadersSeeWritesToInheritedFiles": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)
 		for _, name := range []string{"mappings", "descriptors", "locks", "traced", "ticking", "attributes"} {
 			b.sh(run + name)
 		}
+	},
+	"SignalsFailNoFirstWrite": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.sh(run + "signalled")
+	},
+	"AMoveDuringAFirstWriteKeepsTheSignalMask": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.must(&api.ExecRequest{Target: key("writer"), Background: true, Script: run + "shielded >said; cat said"})
+		b.sh("until [ -s /w/said ]; do sleep 0.001; done")
+		equal(t, b.move(y).attach("writer").out(), "copying\nset()\n")
 	},
 	"MappingsSeeWritesAfterAForkAndThroughTheAPI": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)

@@ -32,6 +32,9 @@ type RestoreOptions struct {
 	// that, or each of their faults would ask the store again for what is on its way.
 	WorkingSet []snapshot.Hint
 	Fetched    func() (guesses []snapshot.Hint)
+	// Rebuilt, if set, is called last, before any program runs. Until then a restore has more processes than the Image:
+	// a stand-in for each leader that is dead, and helpers.
+	Rebuilt func() error
 }
 
 // An Occasion says who else may use an Image's memory, which decides what is shared and what is loaded at once.
@@ -58,7 +61,9 @@ type restorer struct {
 	initKernel []tracee.Mapping // its vDSO and the like
 	limits     []uint64         // its hard limits
 	layouts    map[int32]*layout
-	deltaBytes int64 // read so far
+	deltaBytes int64  // read so far
+	used       []span // the addresses of init and of every process
+	templates  span   // where init has those, if any
 	// passed are the descriptors that init has been given: the bases by their blobs' numbers, and some others.
 	passed  map[uint32]int
 	sources map[uint32]*pager.Source // the shared blobs, by their numbers
@@ -118,6 +123,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	if err := s.gate.enter(ctx); err != nil {
 		return nil, err
 	}
+	s.gate.noteCaughtAll(true)
 	tracer := tracee.NewTracer()
 	defer s.gate.leave(tracer.Close) // which starts the programs
 	s.ownCalls.Store(true)
@@ -168,6 +174,9 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.files.Begin(init.forFiles()); err != nil {
 		return nil, err
 	}
+	if err := r.mapTemplates(init); err != nil {
+		return nil, fmt.Errorf("memory that processes share: %w", err)
+	}
 	// Leaders that are dead stand in for a little longer, as a socket may remember them.
 	last := len(steps)
 	for last > 0 && steps[last-1].kind == reap {
@@ -206,6 +215,7 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.each(r.finishProcess); err != nil {
 		return external, err
 	}
+	r.dropTemplates(init.batch)
 	for _, fd := range r.passed {
 		init.batch.Call(unix.SYS_CLOSE, fd)
 	}
@@ -217,6 +227,9 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	}
 	defer phase.Enter(r.ctx, phase.Fetch)()
 	<-warmed
+	if r.options.Rebuilt != nil {
+		return external, r.options.Rebuilt()
+	}
 	return external, nil
 }
 
@@ -272,13 +285,15 @@ func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 	if err != nil {
 		return err
 	}
-	var avoid []span
+	for _, m := range mappings {
+		r.used = append(r.used, m.Range)
+	}
 	for _, p := range r.state.Processes {
 		for _, area := range p.GetMemory().GetAreas() {
-			avoid = append(avoid, span{Start: area.Start, End: area.End})
+			r.used = append(r.used, span{Start: area.Start, End: area.End})
 		}
 	}
-	scratch, err := tracee.Install(thread, mappings, avoid...)
+	scratch, err := tracee.Install(thread, mappings, r.used...)
 	if err != nil {
 		return err
 	}
@@ -353,7 +368,7 @@ func (r *restorer) loadProcess(p *state.Process, t *task) error {
 		return err
 	}
 	b := t.batch
-	setLandmarks(b, p.Memory, r.files.FD(p.Exe))
+	r.files.Execute(b, p.Exe, func(exe int) { setLandmarks(b, p.Memory, exe) })
 	setLoginUID(b, p)
 	if !r.isInitRoot(p.Root) {
 		b.Call(unix.SYS_FCHDIR, r.files.FD(p.Root))
@@ -406,7 +421,7 @@ func (r *restorer) finishProcess(p *state.Process, t *task) error {
 			for _, info := range p.Pending {
 				b.Call(unix.SYS_RT_SIGQUEUEINFO, p.Pid, signalOf(info), info).Label("pending signal")
 			}
-			if err := setTimers(b, p.Timers, r.clocks); err != nil {
+			if err := r.setTimers(b, p); err != nil {
 				return err
 			}
 			setLimits(b, p, r.limits)

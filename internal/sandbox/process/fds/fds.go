@@ -11,11 +11,11 @@
 //
 // A restore has these steps, all on the tracer's thread:
 //
-//	Begin    in init, alone
+//	Begin    in init, alone; it opens the files, which init may then Map
 //	         the caller clones every process with CLONE_FILES, so that all share init's table
 //	Session  in each session leader, after setsid and before it clones: only fork passes on a terminal
-//	Open     makes every description in the shared table, from the process on which it depends
-//	Map, FD  give each process its mappings, directories and executable
+//	Open     makes every other description in the shared table, from the process on which it depends
+//	Map      gives each process its mappings, as FD does its directories and Execute its executable
 //	Place    leaves each process with its own descriptors, once it has a table of its own
 //	Finish   once all threads exist, and while they can still run calls
 package fds
@@ -50,6 +50,7 @@ type Process struct {
 type Sandbox struct {
 	InitPID   int
 	Processes []Process
+	Zombies   []int32 // by their pids inside the sandbox
 	// External holds the daemon's ends of pipes and its pty masters, by ids of its choosing. It must not read or
 	// write them during the capture.
 	External map[uint64]*os.File
