@@ -7,6 +7,9 @@ on an older kernel.
 
 **Cause.** A janitor keeps ages only in memory. A name is guarded only while its holder renews. The timer's id is not in a snapshot's `Needs`.
 
-**Test.** None. They are known from the journal, and no reproducers have been written.
+**Test.** Expected to fail:
+- `test_a_sandbox_expires_though_janitors_keep_restarting` in [sdk/python/tests/bugs/test_roles.py](../sdk/python/tests/bugs/test_roles.py), run by `make known`
+
+Only the first has a test.
 
 **Fix.** None has been tried since it was listed. Earlier work is in [clocks.md](clocks.md), [keys.md](keys.md), [stock-machines.md](stock-machines.md).

@@ -7,6 +7,9 @@ anonymous requests can shut off signed URLs.
 
 **Cause.** Each is a resource that is shared, or bounded only in part. [docs/security.md](../docs/security.md#not-defended) lists them.
 
-**Test.** None. They are known from the documents, and no reproducers have been written.
+**Test.** Expected to fail:
+- `test_sandboxes_share_no_count_of_a_high_user_id` in [sdk/python/tests/bugs/test_full_host.py](../sdk/python/tests/bugs/test_full_host.py), run by `make known`
+
+Only the first has a test.
 
 **Fix.** None has been tried since it was listed. Earlier work is in [hogs.md](hogs.md).

@@ -6,6 +6,7 @@
 
 **Cause.** At the thaw, sandboxes are scheduled before the warden that would stop them.
 
-**Test.** None. It is shown by `make promises PROMISE_FLAGS="-scenes frozen -rounds 3 -promises P22"`, which has no mark.
+**Test.** Expected to fail:
+- `test_a_stale_copy_does_not_run_when_its_host_wakes` in [sdk/python/tests/bugs/test_roles.py](../sdk/python/tests/bugs/test_roles.py), run by `make known`; it depends on timing
 
 **Fix.** None has been tried since it was listed. Earlier work is in [stale-copies.md](stale-copies.md).

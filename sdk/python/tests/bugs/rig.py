@@ -235,11 +235,11 @@ class Cluster:
         up.wait()
         until(lambda: not any(map(alive, roles)), "the roles to end", 120, 0.05)
 
-    def add_host(self, *flags):
+    def add_host(self, *flags, wrapper=()):
         """Starts host1, with a directory outside `hosts` and flags of its own."""
         line = Path(f"/proc/{self.pid('host0')}/cmdline").read_text().rstrip("\0")
         args = line.replace("hosts/host0", "host1").replace("host0", "host1").split("\0")
-        host = subprocess.Popen([*args, "--store", self.dir / "store", *flags])
+        host = subprocess.Popen([*wrapper, *args, "--store", self.dir / "store", *flags])
         self.cleanup.callback(host.wait, 120)
         self.cleanup.callback(host.send_signal, signal.SIGQUIT)
         until(lambda: len(self.yard.status().hosts) == 2, "the second host", every=0.2)

@@ -15,7 +15,7 @@ import pytest
 
 from forkyard import Interrupted
 
-from .rig import answer, background, begin, compile_c, control, expect, outcome, verdict
+from .rig import PYTHON, answer, background, begin, compile_c, control, expect, outcome, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(600)]
 
@@ -198,3 +198,22 @@ def test_a_websocket_ends_with_its_client(cluster):
 
     control(left_after(1), "gone")
     expect("with unread data", left_after(2000), "gone")
+
+
+@pytest.mark.bug("KN-37", "after three minutes: no answer", sometimes=True)
+def test_a_command_that_is_held_for_a_full_store_is_decided(cluster):
+    box = cluster.start("--capacity", "1000MiB").create("base")
+    script = "for i in $(seq 120); do head -c 10M /dev/urandom >>/out; sleep 0.1; done"
+    assert answer(background(outcome, box.exec, script), 200) != "no answer", "after three minutes: no answer"
+
+
+@pytest.mark.bug("KN-45", "beside a stranger of the same id: ETOOMANYREFS")
+def test_sandboxes_share_no_count_of_a_high_user_id(yard):
+    send = """os.setuid(1_234_567); resource.setrlimit(resource.RLIMIT_NOFILE, (100, 100))
+a, b = socket.socketpair()
+print(error_of(lambda: [socket.send_fds(a, [b"x"], [0] * 60) for _ in range(2)] and "sent"), flush=True)
+"""
+    box, stranger = yard.create("base"), yard.create("base")
+    control(verdict(box.exec, ["python3", "-c", PYTHON + send]), "sent")
+    next(iter(stranger.start(["python3", "-c", PYTHON + send + "time.sleep(999)"])))
+    expect("beside a stranger of the same id", verdict(box.exec, ["python3", "-c", PYTHON + send]), "sent")
