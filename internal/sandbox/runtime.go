@@ -9,6 +9,8 @@
 //     snapshot together or not at all.
 //   - Each byte of a command's output is in the kernel's pipe or in the command
 //     table, and a capture sees both at one instant.
+//   - No pipe is read, written or closed under commands.mu: a program that waits
+//     in splice holds the pipe's lock, and those calls wait for it.
 //   - A sandbox is killed before its pipes or its files are taken away.
 //
 // Lock order: Sandbox.waking, Sandbox.gate, Sandbox.holding, commands.mu, Sandbox.mu, Runtime.mu.
@@ -27,6 +29,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
@@ -39,6 +42,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/spool"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -66,6 +70,9 @@ type Config struct {
 	AdmitCapture func(bytes uint64) (done func(), err error)
 	// CaptureMemory is the size of the budget.Pool for captures. Zero means no limit.
 	CaptureMemory int64
+	// StreamMemory is the size of the spool.Pool for commands' input and output, and the most of them that
+	// one capture saves. Zero means 128 MiB.
+	StreamMemory int64
 	// Deny is what egress never reaches, beside this machine and link-local addresses.
 	Deny []netip.Prefix
 	// AllowPrivate are the private ranges that open egress may reach, and AllowServices
@@ -84,8 +91,11 @@ type Runtime struct {
 	pager    *pager.Pager
 	overruns *cgroup.Overruns
 	budget   *budget.Pool
+	spool    *spool.Pool
 	stalls   *stall.Tracker
 	grown    hostGrowth
+	// results counts the commands that have ended and are remembered.
+	results atomic.Int64
 	// capacity is for LimitMemory, frozen for Frozen in nanoseconds, and slowFloods for SlowFloods.
 	capacity   atomic.Uint64
 	frozen     atomic.Int64
@@ -103,6 +113,11 @@ type Runtime struct {
 	// connect is a variable so that tests can fail the step that follows a restore.
 	connect func(*commands, *jail.Jail, map[uint64]*os.File) error
 	stop    context.CancelFunc
+	// silence is longestSilence, but in tests.
+	silence time.Duration
+	began   time.Time
+	// lastOutage is when the host was last fenced, or the store or lazyfs did not answer. It is nil if never.
+	lastOutage atomic.Pointer[time.Time]
 	// waitsForStore is set by WaitForStore.
 	waitsForStore atomic.Bool
 	// work counts background loops, and sandboxes until they are freed.
@@ -125,6 +140,7 @@ func poolSize(ceiling uint64) int {
 
 // NewRuntime kills whatever an earlier Runtime left beneath the ceiling, and starts a new one.
 func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
+	cfg.StreamMemory = cmp.Or(cfg.StreamMemory, 128<<20)
 	ready := poolSize(cfg.Ceiling.Ceiling())
 	jails, err := jail.NewFactory(ctx, jail.Config{
 		Parent: cfg.Ceiling,
@@ -152,9 +168,11 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	background, stop := context.WithCancel(context.Background())
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.stalls = stall.NewTracker()
+	rt.spool = spool.NewPool(spool.Config{Memory: cfg.StreamMemory, Disk: streamDisk * cfg.StreamMemory, Dir: cfg.Dir, AdmitDisk: cfg.AdmitCapture})
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect
 	rt.ceiling = limit
+	rt.silence, rt.began = longestSilence, time.Now()
 	rt.pager, err = pager.New(pager.Config{
 		Dir: cfg.Dir, Chunks: cfg.Chunks, Keeper: cfg.Keeper, Shortage: rt.sharedShortage, Room: rt.readAheadRoom,
 	})
@@ -199,6 +217,7 @@ func (rt *Runtime) Close() error {
 	}
 	rt.stop()
 	rt.work.Wait()
+	rt.spool.Close()
 	rt.overruns.Close()
 	return errors.Join(rt.jails.Close(), rt.disks.Close(), rt.pager.Close())
 }

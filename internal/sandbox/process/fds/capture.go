@@ -16,6 +16,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -43,11 +44,17 @@ type Capture struct {
 	unix       []*unixSocket
 	tcp        []*tcpSocket
 	inotifies  []*inotify
-	idleTimers []*description // for recountTimers
-	unaccepted []*unixSocket  // listeners, for Consume
-	locked     map[inode]int  // how many locks belong to descriptions that have a descriptor
-	leased     map[inode]bool // for writing
+	idleTimers []*description  // for recountTimers
+	unaccepted []*unixSocket   // listeners, for Consume
+	locked     map[inode]int   // how many locks belong to descriptions that have a descriptor
+	leased     map[inode]bool  // for writing
+	programs   map[inode]int32 // on the disk, each with a process that runs it
 	listings   map[string][]string
+	// lastStale says, by process and file, whether the last mapping that could tell was from before a copy-up.
+	lastStale  map[placement]bool
+	originals  map[tracee.Range]ID // by init's addresses
+	staleFiles map[chunk.Hash]ID
+	initMaps   []tracee.Mapping
 	// spent counts against maxState, and stale against maxStale.
 	spent, stale int
 	diagFD       int
@@ -68,15 +75,18 @@ type inode struct{ dev, ino uint64 }
 func NewCapture(ctx context.Context, sandbox Sandbox, reader snapshot.Reader, sink pack.Sink) *Capture {
 	return &Capture{
 		ctx: ctx, sandbox: sandbox, ids: idMap{pid: sandbox.InitPID}, reader: reader, sink: sink,
-		state:   &State{Version: version},
-		byInode: map[uint64][]*description{},
-		mapped:  map[mappedKey]mappedFile{},
-		current: map[placement]bool{},
-		ghosts:  map[inode]uint32{},
-		pipes:   map[inode]uint32{},
-		locked:  map[inode]int{},
-		leased:  map[inode]bool{},
-		diagFD:  -1,
+		state:    &State{Version: version, Zombies: sandbox.Zombies},
+		byInode:  map[uint64][]*description{},
+		mapped:   map[mappedKey]mappedFile{},
+		current:  map[placement]bool{},
+		ghosts:   map[inode]uint32{},
+		pipes:    map[inode]uint32{},
+		locked:   map[inode]int{},
+		leased:   map[inode]bool{},
+		programs: map[inode]int32{},
+		diagFD:   -1,
+
+		lastStale: map[placement]bool{}, originals: map[tracee.Range]ID{}, staleFiles: map[chunk.Hash]ID{},
 	}
 }
 
@@ -130,7 +140,8 @@ func (c *Capture) Finish() (*State, []snapshot.Blob, error) {
 	}
 	// These need to know every description.
 	for _, step := range []func() error{
-		c.checkSize, c.captureMemoryDir, c.copyUpWritten, c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.linkTCP, c.finishTerminals,
+		c.checkSize, c.captureMemoryDir, c.copyUpWritten, c.refuseWrittenPrograms, c.refuseFullAttributes,
+		c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.linkTCP, c.finishTerminals,
 		c.findAdjustments, c.refuseHiddenLocks, c.recountTimers, c.takeEvents,
 	} {
 		if err := step(); err != nil {

@@ -47,19 +47,21 @@ type Restorer struct {
 	routes map[route]bool // of the TCP connections made so far
 	slaves []int          // by terminal
 	last   []func()       // for Finish
+
+	originals map[originalKey]*Original
 }
 
 // NewRestorer prepares to restore a State under an init that has no children.
 func NewRestorer(ctx context.Context, state *State, blobs []snapshot.Blob, reader snapshot.Reader, initPID int) *Restorer {
 	r := &Restorer{ctx: ctx, state: state, blobs: blobs, reader: reader, initPID: initPID, ids: idMap{pid: initPID},
-		batch: new(tracee.Batch), tables: map[int32]*Table{}}
+		batch: new(tracee.Batch), tables: map[int32]*Table{}, originals: map[originalKey]*Original{}}
 	for _, table := range state.GetTables() {
 		r.tables[table.Pid] = table
 	}
 	return r
 }
 
-// Begin checks the State and makes what must exist before any process does.
+// Begin checks the State and makes what must exist before any process does, and the files that can be mapped privately.
 func (r *Restorer) Begin(init Task) error {
 	if err := validate(r.state, len(r.blobs)); err != nil {
 		return err
@@ -73,6 +75,9 @@ func (r *Restorer) Begin(init Task) error {
 	r.top = r.base + len(r.state.Files) + 1
 	r.growTable()
 	r.openTerminals()
+	r.fillMemoryDir()
+	r.openPaths()
+	r.openGhosts()
 	return r.flush()
 }
 
@@ -102,12 +107,12 @@ func (s *State) slots() int {
 	return n
 }
 
-// Open makes every description. tasks returns the main thread of a process by its pid in the sandbox, even one
+// Open makes every other description. tasks returns the main thread of a process by its pid in the sandbox, even one
 // that is to be a zombie or to be reaped. All must still have init's root and capabilities, and be in their sessions and groups.
 func (r *Restorer) Open(tasks func(pid int) Task) error {
 	r.tasks = tasks
 	for _, step := range []func(){
-		r.fillMemoryDir, r.openPaths, r.openProc, r.openGhosts, r.openPipes, r.openEvents, r.openPidfds, r.restoreIPC, r.openNetlink, r.openUDP,
+		r.openProc, r.openPipes, r.openEvents, r.openPidfds, r.restoreIPC, r.openNetlink, r.openUDP,
 		r.openTCP, r.openUnix, r.setFlags, r.fillEpolls, r.settleTerminals,
 	} {
 		step()
@@ -128,9 +133,7 @@ func (r *Restorer) FD(id ID) int {
 func (r *Restorer) Place(b *tracee.Batch, pid int) {
 	const highest = 1<<32 - 1
 	table := r.tables[int32(pid)]
-	descriptors := slices.DeleteFunc(slices.Clone(table.GetDescriptors()), func(d *Descriptor) bool {
-		return r.state.isLate(r.file(d.File))
-	})
+	descriptors := table.GetDescriptors()
 
 	// First move the slots that are in the way of a number.
 	wanted, source := map[int]bool{}, map[ID]int{}

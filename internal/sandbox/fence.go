@@ -1,0 +1,66 @@
+package sandbox
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+)
+
+// takeOverTimeout keeps one jail from holding all the others frozen (rule 12). It outlasts a thaw that is under way.
+const takeOverTimeout = 5 * time.Second
+
+const cutShort = "its host could not reach etcd, and freezing it may have cut a system call short"
+
+// TakeOverFreeze is for a Ceiling that has been frozen, and stays so until this returns. Its thaw would cut system calls
+// short, so each sandbox is frozen by itself too. Once the Ceiling is thawed, release lets them go so that they cannot tell.
+func (rt *Runtime) TakeOverFreeze() (release func()) {
+	// Hiding a freeze has time limits, which hundreds at once would pass.
+	thawing := make(chan struct{}, max(8, 2*runtime.NumCPU()))
+	thawed := make(chan struct{})
+	var frozen, released sync.WaitGroup
+	for _, s := range rt.list() {
+		r := s.current()
+		if r == nil {
+			continue
+		}
+		frozen.Add(1)
+		released.Go(func() {
+			giveUp := time.AfterFunc(takeOverTimeout, func() {
+				s.faultOfFence(cutShort)
+				frozen.Done()
+			})
+			thaw := r.jail.Fence()
+			if r.fenced.Store(true); giveUp.Stop() {
+				frozen.Done()
+			}
+			<-thawed
+			defer s.stalls.Begin(stall.Fence, "its host could not reach etcd, and froze its sandboxes")()
+			thawing <- struct{}{}
+			thaw()
+			<-thawing
+		})
+	}
+	frozen.Wait()
+	return func() {
+		close(thawed)
+		released.Wait()
+	}
+}
+
+// hideFreeze runs each thaw of r's jail. What cannot be hidden of a fence is a fault, however short that was.
+func (s *Sandbox) hideFreeze(r *run, thaw func()) {
+	fenced := r.fenced.Swap(false)
+	r.processes.HideFreeze(thaw, func() {
+		if fenced {
+			s.faultOfFence(cutShort)
+		}
+	})
+}
+
+// faultOfFence interrupts the running commands, and the next one, which may report the work of a background job.
+func (s *Sandbox) faultOfFence(reason string) {
+	s.stalls.Interrupt(reason)
+	s.stalls.InterruptNext(reason)
+}
