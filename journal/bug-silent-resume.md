@@ -1,14 +1,15 @@
-# In Python, a resume by label rolls back in silence
+# In Python, a resume by label rolled rollouts back in silence
 
-**Ids:** CL-5. It is open.
+**Ids.** CL-5
 
-**How it shows.** In Python, a resume by label takes a dead host's rollouts back to their last save with no error. A command's handle joins output from before and after a
-rollback.
+**How it showed.** After a host had died, `resume(labels=...)` took back rollouts that had made no call meanwhile, and their next command ran without their work. A command's handle joined the output of two generations.
 
-**Cause.** `client.py` has every handle of the client adopt the new generation. `command.py` takes the sandbox's present generation at each `wait`.
+**Cause.** Every handle adopted the new generation, and a command took its sandbox's at each `wait`.
 
-**Test.** Expected to fail:
-- `test_a_resume_by_label_reports_what_it_rolls_back` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make known`
-- `test_a_commands_handle_does_not_join_two_generations` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make known`
+**Fix.** By label, a handle adopts a higher generation only once it has raised `SandboxLost`. A command keeps the generation in which it was first seen.
 
-**Fix.** None has been tried yet.
+**Test.** `test_commands.py`: `test_resume_by_label_hides_no_loss` and `test_command_does_not_follow_a_rollback`. Each failed without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -1,13 +1,15 @@
-# A request that cannot be decoded is repeated as an outage
+# A request that could never be decoded was repeated as an outage
 
-**Ids:** CL-9. It is open.
+**Ids.** CL-9
 
-**How it shows.** A request that cannot be decoded, as with a lone surrogate from a model, is repeated and ends as `Unavailable`.
+**How it showed.** A command with a lone surrogate was tried for 90 s and raised `Unavailable`, so a model could keep a trial from being scored. The Go client repeated a string that is not UTF-8 for ever.
 
-**Cause.** `api.FailureOf` makes Connect's `invalid_argument` and its marshalling error `Unavailable`.
+**Cause.** Connect's errors of encoding and decoding had no kind, and so were `Unavailable`.
 
-**Test.** Expected to fail:
-- `test_a_request_that_cannot_be_decoded_is_no_outage` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make known`
-- `test_the_go_client_does_not_repeat_a_string_that_is_not_utf8` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make known`
+**Fix.** A streaming handler calls an error of the protobuf library `Invalid`; a stream that is cut inside a message is not one. The Go client's codec does the same for what it cannot encode.
 
-**Fix.** None has been tried yet.
+**Test.** `test_commands.py::test_request_that_cannot_be_decoded_is_invalid`, for both clients, which failed without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** Nobody else has tried yet.

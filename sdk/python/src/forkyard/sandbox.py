@@ -5,8 +5,8 @@ from __future__ import annotations
 import base64
 import os
 import warnings
-from collections.abc import Mapping, Sequence
-from contextlib import aclosing
+from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
+from contextlib import aclosing, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -14,7 +14,7 @@ from . import _copy, _wire
 from ._transport import new_key
 from ._wire import Message, decode, duration, present
 from .command import AsyncCommand, OnText
-from .errors import Invalid, Unavailable
+from .errors import Invalid, SandboxLost, Unavailable
 from .ports import AsyncForward
 from .types import Change, CommandInfo, FileInfo, Image, Log, Result, SandboxInfo, SnapshotInfo
 
@@ -45,6 +45,9 @@ class AsyncSandbox:
         self.host = ""
         self._client = client
         self._transport = client._transport
+        # The generation whose loss a call has raised, and a later one that waits for that.
+        self._lost = 0
+        self._offered = 0
 
     def __repr__(self) -> str:
         return f"<Sandbox {self.id}>"
@@ -137,19 +140,28 @@ class AsyncSandbox:
 
     async def read(self, path: str, *, offset: int = 0, length: int | None = None) -> bytes:
         """Returns a file's bytes."""
-        data, target, attempts = bytearray(), self._target(), self._transport.attempts()
-        while length is None or len(data) < length:
-            request = present(target=target, path=path, offset=offset + len(data), length=length and length - len(data))
+        data = bytearray()
+        async for piece in self._read_pieces(path, offset, length):
+            data += piece
+        return bytes(data)
+
+    async def _read_pieces(self, path: str, offset: int = 0, length: int | None = None) -> AsyncGenerator[bytes, None]:
+        """One stream reads one file, even if another takes its name meanwhile."""
+        done, target, attempts = 0, self._target(), self._transport.attempts()
+        while length is None or done < length:
+            request = present(target=target, path=path, offset=offset + done, length=length and length - done)
             try:
-                async with aclosing(self._transport.stream("Guest/ReadFile", request)) as pieces:
-                    async for piece in pieces:
-                        attempts.progressed()
-                        target["generation"] = self._observe(piece) or target["generation"]
-                        data += base64.b64decode(piece.get("data", ""))
+                with self._noting_loss(target):
+                    async with aclosing(self._transport.stream("Guest/ReadFile", request)) as pieces:
+                        async for piece in pieces:
+                            attempts.progressed()
+                            target["generation"] = self._observe(piece) or target["generation"]
+                            data = base64.b64decode(piece.get("data", ""))
+                            done += len(data)
+                            yield data
                 break
             except Unavailable as error:
                 await attempts.failed(error)
-        return bytes(data)
 
     async def write(self, path: str, data: bytes | str, *, mode: int | None = None, user: str | None = None) -> None:
         """Creates or replaces a file, and its parents as needed."""
@@ -225,7 +237,9 @@ class AsyncSandbox:
         return {"sandbox": self.id, "generation": self.generation, "key": new_key(), "host": self.host}
 
     async def _call(self, method: str, slow: float = 0, /, **fields: Any) -> Message:
-        answer = await self._transport.call(method, present(target=self._target(), **fields), slow=slow)
+        target = self._target()
+        with self._noting_loss(target):
+            answer = await self._transport.call(method, present(target=target, **fields), slow=slow)
         self._observe(answer)
         return answer
 
@@ -237,6 +251,22 @@ class AsyncSandbox:
     def _adopt(self, answer: Message) -> None:
         self.generation = max(self.generation, int(answer.get("generation", 0)))
         self.host = answer.get("host", "")
+
+    def _offer(self, answer: Message) -> None:
+        """Adopts a resume that did not name this sandbox. A loss that nobody has heard of is raised once first."""
+        if self.generation in (0, self._lost):
+            self._adopt(answer)
+        else:
+            self._offered, self.host = int(answer.get("generation", 0)), answer.get("host", "")
+
+    @contextmanager
+    def _noting_loss(self, target: Message) -> Iterator[None]:
+        try:
+            yield
+        except SandboxLost:
+            if target["generation"] == self.generation:
+                self._lost, self.generation = self.generation, max(self.generation, self._offered)
+            raise
 
 
 class AsyncGroup(list[AsyncSandbox]):
