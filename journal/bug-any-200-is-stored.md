@@ -15,4 +15,4 @@ failed without the fix. The double in `s3_test.go` now sends an `ETag`, as S3 do
 
 **Cost.** One small read after each write, on buckets whose ETags are not MD5s (SSE-KMS, SSE-C). None elsewhere.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it and found nothing, but ran no variant.

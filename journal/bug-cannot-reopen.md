@@ -17,4 +17,5 @@ placement, and may be wrong by a few bytes either way.
 **Cost.** Such a program's file gets a new `ctime` at a restore. A capture lists the attributes of written files and their directories.
 `File` has a new field; older saves read as before.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried mode 000 with another owner, a deleted program, a memfd with mode 600,
+only `g+x`, and the running Python. All were restored. The changed `ctime` showed, and stays.

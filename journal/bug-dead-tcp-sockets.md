@@ -1,6 +1,6 @@
 # Dead TCP sockets came back as something else
 
-**Ids.** ST-5
+**Ids.** ST-5. It is fixed, but for one form with unread data.
 
 **How it showed.** A probe that had been refused kept a server from the port that it had tried. A reset connection gave `ECONNREFUSED` after
 two captures. A read after a write to a closed peer gave `ECONNRESET` in place of the end.
@@ -13,7 +13,8 @@ a finished connection uses port 1. `TCP_ZEROCOPY_RECEIVE` tells, without taking 
 nothing is unread, so with unread data the last difference remains.
 
 **Test.** `keeps_the_errors_of_dead_connections` and `keeps_the_ports_of_dead_connections_free` in `fds/testdata/rare.py`. Both failed
-without the fix.
+without the fix. Expected to fail, in [test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`:
+`test_a_closed_peer_still_reads_as_the_end_after_its_data`.
 
 **Cost.** `TCPSocket` has a new field.
 

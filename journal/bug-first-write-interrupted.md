@@ -1,6 +1,6 @@
 # The first write to an inherited file failed with `EINTR` when a signal came
 
-**Ids.** KN-6
+**Ids.** KN-6. It is fixed for the thread that copies, and open for one that waits for another's copy.
 
 **How it showed.** In a fork, a program with a handler for `SIGCHLD` that lacks `SA_RESTART` started short children and opened inherited
 files for writing. About 140 of 200 opens failed, and none in the parent.
@@ -14,9 +14,14 @@ the copy. Still open: a thread that waits for *another* thread's copy of the sam
 be stopped. Their signals can still give `EINTR`.
 
 **Test.** `TestSandbox/SignalsFailNoFirstWrite`: `open` and `truncate` under `SIGUSR1` from another process, for a file of 64 MiB too.
-Without the fix all eleven opens failed. `AMoveDuringAFirstWriteKeepsTheSignalMask` captures a thread that is in the stub.
+Without the fix all eleven opens failed. `AMoveDuringAFirstWriteKeepsTheSignalMask` captures a thread that is in the stub. Expected to fail,
+in [test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`:
+`test_a_signal_fails_no_thread_that_waits_for_anothers_first_write`.
 
 **Cost.** Shells and Python handle signals, so each of their first writes to an inherited file takes a second round trip and a short stop of
-that thread. The process gets one more page.
+that thread. The process gets one more page. On a machine at a load of 110, opening 300 files of 10 KiB took a median of 3.0 to 3.2 ms,
+against 1.7 to 1.8 ms for 300 others in turn with them and with signals blocked (three runs).
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix ran `open`, `truncate`, `rename`, `link`, `chmod` and `setxattr` on 120
+inherited files under 5,000 `SIGCHLD` a second, and snapshotted and paused a thread that was copying 30 files of 20 MB under `SIGUSR1`. No
+call failed, and its mask stayed empty.

@@ -1,6 +1,6 @@
 # Locks on `/dev/null` and the limit files were shared by all sandboxes of a host
 
-**Ids.** KN-12
+**Ids.** KN-12. It is fixed for all files that have a path, and open for eventfds, epolls and the like.
 
 **How it showed.** One sandbox's `flock /dev/null` blocked a stranger's. A snapshot that held such a lock could not be forked twice on one
 host, and said `Refused`.
@@ -9,11 +9,16 @@ host, and said `Refused`.
 
 **Fix.** Each jail has device nodes on a tmpfs of its own, and sees the other files through a read-only overlay of its own, which has its
 own inodes and copies no data. Both are made while it is in the pool. Each start gets a new name for `/proc/stat`. Still shared, as the
-kernel has one for the machine: the inode behind eventfds, epolls and the like, which can be locked too.
+kernel has one for the machine: the inode behind eventfds, epolls and the like, which can be locked too. Such a lock refuses a capture by
+name, but it still blocks a stranger's. Seccomp cannot tell what a descriptor is, so denying it would mean answering every `flock`.
 
 **Test.** `TestSandbox/LocksAreTheSandboxesOwn` locks fifteen such files in two sandboxes, and forks the holder twice. Without the fix the
-second sandbox could lock none.
+second sandbox could lock none. `refuses_a_lock_that_all_sandboxes_share` in `fds/testdata/rare.py` failed without the refusal. Expected to
+fail, in [test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`:
+`test_a_lock_on_an_eventfd_is_the_sandboxs_own`.
 
 **Cost.** Two more file systems for each jail, and one more FUSE lookup for each start. `/proc/mounts` shows `/sys` as an overlay.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix locked 18 paths of `/dev`, `/proc`, `/sys` and `/etc`, and namespace files,
+which held. A lock on an eventfd broke it: the snapshot was acknowledged, and its fork was `Refused` while the parent lived. That led to the
+refusal by name.

@@ -15,4 +15,5 @@ fix.
 
 **Cost.** Four more accesses to the cgroup for each restore.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix nearly reached a limit of 40 with zombies and dead session leaders. It held.
+The author forked a sandbox that was exactly at its limit 300 times on a loaded machine, with no failure.

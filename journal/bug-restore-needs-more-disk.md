@@ -19,4 +19,5 @@ the room is what it was. All failed without the fix.
 **Cost.** Such a restore waits for a disk of another size. A sandbox can write into the holes that were filled, and so pass its limit by up
 to that bound. `State` and `Ghost` have new fields.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried, on a full disk of 256 MiB, an inherited file of 100 MB open for
+appending, a deleted one of 60 MB and an `O_TMPFILE`; all of Python's libraries touched; and 300 deleted files with no inode left. All held.

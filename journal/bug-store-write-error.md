@@ -17,4 +17,4 @@ failed without the fix.
 
 **Cost.** One more `open` for each object.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it and found nothing, but ran no variant.

@@ -25,6 +25,10 @@ func (c *Capture) captureLocks(table *Table, hostPID, number int, info tracee.Fi
 		if err != nil {
 			return err
 		}
+		// The machine has one inode for all of these, so a fork could not take the lock while its parent has it.
+		if link, _ := readlink(hostPID, "fd/"+strconv.Itoa(number)); strings.HasPrefix(link, "anon_inode:") && link != "anon_inode:[pidfd]" {
+			return notNow("a lock on %s", link)
+		}
 		if lock.Kind != Lock_POSIX && !first {
 			continue
 		}

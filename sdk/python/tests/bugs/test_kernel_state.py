@@ -109,6 +109,16 @@ return attempt(a.recv, 10)
     same(yard, body, "b''", forks=1)
 
 
+@pytest.mark.bug("ST-5", r"after a fork: \(b'last', 'ECONNRESET'\)$")
+def test_a_closed_peer_still_reads_as_the_end_after_its_data(yard):
+    body = """
+a, b = tcp_pair(); b.send(b"last"); b.close(); time.sleep(.05); a.send(b"x"); time.sleep(.05)
+yield
+return a.recv(10), attempt(a.recv, 10)
+"""
+    same(yard, body, "(b'last', b'')", forks=1)
+
+
 def test_a_users_server_can_share_its_own_port(yard):
     body = """
 a = create_server(("127.0.0.1", 8000), reuse_port=True)
@@ -317,3 +327,30 @@ yield
 return os.nice(0)
 """
     same(yard, body, "5", rare=True)
+
+
+@pytest.mark.bug("KN-6", "after a fork: False$")
+def test_a_signal_fails_no_thread_that_waits_for_anothers_first_write(yard):
+    body = """
+with open("large", "wb") as f:
+    for _ in range(512): f.write(os.urandom(1 << 20))
+yield
+signal.signal(signal.SIGUSR1, lambda *_: None); got = []
+threads = [threading.Thread(target=lambda: got.append(libc.open(b"large", os.O_WRONLY))) for _ in range(2)]
+for thread in threads: thread.start(); time.sleep(.05)
+attempt(os.kill, threads[1].native_id, signal.SIGUSR1)
+for thread in threads: thread.join()
+return min(got) >= 0
+"""
+    same(yard, body, "True", forks=1)
+
+
+@pytest.mark.bug("KN-12", "beside a stranger's lock: BlockingIOError$")
+def test_a_lock_on_an_eventfd_is_the_sandboxs_own(yard):
+    lock = "import fcntl, os; fcntl.flock(os.eventfd(0), fcntl.LOCK_EX | fcntl.LOCK_NB)\n"
+    attempt = ["python3", "-c", f"try: exec({lock!r}); print('locked')\nexcept OSError as e: print(type(e).__name__)"]
+    with yard.create("base") as holder, yard.create("base") as stranger:
+        control(stranger.exec(attempt).stdout.strip(), "locked")
+        holder.start(["python3", "-c", lock + "os.mkdir('/held'); os.system('sleep 1000')"])
+        holder.exec("until [ -e /held ]; do sleep 0.01; done", timeout=60)
+        expect("beside a stranger's lock", stranger.exec(attempt).stdout.strip(), "locked")

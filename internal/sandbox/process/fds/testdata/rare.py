@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import os
 import pty
 import select
@@ -253,3 +254,8 @@ def keeps_a_watcher_of_a_removed_directory():
     log.close(), inside.kill(), inside.wait(), os.rmdir("stays"), os.unlink("/dev/stdin")
     got = sorted((watch, int(mask, 16)) for watch, mask, *_ in read_events(watcher))
     same(got, [(1, delete), *((watch, mask) for watch in (1, 2, 3) for mask in (delete_self, ignored)), (4, delete)])
+
+
+def refuses_a_lock_that_all_sandboxes_share():
+    fcntl.lockf(os.eventfd(0), fcntl.LOCK_SH)
+    yield
