@@ -1,12 +1,16 @@
-# Lazily freed memory still counts
+# Lazily freed memory still counted
 
-**Ids:** KN-11. It is open.
+**Ids.** KN-11
 
-**How it shows.** `MADV_FREE` on restored memory frees nothing, so a program within its limit is killed.
+**How it showed.** `MADV_FREE` on restored memory freed nothing, so a program within its limit was killed.
 
-**Cause.** The call is answered with success and no effect, so the pages still count against the limit.
+**Cause.** The kernel refuses the call on a mapping of a base. We answered it with success and no effect.
 
-**Test.** Expected to fail:
-- `test_memory_that_was_freed_lazily_does_not_count` in [sdk/python/tests/bugs/test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py), run by `make known`
+**Fix.** The thread makes the call as `MADV_DONTNEED`, which is one thing that the kernel may do with it. A range that also has a file's pages gets `EINVAL`, as on Linux.
+A thread under a debugger cannot be made to, so its call still frees nothing.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [memory-limit.md](memory-limit.md).
+**Test.** `TestMemorySurvivesSteps/lazily_freed`, in which nothing was freed without the fix. `test_memory_that_was_freed_lazily_does_not_count` is no longer expected to fail.
+
+**Cost.** Each such call stops its own thread through ptrace for a moment, and memory that is used again at once must be faulted in again. Not timed.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -1,13 +1,15 @@
-# One sandbox's MADV_FREE stops its neighbours
+# One sandbox's MADV_FREE stopped its neighbours
 
-**Ids:** SEC-5. It is open.
+**Ids.** SEC-5
 
-**How it shows.** One sandbox's flood of `MADV_FREE` stops every sandbox of its host, and their timeouts are scored.
+**How it showed.** One sandbox's flood of `MADV_FREE` stopped every sandbox of its host, and their timeouts were scored.
 
-**Cause.** All jails share one seccomp listener with four receivers, and `answerFree` (`process/notices.go`) runs on the receiver, with an ioctl for each mapping in the
-range.
+**Cause.** All jails share one seccomp listener with four receivers, and a receiver answered that call itself, with an `ioctl` for each mapping in the range.
 
-**Test.** Expected to fail:
-- `test_a_neighbours_madv_free_stops_nobody` in [sdk/python/tests/bugs/test_faults_that_are_scored.py](../sdk/python/tests/bugs/test_faults_that_are_scored.py), run by `make known`; it depends on timing
+**Fix.** A sandbox with no bases has the call go ahead at once. In any other it is planned in the sandbox's own turn, one at a time, away from the receivers.
 
-**Fix.** None has been tried yet.
+**Test.** `TestCallsOfOneSandboxHoldUpNoOther`. Without the fix about 300 of the flood's calls went before each of the neighbour's. `test_a_neighbours_madv_free_stops_nobody` is no longer expected to fail.
+
+**Cost.** A goroutine for each such call in a restored sandbox. A flood can still keep one core of the daemon busy.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -1,12 +1,17 @@
-# Notices pile up in the daemon
+# Notices piled up in the daemon
 
-**Ids:** SEC-6. It is open.
+**Ids.** SEC-6
 
-**How it shows.** A hostile sandbox can use up the daemon's memory or threads, which loses all of the host's unsaved state.
+**How it showed.** A sandbox added thousands of goroutines a second to the daemon, until that died. Its `sysinfo` calls could also take a thread of the daemon each.
 
-**Cause.** Each notice gets a goroutine (`process/notices.go`), which stays when its caller is killed.
+**Cause.** Each notice got a goroutine, which went on waiting when its caller was killed. So the limit on threads bounded nothing.
 
-**Test.** Expected to fail:
-- `test_notices_of_killed_callers_do_not_pile_up` in [sdk/python/tests/bugs/test_full_host.py](../sdk/python/tests/bugs/test_full_host.py), run by `make known`; it depends on timing
+**Fix.** Every wait of a notice can be called off. Whenever a sandbox's waiting notices have doubled, those whose callers are dead are. At most four answers about the machine
+are under way for one sandbox, and one more for the host. A panic in an answer kills the sandbox's init, and not the daemon.
 
-**Fix.** None has been tried yet.
+**Test.** `TestCallersThatAreKilledAreForgotten`, which left 2,000 goroutines without the fix. `test_notices_of_killed_callers_do_not_pile_up` is no longer expected to fail.
+The bound on threads and the panic have no test.
+
+**Cost.** A lock and a map entry for each notice that has a goroutine.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -47,4 +47,4 @@ real memory beyond the limit, which the host's policy offloads like any other. I
   holds, so pipe buffers that were filled in the moment after copies were freed stay until they are closed.
 - A sandbox that is near its limit at a capture, an offload or a restore keeps a few MiB of headroom ([why](bug-capture-unshares-workers.md)).
 - A sandbox under a debugger cannot be stopped, and so is not counted.
-- Pages that `MADV_FREE` would have freed in restored memory still count. That is the only error towards killing that we know of.
+- Under a debugger, pages that `MADV_FREE` would have freed in restored memory still count ([bug-freed-memory-counts.md](bug-freed-memory-counts.md)).

@@ -41,7 +41,7 @@ The price is that `mremap` can still fail with `EINTR`, which we had hoped to be
 ## The study's seven traps
 | Trap | What is done | Test |
 |---|---|---|
-| `MADV_FREE` fails, yet sends an event | We answer it: success for anonymous memory, `EINVAL` for a segment | `memory.c`: `discard`, `discard_segment` |
+| `MADV_FREE` fails, yet sends an event | We make it as `MADV_DONTNEED` for anonymous memory, and answer `EINVAL` for a segment | `memory.c`: `discard`, `discard_segment` |
 | `MADV_WIPEONFORK` fails | The range is first made plain memory | `wipe_on_fork` |
 | The last descriptor closes | The warden holds every one | `TestNoProgramReadsAStalePageWhenThePagerDies`, whose programs read stale bytes without that |
 | Debuggers get `EIO` | Attaching brings every page in | `paging.c`: `debugger`; `TestGdbReadsOffloadedMemory` |

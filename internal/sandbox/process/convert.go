@@ -31,6 +31,8 @@ type intervention struct {
 	convert []tracee.Mapping
 	// remapping is set for an mremap that the pager must be told of.
 	remapping *pager.Remapping
+	// discards is set for a MADV_FREE that is to be made as MADV_DONTNEED. That needs no other thread to be stopped.
+	discards bool
 	// refusal is set for a call that must not be made.
 	refusal unix.Errno
 }
@@ -161,9 +163,11 @@ func (s *Sandbox) asOneMapping(tid int, limits span) ([]tracee.Mapping, error) {
 
 // intervene answers a notice, by making its call if the plan needs that.
 func (s *Sandbox) intervene(n *notice, planFor callPlanner) {
-	s.planning.Lock()
-	plan, err := planFor(n)
-	s.planning.Unlock()
+	var plan intervention
+	var err error
+	if !s.planning.take(n, func() { plan, err = planFor(n) }) {
+		return
+	}
 	if plan.refusal != 0 {
 		n.fail(plan.refusal)
 		return
@@ -176,7 +180,7 @@ func (s *Sandbox) intervene(n *notice, planFor callPlanner) {
 		n.fail(unix.ENOMEM)
 		return
 	}
-	done, ok := s.enterUnstalled(int(n.tid), n.restart)
+	done, ok := s.enterUnstalled(n.ctx, int(n.tid), n.restart)
 	if !ok {
 		return
 	}
@@ -187,14 +191,18 @@ func (s *Sandbox) intervene(n *notice, planFor callPlanner) {
 		ctx, cancel := context.WithTimeout(context.Background(), freezeTimeout)
 		defer cancel()
 		t, err := st.interruptOnceFree(ctx, int(n.tid), int(n.tid))
-		if err != nil { // a debugger in the sandbox is tracing it
+		switch { // if it failed, a debugger in the sandbox is tracing it
+		case err != nil && plan.discards:
+			n.succeed(0) // the pages stay
+			return nil
+		case err != nil:
 			n.fail(unix.ENOMEM)
 			return nil
 		}
 		n.restart()
 		// After these the thread is gone, or had better try again: what another waits for, such as the store, will come.
 		passing := []error{tracee.ErrGone, unix.ESRCH, errUnsettled, context.DeadlineExceeded}
-		err = st.callFor(ctx, n, t, planFor)
+		err = st.callFor(ctx, n, t, plan, planFor)
 		if err != nil && !slices.ContainsFunc(passing, func(e error) bool { return errors.Is(err, e) }) {
 			slog.Warn("cannot make a call on paged memory", "thread", n.tid, "error", err)
 			if t.Stopped() && t.Regs.Rax == restartAlways {
@@ -207,21 +215,22 @@ func (s *Sandbox) intervene(n *notice, planFor callPlanner) {
 
 // callFor stops the process of a thread that is on its way back from the notice, converts what must be, and makes the
 // call. If it gives up early, the thread makes the call again and we hear of it again.
-func (st *stopper) callFor(ctx context.Context, n *notice, t *thread, planFor callPlanner) error {
+func (st *stopper) callFor(ctx context.Context, n *notice, t *thread, plan intervention, planFor callPlanner) error {
 	if err := st.await(ctx, []*thread{t}); err != nil {
 		return err
 	}
 	if t.Regs.Rax != restartAlways || callIn(&t.Regs) != (call{int(n.nr), n.args, n.ip}) {
 		return nil // a signal handler runs first
 	}
-	threads, err := st.stopProcess(ctx, int(t.status.Uint("Tgid", 10)))
-	if err != nil {
-		return err
-	}
-	resumeTransfers(threads)
-	plan, err := planFor(n) // again, now that nothing else can change it
-	if err != nil {
-		return err
+	if !plan.discards {
+		threads, err := st.stopProcess(ctx, int(t.status.Uint("Tgid", 10)))
+		if err != nil {
+			return err
+		}
+		resumeTransfers(threads)
+		if plan, err = planFor(n); err != nil { // again, now that nothing else can change it
+			return err
+		}
 	}
 	for _, part := range plan.convert {
 		c := &converter{Thread: t.Thread, ip: n.ip - 2}
@@ -242,7 +251,11 @@ func (st *stopper) callFor(ctx context.Context, n *notice, t *thread, planFor ca
 
 // makeCall makes the call of a notice in its stopped thread.
 func (st *stopper) makeCall(n *notice, t *thread, plan intervention) (uint64, error) {
-	call := func() (uint64, error) { return t.Syscall(n.ip-2, int(n.nr), n.args[:]...) }
+	args := n.args
+	if plan.discards {
+		args[2] = unix.MADV_DONTNEED
+	}
+	call := func() (uint64, error) { return t.Syscall(n.ip-2, int(n.nr), args[:]...) }
 	if plan.refusal != 0 {
 		return 0, &tracee.CallError{Errno: plan.refusal}
 	} else if plan.remapping == nil {

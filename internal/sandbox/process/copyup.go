@@ -54,7 +54,7 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		answer(0)
 		return
 	}
-	done, ok := s.enterUnstalled(tid, func() { answer(unix.EINTR) }) // the call restarts; see copiesUp
+	done, ok := s.enterUnstalled(context.Background(), tid, func() { answer(unix.EINTR) }) // the call restarts; see copiesUp
 	if !ok {
 		return
 	}

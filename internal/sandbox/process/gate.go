@@ -25,11 +25,7 @@ func (g *gate) enter(ctx context.Context) error {
 
 // enterOr is enter, unless the holder has caught all threads. Then it calls thaw, if there is one, before any is let go.
 func (g *gate) enterOr(ctx context.Context, thaw func()) (entered bool, err error) {
-	defer context.AfterFunc(ctx, func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.changed.Broadcast()
-	})()
+	defer context.AfterFunc(ctx, g.wake)()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for g.held {
@@ -48,7 +44,8 @@ func (g *gate) enterOr(ctx context.Context, thaw func()) (entered bool, err erro
 
 // enterFor takes the gate on behalf of a thread, unless the holder interrupts that thread first. Then it calls
 // giveWay, during which the interruption is certain to be still pending, and returns false.
-func (g *gate) enterFor(tid int, giveWay func()) bool {
+// It also returns false if it finds that ctx has ended: see wake.
+func (g *gate) enterFor(ctx context.Context, tid int, giveWay func()) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for g.held {
@@ -56,10 +53,20 @@ func (g *gate) enterFor(tid int, giveWay func()) bool {
 			giveWay()
 			return false
 		}
+		if ctx.Err() != nil {
+			return false
+		}
 		g.changed.Wait()
 	}
 	g.held, g.interrupted = true, map[int]bool{}
 	return true
+}
+
+// wake has all who wait look at their contexts.
+func (g *gate) wake() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.changed.Broadcast()
 }
 
 func (g *gate) noteInterrupted(tid int, interrupted bool) {

@@ -4,28 +4,32 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 // ServeNotices answers a seccomp listener until its filter has no users, and then closes it.
 //
 // Four calls could tell paged memory from the anonymous memory that it stands for, and the filter must report them:
-//   - madvise with MADV_FREE, which fails on a mapping of a base. We answer it, and the pages stay as they are.
+//   - madvise with MADV_FREE, which fails on a mapping of a base. We have the thread discard the pages at once.
 //   - madvise with MADV_WIPEONFORK, which would fail or leave a child its parent's pages. We first make the memory plain.
 //   - mremap. The pager can follow it only while no other thread runs, so we stop the others and make the call.
 //   - ptrace, when it starts to trace. A debugger cannot wait for the pager, so we first bring every page in.
 //
 // It also answers the calls that report the size of the machine; see Machine.
 //
+// All sandboxes share the listener, so a receiver does no work whose size one of them chooses.
+//
 // The filter must have SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, so that a caller stays put meanwhile.
 // This is no security check. A program that outruns it can see only its own old memory.
 func ServeNotices(listener int) {
-	const receivers = 4 // looking at a mapping may have to wait for its process
+	const receivers = 4
 	_ = unix.IoctlSetInt(listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	var serving sync.WaitGroup
 	// A receiver runs on its caller's core, so it answers soonest by itself. Only one may: the caller's page may have to be fetched.
@@ -45,11 +49,13 @@ type notice struct {
 	ip       uint64
 	args     [6]uint64
 	listener int
+	// ctx ends some time after the caller has been killed.
+	ctx context.Context
 }
 
 func receiveNotices(listener int, serving *sync.WaitGroup, answering *sync.Mutex) {
 	for {
-		n := &notice{listener: listener}
+		n := &notice{listener: listener, ctx: context.Background()}
 		if _, err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, n); err != nil {
 			state := []unix.PollFd{{Fd: int32(listener)}}
 			if _, _ = unix.Poll(state, 0); state[0].Revents&(unix.POLLHUP|unix.POLLNVAL) != 0 {
@@ -63,24 +69,83 @@ func receiveNotices(listener int, serving *sync.WaitGroup, answering *sync.Mutex
 			n.proceed()
 			continue
 		}
-		switch s := found.(*Sandbox); {
+		s := found.(*Sandbox)
+		later := func(answer func()) { serving.Go(func() { s.attend(n, answer) }) }
+		switch {
 		case n.asksOfMachine() && answering.TryLock():
-			s.answerForMachine(n)
+			s.contain(func() { s.answerForMachine(n) })
 			answering.Unlock()
 		case n.asksOfMachine():
-			serving.Go(func() { s.answerForMachine(n) })
+			later(func() { s.describing.take(n, func() { s.answerForMachine(n) }) })
 		case n.nr == unix.SYS_PTRACE:
-			serving.Go(func() { s.answerDebugger(n) })
+			later(func() { s.answerDebugger(n) })
 		case n.nr == unix.SYS_MREMAP && !s.mayHaveRegistered():
 			n.proceed()
 		case n.nr == unix.SYS_MREMAP:
-			serving.Go(func() { s.intervene(n, s.planRemap) })
+			later(func() { s.intervene(n, s.planRemap) })
 		case int32(n.args[2]) == unix.MADV_WIPEONFORK:
-			serving.Go(func() { s.intervene(n, s.planWipe) })
+			later(func() { s.intervene(n, s.planWipe) })
+		case !s.hasBases():
+			n.proceed()
 		default:
-			s.answerFree(n)
+			later(func() { s.intervene(n, s.planFree) })
 		}
 	}
+}
+
+// attend calls answer, which may have to wait for its turn. A sandbox's limit on threads does not bound those who wait,
+// since it can kill a caller and start another. So whenever they have doubled, those of the dead are called off.
+func (s *Sandbox) attend(n *notice, answer func()) {
+	const leastSwept = 64
+	var cancel func()
+	n.ctx, cancel = context.WithCancel(n.ctx)
+	defer cancel()
+	var swept map[*notice]func()
+	s.mu.Lock()
+	if s.notices[n] = cancel; len(s.notices) >= leastSwept+2*s.fewestNotices {
+		swept, s.fewestNotices = maps.Clone(s.notices), len(s.notices)
+	}
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.notices, n)
+		s.fewestNotices = min(s.fewestNotices, len(s.notices))
+	}()
+	for other, callOff := range swept {
+		if other.check() != nil {
+			callOff()
+		}
+	}
+	if swept != nil {
+		s.gate.wake()
+	}
+	s.contain(answer)
+}
+
+// contain ends the sandbox if answer panics, as its threads may have been left half changed.
+func (s *Sandbox) contain(answer func()) {
+	defer panics.Recover(func(error) {
+		if namespace, err := namespaceOf(s.init); err == nil && namespace == s.namespace {
+			_ = unix.Kill(s.init, unix.SIGKILL)
+		}
+	})
+	answer()
+}
+
+// A turn lets as many notices be worked on at once as it has room for.
+type turn chan struct{}
+
+// take runs work when there is room, and reports whether it did. It gives up on a notice that has been called off.
+func (t turn) take(n *notice, work func()) bool {
+	select {
+	case t <- struct{}{}:
+	case <-n.ctx.Done():
+		return false
+	}
+	defer func() { <-t }()
+	work()
+	return true
 }
 
 func (n *notice) reply(value uint64, errno unix.Errno, flags uint32) {
@@ -123,28 +188,32 @@ func (s *Sandbox) standsFor(m tracee.Mapping, limits span) (anonymous, segments 
 	return pages{m.Range}.minus(segments).within(limits), segments.within(limits)
 }
 
-// answerFree gives the result that MADV_FREE would have on the memory that a base stands for.
-func (s *Sandbox) answerFree(n *notice) {
-	maps, err := tracee.Open(int(n.tid), "maps", unix.O_RDONLY)
+func (s *Sandbox) hasBases() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.bases) > 0
+}
+
+// planFree is for MADV_FREE. The kernel may discard such pages whenever it likes, so on a base we do that at once.
+func (s *Sandbox) planFree(n *notice) (plan intervention, err error) {
+	fd, err := tracee.Open(int(n.tid), "maps", unix.O_RDONLY)
 	if err != nil {
-		n.proceed() // it has been killed
-		return
+		return plan, nil //nolint:nilerr // it has been killed
 	}
-	defer unix.Close(maps)
-	limits, onBase := n.span(), false
-	for m, err := queryMapping(maps, limits.Start); err == nil && m.Start < limits.End; m, err = queryMapping(maps, m.End) {
+	defer unix.Close(fd)
+	limits, onFile := n.span(), false
+	for m, err := queryMapping(fd, limits.Start); err == nil && m.Start < limits.End; m, err = queryMapping(fd, m.End) {
 		anonymous, segments := s.standsFor(m, limits)
 		if segments != nil {
-			n.fail(unix.EINVAL)
-			return
+			return intervention{refusal: unix.EINVAL}, nil
 		}
-		onBase = onBase || anonymous != nil
+		plan.discards = plan.discards || anonymous != nil
+		onFile = onFile || anonymous == nil && !isAnonymous(&m)
 	}
-	if onBase {
-		n.succeed(0)
-	} else {
-		n.proceed()
+	if plan.needed = plan.discards; plan.discards && onFile {
+		return intervention{refusal: unix.EINVAL}, nil
 	}
+	return plan, nil
 }
 
 // debuggerPatience bounds the wait for a sandbox's memory. What is still absent then, a debugger cannot read.
@@ -152,10 +221,12 @@ const debuggerPatience = time.Minute
 
 // answerDebugger lets a ptrace go ahead. It would fail if we were tracing its target by then.
 func (s *Sandbox) answerDebugger(n *notice) {
-	s.prepareForDebugger(n)
+	if !s.preparing.take(n, func() { s.prepareForDebugger(n) }) {
+		return
+	}
 	caller := int(n.tid)
 	if n.args[0] != unix.PTRACE_TRACEME {
-		if s.gate.enterFor(caller, n.restart) {
+		if s.gate.enterFor(n.ctx, caller, n.restart) {
 			s.gate.leave(func() {
 				target, _ := s.hostThread(int32(n.args[1])) // if there is none, there is nothing to wait for
 				n.proceedToTrace(target)
@@ -164,9 +235,11 @@ func (s *Sandbox) answerDebugger(n *notice) {
 		return
 	}
 	// This one must not wait at the gate, whose holder may be waiting for the parent of its vfork.
-	s.seizing.Lock()
-	defer s.seizing.Unlock()
-	n.proceedToTrace(caller) // if we trace it already, it stops on its way back; see startsToTrace
+	s.offering.take(n, func() {
+		s.seizing.Lock()
+		defer s.seizing.Unlock()
+		n.proceedToTrace(caller) // if we trace it already, it stops on its way back; see startsToTrace
+	})
 }
 
 // proceedToTrace returns once the call has been made, as far as /proc shows that.
@@ -187,8 +260,6 @@ func (n *notice) proceedToTrace(target int) {
 }
 
 func (s *Sandbox) prepareForDebugger(n *notice) {
-	s.preparing.Lock()
-	defer s.preparing.Unlock()
 	if n.check() != nil { // it was killed while it waited
 		return
 	}

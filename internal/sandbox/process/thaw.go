@@ -74,8 +74,8 @@ func (s *Sandbox) SetFreezer(f Freezer) { s.freezer.Store(&f) }
 
 // enterUnstalled is gate.enterFor, but waits out any stall and keeps the next away until done. A holder of the
 // gate whose threads are frozen would keep HideFreeze from the thaw that it waits for.
-func (s *Sandbox) enterUnstalled(tid int, giveWay func()) (done func(), ok bool) {
-	for s.gate.enterFor(tid, giveWay) {
+func (s *Sandbox) enterUnstalled(ctx context.Context, tid int, giveWay func()) (done func(), ok bool) {
+	for s.gate.enterFor(ctx, tid, giveWay) {
 		s.mu.Lock()
 		freezer, closed := s.freezer.Load(), s.closed
 		s.mu.Unlock()

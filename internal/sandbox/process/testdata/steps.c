@@ -114,6 +114,28 @@ static void paged_mappings_move_case(void) {
 	moves_whole(a, 5);
 }
 
+static long resident_kib(void) {
+	char text[4096] = "";
+	int fd = open("/proc/self/status", O_RDONLY);
+	CHECK(read(fd, text, sizeof text - 1) > 0 && !close(fd));
+	return atol(strstr(text, "RssAnon:") + 8);
+}
+
+static void lazily_freed_case(void) {
+	int fd;
+	char *a = area(3000, 1), *file = private_file(1, 3, &fd);
+	host("fork");
+	filled(a, 3000, 2);
+	long before = resident_kib();
+	CHECK(!madvise(a, 2000 * PAGE, MADV_FREE) && before - resident_kib() > 6000);
+	// A file's pages cannot be freed so, even beside others.
+	CHECK(mremap(file, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, a + PAGE) == a + PAGE);
+	CHECK(madvise(a, 3 * PAGE, MADV_FREE) && errno == EINVAL && holds(a + PAGE, 1, 3));
+	filled(a + 5 * PAGE, 1, 4);
+	host("pause");
+	CHECK(holds(a + 5 * PAGE, 1, 4) && holds(a + 2000 * PAGE, 1000, 2));
+}
+
 MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of_site), TEST(blocked_at_start_of_site),
 	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
-	TEST(paged_mappings_move))
+	TEST(paged_mappings_move), TEST(lazily_freed))

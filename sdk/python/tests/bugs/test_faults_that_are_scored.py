@@ -222,7 +222,6 @@ int main() {
 """
 
 
-@pytest.mark.bug("SEC-5", "beside a flood of MADV_FREE: (CommandTimeout|no answer)", sometimes=True)
 def test_a_neighbours_madv_free_stops_nobody(cluster):
     grader = "nproc >/dev/null && python3 -c 'print(sorted(range(1000))[-1])'"
     yard = cluster.start()

@@ -115,7 +115,6 @@ int main() {
 """
 
 
-@pytest.mark.bug("SEC-6", r"the daemon has \d+ goroutines", sometimes=True)
 def test_notices_of_killed_callers_do_not_pile_up(cluster):
     box = cluster.start("--monitor").create("base", memory_mb=256)
     compile_c(box, "pile", PILE)

@@ -17,7 +17,6 @@ def fill(mib):
 """
 
 
-@pytest.mark.bug("KN-11", "after a fork: OutOfMemory")
 def test_memory_that_was_freed_lazily_does_not_count(yard):
     program = 'old = fill(160); midway(); old.madvise(mmap.MADV_FREE); new = fill(160); time.sleep(1); print("passed")'
     same_after_a_fork(yard, FILL + program, "passed", memory_mb=256)
