@@ -8,7 +8,7 @@ during the capture, which tried again and was acknowledged without it. Pauses, p
 **Cause.** Pages were read with `process_vm_readv`. That pins them, and the kernel first gives the process its own copy of a shared one.
 
 **Fix.** `tracee.ReadRanges` reads through `/proc/PID/mem`, which pins nothing, and falls back only for a page that is absent. A sandbox that is near its limit
-gets headroom for what a capture, an offload or a restore takes itself: 2 MiB, and 96 KiB a thread. If the kernel kills a
+gets headroom for what a capture, an offload or a restore takes itself: 2 MiB, and 256 KiB a thread (a first capture was seen to take 80 KiB in each `sleep`). If the kernel kills a
 process for memory all the same while we have its sandbox stopped for a capture or an offload, the capture fails and the sandbox ends as `SandboxLost`. It cannot run on: the caller's
 next try would save it without that process.
 
@@ -16,6 +16,6 @@ next try would save it without that process.
 `AKillInACaptureIsALoss` and `ASandboxAtItsLimitIsSaved`, which all failed.
 
 **Cost.** The kernel copies each page twice, and scattered pages take a call for each run. A restore writes the cgroup's limit twice more. Not timed.
-A sandbox that was near its limit when it was stopped may use its headroom afterwards.
+A sandbox that was near its limit when it was stopped keeps as much headroom as it grew by meanwhile, and 1 MiB that does not add up.
 
 **Attempts to break it.** A reviewer who did not write the fix pointed out that our own pages could tip a full sandbox over, which the guard then made a loss. The headroom came of that.

@@ -10,7 +10,10 @@ const allowanceStep = 4 << 20
 
 // headroomFor returns what a capture, an offload or a restore may take of a sandbox's memory: our scratch, the
 // stubs, the code that jumps to them, and their page tables.
-func headroomFor(threads uint64) uint64 { return 2<<20 + threads*(96<<10) }
+func headroomFor(threads uint64) uint64 { return 2<<20 + threads*(256<<10) }
+
+// headroomSlack allows for the kernel's counts, which lag.
+const headroomSlack = 1 << 20
 
 // An allowance is how far a run's cgroup limit stands above its memory limit. It keeps the kernel from killing for
 // pages that are private only because the pager has brought them back to several processes. It rises as those pages
@@ -18,6 +21,8 @@ func headroomFor(threads uint64) uint64 { return 2<<20 + threads*(96<<10) }
 type allowance struct {
 	sandbox *Sandbox
 	run     *run
+	// taken is what our work has left in a sandbox that is near its limit. The whole gate guards it.
+	taken int64
 
 	mu sync.Mutex
 	// needed is at least the size of those pages, and granted is what the cgroup has been told.
@@ -88,37 +93,45 @@ func (a *allowance) beginMeasuring() (lowerTo func(measured uint64)) {
 	}
 }
 
-// nearLimit returns the headroom that the sandbox's processes call for, which is none unless they are within that of
-// its limit, and how far they are over the limit.
-func (a *allowance) nearLimit() (room, over uint64) {
+// nearLimit returns the headroom that our work may need, which is none unless the sandbox is within that of its limit,
+// and then by how much it is over the limit. That may be negative.
+func (a *allowance) nearLimit() (room, over int64) {
 	a.mu.Lock()
-	limit := a.sandbox.memoryLimit() + a.granted
+	limit := int64(a.sandbox.memoryLimit() + a.granted)
 	a.mu.Unlock()
 	group := a.run.jail.Cgroup()
-	if room = headroomFor(group.Threads()); group.MemoryTotal()+room <= limit {
+	if room = int64(headroomFor(group.Threads())); int64(group.MemoryTotal())+room <= limit {
 		return 0, 0
 	}
-	used := a.run.privateBytes()
-	if used+room <= limit {
+	if over = int64(a.run.privateBytes()) - limit; over+room <= 0 {
 		return 0, 0
 	}
-	return room, used - min(used, limit)
+	return room, over
 }
 
-// raiseHeadroom is for a sandbox that has been stopped for our work.
-func (a *allowance) raiseHeadroom() {
-	room, over := a.nearLimit()
-	a.setHeadroom(over + room)
-}
-
-// settleHeadroom follows that work. Some of what we take stays taken, so a sandbox that is near its limit keeps some.
-func (a *allowance) settleHeadroom() {
-	const slack = 256 << 10 // the kernel's counts lag
-	room, over := a.nearLimit()
-	if over > 0 {
-		room = max(room, over+slack)
+// raiseHeadroom is for a sandbox that has been stopped for our work. Some of what we take stays taken, so settle, which
+// follows that work, leaves it as much as it has grown by.
+func (a *allowance) raiseHeadroom() (settle func()) {
+	room, before := a.nearLimit()
+	if room == 0 {
+		a.keepHeadroom(false, 0)
+		return func() {}
 	}
-	a.setHeadroom(room)
+	taken := a.taken
+	a.setHeadroom(uint64(taken + headroomSlack + room))
+	return func() {
+		near, after := a.nearLimit()
+		a.keepHeadroom(near > 0, taken+min(after-before, room))
+	}
+}
+
+func (a *allowance) keepHeadroom(nearLimit bool, taken int64) {
+	if a.taken = 0; !nearLimit {
+		a.setHeadroom(0)
+		return
+	}
+	a.taken = max(taken, 0)
+	a.setHeadroom(uint64(a.taken + headroomSlack))
 }
 
 func (a *allowance) setHeadroom(bytes uint64) {

@@ -35,10 +35,10 @@ func (s *Sandbox) checkOverrun() error {
 // to be called before they run again, that ends the sandbox if one has been killed for memory all the same.
 // That was our doing, even at its own limit, and another try would save the sandbox without it.
 func (s *Sandbox) watchFrozen(r *run) (check func() error) {
-	r.allowance.raiseHeadroom()
+	settle := r.allowance.raiseHeadroom()
 	kills := r.jail.Cgroup().OOMKills()
 	return func() error {
-		r.allowance.settleHeadroom()
+		settle()
 		if r.jail.Cgroup().OOMKills() <= kills {
 			return nil
 		}

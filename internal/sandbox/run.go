@@ -156,10 +156,11 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 				return err
 			}
 		}
-		if room, over := r.allowance.nearLimit(); over > room && options.Occasion == process.Forking {
+		room, over := r.allowance.nearLimit()
+		if over > room && options.Occasion == process.Forking {
 			return api.Errorf(api.LimitExceeded, "the snapshot's processes need more memory than the limit of %d MiB", s.memoryLimit()>>20)
 		}
-		r.allowance.settleHeadroom()
+		r.allowance.keepHeadroom(room > 0, over)
 		if threads := group.Threads(); threads > limit && options.Occasion == process.Forking {
 			return api.Errorf(api.LimitExceeded, "the snapshot has %d processes and threads, and the limit is %d", threads-1, s.limits.Processes) // less init
 		}

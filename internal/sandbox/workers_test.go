@@ -112,7 +112,9 @@ func testASandboxAtItsLimitIsSaved(t *testing.T, y *yard) {
 		equal(t, strings.HasSuffix(r.out(), want), true)
 	}
 	awaitOutput("full\n")
-	b.snapshot()
+	for range 3 {
+		b.snapshot()
+	}
 	check(t, b.OffloadNow(t.Context()))
 	b = b.move(y)
 	check(t, b.Input(t.Context(), &api.InputRequest{Command: "fill", Data: []byte("\n")}))
