@@ -1,12 +1,15 @@
-# Through E2B, passing one's memory limit is not scored
+# Through E2B, a program that passed its own memory limit was not scored
 
-**Ids:** CL-12. It is open.
+**Ids.** CL-12
 
-**How it shows.** Through E2B, a program that passes its own memory limit is not scored.
+**How it showed.** It raised the `SandboxException` that stands for a fault of ours.
 
-**Cause.** `rpcError` (`e2b/envd.go`) gives `OutOfMemory` and `LimitExceeded` the code of `Interrupted`.
+**Cause.** `OutOfMemory` and `LimitExceeded` got the code of `Interrupted`.
 
-**Test.** Expected to fail:
-- `test_passing_ones_own_memory_limit_is_scored` in [sdk/python/tests/frameworks/test_rewards.py](../sdk/python/tests/frameworks/test_rewards.py), run by `make known`
+**Fix.** A command that has ended at a limit of its own ends as a failed command, with the reason on stderr.
 
-**Fix.** None has been tried yet.
+**Test.** `test_commands.py::test_e2b_own_limit_is_an_exit`, which failed without the fix.
+
+**Cost.** None. A command that cannot start for a limit still raises `SandboxException`.
+
+**Attempts to break it.** Nobody else has tried yet.

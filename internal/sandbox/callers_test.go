@@ -78,6 +78,17 @@ var callerTests = map[string]func(*testing.T, *yard){
 		equal(t, b.must(req).out(), numbers(30000))
 		equal(t, b.move(y).must(req).out(), numbers(30000))
 	},
+	"SentOutputRefusesNoPause": func(t *testing.T, y *yard) {
+		y = y.another(t, 1<<30, Config{CaptureMemory: 2 << 20})
+		b := y.create(t, nil)
+		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(70000)}
+		b.must(req)
+		b = b.move(y)
+		_, err := b.exec(req)
+		wantLoss(t, err)
+		req.StdoutOffset = 6_500_000
+		equal(t, b.must(req).out(), numbers(70000)[6_500_000:])
+	},
 	"DroppedOutputIsAFault": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(30000) + "; exit 3"}

@@ -48,24 +48,20 @@ func (t *commands) save(ctx context.Context, p purpose) (*CommandTable, error) {
 	if err != nil {
 		return nil, err
 	}
-	// What has yet to be passed on comes first, and then the latest.
+	// What has yet to be passed on comes first. What has been sent may be left out, oldest first, and refuses no capture.
 	room := uint64(t.sandbox.rt.cfg.StreamMemory)
 	for i := range parts {
-		parts[i].from = parts[i].end
-	}
-	for _, all := range []bool{false, true} {
-		for i := range parts {
-			part := &parts[i]
-			from := max(part.worthFrom, part.buffer.Start())
-			if !all {
-				from = max(from, part.unsentFrom)
-			}
-			size := min(room, part.from-min(part.from, from))
-			part.from, room = part.from-size, room-size
-			if err := budget.Spend(ctx, int(size)); err != nil {
-				return nil, err
-			}
+		part := &parts[i]
+		size := min(room, back(part.end, max(part.worthFrom, part.unsentFrom, part.buffer.Start())))
+		if err := budget.Spend(ctx, int(size)); err != nil {
+			return nil, err
 		}
+		part.from, room = part.end-size, room-size
+	}
+	for i := range parts {
+		part := &parts[i]
+		size := uint64(budget.TrySpend(ctx, int(min(room, back(part.from, max(part.worthFrom, part.buffer.Start()))))))
+		part.from, room = part.from-size, room-size
 	}
 	for _, part := range parts {
 		part.put(part.buffer.Copy(part.from, part.end))

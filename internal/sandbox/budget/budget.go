@@ -63,6 +63,7 @@ type Account struct {
 
 	mu           sync.Mutex
 	spent, drawn int64
+	spare        int64 // what TrySpend has drawn
 	err          error
 }
 
@@ -95,13 +96,31 @@ func Spend(ctx context.Context, bytes int) error {
 	return a.err
 }
 
+// TrySpend is Spend for what a capture can do without. It returns how much of that may be had, leaves half the pool
+// to other uses, and never makes the account fail.
+func TrySpend(ctx context.Context, bytes int) int {
+	a, _ := ctx.Value(accountKey{}).(*Account)
+	if a == nil {
+		return bytes
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.err != nil {
+		return 0
+	}
+	granted := min(int64(bytes), max(0, a.pool.free.Load()-a.pool.size/2, allowance-a.spare))
+	a.spare += granted
+	a.pool.free.Add(-granted)
+	return int(granted)
+}
+
 // Restart gives back what ctx's account has spent, for a capture that begins again.
 func Restart(ctx context.Context) {
 	if a, _ := ctx.Value(accountKey{}).(*Account); a != nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.pool.free.Add(a.drawn)
-		a.spent, a.drawn = 0, 0
+		a.pool.free.Add(a.drawn + a.spare)
+		a.spent, a.drawn, a.spare = 0, 0, 0
 	}
 }
 
@@ -109,9 +128,9 @@ func Restart(ctx context.Context) {
 func (a *Account) Close() (failure error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.pool.free.Add(a.drawn)
+	a.pool.free.Add(a.drawn + a.spare)
 	failure = a.err
-	a.drawn, a.err = 0, context.Canceled // for readers that outlive a failed capture
+	a.drawn, a.spare, a.err = 0, 0, context.Canceled // for readers that outlive a failed capture
 	return failure
 }
 

@@ -18,7 +18,6 @@ known = pytest.mark.known
 
 
 @known
-@pytest.mark.bug("CL-5", "with no warning: .*No such file")
 def test_a_resume_by_label_reports_what_it_rolls_back(cluster):
     yard = cluster.start()
     noticed, thinking = [yard.create("base", memory_mb=256, labels={"run": "r"}) for _ in range(2)]
@@ -34,7 +33,6 @@ def test_a_resume_by_label_reports_what_it_rolls_back(cluster):
 
 
 @known
-@pytest.mark.bug("CL-5", "the old handle: A+B+")
 def test_a_commands_handle_does_not_join_two_generations(yard):
     box = yard.create("base", memory_mb=256)
     command = box.start("until [ -e /end ]; do cat /word 2>/dev/null; sleep 0.1; done")
@@ -52,7 +50,6 @@ def test_a_commands_handle_does_not_join_two_generations(yard):
 
 
 @known
-@pytest.mark.bug("CL-9", "Unavailable: ")
 @pytest.mark.parametrize(
     "request_of",
     [
@@ -68,7 +65,6 @@ def test_a_request_that_cannot_be_decoded_is_no_outage(yard, request_of):
 
 
 @known
-@pytest.mark.bug("CL-9", "TimeoutExpired: ")
 def test_the_go_client_does_not_repeat_a_string_that_is_not_utf8(yard):
     box = yard.create("base", memory_mb=256)
     subprocess.run([BINARY, "exec", "-n", box.id, "--", b"echo \xff"], timeout=10)
@@ -179,7 +175,6 @@ def test_e2b_expands_variables_as_docker_does(yard):
 
 
 @known
-@pytest.mark.bug("CL-6", "its first command: TimeoutException")
 def test_e2b_does_not_call_a_hold_a_timeout(yard):
     def error_of(box):
         with pytest.raises(SandboxException) as raised:
@@ -194,7 +189,6 @@ def test_e2b_does_not_call_a_hold_a_timeout(yard):
 
 
 @known
-@pytest.mark.bug("CL-7", r"lines missing across a pause: [1-9]", sometimes=True)
 def test_e2b_connect_skips_no_output(yard):
     box = Sandbox.create()
     script = "until [ -e /tmp/go ]; do sleep 0.05; done; for i in $(seq 300); do echo $i; sleep 0.02; done"

@@ -46,7 +46,6 @@ def reward(task, provider, *flags, meanwhile=None):
     return trial.reward if not error or error["policy"]["has_valid_reward"] else None
 
 
-@pytest.mark.bug("CL-12", "through E2B, the reward is None")
 def test_passing_ones_own_memory_limit_is_scored(tmp_path):
     solution = "exec python3 -c 'b\"x\" * (1 << 30)'"
     task = write_task(tmp_path / "task", config="[environment]\nmemory_mb = 256\n", solution=solution, check="false")

@@ -1,15 +1,0 @@
-# Through E2B, a program that passed its own memory limit was not scored
-
-**Ids.** CL-12
-
-**How it showed.** It raised the `SandboxException` that stands for a fault of ours.
-
-**Cause.** `OutOfMemory` and `LimitExceeded` got the code of `Interrupted`.
-
-**Fix.** A command that has ended at a limit of its own ends as a failed command, with the reason on stderr.
-
-**Test.** `test_commands.py::test_e2b_own_limit_is_an_exit`, which failed without the fix.
-
-**Cost.** None. A command that cannot start for a limit still raises `SandboxException`.
-
-**Attempts to break it.** Nobody else has tried yet.
