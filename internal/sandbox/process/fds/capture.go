@@ -49,6 +49,7 @@ type Capture struct {
 	locked     map[inode]int   // how many locks belong to descriptions that have a descriptor
 	leased     map[inode]bool  // for writing
 	programs   map[inode]int32 // on the disk, each with a process that runs it
+	room       Room
 	listings   map[string][]string
 	// lastStale says, by process and file, whether the last mapping that could tell was from before a copy-up.
 	lastStale  map[placement]bool
@@ -140,7 +141,7 @@ func (c *Capture) Finish() (*State, []snapshot.Blob, error) {
 	}
 	// These need to know every description.
 	for _, step := range []func() error{
-		c.checkSize, c.captureMemoryDir, c.copyUpWritten, c.refuseWrittenPrograms, c.refuseFullAttributes,
+		c.checkSize, c.captureMemoryDir, c.copyUpWritten, c.refuseWrittenPrograms, c.refuseFullAttributes, c.measureRoom,
 		c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.linkTCP, c.finishTerminals,
 		c.findAdjustments, c.refuseHiddenLocks, c.recountTimers, c.takeEvents,
 	} {
