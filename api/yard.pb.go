@@ -3867,7 +3867,8 @@ func (x *Window) GetCols() uint32 {
 // ExecEvent streams are Started, any output, then Exit. A command ends when its
 // first process does. If that left others with its output open, it is read on
 // until they close it or have been quiet for half a second, for two seconds at
-// most. Empty events, which may come at any time, only show that the gateway is alive.
+// most; a filter, whose input has been closed, gets two seconds and a minute.
+// Empty events, which may come at any time, only show that the gateway is alive.
 type ExecEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Event:

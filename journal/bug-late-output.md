@@ -6,11 +6,14 @@
 
 **Cause.** A command ended at the instant that its first process did, and later bytes were discarded.
 
-**Fix.** It is now *ending* until its outputs are closed, or have been quiet for half a second with no thread of its session at work, for two seconds at most (`ending.go`). Those times stop as its deadline would.
+**Fix.** It is now *ending* until its outputs are closed, or have been quiet for half a second with no thread of its session at work, for two seconds at most (`ending.go`). A filter, whose input pipe has no writer left, is waited for
+until the timeout, for a minute at most. Those times stop as its deadline would.
 The exit status is part of the saved table, and a sandbox with such a command is not left parked.
 
 **Test.** `TestCommandsEnd`: `OutputThroughTeeIsWhole` and `AnEndingOutlastsAPauseAndItsDeadline` failed without the fix. `ALeftoverThatNeverStopsEndsNoLater` holds it to its bounds.
 
 **Cost.** `server &` without a redirection takes half a second longer, and two if the server is busy or keeps printing. What it prints meanwhile is in the result.
+A filter that takes longer, or is idle for two seconds, is still cut short; `hint` reports the first.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix broke its first form: `exec > >(sort -n)` of 11 MB and a slow `while read` loop were cut at its bounds. Filters are the answer to that (`AFilterIsWaitedFor`).
+`tee | tee`, `setsid tee`, `gzip | gunzip` and a filter that is slow to start held.

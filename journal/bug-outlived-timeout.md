@@ -14,4 +14,4 @@ A child that still waits for a lease or a FIFO after three seconds is killed bef
 
 **Cost.** A held sandbox runs for up to two seconds after a kill. A program whose lease is not given up within three seconds cannot be started, where Linux would wait for 45.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried `SIGSTOP`, a main thread that has exited, a tracer with `PTRACE_O_TRACEEXIT` and a chain of forks in new groups. Each gave `CommandTimeout`. HO-11 was not tried.

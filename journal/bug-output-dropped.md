@@ -16,4 +16,5 @@ nobody had followed gives its tail and its exit with `LimitExceeded`; it drops n
 **Cost.** A pause stores recent output, up to the size of the host's pool for each sandbox; what does not fit is lost, as a fault. `Started` has offsets and `cut`, and `AttachRequest` has `cut`.
 The saved table has new fields, and older saves are still read.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix ran 438 commands of 10 to 400,000 lines, by `exec` and by `start` and `wait`, under random parks, pauses and snapshots. Every byte was right. No gateway was hung.
+The same reviewer found the changed `KeyRunsOnce` as strict. Another saw that sent output could make a pause fail for memory; it is now left out instead (`SentOutputRefusesNoPause`).

@@ -14,4 +14,4 @@ The case that first showed the bug passes.
 
 **Cost.** An eighth of the daemon's heap, and up to 64 times that on its disk. On a host with much output a retry finds less of what was sent. The bodies of `WriteFile` calls that wait are not in this pool.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix ran 288 commands with 3 MiB of input each on a host of 1 GiB. All were right, but the daemon reached 707 MB, as each call kept its request's input. It now lets go of that once the command has started.

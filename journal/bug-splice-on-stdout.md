@@ -13,4 +13,5 @@ If a leftover process keeps an ended command's last bytes locked in, the sandbox
 
 **Cost.** A goroutine for each close. A read that waits for the lock keeps a thread of the daemon, one for each thread of a sandbox that waits so.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried `splice` from stdin into a full socket, `sendfile` to stdout, and a writer that is blocked behind another session's `splice`. Each timed out as it should.
+A pause after the last had no answer in 25 s: that is two programs at one pipe's lock, which is SEC-13.

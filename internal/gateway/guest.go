@@ -43,6 +43,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		req.Target.Key = newKey() // so that we can follow the command if its sandbox moves
 	}
 	f := follower{target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset, begun: req.Begun, starts: true}
+	f.onStarted = func(*api.Started) { req.Stdin = nil } // no retry needs it
 	return g.follow(ctx, &f, out, func(ctx context.Context, p *peer) (*events, error) { return p.guest.Exec(ctx, req) })
 }
 
@@ -106,7 +107,7 @@ type follower struct {
 	started, begun bool
 	// starts says that the request starts the command, unless an earlier try has.
 	starts bool
-	// onStarted, if set, is told where the stream begins.
+	// onStarted, if set, is called for the first Started.
 	onStarted func(*api.Started)
 }
 

@@ -85,6 +85,9 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		send := g.events(ctx, in, out)
 		var exit *api.ExecEvent
 		err := in.Exec(ctx, req, func(event *api.ExecEvent) error {
+			if event.GetStarted() != nil {
+				req.Stdin = nil // the sandbox has it now, in a pool that is bounded
+			}
 			if event.GetExit() == nil {
 				return send(event)
 			}

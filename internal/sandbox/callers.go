@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"maps"
 	"os"
 	"time"
 
@@ -45,6 +46,8 @@ type reader struct {
 	owner bool
 	// fromNow skips the output so far. cut says that it has skipped some that it had asked for.
 	fromNow, cut bool
+	// heard is when it attached, or last took an event.
+	heard time.Time
 }
 
 // back returns the offset that is n before offset, or zero.
@@ -104,7 +107,7 @@ func (c *command) dropOutput() { c.keepLast(0) }
 
 // tooFarAheadLocked reports whether o must wait for a caller. The limit leaves a pause room to save all that is unsent.
 func (t *commands) tooFarAheadLocked(c *command, o *output) bool {
-	if !c.running() || c.unsent(o) < window {
+	if !c.running() && !c.filtered || c.unsent(o) < window {
 		return false
 	}
 	if !c.Followed && c.unsent(o) >= firstCallerAhead {
@@ -123,7 +126,7 @@ func (t *commands) awaitCallerLocked(c *command, o *output, file *os.File) {
 	defer func() { endCharge() }()
 	for o.file == file && t.tooFarAheadLocked(c, o) {
 		waited := time.Since(began)
-		if waited >= stuckCaller && c.leaveSlowestBehind(o) {
+		if waited >= stuckCaller && c.leaveStuckBehind(o) {
 			continue
 		}
 		cause, reason := stall.Queue, "its caller is slow to take its output"
@@ -142,19 +145,17 @@ func (t *commands) awaitCallerLocked(c *command, o *output, file *os.File) {
 	}
 }
 
-// leaveSlowestBehind stops waiting for the slowest of several callers. It may be on a dead connection, and another its retry.
-func (c *command) leaveSlowestBehind(o *output) bool {
-	if len(c.readers) < 2 {
-		return false
-	}
-	var slowest *reader
+// leaveStuckBehind stops waiting for callers that take nothing, if there is another. That may be their retry.
+func (c *command) leaveStuckBehind(o *output) bool {
+	stuck := func(r *reader) bool { return c.offsetIn(o, r) < o.end() && time.Since(r.heard) >= stuckCaller }
+	before := len(c.readers)
 	for r := range c.readers {
-		if slowest == nil || c.offsetIn(o, r) < c.offsetIn(o, slowest) {
-			slowest = r
+		if !stuck(r) {
+			maps.DeleteFunc(c.readers, func(other *reader, _ bool) bool { return other != r && stuck(other) })
+			break
 		}
 	}
-	delete(c.readers, slowest)
-	return true
+	return len(c.readers) < before
 }
 
 // attach registers r, so that nothing that it has yet to be sent is dropped.
@@ -169,7 +170,7 @@ func (t *commands) attach(c *command, r *reader) {
 			delete(c.readers, other)
 		}
 	}
-	c.readers[r], c.Followed = true, true
+	c.readers[r], c.Followed, r.heard = true, true, time.Now()
 	for i := range c.outputs {
 		o := &c.outputs[i]
 		if r.fromNow {
@@ -259,6 +260,7 @@ func (t *commands) sendOutputLocked(c *command, r *reader, i int, send func(*api
 	if err != nil {
 		return err
 	}
+	c.readers[r], r.heard = true, time.Now() // it may have been left behind
 	r.offsets[i] += uint64(len(data))
 	o.Sent = max(o.Sent, r.offsets[i])
 	o.kept.Want(c.needed(o))

@@ -122,22 +122,22 @@ var callerTests = map[string]func(*testing.T, *yard){
 	},
 	"ACommandRunsOnWhileItsCallerIsAway": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
-		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(120000), Timeout: durationpb.New(30 * time.Second)}
+		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(120000)}
 		b.abandon(req)
 		b.awaitEnd("k")
 		equal(t, b.must(req).out(), numbers(120000))
 	},
 	"WaitingForACallerThatIsAwayIsAFault": func(t *testing.T, y *yard) {
 		b := y.another(t, 1<<30, Config{StreamMemory: 4 << 20}).create(t, nil)
-		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(50000), Timeout: durationpb.New(5 * time.Second)}
+		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(50000)}
 		b.abandon(req)
 		b.must(&api.ExecRequest{Target: key("beside"), Script: "read", KeepStdin: true, Background: true})
-		b.awaitCommand("k", "has waited for longer than its timeout", func(c *command) bool { return c.Exit != nil || c.stalled().HostUs > 5e6 })
+		b.awaitCommand("k", "is interrupted", func(c *command) bool { return c.stalled().Interrupted })
 		r := b.must(req)
 		equal(t, r.out(), numbers(50000))
 		equal(t, r.exit.Stalled.Interrupted, true)
 		check(t, b.Input(t.Context(), &api.InputRequest{Command: "beside", Data: []byte("\n")}))
-		equal(t, b.attach("beside").exit.Stalled.HostUs < 5e6, true)
+		equal(t, b.attach("beside").exit.Stalled.Reason != r.exit.Stalled.Reason, true)
 	},
 	"AHungCallerIsAFaultAndItsRetryGoesOn": func(t *testing.T, y *yard) {
 		b := y.another(t, 1<<30, Config{StreamMemory: 4 << 20}).create(t, nil)
@@ -151,6 +151,16 @@ var callerTests = map[string]func(*testing.T, *yard){
 		r := b.attach("k")
 		equal(t, r.out(), numbers(50000))
 		equal(t, r.exit.Stalled.QueueUs > 0, true)
+	},
+	"OnlyAStuckCallerIsLeftBehind": func(t *testing.T, _ *yard) {
+		for range 20 { // they are at one offset, and in no order
+			stuck, retry := &reader{heard: time.Now().Add(-stuckCaller)}, &reader{heard: time.Now().Add(time.Hour)}
+			c := &command{readers: map[*reader]bool{stuck: true}}
+			c.outputs[0].OutputState = &OutputState{Start: window}
+			equal(t, c.leaveStuckBehind(&c.outputs[0]), false)
+			c.readers[retry] = true
+			equal(t, c.leaveStuckBehind(&c.outputs[0]) && c.readers[retry] && !c.readers[stuck], true)
+		}
 	},
 	"AResultOutlastsManyOthers": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
@@ -245,11 +255,17 @@ var endingTests = map[string]func(*testing.T, *yard){
 		}
 		equal(t, b.sh("exec > >(sleep 0.05; cat); echo late"), "late\n")
 	},
+	"AFilterIsWaitedFor": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		equal(t, b.sh("exec > >(tac | tac); "+printNumbers(150000)), numbers(150000))
+		equal(t, b.sh("exec > >(while read -r line; do sleep 0.1; echo $line; done); "+printNumbers(35)), numbers(35))
+	},
 	"ALeftoverThatNeverStopsEndsNoLater": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		for _, leftover := range []string{"sleep 1000", "while sleep 0.1; do echo; done", "yes", "while :; do :; done"} {
-			r, err := b.exec(&api.ExecRequest{Script: "echo own; " + leftover + " & exit 3"})
+			r, err := b.exec(&api.ExecRequest{Script: "echo own; (" + leftover + ") <&0 & exit 3", Stdin: []byte("no filter's")})
 			check(t, err)
+			equal(t, r.exit.Hint, "")
 			equal(t, fmt.Sprint(r.exit.Code, strings.HasPrefix(r.out(), "own\n")), "3 true")
 		}
 	},

@@ -81,6 +81,10 @@ type command struct {
 	account *stall.Account // nil once it has ended
 	// lastHeard is how much of its time it had had when its ending last showed life.
 	lastHeard time.Duration
+	// While it is ending: filtered says that a filter is at work on its output, and lastCall that only what its pipes hold is awaited.
+	filtered, lastCall bool
+	// inputPipe is the inode of its input, if that has been closed.
+	inputPipe uint64
 	forgotten bool
 }
 

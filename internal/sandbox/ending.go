@@ -3,7 +3,7 @@ package sandbox
 import (
 	"context"
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -17,12 +17,13 @@ import (
 )
 
 // This is how a command ends. When its first process has, others may still be passing its output on, as tee does.
-// So it is ending until its outputs are closed, or have been quiet for a while. Those times are on the clock of its deadline.
+// So it is ending until its outputs are closed, or have been quiet for a while. A server that it left must not keep it
+// for long, but a filter, whose input has been closed, will soon have done. These times are on the clock of its deadline.
 
 const (
-	endingQuiet   = 500 * time.Millisecond
-	longestEnding = 2 * time.Second
-	// mostLate is the most that is read of each output during an ending.
+	endingQuiet, longestEnding = 500 * time.Millisecond, 2 * time.Second
+	filterQuiet, longestFilter = 2 * time.Second, time.Minute
+	// mostLate is about the most that is read of each output during an ending with no filter.
 	mostLate    = 8 << 20
 	endingCheck = 50 * time.Millisecond
 	// reapPatience is how long init may take to report a process that has been killed. A tracer can keep it from that for ever.
@@ -71,14 +72,14 @@ func (t *commands) killInside(ctx context.Context, r *run, c *command, wholeSess
 	defer r.jail.Excuse()() // a frozen process does not die, and a frozen init does not say so
 	t.mu.Lock()
 	ended, pid := c.Exit != nil, c.Info.Pid
+	c.lastCall = c.lastCall || c.Ending != nil // nobody wants to wait for its filter
 	t.mu.Unlock()
 	// The first process goes first, so that it never acts on the death of another.
 	if err := t.signal(ctx, r, c, unix.SIGKILL); err != nil || ended {
 		return err
 	}
 	if wholeSession {
-		groups, _ := r.session(pid)
-		for _, group := range groups {
+		for group := range r.session(pid).groups {
 			_ = r.jail.Signal(ctx, -group, unix.SIGKILL) // it may be gone
 		}
 	}
@@ -94,21 +95,45 @@ func (t *commands) killInside(ctx context.Context, r *run, c *command, wholeSess
 	return nil
 }
 
-// session returns the process groups of a command's session, and whether any of its threads has work to do.
-func (r *run) session(pid uint32) (groups []int, busy bool) {
-	found := map[int]bool{}
+// A session is what runs in that of a command.
+type session struct {
+	groups  map[int]bool
+	threads []int
+	// busy says that some thread has work to do.
+	busy bool
+}
+
+func (r *run) session(pid uint32) session {
+	found := session{groups: map[int]bool{}}
 	for _, thread := range r.jail.Cgroup().ThreadIDs() {
 		status, _ := tracee.ReadFields(thread, "status") // one that has ended is in no session
 		if status.Uint("NSsid", 10) != uint64(pid) {
 			continue
 		}
 		if group := int(status.Uint("NSpgid", 10)); group > 1 { // to kill(2), 0 and -1 mean more than a group
-			found[group] = true
+			found.groups[group] = true
 		}
 		function, _ := tracee.ReadFile(thread, "wchan")
-		busy = busy || strings.HasPrefix(status.Get("State"), "R") || awaitsData([]byte(status), []byte(function))
+		found.threads = append(found.threads, thread)
+		found.busy = found.busy || strings.HasPrefix(status.Get("State"), "R") || awaitsData([]byte(status), []byte(function))
 	}
-	return slices.Collect(maps.Keys(found)), busy
+	return found
+}
+
+// hasFilter reports whether some thread's input is a pipe that nothing writes to any more, and not the command's own.
+func (s session) hasFilter(ownInput uint64) bool {
+	return slices.ContainsFunc(s.threads, func(thread int) bool {
+		link, _ := tracee.Readlink(thread, "fd/0") // it may have none
+		if !strings.HasPrefix(link, "pipe:") || link == fmt.Sprintf("pipe:[%d]", ownInput) {
+			return false
+		}
+		fd, err := tracee.BorrowFD(thread, 0)
+		if err != nil {
+			return false
+		}
+		defer closeAll(fd)
+		return poll(uintptr(fd), unix.POLLIN)&unix.POLLHUP != 0
+	})
 }
 
 func (t *commands) beginEndingLocked(c *command, status unix.WaitStatus) {
@@ -153,29 +178,43 @@ func (t *commands) endIfOverLocked(c *command) bool {
 	}
 	drained := out.checkDrained()
 	drained = errs.checkDrained() && drained
-	over := out.spent() && errs.spent() ||
-		drained && (c.Failure != nil || max(out.late, errs.late) >= mostLate || t.endingTimeLocked(c) >= longestEnding)
+	over := out.spent() && errs.spent() || drained && (c.Failure != nil || c.lastCall)
 	if over {
 		t.endLocked(c)
 	}
 	return over
 }
 
-func (t *commands) endingTimeLocked(c *command) time.Duration {
-	return t.usedLocked(c) - time.Duration(c.Ending.UsedNs)
+// hasHadEnough reports whether o must not be read until c's ending has been judged.
+func (c *command) hasHadEnough(o *output) bool {
+	return c.Ending != nil && !c.filtered && o.late >= mostLate
+}
+
+// endingTimesLocked returns for how long c has been ending and quiet, and whether either is too long.
+func (t *commands) endingTimesLocked(c *command) (lasted, quiet time.Duration, overdue, silent bool) {
+	used := t.usedLocked(c)
+	lasted, quiet = used-time.Duration(c.Ending.UsedNs), used-c.lastHeard
+	if c.filtered {
+		timedOut := c.DeadlineNs != 0 && used >= time.Duration(c.DeadlineNs-c.StartedNs)
+		return lasted, quiet, lasted >= longestFilter || timedOut && lasted >= longestEnding, quiet >= filterQuiet
+	}
+	return lasted, quiet, lasted >= longestEnding || c.hasHadEnough(&c.outputs[0]) || c.hasHadEnough(&c.outputs[1]), quiet >= endingQuiet
 }
 
 // watchEndingLocked looks at an ending now and then, for as long as its jail lasts.
 func (t *commands) watchEndingLocked(c *command) {
 	jail := t.disconnects
-	c.timer = time.AfterFunc(endingCheck, func() {
+	interval := endingCheck
+	if c.filtered {
+		interval *= 5
+	}
+	c.timer = time.AfterFunc(interval, func() {
 		defer panics.Recover(t.sandbox.loseTo)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		watched := func() bool { return t.disconnects == jail && c.Ending != nil && t.sandbox.life.Err() == nil }
-		quiet := func() bool { return watched() && !t.held && t.usedLocked(c)-c.lastHeard >= endingQuiet }
-		if watched() && !t.endIfOverLocked(c) && quiet() {
-			t.judgeQuietLocked(c, quiet)
+		if watched() && !t.held && !t.endIfOverLocked(c) {
+			t.judgeEndingLocked(c, watched)
 		}
 		if watched() {
 			t.watchEndingLocked(c)
@@ -183,29 +222,61 @@ func (t *commands) watchEndingLocked(c *command) {
 	})
 }
 
-// judgeQuietLocked ends a command from which nothing has been read for a while, unless more is on its way.
-// It gives up mu meanwhile, so it asks stillQuiet again.
-func (t *commands) judgeQuietLocked(c *command, stillQuiet func() bool) {
-	pid, stuck, busy := c.Info.Pid, c.flowing(), false
-	func() {
-		t.mu.Unlock()
-		defer t.mu.Lock()
-		if r := t.sandbox.current(); stuck {
-			_, _ = watched(t.sandbox.life, t.sandbox, func(ctx context.Context) (any, error) {
-				t.loosenPipes(ctx, c)
-				return nil, nil
-			}, nil)
-		} else if r != nil {
-			_, busy = r.session(pid)
-		}
-	}()
-	switch {
-	case !stillQuiet():
-	case !c.flowing() && !busy && !t.sandbox.mayAwaitOutage.Load():
-		t.endLocked(c)
-	case t.endingTimeLocked(c) >= 5*longestEnding: // a program keeps us from its own pipe
-		t.endLocked(c)
+// judgeEndingLocked ends a command that has been quiet or ending for long, unless more is on its way.
+// It gives up mu meanwhile, and so asks watched again.
+func (t *commands) judgeEndingLocked(c *command, watched func() bool) {
+	_, quiet, overdue, silent := t.endingTimesLocked(c)
+	if !overdue && !silent && !c.filtered {
+		return
 	}
+	stuck := quiet >= endingQuiet && (c.outputs[0].reading || c.outputs[1].reading)
+	busy, filtered := t.lookAtEndingLocked(c, stuck)
+	if !watched() || t.held {
+		return
+	}
+	if c.filtered && !filtered { // it has done, and what follows it gets the usual time
+		c.lastHeard = t.usedLocked(c)
+		c.Ending.UsedNs = int64(c.lastHeard)
+		c.readAfresh()
+	}
+	c.filtered = filtered
+	switch lasted, quiet, overdue, silent := t.endingTimesLocked(c); {
+	case silent && !busy && !c.flowing() && !t.sandbox.mayAwaitOutage.Load():
+		t.endLocked(c)
+	case stuck && quiet >= 5*longestEnding, lasted >= 2*longestFilter: // a program keeps us from its own pipe
+		t.endLocked(c)
+	case overdue && !c.lastCall:
+		c.lastCall = true
+		c.readAfresh()
+		t.endIfOverLocked(c)
+	}
+	t.notifyLocked()
+}
+
+// readAfresh has all that c's pipes now hold read before it ends.
+func (c *command) readAfresh() {
+	for i := range c.outputs {
+		c.outputs[i].late, c.outputs[i].drained = 0, false
+	}
+}
+
+// lookAtEndingLocked gives up mu while it looks at what c has left running.
+func (t *commands) lookAtEndingLocked(c *command, stuck bool) (busy, filtered bool) {
+	pid, input := c.Info.Pid, c.inputPipe
+	t.mu.Unlock()
+	defer t.mu.Lock()
+	if stuck {
+		_, _ = watched(t.sandbox.life, t.sandbox, func(ctx context.Context) (any, error) {
+			t.loosenPipes(ctx, c)
+			return nil, nil
+		}, nil)
+	}
+	r := t.sandbox.current()
+	if r == nil {
+		return false, false
+	}
+	left := r.session(pid)
+	return left.busy, left.hasFilter(input)
 }
 
 // loosenPipes stops the sandbox until c's pipes have been read. A process that waits in splice keeps them locked otherwise.
@@ -256,6 +327,10 @@ func (t *commands) endLocked(c *command) {
 		c.Failure = t.sandbox.outOfMemory()
 	}
 	c.Exit.Hint = t.sandbox.hintFor(c.CommandState)
+	if c.filtered && c.lastCall {
+		c.Exit.Hint = "Its output may be cut short: a process that it left running was still passing that on."
+	}
+	c.filtered = false
 	if c.Entry != nil {
 		t.log.add(c.logEntry())
 		c.Entry = nil

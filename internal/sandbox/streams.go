@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -109,7 +110,7 @@ func (t *commands) pump(c *command, o *output, file *os.File) {
 func (t *commands) read(c *command, o *output, file *os.File) (more, flooding bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for t.awaitCallerLocked(c, o, file); o.file == file && t.held; {
+	for t.awaitCallerLocked(c, o, file); o.file == file && (t.held || c.hasHadEnough(o)); {
 		_ = t.waitLocked(context.Background()) // fails only with its context
 	}
 	if o.file != file {
@@ -167,6 +168,9 @@ func (t *commands) closeIfSpentLocked(c *command, o *output) {
 }
 
 func (t *commands) closeInputLocked(c *command) {
+	if info, err := c.input.Stat(); err == nil {
+		c.inputPipe = info.Sys().(*syscall.Stat_t).Ino
+	}
 	if !c.Info.Pty {
 		t.closeFileLocked(c.input)
 	}
