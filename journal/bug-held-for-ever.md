@@ -1,12 +1,15 @@
-# A small writer is held for ever
+# A small writer was held for ever
 
-**Ids:** HO-13. It is open.
+**Ids:** HO-13.
 
-**How it shows.** A small writer is held for ever when something else fills the disk, even beside an empty host.
+**How it showed.** Something else filled the disk. A command that had written 2 MiB was still held after 60 s, beside an empty host.
 
-**Cause.** `policy/disk.go` moves nothing under 64 MiB unless that would cure the disk.
+**Cause.** The policy moved nothing under 64 MiB unless that would cure the disk.
 
-**Test.** Expected to fail:
-- `test_a_small_writer_is_not_held_for_ever` in [sdk/python/tests/bugs/test_bad_disk.py](../sdk/python/tests/bugs/test_bad_disk.py), run by `make known`
+**Fix.** A sandbox that has been held for the disk for 20 s, with a call under way, is moved to storage whatever its size. Its call resumes it wherever there is room.
 
-**Fix.** None has been tried yet.
+**Test.** The policy's script `held`, whose last step moved nothing without the fix, and `test_a_small_writer_is_not_held_for_ever` (`make known`).
+
+**Cost.** Where no host has room, the call now waits to resume, and so for more free disk than would have ended the hold.
+
+**Attempts to break it.** None yet.

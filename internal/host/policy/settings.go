@@ -61,6 +61,8 @@ type Settings struct {
 	DisplaceAfter time.Duration
 	// MinDisplace is the least of the disk for which that is done when it cannot end the shortage.
 	MinDisplace uint64
+	// LongestHold is after how long a smaller one is moved all the same, if a call waits for it.
+	LongestHold time.Duration
 
 	// A full host runs SlotsPerCore commands for each core, as they spend some of their time waiting for pages.
 	SlotsPerCore float64
@@ -107,6 +109,7 @@ func Defaults() Settings {
 		MinGrowth:     1 << 20,
 		DisplaceAfter: 2 * time.Second,
 		MinDisplace:   64 << 20,
+		LongestHold:   20 * time.Second,
 
 		SlotTime:     3 * time.Second,
 		SlotIdle:     400 * time.Millisecond,

@@ -112,7 +112,6 @@ def test_a_pause_needs_no_room_that_others_can_take(cluster):
     expect("on a full disk", answer(background(outcome, box.pause), 90), "done")
 
 
-@pytest.mark.bug("HO-13", "beside an empty host: no answer")
 def test_a_small_writer_is_not_held_for_ever(cluster):
     volume = cluster.volume("hosts", 3000)
     yard = cluster.start(memory="1GiB")
