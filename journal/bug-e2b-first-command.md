@@ -1,12 +1,15 @@
-# Through E2B, a hold is called a timeout
+# Through E2B, a gateway's first command in a held sandbox ended as a timeout
 
-**Ids:** CL-6. It is open.
+**Ids.** CL-6
 
-**How it shows.** Through E2B, a gateway's first command in a held sandbox ends as `TimeoutException`.
+**How it showed.** `commands.run` in a sandbox that was paused with a hold raised `TimeoutException`, which is scored, unless that gateway had served it before.
 
-**Cause.** `startProcess` (`e2b/process.go`) reads `/etc/passwd` before it sets up `guardDeadline`.
+**Cause.** The sandbox's users were read before the guard on the deadline was set up.
 
-**Test.** Expected to fail:
-- `test_e2b_does_not_call_a_hold_a_timeout` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make known`
+**Fix.** The guard comes first, and an outage during that read is an interruption.
 
-**Fix.** None has been tried yet.
+**Test.** `test_commands.py::test_e2b_first_command_under_a_hold_is_no_timeout`, which failed without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** Nobody else has tried yet.
