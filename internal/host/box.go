@@ -37,6 +37,8 @@ type instance struct {
 	began *ledger.Sandbox
 	// unexplained says that a pause has failed to capture it, although etcd, the store and the disk were well.
 	unexplained atomic.Bool
+	// failedReads is how many reads of the store had failed on this host when a pause last failed to capture it.
+	failedReads atomic.Int64
 }
 
 var errMoved = api.Errorf(api.Moved, "the sandbox is not on this host")

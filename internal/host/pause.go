@@ -296,7 +296,7 @@ func (h *Host) stop(ctx context.Context, in *instance, how pause, capture func(c
 	defer done()
 	watching, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sawOutage, failedReads := h.watchForOutage(watching), h.chunks.Stats().StoreFailures
+	sawOutage := h.watchForOutage(watching)
 	c, err := capture(ctx)
 	switch refused := api.KindOf(err) == api.Refused; {
 	case err == nil || ctx.Err() != nil || refused && (!how.alone || h.governor.DiskIsShort(in.CaptureBytes())):
@@ -304,7 +304,9 @@ func (h *Host) stop(ctx context.Context, in *instance, how pause, capture func(c
 	case !refused && (sawOutage.Load() || h.inOutage(ctx)):
 		return nil, api.Errorf(api.Unavailable, "it was not captured while etcd or the store was away: %v", err)
 	}
-	in.unexplained.Store(h.chunks.Stats().StoreFailures == failedReads && !in.AwaitsDisk())
+	theirs, _ := h.files.Stats(ctx) // if lazyfs is gone, so is the host
+	failedReads := theirs.Retries + h.chunks.Stats().StoreFailures
+	in.unexplained.Store(in.failedReads.Swap(failedReads) == failedReads && !in.AwaitsDisk())
 	return nil, err
 }
 
