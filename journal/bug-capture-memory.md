@@ -18,6 +18,8 @@ path as a string. The upper layer's names were charged only after all files of t
 
 **Test.** `TestALargeInheritedDirectoryIsNotHeldWhole` (without the fix: 193 MiB held, 491 chunks stored), `TestLongInheritedPathsAreNotKept` (96 MiB kept) and
 `TestACaptureWithoutMemoryStopsBeforeItTakesIt` (3,984 files read) all failed without it. `TestRewritesOfLargeDirectoriesTakeTurns` tests the new pool.
+The review's random file operations ran for three seeds of 100 s, and `TestRandomGenerations` six times with directories of several pages and hard links added; nothing differed but times.
+On a host of 2 GiB, 16 forks that had changed every page of a directory of 150,000 files were snapshotted together in 8 s, and the daemon's peak was 523 MiB.
 
 **Cost.** Saves of very large changes to directories take turns, and the one that has the turn keeps it while it waits for the store, so a slow upload holds the others up. A change to every page of an inherited directory counts as if its files were new, so on a host of 2 GiB
 about a million such entries are `Uncapturable`. The format is unchanged.

@@ -14,6 +14,7 @@ entries in each page, which one pass finds; the next request carries that pass o
 half-read listing is listed from a table of its names.
 
 **Test.** `TestThreadsInALargeDirectoryTakeLittleMemory`: without the fix the server grew by 2,329 MiB. `TestListingsCrossPages` guards the new listing.
+The review's random file operations ran for three seeds of 100 s on a build that keeps 30 nodes, and found no difference but times.
 
 **Cost.** Not measured. A miss in a directory that is not cached decodes a page of about 500 entries. The listing of a directory with a kept order
 carries no attributes, so its files are looked up one by one, and are not warmed together.

@@ -202,7 +202,8 @@ func isDamage(err error) bool { return errors.Is(err, chunk.ErrCorrupt) || error
 func (j *Janitor) checkPack(ctx context.Context, info blob.Info, refs map[uint32]pack.Ref, quick bool) (err error) {
 	var data []byte
 	if !quick {
-		if data, err = j.store.Get(ctx, info.Name, 0, blob.ToEnd); err != nil {
+		mustExist := blob.WithCheck(ctx, func([]byte) bool { return true })
+		if data, err = j.store.Get(mustExist, info.Name, 0, blob.ToEnd); err != nil {
 			return err
 		}
 		info.Size = int64(len(data))

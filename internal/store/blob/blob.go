@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// ErrNotFound is the store's own answer that an object does not exist, which no endpoint that answers has gainsaid.
+// ErrNotFound is the store's own answer that an object does not exist. It is one endpoint's, unless the call is made WithCheck.
 var ErrNotFound = errors.New("object not found")
 
 // ToEnd, as the length of a Get, asks for the rest of the object.
@@ -31,7 +31,8 @@ type Store interface {
 
 type checkKey struct{}
 
-// WithCheck has a Get ask all of the store's endpoints before it returns bytes for which isRight is false.
+// WithCheck is for a Get of what must be there. It returns bytes for which isRight is false, or ErrNotFound, only if
+// every endpoint of the store has given one or the other. If some are away, that is an outage.
 func WithCheck(ctx context.Context, isRight func([]byte) bool) context.Context {
 	return context.WithValue(ctx, checkKey{}, isRight)
 }

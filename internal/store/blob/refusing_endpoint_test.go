@@ -16,9 +16,6 @@ func TestOneEndpointsRefusalIsNotTheStores(t *testing.T) {
 	for name, refuse := range map[string]func(http.ResponseWriter){
 		"503, the control": func(w http.ResponseWriter) { http.Error(w, "no backend", http.StatusServiceUnavailable) },
 		"plain 404":        func(w http.ResponseWriter) { http.Error(w, "404 page not found", http.StatusNotFound) },
-		"another store": func(w http.ResponseWriter) {
-			http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
-		},
 		"wrong clock": func(w http.ResponseWriter) {
 			http.Error(w, "<Error><Code>RequestTimeTooSkewed</Code></Error>", http.StatusForbidden)
 		},
@@ -76,7 +73,7 @@ func TestBadRepliesOfTheOnlyEndpointAreTriedAgain(t *testing.T) {
 	}
 }
 
-func TestAnObjectIsMissingOnceEveryEndpointThatAnswersSaysSo(t *testing.T) {
+func TestAProbeNeedsOnlyOneSoundEndpoint(t *testing.T) {
 	refusing := func(status int, code string) string {
 		return gateway(t, nil, func(w http.ResponseWriter, r *http.Request) bool {
 			if r.Method == http.MethodGet {
@@ -85,9 +82,13 @@ func TestAnObjectIsMissingOnceEveryEndpointThatAnswersSaysSo(t *testing.T) {
 			return true
 		})
 	}
-	s := openHosts(t, refusing(http.StatusNotFound, "NoSuchKey"), refusing(http.StatusForbidden, "RequestTimeTooSkewed"), "127.0.0.1:1")
+	silent := gateway(t, nil, func(_ http.ResponseWriter, r *http.Request) bool {
+		<-r.Context().Done()
+		return true
+	})
+	s := openHosts(t, silent, refusing(http.StatusNotFound, "NoSuchKey"), refusing(http.StatusForbidden, "RequestTimeTooSkewed"), "127.0.0.1:1")
 	for range 10 {
-		if _, err := s.Get(t.Context(), "x", 0, 10); !errors.Is(err, ErrNotFound) {
+		if err := Probe(t.Context(), s); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -161,6 +161,7 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 		lastErr error
 		refusal *attempt
 		refused = map[*endpoint]bool{}
+		denied  = map[*endpoint]bool{} // of those, the ones that lack the object or have other bytes
 		failed  = map[*endpoint]int{}
 		units   = time.Duration(1 + size/sizeUnit)
 		cost    = min(float64(units*units), maxHedges)
@@ -235,6 +236,11 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 				es.judge(a.endpoint, true)
 				p.observe(time.Since(a.began) / units)
 				next.Reset(0)
+				if isAboutObject(a.err) && ctx.Value(checkKey{}) == nil {
+					return a.value, a.err // a probe must not wait for an endpoint that is silent
+				} else if isAboutObject(a.err) {
+					denied[a.endpoint] = true
+				}
 				if refused[a.endpoint] = true; refusal == nil || !isAboutObject(refusal.err) {
 					refusal = a
 				}
@@ -245,6 +251,9 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 				lastErr, timeout, backoff = a.err, min(2*timeout, maxTryTimeout), min(2*backoff, maxBackoff)
 			}
 			if refusal != nil && !slices.ContainsFunc(es.all, func(e *endpoint) bool { return !refused[e] && failed[e] < awayAfter }) {
+				if isAboutObject(refusal.err) && len(denied) < len(es.all) {
+					return none, fmt.Errorf("%d of the store's %d endpoints do not answer, and another says: %s", len(es.all)-len(denied), len(es.all), refusal.err.Error())
+				}
 				return refusal.value, refusal.err
 			}
 		}

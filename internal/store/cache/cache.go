@@ -198,7 +198,9 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 	}
 	for bad := 0; ; f = c.start(recordOf(ref), recordOf(ref), &ref) {
 		f.promote()
-		if err := f.wait(ctx); err != nil {
+		if err := f.wait(ctx); errors.Is(err, blob.ErrNotFound) && f.doubted == nil {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		data, err := chunk.Decode(ref.Hash, bytes.Clone(f.part(recordOf(ref))))

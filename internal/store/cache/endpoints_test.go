@@ -21,11 +21,19 @@ func TestDamageIsBelievedOnlyFromEveryEndpoint(t *testing.T) {
 	flipped[len(flipped)-1] ^= 1
 	_, refs := fill(t, 1, pack.NewUploader)
 	ref := pack.Ref{Hash: chunk.Sum(data), Location: pack.Location{Pack: refs[0].Pack, Length: uint32(len(sound))}}
+	missing, away := []byte("missing"), []byte("away")
 	get := func(records ...[]byte) error {
 		var hosts []string
 		for _, record := range records {
 			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				http.ServeContent(w, r, "", time.Now(), bytes.NewReader(record))
+				switch {
+				case r.Method == http.MethodGet && bytes.Equal(record, missing):
+					http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+				case r.Method == http.MethodGet && bytes.Equal(record, away):
+					http.Error(w, "no backend", http.StatusServiceUnavailable)
+				default:
+					http.ServeContent(w, r, "", time.Now(), bytes.NewReader(record))
+				}
 			}))
 			defer server.Close()
 			hosts = append(hosts, server.Listener.Addr().String())
@@ -35,11 +43,19 @@ func TestDamageIsBelievedOnlyFromEveryEndpoint(t *testing.T) {
 		return err
 	}
 	for range 20 {
-		if err := get(flipped, flipped, flipped, sound); err != nil {
+		if err := get(flipped, flipped, missing, sound); err != nil {
 			t.Fatal("beside a sound endpoint: ", err)
 		}
 	}
 	if err := get(flipped, flipped); !errors.Is(err, chunk.ErrCorrupt) {
 		t.Error("with no sound endpoint: ", err)
+	}
+	if err := get(missing, missing); !errors.Is(err, blob.ErrNotFound) {
+		t.Error("when no endpoint has it: ", err)
+	}
+	for _, bad := range [][]byte{flipped, missing} {
+		if err := get(bad, away); err == nil || errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, blob.ErrNotFound) {
+			t.Error("while an endpoint is away: ", err)
+		}
 	}
 }

@@ -32,7 +32,8 @@ func withLead(ref pack.Ref) span {
 // flight is one fetch, shared by all who want its bytes. It outlives the caller that started it.
 type flight struct {
 	span
-	// doubted is the chunk that it fetches, if that has had a bad hash. It then asks no peer, and if need be every endpoint of the store.
+	// doubted is the chunk that it fetches, if that was missing or had a bad hash. It then asks no peer, and if need be
+	// every endpoint of the store.
 	doubted *pack.Ref
 	promote func()          // says that somebody is waiting for it
 	urgent  <-chan struct{} // closed by promote
