@@ -9,6 +9,8 @@
 **Fix.** Each entry is charged what it takes, implied directories and attributes included, to a pool for all imports of the host (`quota`). Imports that find it empty take turns.
 One that needs more than three quarters of the daemon's heap is `LimitExceeded`, with the limit in the message. Directories are written and loaded a page at a time.
 
+A sibling, in whoever pulls: a zstd layer could ask for a window of 512 MiB. It is now at most 128 MiB, from a pool (`TestAPulledLayersWindowIsBounded`, which failed without that).
+
 **Test.** `TestAnImportTakesNoMoreMemoryThanItsAccountHas` compares the live heap with the account, for three shapes of archive. It needs the new parameter, so it could not be run on the old code;
 the review's reproducer failed there.
 

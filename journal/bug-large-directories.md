@@ -24,6 +24,9 @@ closed trees, lists directories without making nodes, and sweeps the files that 
 every copy-up lists the original's extended attributes, which is how it knows. What is left is in proportion to the kernel's inodes, which sandboxes pay for.
 `TestTheServerForgetsFilesButNotTheOriginalsOfCopies` fails both without the sweep and without that exception.
 
+Two more read a whole directory at once: `DiffTrees`, in a janitor (`TestADiffHoldsAPageAtATime`, which failed without the fix), and the removal of a tree by a file call,
+in the daemon. Both now go in pieces. No test measures the second.
+
 **Still unbounded for the host:** the table of names of a directory with a kept order, 32 bytes and the name for each entry, while a sandbox that has listed it runs.
 
 **Attempts to break it.** None yet.

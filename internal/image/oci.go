@@ -60,7 +60,7 @@ func Pull(ctx context.Context, reference string, login *Login, stored Stored) (i
 	if size := manifest.Config.Size; size < 0 || size > maxConfig {
 		return nil, nil, fmt.Errorf("the image's configuration claims %d bytes", size)
 	}
-	return stackLayers(img, false, stored, func() {})
+	return stackLayers(pulledImage{img, ctx}, false, stored, func() {})
 }
 
 // transport keeps a registry's redirects away from a cloud's metadata server.

@@ -150,6 +150,8 @@ func eachEntry(open tarball.Opener, visit func(*tar.Header, io.Reader) error) er
 	}
 }
 
+var gzipMagic, zstdMagic = []byte{0x1f, 0x8b}, []byte{0x28, 0xb5, 0x2f, 0xfd}
+
 func openCompressed(file string) (io.ReadCloser, error) {
 	f, err := os.Open(file)
 	if err != nil {
@@ -159,9 +161,9 @@ func openCompressed(file string) (io.ReadCloser, error) {
 	_, _ = f.ReadAt(magic, 0) // a shorter file is not compressed
 	var r io.ReadCloser
 	switch {
-	case bytes.HasPrefix(magic, []byte{0x1f, 0x8b}):
+	case bytes.HasPrefix(magic, gzipMagic):
 		r, err = gzip.NewReader(f)
-	case bytes.Equal(magic, []byte{0x28, 0xb5, 0x2f, 0xfd}):
+	case bytes.Equal(magic, zstdMagic):
 		var d *zstd.Decoder
 		if d, err = zstd.NewReader(f); err == nil {
 			r = d.IOReadCloser()

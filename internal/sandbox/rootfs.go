@@ -193,16 +193,19 @@ func removeAll(parent int, name string, depth int) error {
 	}
 	dir := os.NewFile(uintptr(fd), name)
 	defer closeFile(dir)
-	children, err := dir.Readdirnames(0)
-	if err != nil {
-		return err
-	}
-	for _, child := range children {
-		if err := removeAll(fd, child, depth+1); err != nil && !errors.Is(err, unix.ENOENT) {
+	for {
+		children, err := dir.Readdirnames(64) // a directory may have millions
+		if errors.Is(err, io.EOF) {
+			return unix.Unlinkat(parent, name, unix.AT_REMOVEDIR)
+		} else if err != nil {
 			return err
 		}
+		for _, child := range children {
+			if err := removeAll(fd, child, depth+1); err != nil && !errors.Is(err, unix.ENOENT) {
+				return err
+			}
+		}
 	}
-	return unix.Unlinkat(parent, name, unix.AT_REMOVEDIR)
 }
 
 // furnish gives a sandbox made from an image what a container engine would.

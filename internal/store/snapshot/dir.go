@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -251,12 +252,22 @@ func diffTrees(ctx context.Context, r Reader, a, b Tree, dir string, depth int, 
 	if depth > maxDepth {
 		return errTooDeep
 	}
-	as, err := ReadDir(ctx, r, a)
-	if err != nil {
-		return err
-	}
-	bs, err := ReadDir(ctx, r, b)
-	for err == nil && len(as)+len(bs) > 0 {
+	nextOfA, stopA := a.pull(ctx, r)
+	defer stopA()
+	nextOfB, stopB := b.pull(ctx, r)
+	defer stopB()
+	var as, bs []Entry
+	for {
+		var errA, errB error
+		if len(as) == 0 {
+			as, errA, _ = nextOfA()
+		}
+		if len(bs) == 0 {
+			bs, errB, _ = nextOfB()
+		}
+		if err := cmp.Or(errA, errB); err != nil || len(as)+len(bs) == 0 {
+			return err
+		}
 		var before, after *Entry
 		var name string
 		inA := len(bs) == 0 || len(as) > 0 && as[0].Name <= bs[0].Name
@@ -272,9 +283,22 @@ func diffTrees(ctx context.Context, r Reader, a, b Tree, dir string, depth int, 
 			continue
 		}
 		name = path.Join(dir, name)
-		if err = fn(name, before, after); err == nil {
-			err = diffTrees(ctx, r, a, b, name, depth+1, fn)
+		if err := fn(name, before, after); err != nil {
+			return err
+		}
+		if err := diffTrees(ctx, r, a, b, name, depth+1, fn); err != nil {
+			return err
 		}
 	}
-	return err
+}
+
+// pull returns a directory's pages one by one, and then nothing.
+func (t Tree) pull(ctx context.Context, r Reader) (next func() ([]Entry, error, bool), stop func()) {
+	return iter.Pull2(func(yield func([]Entry, error) bool) {
+		if pages, err := t.Pages(ctx, r); err != nil {
+			yield(nil, err)
+		} else {
+			pages.From(ctx, r, 0)(yield)
+		}
+	})
 }

@@ -38,3 +38,32 @@ func TestRewritesOfLargeDirectoriesTakeTurns(t *testing.T) {
 		check(rewrite(10_000, time.Minute))
 	}
 }
+
+// countingReader counts the chunks that are read.
+type countingReader struct {
+	Reader
+	reads *int
+}
+
+func (r countingReader) Get(ctx context.Context, ref pack.Ref) ([]byte, error) {
+	*r.reads++
+	return r.Reader.Get(ctx, ref)
+}
+
+func TestADiffHoldsAPageAtATime(t *testing.T) {
+	chunks, entries := new(snapshottest.Memory), make([]Entry, 10_000)
+	for i := range entries {
+		entries[i].Name = fmt.Sprintf("%05d", i)
+	}
+	var reads, changes int
+	all, half := must(WriteDir(t.Context(), chunks, entries)), must(WriteDir(t.Context(), chunks, entries[5000:]))
+	check(DiffTrees(t.Context(), countingReader{chunks, &reads}, all, half, func(string, *Entry, *Entry) error {
+		if changes++; changes == 1 && reads > 4 {
+			t.Errorf("%d nodes were read for the first change", reads)
+		}
+		return nil
+	}))
+	if changes != 5000 {
+		t.Errorf("%d changes", changes)
+	}
+}
