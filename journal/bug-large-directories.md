@@ -11,7 +11,7 @@ Only four large directories fitted in the cache of those.
 **Fix.** A request reads the one page that has its entry (`snapshot.Pages`), and so does warming. lazyfs has no cache of directories any more: pages are in
 the chunk cache, which is bounded in bytes and decodes each once for all who wait. At most one decode a core runs at a time. A listing needs the number of
 entries in each page, which one pass finds; the next request carries that pass on if the first runs out of time. A directory that keeps the order of a
-half-read listing is listed from a table of its names.
+half-read listing is listed from a table of its names; those are cached in a quarter of the heap, and large ones are made one at a time.
 
 **Test.** `TestThreadsInALargeDirectoryTakeLittleMemory`: without the fix the server grew by 2,329 MiB. `TestListingsCrossPages` guards the new listing.
 The review's random file operations ran for three seeds of 100 s on a build that keeps 30 nodes, and found no difference but times.
@@ -26,7 +26,5 @@ every copy-up lists the original's extended attributes, which is how it knows. W
 
 Two more read a whole directory at once: `DiffTrees`, in a janitor (`TestADiffHoldsAPageAtATime`, which failed without the fix), and the removal of a tree by a file call,
 in the daemon. Both now go in pieces. No test measures the second.
-
-**Still unbounded for the host:** the table of names of a directory with a kept order, 32 bytes and the name for each entry, while a sandbox that has listed it runs.
 
 **Attempts to break it.** None yet.

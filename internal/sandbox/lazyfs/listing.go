@@ -1,7 +1,6 @@
 package lazyfs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -91,15 +90,6 @@ type layout struct {
 	turn   chan struct{}
 	ends   []int // the number of entries in each page and those before
 	ranked bool  // it is not listed by name; see snapshot.Reorder
-	// A ranked directory would need another page for each entry, so it is listed from names, without attributes.
-	names      []rankedName
-	namedPages int
-}
-
-type rankedName struct {
-	name       string
-	ino        uint64
-	mode, rank uint32
 }
 
 func isRanked(entries []snapshot.Entry) bool {
@@ -113,24 +103,8 @@ func (l *layout) complete(ctx context.Context, c contents) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	err := c.each(ctx, len(l.ends), func(entries []snapshot.Entry) bool {
-		l.ends, l.ranked = append(l.ends, l.start(len(l.ends))+len(entries)), l.ranked || isRanked(entries)
-		return true
-	})
-	if err != nil || !l.ranked {
-		return err
-	}
-	if l.names == nil {
-		l.names = make([]rankedName, 0, l.start(len(l.ends)))
-	}
-	return c.each(ctx, l.namedPages, func(entries []snapshot.Entry) bool {
-		for i := range entries {
-			e := &entries[i]
-			l.names = append(l.names, rankedName{e.Name, e.Ino, e.Mode, e.Rank})
-		}
-		if l.namedPages++; l.namedPages == len(l.ends) {
-			slices.SortStableFunc(l.names, func(a, b rankedName) int { return cmp.Compare(a.rank, b.rank) })
-		}
+	return c.each(ctx, len(l.ends), func(entries []snapshot.Entry) bool {
+		l.ends, l.ranked = append(l.ends, l.start(len(l.ends))+len(entries)), l.ranked || c.fixed == nil && isRanked(entries)
 		return true
 	})
 }
@@ -160,10 +134,14 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 		at := int(min(in.Offset-skipped, uint64(size)))
 		page, _ := slices.BinarySearch(l.ends, at+1)
 		var entries []snapshot.Entry
-		if at < size && !l.ranked {
-			if entries, err = c.read(ctx, page); err != nil {
-				return err
-			}
+		var names []rankedName
+		if at < size && l.ranked {
+			names, err = fs.ranked.namesOf(fs.ctx, n.dir.listing.tree, c, size)
+		} else if at < size {
+			entries, err = c.read(ctx, page)
+		}
+		if err != nil {
+			return err
 		}
 		return fs.whileOpen(n, func() {
 			n.dir.size = size
@@ -175,7 +153,7 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 					return
 				}
 			}
-			for _, e := range l.names[min(at, len(l.names)):] {
+			for _, e := range names[min(at, len(names)):] {
 				if add(e.name, e.mode, snapshot.ShownInode(e.ino)) == nil {
 					return
 				}

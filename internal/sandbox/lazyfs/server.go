@@ -23,6 +23,7 @@ import (
 type server struct {
 	ctx      context.Context // ends with the server
 	chunks   *cache.Cache
+	ranked   rankedTables
 	volumes  [volumeCount]*filesystem
 	upcalls  chan Upcall
 	clientID atomic.Int64 // the client's pid
@@ -46,6 +47,7 @@ func Serve(ctx context.Context, devices []*os.File, control io.ReadWriteCloser, 
 	s := &server{
 		ctx:         ctx,
 		chunks:      chunks,
+		ranked:      newRankedTables(),
 		upcalls:     make(chan Upcall, 256),
 		wantedSlots: make(chan struct{}, max(warmPieces, runtime.NumCPU()/2)),
 		fileSlots:   make(chan struct{}, max(fillWidth, runtime.NumCPU()/2)),
