@@ -11,9 +11,10 @@ Only four large directories fitted in the cache of those.
 **Fix.** A request reads the one page that has its entry (`snapshot.Pages`), and so does warming. lazyfs has no cache of directories any more: pages are in
 the chunk cache, which is bounded in bytes and decodes each once for all who wait. At most one decode a core runs at a time. A listing needs the number of
 entries in each page, which one pass finds; the next request carries that pass on if the first runs out of time. A directory that keeps the order of a
-half-read listing is listed from a table of its names.
+half-read listing is listed from a table of its names; those are cached in a quarter of the heap, and large ones are made one at a time.
 
 **Test.** `TestThreadsInALargeDirectoryTakeLittleMemory`: without the fix the server grew by 2,329 MiB. `TestListingsCrossPages` guards the new listing.
+The review's random file operations ran for three seeds of 100 s on a build that keeps 30 nodes, and found no difference but times.
 
 **Cost.** Not measured. A miss in a directory that is not cached decodes a page of about 500 entries. The listing of a directory with a kept order
 carries no attributes, so its files are looked up one by one, and are not warmed together.
@@ -23,6 +24,7 @@ closed trees, lists directories without making nodes, and sweeps the files that 
 every copy-up lists the original's extended attributes, which is how it knows. What is left is in proportion to the kernel's inodes, which sandboxes pay for.
 `TestTheServerForgetsFilesButNotTheOriginalsOfCopies` fails both without the sweep and without that exception.
 
-**Still unbounded for the host:** the table of names of a directory with a kept order, 32 bytes and the name for each entry, while a sandbox that has listed it runs.
+Two more read a whole directory at once: `DiffTrees`, in a janitor (`TestADiffHoldsAPageAtATime`, which failed without the fix), and the removal of a tree by a file call,
+in the daemon. Both now go in pieces. No test measures the second.
 
 **Attempts to break it.** None yet.
