@@ -7,14 +7,17 @@
 **Cause.** The pager gives each process its own copy. The cgroup's limit is raised for those, but only as far as the host's size.
 
 **Fix.** An offload leaves the pages that pagemap says another process maps too. A resume gives at most 64 MiB of such copies, and maps the rest from bases, which
-the host can evict. Workers that are forked *after* an offload still get a copy each. If the kernel kills one while the raise is capped, the sandbox ends
+the host can evict. Workers that are forked *after* an offload still get a copy each. When those bring a sandbox to three quarters of what its
+host can give one, the pager slows down and the sandbox is offloaded again, even during a command. If that fails, and the kernel kills a worker while the raise is capped, the sandbox ends
 as `SandboxLost`, so that nothing is scored.
 
-**Test.** `TestForkedWorkersStillShareTheirMemory/offloaded`, `paged_and_offloaded` and `resumed_changes`, and `TestSandbox/AKillForCopiesIsALoss`. All failed without the fix.
+**Test.** `TestForkedWorkersStillShareTheirMemory/offloaded`, `paged_and_offloaded` and `resumed_changes`, and in `TestSandbox`,
+`CopiesAreDroppedInTime` and `AKillForCopiesIsALoss`. All failed without the fix.
 `TestDeltasOfManyProcessesAreBounded` demanded that an offload write shared pages once for each process. Its processes now make the pages their own after
 the capture and before the offload; its limits are as they were. That is as strict: the capture still meets eight tables over shared pages, and the offload
 still has eight heaps that could all be deltas, of which a quarter must go to disk.
 
-**Cost.** Only a park frees memory that workers share. An offload reads pagemap once more.
+**Cost.** Only a park frees memory that workers share. An offload reads pagemap once more. Workers whose copies do not fit the host read from its disk again and again, and that time is not
+reported as lost.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix forked 12 readers after an offload, on a host of 1 GiB, and lost the sandbox. Dropping the copies came of that.

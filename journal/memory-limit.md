@@ -36,7 +36,7 @@ an attack review held 1,000 MiB of page tables under a limit of 128. `ForksRaise
 | **Raise it as copies are installed, and lower it to what is measured** | Chosen (`allowance.go`). Forks alone raise nothing, so the kernel enforces the limit. |
 
 While the limit is raised, the estimate includes the kernel's memory, and the exact count always includes page tables. What remains is that the copies themselves are
-real memory beyond the limit, which the host's policy offloads like any other. If they outgrow the host first, the sandbox is lost
+real memory beyond the limit, which the host's policy offloads like any other. If they are about to outgrow the host, they are dropped at once
 ([bug-offload-multiplies-workers.md](bug-offload-multiplies-workers.md)).
 
 ## What is not exact

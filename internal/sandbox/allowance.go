@@ -29,6 +29,9 @@ type allowance struct {
 	needed, granted uint64
 	// begun and finished count all the bytes that have ever been given to raise, and those that have been installed.
 	begun, finished uint64
+	// crowded says that the copies are about to fill the host, and droppedAt is what begun was when they were last dropped.
+	crowded   bool
+	droppedAt uint64
 	// headroom lies above all that, so that what we take kills nobody.
 	headroom uint64
 	// capped says that the host is too small for what was granted, and kills is the cgroup's count when that was last looked at.
@@ -66,6 +69,12 @@ func (a *allowance) raise(bytes uint64) (done func()) {
 	defer a.mu.Unlock()
 	a.begun += bytes
 	a.needed += bytes
+	if most := a.sandbox.rt.mostMemory; !a.crowded && a.begun-a.droppedAt > most/8 && a.begun%allowanceStep < bytes &&
+		a.run.jail.Cgroup().MemoryTotal() > most/4*3 && a.run.privateBytes() > most/4*3 {
+		a.crowded = true
+		a.run.memory.Throttle(true)
+		a.run.lookAtLimit()
+	}
 	if a.needed > a.granted {
 		a.grantLocked(a.needed + allowanceStep)
 		a.run.lookAtLimit()
@@ -75,6 +84,21 @@ func (a *allowance) raise(bytes uint64) (done func()) {
 		defer a.mu.Unlock()
 		a.finished += bytes
 	}
+}
+
+// relieve calls drop if the copies are about to fill the host. Until it returns, the pager adds to them only slowly.
+func (a *allowance) relieve(drop func()) {
+	a.mu.Lock()
+	crowded := a.crowded
+	a.mu.Unlock()
+	if !crowded {
+		return
+	}
+	drop()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.crowded, a.droppedAt = false, a.begun
+	a.run.memory.Throttle(false)
 }
 
 // beginMeasuring returns a function that takes an upper bound on the size of the pages, measured after this call.

@@ -58,6 +58,7 @@ func (s *Sandbox) watchLimit(r *run) {
 		case <-r.limitLooks:
 			wait = 0
 		}
+		r.allowance.relieve(l.dropCopies)
 		if r.processes.AbsentBytes() == 0 && !r.allowance.inUse() {
 			continue
 		}
@@ -71,6 +72,24 @@ func (s *Sandbox) watchLimit(r *run) {
 		}
 		wait = min(next, latestLook)
 		timer.Reset(wait)
+	}
+}
+
+// dropCopies offloads the sandbox, whatever it is doing. If that fails the kernel may kill, which is a loss (checkOverrun).
+func (l *limiter) dropCopies() {
+	s := l.sandbox
+	_, err := watched(s.life, s, func(ctx context.Context) (tried bool, err error) {
+		if err := s.acquire(ctx, wholeGate); err != nil {
+			return false, err
+		}
+		defer s.gate.Release(wholeGate)
+		if s.current() != l.run {
+			return false, nil
+		}
+		return true, s.offloadRun(ctx, l.run)
+	}, nil)
+	if err != nil {
+		slog.Debug("cannot drop the copies that a sandbox's processes have been given", "sandbox", s.id, "err", err)
 	}
 }
 

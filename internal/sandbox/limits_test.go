@@ -34,6 +34,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"ScratchStaysWithinItsBound": testScratchIsCompacted,
 	"PrioritiesReachTheKernel":   testPriorities,
 	"WorkersStayWithinTheLimit":  testForkedWorkersStayWithinTheLimit,
+	"CopiesAreDroppedInTime":     testCopiesAreDroppedBeforeTheyFillTheHost,
 	"AKillForCopiesIsALoss":      testAKillForCopiesIsALoss,
 	"AKillInACaptureIsALoss":     testAKillDuringACaptureIsALoss,
 	"ASandboxAtItsLimitIsSaved":  testASandboxAtItsLimitIsSaved,

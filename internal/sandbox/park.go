@@ -107,25 +107,31 @@ func (s *Sandbox) offloadNow(ctx context.Context) (tried bool, err error) {
 
 // offload gives way to a call. The caller holds the whole gate.
 func (s *Sandbox) offload(ctx context.Context, r *run) (tried bool, err error) {
+	ctx, finish := s.untilCalled(ctx)
+	err = s.offloadRun(ctx, r)
+	if called := finish(); called && err != nil && s.life.Err() == nil {
+		return false, nil
+	}
+	return true, s.explain(err)
+}
+
+// offloadRun needs the whole gate.
+func (s *Sandbox) offloadRun(ctx context.Context, r *run) error {
 	if admit := s.rt.cfg.AdmitCapture; admit != nil {
 		done, err := admit(r.privateBytes())
 		if err != nil {
-			return true, err
+			return err
 		}
 		defer done()
 	}
 	defer r.lookAtLimit()
 	defer r.jail.Excuse()()
 	defer s.stalls.Begin(stall.Pause, "its sandbox's memory is being offloaded")()
-	ctx, finish := s.untilCalled(ctx)
-	err = s.contain(func() error { return r.processes.OffloadWatched(ctx, func() func() error { return s.watchFrozen(r) }) })
-	called := finish()
+	err := s.contain(func() error { return r.processes.OffloadWatched(ctx, func() func() error { return s.watchFrozen(r) }) })
 	if errors.Is(err, process.ErrTorn) {
 		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as offloading its memory failed halfway: %v", err))
-	} else if called && err != nil {
-		return false, nil
 	}
-	return true, s.explain(err)
+	return err
 }
 
 // park parks a sandbox that has nothing to do for at least that long. The caller holds the whole gate.

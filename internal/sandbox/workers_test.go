@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,13 +45,33 @@ func testForkedWorkersStayWithinTheLimit(t *testing.T, y *yard) {
 	}
 }
 
-// Workers that are forked after an offload each get a copy of what they read, and the host is too small for those.
-func testAKillForCopiesIsALoss(t *testing.T, y *yard) {
-	b := y.another(t, 300<<20, Config{}).startObeying(t, 128)
+// startLateReaders returns a sandbox whose workers were forked after an offload. Each gets a copy of what it reads, and
+// the host is too small for those.
+func (y *yard) startLateReaders(t *testing.T, cfg Config) box {
+	b := y.another(t, 300<<20, cfg).startObeying(t, 128)
 	b.have("heap = os.urandom(64 << 20)")
 	b.have(strings.TrimSuffix(forkReaders, "; "+startReaders))
 	b.offloadWhenIdle()
 	b.have(startReaders)
+	return b
+}
+
+func testCopiesAreDroppedBeforeTheyFillTheHost(t *testing.T, y *yard) {
+	b := y.startLateReaders(t, Config{})
+	for range 2 {
+		b.have(askReaders)
+	}
+	equal(t, b.sh(countLiving), "9\n")
+}
+
+func testAKillForCopiesIsALoss(t *testing.T, y *yard) {
+	var offloaded atomic.Bool
+	b := y.startLateReaders(t, Config{AdmitCapture: func(uint64) (func(), error) {
+		if offloaded.Swap(true) {
+			return nil, api.Errorf(api.Refused, "the disk is full, so the copies stay")
+		}
+		return func() {}, nil
+	}})
 	_, err := b.exec(&api.ExecRequest{Script: fmt.Sprintf("echo '%s' >/in; until [ $(%s) -lt 9 ]; do sleep 0.1; done", askReaders, countLiving)})
 	wantLostForMemory(t, err)
 }

@@ -22,6 +22,8 @@ const (
 	patience = 3 * time.Minute
 	// A damaged or missing page is not waited for, beyond a few tries.
 	permanentPatience = 300 * time.Millisecond
+	// throttledFault is how long a fault waits under Throttle.
+	throttledFault = 5 * time.Millisecond
 	// maxTouched bounds the record of a process's first faults.
 	maxTouched = 128
 )
@@ -134,6 +136,9 @@ func (s *Space) resolve(addr uint64) error {
 	// The page takes work, which may be in vain, or which others may be doing already.
 	if s.uffd.isChanging() {
 		return errStale
+	}
+	if s.group.throttled.Load() {
+		time.Sleep(throttledFault)
 	}
 	s.readAhead(addr)
 	defer s.burst.end()
