@@ -89,3 +89,18 @@ os.link("file", "other")`)
 	wantKind(t, err, api.Uncapturable)
 	equal(t, finishKeeper(b, "print('alive')"), "alive\n")
 }
+
+// A restore likes to copy such a file up, but need not.
+func testWakeOfMappedFileOnFullDisk(t *testing.T, y *yard) {
+	parent := y.create(t, nil)
+	parent.sh("yes old | head -c 1M >/tmp/cache")
+	b := y.start(t, parent.snapshot(), Options{Spec: &api.Spec{Limits: &api.Limits{DiskMb: 16}}, Child: true})
+	keepOpen(b, `
+import mmap
+os.chmod("cache", 0o600)
+with open("cache", "rb") as file: view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)`)
+	b.sh("! cat /dev/zero >/tmp/filler")
+	check(t, b.Park(t.Context()))
+	b.sh("rm /tmp/filler; echo new 1<>/tmp/cache")
+	equal(t, finishKeeper(b, "print(view[:3])"), "b'new'\n")
+}

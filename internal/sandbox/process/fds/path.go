@@ -253,7 +253,8 @@ func (r *Restorer) openPaths() {
 	for _, file := range r.files {
 		if path := file.GetPath(); path.GetCopyUp() {
 			r.in(1)
-			r.call(unix.SYS_CLOSE, r.open(string(path.Name), unix.O_WRONLY))
+			// If there is no room, its readers are renewed at the first write instead.
+			r.call(unix.SYS_CLOSE, r.open(string(path.Name), unix.O_WRONLY).MayFail()).MayFail()
 		}
 	}
 	for slot, file := range r.files {
