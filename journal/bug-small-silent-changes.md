@@ -1,25 +1,25 @@
 # Small things change in silence
 
-**Ids.** ST-12. Nine of its twelve are fixed, and three are open.
+**Ids.** ST-12. Eleven of its twelve are fixed, and one is open.
 
 **How it showed.** TCP data behind an urgent byte was lost. A process became dumpable. A UDP socket kept its address after a disconnect.
 Datagrams, and waiting connections, moved between sockets that share a port. An unlinked FIFO reported a hangup. A leader without its first
-thread lost its terminal. `F_NOTIFY` was dropped. Nice was reset under `SCHED_IDLE`. **Still open:** a spent one-shot epoll watch fires on a
-hangup; `waitpid(WCONTINUED)` does not hear of an earlier continue; a second hard link to a socket's file refuses connections.
+thread lost its terminal. `F_NOTIFY` was dropped. Nice was reset under `SCHED_IDLE`. `waitpid(WCONTINUED)` did not hear of an earlier
+continue. A second hard link to a socket's file refused connections. **Still open:** a spent one-shot epoll watch fires on a hangup.
 
-**Cause.** Each has a cause of its own. Of the open ones: a watch can be spent only by firing; continues are not asked for; only one name of
-a socket is bound again.
+**Cause.** Each has a cause of its own. Of the open one: a watch can be spent only by firing, and one whose file is not ready cannot be made
+to.
 
 **Fix.** Data behind the mark refuses the capture by name. For dumpable, see [bug-proc-files-of-the-dead.md](bug-proc-files-of-the-dead.md).
 An address that `connect` would choose is left to it. A datagram is steered by connecting its socket to the sender for a moment, and a
 connection by `SO_INCOMING_CPU`. An unlinked FIFO is made again as one. The session is compared with the process, and not the thread.
-`F_NOTIFY` is denied as on a kernel without it, so its test now asks for that. Nice is set by `setpriority`. No fix has been tried for the
-open three.
+`F_NOTIFY` is denied as on a kernel without it, so its test now asks for that. Nice is set by `setpriority`. Continues are asked for, and
+acted out. A socket's other names are searched for, and linked again. No fix has been tried for the one-shot watch.
 
 **Test.** The cases in `fds/testdata/rare.py`, which all failed without the fix, and the jail's list of denied calls. Expected to fail, in
-[test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`: `test_a_spent_one_shot_watch_stays_quiet`,
-`test_a_continue_is_still_reported` and `test_a_second_link_to_a_socket_still_connects`.
+[test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`: `test_a_spent_one_shot_watch_stays_quiet`.
 
-**Cost.** The filter looks at the arguments of every `fcntl`. A capture makes five more calls for each TCP socket. `Pipe` has a new field.
+**Cost.** The filter looks at the arguments of every `fcntl`. A capture makes five more calls for each TCP socket, and one for each child.
+`Pipe`, `UnixSocket` and `Process` have new fields.
 
 **Attempts to break it.** Nobody who did not write the fix has tried yet.

@@ -59,17 +59,22 @@ func addDeadLeader(p *frozenProcess, out *state.Process) error {
 	return err
 }
 
-// askStops finds out which of a process's stopped children it has yet to wait for.
+// askStops finds out which stops and continues of a process's children it has yet to wait for.
 func (c *capture) askStops(q *question, parent *state.Process) {
 	for _, child := range c.state.Processes {
-		if child.StopSignal != 0 && child.Parent == parent.Pid {
-			info := q.Out(tracee.SiginfoSize)
-			q.Call(unix.SYS_WAITID, unix.P_PID, child.Pid, info, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil)
-			q.then(func() error {
-				child.StopUnreported = signalOf(info.Bytes()) != 0
-				return nil
-			})
+		if child.Zombie || child.Parent != parent.Pid {
+			continue
 		}
+		event, unreported := unix.WCONTINUED, &child.ContinueUnreported
+		if child.StopSignal != 0 {
+			event, unreported = unix.WSTOPPED, &child.StopUnreported
+		}
+		info := q.Out(tracee.SiginfoSize)
+		q.Call(unix.SYS_WAITID, unix.P_PID, child.Pid, info, event|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil)
+		q.then(func() error {
+			*unreported = signalOf(info.Bytes()) != 0
+			return nil
+		})
 	}
 }
 

@@ -121,6 +121,14 @@ func (r *restorer) endZombie(p *state.Process, t *task) error {
 
 // stopJob comes after every endZombie: the kernel hangs up on a group with a stopped process when an exit orphans it.
 func (r *restorer) stopJob(p *state.Process, t *task) error {
+	if p.ContinueUnreported && t != r.keeper { // its other threads, which we hold, could not join in a stop
+		if err := t.threads[0].JobStop(unix.SIGSTOP); err != nil {
+			return err
+		}
+		t.batch.Call(unix.SYS_KILL, p.Pid, unix.SIGCONT)
+		dropSignal(t.batch, unix.SIGCONT)
+		return t.flush()
+	}
 	if p.StopSignal == 0 {
 		return nil
 	}

@@ -2152,6 +2152,7 @@ type UnixSocket struct {
 	OwnCredentials *Credentials `protobuf:"bytes,16,opt,name=own_credentials,json=ownCredentials,proto3" json:"own_credentials,omitempty"`
 	// If any client has sent something or has closed: the queue and the peer of each socket that accept will return.
 	Unaccepted    []*UnixSocket `protobuf:"bytes,17,rep,name=unaccepted,proto3" json:"unaccepted,omitempty"`
+	Links         [][]byte      `protobuf:"bytes,28,rep,name=links,proto3" json:"links,omitempty"` // the socket file's other paths
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2301,6 +2302,13 @@ func (x *UnixSocket) GetOwnCredentials() *Credentials {
 func (x *UnixSocket) GetUnaccepted() []*UnixSocket {
 	if x != nil {
 		return x.Unaccepted
+	}
+	return nil
+}
+
+func (x *UnixSocket) GetLinks() [][]byte {
+	if x != nil {
+		return x.Links
 	}
 	return nil
 }
@@ -3452,7 +3460,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x16\n" +
 	"\x06rights\x18\x03 \x03(\rR\x06rights\x12;\n" +
 	"\vcredentials\x18\x04 \x01(\v2\x19.forkyard.fds.CredentialsR\vcredentials\x12\x16\n" +
-	"\x06urgent\x18\x0f \x01(\bR\x06urgent\"\xc7\x05\n" +
+	"\x06urgent\x18\x0f \x01(\bR\x06urgent\"\xdd\x05\n" +
 	"\n" +
 	"UnixSocket\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x124\n" +
@@ -3476,7 +3484,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x0fown_credentials\x18\x10 \x01(\v2\x19.forkyard.fds.CredentialsR\x0eownCredentials\x128\n" +
 	"\n" +
 	"unaccepted\x18\x11 \x03(\v2\x18.forkyard.fds.UnixSocketR\n" +
-	"unaccepted\"<\n" +
+	"unaccepted\x12\x14\n" +
+	"\x05links\x18\x1c \x03(\fR\x05links\"<\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\r\n" +
 	"\tLISTENING\x10\x01\x12\r\n" +

@@ -329,6 +329,14 @@ func (c *Capture) locateSocketFile(s *unixSocket, fd int) error {
 	if err == nil && !c.leadsTo(path, inode{st.Dev, st.Ino}) {
 		path, err = c.otherName(ours.path(), path, &st)
 	}
-	s.Path = []byte(path)
-	return err
+	if s.Path = []byte(path); err != nil || path == "" || st.Nlink < 2 {
+		return err
+	}
+	seen := map[string]bool{path: true}
+	return c.search(parent(path), func(other string, is *unix.Stat_t) bool {
+		if is.Dev == st.Dev && is.Ino == st.Ino && !seen[other] {
+			seen[other], s.Links = true, append(s.Links, []byte(other))
+		}
+		return uint64(len(seen)) == st.Nlink
+	})
 }

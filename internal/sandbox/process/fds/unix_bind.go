@@ -62,6 +62,14 @@ func (u *unixRestore) bindOnDisk(slot int, name, at string) {
 	u.call(unix.SYS_UNLINKAT, v.dir, workshop, unix.AT_REMOVEDIR)
 }
 
+// relink makes another name of a socket's old file lead to its new one.
+func (u *unixRestore) relink(file, link string) {
+	v, base := u.enter(parent(link)), path.Base(link)
+	defer u.leave(v)
+	u.call(unix.SYS_UNLINKAT, v.dir, base, 0).MayFail() // a wake that failed may have got this far
+	u.call(unix.SYS_LINKAT, unix.AT_FDCWD, file, v.dir, base, 0).Label("linking " + link)
+}
+
 // bindConfined binds with the working directory as the root, and leaves that empty again once remove has taken
 // the socket's file away.
 func (u *unixRestore) bindConfined(slot int, name string, remove func()) {

@@ -173,6 +173,9 @@ func (u *unixRestore) dial(slot, to int, name []byte, cred *Credentials) {
 func (u *unixRestore) bind(slot int, s *UnixSocket) {
 	if s.Bound {
 		u.bindName(slot, s.Name, s.Path)
+		for _, link := range s.Links {
+			u.relink(string(s.Path), string(link))
+		}
 		if s.Type == unix.SOCK_DGRAM {
 			u.named[string(s.Name)] = slot
 		}

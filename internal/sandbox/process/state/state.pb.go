@@ -218,9 +218,11 @@ type Process struct {
 	// As /proc/PID/stat shows it.
 	StartTicks uint64 `protobuf:"varint,40,opt,name=start_ticks,json=startTicks,proto3" json:"start_ticks,omitempty"`
 	// See stubs.Used.
-	CpuNs         []int64 `protobuf:"varint,42,rep,packed,name=cpu_ns,json=cpuNs,proto3" json:"cpu_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CpuNs []int64 `protobuf:"varint,42,rep,packed,name=cpu_ns,json=cpuNs,proto3" json:"cpu_ns,omitempty"`
+	// It has been continued after a stop, and the parent has yet to hear of that.
+	ContinueUnreported bool `protobuf:"varint,53,opt,name=continue_unreported,json=continueUnreported,proto3" json:"continue_unreported,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Process) Reset() {
@@ -433,6 +435,13 @@ func (x *Process) GetCpuNs() []int64 {
 		return x.CpuNs
 	}
 	return nil
+}
+
+func (x *Process) GetContinueUnreported() bool {
+	if x != nil {
+		return x.ContinueUnreported
+	}
+	return false
 }
 
 type Thread struct {
@@ -1264,7 +1273,7 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\tfunctions\x18\x02 \x03(\v2%.forkyard.process.VDSO.FunctionsEntryR\tfunctions\x1a<\n" +
 	"\x0eFunctionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc1\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf2\a\n" +
 	"\aProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x05R\x06parent\x12\x14\n" +
@@ -1296,7 +1305,8 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\rparent_thread\x18\x18 \x01(\x05R\fparentThread\x12\x1f\n" +
 	"\vstart_ticks\x18( \x01(\x04R\n" +
 	"startTicks\x12\x15\n" +
-	"\x06cpu_ns\x18* \x03(\x03R\x05cpuNs\x1a;\n" +
+	"\x06cpu_ns\x18* \x03(\x03R\x05cpuNs\x12/\n" +
+	"\x13continue_unreported\x185 \x01(\bR\x12continueUnreported\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +

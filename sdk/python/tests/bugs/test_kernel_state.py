@@ -275,7 +275,6 @@ return select.select([r], [], [], 0)[0]
     same(yard, body, "[]", rare=True)
 
 
-@pytest.mark.bug("ST-12", "after a fork: False$")
 def test_a_continue_is_still_reported(yard):
     body = """
 p = child(lambda: time.sleep(99)); os.kill(p, signal.SIGSTOP); os.waitpid(p, os.WUNTRACED)
@@ -310,7 +309,6 @@ return denied
     same(yard, body, "'EINVAL'")
 
 
-@pytest.mark.bug("ST-12", "after a fork: 'ECONNREFUSED'$")
 def test_a_second_link_to_a_socket_still_connects(yard):
     body = """
 s = socket(AF_UNIX); s.bind("s"); s.listen(); os.link("s", "t")

@@ -259,3 +259,30 @@ def keeps_a_watcher_of_a_removed_directory():
 def refuses_a_lock_that_all_sandboxes_share():
     fcntl.lockf(os.eventfd(0), fcntl.LOCK_SH)
     yield
+
+
+def keeps_a_continue_that_is_not_yet_reported():
+    heard = []
+    unreported, reported, plain = (subprocess.Popen(["sleep", "999"]) for _ in range(3))
+    for pid in unreported.pid, reported.pid:
+        os.kill(pid, signal.SIGSTOP)
+        os.waitpid(pid, os.WUNTRACED)
+        os.kill(pid, signal.SIGCONT)
+        until(lambda: state(pid) == "S")
+    os.waitpid(reported.pid, os.WCONTINUED)
+    signal.signal(signal.SIGCHLD, lambda *_: heard.append(1))
+    yield
+    statuses = [os.waitpid(p.pid, os.WCONTINUED | os.WUNTRACED | os.WNOHANG)[1] for p in (unreported, reported, plain, unreported)]
+    same((statuses, heard), ([0xFFFF, 0, 0, 0], []))
+    assert state(unreported.pid) in "RSD"
+
+
+def keeps_every_link_to_a_socket():
+    os.mkdir("elsewhere")
+    server = listener(AF_UNIX, "first")
+    for name in "second", "elsewhere/third":
+        os.link("first", name)
+    yield
+    for name in "first", "second", "elsewhere/third":
+        dial(server, name)
+        same(os.stat(name).st_nlink, 3)
