@@ -1,6 +1,6 @@
 # `chmod 644` of a running program, and rarer states of files, made a save impossible to restore
 
-**Ids.** DSK-5
+**Ids.** DSK-5. The losses are fixed. That the program's `ctime` changes is open.
 
 **How it showed.** The pause or park succeeded, and every restore failed: for a running program with no execute bit, or mapped for writing;
 a descriptor with access mode 3; a written file whose extended attributes fill their block; an offset beyond 16 TiB.
@@ -12,7 +12,9 @@ copy-up must add attributes of overlayfs's own. ext4 allows smaller offsets than
 is copied up first. The other three are refused by name, and the sandbox runs on. The test for room among the attributes follows ext4's
 placement, and may be wrong by a few bytes either way.
 
-**Test.** The cases of `fds/testdata/reopening.py`. All failed without the fix, but for the control with one large attribute.
+**Test.** The cases of `fds/testdata/reopening.py`. All failed without the fix, but for the control with one large attribute. Expected to
+fail, in [test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`:
+`test_a_program_with_no_execute_bit_keeps_its_ctime`.
 
 **Cost.** Such a program's file gets a new `ctime` at a restore. A capture lists the attributes of written files and their directories.
 `File` has a new field; older saves read as before.

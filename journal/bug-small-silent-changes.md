@@ -17,7 +17,9 @@ connection by `SO_INCOMING_CPU`. An unlinked FIFO is made again as one. The sess
 acted out. A socket's other names are searched for, and linked again. No fix has been tried for the one-shot watch.
 
 **Test.** The cases in `fds/testdata/rare.py`, which all failed without the fix, and the jail's list of denied calls. Expected to fail, in
-[test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`: `test_a_spent_one_shot_watch_stays_quiet`.
+[test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`: `test_a_spent_one_shot_watch_stays_quiet`. So is
+`test_udp_that_was_bound_keeps_its_address_when_disconnected`, the price of the fix for UDP: nothing shows whether an address was bound or
+chosen, and chosen is the usual case.
 
 **Cost.** The filter looks at the arguments of every `fcntl`. A capture makes five more calls for each TCP socket, and one for each child.
 `Pipe`, `UnixSocket` and `Process` have new fields.

@@ -1,6 +1,6 @@
 # A watch on a removed directory that was still in use kept a sandbox from being saved
 
-**Ids.** ST-9
+**Ids.** ST-9. The refusal is fixed. That the watch ends early is open.
 
 **How it showed.** A watcher watched `logs/`, a server had `logs/a` open, and `logs/` was removed. Every capture was refused until the
 server ended.
@@ -11,7 +11,9 @@ server ended.
 `IN_DELETE_SELF` and `IN_IGNORED` queued, which is earlier than the kernel would. The search now takes in the part of `/dev` that is on the
 disk. Watches on other file systems, or after a search that could not read a directory, are still refused.
 
-**Test.** `keeps_a_watcher_of_a_removed_directory` in `fds/testdata/rare.py`. Without the fix it was refused.
+**Test.** `keeps_a_watcher_of_a_removed_directory` in `fds/testdata/rare.py`. Without the fix it was refused. Expected to fail, in
+[test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`:
+`test_a_watch_on_a_removed_directory_ends_at_the_last_close`.
 
 **Cost.** One search of the whole disk, at the first capture that meets such a watch.
 

@@ -352,3 +352,36 @@ def test_a_lock_on_an_eventfd_is_the_sandboxs_own(yard):
         holder.start(["python3", "-c", lock + "os.mkdir('/held'); os.system('sleep 1000')"])
         holder.exec("until [ -e /held ]; do sleep 0.01; done", timeout=60)
         expect("beside a stranger's lock", stranger.exec(attempt).stdout.strip(), "locked")
+
+
+@pytest.mark.bug("ST-9", "after a fork: True$")
+def test_a_watch_on_a_removed_directory_ends_at_the_last_close(yard):
+    body = """
+os.mkdir("logs"); log = open("logs/a", "w"); watcher = libc.inotify_init()
+libc.inotify_add_watch(watcher, b"logs", 0x400); os.unlink("logs/a"); os.rmdir("logs")
+yield
+return bool(select.select([watcher], [], [], 0)[0])
+"""
+    same(yard, body, "False")
+
+
+@pytest.mark.bug("ST-12", "after a fork: '0.0.0.0'$")
+def test_udp_that_was_bound_keeps_its_address_when_disconnected(yard):
+    body = """
+s = socket(AF_INET, SOCK_DGRAM); s.bind(("127.0.0.1", 40000)); s.connect(("127.0.0.1", 80))
+yield
+libc.connect(s.fileno(), bytes(16), 16)
+return s.getsockname()[0]
+"""
+    same(yard, body, "'127.0.0.1'")
+
+
+@pytest.mark.bug("DSK-5", "after a fork: False$")
+def test_a_program_with_no_execute_bit_keeps_its_ctime(yard):
+    body = """
+os.system("cp /bin/sleep server"); p = subprocess.Popen(["./server", "1000"]); os.chmod("server", 0o644)
+before = os.stat("server").st_ctime_ns
+yield
+return os.stat("server").st_ctime_ns == before
+"""
+    same(yard, body, "True")
