@@ -3993,7 +3993,7 @@ type Started struct {
 	// Where this stream's output begins. A retry counts on from here.
 	StdoutOffset uint64 `protobuf:"varint,41,opt,name=stdout_offset,json=stdoutOffset,proto3" json:"stdout_offset,omitempty"`
 	StderrOffset uint64 `protobuf:"varint,42,opt,name=stderr_offset,json=stderrOffset,proto3" json:"stderr_offset,omitempty"`
-	// It begins later than was asked: a background command keeps only the last
+	// It begins later than was asked: a background command keeps only the last 8
 	// MiB of each output until somebody attaches. LIMIT_EXCEEDED takes the place of Exit, and carries it.
 	Cut           bool `protobuf:"varint,43,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields

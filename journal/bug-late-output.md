@@ -13,7 +13,7 @@ The exit status is part of the saved table, and a sandbox with such a command is
 **Test.** `TestCommandsEnd`: `OutputThroughTeeIsWhole` and `AnEndingOutlastsAPauseAndItsDeadline` failed without the fix. `ALeftoverThatNeverStopsEndsNoLater` holds it to its bounds.
 
 **Cost.** `server &` without a redirection takes half a second longer, and two if the server is busy or keeps printing. What it prints meanwhile is in the result.
-A filter that takes longer, or is idle for two seconds, is still cut short; `hint` reports the first.
+`echo x | server &` looks like a filter, and takes up to a minute if the server keeps printing. A filter that takes longer, or is idle for two seconds, is still cut short; `hint` reports the first.
 
 **Attempts to break it.** A reviewer who did not write the fix broke its first form: `exec > >(sort -n)` of 11 MB and a slow `while read` loop were cut at its bounds. Filters are the answer to that (`AFilterIsWaitedFor`).
 `tee | tee`, `setsid tee`, `gzip | gunzip` and a filter that is slow to start held.

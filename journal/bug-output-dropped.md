@@ -8,7 +8,7 @@
 
 **Fix.** A result stays whole for four minutes after it was last sent, and a pause saves it (`results.go`, `handover.go`). A background command that has had a caller is treated as a foreground one,
 also after a pause. Bytes or a result that are gone give `Interrupted`, with the exit if it is known, and `api.Uninterrupted` does not wave that through. A background command that
-nobody had followed gives its tail and its exit with `LimitExceeded`; it drops nothing in its first 3 s, so that `start` and then `wait` is no race.
+nobody had followed keeps 8 MiB and not 1. Beyond that it gives its tail and its exit with `LimitExceeded`; it drops nothing in its first 3 s, so that `start` and then `wait` is no race.
 
 **Test.** `TestOutputIsKeptForItsCallers`: `SentOutputOutlastsAHungGatewayAndAPause`, `DroppedOutputIsAFault`, `AFollowedBackgroundCommandKeepsItsOutputThroughAPause` and `AnUnfollowedCommandGivesItsTailAndExit`. Each failed without the fix.
 `KeyRunsOnce` insisted on the wrong error, and on a result being forgotten while fresh. It now lets the result go stale, wants `Interrupted`, and still counts the runs.

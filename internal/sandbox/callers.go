@@ -23,11 +23,8 @@ const (
 	// sandbox's together are mostAhead, or less on a small host.
 	window    = 1 << 20
 	mostAhead = 32 << 20
-	// firstCallerAhead is the most for a caller that may never come.
-	firstCallerAhead = 8 << 20
-	// Output is kept this far back from what has been sent, or from its end if nobody has asked for it.
-	followedReplay   = 8 << 20
-	unfollowedReplay = 1 << 20
+	// Output is kept this far back from what has been sent, or from its end if no caller is expected.
+	replay = 8 << 20
 	// A snapshot, unlike a pause, keeps no more of each output than snapshotReplay that has been sent, and snapshotOutput in all.
 	snapshotReplay = 1 << 20
 	snapshotOutput = 3 << 20
@@ -81,9 +78,9 @@ func (c *command) unsent(o *output) uint64 {
 func (c *command) trim(o *output) {
 	o.kept.Want(c.needed(o))
 	if from := o.end() - c.unsent(o); c.Followed {
-		o.kept.DropBefore(back(from, followedReplay))
+		o.kept.DropBefore(back(from, replay))
 	} else {
-		o.dropUnwanted(back(from, unfollowedReplay))
+		o.dropUnwanted(back(from, replay))
 	}
 }
 
@@ -110,7 +107,7 @@ func (t *commands) tooFarAheadLocked(c *command, o *output) bool {
 	if !c.running() && !c.filtered || c.unsent(o) < window {
 		return false
 	}
-	if !c.Followed && c.unsent(o) >= firstCallerAhead {
+	if !c.Followed && c.unsent(o) >= replay { // that caller may never come
 		return true
 	}
 	var unsent uint64
@@ -273,7 +270,7 @@ func (t *commands) sendEndLocked(c *command, r *reader, send func(*api.ExecEvent
 	exit, failure := proto.CloneOf(c.Exit), c.Failure
 	if failure == nil && r.cut {
 		failure = api.FailureOf(api.Errorf(api.LimitExceeded,
-			"command %s ended with exit code %d, but the start of its output is gone: only the last MiB is kept until somebody attaches", c.Info.Command, exit.Code))
+			"command %s ended with exit code %d, but the start of its output is gone: only the last 8 MiB are kept until somebody attaches", c.Info.Command, exit.Code))
 	}
 	if failure != nil {
 		return api.Verdict(exit, failure)

@@ -110,7 +110,7 @@ var callerTests = map[string]func(*testing.T, *yard){
 	},
 	"AnUnfollowedCommandGivesItsTailAndExit": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
-		b.must(&api.ExecRequest{Target: key("k"), Script: "read; " + printNumbers(30000) + "; exit 3", KeepStdin: true, Background: true})
+		b.must(&api.ExecRequest{Target: key("k"), Script: "read; " + printNumbers(90000) + "; exit 3", KeepStdin: true, Background: true})
 		b.awaitCommand("k", "awaits nobody", func(c *command) bool { return time.Now().After(c.awaited) })
 		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
 		b.awaitEnd("k")
@@ -118,7 +118,7 @@ var callerTests = map[string]func(*testing.T, *yard){
 		err := b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, r.take)
 		wantKind(t, err, api.LimitExceeded)
 		equal(t, api.FailureOf(err).Exit.GetCode(), 3)
-		equal(t, r.out(), numbers(30000)[3_000_000-unfollowedReplay:])
+		equal(t, r.out(), numbers(90000)[9_000_000-replay:])
 	},
 	"ACommandRunsOnWhileItsCallerIsAway": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)

@@ -76,7 +76,7 @@ type savedPart struct {
 	put                              func([]byte)
 }
 
-// describe returns the table without its streams' bytes, and where those are, latest first.
+// describe returns the table without its streams' bytes, and where those are: latest first, but last what nobody has asked for.
 func (t *commands) describe(ctx context.Context, p purpose) (saved *CommandTable, parts []savedPart, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -94,6 +94,7 @@ func (t *commands) describe(ctx context.Context, p purpose) (saved *CommandTable
 		Owner: t.sandbox.id, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
 		Log: t.log.encoded, LogDropped: t.log.dropped,
 	}
+	var unfollowed []savedPart
 	now, staleRoom := t.now(), uint64(keptStaleOutput)
 	for _, c := range slices.Backward(t.list) {
 		state := proto.CloneOf(c.CommandState)
@@ -117,20 +118,28 @@ func (t *commands) describe(ctx context.Context, p purpose) (saved *CommandTable
 			part := savedPart{buffer: o.kept, unsentFrom: c.needed(o), end: o.end()}
 			// Callers come back for what a pause has saved. A snapshot is for forks and rollbacks, which they do not follow.
 			if !p.leaves || c.stale(now) {
-				replay := uint64(snapshotReplay)
+				sent, all := uint64(snapshotReplay), uint64(snapshotOutput)
 				if c.Exit != nil {
-					replay = min(staleRoom, o.Sent-min(o.Sent, o.kept.Start()))
-					staleRoom -= replay
+					sent = min(staleRoom, back(o.Sent, o.kept.Start()))
+					staleRoom -= sent
 				}
-				part.worthFrom = max(back(o.Sent, replay), back(o.end(), snapshotOutput))
+				if !c.Followed { // such as a server's log, which every fork would carry
+					all = snapshotReplay
+					copied.Unwanted = max(copied.Unwanted, back(o.end(), all))
+				}
+				part.worthFrom = max(back(o.Sent, sent), back(o.end(), all))
 			}
 			part.put = func(data []byte) { copied.Start, copied.Data = part.end-uint64(len(data)), data }
-			parts = append(parts, part)
+			if c.Followed {
+				parts = append(parts, part)
+			} else {
+				unfollowed = append(unfollowed, part)
+			}
 		}
 		saved.Commands = append(saved.Commands, state)
 	}
 	slices.Reverse(saved.Commands)
-	return saved, parts, nil
+	return saved, append(parts, unfollowed...), nil
 }
 
 // streams returns the daemon's ends of all pipes and terminals.

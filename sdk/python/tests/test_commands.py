@@ -11,14 +11,14 @@ from forkyard import AsyncClient
 
 
 async def test_late_wait_gets_the_tail_and_the_exit_code(box):
-    command = await box.start("sleep 4; seq -f %099.0f 30000; exit 3")
+    command = await box.start("sleep 4; seq -f %099.0f 90000; exit 3")
     while await box.commands():
         await asyncio.sleep(0.1)
-    whole = "".join(f"{i:099}\n" for i in range(1, 30001))
+    whole = "".join(f"{i:099}\n" for i in range(1, 90001))
     for _ in range(2):
         with pytest.raises(forkyard.LimitExceeded) as caught:
             await command.wait()
-        assert (caught.value.result.exit_code, caught.value.stdout) == (3, whole[-(1 << 20) :])
+        assert (caught.value.result.exit_code, caught.value.stdout) == (3, whole[-(8 << 20) :])
 
 
 async def test_resume_by_label_hides_no_loss(yard, box, labels):
