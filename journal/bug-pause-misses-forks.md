@@ -1,12 +1,15 @@
-# A pause by label misses forks made during it
+# A pause by label missed the forks that were made during it
 
-**Ids:** CL-10. It is open.
+**Ids.** CL-10
 
-**How it shows.** A pause by label succeeds while sandboxes that were forked during it run on, unsaved.
+**How it showed.** It succeeded while those ran on, unsaved.
 
-**Cause.** `labelled` (`gateway/batch.go`) lists once, at the start. A hold does not stop forks.
+**Cause.** The labels were listed once, at the start.
 
-**Test.** Expected to fail:
-- `test_a_pause_by_label_includes_forks_made_during_it` in [sdk/python/tests/bugs/test_pauses.py](../sdk/python/tests/bugs/test_pauses.py), run by `make known`; it depends on timing
+**Fix.** `Pause` and `Destroy` list again when they have done, until a listing finds nothing new. After eight they say `Unavailable`, and clients repeat them.
 
-**Fix.** None has been tried yet.
+**Test.** `test_a_pause_by_label_includes_forks_made_during_it`, which was an expected failure until the fix.
+
+**Cost.** One more listing for each. A pause does not return while forks with its labels are made without a break. A fork after it has returned is not held.
+
+**Attempts to break it.** Nobody else has tried yet.

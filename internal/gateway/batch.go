@@ -41,9 +41,14 @@ type report func(...*api.Outcome)
 // A lister gives a page of the sandboxes that have some labels.
 type lister func(ctx context.Context, labels map[string]string, page string, limit int) ([]*ledger.Sandbox, string, error)
 
+// A reach says whether a batch by label includes the sandboxes that are made while it is under way.
+type reach bool
+
+const listedOnce, withLatecomers reach = false, true
+
 // Pause implements Yard.
 func (g *Gateway) Pause(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
-	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.pauseRound, func(progress *api.Progress) error {
+	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.pauseRound, withLatecomers, func(progress *api.Progress) error {
 		for _, outcome := range progress.Outcomes {
 			g.routes.Invalidate(outcome.Id) // saves the next call a visit to the old host
 		}
@@ -57,13 +62,13 @@ func (g *Gateway) Park(ctx context.Context, req *api.BatchRequest, out *connect.
 		batch.Offload = req.Offload
 		return host.Park(ctx, batch)
 	}
-	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.onHosts(park), out.Send)
+	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.onHosts(park), listedOnce, out.Send)
 }
 
 // Resume implements Yard.
 func (g *Gateway) Resume(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
 	ctx = phase.Begin(ctx)
-	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.resumeRound, func(progress *api.Progress) error {
+	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.resumeRound, listedOnce, func(progress *api.Progress) error {
 		for _, outcome := range progress.Outcomes {
 			outcome.Timing = phase.Report(ctx, outcome.Timing)
 		}
@@ -74,7 +79,7 @@ func (g *Gateway) Resume(ctx context.Context, req *api.BatchRequest, out *connec
 // Destroy implements Yard.
 func (g *Gateway) Destroy(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
 	// An earlier try may have left tombstones, whose hosts have yet to confirm.
-	return g.runBatch(ctx, req, g.ledger.ListWithTombstones, g.destroyRound, g.goneWillDo(out))
+	return g.runBatch(ctx, req, g.ledger.ListWithTombstones, g.destroyRound, withLatecomers, g.goneWillDo(out))
 }
 
 // goneWillDo sends the progress of a batch that takes sandboxes off their hosts,
@@ -91,7 +96,7 @@ func (g *Gateway) goneWillDo(out *connect.ServerStream[api.Progress]) func(*api.
 	}
 }
 
-func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, list lister, act round, send func(*api.Progress) error) error {
+func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, list lister, act round, reach reach, send func(*api.Progress) error) error {
 	if (len(req.Ids) == 0) == (len(req.Labels) == 0) {
 		return invalid("name the sandboxes either by id or by label")
 	}
@@ -114,7 +119,7 @@ func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, list list
 	if ids := slices.Compact(slices.Sorted(slices.Values(req.Ids))); len(ids) > 0 {
 		b.total.Store(uint64(len(ids)))
 		b.follow(ctx, ids, nil)
-	} else if err := b.labelled(ctx, list); err != nil {
+	} else if err := b.allLabelled(ctx, list, reach); err != nil {
 		return err
 	}
 	if b.total.Load() == 0 {
@@ -133,9 +138,21 @@ type batch struct {
 	total  atomic.Uint64
 }
 
-// labelled acts on the labels' sandboxes in waves, while it lists the rest. The first is
-// small, to start at once. They then double, since hosts work best on many at a time.
-func (b *batch) labelled(ctx context.Context, list lister) error {
+// allLabelled acts on the labels' sandboxes. With latecomers it ends only once a listing has found no new one.
+func (b *batch) allLabelled(ctx context.Context, list lister, reach reach) error {
+	seen := map[string]bool{}
+	for range maxRounds {
+		before := len(seen)
+		if err := b.labelled(ctx, list, seen); err != nil || reach == listedOnce || len(seen) == before || ctx.Err() != nil {
+			return err
+		}
+	}
+	return api.Errorf(api.Unavailable, "sandboxes with these labels keep being made")
+}
+
+// labelled acts on the labels' sandboxes that it has not seen in waves, while it lists the rest.
+// The first is small, to start at once. They then double, since hosts work best on many at a time.
+func (b *batch) labelled(ctx context.Context, list lister, seen map[string]bool) error {
 	var waves sync.WaitGroup
 	defer waves.Wait()
 	var wave []*ledger.Sandbox
@@ -145,6 +162,10 @@ func (b *batch) labelled(ctx context.Context, list lister) error {
 		listed()
 		if err != nil {
 			return err
+		}
+		found = slices.DeleteFunc(found, func(s *ledger.Sandbox) bool { return seen[s.ID] })
+		for _, s := range found {
+			seen[s.ID] = true
 		}
 		b.total.Add(uint64(len(found)))
 		if wave, page = append(wave, found...), next; len(wave) >= size || next == "" {

@@ -199,7 +199,7 @@ func (g *Gateway) Drain(ctx context.Context, req *api.DrainRequest, out *connect
 		if len(present.Ids) == 0 {
 			return out.Send(&api.Progress{})
 		}
-		return g.runBatch(ctx, &api.BatchRequest{Ids: present.Ids}, nil, g.drainRound(p), g.goneWillDo(out))
+		return g.runBatch(ctx, &api.BatchRequest{Ids: present.Ids}, nil, g.drainRound(p), listedOnce, g.goneWillDo(out))
 	})
 }
 

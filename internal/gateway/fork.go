@@ -336,7 +336,7 @@ func (g *Gateway) start(ctx context.Context, key string, try ledger.Try, groups 
 		} else if !gone {
 			return nil, api.Errorf(api.Unavailable, "a later try with this key has taken the fork over")
 		}
-		if err := g.runBatch(ctx, &api.BatchRequest{Ids: ids}, nil, g.destroyRound, func(*api.Progress) error { return nil }); err != nil {
+		if err := g.runBatch(ctx, &api.BatchRequest{Ids: ids}, nil, g.destroyRound, listedOnce, func(*api.Progress) error { return nil }); err != nil {
 			slog.Warn("the janitor will have to end the children of a failed fork", "error", err)
 		}
 	}

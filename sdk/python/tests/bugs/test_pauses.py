@@ -108,7 +108,6 @@ def test_a_pause_by_label_passes_over_the_destroyed(cluster):
         expect("while rollouts finish", preempt(str(run), 24), "done")
 
 
-@pytest.mark.bug("CL-10", r"unsaved after the pause: \['", sometimes=True)
 def test_a_pause_by_label_includes_forks_made_during_it(cluster):
     yard, run = cluster.start(hosts=2), {"run": "r"}
     small = yard.create("base", memory_mb=256, labels=run, host="host0")
