@@ -1,12 +1,15 @@
-# E2B's connect ends a hold
+# E2B's `Sandbox.connect` ended a hold
 
-**Ids:** CL-18. It is open.
+**Ids.** CL-18
 
-**How it shows.** E2B's `Sandbox.connect` ends a hold.
+**How it showed.** The usual way to get a handle resumed a sandbox that was paused with `hold`.
 
-**Cause.** `connect` calls `Resume` (`e2b/sandboxes.go`).
+**Cause.** It called `Resume` for any paused sandbox.
 
-**Test.** Expected to fail:
-- `test_e2b_connect_leaves_a_hold` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make known`
+**Fix.** Under a hold it gives the tokens and leaves the sandbox paused.
 
-**Fix.** None has been tried yet.
+**Test.** `test_e2b_connect_leaves_a_hold`, which was an expected failure until the fix.
+
+**Cost.** None. A hold that begins between its look and its resume is still ended.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -332,7 +332,7 @@ func (h *Handler) connect(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	if box.State == api.Sandbox_PAUSED {
+	if box.State == api.Sandbox_PAUSED && !box.OnHold { // its calls wait for the end of a hold, as all do
 		if err := handle.Resume(r.Context(), client.Options{Queue: queueFor}); err != nil {
 			return err
 		}
