@@ -1,12 +1,15 @@
-# A Client does not survive a fork of its process
+# A client that a forked worker inherited stalled its parent
 
-**Ids:** CL-16. It is open.
+**Ids.** CL-16
 
-**How it shows.** A Python `Client` that a forked worker inherits fails there, and stalls its parent for a minute.
+**How it showed.** The worker got `RuntimeError`, and the parent waited for a minute.
 
-**Cause.** The child keeps the parent's session (`_transport.py`), and takes a socket out of the epoll set that both share.
+**Cause.** Both used one session, with its sockets and their epoll set.
 
-**Test.** Expected to fail:
-- `test_a_client_survives_a_fork_of_its_process` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make known`
+**Fix.** In another process the client opens a new session, and keeps the old one from ever being closed.
 
-**Fix.** None has been tried yet.
+**Test.** `test_a_client_survives_a_fork_of_its_process`, which was an expected failure until the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -1,12 +1,15 @@
-# Inspect gets a task as it was before an edit
+# Inspect's second run got the task as it was before an edit
 
-**Ids:** CL-8. It is open.
+**Ids.** CL-8
 
-**How it shows.** A second Inspect run in one process gets the task's files as they were before an edit.
+**How it showed.** Two evaluations in one process, with a file of the context changed between them, saw the same file.
 
-**Cause.** The key of `_prepared` (`_container.py`) has the Dockerfile's path but no content, and `_RUN` names the process.
+**Cause.** Prepared snapshots were remembered by the Dockerfile's path.
 
-**Test.** Expected to fail:
-- `test_a_second_run_gets_the_task_as_it_now_is` in [sdk/python/tests/frameworks/test_rewards.py](../sdk/python/tests/frameworks/test_rewards.py), run by `make known`
+**Fix.** Each evaluation draws an identity of its own in `task_init`. A key made of the files would change during a run that logs into its context.
 
-**Fix.** None has been tried yet.
+**Test.** `test_a_second_run_gets_the_task_as_it_now_is`, which was an expected failure until the fix.
+
+**Cost.** Each evaluation prepares its task again. The build is cached.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -282,6 +282,10 @@ class Trial:
                 self.fault = self.fault or error
             raise
 
+    def note_timeout(self) -> None:
+        """Says that a time limit of the framework has passed. The next call checks whose fault that was."""
+        self._was_cancelled = True
+
     async def _check_exists(self, error: NotFound) -> None:
         try:
             await self.box.info()

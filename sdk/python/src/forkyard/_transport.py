@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import json
+import os
 import random
 import socket
 import ssl
@@ -34,6 +35,9 @@ _CHANGES = {
 }
 #: For a call whose length depends on the size of the cluster or of an image.
 VERY_SLOW = 24 * 3600.0
+
+#: What this process has of its parent's clients, kept so that it is never collected.
+_inherited: list[object] = []
 
 
 def new_key() -> str:
@@ -86,6 +90,7 @@ class Transport:
         self._patience = patience
         self._max_connections = max_connections
         self._session: aiohttp.ClientSession | None = None
+        self._pid = os.getpid()
         self._undoing: set[asyncio.Task[None]] = set()
 
     async def close(self) -> None:
@@ -93,6 +98,7 @@ class Transport:
             _, late = await asyncio.wait(self._undoing, timeout=_CLOSE_PATIENCE)
             for task in late:
                 task.cancel()
+        self._disown_after_fork()
         if self._session:
             session, self._session = self._session, None
             await session.close()
@@ -191,7 +197,14 @@ class Transport:
         self._turn += 1
         return urls[self._turn % len(urls)]
 
+    def _disown_after_fork(self) -> None:
+        """A forked process shares its parent's sockets and their epoll set, so it must neither use nor close them."""
+        if self._pid != os.getpid():
+            _inherited.append((self._session, self._undoing))
+            self._session, self._undoing, self._pid = None, set(), os.getpid()
+
     def _open(self) -> aiohttp.ClientSession:
+        self._disown_after_fork()
         if not self._session:
             limit = _allow_connections(self._max_connections)
             connector = aiohttp.TCPConnector(limit=limit, ssl=self._ssl, keepalive_timeout=60, socket_factory=_socket)

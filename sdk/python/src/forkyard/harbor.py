@@ -49,6 +49,7 @@ class ForkyardEnvironment(BaseEnvironment):
     options_model = ForkyardOptions
     options: ForkyardOptions
     _trial: Trial | None = None
+    _timeout_noted = False
 
     @staticmethod
     def type() -> str:
@@ -106,6 +107,7 @@ class ForkyardEnvironment(BaseEnvironment):
         return container
 
     async def start(self, force_build: bool) -> None:
+        self._note_timeout()  # a separate verifier's sandbox has no part in it
         job = self.trial_paths.trial_dir.resolve().parent
         labels = {"harbor.job": job.name, "harbor.task": self.environment_name, "harbor.trial": self.session_id}
         identity = [
@@ -135,12 +137,17 @@ class ForkyardEnvironment(BaseEnvironment):
                 raise Invalid(f"`prepare` ended with exit code {result.return_code}: {(result.stderr or '')[-2000:]}")
 
     async def stop(self, delete: bool) -> None:
+        self._note_timeout()
         trial, self._trial = self._trial, None
         if trial is None:
             return
-        if trial.fault and self.context_id:
-            _faults[self.context_id] = trial.fault
         try:
+            if hasattr(trial, "box"):
+                with contextlib.suppress(ForkyardError):  # a fault is remembered, for a separate verifier
+                    async with trial.guarded():
+                        pass
+            if trial.fault and self.context_id:
+                _faults[self.context_id] = trial.fault
             with contextlib.suppress(ForkyardError, OSError):  # it is only an aid
                 if hasattr(trial, "box"):
                     name = self.session_id.rpartition("__")[2]
@@ -149,9 +156,18 @@ class ForkyardEnvironment(BaseEnvironment):
         finally:
             await trial.stop(keep=not delete)
 
+    def _note_timeout(self) -> None:
+        """An agent may run out of time between our calls. Harbor then writes that down before it verifies."""
+        record = self.trial_paths.exception_message_path
+        if not self._timeout_noted and record.exists() and "AgentTimeoutError" in record.read_text(errors="replace"):
+            self._timeout_noted = True
+            if self._trial:
+                self._trial.note_timeout()
+
     @contextlib.contextmanager
     def _translating(self) -> Iterator[None]:
         """Gives a fault of the cluster the name that Harbor knows."""
+        self._note_timeout()
         try:
             if fault := _faults.get(self.context_id):
                 raise fault

@@ -31,6 +31,8 @@ from .types import Result
 
 #: Tells this process's sandboxes and prepared snapshots from those of other runs.
 _RUN = uuid.uuid4().hex[:12]
+#: Tells each configuration's evaluation from earlier ones in this process, as its files may have changed since.
+_evaluations: dict[str, str] = {}
 _PROVIDER = {"inspect.provider": "forkyard"}
 #: Files are moved by commands, so that the user's permissions apply. The image's own PATH has no say in which.
 _FILE_ENV = {"PATH": "/usr/bin:/bin", "LC_ALL": "C"}
@@ -54,6 +56,10 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
         return ["compose.yaml", "compose.yml", "docker-compose.yaml", "docker-compose.yml", "Dockerfile"]
 
     @classmethod
+    async def task_init(cls, task_name: str, config: SandboxEnvironmentConfigType | None) -> None:
+        _evaluations[repr(config)] = uuid.uuid4().hex
+
+    @classmethod
     async def sample_init(
         cls, task_name: str, config: SandboxEnvironmentConfigType | None, metadata: dict[str, str]
     ) -> dict[str, SandboxEnvironment]:
@@ -61,7 +67,7 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
         labels = {**_PROVIDER, "inspect.run": _RUN, "inspect.task": task_name}
         trial = Trial(_container(config, {**os.environ, **variables}), labels)
         try:
-            await trial.start(task_name, _RUN)
+            await trial.start(task_name, _evaluations.get(repr(config), _RUN))
         except BaseException:
             await _stop(trial)
             raise

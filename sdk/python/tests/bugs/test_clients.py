@@ -73,7 +73,6 @@ def test_the_go_client_does_not_repeat_a_string_that_is_not_utf8(yard):
 
 
 @known
-@pytest.mark.bug("CL-16", r"the parent's answer: .* after [1-9]\d+ s")
 def test_a_client_survives_a_fork_of_its_process(cluster):
     yard = cluster.start()
     mine, theirs = yard.create("base", memory_mb=256), yard.create("base", memory_mb=256)
@@ -217,7 +216,6 @@ def test_e2b_connect_skips_no_output(yard):
 
 
 @known
-@pytest.mark.bug("CL-18", "on hold after connect: False")
 def test_e2b_connect_leaves_a_hold(yard):
     box = yard.sandbox(Sandbox.create().sandbox_id)
     box.pause(hold=True)

@@ -74,7 +74,6 @@ def test_a_fault_is_not_scored_through_e2b(cluster, tmp_path):
     assert (got := reward(*trial, meanwhile=stall)) != 0, f"without strict.yaml, the reward is {got}"
 
 
-@pytest.mark.bug("CL-15", "paused for 17 of its 20 s, the reward is 0", sometimes=True)
 def test_harbors_own_timeout_after_a_pause_is_not_scored(tmp_path):
     def preempt(box):
         box.pause(hold=True)
@@ -111,7 +110,6 @@ def test_a_sample_cannot_read_an_arg(tmp_path):
     assert (got := sample_sees(task, "e2b", "echo ${FLAG-unset}")) != "hush", f"through E2B, the sample reads {got}"
 
 
-@pytest.mark.bug("CL-8", "the second run reads first")
 def test_a_second_run_gets_the_task_as_it_now_is(tmp_path):
     (task := tmp_path / "task").mkdir()
     (task / "Dockerfile").write_text("FROM base\nCOPY data /data\n")
