@@ -12,4 +12,4 @@
 
 **Cost.** Where no host has room, the call now waits to resume, and so for more free disk than would have ended the hold.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** Nobody else has tried.

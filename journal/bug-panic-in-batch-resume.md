@@ -13,4 +13,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** Nobody else has tried.

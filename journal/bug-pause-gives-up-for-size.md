@@ -6,11 +6,11 @@
 
 **Cause.** A capture had two minutes by the clock in a pause, five in a snapshot and one in a park, however well it was moving.
 
-**Fix.** All three now have a limit on silence only (`sandbox/watchdog.go`). Each piece that an editor takes and each name that is scanned is progress, also for
+**Fix.** All three now have a limit on silence only (`sandbox/watchdog.go`). Each piece that is stored, offloaded or compacted, and each name or mapping that is scanned, is progress, also for
 whoever waits for the same sandbox. A capture that is called off for silence is `Unavailable`. The bytes are bounded by the sandbox's limits, since holes are not read.
 
 **Test.** `TestCapturesEnd/OneThatMovesHasNoLimit` (sandbox). It fails if editors do not report their progress.
 
-**Cost.** A large sandbox on a slow disk keeps its place among the host's pauses for as long as it needs.
+**Cost.** A large sandbox on a slow disk keeps its place among the host's pauses for as long as it needs. A wake reports no progress, so a pause that waits two minutes for one is called off.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** Nobody else has tried.

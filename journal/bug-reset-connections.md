@@ -17,4 +17,4 @@ relay does the same before it resets one for a fence, and then marks the sandbox
 **Cost.** A command is interrupted even if the connection was idle or another process's, and also when its own client asked for the pause. So a program can earn this
 excuse by holding a connection through a preemption, though it cannot bring one about.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** Nobody else has tried.

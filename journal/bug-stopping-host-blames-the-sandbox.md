@@ -16,4 +16,4 @@ which is of the decision alone.
 
 **Cost.** A host whose disk cannot take a sandbox's capture does not stop until somebody makes room. One with a sandbox that fails for an unknown reason takes two minutes to stop.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** Nobody else has tried.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a restore ends one thread of the daemon.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** Nobody else has tried.

@@ -67,7 +67,9 @@ func (s *Sandbox) compactImage() error {
 	if !tooSparse(held, 0) {
 		return nil
 	}
-	live, err := snapshot.FindLive(s.life, s.rt.cfg.Chunks, s.image.Memory, s.wrote)
+	// Not a caller's context: a sandbox that is called all the time must be compacted too.
+	ctx := snapshot.WithProgress(s.life, s.noteProgress)
+	live, err := snapshot.FindLive(ctx, s.rt.cfg.Chunks, s.image.Memory, s.wrote)
 	if err != nil {
 		return err
 	}
@@ -86,9 +88,10 @@ func (s *Sandbox) compactImage() error {
 	sink := scratch.NewWriter()
 	defer sink.Close() // Flush reports its failures
 	sink.Compress()
+	s.sink.Store(sink)
+	defer s.sink.Store(nil)
 	compacted := *s.image
-	// Not a caller's context: a sandbox that is called all the time must be compacted too.
-	compacted.Memory, err = live.Compact(s.life, s.rt.cfg.Chunks, sink, func(id pack.ID) bool { return sparse[id] })
+	compacted.Memory, err = live.Compact(ctx, s.rt.cfg.Chunks, sink, func(id pack.ID) bool { return sparse[id] })
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,8 @@ import fcntl, os, signal, time
 signal.signal(signal.SIGIO, lambda *_: open("/ready", "w"))
 fcntl.fcntl(os.open("/interpreter", os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK)
 if not os.fork(): os.execl("/script", "script")
-time.sleep(1000)' >/dev/null 2>&1 & echo $! >/pid
+while True: time.sleep(0.1) # a signal just before a sleep is handled only after it
+' >/dev/null 2>&1 &
 until [ -e /ready ]; do sleep 0.02; done`
 
 var endlessPrograms = map[string]string{
@@ -62,6 +63,16 @@ func TestCapturesEnd(t *testing.T) {
 			equal(t, b.sh("echo runs on"), "runs on\n")
 		})
 	}
+
+	t.Run("AnOffloadReportsItsProgress", func(t *testing.T) {
+		t.Parallel()
+		b := shared.create(t, nil)
+		b.must(&api.ExecRequest{Background: true, KeepStdin: true, Script: `python3 -c 'import os; heap = os.urandom(16 << 20); open("/ready", "w"); input()'`})
+		b.sh("until [ -e /ready ]; do sleep 0.02; done")
+		if check(t, b.OffloadNow(t.Context())); b.progress.Load() == 0 {
+			t.Error("it has not")
+		}
+	})
 
 	y := shared.another(t, 1<<30, Config{})
 	y.silence = 8 * time.Second

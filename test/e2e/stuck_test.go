@@ -21,7 +21,8 @@ import fcntl, os, signal, time
 signal.signal(signal.SIGIO, lambda *_: open("/ready", "w"))
 fcntl.fcntl(os.open("/interpreter", os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK)
 if not os.fork(): os.execl("/script", "script")
-time.sleep(1000)' >/dev/null 2>&1 &
+while True: time.sleep(0.1) # a signal just before a sleep is handled only after it
+' >/dev/null 2>&1 &
 until [ -e /ready ]; do sleep 0.02; done`
 
 func TestAStuckCaptureHoldsUpNeitherItsGroupNorADestroy(t *testing.T) {

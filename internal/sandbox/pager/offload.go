@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // A Stopped is a Space whose table has caught up with what its process has written. It is valid until any process
@@ -196,7 +197,10 @@ func (st *Stopped) storeAll(ctx context.Context, ranges []Range) error {
 	}
 	g.sweepDisk() // the slots of pages that have been written again are used first
 	isResident := func(_ piece, _ uint64, e entry) bool { return e.kind() == resident }
-	err := eachPiece(ctx, selectPages(st.space.piecesIn(ranges), isResident), st.store)
+	err := eachPiece(ctx, selectPages(st.space.piecesIn(ranges), isResident), func(ctx context.Context, b batch) error {
+		snapshot.NoteProgress(ctx)
+		return st.store(ctx, b)
+	})
 	g.sweepDisk()
 	g.disk.shrink()
 	return err

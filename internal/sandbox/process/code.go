@@ -130,6 +130,7 @@ func (s *searcher) codeOf(dir string) (code []stubs.Code, err error) {
 		if err := s.ctx.Err(); err != nil {
 			return nil, err
 		}
+		snapshot.NoteProgress(s.ctx)
 		if s.budget.Instructions < 0 {
 			return append(code, stubs.Code{Start: m.Start, End: m.End, Findings: &stubs.Findings{Obstacle: stubs.ErrTooMuchCode.Error()}}), nil
 		}

@@ -150,6 +150,7 @@ func (live *Liveness) copyLeaves(ctx context.Context, r Reader, sink pack.Sink, 
 	slices.SortFunc(refs, func(a, b pack.Ref) int { return cmp.Or(a.Pack.Compare(b.Pack), cmp.Compare(a.Offset, b.Offset)) })
 	copies := make(map[pack.Ref]link, len(refs))
 	for batch := range slices.Chunk(refs, compactBatch) {
+		NoteProgress(ctx)
 		kept := make([][]byte, len(batch))
 		sizes := make([]int64, len(batch))
 		err := each(ctx, r, batch, func(i int, data []byte) bool {
