@@ -1,12 +1,15 @@
-# A slow copy is called Uncapturable
+# A slow first write was called `Uncapturable`
 
-**Ids:** KN-14. It is open.
+**Ids:** KN-14.
 
-**How it shows.** A snapshot that meets a slow first write to an inherited file is refused as the program's doing.
+**How it showed.** A snapshot that met the copy of a large inherited file from a slow store was refused as the program's doing. A stopping host would have killed its processes.
 
-**Cause.** `process/freeze.go` waits for the gate for a fixed time, however well its holder is getting on.
+**Cause.** A freeze waited ten seconds for the gate, whoever held it.
 
-**Test.** Expected to fail:
-- `test_a_slow_copy_is_not_called_uncapturable` in [sdk/python/tests/bugs/test_faults_that_are_scored.py](../sdk/python/tests/bugs/test_faults_that_are_scored.py), run by `make known`; it depends on timing
+**Fix.** It waits for as long as a copy is under way. The capture's own limit of two minutes then gives `Unavailable`.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [soak-and-review.md](soak-and-review.md).
+**Test.** `TestAFreezeWaitsOutASlowCopy` (process), which failed without the fix, and `test_a_slow_copy_is_not_called_uncapturable` (`make known`).
+
+**Cost.** A copy reports no progress, so a stopping host still gives up on one that lasts over four minutes while every read of the store succeeds.
+
+**Attempts to break it.** Nobody else has tried.

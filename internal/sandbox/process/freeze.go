@@ -43,12 +43,8 @@ type frozenProcess struct {
 func (s *Sandbox) Freeze(ctx context.Context) (*Frozen, error) { return s.freeze(ctx, true) }
 
 func (s *Sandbox) freeze(ctx context.Context, toMove bool) (*Frozen, error) {
-	entering, cancel := context.WithTimeout(ctx, freezeTimeout)
-	defer cancel()
-	if err := s.gate.enter(entering); errors.Is(err, context.Canceled) {
+	if err := s.enterToFreeze(ctx); err != nil {
 		return nil, err
-	} else if err != nil {
-		return nil, &UncapturableError{PID: 1, Command: "init", What: "a process took too long to copy an inherited file, or to move or discard its memory"}
 	}
 	f := &Frozen{stopper: newStopper(s)}
 	f.toMove = toMove
@@ -60,6 +56,21 @@ func (s *Sandbox) freeze(ctx context.Context, toMove bool) (*Frozen, error) {
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.sleeps, func(tid int, _ sleep) bool { return f.threads[tid] == nil })
 	return f, nil
+}
+
+// enterToFreeze takes the gate. It waits out a copy-up, whose pace is the store's and the disk's.
+func (s *Sandbox) enterToFreeze(ctx context.Context) error {
+	for {
+		copying := s.ownCalls.Load()
+		entering, cancel := context.WithTimeout(ctx, freezeTimeout)
+		err := s.gate.enter(entering)
+		if cancel(); err == nil || ctx.Err() != nil {
+			return err
+		}
+		if !copying && !s.ownCalls.Load() {
+			return &UncapturableError{PID: 1, Command: "init", What: "a process took too long to open an inherited file, or to move or discard its memory"}
+		}
+	}
 }
 
 // stopAll walks the tree until two walks agree. By then nothing runs that could change it.

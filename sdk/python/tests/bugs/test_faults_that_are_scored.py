@@ -171,7 +171,6 @@ print("passed" if lock.acquire(timeout=8) else "timed out")"""
     expect("across a pause of 10 s", finish(box, command), "passed", "excused")
 
 
-@pytest.mark.bug("KN-14", "while the file comes slowly: Uncapturable", sometimes=True)
 def test_a_slow_copy_is_not_called_uncapturable(cluster):
     yard = cluster.start(hosts=2)
     parent = yard.create("base")
