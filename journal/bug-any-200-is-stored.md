@@ -7,12 +7,12 @@ as `Corrupt`.
 
 **Cause.** `Put` looked only at the status.
 
-**Fix.** A reply counts if its `ETag` is the object's MD5. One without an `ETag` is tried again. Any other may be that of an encrypted
-object, or of a static page, so the object's last bytes are read back from the same endpoint and compared.
+**Fix.** A reply counts if its `ETag` is the object's MD5. Any other may be that of an encrypted
+object, of a store that sends none, or of a static page, so the object's last bytes are read back from the same endpoint and compared.
 
 **Test.** `TestS3DoesNotTakeAnyPageForAnAcknowledgement`, for a page with and without an `ETag`, and before a store that encrypts. All three
 failed without the fix. The double in `s3_test.go` now sends an `ETag`, as S3 does.
 
-**Cost.** One small read after each write, on buckets whose ETags are not MD5s (SSE-KMS, SSE-C). None elsewhere.
+**Cost.** One small read after each write, on buckets whose ETags are not MD5s (SSE-KMS, SSE-C) or are left out. None elsewhere.
 
 **Attempts to break it.** Nobody who did not write the fix has tried yet.

@@ -193,11 +193,8 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 		info, err := c.PutObject(ctx, s.bucket, name, body, int64(len(data)), digest, "",
 			minio.PutObjectOptions{DisableContentSha256: true})
 		// A proxy's own page may have the status 200 too, and even an ETag. An encrypted object's is not its MD5.
-		switch {
-		case err != nil || strings.EqualFold(info.ETag, hex.EncodeToString(sum[:])):
+		if err != nil || strings.EqualFold(info.ETag, hex.EncodeToString(sum[:])) {
 			return info, err
-		case info.ETag == "":
-			return info, errors.New("the reply has no ETag, so it is not the store's")
 		}
 		return info, s.confirm(ctx, c, name, data)
 	})
