@@ -15,6 +15,7 @@ to 64 KiB, as a few bytes can make the server set those aside.
 **Test.** `TestStrangersTogetherHoldLittleAndCutOffNobodyWithAKey`; with `wire.Serve` the server held 348 MiB. `TestABodyThatIsReadIsNotHeldAgainstAStranger` keeps uploads to public ports working.
 
 **Cost.** Headers over 64 KiB are refused, where 1 MiB was allowed. During a flood, connections that never show a key, such as a health check's or a public port's, are closed too.
-The counts are estimates: thousands of connections that each stop in the middle of their headers take some ten times what is counted.
+The counts are estimates, so the true peak may be several times the bound.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix tried 9,000 HTTP/2 connections with only a frame's header, which took 269 MiB, and **broke it** with 2,500 connections
+that each stopped in 9,000 tiny headers: 1,712 MiB. Bytes that may be headers now count 24 times (`TestHeadersThatNeverEndAreCountedAsTheyAreParsed`). A call with a key got through both floods.

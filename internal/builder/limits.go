@@ -96,15 +96,16 @@ func keepLimit(err error, prefix string) error {
 	return invalid("%s%s", prefix, failure.Message)
 }
 
-// plainDollar matches a $ at which the lexer does not recurse.
-var plainDollar = regexp.MustCompile(`\$([\w(]|\{\w+\})`)
+// The lexer recurses at a ${ that is not a plain variable's, and a continued line may end between its two characters.
+var plainVariable, continuedDollar = regexp.MustCompile(`\$\{\w+\}`), regexp.MustCompile("\\$[\\\\`]\\s*\n")
 
 // checkSize comes before parsing, which also runs the lexer.
 func checkSize(dockerfile string) error {
 	if len(dockerfile) > maxText {
 		return tooLarge("a Dockerfile has at most %d MiB; put large files in the build context", maxText>>20)
 	}
-	if strings.Count(dockerfile, "$")-len(plainDollar.FindAllStringIndex(dockerfile, -1)) > maxSubstitutions {
+	count := func(pattern *regexp.Regexp) int { return len(pattern.FindAllStringIndex(dockerfile, -1)) }
+	if strings.Count(dockerfile, "${")-count(plainVariable)+count(continuedDollar) > maxSubstitutions {
 		return tooLarge("a Dockerfile has at most %d substitutions that are not a plain variable", maxSubstitutions)
 	}
 	return nil

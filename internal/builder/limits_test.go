@@ -57,12 +57,16 @@ func TestVariablesCannotGrowWithoutBound(t *testing.T) {
 		"a long replacement":  large + "ARG B=${A//?/" + strings.Repeat("x", 5000) + "}",
 		"nested replacements": "ARG A=0123456789\nARG B=" + strings.Repeat("${A//?/", 8) + "x" + strings.Repeat("}", 8),
 		"nested defaults":     "ARG B=" + strings.Repeat("${a:-", 10_000) + strings.Repeat("}", 10_000),
+		"split defaults":      "ARG B=" + strings.Repeat("$\\\n{a:-", 10_000) + strings.Repeat("}", 10_000),
 		"a long Dockerfile":   strings.Repeat("ARG A=b\n", 200_000),
 	} {
 		var err error
 		if took := allocatedMiB(func() { _, err = parsed(t, dockerfile) }); api.KindOf(err) != api.LimitExceeded || took > 200 {
 			t.Errorf("%s: allocated %d MiB, and gave %.200v", name, took, err)
 		}
+	}
+	if _, err := parsed(t, "FROM base\nRUN <<'END'\n"+strings.Repeat("grep 'a$' ${file}\n", 5000)+"END"); err != nil {
+		t.Error("a long script: ", err)
 	}
 	d, err := parsed(t, `ARG V=1.2.3 BRANCH=a/b`+"\nARG W="+strings.Repeat("${V//./_}", 50)+`${BRANCH//\//-}${UNSET:-$V}`)
 	if want := strings.Repeat("1_2_3", 50) + "a-b1.2.3"; err != nil || d.globalArgs["W"] != want {

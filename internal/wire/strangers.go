@@ -21,10 +21,26 @@ const (
 	strangerBytes = strangersBytes / 2
 	// About what these take in goroutines and buffers, and in a header's map.
 	connectionBytes, requestBytes, headerBytes = 8 << 10, 16 << 10, 64
+	// maxHeader bounds a request's headers, and readAhead what the server reads beyond them.
+	maxHeader, readAhead = 64 << 10, 4 << 10
+	// headerGrowth is how much larger than their text short headers are once parsed. Bytes that have been read may be such,
+	// until a request or a handshake accounts for them.
+	headerGrowth = 24
 )
 
 // ServePublic is Serve for a port that anybody can reach. Its handlers call Trust.
 func ServePublic(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
+	if config != nil {
+		config = config.Clone()
+		choose := config.GetConfigForClient
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			publicConnOf(hello.Conn).change(func(c *publicConn) { c.unexplained = 0 })
+			if choose == nil {
+				return nil, nil
+			}
+			return choose(hello)
+		}
+	}
 	server := newServer(config, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c := connOf(r.Context()); c.counted.Load() {
 			r = c.countRequest(r)
@@ -32,7 +48,7 @@ func ServePublic(ctx context.Context, listener net.Listener, config *tls.Config,
 		handler.ServeHTTP(w, r)
 	}))
 	// A connection can make the server set these aside by sending a few bytes.
-	server.MaxHeaderBytes, server.HTTP2.MaxReadFrameSize = 64<<10, 64<<10
+	server.MaxHeaderBytes, server.HTTP2.MaxReadFrameSize = maxHeader, 64<<10
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		return context.WithValue(ctx, connKey{}, publicConnOf(c))
 	}
@@ -93,11 +109,24 @@ type publicConn struct {
 	counted  atomic.Bool // it is among the strangers; cleared under listener.mu
 
 	place *list.Element
-	held  int // guarded by listener.mu
+	// bytes are those that it is known to hold, and unexplained those read that may be headers. Guarded by listener.mu.
+	bytes, unexplained int
 }
 
-// count adds to what c holds, and cuts off whoever is then too much.
-func (c *publicConn) count(bytes int) {
+func (c *publicConn) heldLocked() int {
+	return c.bytes + headerGrowth*min(c.unexplained, maxHeader+readAhead)
+}
+
+// count adds to the bytes that c holds.
+func (c *publicConn) count(bytes int) { c.change(func(c *publicConn) { c.bytes += bytes }) }
+
+// countRead is count for bytes that the server has read, or if they are negative, has passed on.
+func (c *publicConn) countRead(bytes int) {
+	c.change(func(c *publicConn) { c.bytes, c.unexplained = c.bytes+bytes, max(0, c.unexplained+bytes) })
+}
+
+// change changes what a stranger holds, and cuts off whoever is then too much.
+func (c *publicConn) change(apply func(*publicConn)) {
 	if !c.counted.Load() {
 		return
 	}
@@ -105,9 +134,10 @@ func (c *publicConn) count(bytes int) {
 	l := c.listener
 	l.mu.Lock()
 	if c.counted.Load() {
-		c.held += bytes
-		l.held += bytes
-		if c.held > strangerBytes {
+		l.held -= c.heldLocked()
+		apply(c)
+		l.held += c.heldLocked()
+		if c.heldLocked() > strangerBytes {
 			c.forgetLocked()
 			cut = append(cut, c)
 		}
@@ -125,13 +155,17 @@ func (c *publicConn) count(bytes int) {
 
 // countRequest counts r until it is over, and returns it with a body whose bytes no longer count once they are read.
 func (c *publicConn) countRequest(r *http.Request) *http.Request {
-	bytes := requestBytes + len(r.RequestURI) + len(r.Host)
+	text, bytes := len(r.Method+r.RequestURI+r.Proto+r.Host)+len("  \r\nHost: \r\n\r\n"), requestBytes
 	for key, values := range r.Header { // HTTP/2 can repeat a large one with a byte
 		for _, value := range values {
-			bytes += headerBytes + len(key) + len(value)
+			text += len(key) + len(": \r\n") + len(value)
+			bytes += headerBytes
 		}
 	}
-	c.count(bytes)
+	bytes += text
+	c.change(func(c *publicConn) {
+		c.bytes, c.unexplained = c.bytes+bytes, min(max(0, c.unexplained-text), readAhead)
+	})
 	context.AfterFunc(r.Context(), func() { c.count(-bytes) })
 	if r.Body == http.NoBody {
 		return r
@@ -148,7 +182,7 @@ type countedBody struct {
 
 func (b countedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.conn.count(-n)
+	b.conn.countRead(-n)
 	return n, err
 }
 
@@ -163,13 +197,13 @@ func (c *publicConn) forget() {
 func (c *publicConn) forgetLocked() {
 	if c.counted.Swap(false) {
 		c.listener.strangers.Remove(c.place)
-		c.listener.held -= c.held
+		c.listener.held -= c.heldLocked()
 	}
 }
 
 func (c *publicConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.count(n)
+	c.countRead(n)
 	return n, err
 }
 

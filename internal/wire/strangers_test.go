@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"testing"
 	"time"
@@ -111,5 +113,22 @@ func TestABodyThatIsReadIsNotHeldAgainstAStranger(t *testing.T) {
 			t.Errorf("the server read %q bytes", got)
 		}
 		_ = res.Body.Close()
+	}
+}
+
+func TestHeadersThatNeverEndAreCountedAsTheyAreParsed(t *testing.T) {
+	address, before := servePublic(t), heapMiB()
+	request := []byte("GET / HTTP/1.1\r\n")
+	for i := range 8000 {
+		request = fmt.Appendf(request, "%x:\r\n", i)
+	}
+	first := connect(t, address)
+	_, _ = first.Write(request)
+	for range 200 {
+		_, _ = connect(t, address).Write(request)
+	}
+	_ = first.SetDeadline(time.Now().Add(30 * time.Second)) // well before the server would give up on its headers
+	if _, err := first.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the oldest is still open, and the server holds %d MiB", heapMiB()-before)
 	}
 }
