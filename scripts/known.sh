@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs the expected failures that are too slow, too dependent on timing or too violent for CI: `make known`.
+# Runs the tests of known bugs that are too slow, too dependent on timing or too violent for CI: `make known`.
 # Each has a process of its own, and JOBS of them run at once. An argument is a regular expression that chooses by name.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -28,7 +28,8 @@ one() {
 	*) pytest_on "$1" ;;
 	esac </dev/null &>"$log" || verdict=FAIL
 	seen=$(grep -oE '[A-Z]+-[0-9]+[a-z]? (shows: |did not show this time).*' "$log" | cut -c-200 | head -1)
-	printf '%s\t%ss\t%s\t%s\n' $verdict $SECONDS "$1" "${seen:-see $log}"
+	[[ $verdict == ok ]] || seen="see $log"
+	printf '%s\t%ss\t%s\t%s\n' $verdict $SECONDS "$1" "${seen:-passes}"
 	[[ $verdict == ok ]]
 }
 export -f one pytest_on

@@ -10,6 +10,7 @@ import struct
 import time
 import urllib.parse
 import urllib.request
+from pathlib import Path
 
 import pytest
 
@@ -216,3 +217,23 @@ print(error_of(lambda: [socket.send_fds(a, [b"x"], [0] * 60) for _ in range(2)] 
     control(verdict(box.exec, ["python3", "-c", PYTHON + send]), "sent")
     next(iter(stranger.start(["python3", "-c", PYTHON + send + "time.sleep(999)"])))
     expect("beside a stranger of the same id", verdict(box.exec, ["python3", "-c", PYTHON + send]), "sent")
+
+
+@pytest.mark.bug("HO-2", r"the daemon holds \d+ MiB more", sometimes=True)
+def test_writes_that_wait_do_not_fill_the_daemon(cluster):
+    volume = cluster.volume("hosts", 3000)
+    box = cluster.start(memory="4GiB").create("base", memory_mb=128)
+    status = Path(f"/proc/{cluster.part('host0', 'daemon')}/status")
+
+    def held():
+        return int(re.search(r"RssAnon:\s+(\d+)", status.read_text())[1]) >> 10
+
+    volume.fill(leaving_mib=300)
+    time.sleep(2)  # for the host to notice, and hold its writers
+    before, data, most = held(), bytes(3 << 20), 0
+    for i in range(250):
+        background(box.write, f"/file{i}", data)
+    for _ in range(100):
+        time.sleep(0.1)
+        most = max(most, held() - before)
+    assert most < 500, f"the daemon holds {most} MiB more"

@@ -5,7 +5,9 @@ import sys
 
 import pytest
 
-from .rig import PYTHON, control, expect, same_after_a_fork, verdict
+import forkyard
+
+from .rig import PYTHON, begin, control, expect, outcome, same_after_a_fork, verdict
 
 pytestmark = pytest.mark.known
 
@@ -114,3 +116,60 @@ began = time.monotonic()
 error_of(lambda: a.recv(1))
 print("late" if time.monotonic() - began > 8.5 else "on time")"""
     same_after_a_fork(yard, program, "on time")
+
+
+@pytest.mark.bug("KN-11", "after a fork: still there")
+def test_a_traced_process_can_free_memory_lazily(yard):
+    program = """
+if child := os.fork(): os._exit(os.waitpid(child, 0)[1])
+old = fill(16)
+midway()
+libc.ptrace(0, 0, 0, 0)
+old.madvise(mmap.MADV_FREE); old.madvise(21)  # MADV_PAGEOUT, as when memory is short
+print("still there" if any(old[::4096]) else "freed")"""
+    same_after_a_fork(yard, FILL + program, "freed")
+
+
+@pytest.mark.bug("MEM-7", "after an offload: (SandboxLost|Interrupted)", sometimes=True)
+def test_workers_that_are_forked_after_an_offload_share_their_memory(cluster):
+    program = """import hashlib
+heap = os.urandom(100 << 20)
+midway()
+workers = [os.fork() or (hashlib.sha1(heap), time.sleep(5), os._exit(0)) for _ in range(12)]
+assert not any(os.waitpid(worker, 0)[1] for worker in workers)"""
+    yard = cluster.start(memory="1GiB")
+
+    def run(offload):
+        with yard.create("base", memory_mb=256) as box:
+            command = begin(box, program)
+            if offload:
+                forkyard.sync._run(yard._inner._batch("Park", [box.id], None, None, {"offload": True}))
+            box.write("/go", "")
+            return outcome(lambda: expect("exit code", box.command(command).wait().exit_code, 0))
+
+    control(run(offload=False), "done")
+    expect("after an offload", run(offload=True), "done")
+
+
+@pytest.mark.bug("ST-2", "after a park: CommandTimeout")
+def test_a_connections_own_timeout_fires_after_a_park(yard):
+    program = """import select
+server = socket.create_server(("127.0.0.1", 0))
+a, b = socket.create_connection(server.getsockname()), server.accept()
+a.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 4000); a.setblocking(False)
+for _ in range(3):
+    while error_of(lambda: a.send(bytes(1 << 16))) != "EAGAIN": pass
+    time.sleep(0.1)
+open("/ready", "w")
+select.select([a], [], [])
+print(error_of(lambda: a.recv(1)))"""
+
+    def run(meanwhile):
+        box = yard.create("base")
+        command = box.start(["python3", "-c", PYTHON + program], timeout=20)
+        box.exec("until [ -e /ready ]; do sleep 0.02; done")
+        meanwhile(box)
+        return verdict(command.wait)
+
+    control(run(lambda box: None), "ETIMEDOUT")
+    expect("after a park", run(lambda box: box.park()), "ETIMEDOUT")
