@@ -9,8 +9,9 @@ two captures. A read after a write to a closed peer gave `ECONNRESET` in place o
 remote port. A restored reset looked like a refusal. `RESET` did not record that a FIN came first.
 
 **Fix.** A socket that never agreed on SACK was never connected; it is refused again, and its error is taken if it had been. The stand-in of
-a finished connection uses port 1. `TCP_ZEROCOPY_RECEIVE` tells, without taking the error, that a FIN came first. It does so only while
-nothing is unread, so with unread data the last difference remains.
+a finished connection ends it with a FIN and a reset, whose error is cleared, so nothing is left in `TIME_WAIT`. A first form gave it port
+1; ZDTM's `socket-tcp-closed` saw that through `SO_PEERNAME`. `TCP_ZEROCOPY_RECEIVE` tells, without taking the error, that a FIN came first.
+It does so only while nothing is unread, so with unread data the last difference remains.
 
 **Test.** `keeps_the_errors_of_dead_connections` and `keeps_the_ports_of_dead_connections_free` in `fds/testdata/rare.py`. Both failed
 without the fix. Expected to fail, in [test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`:
@@ -18,4 +19,5 @@ without the fix. Expected to fail, in [test_kernel_state.py](../sdk/python/tests
 
 **Cost.** `TCPSocket` has a new field.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet.
+**Attempts to break it.** Nobody who did not write the fix has tried yet. The author ran 171 of ZDTM's tests of sockets, pipes, terminals,
+timers and files through seven kinds of move. Three `socket-tcp*-closed` failed, and pass with the present fix, as do the other 33 of TCP.

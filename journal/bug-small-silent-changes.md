@@ -24,4 +24,5 @@ chosen, and chosen is the usual case.
 **Cost.** The filter looks at the arguments of every `fcntl`. A capture makes five more calls for each TCP socket, and one for each child.
 `Pipe`, `UnixSocket` and `Process` have new fields.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet.
+**Attempts to break it.** Nobody who did not write the fix has tried yet. The author ran 171 of ZDTM's tests of sockets, pipes, terminals,
+timers and files through seven kinds of move. None failed for this fix.

@@ -12,4 +12,5 @@
 
 **Cost.** One `fstat` for each socket in a capture. `File` has two new fields.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet.
+**Attempts to break it.** Nobody who did not write the fix has tried yet. The author ran 171 of ZDTM's tests of sockets, pipes, terminals,
+timers and files through seven kinds of move. None failed for this fix.

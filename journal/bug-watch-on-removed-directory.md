@@ -17,4 +17,5 @@ disk. Watches on other file systems, or after a search that could not read a dir
 
 **Cost.** One search of the whole disk, at the first capture that meets such a watch.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet.
+**Attempts to break it.** Nobody who did not write the fix has tried yet. The author ran 171 of ZDTM's tests of sockets, pipes, terminals,
+timers and files through seven kinds of move. None failed for this fix.

@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
@@ -36,11 +38,7 @@ func (r *Restorer) openTCP() {
 		nowhere := rawAddress(s.Family, netip.AddrPortFrom(loopback4, 1))
 		r.call(unix.SYS_CONNECT, slot, nowhere, len(nowhere)).MayFail()
 		if s.Reported {
-			r.borrow(slot, func(fd int) error {
-				await(func() bool { return tcpInfo(fd).State == unix.BPF_TCP_CLOSE })
-				_, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
-				return err
-			})
+			r.borrow(slot, takeError)
 		}
 	}, TCPSocket_REFUSED)
 	// Sockets can share a port only until one of them listens. Those in repair mode can at any time.
@@ -120,10 +118,6 @@ func (r *Restorer) reconnect(slot int, s *TCPSocket) {
 		if !egress.IsLocal(way.local.Addr()) || !egress.IsLocal(way.remote.Addr()) || way.local.Port() == 0 {
 			way = standInRoute(way, slot)
 		}
-		if s.Peer == 0 && s.Phase == TCPSocket_CONNECTED && s.SentFin && way.local != way.remote {
-			// It has ended, and its stand-in would keep a server from the peer's port while in TIME_WAIT.
-			way.remote = netip.AddrPortFrom(way.remote.Addr(), 1)
-		}
 		// Only a connection that has ended can find them taken, and getpeername no longer shows its peer's port.
 		for port := uint16(math.MaxUint16); !r.claim(way) && port > 0; port-- {
 			way.remote = netip.AddrPortFrom(way.remote.Addr(), port)
@@ -139,13 +133,29 @@ func (r *Restorer) reconnect(slot int, s *TCPSocket) {
 		if err != nil {
 			return err
 		}
-		if s.Phase == TCPSocket_RESET {
+		standIn := &tcpEnd{TCPSocket: &TCPSocket{Family: family, Options: sharesPort, SentFin: s.Phase != TCPSocket_RESET || s.ReadShut}, fd: other}
+		switch {
+		case s.Phase == TCPSocket_RESET:
 			defer abort(other)
-		} else {
+		case s.SentFin && way.local != way.remote:
+			// It has ended. An exchange of FINs would leave one of the two ports in TIME_WAIT, so a reset takes the place of its own.
+			a.TCPSocket = proto.CloneOf(s)
+			a.SentFin = false
+			err := r.join(a, standIn, way)
+			abort(other)
+			return cmp.Or(err, takeError(fd))
+		default:
 			defer unix.Close(other)
 		}
-		return r.join(a, &tcpEnd{TCPSocket: &TCPSocket{Family: family, Options: sharesPort, SentFin: s.Phase != TCPSocket_RESET || s.ReadShut}, fd: other}, way)
+		return r.join(a, standIn, way)
 	})
+}
+
+// takeError waits for a socket to be reset or refused, and clears the error.
+func takeError(fd int) error {
+	await(func() bool { return tcpInfo(fd).State == unix.BPF_TCP_CLOSE })
+	_, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+	return err
 }
 
 // claim reports whether a route was still free.

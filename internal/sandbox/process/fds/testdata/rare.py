@@ -59,7 +59,9 @@ def keeps_the_ports_of_dead_connections_free():
     yield
     servers = [listener(address=("", port)) for port in (8000, 8001)]
     same([probe.connect_ex(servers[0].getsockname()) for _ in range(2)], [errno.ECONNABORTED, 0])
-    same(client.recv(1), b"")
+    same((client.recv(1), client.getsockopt(SOL_SOCKET, socket.SO_ERROR)), (b"", 0))
+    peer_name = 28  # SO_PEERNAME, which still answers
+    same(client.getsockopt(SOL_SOCKET, peer_name, 16)[2:4], struct.pack(">H", 8001))
 
 
 def keeps_the_owners_of_sockets():
