@@ -55,7 +55,7 @@ const (
 	// No host's CPU and kernel can run this snapshot.
 	Failure_INCOMPATIBLE   Failure_Kind = 12
 	Failure_ALREADY_EXISTS Failure_Kind = 13
-	// Between roles only: the sandbox is not on this host.
+	// Between roles only: the sandbox is not on this host, or the call must be sent again.
 	Failure_MOVED Failure_Kind = 14
 	// A fault of ours held the command up while its clocks ran. It has ended,
 	// and `exit` says how. Or its input, output or result could not be kept;

@@ -75,11 +75,17 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		began := time.Now()
 		// A retry starts nothing, and its command may be waiting for it.
 		if !in.HasStarted(req.Target.GetKey()) {
-			done, err := g.governor.AdmitCommand(ctx, in.Sandbox)
+			var done func()
+			err := in.AwaitWith(ctx, &req.Stdin, func() (err error) {
+				done, err = g.governor.AdmitCommand(ctx, in.Sandbox)
+				return err
+			})
+			if done != nil {
+				defer done()
+			}
 			if err != nil {
 				return err
 			}
-			defer done()
 		}
 		queued := time.Since(began)
 		send := g.events(ctx, in, out)
@@ -185,7 +191,7 @@ func (g guest) Resize(ctx context.Context, req *api.ResizeRequest) (*api.GuestRe
 
 func (g guest) WriteFile(ctx context.Context, req *api.WriteFileRequest) (*api.GuestResponse, error) {
 	return g.change(ctx, req.Target, func(in *instance) error {
-		if err := g.governor.AwaitRelease(ctx, in.Sandbox); err != nil {
+		if err := in.AwaitWith(ctx, &req.Data, func() error { return g.governor.AwaitRelease(ctx, in.Sandbox) }); err != nil {
 			return err
 		}
 		return in.WriteFile(ctx, req)

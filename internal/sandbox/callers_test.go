@@ -209,6 +209,18 @@ var callerTests = map[string]func(*testing.T, *yard){
 			return memory == 0 && disk == 0 && y.results.Load() == 0
 		})
 	},
+	"CallsThatWaitKeepNoMoreThanTheirPool": func(t *testing.T, y *yard) {
+		b := y.another(t, 1<<30, Config{StreamMemory: 4 << 20}).create(t, nil)
+		first, second := make([]byte, 1<<20), make([]byte, 1<<20)
+		check(t, b.AwaitWith(t.Context(), &first, func() error {
+			wantKind(t, b.AwaitWith(t.Context(), &second, func() error {
+				time.Sleep(20 * bodyGrace)
+				return nil
+			}), api.Moved)
+			return nil
+		}))
+		equal(t, fmt.Sprint(len(first), len(second), b.rt.waitingBodies.Load()), "1048576 0 0")
+	},
 	"WhatAFullHostDropsIsAFault": func(t *testing.T, y *yard) {
 		refuse := func(uint64) (func(), error) { return nil, api.Errorf(api.Refused, "the disk is full") }
 		b := y.another(t, 1<<30, Config{StreamMemory: 256 << 10, AdmitCapture: refuse}).create(t, nil)

@@ -324,14 +324,15 @@ func resize(terminal *os.File, size *api.Window) (err error) {
 func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
 	return s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) (err error) {
 		t := s.commands
-		if err := s.Wake(ctx); err != nil {
+		err = s.AwaitWith(ctx, &req.Data, func() error {
+			err := s.Wake(ctx)
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			for err == nil && c.unfed() >= maxPendingInput {
+				err = t.awaitProgramLocked(ctx)
+			}
 			return err
-		}
-		t.mu.Lock()
-		for err == nil && c.unfed() >= maxPendingInput {
-			err = t.awaitProgramLocked(ctx)
-		}
-		t.mu.Unlock()
+		})
 		if err != nil {
 			return err
 		}

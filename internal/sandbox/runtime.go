@@ -71,7 +71,7 @@ type Config struct {
 	// CaptureMemory is the size of the budget.Pool for captures. Zero means no limit.
 	CaptureMemory int64
 	// StreamMemory is the size of the spool.Pool for commands' input and output, and the most of them that
-	// one capture saves. Zero means 128 MiB.
+	// one capture saves. Calls that wait may hold as much again. Zero means 128 MiB.
 	StreamMemory int64
 	// Deny is what egress never reaches, beside this machine and link-local addresses.
 	Deny []netip.Prefix
@@ -96,6 +96,8 @@ type Runtime struct {
 	grown    hostGrowth
 	// results counts the commands that have ended and are remembered.
 	results atomic.Int64
+	// waitingBodies is for AwaitWith, in bytes.
+	waitingBodies atomic.Int64
 	// capacity is for LimitMemory, frozen for Frozen in nanoseconds, and slowFloods for SlowFloods.
 	capacity   atomic.Uint64
 	frozen     atomic.Int64

@@ -59,6 +59,8 @@ type Sandbox struct {
 	warnings []string
 	// limitKills counts the processes of the present run that watchLimit has killed.
 	limitKills atomic.Uint64
+	// waitingBodies is its part of the Runtime's.
+	waitingBodies atomic.Int64
 
 	// mayAwaitOutage is set while it is too early to say whether a thread waits for an outage (outage.go).
 	mayAwaitOutage atomic.Bool
