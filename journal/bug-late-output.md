@@ -16,4 +16,5 @@ The exit status is part of the saved table, and a sandbox with such a command is
 `echo x | server &` looks like a filter, and takes up to a minute if the server keeps printing. A filter that takes longer, or is idle for two seconds, is still cut short; `hint` reports the first.
 
 **Attempts to break it.** A reviewer who did not write the fix broke its first form: `exec > >(sort -n)` of 11 MB and a slow `while read` loop were cut at its bounds. Filters are the answer to that (`AFilterIsWaitedFor`).
-`tee | tee`, `setsid tee`, `gzip | gunzip` and a filter that is slow to start held.
+`tee | tee`, `setsid tee`, `gzip | gunzip` and a filter that is slow to start held. In a second try a filter on a named FIFO was cut, which is now fixed, and
+`exec > >(sleep 3; cat)` gave nothing, which is not: it cannot be told from a server that is idle.

@@ -271,6 +271,7 @@ var endingTests = map[string]func(*testing.T, *yard){
 		b := y.create(t, nil)
 		equal(t, b.sh("exec > >(tac | tac); "+printNumbers(150000)), numbers(150000))
 		equal(t, b.sh("exec > >(while read -r line; do sleep 0.1; echo $line; done); "+printNumbers(35)), numbers(35))
+		equal(t, b.sh("mkfifo /p; while read -r line; do sleep 0.1; echo $line; done </p & "+printNumbers(25)+" >/p"), numbers(25))
 	},
 	"ALeftoverThatNeverStopsEndsNoLater": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)

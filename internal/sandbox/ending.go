@@ -3,7 +3,6 @@ package sandbox
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -123,8 +122,9 @@ func (r *run) session(pid uint32) session {
 // hasFilter reports whether some thread's input is a pipe that nothing writes to any more, and not the command's own.
 func (s session) hasFilter(ownInput uint64) bool {
 	return slices.ContainsFunc(s.threads, func(thread int) bool {
-		link, _ := tracee.Readlink(thread, "fd/0") // it may have none
-		if !strings.HasPrefix(link, "pipe:") || link == fmt.Sprintf("pipe:[%d]", ownInput) {
+		var input unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, tracee.Path(thread, "fd/0"), unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_INO, &input)
+		if err != nil || input.Mode&unix.S_IFMT != unix.S_IFIFO || input.Ino == ownInput {
 			return false
 		}
 		fd, err := tracee.BorrowFD(thread, 0)
