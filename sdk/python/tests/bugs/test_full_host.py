@@ -219,7 +219,6 @@ print(error_of(lambda: [socket.send_fds(a, [b"x"], [0] * 60) for _ in range(2)] 
     expect("beside a stranger of the same id", verdict(box.exec, ["python3", "-c", PYTHON + send]), "sent")
 
 
-@pytest.mark.bug("HO-2", r"the daemon holds \d+ MiB more", sometimes=True)
 def test_writes_that_wait_do_not_fill_the_daemon(cluster):
     volume = cluster.volume("hosts", 3000)
     box = cluster.start(memory="4GiB").create("base", memory_mb=128)
