@@ -12,4 +12,4 @@
 
 **Cost.** One more listing for each. A pause does not return while forks with its labels are made without a break. A fork after it has returned is not held.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix made 8 forks during a pause of 25 sandboxes, three times. All were paused and reported.
