@@ -25,4 +25,5 @@ always the same binary. The mark for the next command is not saved, so a pause o
 
 **Attempts to break it.** A reviewer who did not write the fix tried three fences in a row over background jobs blocked in `write`, `writev`, Unix and TCP `send`,
 `MSG_WAITALL`, `epoll_wait`, `sigtimedwait`, `semop`, a terminal write, `sendfile`, 100 writing threads, a `vfork` and `getrandom`; in a plain sandbox, one whose capture had been
-refused, and three forks. No call was cut short. The author ran `TestFreezesCutNoCallShort` on cgroup v2 as well, in the guest with Linux 6.12.
+refused, and three forks. No call was cut short. The author ran `TestFreezesCutNoCallShort` on cgroup v2 as well, in the guest with Linux 6.12, and
+three fences over 120 forks in blocked writes, eight of which were being snapshotted or parked.

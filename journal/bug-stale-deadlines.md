@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** A reviewer who did not write the fix tried stopping the warden for 3, 6, 9 and 12 s over five sandboxes in blocking calls. None was cut short.
