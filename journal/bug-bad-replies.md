@@ -7,10 +7,11 @@
 **Cause.** A reply was checked for where its range starts, but not for its length. Two bad reads in a row were believed, each from an endpoint picked at random.
 
 **Fix.** A reply must be as long as its `Content-Range` says, and that as long as was asked for, or reach the object's end. Otherwise the try has failed. After a bad hash the cache
-reads again with `blob.WithCheck`, which asks every endpoint until one gives the right bytes, and rests those that did not. Only two such rounds without them are damage.
+reads again with `blob.WithCheck`, which asks every endpoint until one gives the right bytes, and rests those that did not. Only five seconds of such rounds without them are damage; for a directory, two rounds.
 
 **Test.** `TestBadRepliesOfTheOnlyEndpointAreTriedAgain` and `TestDamageIsBelievedOnlyFromEveryEndpoint`, which failed without the fix, and two tests in sdk/python/tests/bugs/test_bad_store.py.
 
-**Cost.** True damage takes two reads from each endpoint to find. If every endpoint flips bits for longer than a reader's 300 ms of patience, that is still taken for damage.
+**Cost.** True damage in S3 takes five seconds to find. If every endpoint flips bits for longer, that is still taken for damage. The wait is not reported as lost time, so it counts
+against a command's timeout.
 
 **Attempts to break it.** None yet.

@@ -22,6 +22,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 
@@ -74,6 +75,7 @@ type Cache struct {
 	storeReads storeReads
 	peers      peers
 	needed     needed
+	doubt      doubt
 
 	storeSlots, prefetchSlots, decodeSlots chan struct{}
 
@@ -205,14 +207,25 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 		}
 		data, err := chunk.Decode(ref.Hash, bytes.Clone(f.part(recordOf(ref))))
 		if err == nil {
+			if bad > 0 {
+				c.doubt.clear()
+			}
 			return data, nil
 		}
 		c.count(func(s *Stats) { s.Rejected++ })
 		c.flights.remove(f)
-		if f.doubted != nil && *f.doubted == ref {
-			if bad++; bad == storeTries {
-				return nil, fmt.Errorf("%s at %d: %w", ref.Pack, ref.Offset, err)
+		if f.doubted == nil || *f.doubted != ref {
+			continue
+		}
+		bad++
+		if blob.Replicated(c.store) && !c.doubt.believes() {
+			select {
+			case <-time.After(doubtPause):
+			case <-ctx.Done():
+				return nil, ctx.Err()
 			}
+		} else if bad >= storeTries {
+			return nil, fmt.Errorf("%s at %d: %w", ref.Pack, ref.Offset, err)
 		}
 	}
 }

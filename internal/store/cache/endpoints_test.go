@@ -21,9 +21,10 @@ func TestDamageIsBelievedOnlyFromEveryEndpoint(t *testing.T) {
 	flipped[len(flipped)-1] ^= 1
 	_, refs := fill(t, 1, pack.NewUploader)
 	ref := pack.Ref{Hash: chunk.Sum(data), Location: pack.Location{Pack: refs[0].Pack, Length: uint32(len(sound))}}
-	missing, away := []byte("missing"), []byte("away")
+	missing, away, passing := []byte("missing"), []byte("away"), []byte("flipped for a second")
 	get := func(records ...[]byte) error {
 		var hosts []string
+		began := time.Now()
 		for _, record := range records {
 			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				switch {
@@ -31,6 +32,10 @@ func TestDamageIsBelievedOnlyFromEveryEndpoint(t *testing.T) {
 					http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 				case r.Method == http.MethodGet && bytes.Equal(record, away):
 					http.Error(w, "no backend", http.StatusServiceUnavailable)
+				case bytes.Equal(record, passing) && time.Since(began) < time.Second:
+					http.ServeContent(w, r, "", time.Now(), bytes.NewReader(flipped))
+				case bytes.Equal(record, passing):
+					http.ServeContent(w, r, "", time.Now(), bytes.NewReader(sound))
 				default:
 					http.ServeContent(w, r, "", time.Now(), bytes.NewReader(record))
 				}
@@ -46,6 +51,9 @@ func TestDamageIsBelievedOnlyFromEveryEndpoint(t *testing.T) {
 		if err := get(flipped, flipped, missing, sound); err != nil {
 			t.Fatal("beside a sound endpoint: ", err)
 		}
+	}
+	if err := get(passing); err != nil {
+		t.Error("when the only endpoint recovers: ", err)
 	}
 	if err := get(flipped, flipped); !errors.Is(err, chunk.ErrCorrupt) {
 		t.Error("with no sound endpoint: ", err)
