@@ -14,4 +14,5 @@ reads again with `blob.WithCheck`, which asks every endpoint until one gives the
 **Cost.** True damage in S3 takes five seconds to find. If every endpoint flips bits for longer, that is still taken for damage. The wait is not reported as lost time, so it counts
 against a command's timeout.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix found that an empty 200 is taken for an empty object, and so for damage. That reply is still accepted, as a true empty object may give it, but like any bad bytes
+it must now last five seconds. That wait came after their attempt, when three seconds of flipped bits from a single endpoint had lost a stopping host's sandbox. Nobody else has tried it.

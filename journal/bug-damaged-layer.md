@@ -13,4 +13,4 @@ compared with their digests too. A registry's blobs were already checked as they
 
 **Cost.** A local image whose configuration has wrong `diff_ids`, which Docker refuses too, is refused.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing.

@@ -16,4 +16,4 @@ in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients
 
 **Cost.** None known.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix tried six downloads of a directory with a file of 20 MiB that was replaced without a break. Each had one version.
