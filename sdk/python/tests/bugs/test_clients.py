@@ -144,6 +144,13 @@ def test_a_mode_of_zero_is_not_replaced(yard):
         expect("mode 0 gives", verdict(box.exec, "stat -c %a /file"), "0")
 
 
+@known
+@pytest.mark.bug("CL-3", "through a filter that is silent at first: $")
+def test_a_slow_filters_output_arrives(yard):
+    got = verdict(yard.create("base", memory_mb=256).exec, "exec > >(sleep 3; cat); echo written")
+    expect("through a filter that is silent at first", got, "written")
+
+
 def built(yard, name, dockerfile, script="cat /seen"):
     try:
         yard.build_image(name, dockerfile=dockerfile)

@@ -149,27 +149,3 @@ assert not any(os.waitpid(worker, 0)[1] for worker in workers)"""
 
     control(run(offload=False), "done")
     expect("after an offload", run(offload=True), "done")
-
-
-@pytest.mark.bug("ST-2", "after a park: CommandTimeout")
-def test_a_connections_own_timeout_fires_after_a_park(yard):
-    program = """import select
-server = socket.create_server(("127.0.0.1", 0))
-a, b = socket.create_connection(server.getsockname()), server.accept()
-a.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 4000); a.setblocking(False)
-for _ in range(3):
-    while error_of(lambda: a.send(bytes(1 << 16))) != "EAGAIN": pass
-    time.sleep(0.1)
-open("/ready", "w")
-select.select([a], [], [])
-print(error_of(lambda: a.recv(1)))"""
-
-    def run(meanwhile):
-        box = yard.create("base")
-        command = box.start(["python3", "-c", PYTHON + program], timeout=20)
-        box.exec("until [ -e /ready ]; do sleep 0.02; done")
-        meanwhile(box)
-        return verdict(command.wait)
-
-    control(run(lambda box: None), "ETIMEDOUT")
-    expect("after a park", run(lambda box: box.park()), "ETIMEDOUT")

@@ -1,5 +1,6 @@
 """Open bugs that give wrong rewards under Harbor and Inspect."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -13,10 +14,11 @@ import pytest
 from harbor_tasks import NATIVE, harbor_run, write_task
 from hosts import daemon_of
 from inspect_ai.dataset import Sample
+from inspect_ai.scorer import includes
 from inspect_ai.solver import solver
 from inspect_ai.util import sandbox
 
-from forkyard import Client, ForkyardError
+from forkyard import AsyncClient, Client, ForkyardError
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
 
@@ -116,3 +118,33 @@ def test_a_second_run_gets_the_task_as_it_now_is(tmp_path):
     for run in "first", "second":
         (task / "data").write_text(run)
         assert (got := sample_sees(task, "forkyard", "cat /data")) == run, f"the {run} run reads {got}"
+
+
+@pytest.mark.bug("CL-15", "paused for 8 of its 10 s, the score is I", sometimes=True)
+def test_inspects_own_time_limit_after_a_pause_is_not_scored(tmp_path):
+    (tmp_path / "task").mkdir()
+    (dockerfile := tmp_path / "task/Dockerfile").write_text("FROM base\n")
+
+    def score(paused):
+        @solver
+        def think():
+            async def solve(state, generate):
+                async with AsyncClient() as yard:
+                    ids = [info.id for info in await yard.sandboxes()]
+                    await yard.pause(ids, hold=True)
+                    await asyncio.sleep(paused)
+                    await yard.resume(ids)
+                await sandbox().exec(["true"])
+                await asyncio.sleep(4)
+                state.output.completion = "solved"
+                return state
+
+            return solve
+
+        samples, where = [Sample(input="-", target="solved")], ("forkyard", str(dockerfile))
+        task = inspect_ai.Task(samples, solver=think(), scorer=includes(), sandbox=where, time_limit=10)
+        (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path / "logs"), display="none")
+        return None if log.samples[0].error else log.samples[0].scores["includes"].value
+
+    assert score(paused=0) == "C"
+    assert (got := score(paused=8)) != "I", f"paused for 8 of its 10 s, the score is {got}"
