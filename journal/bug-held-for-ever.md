@@ -6,10 +6,11 @@
 
 **Cause.** The policy moved nothing under 64 MiB unless that would cure the disk.
 
-**Fix.** A sandbox that has been held for the disk for 20 s, with a call under way, is moved to storage whatever its size. Its call resumes it wherever there is room.
+**Fix.** A sandbox that has been held for the disk for 20 s, with a call under way or waiting, is moved to storage whatever its size. Its call resumes it wherever there is room.
 
 **Test.** The policy's script `held`, whose last step moved nothing without the fix, and `test_a_small_writer_is_not_held_for_ever` (`make known`).
 
 **Cost.** Where no host has room, the call now waits to resume, and so for more free disk than would have ended the hold.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** A reviewer who did not write the fix tried a file call of 40 MiB in place of the command. That broke the first form: it waits for the hold
+before it counts as a call. It now counts as queued, and the second test has that case.

@@ -191,10 +191,13 @@ func (g *Governor) KeepResident(s *sandbox.Sandbox) (done func()) {
 
 // AwaitRelease holds back a write from outside to a sandbox that is held, since no freeze would stop it.
 func (g *Governor) AwaitRelease(ctx context.Context, s *sandbox.Sandbox) error {
-	held := g.member(s).held.Load()
+	m := g.member(s)
+	held := m.held.Load()
 	if held == nil {
 		return nil
 	}
+	m.queued.Add(1)
+	defer m.queued.Add(-1)
 	timer := time.NewTimer(api.WaitBefore(ctx, forever))
 	defer timer.Stop()
 	select {

@@ -126,7 +126,7 @@ func (st *step) relieveDisk() {
 		// One that has just come back has its turn first, or sandboxes would only chase each other out.
 		inItsTurn := !s.Parked && s.Held == NoReason && now-s.ResidentSince < st.turnLength(s.Local)
 		// That would not cure the disk, but its call can go on elsewhere.
-		overdue := s.Held == DiskShort && s.InCall && now-st.history[s.ID].heldAt >= st.settings.LongestHold
+		overdue := s.Held == DiskShort && (s.InCall || s.Queued) && now-st.history[s.ID].heldAt >= st.settings.LongestHold
 		if (overdue || need > 0 && !inItsTurn && (curable || s.Local >= st.settings.MinDisplace)) && st.mayDisplace(s) {
 			need = less(need, s.Local)
 			st.start(s, Displace, DiskShort)

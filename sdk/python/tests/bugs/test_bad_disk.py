@@ -112,7 +112,8 @@ def test_a_pause_needs_no_room_that_others_can_take(cluster):
     expect("on a full disk", answer(background(outcome, box.pause), 90), "done")
 
 
-def test_a_small_writer_is_not_held_for_ever(cluster):
+@pytest.mark.parametrize("writer", ["command", "file call"])
+def test_a_small_writer_is_not_held_for_ever(cluster, writer):
     volume = cluster.volume("hosts", 3000)
     yard = cluster.start(memory="1GiB")
     cluster.add_host()
@@ -120,8 +121,12 @@ def test_a_small_writer_is_not_held_for_ever(cluster):
     volume.fill(leaving_mib=700)
     time.sleep(2)
     script = "for i in $(seq 20); do yes | head -c 1M >>/out; sleep 0.1; done; echo written"
-    got = answer(background(verdict, box.exec, script, timeout=10), 60)
-    expect("beside an empty host", got, "written", "excused")
+    if writer == "command":
+        got = answer(background(verdict, box.exec, script, timeout=10), 60)
+        expect("beside an empty host", got, "written", "excused")
+    else:
+        expect("beside an empty host", answer(background(outcome, box.write, "/out", bytes(40 << 20)), 60), "done")
+        expect("its size", verdict(box.exec, "wc -c </out"), str(40 << 20))
 
 
 @pytest.mark.bug("RS-9", "after a power cut: .*(holds no key|no answer)", sometimes=True)
