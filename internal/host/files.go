@@ -106,6 +106,7 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 		return nil, err
 	}
 	name, spec := in.Msg().Name, in.Msg().Spec
+	defer h.governor.Remeasure(ctx) // the create that follows must not be refused for scratch that has gone
 	writer := h.scratch.NewWriter()
 	defer writer.Close()
 	chains := &layerChains{host: h}

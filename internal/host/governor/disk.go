@@ -143,6 +143,12 @@ func (g *Governor) DiskIsShort(bytes uint64) bool {
 	return g.disk.free < bytes+lastDisk
 }
 
+// Remeasure returns once admission knows how much of the disk is free now, or ctx has ended.
+func (g *Governor) Remeasure(ctx context.Context) {
+	g.disk.measure(unknownMemory)
+	g.Refresh(ctx)
+}
+
 // Paused notes that a sandbox has left for storage. Its disk is freed in the background.
 func (g *Governor) Paused() {
 	g.disk.mu.Lock()
