@@ -12,4 +12,4 @@
 
 **Cost.** The next capture reads the moved pages again.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it and found nothing, but ran no variant.

@@ -21,3 +21,4 @@ still has eight heaps that could all be deltas, of which a quarter must go to di
 reported as lost.
 
 **Attempts to break it.** A reviewer who did not write the fix forked 12 readers after an offload, on a host of 1 GiB, and lost the sandbox. Dropping the copies came of that.
+Another offloaded 14 kinds of pool, which all held, and found by reading that the changed test is as strict.

@@ -9,11 +9,18 @@
 **Fix.** They are shared again, by the kernel's own means (`process/templates.go`). Init maps a template of each area that several processes have, with the pages that
 most have alike, and every process is cloned with it. One that has the area moves it into place, and writes only the pages that differ. Workers that were forked at
 different times get up to 16 templates an area. Raising the limit for the copies was the other way, but the host's size would still have bounded that.
-What is left: pages that only a few have alike, too few to pay for a template, are still copied into each.
+Some pages cannot be shared so: those that a process has moved, and those that too few have alike. For them the limit is raised. A capture of two or more large processes counts
+their memory (`State.counted_bytes`), the restore counts it again, and the run gets the difference. A kill during a restore fails it.
+
+**Still open.** Those copies are real memory. If they exceed what the host can give one sandbox, the save is acknowledged and restores only on a larger host. And the raise
+lasts until the next restore, even if the copies are freed, so a program may then pass its limit by that much.
 
 **Test.** `TestForkedWorkersStillShareTheirMemory/restored_*`: a file, orphans, a stack and three generations. Without the fix 6 MiB became 42.
-`TestSandbox/WorkersStayWithinTheLimit` does so under a limit.
+`TestSandbox/WorkersStayWithinTheLimit` does so under a limit. `TestSandbox/CopiesOfARestoreDoNotCount` has a file and a heap that move between forks, which both lost a
+process without the raise, and a chain of 15 versions.
 
 **Cost.** Where over 1 MiB is copied to the same addresses again, a restore reads those pages twice. Every process has the templates' page tables until its memory is loaded.
+Counting walks the page tables once more, at the capture and at the restore. The state has one new field; older saves get no raise.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried 14 kinds of pool through forks, pauses, parks and offloads. Eleven held. Memory that the parent moved between forks, 20 generations and a chain of 20 versions
+lost processes or saves. The raised limit came of that.

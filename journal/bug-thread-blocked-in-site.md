@@ -14,4 +14,4 @@ was moved to the stub's start, and restarted two bytes before the stub.
 
 **Cost.** None.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it and found nothing, but ran no variant.

@@ -13,4 +13,4 @@
 
 **Cost.** A program that has no fallback for `vmsplice` or `SO_ZEROCOPY` fails.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it and found nothing, but ran no variant.

@@ -32,6 +32,8 @@ type allowance struct {
 	// crowded says that the copies are about to fill the host, and droppedAt is what begun was when they were last dropped.
 	crowded   bool
 	droppedAt uint64
+	// unshared is what a restore has added to the processes' memory.
+	unshared uint64
 	// headroom lies above all that, so that what we take kills nobody.
 	headroom uint64
 	// capped says that the host is too small for what was granted, and kills is the cgroup's count when that was last looked at.
@@ -121,7 +123,7 @@ func (a *allowance) beginMeasuring() (lowerTo func(measured uint64)) {
 // and then by how much it is over the limit. That may be negative.
 func (a *allowance) nearLimit() (room, over int64) {
 	a.mu.Lock()
-	limit := int64(a.sandbox.memoryLimit() + a.granted)
+	limit := int64(a.sandbox.memoryLimit() + a.granted + a.unshared)
 	a.mu.Unlock()
 	group := a.run.jail.Cgroup()
 	if room = int64(headroomFor(group.Threads())); int64(group.MemoryTotal())+room <= limit {
@@ -158,6 +160,15 @@ func (a *allowance) keepHeadroom(nearLimit bool, taken int64) {
 	a.setHeadroom(uint64(a.taken + headroomSlack))
 }
 
+func (a *allowance) setUnshared(bytes uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.unshared != bytes {
+		a.unshared = bytes
+		a.grantLocked(a.granted)
+	}
+}
+
 func (a *allowance) setHeadroom(bytes uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -170,10 +181,10 @@ func (a *allowance) setHeadroom(bytes uint64) {
 // grantLocked fails on cgroup v1 if the group holds more than the new limit. The next measurement then tries again.
 func (a *allowance) grantLocked(bytes uint64) {
 	limit := a.sandbox.memoryLimit()
-	if err := a.run.jail.Cgroup().SetMemory(max(limit, min(limit+bytes, a.sandbox.rt.mostMemory)) + a.headroom); err != nil {
+	if err := a.run.jail.Cgroup().SetMemory(max(limit, min(limit+a.unshared+bytes, a.sandbox.rt.mostMemory)) + a.headroom); err != nil {
 		slog.Debug("cannot change a sandbox's limit", "sandbox", a.sandbox.id, "err", err)
 		return
 	}
 	a.granted = bytes
-	a.setCappedLocked(limit+bytes > a.sandbox.rt.mostMemory)
+	a.setCappedLocked(limit+a.unshared+bytes > a.sandbox.rt.mostMemory)
 }

@@ -95,7 +95,7 @@ func (l *limiter) dropCopies() {
 
 // look returns how soon the sandbox could be over its limit.
 func (l *limiter) look() time.Duration {
-	limit := l.sandbox.memoryLimit()
+	limit := l.sandbox.memoryLimit() + l.run.processes.UnsharedBytes()
 	if l.run.allowance.inUse() {
 		lowerTo := l.run.allowance.beginMeasuring()
 		lowerTo(l.processBytes())

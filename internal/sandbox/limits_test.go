@@ -35,6 +35,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"PrioritiesReachTheKernel":    testPriorities,
 	"WorkersStayWithinTheLimit":   testForkedWorkersStayWithinTheLimit,
 	"CopiesAreDroppedInTime":      testCopiesAreDroppedBeforeTheyFillTheHost,
+	"CopiesOfARestoreDoNotCount":  testCopiesOfARestoreDoNotCount,
 	"AKillForCopiesIsALoss":       testAKillForCopiesIsALoss,
 	"AKillInACaptureIsALoss":      testAKillDuringACaptureIsALoss,
 	"ASandboxAtItsLimitIsSaved":   testASandboxAtItsLimitIsSaved,

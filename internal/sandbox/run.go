@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -150,17 +151,22 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 	}
 	defer closeFile(options.Spare)
 	r.allowance.setHeadroom(headroomFor(min(limit, manyThreads)))
+	options.Unsharing = r.allowance.setUnshared
 	options.Rebuilt = func() error {
 		if spare := r.spare.Load(); spare != nil {
 			if err := spare.Shrink(0); err != nil {
 				return err
 			}
 		}
+		r.allowance.setUnshared(r.processes.UnsharedBytes())
 		room, over := r.allowance.nearLimit()
 		if over > room && options.Occasion == process.Forking {
 			return api.Errorf(api.LimitExceeded, "the snapshot's processes need more memory than the limit of %d MiB", s.memoryLimit()>>20)
 		}
 		r.allowance.keepHeadroom(room > 0, over)
+		if group.OOMKills() > 0 {
+			return fmt.Errorf("a process was killed: %w", unix.ENOMEM)
+		}
 		if threads := group.Threads(); threads > limit && options.Occasion == process.Forking {
 			return api.Errorf(api.LimitExceeded, "the snapshot has %d processes and threads, and the limit is %d", threads-1, s.limits.Processes) // less init
 		}

@@ -141,3 +141,32 @@ func testASandboxAtItsLimitIsSaved(t *testing.T, y *yard) {
 	check(t, b.Input(t.Context(), &api.InputRequest{Command: "fill", Data: []byte("\n")}))
 	awaitOutput("True\n")
 }
+
+// A restore cannot share these pages again. The copies that it makes are not the program's.
+func testCopiesOfARestoreDoNotCount(t *testing.T, y *yard) {
+	const (
+		inFile    = `f = open("/data", "w+"); f.truncate(64 << 20); heap = mmap.mmap(f.fileno(), 48 << 20, mmap.MAP_PRIVATE)`
+		anonymous = `heap = mmap.mmap(-1, 48 << 20, mmap.MAP_PRIVATE)`
+		// A mapping above it keeps it from growing in place.
+		moves  = `(others.append(mmap.mmap(-1, 49 << 20)), heap.resize(len(heap) + (1 << 20)))`
+		writes = `[heap.write(os.urandom(4096)) and 0 for _ in range(512)] and 0`
+	)
+	for name, c := range map[string]struct{ heap, betweenForks string }{
+		"a file that moves": {inFile, moves}, "a heap that moves": {anonymous, moves}, "a chain": {inFile, writes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := y.startObeying(t, 128)
+			b.have("import mmap, signal; others = []; " + c.heap + "; [heap.write(os.urandom(1 << 20)) for _ in range(48)]; heap.seek(0)")
+			count := map[string]int{moves: 5, writes: 15}[c.betweenForks]
+			b.have(fmt.Sprintf("workers = [(os.fork() or signal.pause(), %s) for _ in range(%d)]", c.betweenForks, count))
+			for _, interlude := range []string{"nothing", "a pause", "a park", "a pause"} {
+				b = interludes[interlude](b, y)
+				b.have("more = os.urandom(8 << 20); time.sleep(0.3); del more")
+				equal(t, b.sh(countLiving), fmt.Sprintln(count+1))
+			}
+			// The limit still holds.
+			b.must(&api.ExecRequest{Background: true, Script: `python3 -c 'import time; heap = b"x" * (110 << 20); time.sleep(600)'`})
+			eventually(t, "a process is killed", func() bool { return b.current().jail.Cgroup().OOMKills()+b.limitKills.Load() > 0 })
+		})
+	}
+}

@@ -124,12 +124,13 @@ func (st *Stopped) ForgetReclaimed(unreadable []Range) error {
 }
 
 // Held returns the pages that the process has not written since the pager was given them, and how many bytes of those
-// it has private copies of. It is not charged for the others.
-func (st *Stopped) Held() (held []Range, copied uint64) {
+// it has private copies of. It is not charged for the others. They are named by their addresses before any mremap, in no order.
+func (st *Stopped) Held() (origins []Range, copied uint64) {
+	var held []Range
 	for _, p := range st.space.piecesIn([]Range{everything}) {
 		for addr, e := range p.pages() {
 			if k := e.kind(); k != none && k != resident {
-				held = extend(held, pageAt(addr))
+				held, origins = extend(held, pageAt(addr)), extend(origins, pageAt(p.origin(addr)))
 			}
 		}
 	}
@@ -138,7 +139,7 @@ func (st *Stopped) Held() (held []Range, copied uint64) {
 			copied += present.Size()
 		}
 	}
-	return held, copied
+	return origins, copied
 }
 
 // Shared returns the private pages that another process maps too, since a fork.

@@ -271,17 +271,20 @@ func (s *store) describe(space *addressSpace, view *pager.View) (deltas []byte) 
 }
 
 // viewPaged returns the process's paged memory, which may be none. captured is what its last capture holds.
-func (c *capture) viewPaged(space *addressSpace, captured *pager.Space) (*pager.View, error) {
-	if space.paged == nil {
-		return &pager.View{}, nil
+func (c *capture) viewPaged(space *addressSpace, captured *pager.Space) (_ *pager.View, err error) {
+	var stopped *pager.Stopped
+	if space.paged != nil {
+		purpose := pager.ForAnything
+		if c.options.RunsOn && c.count == nil {
+			purpose = pager.ForViews
+		}
+		stopped, err = scanPaged(space.paged, space.pid, space.maps, nil, purpose)
 	}
-	purpose := pager.ForAnything
-	if c.options.RunsOn {
-		purpose = pager.ForViews
+	if err == nil && c.count != nil {
+		_, err = c.count.add(space.pid, stopped)
 	}
-	stopped, err := scanPaged(space.paged, space.pid, space.maps, nil, purpose)
-	if err != nil {
-		return nil, err
+	if err != nil || stopped == nil {
+		return &pager.View{}, err
 	}
 	baseline := pager.FromNothing
 	if captured == space.paged { // or else that capture failed, or its pid was another's then

@@ -61,7 +61,8 @@ type capture struct {
 	clocks      offsets
 	init        tracee.Fields // its status
 	initNumbers procNumbers
-	deltaBytes  int // in the views so far
+	deltaBytes  int          // in the views so far
+	count       *memoryCount // nil unless State.counted_bytes is wanted
 
 	untranslated *UncapturableError
 }
@@ -203,6 +204,9 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 		return nil, err
 	}
 	c.state.FileBlobs = uint32(len(blobs))
+	if c.mayShareMuch(spaces) {
+		c.count = new(memoryCount)
+	}
 	for _, p := range c.processes {
 		if p.threads == nil {
 			continue
@@ -211,6 +215,9 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 		if err := c.saveContents(spaces[p], spaces[p.parent]); err != nil {
 			return nil, fmt.Errorf("memory of process %d: %w", saved[p].Pid, err)
 		}
+	}
+	if c.count != nil {
+		c.state.CountedBytes = max(less(c.count.total(), s.UnsharedBytes()), 1)
 	}
 	// A process that was killed meanwhile may have been read as empty.
 	for _, t := range c.threads {

@@ -34,6 +34,8 @@ type RestoreOptions struct {
 	// that, or each of their faults would ask the store again for what is on its way.
 	WorkingSet []snapshot.Hint
 	Fetched    func() (guesses []snapshot.Hint)
+	// Unsharing, if set, is told first how much memory may be copied into several processes. See UnsharedBytes.
+	Unsharing func(most uint64)
 	// Rebuilt, if set, is called last, before any program runs. Until then a restore has more processes than the Image:
 	// a stand-in for each leader that is dead, and helpers.
 	Rebuilt func() error
@@ -121,6 +123,9 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	}
 	if r.layouts, err = planMemory(r.state, options.Occasion); err != nil {
 		return nil, err
+	}
+	if most := r.mostUnshared(); most > 0 && options.Unsharing != nil {
+		options.Unsharing(most)
 	}
 	if err := s.gate.enter(ctx); err != nil {
 		return nil, err
@@ -227,7 +232,7 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := errors.Join(init.flush(), init.scratch.Remove(init.threads[0]), r.ctx.Err()); err != nil {
 		return external, err
 	}
-	if err := r.remember(); err != nil {
+	if err := errors.Join(r.remember(), r.countUnshared()); err != nil {
 		return external, err
 	}
 	defer phase.Enter(r.ctx, phase.Fetch)()

@@ -35,8 +35,10 @@ type State struct {
 	Processes []*Process `protobuf:"bytes,4,rep,name=processes,proto3" json:"processes,omitempty"`
 	Files     *fds.State `protobuf:"bytes,5,opt,name=files,proto3" json:"files,omitempty"`
 	// This many blobs, the first ones, belong to files.
-	FileBlobs     uint32          `protobuf:"varint,6,opt,name=file_blobs,json=fileBlobs,proto3" json:"file_blobs,omitempty"`
-	Vdso          *VDSO           `protobuf:"bytes,7,opt,name=vdso,proto3" json:"vdso,omitempty"`
+	FileBlobs uint32 `protobuf:"varint,6,opt,name=file_blobs,json=fileBlobs,proto3" json:"file_blobs,omitempty"`
+	Vdso      *VDSO  `protobuf:"bytes,7,opt,name=vdso,proto3" json:"vdso,omitempty"`
+	// What the processes' memory counted for against the limit. It is 0 unless they may share much since a fork.
+	CountedBytes  uint64          `protobuf:"varint,8,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
 	Searched      []*SearchedFile `protobuf:"bytes,20,rep,name=searched,proto3" json:"searched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -119,6 +121,13 @@ func (x *State) GetVdso() *VDSO {
 		return x.Vdso
 	}
 	return nil
+}
+
+func (x *State) GetCountedBytes() uint64 {
+	if x != nil {
+		return x.CountedBytes
+	}
+	return 0
 }
 
 func (x *State) GetSearched() []*SearchedFile {
@@ -1257,7 +1266,7 @@ var File_internal_sandbox_process_state_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/sandbox/process/state/state.proto\x12\x10forkyard.process\x1a(internal/sandbox/process/fds/state.proto\x1a*internal/sandbox/process/stubs/stubs.proto\"\xbd\x02\n" +
+	"*internal/sandbox/process/state/state.proto\x12\x10forkyard.process\x1a(internal/sandbox/process/fds/state.proto\x1a*internal/sandbox/process/stubs/stubs.proto\"\xe2\x02\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12\x19\n" +
@@ -1266,7 +1275,8 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x01(\v2\x13.forkyard.fds.StateR\x05files\x12\x1d\n" +
 	"\n" +
 	"file_blobs\x18\x06 \x01(\rR\tfileBlobs\x12*\n" +
-	"\x04vdso\x18\a \x01(\v2\x16.forkyard.process.VDSOR\x04vdso\x12:\n" +
+	"\x04vdso\x18\a \x01(\v2\x16.forkyard.process.VDSOR\x04vdso\x12#\n" +
+	"\rcounted_bytes\x18\b \x01(\x04R\fcountedBytes\x12:\n" +
 	"\bsearched\x18\x14 \x03(\v2\x1e.forkyard.process.SearchedFileR\bsearched\"\x9f\x01\n" +
 	"\x04VDSO\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12C\n" +
