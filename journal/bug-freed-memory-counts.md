@@ -13,4 +13,4 @@ A thread under a debugger cannot be made to, so its call still frees nothing.
 
 **Cost.** Each such call stops its own thread through ptrace for a moment, and memory that is used again at once must be faulted in again. Not timed.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix freed 160 MiB that was restored or offloaded, and took 150 more under a limit of 256. It held.

@@ -10,9 +10,11 @@
 most have alike, and every process is cloned with it. One that has the area moves it into place, and writes only the pages that differ. Workers that were forked at
 different times get up to 16 templates an area. Raising the limit for the copies was the other way, but the host's size would still have bounded that.
 Some pages cannot be shared so: those that a process has moved, and those that too few have alike. For them the limit is raised. A capture of two or more large processes counts
-their memory (`State.counted_bytes`), the restore counts it again, and the run gets the difference. A kill during a restore fails it.
+their memory (`State.counted_bytes`), the restore counts it again, and the run gets the difference, or the copies that templates are known to have missed if that is more. A kill during a restore fails it.
 
-**Still open.** Those copies are real memory. If they exceed what the host can give one sandbox, the save is acknowledged and restores only on a larger host. And the raise
+**Still open.** Those copies are real memory. If they exceed what the host can give one sandbox, the save is acknowledged and restores only on a larger host
+(`TestWorkersWhoseMemoryHasMovedAreRestoredOnASmallHost`, expected to fail, run by `make known`). The count is not exact: 60 workers over 20 generations, 180 MiB under a limit of 256, survived
+a fork but lost their parent after a park, which has not been explained and has no test of its own. And the raise
 lasts until the next restore, even if the copies are freed, so a program may then pass its limit by that much.
 
 **Test.** `TestForkedWorkersStillShareTheirMemory/restored_*`: a file, orphans, a stack and three generations. Without the fix 6 MiB became 42.
@@ -23,4 +25,4 @@ process without the raise, and a chain of 15 versions.
 Counting walks the page tables once more, at the capture and at the restore. The state has one new field; older saves get no raise.
 
 **Attempts to break it.** A reviewer who did not write the fix tried 14 kinds of pool through forks, pauses, parks and offloads. Eleven held. Memory that the parent moved between forks, 20 generations and a chain of 20 versions
-lost processes or saves. The raised limit came of that.
+lost processes or saves. The raised limit came of that. With it the moved ones and the chain came back in the runs that were made.

@@ -125,7 +125,8 @@ func (r *restorer) countUnshared() error {
 		return err
 	})
 	// No process shares anything with itself, so the raise ends when the others do.
-	if unshared := less(count.total(), max(r.state.CountedBytes, largest)); unshared > noise {
+	// Paged memory at one address counts once even if it differs, which can hide copies that are known to be ours.
+	if unshared := max(less(count.total(), max(r.state.CountedBytes, largest)), uint64(r.alikeCopies)*pageSize); unshared > noise {
 		r.sandbox.unshared.Store(unshared)
 	}
 	return err

@@ -61,13 +61,14 @@ type restorer struct {
 	blobs   []snapshot.Blob
 	clocks  offsets
 
-	init       tracee.Fields    // its status
-	initKernel []tracee.Mapping // its vDSO and the like
-	limits     []uint64         // its hard limits
-	layouts    map[int32]*layout
-	deltaBytes int64  // read so far
-	used       []span // the addresses of init and of every process
-	templates  span   // where init has those, if any
+	init        tracee.Fields    // its status
+	initKernel  []tracee.Mapping // its vDSO and the like
+	limits      []uint64         // its hard limits
+	layouts     map[int32]*layout
+	deltaBytes  int64  // read so far
+	used        []span // the addresses of init and of every process
+	templates   span   // where init has those, if any
+	alikeCopies int    // the pages that are like another process's, and that templates do not share
 	// passed are the descriptors that init has been given: the bases by their blobs' numbers, and some others.
 	passed  map[uint32]int
 	sources map[uint32]*pager.Source // the shared blobs, by their numbers

@@ -116,8 +116,11 @@ func (r *restorer) planTemplates() (templates []*template, err error) {
 				return nil, err
 			}
 		}
+		r.alikeCopies -= tallyOf(hashed).distinct
 		for n, users := range sortIntoVersions(hashed) {
-			t := newTemplate(users, repeated[i])
+			theirs := tallyOf(users)
+			r.alikeCopies += theirs.copies
+			t := newTemplate(users, theirs.donors, repeated[i])
 			if n == 0 {
 				t.users = slices.Concat(users, group[len(hashed):])
 			}
@@ -157,6 +160,8 @@ type tally struct {
 	size   int
 	// missed counts the pages that each has like some other, but not like the template.
 	missed map[*sharer]int
+	// distinct counts the different pages of the group, and copies those that it would have with the template.
+	distinct, copies int
 }
 
 func tallyOf(group []*sharer) tally {
@@ -167,11 +172,13 @@ func tallyOf(group []*sharer) tally {
 		most := 1
 		for _, s := range group {
 			if hash := s.hashes[i]; hash != 0 {
+				t.copies++
 				if votes[hash]++; votes[hash] > most {
 					t.donors[i], most = s, votes[hash]
 				}
 			}
 		}
+		t.distinct, t.copies = t.distinct+len(votes), t.copies-(most-1)
 		if t.donors[i] == nil {
 			continue
 		}
@@ -207,9 +214,8 @@ func sortIntoVersions(group []*sharer) (versions [][]*sharer) {
 	return append(versions, group)
 }
 
-func newTemplate(users []*sharer, repeated pages) *template {
+func newTemplate(users, donors []*sharer, repeated pages) *template {
 	t := &template{users: users, from: map[*sharer]pages{}}
-	donors := tallyOf(users).donors
 	for addr := range repeated.each {
 		if donor, page := donors[0], (span{Start: addr, End: addr + pageSize}); donor != nil {
 			t.filled, t.from[donor] = t.filled.add(page), t.from[donor].add(page)
