@@ -10,6 +10,7 @@
 A thread under a debugger cannot be made to, so its call still frees nothing.
 
 **Test.** `TestMemorySurvivesSteps/lazily_freed`, in which nothing was freed without the fix. `test_memory_that_was_freed_lazily_does_not_count` is no longer expected to fail.
+For what is still open, `test_a_traced_process_can_free_memory_lazily` in [test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py) is expected to fail, in `make known`.
 
 **Cost.** Each such call stops its own thread through ptrace for a moment, and memory that is used again at once must be faulted in again. Not timed.
 

@@ -11,6 +11,7 @@ until the timeout, for a minute at most. Those times stop as its deadline would.
 The exit status is part of the saved table, and a sandbox with such a command is not left parked.
 
 **Test.** `TestCommandsEnd`: `OutputThroughTeeIsWhole` and `AnEndingOutlastsAPauseAndItsDeadline` failed without the fix. `ALeftoverThatNeverStopsEndsNoLater` holds it to its bounds.
+For what is still open, `test_a_slow_filters_output_arrives` in [test_clients.py](../sdk/python/tests/bugs/test_clients.py) is expected to fail, in `make known`.
 
 **Cost.** `server &` without a redirection takes half a second longer, and two if the server is busy or keeps printing. What it prints meanwhile is in the result.
 `echo x | server &` looks like a filter, and takes up to a minute if the server keeps printing. A filter that takes longer, or is idle for two seconds, is still cut short; `hint` reports the first.

@@ -18,6 +18,7 @@ lasts until the next restore, even if the copies are freed, so a program may the
 **Test.** `TestForkedWorkersStillShareTheirMemory/restored_*`: a file, orphans, a stack and three generations. Without the fix 6 MiB became 42.
 `TestSandbox/WorkersStayWithinTheLimit` does so under a limit. `TestSandbox/CopiesOfARestoreDoNotCount` has a file and a heap that move between forks, which both lost a
 process without the raise, and a chain of 15 versions.
+For what is still open, `test_the_limit_is_kept_once_a_restores_copies_are_gone` in [test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py) is expected to fail, in `make known`.
 
 **Cost.** Where over 1 MiB is copied to the same addresses again, a restore reads those pages twice. Every process has the templates' page tables until its memory is loaded.
 Counting walks the page tables once more, at the capture and at the restore. The state has one new field; older saves get no raise.

@@ -105,7 +105,7 @@ def test_a_stalled_disk_is_not_scored(cluster):
 def test_a_pause_needs_no_room_that_others_can_take(cluster):
     volume = cluster.volume("hosts", 3000)
     box = cluster.start(memory="1GiB", patience=5).create("base")
-    begin(box, "shared = mmap.mmap(-1, 1 << 20); shared.write(os.urandom(1 << 20)); midway()")
+    begin(box, "shared = mmap.mmap(-1, 32 << 20); shared.write(os.urandom(32 << 20)); midway()")
     sh('sync -f "$1"', volume.at)
     volume.fill(leaving_mib=1)
     time.sleep(2)  # for the host to notice

@@ -148,3 +148,21 @@ assert not any(os.waitpid(worker, 0)[1] for worker in workers)"""
 
     control(run(offload=False), "done")
     expect("after an offload", run(offload=True), "done")
+
+
+@pytest.mark.bug("MEM-8", "after a fork: holds 200 MiB")
+def test_the_limit_is_kept_once_a_restores_copies_are_gone(yard):
+    program = """
+libc.mremap.restype, libc.mremap.argtypes = ctypes.c_long, [ctypes.c_long] * 5
+where = lambda area: ctypes.addressof(ctypes.c_char.from_buffer(area))
+places = [fill(60)] + [mmap.mmap(-1, 60 << 20, mmap.MAP_PRIVATE) for _ in range(5)]
+workers = []
+for old, new in zip(places, places[1:]):  # each worker has the heap at another address
+    workers.append(os.fork() or time.sleep(999))
+    assert libc.mremap(where(old), 60 << 20, 60 << 20, 3, where(new)) == where(new)
+midway()
+for worker in workers: os.kill(worker, 9); os.waitpid(worker, 0)
+more = fill(140)
+time.sleep(4)
+print("holds 200 MiB", flush=True); os._exit(0)"""
+    same_after_a_fork(yard, FILL + program, "OutOfMemory", memory_mb=128)
