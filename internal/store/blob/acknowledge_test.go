@@ -59,3 +59,31 @@ func TestS3DoesNotTakeAnyPageForAnAcknowledgement(t *testing.T) {
 		})
 	}
 }
+
+// The store does not check the MD5 that it is sent, and the first write is damaged on its way.
+func TestS3DoesNotAcknowledgeAnObjectDamagedInTheMiddle(t *testing.T) {
+	var mu sync.Mutex
+	var stored []byte
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		mu.Lock()
+		defer mu.Unlock()
+		if r.Method != http.MethodPut {
+			http.ServeContent(w, r, "", time.Now(), bytes.NewReader(stored))
+			return
+		}
+		if stored == nil {
+			body[len(body)/2]++
+		}
+		stored = body
+		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum(body)))
+	}))
+	defer server.Close()
+	data := randomBytes(1000)
+	check(t, openHosts(t, server.Listener.Addr().String()).Put(t.Context(), "x", data))
+	mu.Lock()
+	defer mu.Unlock()
+	if !bytes.Equal(stored, data) {
+		t.Error("the object was acknowledged, and the store has other bytes")
+	}
+}

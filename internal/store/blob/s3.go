@@ -201,15 +201,13 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	return describe("put", name, err)
 }
 
-// confirm reads the end of an object back. Its error is never final, as the write is to be tried again.
+// confirm reads an object back. Its error is never final, as the write is to be tried again.
 func (s *s3Store) confirm(ctx context.Context, c *minio.Core, name string, data []byte) error {
-	const tail = 64
-	off := max(len(data)-tail, 0)
-	got, err := s.read(ctx, c, name, int64(off), tail+1)
+	got, err := s.read(ctx, c, name, 0, int64(len(data))+1)
 	if err != nil {
 		return fmt.Errorf("the write was acknowledged, and reading it back gave: %s", err.Error())
 	}
-	if !bytes.Equal(got, data[off:]) {
+	if !bytes.Equal(got, data) {
 		return errors.New("the write was acknowledged, and other bytes were read back")
 	}
 	return nil
