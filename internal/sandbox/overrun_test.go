@@ -18,13 +18,15 @@ func wantLostForMemory(t *testing.T, err error) {
 }
 
 // Memory taken inside one system call cannot be stopped by freezing. The hard limit must hold all the same.
+// Each filler keeps its memory, or they might take turns and never reach that limit.
 func testOverfillInOneCall(t *testing.T, y *yard) {
 	const ceiling = 400 << 20
 	const fill = `python3 -c '
 import mmap
 input()
 heap = mmap.mmap(-1, 300 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
-print("filled")'`
+print("filled")
+input()'`
 	y = y.another(t, ceiling, Config{})
 	y.stop() // or else some might be frozen before their call begins
 	go y.watchKills(t.Context())
