@@ -14,4 +14,4 @@ For what is still open, `test_a_traced_process_can_free_memory_lazily` in [test_
 
 **Cost.** Each such call stops its own thread through ptrace for a moment, and memory that is used again at once must be faulted in again. Not timed.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix freed 160 MiB that was restored or offloaded, and took 150 more under a limit of 256. It held.
