@@ -14,5 +14,8 @@ reads again with `blob.WithCheck`, which asks every endpoint until one gives the
 **Cost.** True damage in S3 takes five seconds to find. If every endpoint flips bits for longer, that is still taken for damage. The wait is not reported as lost time, so it counts
 against a command's timeout.
 
+**Still open.** An empty 200 with a `Last-Modified` header, from the only endpoint and for over five seconds, gives `ErrCorrupt` for an intact chunk.
+`TestEmptyRepliesAreNotDamage` (internal/store/cache, `make known`) shows it.
+
 **Attempts to break it.** A reviewer who did not write the fix found that an empty 200 is taken for an empty object, and so for damage. That reply is still accepted, as a true empty object may give it, but like any bad bytes
 it must now last five seconds. That wait came after their attempt, when three seconds of flipped bits from a single endpoint had lost a stopping host's sandbox. Nobody else has tried it.
