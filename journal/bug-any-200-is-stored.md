@@ -15,4 +15,7 @@ failed without the fix. The double in `s3_test.go` now sends an `ETag`, as S3 do
 
 **Cost.** One small read after each write, on buckets whose ETags are not MD5s (SSE-KMS, SSE-C) or are left out. None elsewhere.
 
-**Attempts to break it.** A reviewer who did not write the fix read it and found nothing, but ran no variant.
+**Attempts to break it.** A reviewer who did not write the fix tried 2 s each of 202, 204, 302 and an error under 200, and of a store that kept half, nothing or a byte more. Each
+snapshot forked with the right bytes. **One broke, and is open:** a store that ignores `Content-MD5` and damages the middle of a pack is believed although its `ETag` differs, as
+only the end is read back. The snapshot forks as `Corrupt`. Expected to fail, in [test_bad_store.py](../sdk/python/tests/bugs/test_bad_store.py):
+`test_a_write_with_the_etag_of_other_bytes_is_not_acknowledged`.

@@ -19,5 +19,8 @@ without the fix. Expected to fail, in [test_kernel_state.py](../sdk/python/tests
 
 **Cost.** `TCPSocket` has a new field.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet. The author ran 171 of ZDTM's tests of sockets, pipes, terminals,
-timers and files through seven kinds of move. Three `socket-tcp*-closed` failed, and pass with the present fix, as do the other 33 of TCP.
+**Attempts to break it.** A reviewer who did not write the fix tried refused connects in both families, with their errors read and unread
+and a server on the port before and after, and 12 kinds of reset connection, through forks and parks. All held.
+
+The author ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. Three `socket-tcp*-closed`
+failed, and pass with the present fix, as do the other 33 of TCP.

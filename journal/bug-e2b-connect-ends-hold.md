@@ -12,4 +12,5 @@
 
 **Cost.** None. A hold that begins between its look and its resume is still ended.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried `connect` with a timeout, E2B's own pause and then `connect`, commands, a terminal and a read. The sandbox
+stayed paused.

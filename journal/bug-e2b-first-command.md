@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried a background command, another user and a terminal under a hold. Each was reported as interrupted. A command
+with a timeout of 2 s still raised `TimeoutException`, which is [CL-13](bug-harbor-through-e2b.md). So did `commands.list` at its `request_timeout`.

@@ -24,5 +24,8 @@ chosen, and chosen is the usual case.
 **Cost.** The filter looks at the arguments of every `fcntl`. A capture makes five more calls for each TCP socket, and one for each child.
 `Pipe`, `UnixSocket` and `Process` have new fields.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet. The author ran 171 of ZDTM's tests of sockets, pipes, terminals,
-timers and files through seven kinds of move. None failed for this fix.
+**Attempts to break it.** A reviewer who did not write the fix tried four UDP sockets and four listeners on one port, nice under three
+policies in threads, continues that had and had not been heard, a socket whose first link was removed, and three kinds of unlinked FIFO,
+through forks and parks. All held.
+
+The author ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.

@@ -13,5 +13,7 @@ it.
 
 **Cost.** None.
 
-**Attempts to break it.** Nobody who did not write the fix has tried yet. The author ran 171 of ZDTM's tests of sockets, pipes, terminals,
-timers and files through seven kinds of move. None failed for this fix.
+**Attempts to break it.** A reviewer who did not write the fix tried two stopped members and a running one, as orphans, under a subreaper,
+with a second zombie and with a reaped leader, through forks and parks. All held.
+
+The author ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.

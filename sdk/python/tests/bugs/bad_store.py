@@ -47,6 +47,9 @@ class Handler(http.server.BaseHTTPRequestHandler):
         elif self.command == "HEAD":
             self.reply(200)
         elif self.command == "PUT":
+            if self.server.fault == "damaging":  # it ignores Content-MD5, but its ETag is that of what it has kept
+                middle = len(body) // 2
+                body = body[:middle] + bytes([body[middle] ^ 1]) + body[middle + 1 :]
             objects[name] = body
             self.reply(200, ETag=f'"{hashlib.md5(body).hexdigest()}"')
         elif self.command == "DELETE":

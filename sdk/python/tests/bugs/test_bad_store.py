@@ -49,6 +49,42 @@ def test_one_endpoint_that_flips_bits_fails_no_fork(cluster):
             expect("beside a sound endpoint", got, "done")
 
 
+@pytest.mark.bug("RS-6", "after damage to another snapshot: (Corrupt|SandboxLost)")
+def test_damage_to_one_snapshot_ends_no_other_sandbox(cluster):
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+    _, intact = saved_keeper(yard)
+    box = cold_fork(yard, intact)
+    before = set(store.objects)
+    _, damaged = saved_keeper(yard)
+    for name in store.objects.keys() - before:
+        if name.startswith("packs/"):
+            store.objects[name] = bytes(len(store.objects[name]))
+    yard.evict()
+    control(outcome(lambda: damaged.fork()[0].exec(ASK)).split(":")[0], "Corrupt")
+    fault = store.fail_for(3, "flipped")
+    verdict(box.exec, ASK, timeout=60)
+    fault.join()
+    expect("after damage to another snapshot", outcome(box.read, "/unsaved"), "done")
+
+
+def test_a_write_with_the_etag_of_other_bytes_is_not_acknowledged(cluster):
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+    with keeper(yard, 16, 16) as box:
+        total = box.exec(ASK).stdout.strip()
+        fault = store.fail_for(3, "damaging")
+        snapshot = box.snapshot()
+        fault.join()
+    yard.evict()
+
+    def fork_and_ask():
+        with snapshot.fork() as (child,):
+            assert child.exec(ASK, timeout=60).stdout.strip() == total
+
+    expect("after writes that were damaged", outcome(fork_and_ask), "done")
+
+
 @pytest.mark.bug("CHK-1", "at 20 Mbit/s: CommandTimeout")
 def test_a_slow_store_is_not_scored(cluster):
     store = Endpoint({})

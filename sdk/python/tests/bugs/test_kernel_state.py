@@ -128,6 +128,19 @@ return attempt(lambda: create_server(("127.0.0.1", 8000), reuse_port=True) and "
     same(yard, body, "('listening', 65534)", user="nobody")
 
 
+@pytest.mark.bug("ST-6", "after a fork: 'EADDRINUSE'$")
+def test_a_port_is_shared_after_another_user_has_accepted_on_it(yard):
+    body = """
+def listen():
+    os.seteuid(1000); s = socket(); os.seteuid(0)
+    s.setsockopt(SOL_SOCKET, SO_REUSEPORT, 1); s.bind(("127.0.0.1", 8000)); s.listen(); return s
+l = listen(); a = create_connection(l.getsockname()); b = l.accept()
+yield
+return attempt(lambda: listen() and "listening")
+"""
+    same(yard, body, "'listening'", forks=1)
+
+
 def test_a_watch_on_a_removed_directory_is_captured(yard):
     body = """
 os.mkdir("logs"); log = open("logs/a", "w"); watcher = libc.inotify_init()
@@ -159,6 +172,19 @@ c, old = dial(); c.close(); new = dial()
 yield
 """
     same(yard, body, "None", rare=True)
+
+
+@pytest.mark.bug("ST-11", "after a fork: ''$")
+def test_a_waiting_connection_keeps_the_name_of_its_closed_client(yard):
+    body = r"""
+l = socket(AF_UNIX); l.bind("\0server"); l.listen()
+def dial():
+    c = socket(AF_UNIX); c.bind("\0client"); c.connect("\0server"); return c
+dial().close(); new = dial()
+yield
+return l.accept()[1][1:]
+"""
+    same(yard, body, "b'client'", forks=1, rare=True)
 
 
 def test_fastopen_on_a_client_is_restored(yard):
