@@ -17,4 +17,4 @@ against a command's timeout.
 **Attempts to break it.** A reviewer who did not write the fix found that an empty 200 is taken for an empty object, and so for damage. That reply is still accepted, as a true empty object may give it, but like any bad bytes
 it must now last five seconds. That wait came after their attempt, when three seconds of flipped bits from a single endpoint had lost a stopping host's sandbox.
 Another resumed paused sandboxes during three seconds of short or flipped replies, which held. **One variant broke, and is open:** the five seconds are counted for the whole cache. Once one chunk is truly damaged,
-bad replies for any intact pack are believed at once, until 30 s pass without one. Expected to fail, in [test_bad_store.py](../sdk/python/tests/bugs/test_bad_store.py): `test_damage_to_one_snapshot_ends_no_other_sandbox`.
+bad replies for any intact pack are believed at once, until 30 s pass without one, and the call fails as `Corrupt`. Expected to fail, in [test_bad_store.py](../sdk/python/tests/bugs/test_bad_store.py): `test_damage_to_one_snapshot_fails_no_other_sandbox`.

@@ -49,23 +49,21 @@ def test_one_endpoint_that_flips_bits_fails_no_fork(cluster):
             expect("beside a sound endpoint", got, "done")
 
 
-@pytest.mark.bug("RS-6", "after damage to another snapshot: (Corrupt|SandboxLost)")
-def test_damage_to_one_snapshot_ends_no_other_sandbox(cluster):
+@pytest.mark.bug("RS-6", "after damage to another snapshot: Corrupt")
+def test_damage_to_one_snapshot_fails_no_other_sandbox(cluster):
     store = Endpoint({})
     yard = cluster.start("--store", url(store))
-    _, intact = saved_keeper(yard)
-    box = cold_fork(yard, intact)
+    box = keeper(yard, 4, 4)
+    box.pause()
     before = set(store.objects)
     _, damaged = saved_keeper(yard)
     for name in store.objects.keys() - before:
-        if name.startswith("packs/"):
+        if "/packs/" in name:
             store.objects[name] = bytes(len(store.objects[name]))
     yard.evict()
     control(outcome(lambda: damaged.fork()[0].exec(ASK)).split(":")[0], "Corrupt")
-    fault = store.fail_for(3, "flipped")
-    verdict(box.exec, ASK, timeout=60)
-    fault.join()
-    expect("after damage to another snapshot", outcome(box.read, "/unsaved"), "done")
+    store.fail_for(3, "flipped")
+    expect("after damage to another snapshot", outcome(box.exec, ASK, timeout=60), "done")
 
 
 def test_a_write_with_the_etag_of_other_bytes_is_not_acknowledged(cluster):
