@@ -411,3 +411,46 @@ yield
 return os.stat("server").st_ctime_ns == before
 """
     same(yard, body, "True")
+
+
+@pytest.mark.timeout(400)
+@pytest.mark.bug("MEM-8", "after a park: (died|False)", sometimes=True)
+def test_twenty_generations_of_workers_survive_parks(yard):
+    """The pool is close to its limit. It has died in another rig, once with no park, but not yet in this test."""
+    body = """
+import hashlib, random
+def h(*pieces):
+    digest = hashlib.md5()
+    for piece in pieces: digest.update(piece)
+    return digest.digest()
+rng, workers = random.Random(1), []
+def spawn():
+    (r, w), (r2, w2) = os.pipe(), os.pipe()
+    def work():
+        while os.read(r, 1): os.write(w2, h(m))
+    child(work); os.close(w2); workers.append((w, r2))
+def ask():
+    for w, _ in workers: os.write(w, b"x")
+    return h(*[os.read(r, 16) or b"dead" for _, r in workers])
+f = open("f", "w+b"); f.truncate(9 << 20); m = mmap.mmap(f.fileno(), 0, mmap.MAP_PRIVATE)
+for _ in range(20):
+    for at in range(0, len(m), 1 << 20): m[at:at + (1 << 20)] = rng.randbytes(1 << 20)
+    for _ in range(3): spawn()
+first = ask()
+for _ in range(4):
+    yield
+    if ask() != first: return False
+return True
+"""
+    with yard.create("base", memory_mb=256) as box:
+        box.write("/case.py", GUEST % textwrap.indent(body, "    "))
+        box.exec("python3 /case.py &>/tmp/.log & echo $! >/tmp/.pid")
+        step = 0
+        while not (seen := box.exec(WAIT % {"step": step}, timeout=60).stdout):
+            for _ in range(2):
+                box.park()
+                box.exec(":")
+            box.write(f"/tmp/.go{step}", "")
+            step += 1
+    control(step > 0, True)
+    expect("after a park", seen.strip(), "True")
