@@ -11,7 +11,7 @@ reads again with `blob.WithCheck`, which asks every endpoint until one gives the
 
 **Test.** `TestBadRepliesOfTheOnlyEndpointAreTriedAgain` and `TestDamageIsBelievedOnlyFromEveryEndpoint`, which failed without the fix, and two tests in sdk/python/tests/bugs/test_bad_store.py.
 
-**Cost.** True damage in S3 takes five seconds to find. If every endpoint flips bits for longer, that is still taken for damage. The wait is not reported as lost time, so it counts
+**Cost.** True damage in S3 takes five seconds to find, for each pack. If every endpoint flips bits for longer, that is still taken for damage. The wait is not reported as lost time, so it counts
 against a command's timeout.
 
 **Still open.** An empty 200 with a `Last-Modified` header, from the only endpoint and for over five seconds, gives `ErrCorrupt` for an intact chunk.
@@ -19,5 +19,6 @@ against a command's timeout.
 
 **Attempts to break it.** A reviewer who did not write the fix found that an empty 200 is taken for an empty object, and so for damage. That reply is still accepted, as a true empty object may give it, but like any bad bytes
 it must now last five seconds. That wait came after their attempt, when three seconds of flipped bits from a single endpoint had lost a stopping host's sandbox.
-Another resumed paused sandboxes during three seconds of short or flipped replies, which held. **One variant broke, and is open:** the five seconds are counted for the whole cache. Once one chunk is truly damaged,
-bad replies for any intact pack are believed at once, until 30 s pass without one, and the call fails as `Corrupt`. Expected to fail, in [test_bad_store.py](../sdk/python/tests/bugs/test_bad_store.py): `test_damage_to_one_snapshot_fails_no_other_sandbox`.
+Another resumed paused sandboxes during three seconds of short or flipped replies, which held. **One variant broke it:** the five seconds were counted for the whole cache, so once one chunk was truly damaged,
+bad replies for any intact pack were believed at once. They are now counted for each pack. That variant is `test_damage_to_one_snapshot_fails_no_other_sandbox` in [test_bad_store.py](../sdk/python/tests/bugs/test_bad_store.py),
+which failed before and passes now; `TestDamageToOnePackIsNotHeldAgainstAnother` holds the rule. Nobody has tried other variants on that last change.

@@ -208,7 +208,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 		data, err := chunk.Decode(ref.Hash, bytes.Clone(f.part(recordOf(ref))))
 		if err == nil {
 			if bad > 0 {
-				c.doubt.clear()
+				c.doubt.clear(ref.Pack)
 			}
 			return data, nil
 		}
@@ -218,7 +218,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 			continue
 		}
 		bad++
-		if blob.Replicated(c.store) && !c.doubt.believes() {
+		if blob.Replicated(c.store) && !c.doubt.believes(ref.Pack, time.Now()) {
 			select {
 			case <-time.After(doubtPause):
 			case <-ctx.Done():

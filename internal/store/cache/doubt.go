@@ -1,8 +1,11 @@
 package cache
 
 import (
+	"maps"
 	"sync"
 	"time"
+
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // A network or a proxy can spoil every reply for a moment, and believing in damage costs a sandbox its unsaved work.
@@ -13,27 +16,34 @@ const (
 	doubtLife = 30 * time.Second
 )
 
-// doubt is for a whole cache, so that a pack of many damaged chunks is waited for once.
+// doubt is kept for each pack: one with many damaged chunks is waited for once, and says nothing about the others.
 type doubt struct {
-	mu          sync.Mutex
-	since, last time.Time
+	mu    sync.Mutex
+	packs map[pack.ID]badSpell
 }
 
-// believes notes that every endpoint has given bad bytes, and reports whether that has gone on for long enough.
-func (d *doubt) believes() bool {
+type badSpell struct{ since, last time.Time }
+
+// believes notes that every endpoint has given bad bytes of a pack, and reports whether that has gone on for long enough.
+func (d *doubt) believes(id pack.ID, now time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	now := time.Now()
-	if now.Sub(d.last) > doubtLife {
-		d.since = now
+	if d.packs == nil {
+		d.packs = map[pack.ID]badSpell{}
 	}
-	d.last = now
-	return now.Sub(d.since) >= doubtFor
+	maps.DeleteFunc(d.packs, func(_ pack.ID, spell badSpell) bool { return now.Sub(spell.last) > doubtLife })
+	spell, known := d.packs[id]
+	if !known {
+		spell.since = now
+	}
+	spell.last = now
+	d.packs[id] = spell
+	return now.Sub(spell.since) >= doubtFor
 }
 
 // clear notes that a chunk which had been bad has come right.
-func (d *doubt) clear() {
+func (d *doubt) clear(id pack.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.last = time.Time{}
+	delete(d.packs, id)
 }

@@ -49,7 +49,6 @@ def test_one_endpoint_that_flips_bits_fails_no_fork(cluster):
             expect("beside a sound endpoint", got, "done")
 
 
-@pytest.mark.bug("RS-6", "after damage to another snapshot: Corrupt")
 def test_damage_to_one_snapshot_fails_no_other_sandbox(cluster):
     store = Endpoint({})
     yard = cluster.start("--store", url(store))
