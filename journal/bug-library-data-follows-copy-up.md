@@ -12,6 +12,7 @@ have. A capture names the segment's file by the same mapping, and saves its old 
 first page is therefore no longer refused. A page past the end of the file that the mapping shows still reads as zeros, where Linux sends `SIGBUS`.
 
 **Test.** `TestSandbox/LoadedLibrariesKeepTheirBytes`: touched, overwritten, cut short, removed, and given another mode first. All five had 262,144 wrong bytes without the fix.
+The missing `SIGBUS` is open: `test_a_page_past_the_end_of_a_shortened_library_is_a_bus_error` in `test_mappings.py` shows it, under `make known`.
 
 **Cost.** One more call in init for each paged segment at a restore, and a reading of init's mappings at a capture. Such a segment can grow by 1 GiB at most.
 

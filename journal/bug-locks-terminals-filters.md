@@ -7,6 +7,7 @@
 **Cause.** `/proc/locks` changes while it is read. A terminal's buffers cannot always be filled as full again. The socket's own filter stands where the capture would put
 one.
 
-**Test.** None. It is known from the code and the documents, and no reproducer has been written.
+**Test.** `test_a_lock_that_only_a_mapping_holds_is_kept_or_refused` in `test_mappings.py`, under `make known`: while 48 other processes take and drop locks, a snapshot succeeds and
+its fork has lost the lock. The terminal and the filter have no test, and are known from the code and the documents.
 
 **Fix.** None has been tried since it was listed. Earlier work is in [flaky-tests.md](flaky-tests.md), [descriptors.md](descriptors.md), [programs.md](programs.md).
