@@ -128,6 +128,19 @@ return attempt(lambda: create_server(("127.0.0.1", 8000), reuse_port=True) and "
     same(yard, body, "('listening', 65534)", user="nobody")
 
 
+@pytest.mark.bug("ST-6", "after a fork: 'EADDRINUSE'$")
+def test_a_port_is_shared_after_another_user_has_accepted_on_it(yard):
+    body = """
+def listen():
+    os.seteuid(1000); s = socket(); os.seteuid(0)
+    s.setsockopt(SOL_SOCKET, SO_REUSEPORT, 1); s.bind(("127.0.0.1", 8000)); s.listen(); return s
+l = listen(); a = create_connection(l.getsockname()); b = l.accept()
+yield
+return attempt(lambda: listen() and "listening")
+"""
+    same(yard, body, "'listening'", forks=1)
+
+
 def test_a_watch_on_a_removed_directory_is_captured(yard):
     body = """
 os.mkdir("logs"); log = open("logs/a", "w"); watcher = libc.inotify_init()
@@ -159,6 +172,19 @@ c, old = dial(); c.close(); new = dial()
 yield
 """
     same(yard, body, "None", rare=True)
+
+
+@pytest.mark.bug("ST-11", "after a fork: ''$")
+def test_a_waiting_connection_keeps_the_name_of_its_closed_client(yard):
+    body = r"""
+l = socket(AF_UNIX); l.bind("\0server"); l.listen()
+def dial():
+    c = socket(AF_UNIX); c.bind("\0client"); c.connect("\0server"); return c
+dial().close(); new = dial()
+yield
+return l.accept()[1][1:]
+"""
+    same(yard, body, "b'client'", forks=1, rare=True)
 
 
 def test_fastopen_on_a_client_is_restored(yard):
@@ -385,3 +411,46 @@ yield
 return os.stat("server").st_ctime_ns == before
 """
     same(yard, body, "True")
+
+
+@pytest.mark.timeout(400)
+@pytest.mark.bug("MEM-8", "after a park: (died|False)", sometimes=True)
+def test_twenty_generations_of_workers_survive_parks(yard):
+    """The pool is close to its limit. It has died in another rig, once with no park, but not yet in this test."""
+    body = """
+import hashlib, random
+def h(*pieces):
+    digest = hashlib.md5()
+    for piece in pieces: digest.update(piece)
+    return digest.digest()
+rng, workers = random.Random(1), []
+def spawn():
+    (r, w), (r2, w2) = os.pipe(), os.pipe()
+    def work():
+        while os.read(r, 1): os.write(w2, h(m))
+    child(work); os.close(w2); workers.append((w, r2))
+def ask():
+    for w, _ in workers: os.write(w, b"x")
+    return h(*[os.read(r, 16) or b"dead" for _, r in workers])
+f = open("f", "w+b"); f.truncate(9 << 20); m = mmap.mmap(f.fileno(), 0, mmap.MAP_PRIVATE)
+for _ in range(20):
+    for at in range(0, len(m), 1 << 20): m[at:at + (1 << 20)] = rng.randbytes(1 << 20)
+    for _ in range(3): spawn()
+first = ask()
+for _ in range(4):
+    yield
+    if ask() != first: return False
+return True
+"""
+    with yard.create("base", memory_mb=256) as box:
+        box.write("/case.py", GUEST % textwrap.indent(body, "    "))
+        box.exec("python3 /case.py &>/tmp/.log & echo $! >/tmp/.pid")
+        step = 0
+        while not (seen := box.exec(WAIT % {"step": step}, timeout=60).stdout):
+            for _ in range(2):
+                box.park()
+                box.exec(":")
+            box.write(f"/tmp/.go{step}", "")
+            step += 1
+    control(step > 0, True)
+    expect("after a park", seen.strip(), "True")
