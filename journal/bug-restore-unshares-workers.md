@@ -14,7 +14,8 @@ their memory (`State.counted_bytes`), the restore counts it again, and the run g
 
 **Still open.** Those copies are real memory. If they exceed what the host can give one sandbox, the save is acknowledged and restores only on a larger host
 (`TestWorkersWhoseMemoryHasMovedAreRestoredOnASmallHost`, expected to fail, run by `make known`). The count is not exact: 60 workers over 20 generations, 180 MiB under a limit of 256, survived
-a fork but lost their parent after a park, which has not been explained and has no test of its own. And the raise
+a fork but lost their parent after a park, which has not been explained. It also died once with no capture at all, so it may simply be at its limit.
+`test_twenty_generations_of_workers_survive_parks` (`make known`) reports what it sees, and has not shown it in five runs. And the raise
 lasts until the next restore, even if the copies are freed, so a program may then pass its limit by that much.
 
 **Test.** `TestForkedWorkersStillShareTheirMemory/restored_*`: a file, orphans, a stack and three generations. Without the fix 6 MiB became 42.
@@ -27,3 +28,4 @@ Counting walks the page tables once more, at the capture and at the restore. The
 
 **Attempts to break it.** A reviewer who did not write the fix tried 14 kinds of pool through forks, pauses, parks and offloads. Eleven held. Memory that the parent moved between forks, 20 generations and a chain of 20 versions
 lost processes or saves. The raised limit came of that. With it the moved ones and the chain came back in the runs that were made.
+Another reviewer ran the moved ones and the chain again, which held, and found that the limit is kept after a restore until the workers exit.
