@@ -2,6 +2,7 @@
 //
 // Bytes are wanted until their owner says that they have been passed on, and spare after that. Short of memory,
 // a pool moves wanted bytes to disk and drops spare ones, oldest first. Short of disk too, it drops wanted ones.
+// Short streams, as most results are, have a part of the memory to themselves, so that no flood pushes them out.
 //
 // Invariants:
 //   - A Buffer holds one unbroken range of its stream. Whatever is dropped is dropped from its start.
@@ -25,6 +26,8 @@ const (
 	PieceSize = 64 << 10
 	// pieceOverhead is about what a piece costs beside its bytes.
 	pieceOverhead = 160
+	// Spare streams of up to shortStream bytes may keep one part in shortShare of the memory.
+	shortStream, shortShare = 16 << 10, 8
 )
 
 // Config configures a Pool.
@@ -48,15 +51,15 @@ type Pool struct {
 	freed []int64
 }
 
-// A shelf has pieces in the order in which they became wanted or spare.
-type shelf struct{ wanted, spare queue }
+// A shelf has pieces in the order in which they became wanted or spare. Spare ones of short streams in memory lie apart.
+type shelf struct{ wanted, spare, short queue }
 
 type queue struct {
 	pieces list.List
 	bytes  int64
 }
 
-func (s *shelf) bytes() int64 { return s.wanted.bytes + s.spare.bytes }
+func (s *shelf) bytes() int64 { return s.wanted.bytes + s.spare.bytes + s.short.bytes }
 
 func (q *queue) oldest() *piece {
 	if q.pieces.Len() == 0 {
@@ -114,10 +117,14 @@ func (p *Pool) MakeRoom() {
 // the piece that must go to disk, if any. Spare pieces have half the pool: some are still on their way to a caller.
 func (p *Pool) nextToMoveLocked() *piece {
 	for m := &p.inMemory; m.bytes() > p.cfg.Memory; {
-		if m.wanted.bytes > p.cfg.Memory/2 {
+		switch {
+		case m.short.bytes > p.cfg.Memory/shortShare:
+			p.dropThroughLocked(m.short.oldest())
+		case m.wanted.bytes > p.cfg.Memory/2:
 			return m.wanted.oldest()
+		default:
+			p.dropThroughLocked(m.spare.oldest())
 		}
-		p.dropThroughLocked(m.spare.oldest())
 	}
 	return nil
 }
@@ -155,7 +162,12 @@ func (p *Pool) fileLocked(c *piece) {
 	if c.cost = int64(cap(c.data)) + pieceOverhead; c.data == nil {
 		shelf, c.cost = &p.onDisk, PieceSize
 	}
-	if c.queue = &shelf.wanted; c.end <= c.buffer.wantedFrom {
+	switch {
+	case c.end > c.buffer.wantedFrom:
+		c.queue = &shelf.wanted
+	case c.data != nil && c.end <= shortStream:
+		c.queue = &shelf.short
+	default:
 		c.queue = &shelf.spare
 	}
 	c.place = c.queue.pieces.PushBack(c)

@@ -78,3 +78,35 @@ func TestDamageOnDiskIsALoss(t *testing.T) {
 		t.Errorf("damaged bytes were served, and the buffer starts at %d", b.Start())
 	}
 }
+
+func TestShortStreamsOutlastAFlood(t *testing.T) {
+	for name, c := range map[string]struct {
+		disk int64
+		sent bool
+	}{"that is sent": {1 << 30, true}, "that is not": {1 << 30, false}, "with no disk": {0, false}} {
+		const memory = 16 * PieceSize
+		p := NewPool(Config{Memory: memory, Disk: c.disk, Dir: t.TempDir()})
+		result := func() *Buffer {
+			b := p.NewBuffer(0)
+			b.Fill(stream(1, 0, 100))
+			b.Want(b.End())
+			return b
+		}
+		first, flood := result(), p.NewBuffer(0)
+		for range 64 {
+			if flood.Fill(stream(2, flood.End(), PieceSize)); c.sent {
+				flood.Want(flood.End())
+			}
+		}
+		if !bytes.Equal(first.Copy(0, 100), stream(1, 0, 100)) {
+			t.Errorf("a flood %s has pushed a short result out", name)
+		}
+		for range memory / 100 {
+			result()
+		}
+		if held, _ := p.Held(); held > memory+PieceSize || first.Start() == 0 {
+			t.Errorf("short results are not bounded: %d bytes are in memory", held)
+		}
+		p.Close()
+	}
+}
