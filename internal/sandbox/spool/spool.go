@@ -26,7 +26,7 @@ const (
 	PieceSize = 64 << 10
 	// pieceOverhead is about what a piece costs beside its bytes.
 	pieceOverhead = 160
-	// Spare streams of up to shortStream bytes may keep one part in shortShare of the memory.
+	// Spare streams of up to shortStream bytes keep one part in shortShare of the memory, or as much as the other spare ones have.
 	shortStream, shortShare = 16 << 10, 8
 )
 
@@ -118,7 +118,7 @@ func (p *Pool) MakeRoom() {
 func (p *Pool) nextToMoveLocked() *piece {
 	for m := &p.inMemory; m.bytes() > p.cfg.Memory; {
 		switch {
-		case m.short.bytes > p.cfg.Memory/shortShare:
+		case m.short.bytes > max(p.cfg.Memory/shortShare, m.spare.bytes):
 			p.dropThroughLocked(m.short.oldest())
 		case m.wanted.bytes > p.cfg.Memory/2:
 			return m.wanted.oldest()

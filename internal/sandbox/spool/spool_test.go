@@ -110,3 +110,23 @@ func TestShortStreamsOutlastAFlood(t *testing.T) {
 		p.Close()
 	}
 }
+
+func TestShortStreamsTakeTheRoomOfAnOldFlood(t *testing.T) {
+	const memory, size = 64 * PieceSize, 8 << 10
+	p := NewPool(Config{Memory: memory})
+	defer p.Close()
+	sent := func(n int) *Buffer {
+		b := p.NewBuffer(0)
+		b.Fill(stream(1, 0, n))
+		b.Want(b.End())
+		return b
+	}
+	sent(memory)
+	first := sent(size)
+	for range memory / 3 / size {
+		sent(size)
+	}
+	if first.Start() != 0 {
+		t.Error("a short result was dropped, while an older flood had most of the pool")
+	}
+}
