@@ -1,7 +1,11 @@
 package image
 
 import (
+	"archive/tar"
 	"bytes"
+	"crypto/sha512"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -47,6 +51,20 @@ func TestADamagedLayoutIsNotImported(t *testing.T) {
 		}
 		if (err == nil) != (name == "") {
 			t.Errorf("with %q the import gave %v", name, err)
+		}
+	}
+}
+
+func TestALayerIsCheckedWithItsOwnAlgorithm(t *testing.T) {
+	data := archive(t, file("check", "answer == 42"))
+	for claimed, sound := range map[string]bool{string(data): true, "other bytes": false} {
+		img, err := mutate.AppendLayers(empty.Image, static.NewLayer(data, types.OCIUncompressedLayer))
+		must(t, err)
+		layers, err := img.Layers()
+		must(t, err)
+		digest := v1.Hash{Algorithm: "sha512", Hex: fmt.Sprintf("%x", sha512.Sum512([]byte(claimed)))}
+		if err := copyLayers(tar.NewWriter(io.Discard), layers, []v1.Hash{digest}, true, nil); (err == nil) != sound {
+			t.Errorf("with a digest that is right (%t), the import gave %v", sound, err)
 		}
 	}
 }

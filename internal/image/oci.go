@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -198,10 +199,13 @@ func copyLayers(w *tar.Writer, layers []v1.Layer, digests []v1.Hash, local bool,
 	proved := true
 	for i := first; i < len(layers); i++ {
 		hash := sha256.New()
+		if digests[i].Algorithm == "sha512" {
+			hash = sha512.New()
+		}
 		if err := copyLayer(w, layers[i], hash); err != nil {
 			return fmt.Errorf("layer %d of %d: %w", i+1, len(layers), err)
 		}
-		proved = proved && digests[i].String() == fmt.Sprintf("sha256:%x", hash.Sum(nil))
+		proved = proved && digests[i].Hex == hex.EncodeToString(hash.Sum(nil))
 		if !proved && local {
 			return api.Errorf(api.Invalid, "layer %d of %d is damaged: it does not have the digest %s", i+1, len(layers), digests[i])
 		}
