@@ -21,4 +21,5 @@ against a command's timeout.
 it must now last five seconds. That wait came after their attempt, when three seconds of flipped bits from a single endpoint had lost a stopping host's sandbox.
 Another resumed paused sandboxes during three seconds of short or flipped replies, which held. **One variant broke it:** the five seconds were counted for the whole cache, so once one chunk was truly damaged,
 bad replies for any intact pack were believed at once. They are now counted for each pack. That variant is `test_damage_to_one_snapshot_fails_no_other_sandbox` in [test_bad_store.py](../sdk/python/tests/bugs/test_bad_store.py),
-which failed before and passes now; `TestDamageToOnePackIsNotHeldAgainstAnother` holds the rule. Nobody has tried other variants on that last change.
+which failed before and passes now; `TestDamageToOnePackIsNotHeldAgainstAnother` holds the rule. A third reviewer found that other packs now hold, and two cases that do not, **which are open and have no test yet:** a second of bad replies is believed at once
+for an intact chunk if another chunk of its pack is truly damaged, or if a read of that pack was cancelled during bad replies in the last 30 s.

@@ -13,4 +13,8 @@ compared with their digests too. A registry's blobs were already checked as they
 
 **Cost.** A local image whose configuration has wrong `diff_ids`, which Docker refuses too, is refused.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing.
+**Attempts to break it.** A reviewer who did not write the fix tried 6,446 flipped or cut blobs, and cut archives. OCI layouts held, and empty, repeated, padded, linked, gzip and zstd layers import.
+The fix had refused sound layers with sha512 digests; that is mended (`TestALayerIsCheckedWithItsOwnAlgorithm`, which failed before).
+
+**Still open, with no test yet.** A docker archive's configuration is not compared with the digest in its file's name, so a damaged one is imported with no error. And most errors for damage have no kind,
+and so read as `Unavailable` where they should be `Invalid`.

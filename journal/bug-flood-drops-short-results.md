@@ -7,10 +7,11 @@
 
 **Cause.** The host's pool dropped output that had been sent oldest first, whatever its size. That this is what the check met is inferred from the error.
 
-**Fix.** Sent outputs of up to 16 KiB keep an eighth of the pool's memory, and only others of their kind push them out.
+**Fix.** Sent outputs of up to 16 KiB keep an eighth of the pool's memory, or as much as longer ones that have been sent, and only others of their kind push them out.
 
 **Test.** `TestShortStreamsOutlastAFlood` (sandbox/spool). Two of its three cases failed without the fix.
 
 **Cost.** Large outputs have that much less room. A repeat that needs a larger output during a flood can still be `Interrupted`, as the pool is bounded.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** A reviewer who did not write the fix ran 600,000 random operations and 40 concurrent runs, which kept the package's invariants and its bound. They found that the eighth was also a cap, so that
+short results were dropped while an older flood stayed. That is mended (`TestShortStreamsTakeTheRoomOfAnOldFlood`, which failed before).

@@ -9,4 +9,6 @@
 **Test.** Expected to fail:
 - `test_a_pause_needs_no_room_that_others_can_take` in [sdk/python/tests/bugs/test_bad_disk.py](../sdk/python/tests/bugs/test_bad_disk.py), run by `make known`
 
+That test has 32 MiB of shared memory. With the 1 MiB of the first report it showed the bug until the fixes of HO-12 and others, and then passed once; why was not found out. That size now has no test.
+
 **Fix.** None has been tried yet.

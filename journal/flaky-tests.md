@@ -121,7 +121,7 @@ Of six runs of `.ci/run` between c8092cc and 697cf59, four failed: three as belo
 |---|---|---|
 | `MoreThanTheHostHasIsOutOfMemory` hung | The pool of 48 jails had grown to 16 MiB. Under a ceiling of 256 MiB that froze a lone sandbox just short of its own limit. | A small host keeps fewer jails (4c7714f). |
 | `OwnHoldsCountAgainstTheDeadline` | Inferred: the test ended the command itself 2 s after its deadline, and a deadline may wait that long for a slow lazyfs. | Only the deadline ends it now (23a8010). |
-| `OverfillInOneCall`, once, at a load of about 60 | Not found. It did not recur. | Nothing. |
+| `OverfillInOneCall`, once, at a load of about 60, and once more since | By reading: each filler exited after its call, so the four need not have overlapped. | They keep their memory. The assertions are the same, which a second reader has checked. |
 | `TestWritersAreHeldWhileStorageIsSpent`: an idle sandbox was held, in 2 runs of 24 beside a heavy writer | Inferred from the code: growth was counted from a stale sample of its memory. | The first sample in a shortage is fresh (d528109). Then 0 of 56. |
 | The same test: the held writer's disk changed by under 1 MiB, in two whole runs | **Not proved**, and 35 tries did not bring it back. Either a write was still under way, or writing the file back took a block for its extents. A forced `sync` changed nothing in 8 tries, which speaks against the second. | A hold waits up to a second for the freeze to be complete (bebd8e0). The test also compares the file's size, and syncs the file before it counts blocks. |
 
