@@ -110,6 +110,19 @@ input()'`})
 		b.sh("nice -19 /slow | { read; echo new 1<>/w/a; }; touch /w/go")
 		equal(t, b.attach("reader").out(), "new old\n")
 	},
+	// To hide the stall we catch every thread, and so the child for which that parent waits.
+	"NorDoesAStallWhileItIsAwaited": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.must(&api.ExecRequest{Target: key("reader"), Background: true, Script: run + "waits"})
+		b.must(&api.ExecRequest{Stdin: []byte(slowToStop), Script: "gcc -xc -o /slow - && until [ -e /w/ready ]; do sleep 0.01; done"})
+		b.must(&api.ExecRequest{Target: key("writer"), Background: true, Script: "/slow | { read; echo new 1<>/w/a; }; touch /w/go"})
+		time.Sleep(3 * time.Second)
+		b.Hold(true)
+		time.Sleep(time.Second)
+		b.Hold(false)
+		equal(t, b.attach("writer").stderr.String(), "")
+		equal(t, b.attach("reader").out(), "new old\n")
+	},
 	"ReadersSeeWritesAmidCaptures": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)
 		b.must(&api.ExecRequest{Target: key("many"), Background: true, Script: run + "many; touch done"})

@@ -188,7 +188,7 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 				return err
 			case isDead(status):
 				return transient(status, "its main thread is exiting")
-			case err != nil && waitsForChild(slow.TID):
+			case err != nil && st.waitsForChild(slow.TID):
 				return uncapturable(status, "it did not stop in time, as the child of its vfork is blocked")
 			case err != nil: // for storage, memory or a processor: the host's trouble, which passes
 				return fmt.Errorf("%s did not stop in time, waiting in %s: %w", status.Get("Name"), wchan, err)
@@ -198,13 +198,14 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 }
 
 // waitsForChild reports whether a thread is the parent of a vfork whose child waits for another program.
-func waitsForChild(tid int) bool {
+// A child that interruptAll has caught waits for us.
+func (st *stopper) waitsForChild(tid int) bool {
 	children, _ := childrenOf(tid)
 	o := observe(tid)
 	return o.blocked && slices.Contains([]int{unix.SYS_VFORK, unix.SYS_CLONE, unix.SYS_CLONE3}, o.call.nr) &&
 		slices.ContainsFunc(children, func(child int) bool {
 			stat, err := tracee.ReadStat(child)
-			return err == nil && stat.State != 'D' && stat.State != 'R' && !waitsForPager(child) && compareKernel(tid, child, sameMemory) == 0
+			return err == nil && st.threads[child] == nil && stat.State != 'D' && stat.State != 'R' && !waitsForPager(child) && compareKernel(tid, child, sameMemory) == 0
 		})
 }
 
