@@ -2,7 +2,7 @@
 
 **Ids:** KN-50. It came with the fix of KN-1.
 
-**How it showed.** `TestSandbox/AThreadThatIsSlowToStopFailsNoWriteToAMappedFile` failed once in a whole run of the tests: the write had not happened. About 280 runs of it alone, or beside copies of itself, passed.
+**How it showed.** `TestSandbox/AThreadThatIsSlowToStopFailsNoWriteToAMappedFile` failed once in a whole run of the tests: the write had not happened. Over 250 runs of it alone, or beside copies of itself, passed.
 
 **Cause.** A first write to a mapped file stops the sandbox. If a stall came while that waited for the parent of a `vfork`, we caught every thread in order to hide the stall, and so the child too. The parent
 could then never stop, its child looked blocked, and the program was blamed with `ETXTBSY`. Forcing a stall at that moment gives the same result. That the failed run had one is inferred, as stalls are not logged.
