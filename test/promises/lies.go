@@ -91,6 +91,10 @@ func (l *liar) endpoint(behind string, first bool) http.HandlerFunc {
 		case lie == "a page":
 			_, _ = io.Copy(io.Discard, r.Body)
 			w.Write([]byte("<html>Back soon</html>"))
+		case lie == "empty answers":
+			_, _ = io.Copy(io.Discard, r.Body)
+		case lie == "a proxy's 404":
+			http.NotFound(w, r)
 		case lie == "denials at one endpoint" && first:
 			w.WriteHeader(http.StatusForbidden)
 			w.Write([]byte("<Error><Code>AccessDenied</Code></Error>"))

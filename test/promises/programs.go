@@ -276,7 +276,7 @@ func (l *load) attached(*rand.Rand) {
 		defer l.destroy(b)
 		s, start := l.SandboxAt(b.id, 1), b.call("start")
 		l.do(start, func(ctx context.Context) error {
-			_, err := s.Exec(ctx, &api.ExecRequest{Target: start.target(), Script: "until [ -e /go ]; do sleep 0.1; done; touch /gone; exit 7", Background: true}, client.Output{})
+			_, err := s.Exec(ctx, &api.ExecRequest{Target: start.target(), Script: "until [ -e /go ]; do sleep 0.1; done; seq 3000; touch /gone; exit 7", Background: true}, client.Output{})
 			return err
 		})
 		ok := start.Err == ""
@@ -287,10 +287,10 @@ func (l *load) attached(*rand.Rand) {
 			return
 		}
 		c := b.call("graded")
-		c.For, c.Want = "P83", "7"
+		c.For, c.Want = "P83", numbered(3000)+"7"
 		l.do(c, func(ctx context.Context) error {
 			res, err := s.Attach(ctx, start.Key, client.Output{})
-			c.Got = fmt.Sprint(res.Exit.GetCode())
+			c.Got = fmt.Sprint(shortened(string(res.Stdout)), res.Exit.GetCode())
 			return api.Uninterrupted(err)
 		})
 	}

@@ -85,12 +85,12 @@ var wider = []scene{
 	}},
 	{"a flood of output", true, func(s *stage, _ *rand.Rand, h *rig.Node) {
 		s.beside(h, "a flood of output", func() {
-			flood := task{"P82", "head -c 7M /dev/zero", ample, shortened(string(make([]byte, 7<<20)))}
+			end, flood := s.now()+15, task{"P82", "head -c 7M /dev/zero", ample, shortened(string(make([]byte, 7<<20)))}
 			boxes := s.fork(&Call{Op: "fork", Snap: s.kit, Count: 32, Host: h.Name}, 60, nil)
 			var writers []func()
 			for some := range slices.Chunk(boxes, 8) {
 				writers = append(writers, func() {
-					for i := 0; i < 5*len(some) && s.grade(some[i%len(some)], flood).Err == ""; i++ {
+					for i := 0; (i < 5*len(some) || s.now() < end) && s.grade(some[i%len(some)], flood).Err == ""; i++ {
 					}
 				})
 			}
@@ -122,46 +122,7 @@ var wider = []scene{
 		})
 	}},
 	{"bad replies from the store", true, func(s *stage, _ *rand.Rand, h *rig.Node) {
-		s.shedding.Store(true)
-		liar, direct := s.liar(), s.rig.StoreURL
-		defer liar.close()
-		s.rig.StoreURL = liar.url
-		s.fault("shut down", h, harmless, nothing, func() { s.restart(h) })
-		s.rig.StoreURL = direct
-		s.settle()
-		for _, lie := range []string{"a page", "short bodies", "flipped bits at one endpoint", "denials at one endpoint"} {
-			const write, read = "head -c 8M /dev/urandom | tee /cold | md5sum >/sum", "md5sum </cold | cmp - /sum; printf $?"
-			check, boxes := task{"P7", read, ample, "0"}, slices.Concat(s.fresh(lie, h.Name, nil), s.fresh(lie, h.Name, nil))
-			if len(boxes) < 2 || s.run(boxes[0].call("prepare"), write).Err != "" {
-				s.destroy(boxes...)
-				continue
-			}
-			reader, saver := boxes[0], boxes[1].call("snapshot")
-			s.batch(reader, reader.call("pause"))
-			back := reader.call("resume")
-			back.Host = h.Name
-			s.batch(reader, back)
-			s.evict("")
-			if warm := s.snapshot(boxes[1].call("snapshot")); warm.Err == "" { // so that the next capture has nothing to read
-				s.delete(warm.Snap)
-			}
-			written := s.run(boxes[1].call("prepare"), write).Err == ""
-			together(func() { s.fault("bad replies", h, harmless, liar.tell(lie), sleep(4)) },
-				func() { sleep(0.2)(); s.grade(reader, check) }, func() { sleep(0.2)(); s.snapshot(saver) })
-			if s.destroy(boxes...); saver.Err != "" {
-				continue
-			}
-			s.evict("")
-			for _, b := range s.fork(&Call{Op: "fork", For: "P1", Program: lie, Snap: saver.Snap, Count: 1}, 20, nil) {
-				if b.program, check.promise = lie, "P1"; written {
-					s.grade(b, check)
-				}
-				s.destroy(b)
-			}
-			s.delete(saver.Snap)
-		}
-		s.evict("")
-		s.fault("shut down", h, harmless, liar.tell("denials at one endpoint"), func() { s.restart(h) })
+		s.badReplies(h, 4, "a page", "short bodies", "flipped bits at one endpoint", "denials at one endpoint")
 	}},
 	{"a failing disk", true, func(s *stage, _ *rand.Rand, h *rig.Node) {
 		s.shedding.Store(true)
@@ -195,12 +156,56 @@ var wider = []scene{
 		s.destroy(boxes...)
 	}},
 	{"refusals and boundaries", true, func(s *stage, rng *rand.Rand, h *rig.Node) {
-		together(s.refusal, s.earning, s.network, s.records, func() { s.leftovers(h) }, func() {
+		together(func() { s.refusal("own_descriptors") }, s.earning, s.network, s.records, func() { s.leftovers(h) }, func() {
 			t := s.begin(python("debugger", "P9", nil), "")
 			t.travel(rng, "pause")
 			t.end()
 		})
 	}},
+}
+
+// badReplies has the store tell a host each lie for some seconds, while one sandbox reads and another is saved.
+func (s *stage) badReplies(h *rig.Node, seconds float64, lies ...string) {
+	s.shedding.Store(true)
+	liar, direct := s.liar(), s.rig.StoreURL
+	defer liar.close()
+	s.rig.StoreURL = liar.url
+	s.fault("shut down", h, harmless, nothing, func() { s.restart(h) })
+	s.rig.StoreURL = direct
+	s.settle()
+	for _, lie := range lies {
+		const write, read = "head -c 8M /dev/urandom | tee /cold | md5sum >/sum", "md5sum </cold | cmp - /sum; printf $?"
+		check, boxes := task{"P7", read, ample, "0"}, slices.Concat(s.fresh(lie, h.Name, nil), s.fresh(lie, h.Name, nil))
+		if len(boxes) < 2 || s.run(boxes[0].call("prepare"), write).Err != "" {
+			s.destroy(boxes...)
+			continue
+		}
+		reader, saver := boxes[0], boxes[1].call("snapshot")
+		s.batch(reader, reader.call("pause"))
+		back := reader.call("resume")
+		back.Host = h.Name
+		s.batch(reader, back)
+		s.evict("")
+		if warm := s.snapshot(boxes[1].call("snapshot")); warm.Err == "" { // so that the next capture has nothing to read
+			s.delete(warm.Snap)
+		}
+		written := s.run(boxes[1].call("prepare"), write).Err == ""
+		together(func() { s.fault("bad replies", h, harmless, liar.tell(lie), sleep(seconds)) },
+			func() { sleep(0.2)(); s.grade(reader, check) }, func() { sleep(0.2)(); s.snapshot(saver) })
+		if s.destroy(boxes...); saver.Err != "" {
+			continue
+		}
+		s.evict("")
+		for _, b := range s.fork(&Call{Op: "fork", For: "P1", Program: lie, Snap: saver.Snap, Count: 1}, 20, nil) {
+			if b.program, check.promise = lie, "P1"; written {
+				s.grade(b, check)
+			}
+			s.destroy(b)
+		}
+		s.delete(saver.Snap)
+	}
+	s.evict("")
+	s.fault("shut down", h, harmless, liar.tell("denials at one endpoint"), func() { s.restart(h) })
 }
 
 // beside has a bystander answer before and after what its neighbours do.
@@ -219,8 +224,8 @@ func (s *stage) beside(h *rig.Node, what string, neighbours func()) {
 }
 
 // refusal snapshots a rare state, which must be kept or else refused by name.
-func (s *stage) refusal() {
-	t := s.begin(python("own_descriptors", "P11", nil), "")
+func (s *stage) refusal(name string) {
+	t := s.begin(python(name, "P11", nil), "")
 	defer t.end()
 	if !t.ok {
 		return

@@ -16,6 +16,7 @@ import select
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -343,6 +344,150 @@ def many_names(count):
     while True:
         yield
         same("the files", sum(len(files) for _, _, files in os.walk(".")), int(count))
+
+
+def stopped_job():
+    """A shell's job is stopped in a group of its own, below a parent that has been orphaned."""
+    script = "set -m; sleep 100000 & kill -STOP $!; echo $!; exec sleep 100000 >/dev/null"
+    shell = subprocess.Popen(["bash", "-c", script], stdout=subprocess.PIPE, start_new_session=True)
+    pid = int(shell.stdout.readline())
+    while True:
+        yield
+        with open(f"/proc/{pid}/stat") as f:
+            same("the job's state", f.read().split()[2], "T")
+
+
+def stopped_terminal():
+    """Somebody has typed ^S."""
+    master, slave = os.openpty()
+    os.set_blocking(slave, False)
+    while True:
+        os.write(master, b"\x13")
+        while select.select([], [slave], [], 0)[1]:
+            time.sleep(0.01)
+        yield
+        same("whether it takes output", select.select([], [slave], [], 0)[1], [])
+        os.write(master, b"\x11"), select.select([], [slave], []), os.write(slave, b"on")
+        same("its output", os.read(master, 9), b"on")
+
+
+def full_listen_queue():
+    """More clients connect than the server's queue holds."""
+    while True:
+        server, clients = socket.create_server(("127.0.0.1", 0), backlog=2), [socket.socket() for _ in range(5)]
+        for client in clients:
+            client.setblocking(False), client.connect_ex(server.getsockname())
+        yield
+        server.listen(10)
+        same("the clients", {server.accept()[1] for _ in clients}, {client.getsockname() for client in clients})
+
+
+def netlink_reply():
+    link = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)
+    for n in itertools.count():
+        link.send(struct.pack("IHHII4xi8x", 32, 18, 1, n, 0, 1))  # RTM_GETLINK of loopback
+        yield
+        same("the reply's type and number", struct.unpack_from("4xH2xI", link.recv(1 << 16, socket.MSG_DONTWAIT)), (16, n))
+
+
+def shm_directory():
+    os.makedirs("/dev/.shm/d", 0o750)
+    os.symlink("text", "/dev/.shm/d/link")
+    while True:
+        yield
+        same("its mode and link", (os.stat("/dev/.shm/d").st_mode & 0o777, os.readlink("/dev/.shm/d/link")), (0o750, "text"))
+
+
+def waiting_splice():
+    """A pipeline's first stage waits in splice, and its second in read."""
+    while True:
+        (a, b), (r, w) = socket.socketpair(), os.pipe()
+        stages = [os.fork() or os._exit(os.splice(b.fileno(), w, 4096) != 4)]
+        time.sleep(0.2)
+        stages.append(os.fork() or os._exit(os.read(r, 9) != b"data"))
+        yield
+        a.send(b"data")
+        same("the stages' statuses", [os.waitpid(pid, 0)[1] for pid in stages], [0, 0])
+
+
+def full_disk():
+    """It fills its disk with small files, and then writes to one that it has inherited under two names."""
+    block, sums = os.urandom(100_000), {}
+    os.link("/kit/inherited3", "linked")
+    yield
+    for n in itertools.count():
+        with contextlib.suppress(OSError):
+            for i in itertools.count():
+                with open(name := f"{n}-{i}", "wb") as f:
+                    f.write(data := name.encode() + block)
+                sums[name] = zlib.crc32(data)
+        with contextlib.suppress(OSError), open("linked", "ab") as f:
+            f.write(b"more")
+        yield
+        for name, want in sums.items():
+            with open(name, "rb") as f:
+                same(f"the sum of {name}", zlib.crc32(f.read()), want)
+        for name in list(sums):
+            os.unlink(name), sums.pop(name)
+
+
+def mapped_and_rewritten():
+    """A file that is mapped for reading gets another mode, and then other contents."""
+    for n in itertools.count():
+        with open(str(n), "wb") as f:
+            f.write(b"old")
+        with open(str(n), "rb") as f:
+            mapping = mmap.mmap(f.fileno(), 0, access=mmap.ACCESS_READ)
+        yield
+        os.chmod(str(n), 0o600)
+        with open(str(n), "wb") as f:
+            f.write(b"new")
+        same("the mapping", mapping[:], b"new")
+
+
+def profiled():
+    """Under a profiler's timer, it makes calls that the host answers."""
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    while True:
+        signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+        failed = sum(libc.sched_getaffinity(0, 128, ctypes.create_string_buffer(128)) != 0 for _ in range(3000))
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        same("calls that failed", failed, 0)
+        yield
+
+
+def thread_clock():
+    while True:
+        sum(range(3_000_000))
+        before = time.thread_time()
+        yield
+        same("whether the thread's clock has gone on", time.thread_time() >= before, True)
+
+
+def own_memory():
+    """It reads its heap through /proc."""
+    heap = ctypes.create_string_buffer(os.urandom(8 * MIB))
+    want = zlib.crc32(heap.raw[: 8 * MIB])
+    while True:
+        yield
+        with open("/proc/self/mem", "rb", buffering=0) as f:
+            same("its sum", zlib.crc32(os.pread(f.fileno(), 8 * MIB, ctypes.addressof(heap))), want)
+
+
+def locked_event():
+    """Every sandbox that runs this locks an eventfd of its own."""
+    fcntl.flock(event := os.eventfd(0), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    while True:
+        yield
+        with open(f"/proc/self/fdinfo/{event}") as f:
+            same("whether it has the lock", "FLOCK" in f.read(), True)
+
+
+def huge_memfd():
+    os.ftruncate(fd := os.memfd_create("huge"), 7 << 60)
+    while True:
+        yield
+        same("its size", os.fstat(fd).st_size, 7 << 60)
 
 
 steps = globals()[sys.argv[1]](*sys.argv[2:])
