@@ -1,0 +1,12 @@
+# A snapshot undoes the parent's `shutdown` of a connection that waits to be accepted
+
+**Ids.** CHK-11
+
+**How it showed.** In the random test of descriptors (seed 467093887). A client shut its TCP connection down for reading before the server had accepted it.
+After a snapshot the parent's `recv` waited, where it had given the end. The child was right.
+
+**Cause.** A capture takes such a connection from the queue, and then dials it again from the client's socket. `redial` in `fds/tcp_pending.go` repeats only `SHUT_WR`.
+
+**Fix.** Open.
+
+**Test.** Expected to fail, in [test_twins.py](../sdk/python/tests/bugs/test_twins.py): `test_a_snapshot_leaves_a_waiting_connection_shut_down`.
