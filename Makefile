@@ -23,7 +23,7 @@ FAULT_PACKAGES := $(TEST_PACKAGES) nftables
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock upgrade quick test test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises torture parity zdtm model lint generate clean run-deps test-deps
+.PHONY: build release stock upgrade quick test test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm model lint generate clean run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -86,6 +86,12 @@ upgrade: build
 release:
 	@scripts/install.sh debian python3 python3-venv
 	scripts/release.sh dist all
+
+# The random tests of memory, of files, and of descriptors and process trees, on fresh seeds. `make test` has a short form of each.
+RANDOM_FOR ?= 20m
+random: test-deps build
+	go test -count=1 -v -timeout 0 ./internal/sandbox -run RandomMemory -long $(RANDOM_FOR)
+	go test -count=1 -v -timeout 0 ./test/random -rounds 60 -long $(RANDOM_FOR)
 
 # Real programs, forked, parked and paused over 10,000 times.
 torture: build
