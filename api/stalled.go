@@ -16,8 +16,11 @@ func (s *Stalled) Total() time.Duration {
 func Verdict(exit *Exit, failure *Failure) error {
 	if stalled := exit.GetStalled(); stalled.GetInterrupted() {
 		lost := time.Duration(stalled.FenceUs+stalled.StoreUs+stalled.HostUs) * time.Microsecond
-		message := fmt.Sprintf("the command was interrupted: it lost %v, as %s; it then ended with exit code %d",
-			lost.Round(time.Millisecond), stalled.Reason, exit.Code)
+		why := stalled.Reason
+		if lost > 0 {
+			why = fmt.Sprintf("it lost %v, as %s", lost.Round(time.Millisecond), why)
+		}
+		message := fmt.Sprintf("the command was interrupted: %s; it then ended with exit code %d", why, exit.Code)
 		return (&Failure{Kind: Interrupted, Message: message, Exit: exit, Otherwise: failure}).Err()
 	}
 	if failure == nil {

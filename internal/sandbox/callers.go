@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -267,6 +268,7 @@ func (t *commands) sendOutputLocked(c *command, r *reader, i int, send func(*api
 
 func (t *commands) sendEndLocked(c *command, r *reader, send func(*api.ExecEvent) error) error {
 	c.ToldNs = t.now()
+	t.marks = slices.DeleteFunc(t.marks, c.hasTold)
 	exit, failure := proto.CloneOf(c.Exit), c.Failure
 	if failure == nil && r.cut {
 		failure = api.FailureOf(api.Errorf(api.LimitExceeded,

@@ -139,6 +139,7 @@ type instant struct {
 	commands *CommandTable
 	tree     snapshot.Tree
 	image    *process.Image
+	agenda   *Agenda
 	stopped  time.Duration
 }
 
@@ -184,7 +185,8 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 	}
 	r := s.current()
 	if r == nil {
-		at := &instant{clocks: s.clocks(), image: s.image}
+		s.reviewAgenda()
+		at := &instant{clocks: s.clocks(), image: s.image, agenda: s.agenda.forPurpose(p)}
 		var err error
 		if at.commands, err = s.commands.save(ctx, p); err != nil {
 			return nil, err
@@ -241,11 +243,15 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	budget.Restart(ctx)
 	excused := sync.OnceFunc(r.jail.Excuse())
 	defer excused()
+	s.reviewStandstill()
 	r.processes.SearchCode(ctx)
 	began := time.Now()
 	ranOn := s.stalls.Begin(stall.Pause, "its sandbox is being captured")
 	defer ranOn()
 	s.commands.hold()
+	if p.confirm == nil { // a park has asked already
+		_, _, _ = r.processes.Idle() // for Pending.NextTimer, which is zero after an error
+	}
 	frozen, err := r.processes.Freeze(ctx)
 	if err != nil {
 		s.commands.release()
@@ -275,9 +281,6 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 		return nil, err
 	}
 	resets := r.jail.Network().Outbound() > 0
-	if resets && p.leaves {
-		interruptSaved(at.commands, connectionsReset)
-	}
 	var files sync.WaitGroup
 	var filesErr error
 	if p.files {
@@ -297,6 +300,16 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	if s.commands.ending() {
 		pending.NextTimer = 0
 	}
+	agenda := s.agendaOf(pending)
+	at.agenda = agenda.forPurpose(p)
+	var resetMarks []*Mark
+	if resets {
+		resetMarks = s.marksFor(time.Now(), agenda.Sessions, connectionsReset)
+	}
+	if resets && p.leaves {
+		interruptSaved(at.commands, connectionsReset)
+		at.commands.Marks = withMarks(at.commands.Marks, resetMarks)
+	}
 	calledOff := p.confirm != nil && !p.confirm(pending.NextTimer)
 	if p.runsOn || calledOff {
 		thaw()
@@ -304,8 +317,9 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	kill := func() {
 		ending.Do(func() {
 			s.setImage(at.image, r.privateBytes())
-			if resets {
+			if s.agenda = agenda; resets {
 				s.stalls.Interrupt(connectionsReset)
+				s.commands.mark(resetMarks)
 			}
 			frozen.Kill()
 			s.retire(r)
@@ -355,7 +369,7 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 	}
 	state, err := proto.MarshalOptions{Deterministic: true}.Marshal(&State{
 		Warnings: warnings,
-		Version:  stateVersion, Processes: at.image.State, Needs: at.image.Needs, Commands: at.commands,
+		Version:  stateVersion, Processes: at.image.State, Needs: at.image.Needs, Commands: at.commands, Agenda: at.agenda,
 		MonotonicNs: int64(at.clocks.Monotonic), BoottimeNs: int64(at.clocks.Boottime), Disk: s.growth.after(s.disk.Used(), at.tree),
 		Room: &DiskRoom{Own: at.image.Room.Own, Inherited: at.image.Room.Inherited, Free: at.image.Room.Free},
 	})

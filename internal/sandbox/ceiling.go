@@ -114,7 +114,7 @@ func (g *guard) step(private, capacity uint64) {
 	g.counted = waited
 	switch {
 	case release:
-		for _, end := range g.endStalls {
+		for _, end := range slices.Backward(g.endStalls) { // the host's first, or it would be in force for those to blame
 			end()
 		}
 		*g = guard{rt: g.rt, cores: g.cores}
@@ -129,9 +129,12 @@ func (g *guard) step(private, capacity uint64) {
 // more than all the others together, or has lately grown by more.
 func (g *guard) report(private uint64) {
 	for _, s := range g.order {
-		// Only the total is cheap enough to read of all. The governor keeps up with those that are between calls.
 		r := s.current()
-		if r == nil || !s.stalls.Charging() && r.jail.Cgroup().MemoryTotal() <= private/2 {
+		if r == nil {
+			continue
+		}
+		// Only the total is cheap enough to read of all that are between commands.
+		if total := r.jail.Cgroup().MemoryTotal(); !s.stalls.Charging() && total <= private/2 && total < r.lastTotal.Load()+leastBlamedGrowth {
 			continue
 		}
 		if s.Memory().Private > private/2 {

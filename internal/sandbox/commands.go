@@ -42,6 +42,7 @@ type commands struct {
 	claimed    map[uint64]bool // keys of calls in progress
 	lastStream uint64
 	log        commandLog
+	marks      []*Mark    // none of them ever changes
 	jail       *jail.Jail // nil when parked
 	// disconnects counts the jails that it has outlasted.
 	disconnects int
@@ -117,7 +118,7 @@ func (c *command) running() bool { return c.Exit == nil && c.Ending == nil }
 func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || c.Stderr.Stream != 0 }
 
 func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
-	t := &commands{sandbox: s, held: true, lastStream: saved.GetLastStream(), claimed: map[uint64]bool{}}
+	t := &commands{sandbox: s, held: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {
 		t.keys, t.oldKeys, t.agedAt = saved.Keys, min(int(saved.OldKeys), len(saved.Keys)), saved.AgedAtNs

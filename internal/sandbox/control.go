@@ -36,6 +36,7 @@ func (s *Sandbox) Memory() cgroup.Memory {
 		return cgroup.Memory{}
 	}
 	memory, _ := r.jail.Cgroup().Memory() // a group that is gone holds nothing
+	r.lastTotal.Store(memory.Total)
 	s.noteMemory(memory.Private)
 	return memory
 }

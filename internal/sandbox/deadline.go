@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -43,7 +44,7 @@ func (t *commands) usedLocked(c *command) time.Duration {
 func (t *commands) watchDeadlineLocked(c *command) {
 	timeout := time.Duration(c.DeadlineNs - c.StartedNs)
 	left := timeout - t.usedLocked(c)
-	if left <= 0 && !t.sandbox.mayAwaitOutage.Load() {
+	if left <= 0 {
 		t.condemnLocked(c, api.CommandTimeout, "the command was killed after "+timeout.String())
 		return
 	}
@@ -118,8 +119,26 @@ func chargePause(table *CommandTable) {
 // interruptSaved is stall.Meter.Interrupt for a table that has been saved.
 func interruptSaved(table *CommandTable, reason string) {
 	for _, c := range table.GetCommands() {
-		if c.Exit == nil && !c.Stalled.Interrupted {
-			c.Stalled.Interrupted, c.Stalled.Reason = true, reason
+		if c.Exit == nil {
+			interrupt(c.Stalled, reason)
+		}
+	}
+}
+
+func interrupt(stalled *api.Stalled, reason string) {
+	stalled.Interrupted, stalled.Reason = true, cmp.Or(stalled.Reason, reason)
+}
+
+// interruptForWallClock is for a sandbox that is being resumed. The wall clock has run on, so a command that was waiting
+// for a time on it has found its wait cut short.
+func interruptForWallClock(table *CommandTable, agenda *Agenda, resumed time.Time) {
+	now := resumed.UnixNano()
+	if now-table.GetSavedAtUnixNs() <= int64(stall.Tolerated) {
+		return
+	}
+	for _, c := range table.GetCommands() {
+		if deadline, ok := agenda.GetWallDeadlines()[c.Info.Pid]; ok && deadline <= now && c.Exit == nil && c.Stalled != nil {
+			interrupt(c.Stalled, "a time on the wall clock that it was waiting for passed while its sandbox was paused")
 		}
 	}
 }

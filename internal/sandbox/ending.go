@@ -241,7 +241,7 @@ func (t *commands) judgeEndingLocked(c *command, watched func() bool) {
 	}
 	c.filtered = filtered
 	switch lasted, quiet, overdue, silent := t.endingTimesLocked(c); {
-	case silent && !busy && !c.flowing() && !t.sandbox.mayAwaitOutage.Load():
+	case silent && !busy && !c.flowing():
 		t.endLocked(c)
 	case stuck && quiet >= 5*longestEnding, lasted >= 2*longestFilter: // a program keeps us from its own pipe
 		t.endLocked(c)
@@ -320,6 +320,9 @@ func (t *commands) endLocked(c *command) {
 		c.Exit.Code = 128 + c.Exit.Signal
 	}
 	c.Exit.Stalled = c.stalled()
+	if len(t.marks) > 0 {
+		interrupt(c.Exit.Stalled, "a background job may have been harmed: "+t.marks[0].Reason)
+	}
 	c.stopTiming()
 	c.Exit.OomKills = t.killsDuring(c)
 	// With any other code the victim was some other process, or the command got over its death.

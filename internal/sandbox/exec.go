@@ -124,6 +124,7 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
 	if err := s.commands.checkRoom(); err != nil {
 		return err
 	}
+	s.reviewStandstill()
 	program, err := s.describe(req)
 	if err != nil {
 		return err

@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +13,10 @@ import (
 // takeOverTimeout keeps one jail from holding all the others frozen (rule 12). It outlasts a thaw that is under way.
 const takeOverTimeout = 5 * time.Second
 
-const cutShort = "its host could not reach etcd, and freezing it may have cut a system call short"
+const (
+	fenced   = "its host could not reach etcd"
+	cutShort = ", and freezing it may have cut a system call short"
+)
 
 // TakeOverFreeze is for a Ceiling that has been frozen, and stays so until this returns. Its thaw would cut system calls
 // short, so each sandbox is frozen by itself too. Once the Ceiling is thawed, release lets them go so that they cannot tell.
@@ -28,7 +33,7 @@ func (rt *Runtime) TakeOverFreeze() (release func()) {
 		frozen.Add(1)
 		released.Go(func() {
 			giveUp := time.AfterFunc(takeOverTimeout, func() {
-				s.faultOfFence(cutShort)
+				s.harm(fenced + cutShort)
 				frozen.Done()
 			})
 			thaw := r.jail.Fence()
@@ -49,18 +54,24 @@ func (rt *Runtime) TakeOverFreeze() (release func()) {
 	}
 }
 
-// hideFreeze runs each thaw of r's jail. What cannot be hidden of a fence is a fault, however short that was.
+// hideFreeze runs each thaw of r's jail. What cannot be hidden of a fault interrupts, however short that was.
 func (s *Sandbox) hideFreeze(r *run, thaw func()) {
-	fenced := r.fenced.Swap(false)
-	r.processes.HideFreeze(thaw, func() {
-		if fenced {
-			s.faultOfFence(cutShort)
+	began := r.jail.FrozenAt()
+	fault := s.stalls.FaultSince(began)
+	if r.fenced.Swap(false) {
+		fault = fenced
+	}
+	missed := func() {
+		if fault != "" {
+			s.harm(fault + cutShort)
 		}
-	})
-}
-
-// faultOfFence interrupts the running commands, and the next one, which may report the work of a background job.
-func (s *Sandbox) faultOfFence(reason string) {
-	s.stalls.Interrupt(reason)
-	s.stalls.InterruptNext(reason)
+	}
+	if s.stalls.InterruptionSince(began) == "" {
+		r.processes.HideFreeze(thaw, missed, time.Time{})
+		return
+	}
+	threads := r.threads() // while none can end
+	rested := r.processes.HideFreeze(thaw, missed, began)
+	maps.DeleteFunc(threads, func(thread int, _ uint32) bool { return rested[thread] })
+	s.markHeldUp(began, slices.Collect(maps.Values(threads)))
 }

@@ -1,5 +1,3 @@
-//go:build known
-
 package sandbox
 
 import (
@@ -9,18 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 // The job and its debugger end before the pause, so only the next command can tell of the call that was cut short.
 func TestACallThatAFenceCutShortIsReportedAfterAPause(t *testing.T) {
+	y := newYard(t)
 	for name, paused := range map[string]bool{"control": false, "paused": true} {
 		t.Run(name, func(t *testing.T) {
-			if paused && knownbug.Shows(t, "KN-1", `the job counted \d+ bytes, and the next command was not told`) {
-				return
-			}
-			y := newYard(t)
 			b := y.create(t, nil)
 			b.sh("(" + blockedWrite + " >/count; touch /counted) >/dev/null 2>&1 & until [ -e /ready ]; do sleep 0.02; done")
 			b.sh(`python3 -c '

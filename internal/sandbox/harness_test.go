@@ -40,12 +40,8 @@ func equal[T comparable](t testing.TB, got, want T) {
 	}
 }
 
-// wantKind looks past an interruption, which an overloaded machine may rightly add to any command's end.
 func wantKind(t testing.TB, err error, kind api.Failure_Kind) {
 	t.Helper()
-	if kind != api.Interrupted {
-		err = api.Uninterrupted(err)
-	}
 	if api.KindOf(err) != kind {
 		t.Fatalf("got error %v, want one of kind %v", err, kind)
 	}

@@ -1,20 +1,14 @@
-//go:build known
-
 package sandbox
 
 import (
 	"strings"
 	"testing"
 
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
-func TestAHoldCutsNoTracedWriteShort(t *testing.T) {
-	if knownbug.MayShow(t, "KN-26", `the write ended after \d+ bytes`) {
-		return
-	}
-	b := newYard(t).create(t, nil)
+func testHeldDebugger(t *testing.T, y *yard) {
+	b := y.create(t, nil)
 	finish := b.blockAWrite()
 	b.trace("$(cat /writer)")
 	end := b.stalls.Begin(stall.Host, "its host's disk is short")
@@ -24,4 +18,15 @@ func TestAHoldCutsNoTracedWriteShort(t *testing.T) {
 	if r := finish(); r.out() != "1000000\n" && !r.exit.Stalled.GetInterrupted() {
 		t.Errorf("the write ended after %s bytes", strings.TrimSpace(r.out()))
 	}
+}
+
+func testDebuggerEarnsNothing(t *testing.T, y *yard) {
+	b := y.create(t, nil)
+	finish := b.blockAWrite()
+	b.trace("$(cat /writer)")
+	end := b.stalls.Begin(stall.Own, "it has filled its host's disk")
+	b.Hold(true)
+	b.Hold(false)
+	end()
+	equal(t, finish().exit.Stalled.GetReason(), "")
 }

@@ -3,12 +3,11 @@ package sandbox
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/cache"
 )
 
@@ -16,14 +15,10 @@ import (
 // do not say which those are: siblings that want the same page send one request, and the others wait
 // for it inside the kernel. So for as long as an outage lasts, and only then, we look at their threads.
 //
-// A sandbox cannot bring about the first half, a read that gets no byte for a second while the store's queue
+// A sandbox cannot bring about the first half, a read that gets no byte for stall.LeastSilence while the store's queue
 // does not move either. So neither heavy loading nor a thread that blocks on purpose passes for a fault.
 
-const (
-	outageInterval = 100 * time.Millisecond
-	// suspectAfter is the silence at which we begin to look, so as to know by stall.Tolerated who has waited throughout.
-	suspectAfter = 300 * time.Millisecond
-)
+const outageInterval = 100 * time.Millisecond
 
 // An outage is a request that has had no answer so far. The zero value is none.
 type outage struct {
@@ -35,15 +30,15 @@ type outage struct {
 // An outageWait is one sandbox's wait during an outage.
 type outageWait struct {
 	since time.Time
-	// end is nil until the wait has been reported.
-	end func()
+	end   func()
 }
 
 // watchOutages reports the sandboxes that wait for the store or for lazyfs while those do not answer (rule 9).
 func (rt *Runtime) watchOutages(ctx context.Context) {
 	probe := &filesProbe{rt: rt}
-	waits := map[*Sandbox]*outageWait{}
+	waits := map[*Sandbox]outageWait{}
 	var lastLook time.Time
+	var standstills int
 	ticker := time.NewTicker(outageInterval)
 	defer ticker.Stop()
 	for {
@@ -56,46 +51,39 @@ func (rt *Runtime) watchOutages(ctx context.Context) {
 		if !current.since.IsZero() && time.Since(current.since) > stall.Tolerated || rt.cfg.Fenced != nil && rt.cfg.Fenced() {
 			rt.lastOutage.Store(new(time.Now()))
 		}
-		waiting := map[*Sandbox]*outageWait{}
+		if count := rt.stalls.Standstills(); count != standstills {
+			standstills = count
+			for _, s := range rt.list() {
+				s.reviewStandstill()
+			}
+		}
+		waiting := map[*Sandbox]outageWait{}
 		if !current.since.IsZero() {
 			for _, s := range rt.list() {
-				if !s.stalls.Charging() || !s.awaitsHost() {
+				sessions, awaits := s.awaitsHost()
+				if !awaits {
 					continue
 				}
-				w := waits[s]
-				if w == nil {
-					w = &outageWait{since: later(lastLook, current.since)}
+				w, known := waits[s]
+				if !known {
+					w.since = later(lastLook, current.since)
+					w.end = s.stalls.BeginAt(w.since, current.cause, current.reason)
 				}
-				w.update(s, current)
+				s.markHeldUp(w.since, sessions)
 				waiting[s] = w
 			}
 			lastLook = time.Now()
 		} else {
 			// A busy store can turn silent for a read that is already old. Nobody is known to have waited that long.
-			lastLook = time.Now().Add(-suspectAfter)
+			lastLook = time.Now().Add(-stall.LeastSilence)
 		}
 		for s, w := range waits {
-			if waiting[s] == nil {
-				w.finish(s)
+			if _, still := waiting[s]; !still {
+				w.end()
 			}
 		}
 		waits = waiting
 	}
-}
-
-func (w *outageWait) update(s *Sandbox, current outage) {
-	since := later(w.since, current.since)
-	if w.end == nil && time.Since(since) > stall.Tolerated {
-		w.end = s.stalls.BeginAt(since, current.cause, current.reason)
-	}
-	s.mayAwaitOutage.Store(w.end == nil && time.Since(w.since) < 2*stall.Tolerated)
-}
-
-func (w *outageWait) finish(s *Sandbox) {
-	if w.end != nil {
-		w.end()
-	}
-	s.mayAwaitOutage.Store(false)
 }
 
 func later(a, b time.Time) time.Time {
@@ -112,7 +100,7 @@ type filesProbe struct {
 	answers chan cache.StoreWaits // nil unless a question is open
 }
 
-// outage returns the outage that has lasted longest, if any has for suspectAfter.
+// outage returns the outage that has lasted longest, if any has for stall.LeastSilence.
 func (p *filesProbe) outage(ctx context.Context) outage {
 	if p.answers == nil {
 		answers := make(chan cache.StoreWaits, 1)
@@ -128,30 +116,36 @@ func (p *filesProbe) outage(ctx context.Context) outage {
 	case theirs := <-p.answers:
 		p.answers = nil
 		silence = theirs.Join(p.rt.cfg.Chunks.StoreWaits()).Outage()
-	case <-time.After(max(time.Until(p.asked.Add(suspectAfter)), time.Millisecond)): // an answer that has come must win
-		return outage{p.asked, stall.Host, "its host's file server did not answer"}
+	case <-time.After(max(time.Until(p.asked.Add(stall.LeastSilence)), time.Millisecond)): // an answer that has come must win
+		return outage{p.asked, stall.Silence, "its host's file server did not answer"}
 	}
-	if silence < suspectAfter {
+	if silence < stall.LeastSilence {
 		return outage{}
 	}
 	return outage{time.Now().Add(-silence), stall.Store, "the store did not answer"}
 }
 
-// awaitsHost reports whether the sandbox is being restored, or has a thread that may be waiting for its data.
-func (s *Sandbox) awaitsHost() bool {
+// awaitsHost reports whether the sandbox is being restored, or has threads that may be waiting for its data.
+// It returns their sessions, unless they are frozen and so may only seem to.
+func (s *Sandbox) awaitsHost() (sessions []uint32, awaits bool) {
 	if s.booting.Load() || s.Activity().Waking {
-		return true
+		return nil, true
 	}
 	r := s.current()
 	if r == nil {
-		return false
+		return nil, false
 	}
-	return slices.ContainsFunc(r.jail.Cgroup().ThreadIDs(), func(thread int) bool {
+	for _, thread := range r.jail.Cgroup().ThreadIDs() {
 		// Unlike stat, these two take no lock that a waiting thread may hold. A thread that has ended has neither.
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-		function, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", thread))
-		return awaitsData(status, function)
-	})
+		status, _ := tracee.ReadFields(thread, "status")
+		function, _ := tracee.ReadFile(thread, "wchan")
+		if awaitsData([]byte(status), []byte(function)) {
+			if awaits = true; thread != r.jail.PID() && !r.jail.Frozen() {
+				sessions = append(sessions, sessionOf(status))
+			}
+		}
+	}
+	return sessions, awaits
 }
 
 // awaitsData judges a thread by its status and by the kernel function in which it sleeps.

@@ -41,6 +41,8 @@ type run struct {
 	sparse        atomic.Bool
 	// fenced says that its next thaw ends a fence.
 	fenced atomic.Bool
+	// lastTotal is its memory, page cache included, as Sandbox.Memory last read it.
+	lastTotal atomic.Uint64
 }
 
 // launch makes the sandbox resident, with the processes of image if there is one.
@@ -96,7 +98,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		return err
 	}
 	j.WrapThaws(func(thaw func()) { s.hideFreeze(r, thaw) })
-	j.Network().OnFenceReset(func() { s.faultOfFence("its host could not reach etcd, and reset its outside connections") })
+	j.Network().OnFenceReset(func() { s.harm("its host could not reach etcd, and reset its outside connections") })
 	r.processes.SetFreezer(j)
 	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten, Filler: s.disk})
 	r.processes.ShowMachine(process.Machine{
@@ -112,6 +114,8 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		}
 	}
 	s.ran = true
+	s.reviewAgenda()
+	s.agenda = nil
 	if err := s.rt.connect(s.commands, j, streams); err != nil {
 		// The processes have run, so the image is of no use for another try.
 		s.end(api.Errorf(api.SandboxLost, "cannot take over the sandbox's pipes: %v", err))

@@ -13,7 +13,7 @@
 //     in splice holds the pipe's lock, and those calls wait for it.
 //   - A sandbox is killed before its pipes or its files are taken away.
 //
-// Lock order: Sandbox.waking, Sandbox.gate, Sandbox.holding, commands.mu, Sandbox.mu, Runtime.mu.
+// Lock order: Sandbox.waking, Sandbox.gate, Sandbox.holding, Sandbox.reviewing, commands.mu, Sandbox.mu, Runtime.mu.
 // Sandbox.mu is never held across a call that a sandbox could make wait.
 package sandbox
 

@@ -62,9 +62,9 @@ type Sandbox struct {
 	// waitingBodies is its part of the Runtime's.
 	waitingBodies atomic.Int64
 
-	// mayAwaitOutage is set while it is too early to say whether a thread waits for an outage (outage.go).
-	mayAwaitOutage atomic.Bool
-	grown          ownGrowth
+	grown ownGrowth
+	// reviewing is held throughout reviewStandstill.
+	reviewing sync.Mutex
 	// booting is set while Start restores it.
 	booting atomic.Bool
 
@@ -93,6 +93,8 @@ type Sandbox struct {
 	root  *os.File       // a mount of it for file calls
 	image *process.Image // what to wake from; its packs are held
 	ran   bool           // its programs have been let go
+	// agenda is that of the processes that it starts or wakes with.
+	agenda *Agenda
 	// hotMemory is the addresses that its processes read first after a start.
 	hotMemory []snapshot.Range
 	// keptFiles and keptImage are the daemon's memory in the disk's last capture, and in image.
@@ -169,9 +171,10 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.warnings = state.Warnings
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stuck, s.getStuck = context.WithCancel(context.Background())
-	s.stalls = rt.stalls.NewMeter()
+	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda
 	if !opts.Child {
 		chargePause(state.Commands)
+		interruptForWallClock(state.Commands, state.Agenda, time.Now())
 	}
 	own := opts.ID != "" && opts.ID == state.Commands.GetOwner()
 	s.commands = newCommands(s, state.Commands, opts.Child && !own)
@@ -180,6 +183,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	rt.cfg.Scratch.Hold(s.origin)
 	if err := rt.add(s); err != nil {
 		rt.cfg.Scratch.Release(s.origin)
+		s.stalls.Close()
 		return nil, err
 	}
 	ctx, cancel := s.bind(ctx)
@@ -520,6 +524,7 @@ func (s *Sandbox) free() {
 		r.close()
 	}
 	s.commands.close()
+	s.stalls.Close()
 	closeFile(s.root)
 	closeFile(s.users)
 	if d != nil {

@@ -34,6 +34,7 @@ type State struct {
 	BoottimeNs  int64         `protobuf:"varint,5,opt,name=boottime_ns,json=boottimeNs,proto3" json:"boottime_ns,omitempty"`
 	Commands    *CommandTable `protobuf:"bytes,6,opt,name=commands,proto3" json:"commands,omitempty"`
 	Disk        *DiskGrowth   `protobuf:"bytes,7,opt,name=disk,proto3" json:"disk,omitempty"`
+	Agenda      *Agenda       `protobuf:"bytes,8,opt,name=agenda,proto3" json:"agenda,omitempty"`
 	// What a pause could not keep as it was, for whoever resumes it.
 	Warnings      []string  `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	Room          *DiskRoom `protobuf:"bytes,31,opt,name=room,proto3" json:"room,omitempty"`
@@ -120,6 +121,13 @@ func (x *State) GetDisk() *DiskGrowth {
 	return nil
 }
 
+func (x *State) GetAgenda() *Agenda {
+	if x != nil {
+		return x.Agenda
+	}
+	return nil
+}
+
 func (x *State) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
@@ -134,6 +142,132 @@ func (x *State) GetRoom() *DiskRoom {
 	return nil
 }
 
+// Agenda is what the captured processes were about to do.
+type Agenda struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the first of them has something to do, on the sandbox's monotonic clock. Zero is never.
+	DueNs    int64    `protobuf:"varint,1,opt,name=due_ns,json=dueNs,proto3" json:"due_ns,omitempty"`
+	Sessions []uint32 `protobuf:"varint,2,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	// For a pause: the first time on the wall clock that a process of each session, or a descendant of one, waits for.
+	WallDeadlines map[uint32]int64 `protobuf:"bytes,3,rep,name=wall_deadlines,json=wallDeadlines,proto3" json:"wall_deadlines,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Agenda) Reset() {
+	*x = Agenda{}
+	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Agenda) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Agenda) ProtoMessage() {}
+
+func (x *Agenda) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
+func (*Agenda) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Agenda) GetDueNs() int64 {
+	if x != nil {
+		return x.DueNs
+	}
+	return 0
+}
+
+func (x *Agenda) GetSessions() []uint32 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *Agenda) GetWallDeadlines() map[uint32]int64 {
+	if x != nil {
+		return x.WallDeadlines
+	}
+	return nil
+}
+
+// A Mark says that a fault has touched the processes of a session, and that no caller has been told.
+type Mark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero stands for any.
+	Session uint32 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	// When the fault began, on the sandbox's monotonic clock.
+	SinceNs       int64  `protobuf:"varint,2,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_internal_sandbox_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Mark) GetSession() uint32 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Mark) GetSinceNs() int64 {
+	if x != nil {
+		return x.SinceNs
+	}
+	return 0
+}
+
+func (x *Mark) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // DiskRoom is a process.Image's Room.
 type DiskRoom struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -146,7 +280,7 @@ type DiskRoom struct {
 
 func (x *DiskRoom) Reset() {
 	*x = DiskRoom{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +292,7 @@ func (x *DiskRoom) String() string {
 func (*DiskRoom) ProtoMessage() {}
 
 func (x *DiskRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +305,7 @@ func (x *DiskRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRoom.ProtoReflect.Descriptor instead.
 func (*DiskRoom) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DiskRoom) GetOwn() int64 {
@@ -209,7 +343,7 @@ type DiskGrowth struct {
 
 func (x *DiskGrowth) Reset() {
 	*x = DiskGrowth{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +355,7 @@ func (x *DiskGrowth) String() string {
 func (*DiskGrowth) ProtoMessage() {}
 
 func (x *DiskGrowth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +368,7 @@ func (x *DiskGrowth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskGrowth.ProtoReflect.Descriptor instead.
 func (*DiskGrowth) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskGrowth) GetLimit() int64 {
@@ -268,9 +402,10 @@ type CommandTable struct {
 	// The sandbox that was given the keys.
 	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	// How many of the keys it had at that time on its monotonic clock.
-	OldKeys  uint64 `protobuf:"varint,5,opt,name=old_keys,json=oldKeys,proto3" json:"old_keys,omitempty"`
-	AgedAtNs int64  `protobuf:"varint,6,opt,name=aged_at_ns,json=agedAtNs,proto3" json:"aged_at_ns,omitempty"`
-	// The wall clock at the capture, if a command was running. It only serves to report how long a pause was.
+	OldKeys  uint64  `protobuf:"varint,5,opt,name=old_keys,json=oldKeys,proto3" json:"old_keys,omitempty"`
+	AgedAtNs int64   `protobuf:"varint,6,opt,name=aged_at_ns,json=agedAtNs,proto3" json:"aged_at_ns,omitempty"`
+	Marks    []*Mark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
+	// The wall clock at the capture, if a command was running. It tells how long a pause was.
 	SavedAtUnixNs int64 `protobuf:"varint,20,opt,name=saved_at_unix_ns,json=savedAtUnixNs,proto3" json:"saved_at_unix_ns,omitempty"`
 	// The encoded entries of a forkyard.v1.CommandLog, and how many have been dropped.
 	Log           []byte `protobuf:"bytes,60,opt,name=log,proto3" json:"log,omitempty"`
@@ -281,7 +416,7 @@ type CommandTable struct {
 
 func (x *CommandTable) Reset() {
 	*x = CommandTable{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +428,7 @@ func (x *CommandTable) String() string {
 func (*CommandTable) ProtoMessage() {}
 
 func (x *CommandTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +441,7 @@ func (x *CommandTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandTable.ProtoReflect.Descriptor instead.
 func (*CommandTable) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommandTable) GetCommands() []*CommandState {
@@ -349,6 +484,13 @@ func (x *CommandTable) GetAgedAtNs() int64 {
 		return x.AgedAtNs
 	}
 	return 0
+}
+
+func (x *CommandTable) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
 }
 
 func (x *CommandTable) GetSavedAtUnixNs() int64 {
@@ -410,7 +552,7 @@ type CommandState struct {
 
 func (x *CommandState) Reset() {
 	*x = CommandState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +564,7 @@ func (x *CommandState) String() string {
 func (*CommandState) ProtoMessage() {}
 
 func (x *CommandState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +577,7 @@ func (x *CommandState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandState.ProtoReflect.Descriptor instead.
 func (*CommandState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommandState) GetInfo() *api.CommandInfo {
@@ -590,7 +732,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +744,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +757,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ending) GetStatus() uint32 {
@@ -649,7 +791,7 @@ type OutputState struct {
 
 func (x *OutputState) Reset() {
 	*x = OutputState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[6]
+	mi := &file_internal_sandbox_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +803,7 @@ func (x *OutputState) String() string {
 func (*OutputState) ProtoMessage() {}
 
 func (x *OutputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[6]
+	mi := &file_internal_sandbox_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +816,7 @@ func (x *OutputState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputState.ProtoReflect.Descriptor instead.
 func (*OutputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OutputState) GetStream() uint64 {
@@ -724,7 +866,7 @@ type InputState struct {
 
 func (x *InputState) Reset() {
 	*x = InputState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[7]
+	mi := &file_internal_sandbox_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +878,7 @@ func (x *InputState) String() string {
 func (*InputState) ProtoMessage() {}
 
 func (x *InputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[7]
+	mi := &file_internal_sandbox_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +891,7 @@ func (x *InputState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputState.ProtoReflect.Descriptor instead.
 func (*InputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InputState) GetStream() uint64 {
@@ -777,7 +919,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xd3\x02\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\x85\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -786,9 +928,21 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\vboottime_ns\x18\x05 \x01(\x03R\n" +
 	"boottimeNs\x12:\n" +
 	"\bcommands\x18\x06 \x01(\v2\x1e.forkyard.sandbox.CommandTableR\bcommands\x120\n" +
-	"\x04disk\x18\a \x01(\v2\x1c.forkyard.sandbox.DiskGrowthR\x04disk\x12\x1a\n" +
+	"\x04disk\x18\a \x01(\v2\x1c.forkyard.sandbox.DiskGrowthR\x04disk\x120\n" +
+	"\x06agenda\x18\b \x01(\v2\x18.forkyard.sandbox.AgendaR\x06agenda\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12.\n" +
-	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\"N\n" +
+	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\"\xd1\x01\n" +
+	"\x06Agenda\x12\x15\n" +
+	"\x06due_ns\x18\x01 \x01(\x03R\x05dueNs\x12\x1a\n" +
+	"\bsessions\x18\x02 \x03(\rR\bsessions\x12R\n" +
+	"\x0ewall_deadlines\x18\x03 \x03(\v2+.forkyard.sandbox.Agenda.WallDeadlinesEntryR\rwallDeadlines\x1a@\n" +
+	"\x12WallDeadlinesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"S\n" +
+	"\x04Mark\x12\x18\n" +
+	"\asession\x18\x01 \x01(\rR\asession\x12\x19\n" +
+	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"N\n" +
 	"\bDiskRoom\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x03R\x03own\x12\x1c\n" +
 	"\tinherited\x18\x02 \x01(\x03R\tinherited\x12\x12\n" +
@@ -798,7 +952,7 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x1f\n" +
 	"\vfirst_bytes\x18\x02 \x01(\x03R\n" +
 	"firstBytes\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xaa\x02\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xd8\x02\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
@@ -807,7 +961,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x19\n" +
 	"\bold_keys\x18\x05 \x01(\x04R\aoldKeys\x12\x1c\n" +
 	"\n" +
-	"aged_at_ns\x18\x06 \x01(\x03R\bagedAtNs\x12'\n" +
+	"aged_at_ns\x18\x06 \x01(\x03R\bagedAtNs\x12,\n" +
+	"\x05marks\x18\a \x03(\v2\x16.forkyard.sandbox.MarkR\x05marks\x12'\n" +
 	"\x10saved_at_unix_ns\x18\x14 \x01(\x03R\rsavedAtUnixNs\x12\x10\n" +
 	"\x03log\x18< \x01(\fR\x03log\x12\x1f\n" +
 	"\vlog_dropped\x18= \x01(\x04R\n" +
@@ -866,41 +1021,47 @@ func file_internal_sandbox_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_state_proto_rawDescData
 }
 
-var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_sandbox_state_proto_goTypes = []any{
 	(*State)(nil),           // 0: forkyard.sandbox.State
-	(*DiskRoom)(nil),        // 1: forkyard.sandbox.DiskRoom
-	(*DiskGrowth)(nil),      // 2: forkyard.sandbox.DiskGrowth
-	(*CommandTable)(nil),    // 3: forkyard.sandbox.CommandTable
-	(*CommandState)(nil),    // 4: forkyard.sandbox.CommandState
-	(*Ending)(nil),          // 5: forkyard.sandbox.Ending
-	(*OutputState)(nil),     // 6: forkyard.sandbox.OutputState
-	(*InputState)(nil),      // 7: forkyard.sandbox.InputState
-	(*api.CommandInfo)(nil), // 8: forkyard.v1.CommandInfo
-	(*api.Exit)(nil),        // 9: forkyard.v1.Exit
-	(*api.Failure)(nil),     // 10: forkyard.v1.Failure
-	(*api.Stalled)(nil),     // 11: forkyard.v1.Stalled
-	(*api.LogEntry)(nil),    // 12: forkyard.v1.LogEntry
+	(*Agenda)(nil),          // 1: forkyard.sandbox.Agenda
+	(*Mark)(nil),            // 2: forkyard.sandbox.Mark
+	(*DiskRoom)(nil),        // 3: forkyard.sandbox.DiskRoom
+	(*DiskGrowth)(nil),      // 4: forkyard.sandbox.DiskGrowth
+	(*CommandTable)(nil),    // 5: forkyard.sandbox.CommandTable
+	(*CommandState)(nil),    // 6: forkyard.sandbox.CommandState
+	(*Ending)(nil),          // 7: forkyard.sandbox.Ending
+	(*OutputState)(nil),     // 8: forkyard.sandbox.OutputState
+	(*InputState)(nil),      // 9: forkyard.sandbox.InputState
+	nil,                     // 10: forkyard.sandbox.Agenda.WallDeadlinesEntry
+	(*api.CommandInfo)(nil), // 11: forkyard.v1.CommandInfo
+	(*api.Exit)(nil),        // 12: forkyard.v1.Exit
+	(*api.Failure)(nil),     // 13: forkyard.v1.Failure
+	(*api.Stalled)(nil),     // 14: forkyard.v1.Stalled
+	(*api.LogEntry)(nil),    // 15: forkyard.v1.LogEntry
 }
 var file_internal_sandbox_state_proto_depIdxs = []int32{
-	3,  // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
-	2,  // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
-	1,  // 2: forkyard.sandbox.State.room:type_name -> forkyard.sandbox.DiskRoom
-	4,  // 3: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
-	8,  // 4: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
-	6,  // 5: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
-	6,  // 6: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
-	7,  // 7: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
-	9,  // 8: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
-	10, // 9: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
-	11, // 10: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
-	5,  // 11: forkyard.sandbox.CommandState.ending:type_name -> forkyard.sandbox.Ending
-	12, // 12: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
+	4,  // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
+	1,  // 2: forkyard.sandbox.State.agenda:type_name -> forkyard.sandbox.Agenda
+	3,  // 3: forkyard.sandbox.State.room:type_name -> forkyard.sandbox.DiskRoom
+	10, // 4: forkyard.sandbox.Agenda.wall_deadlines:type_name -> forkyard.sandbox.Agenda.WallDeadlinesEntry
+	6,  // 5: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
+	2,  // 6: forkyard.sandbox.CommandTable.marks:type_name -> forkyard.sandbox.Mark
+	11, // 7: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
+	8,  // 8: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
+	8,  // 9: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
+	9,  // 10: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
+	12, // 11: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
+	13, // 12: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
+	14, // 13: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
+	7,  // 14: forkyard.sandbox.CommandState.ending:type_name -> forkyard.sandbox.Ending
+	15, // 15: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_state_proto_init() }
@@ -914,7 +1075,7 @@ func file_internal_sandbox_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_state_proto_rawDesc), len(file_internal_sandbox_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

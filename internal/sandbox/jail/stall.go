@@ -10,6 +10,8 @@ import (
 // A stall freezes one jail until memory is freed, except while something needs it to answer.
 type stall struct {
 	wanted atomic.Bool
+	// frozenAt is when it was last frozen.
+	frozenAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	wrap    func(thaw func())
@@ -88,6 +90,9 @@ func (j *Jail) PutOffStall() (done func(), ok bool) {
 // Frozen reports whether the jail has been told to freeze. It never waits.
 func (j *Jail) Frozen() bool { return j.group.Frozen() }
 
+// FrozenAt returns when the freeze began that a wrapped thaw is to end.
+func (j *Jail) FrozenAt() time.Time { return *j.stall.frozenAt.Load() }
+
 func (j *Jail) changeStall(change func(*stall)) {
 	s := &j.stall
 	s.mu.Lock()
@@ -106,6 +111,7 @@ func (j *Jail) applyStallLocked() {
 	switch freeze := fenced || (s.wanted.Load() || s.held) && s.excused == 0; {
 	case freeze == s.frozen:
 	case freeze:
+		s.frozenAt.Store(new(time.Now()))
 		s.frozen = j.group.Freeze() == nil
 	case s.wrap != nil:
 		s.wrap(thaw)

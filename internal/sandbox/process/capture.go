@@ -44,6 +44,10 @@ type Pending struct {
 	// NextTimer is how long the sandbox would have done nothing, or Never. It is zero unless Idle said yes and no
 	// thread has run since.
 	NextTimer time.Duration
+	// Sessions are those that have processes.
+	Sessions []uint32
+	// WallDeadlines has the first time on the wall clock that a process of each session, or a descendant of one, waits for.
+	WallDeadlines map[uint32]int64
 	// Consumed says that Finish has taken something from the processes, so that they must not run again.
 	Consumed bool
 
@@ -76,6 +80,7 @@ func (f *Frozen) Capture(ctx context.Context, options CaptureOptions) (*Pending,
 	err := f.tracer.Do(func() (err error) {
 		if pending.blobs, err = c.run(); err == nil {
 			pending.NextTimer = c.nextTimer()
+			pending.Sessions, pending.WallDeadlines = c.sessions(), c.wallDeadlines()
 		}
 		return err
 	})

@@ -37,6 +37,8 @@ type stopper struct {
 	toMove bool
 	// stoppingAll is set from the start of stopAll until that has succeeded.
 	stoppingAll bool
+	// rest, if set, is shown the threads whose calls are restarted.
+	rest *restWatch
 }
 
 func newStopper(s *Sandbox) *stopper {

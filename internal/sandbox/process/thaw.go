@@ -29,7 +29,8 @@ const (
 // thread is caught on its way out of the kernel. One that cannot be caught in time is left as the freezer left it,
 // and if it could tell, missed is called before it runs.
 // HideFreeze returns as soon as programs run again, so that nothing delays the next freeze.
-func (s *Sandbox) HideFreeze(thaw, missed func()) {
+// If it is told when the freeze began, it returns the threads that would have slept through all of it anyway.
+func (s *Sandbox) HideFreeze(thaw, missed func(), began time.Time) (rested map[int]bool) {
 	thaw = sync.OnceFunc(thaw)
 	defer thaw()
 	var caught atomic.Bool
@@ -43,10 +44,12 @@ func (s *Sandbox) HideFreeze(thaw, missed func()) {
 	}()
 	if entered, err := s.gate.enterOr(attaching, thaw); !entered {
 		caught.Store(err == nil)
-		return
+		return nil
 	}
+	rest := s.watchRest(began)
 	go func() {
 		st := newStopper(s)
+		st.rest = rest
 		defer st.resume()
 		_ = st.tracer.Do(func() error {
 			if !st.interruptAll(attaching) {
@@ -61,6 +64,7 @@ func (s *Sandbox) HideFreeze(thaw, missed func()) {
 		})
 	}()
 	<-attaching.Done()
+	return rest.threads()
 }
 
 // A Freezer stalls a sandbox, and thaws it through HideFreeze. Neither method may wait for a thaw.
@@ -163,6 +167,7 @@ func (st *stopper) restartCalls(running func()) {
 				if t.status == "" {
 					st.settle(t)
 				}
+				st.rest.judge(t)
 				resumeTransfers([]*thread{t})
 				go done() // it can wait for the next thaw, which waits for the gate
 				restarted = append(restarted, t)

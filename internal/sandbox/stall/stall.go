@@ -1,7 +1,8 @@
 // Package stall adds up the time that running commands lose, by cause (rule 9).
 //
 // Whatever holds a sandbox up says so with Begin, on the sandbox's Meter or on the
-// host's Tracker. Each running command has an Account, which is charged for it.
+// host's Tracker. Each running command has an Account, which is charged for it. A Meter
+// keeps one more for itself, to tell afterwards whether a fault has held the sandbox up.
 //
 // Invariants:
 //   - An instant is charged to at most one cause: the first, in the order of the
@@ -33,8 +34,10 @@ const (
 	// Growth: the sandbox is held for a shortage that its growth has just caused, though others have most of the room.
 	// It is charged as Queue, so its deadlines stop, and it is not interrupted.
 	Growth
-	// Host: the host stands still, holds the sandbox for what others did, or cannot reach a command's caller.
+	// Host: the host holds the sandbox for what others did, or cannot reach a command's caller.
 	Host
+	// Silence: the daemon stands still, or the sandbox waits for a lazyfs that does. It is charged as Host.
+	Silence
 	// Pause: the sandbox is being captured, or is paused.
 	Pause
 	// Queue: the sandbox waits for its turn.
@@ -43,18 +46,30 @@ const (
 	none
 )
 
-func (c Cause) isFault() bool { return c == Fence || c == Store || c == Host }
+func (c Cause) isFault() bool { return c == Host || c.addsUp() }
+
+// addsUp is true of the faults that a healthy host does not have, however busy it is.
+func (c Cause) addsUp() bool { return c == Fence || c == Store || c == Silence }
 
 // chargedAs returns the cause under which the time is reported.
 func (c Cause) chargedAs() Cause {
-	if c == Growth {
+	switch c {
+	case Growth:
 		return Queue
+	case Silence:
+		return Host
+	default:
+		return c
 	}
-	return c
 }
 
-// Tolerated is how long a fault may hold a command up at a stretch without interrupting it.
-const Tolerated = time.Second
+const (
+	// Tolerated is how long faults may hold a command up at a stretch without interrupting it. Those that add up
+	// also interrupt it once they have, over any span, taken that much more time than they have left it.
+	Tolerated = time.Second
+	// LeastSilence is how long a part of the host, or the store, must have been silent for that to be a fault.
+	LeastSilence = 300 * time.Millisecond
+)
 
 // Lost is the time that one command has lost.
 type Lost struct {
@@ -125,7 +140,8 @@ type Tracker struct {
 
 	mu sync.Mutex
 	// lastBeat is when this process was last known to run. It is zero before the first Beat.
-	lastBeat time.Time
+	lastBeat    time.Time
+	standstills int
 }
 
 // NewTracker returns a Tracker with no holds.
@@ -139,7 +155,7 @@ func NewTracker() *Tracker {
 const BeatInterval = 50 * time.Millisecond
 
 // Beat says that this process is running. From the first call on, a silence
-// longer than Tolerated counts as a stall of the host.
+// longer than LeastSilence counts as a stall of the host.
 func (t *Tracker) Beat() {
 	now := t.lock()
 	defer t.mu.Unlock()
@@ -151,13 +167,24 @@ func (t *Tracker) Beat() {
 func (t *Tracker) lock() time.Time {
 	t.mu.Lock()
 	now := time.Now()
-	if !t.lastBeat.IsZero() && now.Sub(t.lastBeat) > Tolerated+BeatInterval {
-		silence := &hold{Host, "its host stood still"}
+	if !t.lastBeat.IsZero() && now.Sub(t.lastBeat) > LeastSilence+BeatInterval {
+		silence := &hold{Silence, "its host stood still"}
+		t.standstills++
+		for a := range t.accounts {
+			a.stoodStill = cmp.Or(a.stoodStill, t.lastBeat)
+		}
 		t.addLocked(silence, t.lastBeat)
 		t.removeLocked(silence, now)
 		t.lastBeat = now
 	}
 	return now
+}
+
+// Standstills counts the silences of this process.
+func (t *Tracker) Standstills() int {
+	t.lock()
+	defer t.mu.Unlock()
+	return t.standstills
 }
 
 // Stalled returns the reason of a fault that has been holding some command up for longer than limit, or "".
@@ -167,7 +194,7 @@ func (t *Tracker) Stalled(limit time.Duration) (reason string) {
 	defer t.mu.Unlock()
 	for a := range t.accounts {
 		h := a.meter.inForceLocked()
-		if h.cause.isFault() && a.stretch+now.Sub(a.through) > limit && (reason == "" || h.reason < reason) {
+		if a != a.meter.own && h.cause.isFault() && a.stretch+now.Sub(a.through) > limit && (reason == "" || h.reason < reason) {
 			reason = h.reason
 		}
 	}
@@ -177,13 +204,35 @@ func (t *Tracker) Stalled(limit time.Duration) (reason string) {
 // A Meter takes the holds of one sandbox.
 type Meter struct {
 	scope
-	// forNext is the reason for which the next command is interrupted, if any.
-	forNext string
+	// own is open for as long as the Meter is.
+	own *Account
 }
 
-// NewMeter returns the Meter of a new sandbox. It needs no closing.
+// NewMeter returns the Meter of a new sandbox.
 func (t *Tracker) NewMeter() *Meter {
-	return &Meter{scope: scope{tracker: t, accounts: map[*Account]struct{}{}}}
+	m := &Meter{scope: scope{tracker: t, accounts: map[*Account]struct{}{}}}
+	m.own = m.Open(Lost{})
+	return m
+}
+
+// Close is for a sandbox that has ended.
+func (m *Meter) Close() { m.own.Close() }
+
+// FaultSince returns the reason of the last fault that has held the sandbox up since then, however briefly, or "".
+func (m *Meter) FaultSince(since time.Time) string { return m.own.preview().lastFault.since(since) }
+
+// InterruptionSince is FaultSince for a fault that would have interrupted a command.
+func (m *Meter) InterruptionSince(since time.Time) string {
+	return m.own.preview().lastInterruption.since(since)
+}
+
+// TakeStandstill returns when the first silence of this process began that it has not yet returned, or zero.
+func (m *Meter) TakeStandstill() time.Time {
+	m.tracker.lock()
+	defer m.tracker.mu.Unlock()
+	since := m.own.stoodStill
+	m.own.stoodStill = time.Time{}
+	return since
 }
 
 // Reason says why the sandbox is held up now. It is empty if it is not.
@@ -202,18 +251,11 @@ func (m *Meter) Interrupt(reason string) {
 	}
 }
 
-// InterruptNext interrupts the next command, which may report the work of a job that belongs to none.
-func (m *Meter) InterruptNext(reason string) {
-	m.tracker.lock()
-	defer m.tracker.mu.Unlock()
-	m.forNext = reason
-}
-
-// Charging reports whether the sandbox has an open Account.
+// Charging reports whether the sandbox has a running command.
 func (m *Meter) Charging() bool {
 	m.tracker.lock()
 	defer m.tracker.mu.Unlock()
-	return len(m.accounts) > 0
+	return len(m.accounts) > 1
 }
 
 func (m *Meter) inForceLocked(more ...*hold) hold {
@@ -235,8 +277,25 @@ type Account struct {
 	// through is how far lost has been counted, and stretch how long faults had lasted by then without a break.
 	through time.Time
 	stretch time.Duration
+	// arrears is how much more time the faults that add up have lately taken than they have left.
+	arrears                     time.Duration
+	lastFault, lastInterruption fault
+	stoodStill                  time.Time // for TakeStandstill
 	// holds are on this command alone.
 	holds []*hold
+}
+
+// A fault is remembered by its reason, and by when it was last in force.
+type fault struct {
+	reason string
+	until  time.Time
+}
+
+func (f fault) since(t time.Time) string {
+	if f.until.After(t) {
+		return f.reason
+	}
+	return ""
 }
 
 // Begin reports that this command alone is held up, until end is called.
@@ -257,20 +316,21 @@ func (m *Meter) Open(before Lost) *Account {
 	now := m.tracker.lock()
 	defer m.tracker.mu.Unlock()
 	a := &Account{meter: m, lost: before, through: now}
-	a.lost.Interruption, m.forNext = cmp.Or(before.Interruption, m.forNext), ""
 	m.accounts[a] = struct{}{}
 	m.tracker.accounts[a] = struct{}{}
 	return a
 }
 
 // Lost returns what the command has lost so far.
-func (a *Account) Lost() Lost {
+func (a *Account) Lost() Lost { return a.preview().lost }
+
+// preview charges only a copy, so that BeginAt can still reach back.
+func (a *Account) preview() Account {
 	now := a.meter.tracker.lock()
 	defer a.meter.tracker.mu.Unlock()
-	// Only a copy is charged, so that BeginAt can still reach back.
 	preview := *a
 	preview.chargeLocked(now)
-	return preview.lost
+	return preview
 }
 
 // Close ends the charging.
@@ -292,12 +352,20 @@ func (a *Account) chargeLocked(until time.Time) {
 	if h.cause != none {
 		a.lost.By[h.cause.chargedAs()] += elapsed
 	}
+	if h.cause.addsUp() {
+		a.arrears += elapsed
+	} else {
+		a.arrears = max(a.arrears-elapsed, 0)
+	}
 	if !h.cause.isFault() {
 		a.stretch = 0
 		return
 	}
 	a.stretch += elapsed
-	if a.stretch > Tolerated && a.lost.Interruption == "" {
-		a.lost.Interruption = h.reason
+	a.lastFault = fault{h.reason, until}
+	if a.stretch > Tolerated || a.arrears > Tolerated {
+		a.lastInterruption = a.lastFault
+		a.lost.Interruption = cmp.Or(a.lost.Interruption, h.reason)
 	}
+	a.arrears = min(a.arrears, Tolerated)
 }

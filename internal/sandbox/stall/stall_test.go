@@ -38,6 +38,27 @@ func TestCharges(t *testing.T) {
 			},
 			by{Host: 1800 * ms}, false,
 		},
+		"short silences add up": {
+			func(_ *Tracker, m *Meter) {
+				holdFor(m, Silence, 800*ms)
+				time.Sleep(100 * ms)
+				holdFor(m, Store, 400*ms)
+			},
+			by{Host: 800 * ms, Store: 400 * ms}, true,
+		},
+		"unless they leave more time than they take": {
+			func(host *Tracker, _ *Meter) {
+				for range 10 {
+					host.Beat()
+					time.Sleep(800 * ms)
+					for range 17 {
+						host.Beat()
+						time.Sleep(BeatInterval)
+					}
+				}
+			},
+			by{Host: 8 * time.Second}, false,
+		},
 		"faults in a row make one stretch": {
 			func(host *Tracker, m *Meter) {
 				holdFor(m, Store, 600*ms)
@@ -80,7 +101,7 @@ func TestCharges(t *testing.T) {
 		"missing beats are a stall, before the next beat comes": {
 			func(host *Tracker, _ *Meter) {
 				host.Beat()
-				time.Sleep(900 * ms)
+				time.Sleep(LeastSilence)
 				host.Beat()
 				time.Sleep(3 * time.Second)
 			},

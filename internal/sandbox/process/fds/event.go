@@ -2,6 +2,7 @@ package fds
 
 import (
 	"fmt"
+	"iter"
 	"strings"
 	"time"
 
@@ -129,6 +130,19 @@ func (t *Timerfd) atOnce(initPID int, f func(now int64) error) (ended int64, err
 }
 
 // onWallClock is false for a relative timer of the wall clock, which setting that clock does not move.
+// WallDeadlines yields each time on the wall clock that a timerfd is set for, with each process that has it open.
+func (s *State) WallDeadlines() iter.Seq2[int32, int64] {
+	return func(yield func(int32, int64) bool) {
+		for _, table := range s.GetTables() {
+			for _, d := range table.Descriptors {
+				if timer := s.Files[d.File-1].GetTimerfd(); timer != nil && timer.onWallClock() && !yield(table.Pid, timer.DeadlineNs) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func (t *Timerfd) onWallClock() bool {
 	return t.Clock == unix.CLOCK_REALTIME && t.Flags&unix.TFD_TIMER_ABSTIME != 0
 }

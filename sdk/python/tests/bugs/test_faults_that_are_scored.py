@@ -26,7 +26,6 @@ pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
 SERVICE = "192.0.2.10"
 
 
-@pytest.mark.bug("KN-2", "after a fence: failed")
 def test_a_background_job_that_lost_time_is_reported(cluster):
     yard = cluster.start()
 
@@ -78,7 +77,6 @@ def test_a_download_that_we_reset_is_not_scored(cluster, fault):
     expect(f"across a {fault}", download(faults[fault]), "100000", "excused")
 
 
-@pytest.mark.bug("KN-3", "across a drain: failed")
 def test_a_background_download_that_we_reset_is_reported(cluster):
     cluster.own_network(SERVICE)
     background(http.server.ThreadingHTTPServer((SERVICE, 8000), SlowDownload).serve_forever)
@@ -114,7 +112,6 @@ print(len(open(r, "rb").read()))"""
     expect("after a short fence", finish(box, command), "1000000", "excused")
 
 
-@pytest.mark.bug("KN-8", "with four times the time that it needs: CommandTimeout", sometimes=True)
 def test_short_stalls_add_up_to_an_excuse(cluster):
     lookups = ["python3", "-c", "import os\nfor i in range(20000): os.path.exists(f'/usr/lib/{os.getpid()}-{i}')"]
     box = cluster.start().create("base")
@@ -151,7 +148,6 @@ def test_a_long_job_is_not_starved_into_its_timeout(cluster):
     expect("beside four short jobs", got, "done", "excused")
 
 
-@pytest.mark.bug("KN-13", "across a pause of 10 s: timed out")
 def test_a_wall_clock_timeout_that_a_pause_fires_is_not_scored(cluster):
     program = """
 import multiprocessing
