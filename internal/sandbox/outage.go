@@ -35,7 +35,7 @@ type outageWait struct {
 
 // watchOutages reports the sandboxes that wait for the store or for lazyfs while those do not answer (rule 9).
 func (rt *Runtime) watchOutages(ctx context.Context) {
-	probe := &filesProbe{rt: rt}
+	probe := &filesProbe{rt: rt, lastAt: time.Now()}
 	waits := map[*Sandbox]outageWait{}
 	var lastLook time.Time
 	var standstills int
@@ -47,7 +47,7 @@ func (rt *Runtime) watchOutages(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		current := probe.outage(ctx)
+		current, excess := probe.look(ctx)
 		if !current.since.IsZero() && time.Since(current.since) > stall.Tolerated || rt.cfg.Fenced != nil && rt.cfg.Fenced() {
 			rt.lastOutage.Store(new(time.Now()))
 		}
@@ -76,6 +76,7 @@ func (rt *Runtime) watchOutages(ctx context.Context) {
 		} else {
 			// A busy store can turn silent for a read that is already old. Nobody is known to have waited that long.
 			lastLook = time.Now().Add(-stall.LeastSilence)
+			rt.chargeSlowStore(excess)
 		}
 		for s, w := range waits {
 			if _, still := waiting[s]; !still {
@@ -98,10 +99,14 @@ type filesProbe struct {
 	rt      *Runtime
 	asked   time.Time
 	answers chan cache.StoreWaits // nil unless a question is open
+	// last is what the store's reads looked like at lastAt.
+	last   cache.StoreWaits
+	lastAt time.Time
 }
 
-// outage returns the outage that has lasted longest, if any has for stall.LeastSilence.
-func (p *filesProbe) outage(ctx context.Context) outage {
+// look returns the outage that has lasted longest, if any has for stall.LeastSilence.
+// Otherwise it returns how much time a slow store has cost since the last look.
+func (p *filesProbe) look(ctx context.Context) (_ outage, excess time.Duration) {
 	if p.answers == nil {
 		answers := make(chan cache.StoreWaits, 1)
 		p.asked = time.Now()
@@ -111,18 +116,21 @@ func (p *filesProbe) outage(ctx context.Context) outage {
 			answers <- waits
 		}()
 	}
-	var silence time.Duration
+	var waits cache.StoreWaits
 	select {
 	case theirs := <-p.answers:
 		p.answers = nil
-		silence = theirs.Join(p.rt.cfg.Chunks.StoreWaits()).Outage()
+		waits = theirs.Join(p.rt.cfg.Chunks.StoreWaits())
 	case <-time.After(max(time.Until(p.asked.Add(stall.LeastSilence)), time.Millisecond)): // an answer that has come must win
-		return outage{p.asked, stall.Silence, "its host's file server did not answer"}
+		p.lastAt = time.Now()
+		return outage{p.asked, stall.Silence, "its host's file server did not answer"}, 0
 	}
-	if silence < stall.LeastSilence {
-		return outage{}
+	excess = waits.Excess(p.last, time.Since(p.lastAt))
+	p.last, p.lastAt = waits, time.Now()
+	if silence := waits.Outage(); silence >= stall.LeastSilence {
+		return outage{time.Now().Add(-silence), stall.Store, "the store did not answer"}, 0
 	}
-	return outage{time.Now().Add(-silence), stall.Store, "the store did not answer"}
+	return outage{}, excess
 }
 
 // awaitsHost reports whether the sandbox is being restored, or has threads that may be waiting for its data.

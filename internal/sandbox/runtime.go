@@ -190,6 +190,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.work.Go(func() { rt.watchFailures(background) })
 	rt.work.Go(func() { rt.watchKills(background) })
 	rt.work.Go(func() { rt.watchOutages(background) })
+	rt.work.Go(func() { rt.watchLongJobs(background) })
 	rt.work.Go(func() { rt.guardCeiling(background) })
 	return rt, nil
 }

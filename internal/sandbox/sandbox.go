@@ -62,7 +62,8 @@ type Sandbox struct {
 	// waitingBodies is its part of the Runtime's.
 	waitingBodies atomic.Int64
 
-	grown ownGrowth
+	grown  ownGrowth
+	slowed slowSpell
 	// reviewing is held throughout reviewStandstill.
 	reviewing sync.Mutex
 	// booting is set while Start restores it.

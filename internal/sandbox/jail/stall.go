@@ -58,6 +58,12 @@ func (j *Jail) Fence() (release func()) {
 // Excuse lifts any stall, and any low priority, until done is called. A frozen thread cannot be stopped by ptrace, nor die.
 func (j *Jail) Excuse() (done func()) { return j.excuse(1) }
 
+// Spare lifts any low priority until done is called.
+func (j *Jail) Spare() (done func()) {
+	j.changeStall(func(s *stall) { s.spared++ })
+	return func() { j.changeStall(func(s *stall) { s.spared-- }) }
+}
+
 func (j *Jail) excuse(spare int) (done func()) {
 	j.changeStall(func(s *stall) { s.excused, s.spared = s.excused+1, s.spared+spare })
 	return func() { j.changeStall(func(s *stall) { s.excused, s.spared = s.excused-1, s.spared-spare }) }

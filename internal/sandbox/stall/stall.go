@@ -27,7 +27,7 @@ type Cause int
 const (
 	// Fence: the host cannot renew its term in etcd, so its sandboxes are frozen.
 	Fence Cause = iota
-	// Store: the sandbox waits for a store that does not answer.
+	// Store: the sandbox waits for a store that does not answer, or is slow.
 	Store
 	// Own: the sandbox is held for what it did itself. Its deadlines run on.
 	Own
@@ -40,7 +40,7 @@ const (
 	Silence
 	// Pause: the sandbox is being captured, or is paused.
 	Pause
-	// Queue: the sandbox waits for its turn.
+	// Queue: the sandbox waits for its turn, or for cores that it has had to give way on.
 	Queue
 
 	none
@@ -251,6 +251,20 @@ func (m *Meter) Interrupt(reason string) {
 	}
 }
 
+// Charge is for time that the running commands have lost a little at a time, and that interrupts nothing.
+// They are charged no more than no hold has taken.
+func (m *Meter) Charge(cause Cause, lost time.Duration) {
+	now := m.tracker.lock()
+	defer m.tracker.mu.Unlock()
+	for a := range m.accounts {
+		if m.inForceLocked(a.holds...).cause == none {
+			taken := max(min(lost, a.uncharged+now.Sub(a.through)), 0)
+			a.lost.By[cause] += taken
+			a.uncharged -= taken
+		}
+	}
+}
+
 // Charging reports whether the sandbox has a running command.
 func (m *Meter) Charging() bool {
 	m.tracker.lock()
@@ -277,6 +291,8 @@ type Account struct {
 	// through is how far lost has been counted, and stretch how long faults had lasted by then without a break.
 	through time.Time
 	stretch time.Duration
+	// uncharged is the time up to through that has been charged to no cause.
+	uncharged time.Duration
 	// arrears is how much more time the faults that add up have lately taken than they have left.
 	arrears                     time.Duration
 	lastFault, lastInterruption fault
@@ -321,6 +337,13 @@ func (m *Meter) Open(before Lost) *Account {
 	return a
 }
 
+// Interrupt is Meter.Interrupt for this command alone.
+func (a *Account) Interrupt(reason string) {
+	a.meter.tracker.lock()
+	defer a.meter.tracker.mu.Unlock()
+	a.lost.Interruption = cmp.Or(a.lost.Interruption, reason)
+}
+
 // Lost returns what the command has lost so far.
 func (a *Account) Lost() Lost { return a.preview().lost }
 
@@ -351,6 +374,8 @@ func (a *Account) chargeLocked(until time.Time) {
 	h := a.meter.inForceLocked(a.holds...)
 	if h.cause != none {
 		a.lost.By[h.cause.chargedAs()] += elapsed
+	} else {
+		a.uncharged += elapsed
 	}
 	if h.cause.addsUp() {
 		a.arrears += elapsed

@@ -59,6 +59,15 @@ func TestCharges(t *testing.T) {
 			},
 			by{Host: 8 * time.Second}, false,
 		},
+		"no time is charged twice": {
+			func(_ *Tracker, m *Meter) {
+				holdFor(m, Pause, time.Second)
+				time.Sleep(3 * time.Second)
+				m.Charge(Store, 2*time.Second)
+				m.Charge(Queue, 2*time.Second)
+			},
+			by{Pause: time.Second, Store: 2 * time.Second, Queue: time.Second}, false,
+		},
 		"faults in a row make one stretch": {
 			func(host *Tracker, m *Meter) {
 				holdFor(m, Store, 600*ms)

@@ -28,6 +28,13 @@ func (p *Progress) Silence() time.Duration {
 	return time.Since(p.movedAt)
 }
 
+// Bytes returns how far the transfer has got.
+func (p *Progress) Bytes() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.furthest
+}
+
 func (p *Progress) reach(offset int64) {
 	p.mu.Lock()
 	moved, silence := offset > p.furthest, time.Since(p.movedAt)

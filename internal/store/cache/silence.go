@@ -17,6 +17,8 @@ const (
 	// A read whose bytes arrive over more than slowTransfer shows that the link is full. That drops packets, so for
 	// fullLife some connection may be waiting to send again, while the store does nothing wrong.
 	slowTransfer, fullLife = 500 * time.Millisecond, 3 * time.Second
+	// A store of the least speed ends each read within longestRead, or else sends leastRate bytes a second.
+	longestRead, leastRate = 100 * time.Millisecond, 16 << 20
 )
 
 // StoreWaits says how long reads wait for the store. Time in the cache's own queues does not count.
@@ -27,11 +29,27 @@ type StoreWaits struct {
 	Answered time.Duration
 	// LinkFull says that reads have lately been competing for the way from the store.
 	LinkFull bool
+	// Oldest is the age of the oldest read that is under way.
+	Oldest time.Duration
+	// Bytes is how many have ever arrived.
+	Bytes int64
 }
 
 // Join returns the waits of two caches that read from one store.
 func (w StoreWaits) Join(other StoreWaits) StoreWaits {
-	return StoreWaits{max(w.Silent, other.Silent), max(w.Answered, other.Answered), w.LinkFull || other.LinkFull}
+	return StoreWaits{
+		Silent: max(w.Silent, other.Silent), Answered: max(w.Answered, other.Answered), LinkFull: w.LinkFull || other.LinkFull,
+		Oldest: max(w.Oldest, other.Oldest), Bytes: w.Bytes + other.Bytes,
+	}
+}
+
+// Excess returns how much of the time since an earlier look a store of the least speed would have saved. No reader can
+// raise that by reading more.
+func (w StoreWaits) Excess(earlier StoreWaits, elapsed time.Duration) time.Duration {
+	if w.Oldest <= longestRead {
+		return 0
+	}
+	return max(elapsed-time.Duration(float64(w.Bytes-earlier.Bytes)/leastRate*float64(time.Second)), 0)
 }
 
 // Outage returns for how long some part of the store has not answered. That is zero if the link is full, or if the store is
@@ -47,7 +65,9 @@ func (w StoreWaits) Outage() time.Duration {
 // storeReads tells a store that does not answer from one that is merely busy.
 type storeReads struct {
 	mu   sync.Mutex
-	open map[*blob.Progress]struct{}
+	open map[*blob.Progress]time.Time // when each began
+	// bytes are those of the reads that have ended.
+	bytes int64
 	// Every read since failingSince has failed, the last one at lastFailure.
 	failingSince, lastFailure time.Time
 	// answers is in order of time. Each waited longer than all that follow it.
@@ -67,9 +87,9 @@ func (r *storeReads) begin() *blob.Progress {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.open == nil {
-		r.open = map[*blob.Progress]struct{}{}
+		r.open = map[*blob.Progress]time.Time{}
 	}
-	r.open[progress] = struct{}{}
+	r.open[progress] = time.Now()
 	return progress
 }
 
@@ -92,6 +112,7 @@ func (r *storeReads) end(progress *blob.Progress, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.open, progress)
+	r.bytes += progress.Bytes()
 	if answered {
 		r.lastFailure = time.Time{}
 		return
@@ -110,8 +131,10 @@ func (c *Cache) StoreWaits() (waits StoreWaits) {
 	if time.Since(r.lastFailure) < failureLife {
 		waits.Silent = time.Since(r.failingSince)
 	}
-	for progress := range r.open {
-		waits.Silent = max(waits.Silent, progress.Silence())
+	waits.Bytes = r.bytes
+	for progress, began := range r.open {
+		waits.Silent, waits.Oldest = max(waits.Silent, progress.Silence()), max(waits.Oldest, time.Since(began))
+		waits.Bytes += progress.Bytes()
 	}
 	for _, a := range r.answers {
 		if time.Since(a.at) <= answerLife {

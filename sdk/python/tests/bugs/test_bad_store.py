@@ -82,21 +82,22 @@ def test_a_write_with_the_etag_of_other_bytes_is_not_acknowledged(cluster):
     expect("after writes that were damaged", outcome(fork_and_ask), "done")
 
 
-@pytest.mark.bug("CHK-1", "at 20 Mbit/s: CommandTimeout")
 def test_a_slow_store_is_not_scored(cluster):
     store = Endpoint({})
     yard = cluster.start("--store", url(store))
 
-    def read_cold_file(fault):
+    def read_cold_file(fault, prefix="", timeout=None):
         with yard.create("base") as parent:
             parent.exec("head -c 40M /dev/urandom >/data")
             snapshot = parent.snapshot()
         box = cold_fork(yard, snapshot)
         store.fault = fault
-        return verdict(box.exec, "cat /data >/dev/null && echo read", timeout=8)
+        return verdict(box.exec, f"{prefix} cat /data >/dev/null && echo read", timeout=timeout)
 
-    control(read_cold_file(None), "read")
-    expect("at 20 Mbit/s", read_cold_file("slow"), "read", "excused")
+    control(read_cold_file(None, timeout=8), "read")
+    expect("at 20 Mbit/s", read_cold_file("slow", timeout=8), "read", "excused")
+    expect("under its own timeout", read_cold_file("slow", "timeout 8"), "read", "excused")
+    expect("under one that is far off", read_cold_file("slow", "timeout 1000"), "read")
 
 
 @pytest.mark.bug("CHK-9", "across an outage: NotFound", sometimes=True)

@@ -130,7 +130,6 @@ def test_short_stalls_add_up_to_an_excuse(cluster):
     expect("with four times the time that it needs", got, "", "excused")
 
 
-@pytest.mark.bug("KN-8", "beside four short jobs: CommandTimeout", sometimes=True)
 def test_a_long_job_is_not_starved_into_its_timeout(cluster):
     compute = ["python3", "-c", "import time\nwhile time.process_time() < 15: pass\nprint('done')"]
     cluster.on_two_cores()

@@ -1,0 +1,91 @@
+package sandbox
+
+import (
+	"context"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// A long job gives way to other sandboxes, and gets next to nothing if they want every core. That is our doing, so the time
+// is charged as a queue. And since that would neither stop its own timers nor let our deadline ever come, one that has had
+// under half of what it wanted, and of what they had, has its weight back for a turn. See journal/bug-short-stalls.md.
+
+const (
+	longJobInterval = 500 * time.Millisecond
+	longJobTurn     = 10 * time.Second
+)
+
+// A longJob is as it was at the last look.
+type longJob struct {
+	cpu time.Duration
+	// wanted is how many cores it could use.
+	wanted   int
+	turnEnds time.Time
+}
+
+func (rt *Runtime) watchLongJobs(ctx context.Context) {
+	var jobs map[*run]longJob
+	var allCPU time.Duration
+	ticker := time.NewTicker(longJobInterval)
+	defer ticker.Stop()
+	for last := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		elapsed, before := time.Since(last), jobs
+		last, jobs = time.Now(), map[*run]longJob{}
+		others := -allCPU
+		allCPU = time.Duration(rt.cfg.Ceiling.CPUMicros()) * time.Microsecond
+		others += allCPU
+		owners := map[*run]*Sandbox{}
+		for _, s := range rt.list() {
+			r := s.current()
+			if r == nil || r.jail.Priority() != jail.Background {
+				continue
+			}
+			was, known := before[r]
+			job := longJob{
+				cpu:    time.Duration(r.jail.Cgroup().CPUMicros()) * time.Microsecond,
+				wanted: r.runnable(min(int(s.limits.Cpus), runtime.NumCPU())), turnEnds: was.turnEnds,
+			}
+			if jobs[r] = job; known {
+				others -= job.cpu - was.cpu
+				owners[r] = s
+			}
+		}
+		for r, s := range owners {
+			was, job := before[r], jobs[r]
+			wanted := time.Duration(min(was.wanted, job.wanted))
+			if wanted == 0 || last.Add(-elapsed).Before(job.turnEnds) {
+				continue
+			}
+			// Sharing cores with other long jobs, or with its own threads, is no loss.
+			used := job.cpu - was.cpu
+			s.stalls.Charge(stall.Queue, min(wanted*elapsed-used, others)/wanted)
+			if used < min(wanted*elapsed, others)/2 {
+				job.turnEnds = last.Add(longJobTurn)
+				jobs[r] = job
+				go func() { time.AfterFunc(longJobTurn, r.jail.Spare()) }() // which may wait for a thaw
+			}
+		}
+	}
+}
+
+// runnable counts the threads that want a core, up to most.
+func (r *run) runnable(most int) (count int) {
+	for _, thread := range r.jail.Cgroup().ThreadIDs() {
+		if status, _ := tracee.ReadFields(thread, "status"); strings.HasPrefix(status.Get("State"), "R") {
+			if count++; count >= most {
+				break
+			}
+		}
+	}
+	return count
+}

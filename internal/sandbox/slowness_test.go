@@ -1,0 +1,115 @@
+package sandbox
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+)
+
+func (b box) stalledSoFar(id string) *api.Stalled {
+	c := b.commands.find(id)
+	b.commands.mu.Lock()
+	defer b.commands.mu.Unlock()
+	if c.Exit != nil {
+		return c.Exit.Stalled
+	}
+	return c.stalled()
+}
+
+func TestASlowStoreInterruptsOnlyForATimerThatFallsDue(t *testing.T) {
+	y := newYard(t)
+	const python = `python3 -c 'import signal, sys; signal.signal(14, lambda *_: 0); signal.setitimer(0, %s); open("/ready", "w"); sys.stdin.read()'`
+	for name, test := range map[string]struct {
+		script      string
+		interrupted bool
+	}{
+		"NoTimer":          {">/ready; cat", false},
+		"AFarTimeout":      {"timeout 1000 sh -c '>/ready; cat'", false},
+		"AFarSleep":        {"sleep 1000 >/dev/null 2>&1 & >/ready; cat", false},
+		"AFarAlarm":        {fmt.Sprintf(python, "1000"), false},
+		"ATimeout":         {">/ready; while :; do timeout --foreground 2 cat && break; done", true},
+		"AnAlarm":          {fmt.Sprintf(python, "2, 2"), true},
+		"ASleep":           {"while sleep 2; do :; done >/dev/null 2>&1 & >/ready; cat", true},
+		"InAnotherSession": {"setsid sh -c 'while sleep 2; do :; done' >/dev/null 2>&1 & >/ready; cat", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := y.create(t, nil)
+			b.sh("while sleep 0.1; do :; done >/dev/null 2>&1 &") // its timers are not the command's
+			b.must(&api.ExecRequest{Target: key("k"), Script: test.script, KeepStdin: true, Background: true})
+			b.sh("until [ -e /ready ]; do sleep 0.02; done")
+			eventually(t, "the store has been slow for long enough", func() bool {
+				time.Sleep(outageInterval)
+				b.chargeSlowStore(outageInterval, nil)
+				stalled := b.stalledSoFar("k")
+				return stalled.Interrupted || !test.interrupted && stalled.StoreUs > 2e6
+			})
+			check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
+			exit := b.attach("k").exit
+			equal(t, exit.Code, 0)
+			equal(t, exit.Stalled.Interrupted, test.interrupted)
+		})
+	}
+}
+
+func TestShortSilencesOfTheFileServerAddUp(t *testing.T) {
+	y := newYard(t)
+	const lookups = `python3 -c 'import itertools, os
+open("/ready", "w")
+for i in itertools.count(): os.path.exists(f"/usr/lib/{os.getpid()}-{i}")'`
+	command, job, idle := y.create(t, nil), y.create(t, nil), y.create(t, nil)
+	command.must(&api.ExecRequest{Target: key("k"), Script: lookups, Background: true})
+	job.sh(lookups + " >/dev/null 2>&1 &")
+	for _, b := range []box{command, job} {
+		b.sh("until [ -e /ready ]; do sleep 0.02; done")
+	}
+	idle.leave("", "signal.pause()")
+	idle.settle()
+	for range 5 {
+		check(t, unix.Kill(y.env.ServerPID, unix.SIGSTOP))
+		time.Sleep(800 * time.Millisecond)
+		check(t, unix.Kill(y.env.ServerPID, unix.SIGCONT))
+		time.Sleep(30 * time.Millisecond)
+	}
+	if stalled := command.stalledSoFar("k"); !stalled.Interrupted || stalled.HostUs < 1e6 {
+		t.Errorf("got %v", stalled)
+	}
+	equal(t, job.nextIsInterrupted(), true)
+	equal(t, idle.nextIsInterrupted(), false)
+}
+
+func TestAStarvedLongJobIsChargedAndGetsATurn(t *testing.T) {
+	y := newYard(t)
+	var allowed, one unix.CPUSet
+	check(t, unix.SchedGetaffinity(0, &allowed))
+	for cpu := 0; one.Count() == 0; cpu++ {
+		if allowed.IsSet(cpu) {
+			one.Set(cpu)
+		}
+	}
+	spin := func() box {
+		b := y.create(t, nil)
+		b.must(&api.ExecRequest{Target: key("k"), Script: ">/ready; while :; do :; done", Background: true})
+		b.sh("until [ -e /ready ]; do sleep 0.02; done")
+		for thread := range b.current().threads() {
+			check(t, unix.SchedSetaffinity(thread, &one))
+		}
+		return b
+	}
+	long, other := spin(), spin()
+	long.SetPriority(jail.Background)
+	other.SetPriority(jail.Background)
+	time.Sleep(4 * longJobInterval)
+	if queued := long.stalledSoFar("k").QueueUs; queued > 4e5 {
+		t.Errorf("beside another long job it was charged %d us", queued)
+	}
+	other.SetPriority(jail.Normal)
+	eventually(t, "it has been charged", func() bool { return long.stalledSoFar("k").QueueUs > 0 })
+	eventually(t, "it has its weight back", func() bool { return !givesWay(long) })
+	equal(t, long.stalledSoFar("k").Interrupted, false)
+}
