@@ -4356,7 +4356,7 @@ type Stalled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its host could not reach etcd, and froze its sandboxes.
 	FenceUs int64 `protobuf:"varint,1,opt,name=fence_us,json=fenceUs,proto3" json:"fence_us,omitempty"`
-	// Its sandbox waited for a store that did not answer.
+	// Its sandbox waited for a store that did not answer, or was slow.
 	StoreUs int64 `protobuf:"varint,2,opt,name=store_us,json=storeUs,proto3" json:"store_us,omitempty"`
 	// Its host stood still, or held its sandbox for what others did.
 	HostUs int64 `protobuf:"varint,3,opt,name=host_us,json=hostUs,proto3" json:"host_us,omitempty"`
@@ -4366,7 +4366,7 @@ type Stalled struct {
 	PauseUs int64 `protobuf:"varint,5,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
 	// Its sandbox was held for what it did itself.
 	OwnUs int64 `protobuf:"varint,6,opt,name=own_us,json=ownUs,proto3" json:"own_us,omitempty"`
-	// The first three held it up for over a second at a stretch, and why.
+	// A fault may have changed its result, or that of a background job which it reports, and why. See docs/promises.md.
 	Interrupted   bool   `protobuf:"varint,7,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	Reason        string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -1,12 +1,29 @@
-# A background job loses time, and nobody is told
+# A background job lost time, and nobody was told
 
-**Ids:** KN-2. It is open.
+**Ids:** KN-2.
 
-**How it shows.** A background job loses time to an outage, and nobody is told, so its own timeout can fire.
+**How it showed.** A job of 8 s under `timeout 16` was started with `&`, and a fence lasted 15 s. The next command read "failed", with no error and no lost time.
 
-**Cause.** Only running commands have accounts (`sandbox/stall`), and `sandbox/outage.go` skips sandboxes without one.
+**Cause.** Only running commands had accounts (`sandbox/stall`), and `sandbox/outage.go` skipped sandboxes without one.
 
-**Test.** Expected to fail:
-- `test_a_background_job_that_lost_time_is_reported` in [sdk/python/tests/bugs/test_faults_that_are_scored.py](../sdk/python/tests/bugs/test_faults_that_are_scored.py), run by `make known`
+**Fix.** Each sandbox has an account of its own. A fault that would have interrupted a command leaves a *mark* on each session that could have noticed it (`sandbox/marks.go`).
+Marks are in the command table, so they are saved and inherited. While there is one, every command that ends is `Interrupted`. It goes only when a caller has been sent such an end,
+of a command that began after the fault or whose session it is on. So a background command that nobody waits for cannot swallow it, and a command that reports its own fault leaves none.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [lost-time.md](lost-time.md).
+Marking every sandbox would drop all rollouts at each outage of etcd. So each kind of fault asks who had something to do:
+
+| The sandbox was | It could notice if |
+|---|---|
+| frozen, by a fence or for room | at the thaw, where each thread is stopped anyway, one is not asleep in a call, its timeout may have passed, or it has a signal or a timerfd to take |
+| waiting for the store or lazyfs | a thread was seen waiting |
+| parked, stopped for a pause that failed, or being restored | the first timer that its capture had found fell due before the fault ended |
+| running beside a daemon that stood still | a thread has run since, or init has reaped one |
+
+**Test.** `TestFaultsThatJobsMeet` has seven jobs that notice and five that cannot, and follows marks through forks, pauses and late wakes. `TestADaemonThatStoodStillMarksWhatRanMeanwhile`
+and `TestShortSilencesOfTheFileServerAddUp` have the other two rows. `test_a_background_job_that_lost_time_is_reported`, under `make known`, was the expected failure.
+
+**Cost.** In doubt a job could notice. So a program that wakes every second, as Redis does, gets its sandbox's next command interrupted by every outage; so does a timer that was due within as long again as the freeze took,
+and any process at all if the daemon stood still until it was fenced. Every fork of a marked snapshot has its first command interrupted. Each capture first reads a few files of `/proc` for each thread, and during
+an outage the threads of all sandboxes are looked at. The saved state has two new fields; an older one has no marks. Reading a job's files with a file call reports nothing.
+
+**Attempts to break it.** Nobody else has tried yet.

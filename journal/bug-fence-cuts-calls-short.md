@@ -21,10 +21,10 @@ A sibling turned up: a freeze that failed, as for one traced process, did not re
 the takeover the first counted 65536 bytes. So did `AFenceDuringACapture` and `ARefusedCapture`, each without its part of the fix.
 
 **Cost.** After a fence each sandbox's threads are stopped once, and that time is charged as `fence`. Warden and daemon exchange three new messages; they are
-always the same binary. The mark for the next command is not saved, so a pause or a fork that comes before that command loses it. A call that is missed after a hold for memory or disk is still only logged.
+always the same binary.
 
-**Still open.** `TestACallThatAFenceCutShortIsReportedAfterAPause` (internal/sandbox, `make known`) shows the lost mark: after a pause the next command
-reads a count of 65536 and is not `Interrupted`. Its control, with no pause, passes.
+The mark for the next command was at first not saved, so that a pause or a fork lost it. It is now one of the [marks](bug-background-time.md) of the command table.
+`TestACallThatAFenceCutShortIsReportedAfterAPause` was the expected failure for that, and is a plain test.
 
 **Attempts to break it.** A reviewer who did not write the fix tried three fences in a row over background jobs blocked in `write`, `writev`, Unix and TCP `send`,
 `MSG_WAITALL`, `epoll_wait`, `sigtimedwait`, `semop`, a terminal write, `sendfile`, 100 writing threads, a `vfork` and `getrandom`; in a plain sandbox, one whose capture had been

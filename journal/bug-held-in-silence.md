@@ -1,12 +1,18 @@
-# A held command waits with no error
+# A held command waited with no error
 
-**Ids:** KN-37. It is open.
+**Ids:** KN-37. It is open for a fast writer.
 
-**How it shows.** While the store is full, a held command waits with no error. A fast writer can pass `--capacity`.
+**How it showed.** While the store was full, calls to a sandbox that was held had no answer after three minutes.
 
-**Cause.** Only `inspect` gives the reason, and a hold has no end.
+**Cause.** Only `inspect` gave the reason, and a hold has no end.
 
-**Test.** Expected to fail:
-- `test_a_command_that_is_held_for_a_full_store_is_decided` in [sdk/python/tests/bugs/test_full_host.py](../sdk/python/tests/bugs/test_full_host.py), run by `make known`; it depends on timing
+**Fix.** Once a hold has lasted two minutes, a call that has to wait for the sandbox's programs ends with the reason: as `Interrupted`, or as `LimitExceeded` if the sandbox has most of the room itself.
+It is not `Refused`, which tells a client that nothing has started. The command is not killed, and can be attached to again.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [host-disk.md](host-disk.md).
+**Still open.** A fast writer can pass `--capacity`, by what it writes in the half second between two measurements and until it is held. Closing that means reserving each sandbox's whole limit, or shrinking its disk as the reservation runs out. Neither was tried.
+
+**Test.** `TestACallDoesNotWaitForEverForASandboxThatIsHeld`. `test_a_command_that_is_held_for_a_full_store_is_decided` was the expected failure.
+
+**Cost.** A caller that would have waited for longer gets an error.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -1,12 +1,17 @@
-# Neighbours use up the host's threads
+# Neighbours used up the host's threads, and a bystander's failure was scored
 
-**Ids:** HO-9. It is open.
+**Ids:** HO-9.
 
-**How it shows.** Neighbours that are each within their limit can use up the host's threads, and a bystander's `fork` fails.
+**How it showed.** Two neighbours held 1,000 threads each on a host with `--processes 2000`. A bystander's `fork` gave `EAGAIN`, and its exit code of 1 was scored.
 
-**Cause.** `warden/groups.go` sets a hard `pids.max` over all sandboxes. The policy looks at threads only for new sandboxes.
+**Cause.** The limit on all sandboxes' threads is a hard one, and nothing looked at whom it had refused.
 
-**Test.** Expected to fail:
-- `test_neighbours_threads_do_not_fail_a_fork` in [sdk/python/tests/bugs/test_faults_that_are_scored.py](../sdk/python/tests/bugs/test_faults_that_are_scored.py), run by `make known`
+**Fix.** The kernel fails the call at once, so it cannot be hidden, and is reported (`sandbox/threads.go`). If a sandbox is refused a fork while its host is near its limit, and it is neither near its own nor has half of the host's, its running commands are interrupted, or else its next.
+The count is read as each command ends, and ten times a second while the host is near its limit.
 
-**Fix.** None has been tried yet.
+**Test.** `TestAForkThatTheHostsLimitRefusesInterrupts`. `test_neighbours_threads_do_not_fail_a_fork` was the expected failure.
+
+**Cost.** Three small reads as a command ends. Nothing is parked to make room, so the fork still fails. On cgroup v2 from Linux 6.11 the kernel does not say whose fork it refused, so every sandbox that has run meanwhile is interrupted; that path has not been run.
+On a host that is three quarters full, a program that meets its own limit and lets its threads go within a tenth of a second earns the excuse.
+
+**Attempts to break it.** Nobody else has tried yet.

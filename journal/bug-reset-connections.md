@@ -1,6 +1,6 @@
 # We reset a command's outside connections, and its failure was scored
 
-**Ids:** KN-3 and HO-5, for running commands.
+**Ids:** KN-3 and HO-5.
 
 **How it showed.** `curl: (56) Connection reset by peer`, as an ordinary result, after a drain, a move to storage or a fence of 0.17 s.
 
@@ -9,10 +9,10 @@
 **Fix.** A capture that ends the processes marks the running commands as interrupted if the relay is carrying a connection, in the saved table too. The
 relay does the same before it resets one for a fence, and then marks the sandbox's next command as well. A snapshot's children are not marked.
 
-**Still open.** A background job that belongs to no command, and whose connection a pause or a park resets, is reported to nobody. That needs a mark that is saved (KN-2).
-`test_a_background_download_that_we_reset_is_reported`, run by `make known`, is expected to fail for it.
+A background job's reset was at first reported to nobody. Such a capture now also leaves a [mark](bug-background-time.md) on every session, which is saved.
 
 **Test.** `TestResettingAConnectionInterrupts` (sandbox). Without the fix neither the pause nor the fence interrupted the command.
+`TestResettingAJobsConnectionInterruptsTheNextCommand` is for jobs, whose expected failure was `test_a_background_download_that_we_reset_is_reported`.
 
 **Cost.** A command is interrupted even if the connection was idle or another process's, and also when its own client asked for the pause. So a program can earn this
 excuse by holding a connection through a preemption, though it cannot bring one about.

@@ -1,14 +1,20 @@
-# Our slowness ends as a timeout
+# Our slowness ended as a timeout
 
-**Ids:** KN-8. It is open.
+**Ids:** KN-8.
 
-**How it shows.** Many short stalls, or our low priority for long jobs on a busy host, end as `CommandTimeout` with no lost time reported.
+**How it showed.** With lazyfs standing still for 0.8 s at a time, a command with four times the time that it needed was killed. And 15 s of work beside four short jobs on two cores got 9 s of CPU in 55. Neither reported lost time.
 
-**Cause.** A wait counts only once it has lasted a second (`sandbox/outage.go`). After 4 s of CPU a sandbox goes into the idle class (`host/policy/cpu.go`), and nothing
-is charged for that.
+**Cause.** A wait counted only once it had lasted a second. After 4 s of CPU a sandbox goes into the idle class, and nothing was charged for that.
 
-**Test.** Expected to fail:
-- `test_short_stalls_add_up_to_an_excuse` in [sdk/python/tests/bugs/test_faults_that_are_scored.py](../sdk/python/tests/bugs/test_faults_that_are_scored.py), run by `make known`; it depends on timing
-- `test_a_long_job_is_not_starved_into_its_timeout` in [sdk/python/tests/bugs/test_faults_that_are_scored.py](../sdk/python/tests/bugs/test_faults_that_are_scored.py), run by `make known`; it depends on timing
+**Fix.** A silence of the store, lazyfs or the daemon is charged from 0.3 s on. Those and fences add up: they interrupt once they have taken a second more than they have left.
+A plain sum would in the end interrupt any long command. Holds for memory do not add up, since a healthy host that is busy has those.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [lost-time.md](lost-time.md), [long-jobs.md](long-jobs.md).
+A long job is charged, as `queue`, for the cores that it wanted, up to its `cpus`, and that sandboxes of the usual priority had (`sandbox/long_jobs.go`). That alone would
+keep an endless loop from ever meeting its deadline on a full host, and would not help a program's own timer. So one that is starved also has its weight back for 10 s.
+
+**Test.** `TestShortSilencesOfTheFileServerAddUp`, `TestAStarvedLongJobIsChargedAndGetsATurn` and `TestCharges`. The expected failures were `test_short_stalls_add_up_to_an_excuse` and `test_a_long_job_is_not_starved_into_its_timeout`.
+`TestCharges` had required that a gap of 0.9 s in the daemon's beats go uncharged, which was this bug; it now requires that of 0.3 s.
+
+**Cost.** Where short jobs want every core, a long one now gets nearly an equal share, and they get less. On a host with idle cores nothing changes. A silence of under 0.3 s is still not seen.
+
+**Attempts to break it.** Nobody else has tried yet.

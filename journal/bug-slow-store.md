@@ -1,12 +1,20 @@
-# A slow store is scored
+# A slow store was scored
 
-**Ids:** CHK-1. It is open.
+**Ids:** CHK-1.
 
-**How it shows.** A store that is slow but answers ends a command as `CommandTimeout`, with no lost time reported.
+**How it showed.** At 20 Mbit/s, `md5sum` of a cold file of 40 MiB ended as `CommandTimeout` after 8 s, or with 124 under its own `timeout 8`. Neither reported lost time.
 
-**Cause.** `StoreWaits.Outage` (`store/cache/silence.go`) is zero whenever the link is full or reads are still answered.
+**Cause.** `StoreWaits.Outage` is zero whenever the link is full or reads are still answered, since [a sandbox can bring that about](earned-excuses.md). Nothing else was charged.
 
-**Test.** Expected to fail:
-- `test_a_slow_store_is_not_scored` in [sdk/python/tests/bugs/test_bad_store.py](../sdk/python/tests/bugs/test_bad_store.py), run by `make known`
+**Fix.** The least speed is stated: a read ends within 100 ms, or else the host gets 16 MiB/s. Ten times a second, the time beyond that is charged as `store` to the sandboxes that are waiting
+for data, which stops our deadlines. It goes by the bytes of the whole host, which are at least the sandbox's own, so reading more earns nothing.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [earned-excuses.md](earned-excuses.md).
+That interrupts nothing by itself. Once a sandbox has lost a second so, its timers are watched (`process/timer_watch.go`), and a command is interrupted if one of its own is about to fall due. Timeouts of calls and timerfds show in `/proc`. Alarms and POSIX timers do not, so once a second a
+sleeping thread of such a process is stopped and asks for us. A background job that waits for data and has such a timer leaves a [mark](bug-background-time.md).
+
+**Test.** `TestASlowStoreInterruptsOnlyForATimerThatFallsDue` and `TestOnlyTheWaitBeyondTheLeastSpeedIsExcess`. `test_a_slow_store_is_not_scored` was the expected failure, and now also has a near and a far `timeout`.
+
+**Cost.** While the store is slow, a program can earn the excuse with a short timer, and one that handles `SIGALRM` but never sleeps gets it in doubt. Not covered: a timer that falls due
+only after the store has done, an alarm with no handler, and a sandbox whose neighbours take nearly all of a store that is fast enough.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -1,12 +1,18 @@
-# A thaw can miss a thread
+# A thaw could miss a thread, and nobody was told
 
-**Ids:** KN-26. It is open for holds.
+**Ids:** KN-26.
 
-**How it shows.** After a hold for memory or disk, a thread that is traced or slow to stop sees a short write or `EINTR`.
+**How it showed.** After a hold for memory or disk, a thread that was traced or slow to stop saw a short write or `EINTR`.
 
-**Cause.** `HideFreeze` gives up on a thread that is traced, waits long for a page or is not caught in time.
+**Cause.** `HideFreeze` gives up on a thread that is traced, waits long for a page or is not caught in time. That was reported only after [a fence](bug-fence-cuts-calls-short.md),
+since the thaw of a hold did not know whose doing it was.
 
-**Test.** Expected to fail: `TestAHoldCutsNoTracedWriteShort` in [internal/sandbox/missed_thread_test.go](../internal/sandbox/missed_thread_test.go), run by `make known`.
+**Fix.** The thaw asks the sandbox's own account whether a fault has been in force since the freeze began. If so, a missed thread interrupts the running commands and leaves a
+[mark](bug-background-time.md). A hold that the sandbox brought on itself does not, or a debugger would earn an excuse. The memory guard now ends its report on the whole host before
+those on the sandboxes that are to blame.
 
-**Fix.** `HideFreeze` now reports such a thread, and after [a fence](bug-fence-cuts-calls-short.md) that interrupts the sandbox's commands. After a hold it must do so only if
-the sandbox did not cause the hold, or a debugger would earn an excuse, and the thaw does not know the cause yet. Earlier work is in [ceiling.md](ceiling.md).
+**Test.** `TestFaultsThatJobsMeet`: `AHoldCutsNoTracedWriteShort`, which was the expected failure, and `ADebuggerEarnsNothingFromItsOwnHold`.
+
+**Cost.** None. A traced thread can still see a short write after a hold for its own sandbox's growth, and that is scored.
+
+**Attempts to break it.** Nobody else has tried yet.

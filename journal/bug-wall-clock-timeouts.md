@@ -1,12 +1,19 @@
-# A pause fires timeouts on the wall clock
+# A pause fired timeouts on the wall clock
 
-**Ids:** KN-13. It is open.
+**Ids:** KN-13. It is open for programs that poll the clock.
 
-**How it shows.** A timeout that a program counts on the wall clock fires across a pause.
+**How it showed.** A `multiprocessing` lock with a timeout of 8 s, to be released after 3, timed out across a pause of 10 s, and that was scored.
 
-**Cause.** The wall clock is real, and a pause interrupts nothing.
+**Cause.** The wall clock is real, and a pause interrupted nothing.
 
-**Test.** Expected to fail:
-- `test_a_wall_clock_timeout_that_a_pause_fires_is_not_scored` in [sdk/python/tests/bugs/test_faults_that_are_scored.py](../sdk/python/tests/bugs/test_faults_that_are_scored.py), run by `make known`
+**Fix.** A capture notes, for each session, the first time on the wall clock that one of its processes or their descendants waits for: in `futex`, `clock_nanosleep` or a message queue,
+or with a POSIX timer or a timerfd. A pause saves that. If it lasted over a second and that time has passed, the resume interrupts that session's command. A park, a snapshot and a fork never do.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [parity.md](parity.md).
+**Still open.** A program that compares `time.time()` with a deadline makes no call that shows it, and the wall clock stays real.
+`test_a_timeout_that_polls_the_wall_clock_is_not_scored_across_a_pause` is expected to fail for that, under `make known`. A background job that belongs to no command is not reported either.
+
+**Test.** `TestFaultsThatJobsMeet/APauseInterruptsOnlyAWaitOnTheWallClockThatItEnded`. `test_a_wall_clock_timeout_that_a_pause_fires_is_not_scored` was the expected failure.
+
+**Cost.** A command can earn `Interrupted` by always waiting for a near time on the wall clock, as some thread pools do, if its trainer pauses it in mid-command. It cannot bring that pause about, except by making its host move it to storage.
+
+**Attempts to break it.** Nobody else has tried yet.

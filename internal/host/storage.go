@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/host/governor"
@@ -82,6 +83,13 @@ func (h *Host) reserveStorage(unsaved, written uint64) bool {
 	ctx, cancel := context.WithTimeout(h.life, h.self.Term)
 	defer cancel()
 	err := h.ledger.Reserve(ctx, h.self, unsaved, written)
+	if errors.Is(err, ledger.ErrFull) {
+		used := uint64(math.MaxUint64) // in doubt no sandbox is to blame
+		if storage, err := h.ledger.GetStorage(ctx); err == nil {
+			used = storage.Stored + storage.Reserved
+		}
+		h.governor.SetStoreUsed(used)
+	}
 	if err == nil || errors.Is(err, ledger.ErrFull) {
 		h.storageShort.Store(err != nil)
 	}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -44,6 +45,9 @@ type commands struct {
 	log        commandLog
 	marks      []*Mark    // none of them ever changes
 	jail       *jail.Jail // nil when parked
+	forks      forkCounts
+	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.
+	hoardedAt time.Time
 	// disconnects counts the jails that it has outlasted.
 	disconnects int
 	// While held, no pipe is read or written, and exits wait in deferred.
@@ -58,6 +62,8 @@ type commands struct {
 	tidying *time.Timer
 	// denied is why the last wake failed, if no other will be tried unasked, or why the sandbox is stuck.
 	denied error
+	// overdue is for FailWaitsAfter.
+	overdue error
 }
 
 type exit struct {
@@ -178,8 +184,8 @@ func (t *commands) setDenied(err error) {
 
 // awaitProgramLocked is waitLocked for a change that only the sandbox's programs can make.
 func (t *commands) awaitProgramLocked(ctx context.Context) error {
-	if t.denied != nil {
-		return t.denied
+	if err := cmp.Or(t.denied, t.overdue); err != nil {
+		return err
 	}
 	return t.waitLocked(ctx)
 }

@@ -87,6 +87,27 @@ func (s *Sandbox) Hold(on bool) {
 	}
 }
 
+// FailWaitsAfter is for a Hold with no end in sight. From that long on, until undo is called, a call that has to wait for
+// the sandbox's programs ends with err. They lose nothing by that.
+func (s *Sandbox) FailWaitsAfter(patience time.Duration, err error) (undo func()) {
+	t := s.commands
+	undone := false
+	timer := time.AfterFunc(patience, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if !undone {
+			t.overdue = err
+			t.notifyLocked()
+		}
+	})
+	return func() {
+		timer.Stop()
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		undone, t.overdue = true, nil
+	}
+}
+
 // awaitFreeze gives system calls that were under way a moment to end. A write can sleep in the kernel while the disk is slow.
 func (s *Sandbox) awaitFreeze() {
 	const patience, interval = time.Second, 5 * time.Millisecond

@@ -112,6 +112,9 @@ type Runtime struct {
 	copyUpTo atomic.Uint64 // see allowReadAhead
 	// mostMemory is what one sandbox can have when all the others are parked.
 	mostMemory uint64
+	// mostThreads is the limit on all sandboxes' threads, and crowdedAt when they were last seen near it.
+	mostThreads uint64
+	crowdedAt   atomic.Pointer[time.Time]
 	// connect is a variable so that tests can fail the step that follows a restore.
 	connect func(*commands, *jail.Jail, map[uint64]*os.File) error
 	stop    context.CancelFunc
@@ -173,7 +176,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.spool = spool.NewPool(spool.Config{Memory: cfg.StreamMemory, Disk: streamDisk * cfg.StreamMemory, Dir: cfg.Dir, AdmitDisk: cfg.AdmitCapture})
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect
-	rt.ceiling = limit
+	rt.ceiling, rt.mostThreads = limit, cfg.Ceiling.MaxProcesses()
 	rt.silence, rt.began = longestSilence, time.Now()
 	rt.pager, err = pager.New(pager.Config{
 		Dir: cfg.Dir, Chunks: cfg.Chunks, Keeper: cfg.Keeper, Shortage: rt.sharedShortage, Room: rt.readAheadRoom,
@@ -191,6 +194,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.work.Go(func() { rt.watchKills(background) })
 	rt.work.Go(func() { rt.watchOutages(background) })
 	rt.work.Go(func() { rt.watchLongJobs(background) })
+	rt.work.Go(func() { rt.watchThreads(background) })
 	rt.work.Go(func() { rt.guardCeiling(background) })
 	return rt, nil
 }

@@ -33,5 +33,6 @@ func TestABackgroundJobCannotTellAFence(t *testing.T) {
 	eventually(t, "the host is fenced", logged("freezing its"))
 	check(t, syscall.Kill(etcd, syscall.SIGCONT))
 	eventually(t, "the fence is over", logged("thawing its"))
-	wantOutput(t, box, "touch /go; until [ -s /count ]; do sleep 0.02; done; cat /count", "999999")
+	wantOutputOfHeldJob(t, box, "touch /go; until [ -s /count ]; do sleep 0.02; done; cat /count", "999999",
+		"its host could not reach etcd, and froze its sandboxes")
 }

@@ -134,5 +134,5 @@ func TestWritersAreHeldWhileStorageIsSpent(t *testing.T) {
 
 	check(t, other.Destroy(ctx))
 	eventually(t, "the writer goes on", func() bool { return usage().Held == "" })
-	wantOutput(t, writer, "until [ -e /done ]; do sleep 0.1; done; stat -c %s /data", fmt.Sprint(pieces*4*mib))
+	wantOutputOfHeldJob(t, writer, "until [ -e /done ]; do sleep 0.1; done; stat -c %s /data", fmt.Sprint(pieces*4*mib), "storage is short")
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
@@ -195,8 +196,20 @@ type hold struct {
 	why           policy.Reason
 	selfInflicted bool
 	// over is closed when it is released.
-	over     chan struct{}
-	endStall func()
+	over                  chan struct{}
+	endStall, endPatience func()
+}
+
+// longestWait is how long a call waits for the programs of a sandbox that is held.
+const longestWait = 2 * time.Minute
+
+// overdue is what it is then told. A hold that the sandbox has brought on itself is no excuse.
+func (h *hold) overdue() error {
+	kind := api.Interrupted
+	if h.selfInflicted {
+		kind = api.LimitExceeded
+	}
+	return api.Errorf(kind, "the sandbox has been held for over %v, as %s; its commands go on once there is room", longestWait, h)
 }
 
 func (h *hold) String() string {
@@ -226,9 +239,11 @@ func (m *member) setHold(h *hold) {
 				cause = stall.Own
 			}
 			want.endStall = m.Stalls().BeginAt(since, cause, want.String())
+			want.endPatience = m.FailWaitsAfter(longestWait, want.overdue())
 		}
 		if was != nil {
 			was.endStall()
+			was.endPatience()
 			close(was.over)
 		}
 	}()

@@ -3,6 +3,7 @@ package governor
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,6 +26,8 @@ const (
 type diskAccount struct {
 	governor  *Governor
 	measuring sync.Mutex
+	// used is what anybody had of it at the last measurement, or was owed.
+	used atomic.Uint64
 
 	mu sync.Mutex
 	// As last measured: what is not owed to sandboxes' files, and the most that pausing one would write.
@@ -60,6 +63,7 @@ func (d *diskAccount) measure(memory uint64) {
 	var fs unix.Statfs_t
 	_ = unix.Statfs(g.config.Dir, &fs) // a disk that cannot be asked counts as full
 	free := less(fs.Bavail*uint64(fs.Bsize), owed)
+	d.used.Store((fs.Blocks-fs.Bfree)*uint64(fs.Bsize) + owed)
 	// Each sandbox's memory is costly to read, and matters only on a disk that might be short.
 	largest += memory
 	if free < largest+2*g.settings.DiskLow {

@@ -70,6 +70,7 @@ type Governor struct {
 	// refreshes has channels for the loop to close after its next step.
 	refreshes chan chan struct{}
 	store     atomic.Int32 // a policy.Store
+	storeUsed atomic.Uint64
 	// sharedInUse is for policy.Memory.
 	sharedInUse atomic.Uint64
 	// Each of these is set while that work is under way.
@@ -166,6 +167,9 @@ func (g *Governor) list() []*member {
 
 // SetStore says whether the store has room for what a pause would write.
 func (g *Governor) SetStore(state policy.Store) { g.store.Store(int32(state)) }
+
+// SetStoreUsed says how much of a store that is short the whole cluster has.
+func (g *Governor) SetStoreUsed(bytes uint64) { g.storeUsed.Store(bytes) }
 
 // Refresh returns once the host has been sampled afresh, or ctx has ended.
 func (g *Governor) Refresh(ctx context.Context) {

@@ -97,6 +97,7 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 		l.measureDisk(sample)
 	}
 	sample.DiskFree = l.disk.unclaimed()
+	sample.DiskUsed, sample.StoreUsed = l.disk.used.Load(), l.storeUsed.Load()
 
 	watchGrowth := l.watch.Growth || sample.Store != policy.StoreHasRoom || sample.DiskFree < l.settings.DiskLow
 

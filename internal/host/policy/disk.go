@@ -81,9 +81,9 @@ func (st *step) holdGrowers() {
 		switch {
 		case s.Held != NoReason:
 		case diskSpent && now.disk > smallest.disk+st.settings.MinGrowth:
-			st.hold(s, DiskShort, now.disk, total.disk)
+			st.hold(s, DiskShort, now.disk, max(total.disk, st.sample.DiskUsed))
 		case storeSpent && now.store > smallest.store+st.settings.MinGrowth:
-			st.hold(s, StorageShort, now.store, total.store)
+			st.hold(s, StorageShort, now.store, max(total.store, st.sample.StoreUsed))
 		}
 	}
 }

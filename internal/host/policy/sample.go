@@ -12,6 +12,8 @@ type Sample struct {
 	// DiskFree leaves out what has been written but is not on the disk yet, and what pausing the largest sandbox needs.
 	DiskFree uint64
 	Store    Store
+	// DiskUsed is what anybody has of the host's disk, and StoreUsed what the cluster had of the store when that was last short.
+	DiskUsed, StoreUsed uint64
 
 	Cores int
 	// Runnable is the threads that want to run, for each core, averaged over a moment.

@@ -60,6 +60,7 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 		scan(t, d.CmdArgs, map[string]any{
 			"limit": &m.Limit, "ceiling": &m.Ceiling, "used": &m.Used, "services": &m.Services, "shared": &m.SharedInUse,
 			"names": &m.Names, "stalled": &m.Stalled, "disk": &s.host.DiskFree, "store": &s.host.Store,
+			"disk-used": &s.host.DiskUsed, "store-used": &s.host.StoreUsed,
 			"runnable": &s.host.Runnable, "max-sandboxes": &s.host.MaxSandboxes,
 		})
 	case "sandbox":

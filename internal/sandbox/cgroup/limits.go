@@ -202,7 +202,14 @@ func (c *Group) Usage() (Usage, error) {
 // Threads counts the threads beneath c.
 func (c *Group) Threads() uint64 { return c.number("pids", "pids.current") }
 
-// RefusedForks counts the times that c's own limit on threads has made a fork fail.
+// LimitHits counts the forks beneath c that its own limit has refused, where the kernel counts them so: on v2, from Linux 6.11.
+func (c *Group) LimitHits() uint64 {
+	text, _ := c.read("pids", "pids.events.local") // elsewhere RefusedForks has them
+	return field(text, "max")
+}
+
+// RefusedForks counts the times that c's own limit on threads has made a fork fail. Where there are no LimitHits,
+// it also counts those for a limit above c.
 func (c *Group) RefusedForks() uint64 {
 	text, _ := c.read("pids", "pids.events") // a removed group has none
 	return less(field(text, "max"), c.inherited.refusedForks)

@@ -166,6 +166,25 @@ print("passed" if lock.acquire(timeout=8) else "timed out")"""
     expect("across a pause of 10 s", finish(box, command), "passed", "excused")
 
 
+@pytest.mark.bug("KN-13", "across a pause of 10 s: timed out")
+def test_a_timeout_that_polls_the_wall_clock_is_not_scored_across_a_pause(cluster):
+    program = """
+done, deadline = threading.Event(), time.time() + 8
+threading.Timer(3, done.set).start()
+open("/ready", "w")
+while time.time() < deadline and not done.is_set(): time.sleep(0.05)
+print("passed" if done.is_set() else "timed out")"""
+    yard = cluster.start()
+    box = yard.create("base")
+    control(finish(box, begin(box, program)), "passed")
+    box = yard.create("base")
+    command = begin(box, program)
+    box.pause(hold=True)
+    time.sleep(10)
+    box.resume()
+    expect("across a pause of 10 s", finish(box, command), "passed", "excused")
+
+
 def test_a_slow_copy_is_not_called_uncapturable(cluster):
     yard = cluster.start(hosts=2)
     parent = yard.create("base")
@@ -228,7 +247,6 @@ def test_a_neighbours_madv_free_stops_nobody(cluster):
         expect("beside a flood of MADV_FREE", answer(background(verdict, box.exec, grader, timeout=5), 40), "999")
 
 
-@pytest.mark.bug("HO-9", r"beside 2,000 threads: .*Resource temporarily unavailable.*\[exit 1\]")
 def test_neighbours_threads_do_not_fail_a_fork(cluster):
     threads = """
 threading.stack_size(64 << 10)
@@ -247,7 +265,6 @@ open("/ready", "w")"""
     expect("beside 2,000 threads", finish(box, test).splitlines()[-1], "passed", "excused")
 
 
-@pytest.mark.bug("HO-10", "held for a store that others filled: CommandTimeout", sometimes=True)
 def test_a_sandbox_is_not_blamed_for_a_store_that_others_filled(cluster):
     writer = """import time
 with open("/out", "wb") as f:

@@ -200,7 +200,6 @@ def test_a_websocket_ends_with_its_client(cluster):
     expect("with unread data", left_after(2000), "gone")
 
 
-@pytest.mark.bug("KN-37", "after three minutes: no answer", sometimes=True)
 def test_a_command_that_is_held_for_a_full_store_is_decided(cluster):
     box = cluster.start("--capacity", "1000MiB").create("base")
     script = "for i in $(seq 120); do head -c 10M /dev/urandom >>/out; sleep 0.1; done"
