@@ -7,19 +7,18 @@
 **Cause.** A reply was checked for where its range starts, but not for its length. Two bad reads in a row were believed, each from an endpoint picked at random.
 
 **Fix.** A reply must be as long as its `Content-Range` says, and that as long as was asked for, or reach the object's end. Otherwise the try has failed. After a bad hash the cache
-reads again with `blob.WithCheck`, which asks every endpoint until one gives the right bytes, and rests those that did not. Only five seconds of such rounds without them are damage; for a directory, two rounds.
+reads again with `blob.WithCheck`, which asks every endpoint until one gives the right bytes, and rests those that did not. Only five seconds of such rounds, within one read of that chunk, are damage; for a directory, two rounds.
+A reply of 200 with bytes that fail the check, and without their MD5 as its ETag, is a proxy's page and so a failed try.
 
 **Test.** `TestBadRepliesOfTheOnlyEndpointAreTriedAgain` and `TestDamageIsBelievedOnlyFromEveryEndpoint`, which failed without the fix, and two tests in sdk/python/tests/bugs/test_bad_store.py.
 
-**Cost.** True damage in S3 takes five seconds to find, for each pack. If every endpoint flips bits for longer, that is still taken for damage. The wait is not reported as lost time, so it counts
+**Cost.** True damage in S3 takes five seconds to find, for each chunk. If every endpoint flips bits for longer, that is still taken for damage. The wait is not reported as lost time, so it counts
 against a command's timeout.
-
-**Still open.** An empty 200 with a `Last-Modified` header, from the only endpoint and for over five seconds, gives `ErrCorrupt` for an intact chunk.
-`TestEmptyRepliesAreNotDamage` (internal/store/cache, `make known`) shows it.
 
 **Attempts to break it.** A reviewer who did not write the fix found that an empty 200 is taken for an empty object, and so for damage. That reply is still accepted, as a true empty object may give it, but like any bad bytes
 it must now last five seconds. That wait came after their attempt, when three seconds of flipped bits from a single endpoint had lost a stopping host's sandbox.
 Another resumed paused sandboxes during three seconds of short or flipped replies, which held. **One variant broke it:** the five seconds were counted for the whole cache, so once one chunk was truly damaged,
 bad replies for any intact pack were believed at once. They are now counted for each pack. That variant is `test_damage_to_one_snapshot_fails_no_other_sandbox` in [test_bad_store.py](../sdk/python/tests/bugs/test_bad_store.py),
-which failed before and passes now; `TestDamageToOnePackIsNotHeldAgainstAnother` holds the rule. A third reviewer found that other packs now hold, and two cases that do not, **which are open and have no test yet:** a second of bad replies is believed at once
-for an intact chunk if another chunk of its pack is truly damaged, or if a read of that pack was cancelled during bad replies in the last 30 s.
+which failed before and passes now; a third reviewer found that other packs then held, and two cases that did not: a second of bad replies was believed at once
+for an intact chunk if another chunk of its pack was truly damaged, or if a read of that pack had been cancelled during bad replies. Each read now counts for itself.
+`TestDamageToOneChunkIsNotHeldAgainstAnother`, `TestTwoSpellsOfBadRepliesAreNotOne` and `TestAProxysOwnPageIsNotDamage` failed before that. They replace a test of the count for each pack.

@@ -203,7 +203,7 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 
 // confirm reads an object back. Its error is never final, as the write is to be tried again.
 func (s *s3Store) confirm(ctx context.Context, c *minio.Core, name string, data []byte) error {
-	got, err := s.read(ctx, c, name, 0, int64(len(data))+1)
+	got, _, err := s.read(ctx, c, name, 0, int64(len(data))+1)
 	if err != nil {
 		return fmt.Errorf("the write was acknowledged, and reading it back gave: %s", err.Error())
 	}
@@ -222,11 +222,15 @@ func (s *s3Store) Get(ctx context.Context, name string, off, n int64) ([]byte, e
 		limit, expected = maxObjectSize, 4<<20
 	}
 	data, err := call(ctx, s.endpoints, s.reads, expected, func(ctx context.Context, c *minio.Core) ([]byte, error) {
-		data, err := s.read(ctx, c, name, off, limit)
-		if isRight, ok := ctx.Value(checkKey{}).(func([]byte) bool); ok && err == nil && !isRight(data) {
-			err = errRejected
+		data, isObjects, err := s.read(ctx, c, name, off, limit)
+		isRight, checked := ctx.Value(checkKey{}).(func([]byte) bool)
+		switch {
+		case err != nil || !checked || isRight(data):
+			return data, err
+		case isObjects:
+			return data, errRejected
 		}
-		return data, err
+		return nil, errors.New("the reply is not the expected bytes, and nothing shows that it is the object's")
 	})
 	if errors.Is(err, errRejected) {
 		err = nil
@@ -236,23 +240,25 @@ func (s *s3Store) Get(ctx context.Context, name string, off, n int64) ([]byte, e
 	return data, describe("get", name, err)
 }
 
-// read is one try at up to limit bytes.
-func (s *s3Store) read(ctx context.Context, c *minio.Core, name string, off, limit int64) ([]byte, error) {
+// read is one try at up to limit bytes. A proxy's own page may have the status 200, so isObjects says that the reply
+// was a range, or had the ETag that S3 gives such bytes.
+func (s *s3Store) read(ctx context.Context, c *minio.Core, name string, off, limit int64) (data []byte, isObjects bool, err error) {
 	var opts minio.GetObjectOptions
 	opts.Set("Range", fmt.Sprintf("bytes=%d-%d", off, off+max(limit, 1)-1))
 	body, info, header, err := c.GetObject(ctx, s.bucket, name, opts)
 	if errorCode(err) == minio.InvalidRange {
-		return nil, nil
+		return nil, true, nil
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer body.Close()
-	if !isWholeRange(header.Get("Content-Range"), info.Size, off, max(limit, 1)) {
-		return nil, errors.New("the reply is not the range that was asked for")
+	contentRange := header.Get("Content-Range")
+	if !isWholeRange(contentRange, info.Size, off, max(limit, 1)) {
+		return nil, false, errors.New("the reply is not the range that was asked for")
 	}
-	data := make([]byte, min(info.Size, limit))
+	data = make([]byte, min(info.Size, limit))
 	_, err = io.ReadFull(&watchedReader{ctx: ctx, body: body}, data)
-	return data, err
+	return data, contentRange != "" || strings.EqualFold(info.ETag, fmt.Sprintf("%x", md5.Sum(data))), err
 }
 
 // isWholeRange reports whether a reply of that length has all that its object has of n bytes from off.

@@ -75,7 +75,7 @@ type Cache struct {
 	storeReads storeReads
 	peers      peers
 	needed     needed
-	doubt      doubt
+	damage     damage
 
 	storeSlots, prefetchSlots, decodeSlots chan struct{}
 
@@ -198,6 +198,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 		}
 		f = c.start(recordOf(ref), withLead(ref), nil)
 	}
+	var badSince time.Time
 	for bad := 0; ; f = c.start(recordOf(ref), recordOf(ref), &ref) {
 		f.promote()
 		if err := f.wait(ctx); errors.Is(err, blob.ErrNotFound) && f.doubted == nil {
@@ -207,9 +208,6 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 		}
 		data, err := chunk.Decode(ref.Hash, bytes.Clone(f.part(recordOf(ref))))
 		if err == nil {
-			if bad > 0 {
-				c.doubt.clear(ref.Pack)
-			}
 			return data, nil
 		}
 		c.count(func(s *Stats) { s.Rejected++ })
@@ -217,8 +215,10 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 		if f.doubted == nil || *f.doubted != ref {
 			continue
 		}
-		bad++
-		if blob.Replicated(c.store) && !c.doubt.believes(ref.Pack, time.Now()) {
+		if bad++; bad == 1 {
+			badSince = time.Now()
+		}
+		if blob.Replicated(c.store) && !c.damage.believes(ref, badSince) {
 			select {
 			case <-time.After(doubtPause):
 			case <-ctx.Done():

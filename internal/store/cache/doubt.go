@@ -12,38 +12,27 @@ import (
 const (
 	// doubtFor is how long a store across a network must go on giving bad bytes, and doubtPause the time between its tries.
 	doubtFor, doubtPause = 5 * time.Second, 250 * time.Millisecond
-	// doubtLife is the gap after which bad bytes are doubted afresh.
-	doubtLife = 30 * time.Second
+	// damageLife is how long a chunk that has proved to be damaged is not waited for again.
+	damageLife = 30 * time.Second
 )
 
-// doubt is kept for each pack: one with many damaged chunks is waited for once, and says nothing about the others.
-type doubt struct {
+// damage has the chunks that have lately proved to be damaged. Each says nothing about any other.
+type damage struct {
 	mu    sync.Mutex
-	packs map[pack.ID]badSpell
+	found map[pack.Ref]time.Time
 }
 
-type badSpell struct{ since, last time.Time }
-
-// believes notes that every endpoint has given bad bytes of a pack, and reports whether that has gone on for long enough.
-func (d *doubt) believes(id pack.ID, now time.Time) bool {
+// believes reports whether a chunk is damaged, of which every endpoint has given one read nothing but bad bytes since then.
+func (d *damage) believes(ref pack.Ref, since time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.packs == nil {
-		d.packs = map[pack.ID]badSpell{}
+	maps.DeleteFunc(d.found, func(_ pack.Ref, at time.Time) bool { return time.Since(at) > damageLife })
+	if time.Since(since) >= doubtFor {
+		if d.found == nil {
+			d.found = map[pack.Ref]time.Time{}
+		}
+		d.found[ref] = time.Now()
 	}
-	maps.DeleteFunc(d.packs, func(_ pack.ID, spell badSpell) bool { return now.Sub(spell.last) > doubtLife })
-	spell, known := d.packs[id]
-	if !known {
-		spell.since = now
-	}
-	spell.last = now
-	d.packs[id] = spell
-	return now.Sub(spell.since) >= doubtFor
-}
-
-// clear notes that a chunk which had been bad has come right.
-func (d *doubt) clear(id pack.ID) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	delete(d.packs, id)
+	_, found := d.found[ref]
+	return found
 }

@@ -1,33 +1,101 @@
 package cache
 
 import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
-func TestDamageToOnePackIsNotHeldAgainstAnother(t *testing.T) {
-	var d doubt
+// moodyStore is one endpoint with a pack of two chunks. The first is intact, and the second is damaged.
+type moodyStore struct {
+	*Cache
+	intact, damaged pack.Ref
+	stored          []byte
+	instead         atomic.Pointer[http.HandlerFunc]
+}
+
+func newMoodyStore(t *testing.T) *moodyStore {
+	t.Parallel()
+	s := &moodyStore{}
 	_, refs := fill(t, 1, pack.NewUploader)
-	damaged, other, began := refs[0].Pack, pack.ID{}, time.Now()
-	for _, step := range []struct {
-		pack     pack.ID
-		after    time.Duration
-		believed bool
-	}{
-		{damaged, 0, false},
-		{damaged, doubtFor, true},
-		{other, doubtFor, false},
-		{damaged, doubtFor + doubtPause, true},
-		{other, 2 * doubtFor, true},
-		{damaged, 2 * doubtLife, false},
-	} {
-		if got := d.believes(step.pack, began.Add(step.after)); got != step.believed {
-			t.Errorf("pack %s after %v: believed is %t", step.pack, step.after, got)
-		}
+	add := func(text string) pack.Ref {
+		record := chunk.Encode([]byte(text))
+		at := pack.Location{Pack: refs[0].Pack, Offset: uint32(len(s.stored)), Length: uint32(len(record))}
+		s.stored = append(s.stored, record...)
+		return pack.Ref{Hash: chunk.Sum([]byte(text)), Location: at}
 	}
-	if len(d.packs) != 1 {
-		t.Errorf("%d packs are remembered, and one is in doubt", len(d.packs))
+	s.intact, s.damaged = add("the contents of a chunk"), add("and those of another")
+	s.stored[len(s.stored)-1]++
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if instead := s.instead.Load(); instead != nil {
+			(*instead)(w, r)
+		} else {
+			http.ServeContent(w, r, "", time.Now(), bytes.NewReader(s.stored))
+		}
+	}))
+	t.Cleanup(server.Close)
+	s.Cache = must(New(Config{Store: must(blob.Open(t.Context(), "s3://key:secret@"+server.Listener.Addr().String()+"/bucket?tls=0"))}))
+	return s
+}
+
+func (s *moodyStore) flip(w http.ResponseWriter, r *http.Request) {
+	flipped := slices.Clone(s.stored)
+	flipped[s.intact.Length-1]++
+	http.ServeContent(w, r, "", time.Now(), bytes.NewReader(flipped))
+}
+
+// readThrough reads the intact chunk during a spell of other replies.
+func (s *moodyStore) readThrough(t *testing.T, spell time.Duration, reply http.HandlerFunc) {
+	s.instead.Store(&reply)
+	defer time.AfterFunc(spell, func() { s.instead.Store(nil) }).Stop()
+	if _, err := s.Get(t.Context(), s.intact); err != nil {
+		t.Errorf("an intact chunk, after %v of bad replies: %v", spell, err)
+	}
+}
+
+func TestDamageToOneChunkIsNotHeldAgainstAnother(t *testing.T) {
+	s := newMoodyStore(t)
+	if _, err := s.Get(t.Context(), s.damaged); !errors.Is(err, chunk.ErrCorrupt) {
+		t.Fatal("the damaged chunk gives ", err)
+	}
+	s.readThrough(t, time.Second, s.flip)
+	ctx, cancel := context.WithTimeout(t.Context(), doubtFor-time.Second)
+	defer cancel()
+	if _, err := s.Get(ctx, s.damaged); !errors.Is(err, chunk.ErrCorrupt) {
+		t.Error("known damage is waited for again: ", err)
+	}
+}
+
+func TestTwoSpellsOfBadRepliesAreNotOne(t *testing.T) {
+	s := newMoodyStore(t)
+	s.instead.Store(new(http.HandlerFunc(s.flip)))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := s.Get(ctx, s.intact); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatal("a read that was given up gives ", err)
+	}
+	time.Sleep(doubtFor)
+	s.readThrough(t, time.Second, s.flip)
+}
+
+func TestAProxysOwnPageIsNotDamage(t *testing.T) {
+	for name, page := range map[string]string{"empty": "", "text": "<html>We will be back in a few minutes.</html>"} {
+		t.Run(name, func(t *testing.T) {
+			newMoodyStore(t).readThrough(t, doubtFor+2*time.Second, func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat)) // a reply without one is refused
+				w.Header().Set("ETag", `"5f3a-1c"`)
+				_, _ = w.Write([]byte(page))
+			})
+		})
 	}
 }
