@@ -1,12 +1,15 @@
-# A silent endpoint holds a call for a minute
+# A silent endpoint held a call for a minute
 
-**Ids:** PR-11, KN-40. It is open.
+**Ids:** PR-11, KN-40.
 
-**How it shows.** After an outage of the store, one silent endpoint holds a listing or an upload for a minute.
+**How it showed.** After an outage of the store, one silent endpoint held a listing or an upload for a minute.
 
-**Cause.** An outage doubles a call's timeout and spends its hedges (`blob/tries.go`). Only reads get a free second try.
+**Cause.** An outage doubled a call's timeout and spent all the hedges (`blob/tries.go`), so no second try began. One that did could go to the same endpoint.
 
-**Test.** Expected to fail:
-- `TestAfterAnOutageEveryCallPassesASilentEndpoint` in [internal/store/blob/silent_endpoint_test.go](../internal/store/blob/silent_endpoint_test.go), run by `make known`; it depends on timing
+**Fix.** A hedge that fails is refunded, and a second try avoids the endpoint that the first is waiting for.
 
-**Fix.** None has been tried yet.
+**Test.** `TestAHedgeIsLeftAfterAnOutage`, and over HTTP `TestAfterAnOutageEveryCallPassesASilentEndpoint`, which was an expected failure until the fix.
+
+**Cost.** During an outage a call keeps two tries going. `TestASlowDiskIsNotSentMuchTwice` still holds.
+
+**Attempts to break it.** Nobody else has tried yet.

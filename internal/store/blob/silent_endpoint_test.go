@@ -10,16 +10,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // A call waits out an outage, in which every request is cut after a second. Then three endpoints of four answer at
 // once. The one that is asked first accepts the request and says nothing, as if it had not found its disks again.
 func TestAfterAnOutageEveryCallPassesASilentEndpoint(t *testing.T) {
-	if knownbug.MayShow(t, "PR-11", `a (list|put) ended \S+ after an outage of 30s`) {
-		return
-	}
 	data := randomBytes(4 << 20)
 	calls := map[string]func(context.Context, Store) error{
 		"get":  func(ctx context.Context, s Store) error { _, err := s.Get(ctx, "x", 0, ToEnd); return err },

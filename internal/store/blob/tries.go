@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -33,7 +34,8 @@ const (
 
 	// A try is late at lateFactor times the recent mean. Each success earns a tenth of a hedge, so that hedging
 	// cannot add much to the load of a store that is slow for everybody. A large request pays the square of its
-	// size in units: its second try ends on the same disks, and a slow one would drown. A hedge that wins is free.
+	// size in units: its second try ends on the same disks, and a slow one would drown. A hedge that wins is free,
+	// and so is one that fails, or an outage would leave none for an endpoint that stays silent after it.
 	lateFactor  = 4
 	hedgeIncome = 0.1
 	maxHedges   = 64
@@ -51,15 +53,15 @@ type endpoints struct {
 	all []*endpoint
 }
 
-// pick returns an endpoint at random from those that have not refused, avoiding last and those at rest if it can.
+// pick returns an endpoint at random from those that are not ruled out, avoiding last and those at rest if it can.
 // One whose rest is over gets a single request, and rests on unless it answers.
-func (es *endpoints) pick(last *endpoint, refused map[*endpoint]bool) *endpoint {
+func (es *endpoints) pick(last *endpoint, ruledOut map[*endpoint]bool) *endpoint {
 	es.mu.Lock()
 	defer es.mu.Unlock()
 	now, fallback := time.Now(), last
 	for _, i := range rand.Perm(len(es.all)) {
 		switch e := es.all[i]; {
-		case e == last || refused[e]:
+		case e == last || ruledOut[e]:
 		case e.resting.IsZero():
 			return e
 		case e.resting.Before(now):
@@ -203,7 +205,11 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 			} else {
 				patient = a
 			}
-			last = es.pick(last, refused)
+			ruledOut := maps.Clone(refused)
+			for other := range running {
+				ruledOut[other.endpoint] = true
+			}
+			last = es.pick(last, ruledOut)
 			a.endpoint, running[a] = last, true
 			go func() {
 				ctx, cancel := untilSilent(ctx, limit, context.DeadlineExceeded)
@@ -246,6 +252,7 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 				}
 			} else {
 				failed[a.endpoint]++
+				p.spend(-a.paid)
 				es.judge(a.endpoint, false)
 				next.Reset(rand.N(backoff))
 				lastErr, timeout, backoff = a.err, min(2*timeout, maxTryTimeout), min(2*backoff, maxBackoff)
