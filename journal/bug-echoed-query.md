@@ -1,12 +1,15 @@
-# A list of names allows any address
+# A list of names allowed any address
 
-**Ids:** SEC-12, KN-44. It is open.
+**Ids:** SEC-12, KN-44.
 
-**How it shows.** With some resolvers, such as unbound, a sandbox that may reach only listed names can reach any public address.
+**How it showed.** With some resolvers, such as unbound, a sandbox that may reach only listed names could reach any public address.
 
-**Cause.** `lookUp` (`egress/dns.go`) forwards the sandbox's bytes, and `learn` takes the answers of any reply, even one that echoes the query with an error.
+**Cause.** `lookUp` (`egress/dns.go`) forwarded the sandbox's bytes, and `learn` took the answers of any reply, even one that echoed the query with an error.
 
-**Test.** Expected to fail:
-- `TestAnEchoedQueryAllowsNoAddress` in [internal/sandbox/egress/echoed_query_test.go](../internal/sandbox/egress/echoed_query_test.go), run by `make test`
+**Fix.** A query for a listed name is packed anew from its question, and only a successful reply to such a query is learnt from. A connection to the resolver over TCP ends when the network is narrowed to names.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [attack-review-2.md](attack-review-2.md).
+**Test.** `TestAnEchoedQueryAllowsNoAddress`, which was an expected failure until the fix, and `TestNarrowingToNamesEndsLookupsOverTCP`.
+
+**Cost.** A query for a listed name loses its EDNS options and its DNSSEC flags.
+
+**Attempts to break it.** Nobody else has tried yet.

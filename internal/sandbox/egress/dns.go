@@ -62,9 +62,15 @@ func (r *relay) lookUp(query []byte) []byte {
 	if answer, refused := refuseLookup(policy, query); refused {
 		return answer
 	}
+	question, isListed := questionAlone(policy, query)
+	if isListed {
+		query = question
+	}
 	for _, server := range r.resolvers() {
 		if answer, err := r.ask(server, query); err == nil {
-			r.known.learn(policy, answer)
+			if isListed {
+				r.known.learn(policy, answer)
+			}
 			return answer
 		}
 	}
@@ -87,9 +93,22 @@ func (r *relay) ask(server netip.AddrPort, query []byte) ([]byte, error) {
 	return answer[:n], err
 }
 
+// followLookups starts or ends anyLookup, as the policy says. The caller holds mu, or is alone.
+func (r *relay) followLookups(policy *Policy) {
+	if allowed := policy.allowsAnyLookup(); allowed && r.anyLookup == nil {
+		r.anyLookup, r.endLookups = context.WithCancel(r.life)
+	} else if !allowed && r.anyLookup != nil {
+		r.endLookups()
+		r.anyLookup = nil
+	}
+}
+
 // resolveTCP passes queries on unread, and so only where any name may be looked up.
 func (r *relay) resolveTCP(inner net.Conn) {
-	if !r.policy.Load().allowsAnyLookup() {
+	r.mu.Lock()
+	life := r.anyLookup
+	r.mu.Unlock()
+	if life == nil {
 		reset(inner)
 		return
 	}
@@ -101,8 +120,8 @@ func (r *relay) resolveTCP(inner net.Conn) {
 	r.start(func() {
 		defer uncount()
 		for _, server := range r.resolvers() {
-			if outer, err := r.dial(r.life, "tcp", server); err == nil {
-				r.join(r.life, inner, outer)
+			if outer, err := r.dial(life, "tcp", server); err == nil {
+				r.join(life, inner, outer)
 				return
 			}
 		}

@@ -6,14 +6,17 @@ import (
 	"testing"
 
 	"golang.org/x/net/dns/dnsmessage"
-
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // A sandbox puts an answer of its own into a query for an allowed name. A resolver that refuses such a query by sending
 // it back with FORMERR must not make that address allowed. Unbound is such a one.
 func TestAnEchoedQueryAllowsNoAddress(t *testing.T) {
-	server := resolverThatEchoes(t)
+	for _, status := range []dnsmessage.RCode{dnsmessage.RCodeFormatError, dnsmessage.RCodeSuccess} {
+		t.Run(status.String(), func(t *testing.T) { askWithAnAnswer(t, resolverThatEchoes(t, status)) })
+	}
+}
+
+func askWithAnAnswer(t *testing.T, server netip.AddrPort) {
 	chosen := netip.MustParseAddr("203.0.113.9") // nothing is sent there
 	question := dnsmessage.Question{Name: dnsmessage.MustNewName("allowed.test."), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}
 	for name, answers := range map[string][]dnsmessage.Resource{
@@ -24,9 +27,6 @@ func TestAnEchoedQueryAllowsNoAddress(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if answers != nil && knownbug.Shows(t, "SEC-12", `which the sandbox chose`) {
-				return
-			}
 			policy := &Policy{Names: []string{"allowed.test"}, Resolvers: []netip.AddrPort{server}}
 			r := &relay{life: t.Context(), network: NewNetwork(t.Context(), Config{Fenced: func() bool { return false }, Host: &Host{}})}
 			r.policy.Store(policy)
@@ -42,7 +42,7 @@ func TestAnEchoedQueryAllowsNoAddress(t *testing.T) {
 	}
 }
 
-func resolverThatEchoes(t *testing.T) netip.AddrPort {
+func resolverThatEchoes(t *testing.T, status dnsmessage.RCode) netip.AddrPort {
 	conn, err := net.ListenPacket("udp4", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -54,7 +54,7 @@ func resolverThatEchoes(t *testing.T) netip.AddrPort {
 			if err != nil {
 				return
 			}
-			buf[2], buf[3] = buf[2]|0x80, byte(dnsmessage.RCodeFormatError)
+			buf[2], buf[3] = buf[2]|0x80, byte(status)
 			_, _ = conn.WriteTo(buf[:n], from)
 		}
 	}()

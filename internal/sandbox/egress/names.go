@@ -43,7 +43,7 @@ func (k *knownNames) of(addr netip.Addr) []string {
 // learn notes the addresses in a resolver's answer, if it is for a name that the policy allows.
 func (k *knownNames) learn(policy *Policy, answer []byte) {
 	var message dnsmessage.Message
-	if len(policy.Names) == 0 || message.Unpack(answer) != nil {
+	if len(policy.Names) == 0 || message.Unpack(answer) != nil || !message.Response || message.RCode != dnsmessage.RCodeSuccess {
 		return
 	}
 	name := nameIn(&message)
@@ -75,15 +75,35 @@ func nameIn(message *dnsmessage.Message) string {
 	return strings.ToLower(strings.TrimSuffix(message.Questions[0].Name.String(), "."))
 }
 
+// questionAlone packs a query for a listed name anew. A resolver may send back what it was sent, so no other record
+// of the jail's may reach it. Only the size of answer that it takes is kept.
+func questionAlone(policy *Policy, query []byte) (_ []byte, isListed bool) {
+	var theirs dnsmessage.Message
+	if theirs.Unpack(query) != nil || !policy.allowsName(nameIn(&theirs)) {
+		return nil, false
+	}
+	ours := dnsmessage.Message{Header: dnsmessage.Header{ID: theirs.ID, RecursionDesired: theirs.RecursionDesired}, Questions: theirs.Questions}
+	for _, record := range theirs.Additionals {
+		if record.Header.Type == dnsmessage.TypeOPT {
+			size := dnsmessage.Resource{Body: &dnsmessage.OPTResource{}}
+			_ = size.Header.SetEDNS0(min(int(record.Header.Class), maxDNSSize), dnsmessage.RCodeSuccess, false) // never fails
+			ours.Additionals = []dnsmessage.Resource{size}
+		}
+	}
+	packed, err := ours.Pack()
+	return packed, err == nil
+}
+
 // refuseLookup returns the answer to a query that the policy forbids, which is that the name does not exist.
 func refuseLookup(policy *Policy, query []byte) (answer []byte, refused bool) {
 	if policy.allowsAnyLookup() {
 		return nil, false
 	}
 	var message dnsmessage.Message
-	if message.Unpack(query) == nil && policy.allowsName(nameIn(&message)) {
+	if _, isListed := questionAlone(policy, query); isListed {
 		return nil, false
 	}
+	_ = message.Unpack(query)         // as much of it as can be read is sent back
 	answer, _ = (&dnsmessage.Message{ // a query that cannot be packed again gets an empty datagram
 		Header:    dnsmessage.Header{ID: message.ID, Response: true, RecursionAvailable: true, RCode: dnsmessage.RCodeNameError},
 		Questions: message.Questions,

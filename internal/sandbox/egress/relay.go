@@ -47,6 +47,7 @@ func (n *Network) SetPolicy(e Policy) (err error) {
 		r.policy.Store(&e)
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		r.followLookups(&e)
 		for ends, f := range r.flows {
 			if !e.permits(r.describe(ends.to)) {
 				f.cut()
@@ -66,6 +67,9 @@ type relay struct {
 
 	mu    sync.Mutex
 	flows map[ends]*flow
+	// anyLookup lasts while the policy lets any name be looked up, and is otherwise nil.
+	anyLookup  context.Context
+	endLookups context.CancelFunc
 }
 
 type ends struct{ from, to netip.AddrPort }
@@ -81,6 +85,7 @@ func startRelay(n *Network, e *Policy) (*relay, error) {
 	life, cancel := context.WithCancel(n.life)
 	r := &relay{network: n, life: life, flows: map[ends]*flow{}}
 	r.policy.Store(e)
+	r.followLookups(e)
 	var (
 		sockets             []io.Closer
 		connections, dnsTCP net.Listener
