@@ -795,8 +795,11 @@ type Startup struct {
 	HealthCheck      []string `protobuf:"bytes,3,rep,name=health_check,json=healthCheck,proto3" json:"health_check,omitempty"`
 	HealthTimeoutMs  uint32   `protobuf:"varint,4,opt,name=health_timeout_ms,json=healthTimeoutMs,proto3" json:"health_timeout_ms,omitempty"`
 	HealthPatienceMs uint32   `protobuf:"varint,5,opt,name=health_patience_ms,json=healthPatienceMs,proto3" json:"health_patience_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For builds that start from it: its SHELL, and whether it has ONBUILD instructions, which no build carries out.
+	Shell         []string `protobuf:"bytes,6,rep,name=shell,proto3" json:"shell,omitempty"`
+	HasOnBuild    bool     `protobuf:"varint,7,opt,name=has_on_build,json=hasOnBuild,proto3" json:"has_on_build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Startup) Reset() {
@@ -862,6 +865,20 @@ func (x *Startup) GetHealthPatienceMs() uint32 {
 		return x.HealthPatienceMs
 	}
 	return 0
+}
+
+func (x *Startup) GetShell() []string {
+	if x != nil {
+		return x.Shell
+	}
+	return nil
+}
+
+func (x *Startup) GetHasOnBuild() bool {
+	if x != nil {
+		return x.HasOnBuild
+	}
+	return false
 }
 
 type Sandbox struct {
@@ -4893,7 +4910,11 @@ type ReadFileRequest struct {
 	Path   string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Offset uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Zero means to the end.
-	Length        uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	Length uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	// To carry on after a cut: how many bytes the caller has from just before offset, and the checksum that came with the
+	// last of them. If the file now has others there, the call is Interrupted.
+	Received      uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
+	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4956,10 +4977,27 @@ func (x *ReadFileRequest) GetLength() uint64 {
 	return 0
 }
 
+func (x *ReadFileRequest) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
+func (x *ReadFileRequest) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 type ReadFileResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It may be empty, as a sign of life.
+	Data       []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The CRC-32 of all that the caller has now received.
+	Checksum      uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5004,6 +5042,13 @@ func (x *ReadFileResponse) GetData() []byte {
 func (x *ReadFileResponse) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReadFileResponse) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
 	}
 	return 0
 }
@@ -5619,7 +5664,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x16\n" +
 	"\x14_still_between_callsB\x12\n" +
-	"\x10_pause_on_expiry\"\xb8\x01\n" +
+	"\x10_pause_on_expiry\"\xf0\x01\n" +
 	"\aStartup\x12\x1e\n" +
 	"\n" +
 	"entrypoint\x18\x01 \x03(\tR\n" +
@@ -5627,7 +5672,10 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03cmd\x18\x02 \x03(\tR\x03cmd\x12!\n" +
 	"\fhealth_check\x18\x03 \x03(\tR\vhealthCheck\x12*\n" +
 	"\x11health_timeout_ms\x18\x04 \x01(\rR\x0fhealthTimeoutMs\x12,\n" +
-	"\x12health_patience_ms\x18\x05 \x01(\rR\x10healthPatienceMs\"\xcc\x04\n" +
+	"\x12health_patience_ms\x18\x05 \x01(\rR\x10healthPatienceMs\x12\x14\n" +
+	"\x05shell\x18\x06 \x03(\tR\x05shell\x12 \n" +
+	"\fhas_on_build\x18\a \x01(\bR\n" +
+	"hasOnBuild\"\xcc\x04\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.forkyard.v1.Sandbox.StateR\x05state\x12\x1e\n" +
@@ -6008,17 +6056,20 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bcommands\x18\x01 \x03(\v2\x18.forkyard.v1.CommandInfoR\bcommands\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\x82\x01\n" +
+	"generation\"\xba\x01\n" +
 	"\x0fReadFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x04R\x06length\"F\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x1a\n" +
+	"\breceived\x18\x05 \x01(\x04R\breceived\x12\x1a\n" +
+	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"b\n" +
 	"\x10ReadFileResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xc1\x02\n" +
+	"generation\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xc1\x02\n" +
 	"\x10WriteFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
