@@ -16,5 +16,6 @@ compared with their digests too. A registry's blobs were already checked as they
 **Attempts to break it.** A reviewer who did not write the fix tried 6,446 flipped or cut blobs, and cut archives. OCI layouts held, and empty, repeated, padded, linked, gzip and zstd layers import.
 The fix had refused sound layers with sha512 digests; that is mended (`TestALayerIsCheckedWithItsOwnAlgorithm`, which failed before).
 
-**Still open, with no test yet.** A docker archive's configuration is not compared with the digest in its file's name, so a damaged one is imported with no error. And most errors for damage have no kind,
-and so read as `Unavailable` where they should be `Invalid`.
+That reviewer also found that a docker archive's configuration was not compared with the digest in its file's name, and that most damage read as `Unavailable`. Both are mended.
+The test for them, `TestADamagedArchiveIsInvalid`, found one more: a host stored a compressed root file system as soon as its tar ended, before the sender had come to gzip's checksum.
+It now reads to the end of the stream. Four of that test's five cases failed before.

@@ -1,15 +1,17 @@
-# Imports differ from their images
+# Imports differed from their images
 
-**Ids:** RS-8. It is open.
+**Ids:** RS-8.
 
-**How it shows.** An import drops ACLs, takes the first of several images, and mishandles device nodes and large attributes.
+**How it showed.** An import dropped ACLs, took the first of several images, left a file in place that a device node had replaced, failed on a hard link to one, and took attributes that made their file unwritable.
 
-**Cause.** `image/oci.go` takes the first manifest that fits, and passes over devices. `image/import.go` drops `system.posix_acl_*`, and allows attributes that the upper
-layer cannot hold.
+**Cause.** `image/oci.go` took the first manifest that fitted, and passed over devices. `image/import.go` dropped `system.posix_acl_*`, and allowed attributes that the upper layer cannot hold.
 
-**Test.** Expected to fail:
-- `test_a_layout_of_two_images_is_refused` in [sdk/python/tests/bugs/test_imports.py](../sdk/python/tests/bugs/test_imports.py), run by `make test`
-- `test_an_acl_is_kept` in [sdk/python/tests/bugs/test_imports.py](../sdk/python/tests/bugs/test_imports.py), run by `make test`
-- `test_a_device_replaces_a_lower_file` in [sdk/python/tests/bugs/test_imports.py](../sdk/python/tests/bugs/test_imports.py), run by `make test`
+**Fix.** ACLs are kept, after the checks that the kernel would make. A device takes its name away, as do its links. A layout with several images for this platform is refused; variants, attestations and
+a second name for one image are not several. Over 3,500 bytes of attributes on a file are refused. Layers that were stored under the old rules are not used again.
 
-**Fix.** None has been tried yet.
+**Test.** `TestALayoutMustSayWhichImageIsMeant`, `TestADeviceTakesItsNameAway` and `TestAttributesAreKeptOrRefused` failed without the fix, as did three tests in
+[test_imports.py](../sdk/python/tests/bugs/test_imports.py).
+
+**Cost.** Such layouts and attributes are now `Invalid`. Each layer is fetched once more.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,8 +46,8 @@ const (
 // Later entries replace earlier ones. A global PAX header with the record
 // "FORKYARD.layer" starts a layer, whose whiteouts apply as in OCI images, and
 // "FORKYARD.workdir" names a directory to make if it is missing, as Docker does.
-// Device nodes are left out, as are all extended attributes but user.* and
-// file capabilities: overlayfs would obey some of the others.
+// Device nodes are left out, with whatever they replace. So are all extended attributes
+// but user.*, ACLs and file capabilities: overlayfs would obey some of the others.
 func Import(ctx context.Context, archive io.Reader, sink pack.Sink) (snapshot.Root, error) {
 	return ImportChained(ctx, archive, sink, nil, nil)
 }
@@ -137,6 +136,11 @@ func (in *importer) read(ctx context.Context, src *source) error {
 		case err == io.EOF && len(in.tree.root.children) == 0:
 			return invalid("holds no files")
 		case err == io.EOF:
+			// A sender that decompresses learns of damage only at its stream's end.
+			if _, err := io.Copy(io.Discard, src); err != nil {
+				return err
+			}
+			in.tree.root.dropDevices()
 			return in.tree.addMountPoints()
 		case err != nil:
 			return err
@@ -161,8 +165,6 @@ func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) erro
 			return err
 		}
 		return nil
-	case tar.TypeChar, tar.TypeBlock:
-		return nil
 	}
 	dir, name, err := in.tree.parentOf(h.Name, true)
 	switch {
@@ -180,8 +182,13 @@ func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) erro
 		return nil
 	}
 
-	file := &inode{Entry: attributes(h)}
+	file := &inode{}
+	if file.Entry, err = attributes(h); err != nil {
+		return err
+	}
 	switch h.Typeflag {
+	case tar.TypeChar, tar.TypeBlock:
+		file = device
 	case tar.TypeLink:
 		if file, err = in.tree.linkTarget(h.Linkname); err != nil {
 			return err
@@ -250,27 +257,4 @@ func (b checkedBody) Read(p []byte) (int, error) {
 		err = invalid("cannot be read: %v", err)
 	}
 	return n, err
-}
-
-// attributes returns what a header says of a file, but for its type.
-func attributes(h *tar.Header) snapshot.Entry {
-	id := func(id int) uint32 {
-		if id < 0 || id > maxID {
-			return nobody
-		}
-		return uint32(id)
-	}
-	at := time.Unix(min(max(h.ModTime.Unix(), 0), 1<<33), int64(h.ModTime.Nanosecond()))
-	e := snapshot.Entry{Mode: uint32(h.Mode & 0o7777), UID: id(h.Uid), GID: id(h.Gid), Mtime: at, Ctime: at, Atime: at}
-	for record, value := range h.PAXRecords {
-		key, ok := strings.CutPrefix(record, xattrRecord)
-		wanted := key == "security.capability" || strings.HasPrefix(key, "user.") && !strings.HasPrefix(key, "user.overlay.")
-		if ok && wanted && len(key) <= maxName && len(value) <= 64<<10 {
-			if e.Xattrs == nil {
-				e.Xattrs = map[string][]byte{}
-			}
-			e.Xattrs[strings.Clone(key)] = []byte(value)
-		}
-	}
-	return e
 }

@@ -10,10 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -80,7 +82,7 @@ func openLayout(dir string, stored Stored, done func()) (io.ReadCloser, *api.Spe
 	index, err := layout.ImageIndexFromPath(dir)
 	var img v1.Image
 	if err == nil {
-		img, err = pickImage(index, 4)
+		img, err = pickImage(index)
 	}
 	if err != nil {
 		done()
@@ -89,8 +91,35 @@ func openLayout(dir string, stored Stored, done func()) (io.ReadCloser, *api.Spe
 	return stackLayers(img, true, stored, done)
 }
 
-// pickImage returns the first image for this platform, at most depth indexes down.
-func pickImage(index v1.ImageIndex, depth int) (v1.Image, error) {
+// pickImage returns an index's one image for this platform. Of variants for newer processors it takes the first.
+func pickImage(index v1.ImageIndex) (v1.Image, error) {
+	found, err := listImages(index, 4)
+	if err != nil {
+		return nil, err
+	} else if len(found) == 0 {
+		return nil, errors.New("it holds no image for " + platform.String())
+	}
+	first := found[0]
+	for _, other := range found {
+		isVariant := first.Platform != nil && other.Platform != nil && first.Platform.Variant != other.Platform.Variant
+		if other.Digest != first.Digest && !isVariant {
+			return nil, errors.New("it holds several images for " + platform.String() + ": save one by itself")
+		}
+	}
+	img, err := first.index.Image(first.Digest)
+	if err != nil {
+		return nil, err
+	}
+	return img, checkDescription(img, first.Digest)
+}
+
+type listedImage struct {
+	v1.Descriptor
+	index v1.ImageIndex
+}
+
+// listImages returns the images for this platform, at most depth indexes down.
+func listImages(index v1.ImageIndex, depth int) (found []listedImage, _ error) {
 	manifest, err := index.IndexManifest()
 	if err != nil {
 		return nil, err
@@ -98,21 +127,22 @@ func pickImage(index v1.ImageIndex, depth int) (v1.Image, error) {
 	for _, entry := range manifest.Manifests {
 		switch {
 		case entry.Platform != nil && !entry.Platform.Satisfies(platform):
+		case entry.Annotations["io.containerd.manifest.subject"]+entry.Annotations["vnd.docker.reference.digest"] != "": // a statement about an image
 		case entry.MediaType.IsImage():
-			img, err := index.Image(entry.Digest)
-			if err != nil {
-				return nil, err
-			}
-			return img, checkDescription(img, entry.Digest)
+			found = append(found, listedImage{entry, index})
 		case entry.MediaType.IsIndex() && depth > 0:
 			child, err := index.ImageIndex(entry.Digest)
 			if err != nil {
 				return nil, err
 			}
-			return pickImage(child, depth-1)
+			more, err := listImages(child, depth-1)
+			if err != nil {
+				return nil, err
+			}
+			found = append(found, more...)
 		}
 	}
-	return nil, errors.New("it holds no image for " + platform.String())
+	return found, nil
 }
 
 // checkDescription compares an image's manifest and configuration with their digests, which a layout does not.
@@ -203,7 +233,10 @@ func copyLayers(w *tar.Writer, layers []v1.Layer, digests []v1.Hash, local bool,
 			hash = sha512.New()
 		}
 		if err := copyLayer(w, layers[i], hash); err != nil {
-			return fmt.Errorf("layer %d of %d: %w", i+1, len(layers), err)
+			if err = fmt.Errorf("layer %d of %d: %w", i+1, len(layers), err); local {
+				return unusable(err)
+			}
+			return err
 		}
 		proved = proved && digests[i].Hex == hex.EncodeToString(hash.Sum(nil))
 		if !proved && local {
@@ -222,6 +255,7 @@ func copyLayers(w *tar.Writer, layers []v1.Layer, digests []v1.Hash, local bool,
 // chainsOf returns the id of the chain that ends with each layer.
 func chainsOf(digests []v1.Hash) (chains []string) {
 	hash := sha256.New()
+	fmt.Fprintln(hash, "with ACLs") // what was made of the same layers under other rules is not taken
 	for _, digest := range digests {
 		fmt.Fprintln(hash, digest)
 		chains = append(chains, hex.EncodeToString(hash.Sum(nil)))
@@ -243,7 +277,7 @@ func copyLayer(w *tar.Writer, layer v1.Layer, hash io.Writer) error {
 	}
 	return eachEntry(open, func(h *tar.Header, body io.Reader) error {
 		switch h.Typeflag {
-		case tar.TypeXGlobalHeader, tar.TypeChar, tar.TypeBlock:
+		case tar.TypeXGlobalHeader:
 			return nil
 		case tar.TypeGNUSparse:
 			h.Typeflag = tar.TypeReg
@@ -268,7 +302,7 @@ func specOf(img v1.Image) (*api.Spec, error) {
 	}
 	spec := plainSpec()
 	spec.User, spec.Workdir = file.Config.User, file.Config.WorkingDir
-	spec.Startup = &api.Startup{Entrypoint: file.Config.Entrypoint, Cmd: file.Config.Cmd}
+	spec.Startup = &api.Startup{Entrypoint: file.Config.Entrypoint, Cmd: file.Config.Cmd, Shell: file.Config.Shell, HasOnBuild: len(file.Config.OnBuild) > 0}
 	if check := file.Config.Healthcheck; check != nil {
 		SetHealthCheck(spec.Startup, *check)
 	}
@@ -280,6 +314,21 @@ func specOf(img v1.Image) (*api.Spec, error) {
 	return spec, nil
 }
 
+// InShell returns the command that runs a script in an image's SHELL.
+func InShell(startup *api.Startup, script string) []string {
+	if len(startup.Shell) == 0 {
+		return []string{"/bin/sh", "-c", script}
+	}
+	return append(slices.Clone(startup.Shell), script)
+}
+
+// Env returns the variables that a build starts with: its base's, and a PATH if that has none.
+func Env(base *api.Spec) map[string]string {
+	env := plainSpec().Env
+	maps.Copy(env, base.GetEnv())
+	return env
+}
+
 // SetHealthCheck records a HEALTHCHECK, with Docker's defaults. HEALTHCHECK NONE removes one.
 func SetHealthCheck(startup *api.Startup, check v1.HealthConfig) {
 	startup.HealthCheck = nil
@@ -287,7 +336,7 @@ func SetHealthCheck(startup *api.Startup, check v1.HealthConfig) {
 	case len(check.Test) > 1 && check.Test[0] == "CMD":
 		startup.HealthCheck = check.Test[1:]
 	case len(check.Test) > 1 && check.Test[0] == "CMD-SHELL":
-		startup.HealthCheck = []string{"/bin/sh", "-c", check.Test[1]}
+		startup.HealthCheck = InShell(startup, check.Test[1])
 	}
 	const usual = 30 * time.Second
 	timeout := cmp.Or(check.Timeout, usual)

@@ -12,9 +12,11 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/google/go-containerregistry/pkg/authn"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 	"github.com/klauspost/compress/zstd"
 
@@ -34,6 +36,21 @@ func Open(ctx context.Context, source string, stored Stored) (io.ReadCloser, *ap
 		return nil, nil, err
 	case err != nil:
 		return Pull(ctx, source, nil, stored)
+	}
+	r, spec, err := openLocal(source, info, stored)
+	return r, spec, unusable(err)
+}
+
+// unusable gives its kind to a failure to read a local image, which trying again will not cure.
+func unusable(err error) error {
+	if err == nil || err == io.EOF {
+		return err
+	}
+	return api.Errorf(api.Invalid, "%v", err)
+}
+
+func openLocal(source string, info os.FileInfo, stored Stored) (io.ReadCloser, *api.Spec, error) {
+	switch {
 	case !info.IsDir() && strings.Contains(filepath.Base(source), dockerfile):
 		return nil, nil, fmt.Errorf("%s is a Dockerfile: `forkyard image build` builds one", source)
 	case !info.IsDir():
@@ -91,14 +108,40 @@ func openArchive(file string, stored Stored) (io.ReadCloser, *api.Spec, error) {
 		}
 		return openLayout(dir, stored, remove)
 	case isDocker && !isRoot:
-		img, err := tarball.Image(open, nil)
+		img, err := openDocker(open)
 		if err != nil {
 			return nil, nil, fmt.Errorf("reading %s as a docker archive: %w", file, err)
 		}
 		return stackLayers(img, true, stored, func() {})
 	}
 	r, err := open()
-	return r, plainSpec(), err
+	return localFile{r}, plainSpec(), err
+}
+
+type localFile struct{ io.ReadCloser }
+
+func (f localFile) Read(p []byte) (int, error) {
+	n, err := f.ReadCloser.Read(p)
+	return n, unusable(err)
+}
+
+var digestInName = regexp.MustCompile(`\b[0-9a-f]{64}\b`)
+
+// openDocker also compares the image's configuration with the digest that is its file's name.
+func openDocker(open tarball.Opener) (v1.Image, error) {
+	img, err := tarball.Image(open, nil)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := tarball.LoadManifest(open)
+	if err != nil {
+		return nil, err
+	}
+	digest, err := img.ConfigName()
+	if named := digestInName.FindString(path.Base(manifest[0].Config)); err == nil && named != "" && named != digest.Hex {
+		err = fmt.Errorf("its configuration, %s, is damaged", manifest[0].Config)
+	}
+	return img, err
 }
 
 // unpackLayout copies an archive's regular files, and nothing else, beneath dir.

@@ -36,6 +36,9 @@ type inode struct {
 	hiddenAt int // the last layer that hid what was lower in it
 }
 
+// device stands for every device node, so that it can replace a file and be linked to. It is never stored, or changed.
+var device = newInode(syscall.S_IFCHR)
+
 type child struct {
 	inode *inode
 	layer int // the last one to write it, or anything beneath it
@@ -175,7 +178,7 @@ func (t *tree) whiteout(dir *inode, name string) {
 
 // hideLower removes what lower layers have under dir.
 func (t *tree) hideLower(dir *inode) {
-	if dir.hiddenAt == t.layer {
+	if !dir.isDir() || dir.hiddenAt == t.layer {
 		return
 	}
 	dir.hiddenAt = t.layer
@@ -214,9 +217,19 @@ func (t *tree) addMountPoints() error {
 // write numbers the inodes in the order of their paths, so that equal images get equal digests, and stores the tree.
 func (t *tree) write(ctx context.Context, sink pack.Sink) (snapshot.Tree, error) {
 	next := uint64(firstInode)
+	t.root.dropDevices()
 	t.root.forgetNumbers()
 	t.root.number(&next)
 	return t.root.write(ctx, sink)
+}
+
+func (n *inode) dropDevices() {
+	for name, c := range n.children {
+		if c.inode == device {
+			delete(n.children, name)
+		}
+		c.inode.dropDevices()
+	}
 }
 
 func (n *inode) forgetNumbers() {
