@@ -1,17 +1,17 @@
-# Dockerfiles build to another image than Docker's
+# Dockerfiles built to another image than Docker's
 
-**Ids:** CL-11. It is open.
+**Ids:** CL-11.
 
-**How it shows.** A build ignores its base's `SHELL`, lets an inherited `ENV` beat an `ARG`, and has no `$PATH` on an image from `import_image`. Through E2B it expands
-variables wrongly.
+**How it showed.** A build ignored its base's `SHELL` and `ONBUILD`, let an inherited `ENV` beat an `ARG`, and had no `$PATH` on an image from `import_image`. Through E2B it expanded variables wrongly.
 
-**Cause.** `image/oci.go` ignores `Shell` and `OnBuild`. `scope` (`builder/stage.go`) prefers `ENV`. Python's `import_image` sets no `PATH`. `e2b/steps.go` has an
-expansion of its own.
+**Cause.** `image/oci.go` ignored `Shell` and `OnBuild`. `scope` (`builder/stage.go`) preferred `ENV`. Python's `import_image` sets no `PATH`. `e2b/steps.go` had an expansion of its own.
 
-**Test.** Expected to fail:
-- `test_a_build_uses_its_base_images_shell` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make test`
-- `test_an_arg_wins_over_an_inherited_env` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make test`
-- `test_an_imported_image_has_a_path_to_extend` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make test`
-- `test_e2b_expands_variables_as_docker_does` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make known`
+**Fix.** An image's `Startup` keeps its shell, which its health check uses too, and a base with `ONBUILD` is refused. The later of an `ARG` and an `ENV` wins in the steps. A build starts with a `PATH`.
+E2B's builds use the builder's lexer, on the variables from before the step.
 
-**Fix.** None has been tried yet.
+**Test.** Four tests in [test_clients.py](../sdk/python/tests/bugs/test_clients.py), which were expected failures until the fix, and `test_a_base_with_onbuild_is_refused_and_its_shell_is_used`.
+There was no Docker to compare with: the rules are from the source of BuildKit.
+
+**Cost.** `Startup` has two new fields, which an image that was imported earlier lacks. Through E2B, a `${` that is never closed now fails the build.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/image"
 )
 
 // A Request asks for a Dockerfile to be built.
@@ -44,7 +45,7 @@ type dockerBuild struct {
 	// globalArgs are the predefined arguments, and those declared before the first FROM.
 	globalArgs variables
 	built      map[int]*stage
-	// expanded counts against MaxExpanded, and held is the memory that the Dockerfile and its variables have taken.
+	// expanded counts against maxExpanded, and held is the memory that the Dockerfile and its variables have taken.
 	expanded int
 	held     usage
 }
@@ -226,6 +227,9 @@ func (d *dockerBuild) from(ctx context.Context, index int) (*stage, error) {
 	if err != nil {
 		return nil, err
 	}
+	if parent.startup.HasOnBuild {
+		return nil, unsupported("ONBUILD, which " + name + " has")
+	}
 	if err := d.hold(bytesPerVariable * (len(parent.env) + len(parent.args))); err != nil {
 		return nil, err
 	}
@@ -255,11 +259,10 @@ func (d *dockerBuild) stageOrImage(ctx context.Context, name string, index int) 
 	}
 	s := &stage{
 		build: d, layer: ImageLayer(base), limits: ImageLimits(base, nil),
-		env: variables{}, args: variables{}, shell: []string{"/bin/sh", "-c"},
+		env: image.Env(base.Spec), args: variables{},
 		user: base.Spec.GetUser(), workdir: base.Spec.GetWorkdir(),
 		startup: cmp.Or(base.Spec.GetStartup(), &api.Startup{}),
 	}
-	maps.Copy(s.env, base.Spec.GetEnv())
 	return s, d.hold(proto.Size(base))
 }
 

@@ -18,8 +18,8 @@ const (
 	maxText = 1 << 20
 	// maxWord bounds one word once its variables are replaced.
 	maxWord = 2 * maxText
-	// MaxExpanded bounds what variables add to all words of a build.
-	MaxExpanded = 8 << 20
+	// maxExpanded bounds what variables add to all words of a build.
+	maxExpanded = 8 << 20
 	// maxSubstitutions bounds those like ${A:-b}, into each of which BuildKit's lexer recurses.
 	maxSubstitutions = 4096
 
@@ -139,6 +139,25 @@ func (m *meteredScope) Get(name string) (string, bool) {
 
 // expandWith replaces the variables in a word.
 func (d *dockerBuild) expandWith(lex *shell.Lex, word string, scope variables) (string, error) {
+	expanded, err := expandWord(lex, word, scope, &d.expanded)
+	if err != nil {
+		return "", err
+	}
+	return expanded, d.hold(max(0, len(expanded)-len(word)))
+}
+
+// Expand replaces variables as a Dockerfile does, in text whose quotes and backslashes stand for themselves,
+// but for a backslash before a $. It adds to total, which counts against a limit for the whole build.
+func Expand(text string, env map[string]string, total *int) (string, error) {
+	if err := checkSize(text); err != nil {
+		return "", err
+	}
+	lex := shell.NewLex('\\')
+	lex.SkipProcessQuotes = true
+	return expandWord(lex, strings.NewReplacer(`\$`, `\$`, `\`, `\\`).Replace(text), env, total)
+}
+
+func expandWord(lex *shell.Lex, word string, scope variables, total *int) (string, error) {
 	metered := &meteredScope{variables: scope, size: len(word), replacements: map[string]int{}}
 	for _, found := range replaceAll.FindAllStringSubmatch(word, -1) {
 		if name, plain := found[1], found[3] != ""; !plain {
@@ -148,13 +167,12 @@ func (d *dockerBuild) expandWith(lex *shell.Lex, word string, scope variables) (
 		}
 	}
 	expanded, _, err := lex.ProcessWord(word, metered)
-	added := max(0, len(expanded)-len(word))
-	d.expanded += added
+	*total += max(0, len(expanded)-len(word))
 	switch {
-	case metered.size > maxWord || d.expanded > MaxExpanded:
-		return "", tooLarge("variables may expand to at most %d MiB in one word, and %d MiB in a build", maxWord>>20, MaxExpanded>>20)
+	case metered.size > maxWord || *total > maxExpanded:
+		return "", tooLarge("variables may expand to at most %d MiB in one word, and %d MiB in a build", maxWord>>20, maxExpanded>>20)
 	case err != nil:
 		return "", invalid("%v", err)
 	}
-	return expanded, d.hold(added)
+	return expanded, nil
 }

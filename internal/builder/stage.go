@@ -32,16 +32,15 @@ type stage struct {
 	limits        *api.Limits
 
 	// These do not.
-	args  variables
-	shell []string
+	args variables // those that no later ENV has set
 	// hasOwnCmd is false while cmd is inherited. ENTRYPOINT drops an inherited one.
 	hasOwnCmd bool
 }
 
-// scope returns the variables that an instruction sees. ENV overrules ARG.
+// scope returns the variables that an instruction sees. Of an ENV and an ARG, the later wins.
 func (s *stage) scope() variables {
-	all := maps.Clone(s.args)
-	maps.Copy(all, s.env)
+	all := maps.Clone(s.env)
+	maps.Copy(all, s.args)
 	return all
 }
 
@@ -76,11 +75,12 @@ func (s *stage) apply(ctx context.Context, command instructions.Command) error {
 	case *instructions.EnvCommand:
 		for _, pair := range c.Env {
 			s.env[pair.Key] = pair.Value
+			delete(s.args, pair.Key)
 		}
 	case *instructions.UserCommand:
 		s.user = c.User
 	case *instructions.ShellCommand:
-		s.shell = c.Shell
+		s.startup.Shell = c.Shell
 	case *instructions.CmdCommand:
 		s.startup.Cmd = s.argv(c.ShellDependantCmdLine)
 		s.hasOwnCmd = true
@@ -126,7 +126,7 @@ func (s *stage) argv(line instructions.ShellDependantCmdLine) []string {
 	if !line.PrependShell {
 		return line.CmdLine
 	}
-	return append(slices.Clone(s.shell), strings.Join(line.CmdLine, " "))
+	return image.InShell(s.startup, strings.Join(line.CmdLine, " "))
 }
 
 // step adds a layer.

@@ -8,13 +8,13 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/builder"
+	"github.com/forkyard/forkyard/internal/image"
 )
 
 type step struct {
@@ -59,11 +59,10 @@ func (b *build) shell(script, user string) *api.ExecRequest {
 	return &api.ExecRequest{Script: script, User: user, Workdir: b.spec.Workdir, Env: b.variables()}
 }
 
-// variables returns the environment of a step. ENV overrules ARG.
+// variables returns the environment of a step. Of an ENV and an ARG, the later wins.
 func (b *build) variables() map[string]string {
-	all := map[string]string{}
+	all := maps.Clone(b.spec.Env)
 	maps.Copy(all, b.args)
-	maps.Copy(all, b.spec.Env)
 	return all
 }
 
@@ -105,10 +104,9 @@ func (b *build) prepare(ctx context.Context, base *api.Image) error {
 	b.noCache = b.recipe.Force
 	b.args = map[string]string{}
 	b.spec = &api.Spec{
-		Env: map[string]string{}, User: cmp.Or(base.Spec.GetUser(), defaultUser), Workdir: base.Spec.GetWorkdir(),
+		Env: image.Env(base.Spec), User: cmp.Or(base.Spec.GetUser(), defaultUser), Workdir: base.Spec.GetWorkdir(),
 		Limits: builder.ImageLimits(base, &api.Limits{Cpus: b.request.CPUCount, MemoryMb: b.request.MemoryMB}),
 	}
-	maps.Copy(b.spec.Env, base.Spec.GetEnv())
 	return b.addUser(ctx, defaultUser)
 }
 
@@ -120,6 +118,7 @@ func (b *build) apply(ctx context.Context, s step) error {
 		who.home = "/root"
 	}
 	who.workdir = cmp.Or(b.spec.Workdir, who.home)
+	env := b.variables() // as they were before this step
 
 	switch strings.ToUpper(s.Type) {
 	case "RUN":
@@ -130,10 +129,11 @@ func (b *build) apply(ctx context.Context, s step) error {
 			into = b.args
 		}
 		for i := 0; i+1 < len(s.Args); i += 2 {
-			value, err := b.expand(s.Args[i+1])
+			value, err := b.expand(s.Args[i+1], env)
 			if err != nil {
 				return err
 			}
+			delete(b.args, s.Args[i])
 			into[s.Args[i]] = value
 		}
 		return nil
@@ -141,7 +141,7 @@ func (b *build) apply(ctx context.Context, s step) error {
 		b.spec.User = args[0]
 		return b.addUser(ctx, args[0])
 	case "WORKDIR":
-		dir, err := b.expand(args[0])
+		dir, err := b.expand(args[0], env)
 		if err != nil {
 			return err
 		}
@@ -152,7 +152,7 @@ func (b *build) apply(ctx context.Context, s step) error {
 		if !plainName.MatchString(s.FilesHash) {
 			return invalid("the step names no uploaded files")
 		}
-		to, err := b.expand(args[1])
+		to, err := b.expand(args[1], env)
 		if err != nil {
 			return err
 		}
@@ -184,18 +184,6 @@ func deliver(ctx context.Context, from, to *client.Sandbox) (err error) {
 	return to.Upload(ctx, archiveFile, archive, 0)
 }
 
-// expand replaces $NAME, ${NAME} and ${NAME:-default}, as a Dockerfile does.
-func (b *build) expand(text string) (string, error) {
-	env := b.variables()
-	text = os.Expand(text, func(name string) string {
-		name, fallback, _ := strings.Cut(name, ":-")
-		if b.expanded += len(env[name]); b.expanded > builder.MaxExpanded {
-			return ""
-		}
-		return cmp.Or(env[name], fallback)
-	})
-	if b.expanded > builder.MaxExpanded {
-		return "", api.Errorf(api.LimitExceeded, "variables may expand to at most %d MiB in a build", builder.MaxExpanded>>20)
-	}
-	return text, nil
+func (b *build) expand(text string, env map[string]string) (string, error) {
+	return builder.Expand(text, env, &b.expanded)
 }
