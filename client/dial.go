@@ -71,7 +71,9 @@ func (c *Conn) CloseWrite() error { return c.stream.CloseRequest() }
 // Close ends the connection, and any Read or Write under way.
 func (c *Conn) Close() error {
 	c.cancel()
-	return c.stream.CloseRequest()
+	err := c.stream.CloseRequest()
+	_ = c.stream.CloseResponse() // HTTP/2 does not see the cancellation while a Write waits for the other end to read
+	return err
 }
 
 func (c *Conn) LocalAddr() net.Addr              { return &net.TCPAddr{} }

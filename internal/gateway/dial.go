@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/gorilla/websocket"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -11,6 +12,8 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 )
+
+const probeEvery = 3 * time.Second
 
 // serveDial is Guest.Dial as a WebSocket, for clients that lack HTTP/2. The query may give a `generation`.
 //
@@ -42,6 +45,18 @@ func (g *Gateway) serveDial(w http.ResponseWriter, r *http.Request) {
 	go func() {
 		defer conn.Close()
 		passMessages(conn, socket)
+	}()
+	// While the sandbox neither reads nor writes, only a write shows that the client has gone. A pong asks for no answer,
+	// which could reach our closed socket and have it drop what it has yet to send.
+	go func() {
+		defer conn.Close()
+		for socket.WriteControl(websocket.PongMessage, nil, time.Time{}) == nil {
+			select {
+			case <-time.After(probeEvery):
+			case <-r.Context().Done():
+				return
+			}
+		}
 	}()
 
 	buffer := make([]byte, 32<<10)

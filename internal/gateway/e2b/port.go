@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/wire"
@@ -25,6 +26,22 @@ func (h *Handler) isPublic(ctx context.Context, id string) (bool, error) {
 		facts, err := h.facts(ctx, anyGeneration)
 		return err == nil && facts.public
 	})
+}
+
+const unreadLimit = 2 * time.Minute
+
+// impatientConn closes itself if the sandbox leaves a write unread for unreadLimit. While a write waits, nothing
+// reads from the client, and so nothing would show that it has gone.
+type impatientConn struct{ net.Conn }
+
+func (c impatientConn) Write(p []byte) (int, error) {
+	defer time.AfterFunc(unreadLimit, func() { _ = c.Close() }).Stop()
+	return c.Conn.Write(p)
+}
+
+// CloseWrite lets the proxy pass on the end of what an upgraded client sends.
+func (c impatientConn) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 }
 
 // proxy passes a request, or a WebSocket, to a port inside a sandbox.
@@ -69,7 +86,7 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 			if err != nil {
 				return nil, err
 			}
-			return conn, nil
+			return impatientConn{conn}, nil
 		}},
 		FlushInterval: -1,
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {

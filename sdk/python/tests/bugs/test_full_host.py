@@ -165,7 +165,6 @@ def test_siblings_page_tables_lose_no_sandbox(cluster):
     expect("of 16 siblings", ends(16) & {"SandboxLost", "no answer"}, set())
 
 
-@pytest.mark.bug("SEC-15", r"with unread data: \d+ of 16 are left")
 def test_a_websocket_ends_with_its_client(cluster):
     box = cluster.start().create("base")
     begin(box, 'server = socket.create_server(("127.0.0.1", 8000), backlog=64); midway()')
