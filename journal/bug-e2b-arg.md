@@ -9,4 +9,5 @@
 **Test.** Expected to fail:
 - `test_a_sample_cannot_read_an_arg` in [sdk/python/tests/frameworks/test_rewards.py](../sdk/python/tests/frameworks/test_rewards.py), run by `make known`
 
-**Fix.** None has been tried yet.
+**Fix.** None is possible here. With the pinned SDK, `Template.to_json` gives the same bytes for a Dockerfile with `ARG FLAG=hush` and for one with `ENV FLAG=hush`, and the template's name is only a hash of the text.
+Dropping every such variable would break the tasks that have an `ENV`, and so would refusing them. The type `forkyard` does not have this bug.

@@ -1,13 +1,21 @@
 # Through E2B, Harbor scores what it should not
 
-**Ids:** CL-13, KN-47. It is open.
+**Ids:** CL-13, KN-47. **Partly fixed.**
 
-**How it shows.** Through E2B, Harbor scores a task of several containers as 0, and our faults too unless it has `strict.yaml`. Timeouts under 2.5 s are not guarded.
+**How it showed.** Through E2B, Harbor scored our faults as 0 unless it had `strict.yaml`, or if its agent caught the exception. It scores a task of several containers as 0.
 
-**Cause.** The compose file never reaches us, and no exception of E2B's SDK is in Harbor's table.
+**Cause.** No exception of E2B's SDK is in Harbor's table, so it goes on to its verifier. The compose file never reaches us.
 
-**Test.** Expected to fail:
-- `test_a_task_of_several_containers_is_not_scored_as_failed` in [sdk/python/tests/frameworks/test_rewards.py](../sdk/python/tests/frameworks/test_rewards.py), run by `make known`
-- `test_a_fault_is_not_scored_through_e2b` in [sdk/python/tests/frameworks/test_rewards.py](../sdk/python/tests/frameworks/test_rewards.py), run by `make known`; it depends on timing
+**Fix.** A fault sticks. When a call to a sandbox of one of Harbor's templates ends in `Interrupted`, `Unavailable`, `Refused` or `Corrupt`, the gateway destroys the sandbox before it answers. The verifier cannot run, and there is no reward.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [providers.md](providers.md).
+**Test.** `test_a_host_that_stands_still_is_not_scored` through E2B without `strict.yaml`, and `test_a_fault_is_not_scored_through_e2b`, which was an expected failure until the fix.
+
+**Cost.** A trial that might have got over a fault is lost, with its sandbox.
+
+**Still open.** Both have expected failures in [test_rewards.py](../sdk/python/tests/frameworks/test_rewards.py).
+- **Several containers cannot be told apart.** Harbor sends the steps of the main Dockerfile, the files that those copy, and a hash of the task's directory. Nothing in them says that it has a compose file. The only
+  other cure is to refuse all of Harbor's templates.
+- **Harbor's own timeout after a pause.** It passes in the trainer, between calls, and the next calls are the verifier's, as after an agent that has finished. We would have to end every trial that is ever paused.
+  A command's timeout of under 2.5 s is not guarded either, and a fault that keeps a call from every gateway is not seen.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -26,12 +26,16 @@ type guestFacts struct {
 	token  atomic.Pointer[string]
 	spec   *api.Spec
 	public bool
+	// isTrial says that Harbor has made it, and spoilt is set once that trial has met a fault.
+	isTrial bool
+	spoilt  atomic.Bool
 }
 
 func (h *Handler) remember(g grant, box *api.Sandbox) *guestFacts {
 	facts, _ := h.guests.SetIfAbsent(g, &guestFacts{
-		public: box.Labels[labelPublic] == "true",
-		spec:   &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
+		public:  box.Labels[labelPublic] == "true",
+		spec:    &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
+		isTrial: harborTemplate.MatchString(box.Labels[labelTemplate]),
 	})
 	return facts
 }
@@ -76,6 +80,9 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 	if g.guestFacts, err = h.facts(r.Context(), granted); err != nil {
 		return g.explain(r.Context(), err)
 	}
+	if g.spoilt.Load() {
+		return gone("it was ended after a fault of the cluster, so that its trial is not scored")
+	}
 	token := r.Header.Get("X-Access-Token")
 	if _, valid := h.checkToken(forEnvd, granted.sandbox, token); valid && token != "" {
 		g.guestFacts.token.Store(&token)
@@ -94,6 +101,7 @@ func gone(why string) error {
 
 // explain tells a missing sandbox from a missing file or process.
 func (g *guest) explain(ctx context.Context, err error) error {
+	g.endSpoiltTrial(ctx, err)
 	if api.KindOf(err) == api.NotFound {
 		if _, missing := g.find(ctx, g.box.ID); api.KindOf(missing) == api.NotFound {
 			return gone("the sandbox was killed or reached its end of life")

@@ -1,9 +1,17 @@
 package e2b
 
 import (
+	"context"
+	"errors"
+	"log/slog"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
 )
 
 // E2B's SDKs change a Dockerfile's meaning before we see it. This file recognises the
@@ -11,6 +19,40 @@ import (
 
 // dockerTaskTemplate matches the names that Harbor and Inspect give to a task's template.
 var dockerTaskTemplate = regexp.MustCompile(`^(harbor-[0-9a-f]{32}|inspect-[0-9a-f]{12})$`)
+
+var harborTemplate = regexp.MustCompile(`^harbor-[0-9a-f]{32}\b`)
+
+// endSpoiltTrial destroys a sandbox of Harbor's if err is a fault of ours, and waits for that while ctx lasts.
+//
+// Harbor goes on to its verifier after any exception of E2B's SDK, and an agent may catch one. Only a trial whose
+// verifier cannot run is left without a reward.
+func (g *guest) endSpoiltTrial(ctx context.Context, err error) {
+	if _, isClusters := errors.AsType[*connect.Error](err); !isClusters || g.guestFacts == nil || !g.isTrial || ctx.Err() != nil {
+		return
+	}
+	switch api.KindOf(err) {
+	case api.Interrupted, api.Unavailable, api.Corrupt, api.Refused:
+	default:
+		return
+	}
+	if g.spoilt.Swap(true) {
+		return
+	}
+	slog.Warn("ending a trial of Harbor's after a fault", "sandbox", g.box.ID, "error", err)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Hour)
+		defer cancel()
+		for api.KindOf(g.yard.Sandbox(g.box.ID).Destroy(ctx)) == api.Unavailable && ctx.Err() == nil {
+			time.Sleep(time.Second)
+		}
+	}()
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	}
+}
 
 // idleCommand matches the commands that only keep a container alive, or that end at once without a terminal.
 var idleCommand = regexp.MustCompile(`^(/usr)?(/local)?(/bin/)?(` +

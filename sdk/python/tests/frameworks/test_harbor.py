@@ -174,7 +174,7 @@ def test_a_timeout_during_a_pause_is_not_scored(tmp_path):
     assert trial.reward is None and trial.error.startswith("AgentTimeoutError")
 
 
-@pytest.mark.parametrize(("provider", "flags"), [(NATIVE, ()), ("e2b", ("-c", STRICT))])
+@pytest.mark.parametrize(("provider", "flags"), [(NATIVE, ()), ("e2b", ("-c", STRICT)), ("e2b", ())])
 def test_a_host_that_stands_still_is_not_scored(tmp_path, cluster, provider, flags):
     def stall(box):
         daemon = daemon_of(cluster, box.info().host)

@@ -63,7 +63,6 @@ def test_a_task_of_several_containers_is_not_scored_as_failed(tmp_path):
     assert (got := reward(task, "e2b", "-a", "oracle", *STRICT)) != 0, f"through E2B, the reward is {got}"
 
 
-@pytest.mark.bug("CL-13", "without strict.yaml, the reward is 0", sometimes=True)
 def test_a_fault_is_not_scored_through_e2b(cluster, tmp_path):
     def stall(box):
         daemon = daemon_of(cluster, box.info().host)
@@ -76,14 +75,18 @@ def test_a_fault_is_not_scored_through_e2b(cluster, tmp_path):
     assert (got := reward(*trial, meanwhile=stall)) != 0, f"without strict.yaml, the reward is {got}"
 
 
-def test_harbors_own_timeout_after_a_pause_is_not_scored(tmp_path):
+@pytest.mark.parametrize(
+    "provider",
+    [NATIVE, pytest.param("e2b", marks=pytest.mark.bug("CL-13", "of its 20 s, the reward is 0", sometimes=True))],
+)
+def test_harbors_own_timeout_after_a_pause_is_not_scored(tmp_path, provider):
     def preempt(box):
         box.pause(hold=True)
         time.sleep(17)
         box.resume()
 
     task = write_task(tmp_path / "task", config="[agent]\ntimeout_sec = 20\n", check="[ -e /solved ]")
-    trial = task, NATIVE, "-a", "slow_agents:Thinker"
+    trial = task, provider, "-a", "slow_agents:Thinker"
     assert reward(*trial) == 1
     assert (got := reward(*trial, meanwhile=preempt)) != 0, f"paused for 17 of its 20 s, the reward is {got}"
 
@@ -120,7 +123,6 @@ def test_a_second_run_gets_the_task_as_it_now_is(tmp_path):
         assert (got := sample_sees(task, "forkyard", "cat /data")) == run, f"the {run} run reads {got}"
 
 
-@pytest.mark.bug("CL-15", "paused for 8 of its 10 s, the score is I", sometimes=True)
 def test_inspects_own_time_limit_after_a_pause_is_not_scored(tmp_path):
     (tmp_path / "task").mkdir()
     (dockerfile := tmp_path / "task/Dockerfile").write_text("FROM base\n")
