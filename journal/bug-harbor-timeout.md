@@ -8,10 +8,11 @@
 
 **Fix.** It also looks once Harbor has written `AgentTimeoutError` into the trial's directory, at its next call and when it is stopped.
 
-**Still open.** Inspect's own time limit, if it passes between calls. That has not been tried.
+Under Inspect a scorer need not call the sandbox, so the provider looks when the sample is cleaned up, if its transcript has a time limit. It raises a fault there that the solver had caught, too.
+Raising was not enough: with `fail_on_error=False` Inspect still counted the score. So the scores are set to NaN, which Inspect leaves out. Nothing looks if cleanup is turned off.
 
-**Test.** `test_harbors_own_timeout_after_a_pause_is_not_scored`, which was an expected failure until the fix. No test has a separate verifier.
-For what is still open, `test_inspects_own_time_limit_after_a_pause_is_not_scored` in [test_rewards.py](../sdk/python/tests/frameworks/test_rewards.py) is expected to fail, in `make known`.
+**Test.** `test_harbors_own_timeout_after_a_pause_is_not_scored` and `test_inspects_own_time_limit_after_a_pause_is_not_scored`, which were expected failures until the fixes, and
+`test_a_scorer_that_never_calls_the_sandbox_scores_only_fair_samples`. No test has a separate verifier.
 
 **Cost.** An agent that would have run out of time anyway is not scored either, if its trial was paused.
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import errno
+import math
 import os
 import uuid
 from collections.abc import Mapping
@@ -11,6 +12,7 @@ from typing import Literal, overload
 
 import anyio
 import yaml
+from inspect_ai.log import transcript
 from inspect_ai.util import (
     ComposeConfig,
     ExecResult,
@@ -26,7 +28,7 @@ from inspect_ai.util import (
 from . import _compose
 from ._container import IDLE, Container, Trial, Unsupported
 from .client import AsyncClient
-from .errors import CommandTimeout, LimitExceeded
+from .errors import CommandTimeout, ForkyardError, LimitExceeded
 from .types import Result
 
 #: Tells this process's sandboxes and prepared snapshots from those of other runs.
@@ -82,7 +84,12 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
         interrupted: bool,
     ) -> None:
         for environment in environments.values():
-            await _stop(environment.as_type(cls)._trial)
+            trial = environment.as_type(cls)._trial
+            try:
+                if not interrupted:
+                    await _fail_unless_fair(trial)
+            finally:
+                await _stop(trial)
 
     @classmethod
     async def cli_cleanup(cls, id: str | None) -> None:
@@ -133,6 +140,24 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
             raise OutputLimitExceededError(SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR, None) from error
         _check_file(result, file)
         return result.stdout_bytes.decode() if text else result.stdout_bytes
+
+
+async def _fail_unless_fair(trial: Trial) -> None:
+    """A scorer need not call the sandbox. So it falls to this to raise a fault, or a time limit that we used up."""
+    events = transcript().events
+    if any(event.event == "error" for event in events):
+        return
+    if any(event.event == "sample_limit" and event.type in ("time", "working") for event in events):
+        trial.note_timeout()
+    try:
+        async with trial.guarded():
+            pass
+    except ForkyardError:
+        # Inspect would count the scores of a sample that fails this late. NaN is its word for "not scored".
+        for event in events:
+            if event.event == "score":
+                event.score.value = math.nan
+        raise
 
 
 async def _stop(trial: Trial) -> None:

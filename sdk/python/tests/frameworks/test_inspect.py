@@ -1,12 +1,18 @@
+import asyncio
+import contextlib
 import os
 from pathlib import Path
 
 import inspect_ai
 import pytest
+from inspect_ai.dataset import Sample
 from inspect_ai.log import read_eval_log
+from inspect_ai.scorer import includes
+from inspect_ai.solver import solver
+from inspect_ai.util import sandbox, time_limit
 from inspect_ai.util._sandbox.self_check import *  # noqa: F403 - Inspect's own checks of a provider
 
-from forkyard import Client, ForkyardError, _container
+from forkyard import AsyncClient, Client, ForkyardError, _container
 from forkyard.inspect import ForkyardSandboxEnvironment as Provider
 
 #: Root may read and write any file, as under Docker, so these run as another user.
@@ -102,3 +108,31 @@ async def test_a_fault_is_not_forgotten(sandbox_env):
     for call in (sandbox_env.exec(["true"]), sandbox_env.read_file("/etc/passwd")):
         with pytest.raises(ForkyardError, match="destroyed"):
             await call
+
+
+@pytest.mark.parametrize(("mishap", "scored"), [("none", 1), ("a pause", 0), ("a fault that is caught", 0)])
+def test_a_scorer_that_never_calls_the_sandbox_scores_only_fair_samples(tmp_path, mishap, scored):
+    @solver
+    def think():
+        async def solve(state, generate):
+            async with AsyncClient() as yard:
+                box = yard.sandbox((await sandbox().connection()).container)
+                if mishap == "a pause":
+                    await box.pause(hold=True)
+                    await box.resume()
+                elif mishap != "none":
+                    await box.destroy()
+            with contextlib.suppress(ForkyardError):
+                await sandbox().exec(["true"])
+            if mishap != "a fault that is caught":
+                with time_limit(0.1):
+                    await asyncio.sleep(60)
+            return state
+
+        return solve
+
+    task = inspect_ai.Task([Sample(input="-", target="solved")], solver=think(), scorer=includes(), sandbox="forkyard")
+    (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path), display="none", fail_on_error=False)
+    assert (log.samples[0].error is None) == bool(scored)
+    assert sum(score.scored_samples for score in log.results.scores) == scored
+    assert (log.samples[0].scores["includes"].value == "I") == bool(scored)
