@@ -19,11 +19,12 @@ func (s *Sandbox) Read(ctx context.Context, path string) ([]byte, error) {
 	return data.Bytes(), err
 }
 
-// Download copies a file to w, carrying on from where a cut stream stopped.
+// Download copies a file to w, carrying on from where a cut stream stopped. If what w has is no longer the file's
+// beginning by then, it is Interrupted.
 func (s *Sandbox) Download(ctx context.Context, path string, w io.Writer) error {
-	target, out := s.Target(), tap{to: w}
+	target, out, checksum := s.Target(), tap{to: w}, uint32(0)
 	return s.client.retry(ctx, func(progressed func()) error {
-		stream, err := s.client.Guest.ReadFile(ctx, &api.ReadFileRequest{Target: target, Path: path, Offset: out.offset})
+		stream, err := s.client.Guest.ReadFile(ctx, &api.ReadFileRequest{Target: target, Path: path, Offset: out.offset, Received: out.offset, Checksum: checksum})
 		if err != nil {
 			return err
 		}
@@ -31,6 +32,7 @@ func (s *Sandbox) Download(ctx context.Context, path string, w io.Writer) error 
 			progressed()
 			s.observe(res.Generation)
 			target.Generation = max(target.Generation, res.Generation)
+			checksum = res.Checksum
 			return out.write(res.Data)
 		})
 	})

@@ -140,6 +140,7 @@ func (g guest) ReadFile(ctx context.Context, req *api.ReadFileRequest, out *conn
 		return relay(p, stream, func(res *api.ReadFileResponse) error {
 			n := uint64(len(res.Data))
 			req.Target.Generation, req.Offset = res.Generation, req.Offset+n
+			req.Received, req.Checksum = req.Received+n, res.Checksum
 			if req.Length > 0 {
 				req.Length -= min(n, req.Length)
 				done = req.Length == 0
@@ -163,7 +164,10 @@ func (g guest) Dial(ctx context.Context, client *connect.BidiStream[api.DialRequ
 		if err != nil {
 			return err
 		}
-		defer func() { _ = host.CloseResponse() }()
+		// HTTP/2 does not see ctx end while a Send waits for the sandbox to read.
+		hangUp := func() { _ = host.CloseResponse() }
+		defer hangUp()
+		defer context.AfterFunc(ctx, hangUp)()
 		if err := host.Send(first); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"io"
 	"time"
 
@@ -127,11 +128,13 @@ func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.
 
 func (g guest) ReadFile(ctx context.Context, req *api.ReadFileRequest, out *connect.ServerStream[api.ReadFileResponse]) error {
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
+		checksum := req.Checksum
 		return in.ReadFile(ctx, req, func(data []byte) error {
 			if err := g.mayAnswer(ctx); err != nil {
 				return err
 			}
-			return out.Send(&api.ReadFileResponse{Data: data, Generation: in.began.Generation})
+			checksum = crc32.Update(checksum, crc32.IEEETable, data)
+			return out.Send(&api.ReadFileResponse{Data: data, Generation: in.began.Generation, Checksum: checksum})
 		})
 	})
 	return err

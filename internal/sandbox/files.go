@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/crc32"
 	"io"
 	"math"
 	"os"
@@ -90,6 +91,9 @@ func (s *Sandbox) findDamage(ctx context.Context, name string) error {
 
 // ReadFile sends a regular file's bytes in pieces, which send may keep.
 func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send func([]byte) error) error {
+	if req.Received > req.Offset {
+		return api.Errorf(api.Invalid, "%d bytes cannot have come before offset %d", req.Received, req.Offset)
+	}
 	defer s.beginCall()()
 	var f *os.File
 	var left uint64
@@ -103,21 +107,38 @@ func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send f
 		return err
 	})
 	// The gate is not held while sending, so that a slow client delays no capture.
-	for at := req.Offset; err == nil && left > 0; {
-		piece := make([]byte, min(left, readPiece))
-		var n int
-		err = s.fileCall(ctx, "", req.Path, func(rootFS, string) (err error) {
-			if n, err = f.ReadAt(piece, int64(at)); errors.Is(err, io.EOF) {
-				left, err = uint64(n), nil
+	each := func(at, left uint64, use func([]byte) error) (err error) {
+		for err == nil && left > 0 {
+			piece := make([]byte, min(left, readPiece))
+			var n int
+			err = s.fileCall(ctx, "", req.Path, func(rootFS, string) (err error) {
+				if n, err = f.ReadAt(piece, int64(at)); errors.Is(err, io.EOF) {
+					left, err = uint64(n), nil
+				}
+				return err
+			})
+			if err == nil && n > 0 {
+				err = use(piece[:n])
 			}
-			return err
-		})
-		if err == nil && n > 0 {
-			err = send(piece[:n])
+			at, left = at+uint64(n), left-uint64(n)
 		}
-		at, left = at+uint64(n), left-uint64(n)
+		return err
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	var checksum uint32
+	err = each(req.Offset-req.Received, req.Received, func(data []byte) error {
+		checksum = crc32.Update(checksum, crc32.IEEETable, data)
+		return send(nil)
+	})
+	if err == nil && checksum != req.Checksum {
+		err = api.Errorf(api.Interrupted, "the read of %s was cut, and the file has changed since; read it again", req.Path)
+	}
+	if err != nil {
+		return err
+	}
+	return each(req.Offset, left, send)
 }
 
 // WriteFile writes a regular file, and makes it and its parents if need be.

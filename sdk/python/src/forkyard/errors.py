@@ -53,8 +53,8 @@ class Interrupted(ForkyardError):
     Do not score it, whatever its exit code.
     """
 
-    #: What the command gave. The exit code is -1 if it is not known.
-    result: Result
+    #: What the command gave. The exit code is -1 if it is not known, or if the call was a read.
+    result: Result = Result(-1, b"", b"")
 
 
 class OutOfMemory(ForkyardError):

@@ -139,17 +139,20 @@ class AsyncSandbox:
         return await _copy.download(self, source, Path(destination))
 
     async def read(self, path: str, *, offset: int = 0, length: int | None = None) -> bytes:
-        """Returns a file's bytes."""
+        """Returns a file's bytes. If they change while a fault or a pause has cut the read, it raises Interrupted."""
         data = bytearray()
         async for piece in self._read_pieces(path, offset, length):
             data += piece
         return bytes(data)
 
     async def _read_pieces(self, path: str, offset: int = 0, length: int | None = None) -> AsyncGenerator[bytes, None]:
-        """One stream reads one file, even if another takes its name meanwhile."""
-        done, target, attempts = 0, self._target(), self._transport.attempts()
+        """One stream reads one file, even if another takes its name meanwhile. So does the next, or it raises."""
+        if offset < 0 or (length or 0) < 0:
+            raise Invalid("an offset or a length cannot be negative; None reads to the end")
+        done, checksum, target, attempts = 0, 0, self._target(), self._transport.attempts()
         while length is None or done < length:
             request = present(target=target, path=path, offset=offset + done, length=length and length - done)
+            request |= {"received": done, "checksum": checksum}
             try:
                 with self._noting_loss(target):
                     async with aclosing(self._transport.stream("Guest/ReadFile", request)) as pieces:
@@ -157,7 +160,7 @@ class AsyncSandbox:
                             attempts.progressed()
                             target["generation"] = self._observe(piece) or target["generation"]
                             data = base64.b64decode(piece.get("data", ""))
-                            done += len(data)
+                            done, checksum = done + len(data), piece.get("checksum", 0)
                             yield data
                 break
             except Unavailable as error:
@@ -165,6 +168,8 @@ class AsyncSandbox:
 
     async def write(self, path: str, data: bytes | str, *, mode: int | None = None, user: str | None = None) -> None:
         """Creates or replaces a file, and its parents as needed."""
+        if mode == 0:
+            raise Invalid("a file cannot be written with mode 0; use chmod")
         data = data.encode() if isinstance(data, str) else data
         for offset in range(0, len(data) or 1, _WRITE_SIZE):
             piece = _wire.encode(data[offset : offset + _WRITE_SIZE])
