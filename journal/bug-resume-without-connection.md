@@ -1,12 +1,15 @@
-# Waiting commands keep a resume from being sent
+# Waiting commands kept a resume from being sent
 
-**Ids:** CL-17. It is open.
+**Ids:** CL-17.
 
-**How it shows.** Commands that wait for a resume can hold all of a client's connections, so that it is never sent.
+**How it showed.** Commands that waited for a resume could hold all of a client's connections, so that it was never sent.
 
-**Cause.** All calls share one pool, and the wait for it has no limit.
+**Cause.** All calls shared one pool, and the wait for it has no limit.
 
-**Test.** Expected to fail:
-- `test_a_resume_gets_a_connection` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make known`
+**Fix.** Resumes have a pool of their own, input has another, and pauses, destroys and signals a third.
 
-**Fix.** None has been tried yet.
+**Test.** `test_a_resume_gets_a_connection`, which was an expected failure until the fix, and `test_calls_that_wait_for_a_resume_do_not_keep_it_from_being_sent`.
+
+**Cost.** A client may open three eighths more connections than `max_connections`. By default 1,024 such calls of a kind are in flight at once, where 8,192 could be; one call may name any number of sandboxes.
+
+**Attempts to break it.** Nobody else has tried yet.

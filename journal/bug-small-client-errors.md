@@ -1,13 +1,16 @@
 # Small errors of the Python SDK
 
-**Ids:** CL-20. It is open.
+**Ids:** CL-20.
 
-**How it shows.** `read(length=-1)` gives nothing, `write(mode=0)` gives 0644, and a proxy's 404 is called `Invalid`. `build_image` waits a day for a gateway that hangs.
+**How it showed.** `read(length=-1)` gave nothing, `write(mode=0)` gave 0644, a timeout under a microsecond meant none, and a proxy's 404 was called `Invalid`. `build_image` waited a day for a gateway that hung.
 
-**Cause.** Odd values are taken for absent ones, and not refused. The transport believes any 404, and slow calls have no sign of life.
+**Cause.** Odd values were taken for absent ones. The transport believed any 404, and very slow calls had no sign of life.
 
-**Test.** Expected to fail:
-- `test_a_negative_length_is_not_read_as_nothing` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make test`
-- `test_a_mode_of_zero_is_not_replaced` in [sdk/python/tests/bugs/test_clients.py](../sdk/python/tests/bugs/test_clients.py), run by `make test`
+**Fix.** A negative length and a mode of zero are `Invalid`, `upload` keeps that mode, and a tiny duration is rounded up. A bare 404 is `Unavailable`. During a very slow call the client asks the same gateway for `/healthz`,
+and gives the try up if that goes unanswered for a minute.
 
-**Fix.** None has been tried yet.
+**Test.** Three tests in [test_clients.py](../sdk/python/tests/bugs/test_clients.py), two of them expected failures until the fix, and two in [test_transport.py](../sdk/python/tests/test_transport.py).
+
+**Cost.** A `FORKYARD_URL` that names some other server is reported only after the client's patience.
+
+**Attempts to break it.** Nobody else has tried yet.

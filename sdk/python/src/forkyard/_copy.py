@@ -86,6 +86,10 @@ async def _upload_file(box: AsyncSandbox, source: Path, destination: str) -> Non
             if len(data) < _PIECE:
                 break
             offset += len(data)
+    if mode == 0:  # to WriteFile that means the default
+        result = await box.exec(["chmod", "--", "0", destination], user="0", logged=False)
+        if result.exit_code != 0:
+            raise Invalid(f"copying {source}: {result.stderr.strip()}")
 
 
 async def download(box: AsyncSandbox, source: str, destination: Path) -> list[str]:

@@ -33,6 +33,12 @@ _CHANGES = {
     "Yard/Rollback",
     *(f"Guest/{name}" for name in ("Input", "Signal", "Resize", "WriteFile", "MakeDir", "Remove", "Move")),
 }
+#: Other calls may be waiting for these, with every connection, so each kind has a few of its own.
+_POOLS = {
+    "Yard/Resume": "resume",
+    "Guest/Input": "input",
+    **dict.fromkeys(("Yard/Pause", "Yard/Destroy", "Guest/Signal"), "stop"),
+}
 #: For a call whose length depends on the size of the cluster or of an image.
 VERY_SLOW = 24 * 3600.0
 
@@ -89,7 +95,7 @@ class Transport:
         self._ssl = ssl.create_default_context(cafile=ca) if ca else True
         self._patience = patience
         self._max_connections = max_connections
-        self._session: aiohttp.ClientSession | None = None
+        self._sessions: dict[str, aiohttp.ClientSession] = {}
         self._pid = os.getpid()
         self._undoing: set[asyncio.Task[None]] = set()
 
@@ -99,9 +105,8 @@ class Transport:
             for task in late:
                 task.cancel()
         self._disown_after_fork()
-        if self._session:
-            session, self._session = self._session, None
-            await session.close()
+        while self._sessions:
+            await self._sessions.popitem()[1].close()
 
     def attempts(self) -> Attempts:
         return Attempts(self._patience)
@@ -173,12 +178,15 @@ class Transport:
     async def _post(self, method: str, kind: str, body: Any, slow: float) -> AsyncIterator[aiohttp.ClientResponse]:
         url = self._pick()
         try:
-            async with self._open().post(
-                f"{url}/forkyard.v1.{method}",
-                data=body,
-                headers={"Content-Type": kind},
-                timeout=aiohttp.ClientTimeout(sock_connect=10, sock_read=self.silence + slow),
-            ) as response:
+            async with (
+                self._session_for(method, url, slow) as session,
+                session.post(
+                    f"{url}/forkyard.v1.{method}",
+                    data=body,
+                    headers={"Content-Type": kind},
+                    timeout=aiohttp.ClientTimeout(sock_connect=10, sock_read=self.silence + slow),
+                ) as response,
+            ):
                 # A gateway that has lost etcd says for how long to ask the others.
                 if (seconds := response.headers.get("Retry-After", "")).isdecimal():
                     self._shunned_until[url] = time.monotonic() + min(int(seconds), _SHUN_SECONDS)
@@ -191,6 +199,29 @@ class Transport:
             self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
             raise Unavailable(f"{url}: {error or type(error).__name__}") from error
 
+    @contextlib.asynccontextmanager
+    async def _session_for(self, method: str, url: str, slow: float) -> AsyncIterator[aiohttp.ClientSession]:
+        """Silence says nothing about a very slow call. Its connection is closed if the gateway is silent to others."""
+        if slow < VERY_SLOW:
+            yield self._open(_POOLS.get(method, ""))
+            return
+
+        async def watch() -> None:
+            with contextlib.suppress(asyncio.TimeoutError):
+                while True:
+                    await asyncio.sleep(self.silence / 4)
+                    with contextlib.suppress(aiohttp.ClientConnectionError):  # it may be finishing its last calls
+                        async with session.get(f"{url}/healthz", timeout=aiohttp.ClientTimeout(total=self.silence)):
+                            pass
+            await session.close()
+
+        async with self._new_session(2) as session:
+            watching = asyncio.create_task(watch())
+            try:
+                yield session
+            finally:
+                watching.cancel()
+
     def _pick(self) -> str:
         now = time.monotonic()
         urls = [url for url in self._urls if self._shunned_until[url] < now] or self._urls
@@ -200,16 +231,21 @@ class Transport:
     def _disown_after_fork(self) -> None:
         """A forked process shares its parent's sockets and their epoll set, so it must neither use nor close them."""
         if self._pid != os.getpid():
-            _inherited.append((self._session, self._undoing))
-            self._session, self._undoing, self._pid = None, set(), os.getpid()
+            _inherited.append((self._sessions, self._undoing))
+            self._sessions, self._undoing, self._pid = {}, set(), os.getpid()
 
-    def _open(self) -> aiohttp.ClientSession:
+    def _open(self, pool: str = "") -> aiohttp.ClientSession:
         self._disown_after_fork()
-        if not self._session:
-            limit = _allow_connections(self._max_connections)
-            connector = aiohttp.TCPConnector(limit=limit, ssl=self._ssl, keepalive_timeout=60, socket_factory=_socket)
-            self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
-        return self._session
+        if pool not in self._sessions:
+            most, few = self._max_connections, max(4, self._max_connections // 8)
+            wanted = most + few * len(set(_POOLS.values()))
+            limit = (few if pool else most) * _allow_connections(wanted) // wanted
+            self._sessions[pool] = self._new_session(max(1, limit))
+        return self._sessions[pool]
+
+    def _new_session(self, limit: int) -> aiohttp.ClientSession:
+        connector = aiohttp.TCPConnector(limit=limit, ssl=self._ssl, keepalive_timeout=60, socket_factory=_socket)
+        return aiohttp.ClientSession(connector=connector, headers=self._headers)
 
 
 async def _refusal(response: aiohttp.ClientResponse) -> Exception:
@@ -219,7 +255,7 @@ async def _refusal(response: aiohttp.ClientResponse) -> Exception:
         if isinstance(message, dict) and isinstance(message.get("code"), str):
             return _wire.error(message)
     # Something in front of the gateway answered.
-    kind = {401: Unauthenticated, 403: Unauthenticated, 404: Invalid, 413: Invalid}.get(response.status, Unavailable)
+    kind = {401: Unauthenticated, 403: Unauthenticated, 413: Invalid}.get(response.status, Unavailable)
     return kind(f"{response.url}: HTTP {response.status}: {text[:200].strip()}")
 
 

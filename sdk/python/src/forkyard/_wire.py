@@ -46,7 +46,9 @@ def encode(data: bytes | str) -> str:
 
 
 def duration(seconds: float | None) -> str | None:
-    return None if seconds is None else f"{seconds:.6f}s"
+    if seconds is None:
+        return None
+    return f"{max(seconds, 1e-6) if seconds > 0 else seconds:.6f}s"  # zero would mean for ever
 
 
 def present(**fields: Any) -> Message:

@@ -247,7 +247,7 @@ class Client(_Twin[AsyncClient]):
 
 def _abandon(client: AsyncClient, pid: int) -> None:
     """Closes a client that nobody closed. The collector may call this on any thread."""
-    if client._transport._session and pid == os.getpid():
+    if client._transport._sessions and pid == os.getpid():
         closed = asyncio.run_coroutine_threadsafe(client.close(), _loop(pid))
         if threading.current_thread().name != _THREAD:
             closed.result(5)

@@ -11,7 +11,7 @@ import warnings
 import pytest
 from e2b import Sandbox, SandboxException, Template, TimeoutException
 
-from forkyard import Client, ForkyardError, Invalid, SandboxLost, Unavailable
+from forkyard import Client, CommandTimeout, Interrupted, Invalid, SandboxLost, Unavailable
 from forkyard._transport import Transport
 
 from .rig import BINARY, answer, background, control, expect, outcome, until, verdict
@@ -91,7 +91,6 @@ def test_a_client_survives_a_fork_of_its_process(cluster):
 
 
 @known
-@pytest.mark.bug("CL-17", "with every connection waiting for it: no answer")
 def test_a_resume_gets_a_connection(cluster):
     yard = cluster.start()
 
@@ -107,10 +106,12 @@ def test_a_resume_gets_a_connection(cluster):
     expect("with every connection waiting for it", resume_beside(4), "done")
 
 
-@pytest.mark.bug("CL-19", "versions in one download: 2")
-def test_download_does_not_join_two_versions_across_a_cut(yard, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "meanwhile", ["mv /b /file", "cat /b >/file", "truncate -s 1K /file", "true", "cat /a >>/file"]
+)
+def test_download_does_not_join_two_versions_across_a_cut(yard, tmp_path, monkeypatch, meanwhile):
     box = yard.create("base", memory_mb=256)
-    box.exec("for c in a b; do head -c 9M /dev/zero | tr '\\0' $c >/$c; done; ln /a /file")
+    box.exec("for c in a b; do head -c 9M /dev/zero | tr '\\0' $c >/$c; done; cp /a /file")
     stream, cuts = Transport.stream, []
 
     async def cut_once(transport, method, *args, **options):
@@ -119,16 +120,18 @@ def test_download_does_not_join_two_versions_across_a_cut(yard, tmp_path, monkey
                 yield piece
                 if method == "Guest/ReadFile" and not cuts:
                     cuts.append(piece)
-                    await asyncio.to_thread(box.exec, "mv /b /file")
+                    await asyncio.to_thread(box.exec, meanwhile)
                     raise Unavailable("the stream is cut")
 
     monkeypatch.setattr(Transport, "stream", cut_once)
-    with contextlib.suppress(ForkyardError):
+    if meanwhile in ("true", "cat /a >>/file"):
         box.download("/file", tmp_path / "file")
-        expect("versions in one download", len(set((tmp_path / "file").read_bytes())), 1)
+        assert (tmp_path / "file").read_bytes() == box.read("/file")
+    else:
+        with pytest.raises(Interrupted, match="has changed"):
+            box.download("/file", tmp_path / "file")
 
 
-@pytest.mark.bug("CL-20", "a negative length gives: b''")
 def test_a_negative_length_is_not_read_as_nothing(yard):
     box = yard.create("base", memory_mb=256)
     box.write("/file", "text")
@@ -136,12 +139,19 @@ def test_a_negative_length_is_not_read_as_nothing(yard):
         expect("a negative length gives", box.read("/file", length=-1), b"text")
 
 
-@pytest.mark.bug("CL-20", "mode 0 gives: 644")
-def test_a_mode_of_zero_is_not_replaced(yard):
+def test_a_mode_of_zero_is_not_replaced(yard, tmp_path):
     box = yard.create("base", memory_mb=256)
     with contextlib.suppress(Invalid, ValueError):
         box.write("/file", "text", mode=0)
         expect("mode 0 gives", verdict(box.exec, "stat -c %a /file"), "0")
+    (tmp_path / "file").touch(0)
+    box.upload(tmp_path / "file", "/copy")
+    expect("a copy has", verdict(box.exec, "stat -c %a /copy"), "0")
+
+
+def test_a_tiny_timeout_is_not_none(yard):
+    with pytest.raises(CommandTimeout):
+        yard.create("base", memory_mb=256).exec("sleep 20", timeout=1e-9)
 
 
 @known
@@ -159,18 +169,17 @@ def built(yard, name, dockerfile, script="cat /seen"):
     return verdict(yard.create(name, memory_mb=256).exec, script)
 
 
-@pytest.mark.bug("CL-11", "with its base's SHELL: {a,b}")
 def test_a_build_uses_its_base_images_shell(yard):
     control(built(yard, "bash", 'FROM base\nSHELL ["/bin/bash", "-c"]\nRUN echo {a,b} >/seen'), "a b")
     expect("with its base's SHELL", built(yard, "child", "FROM bash\nRUN echo {a,b} >/seen"), "a b", "refused")
 
 
-@pytest.mark.bug("CL-11", "the step sees: C.UTF-8")
 def test_an_arg_wins_over_an_inherited_env(yard):
+    later = "FROM base\nENV A=1 B=1\nARG A=2 B=2\nENV B=3\nRUN echo $A $B >/seen"
+    expect("the step and the image see", built(yard, "later", later, "cat /seen; echo $A $B"), "2 3\n1 3")
     expect("the step sees", built(yard, "arg", "FROM base\nARG LANG=C\nRUN echo $LANG >/seen"), "C")
 
 
-@pytest.mark.bug("CL-11", "PATH is /opt/bin:\n")
 def test_an_imported_image_has_a_path_to_extend(yard, tmp_path):
     box = yard.create("base", memory_mb=256)
     libraries = "usr/lib/x86_64-linux-gnu/{ld-linux*,libc.so*}"
@@ -181,14 +190,15 @@ def test_an_imported_image_has_a_path_to_extend(yard, tmp_path):
     assert "/usr/bin" in path, f"PATH is {path}"
 
 
-@known
-@pytest.mark.bug("CL-11", "through E2B: /x  2")
 def test_e2b_expands_variables_as_docker_does(yard):
     dockerfile = "FROM base\nENV A=1\nENV B=/x${A:+:$A} C=${UNSET-default}\nENV A=2 D=$A\n"
     script, docker = 'echo "$B $C $D"', "/x:1 default 1"
     control(built(yard, "native", dockerfile, script), docker)
     Template.build(Template().from_dockerfile(dockerfile), "template")
     expect("through E2B", Sandbox.create("template").commands.run(script).stdout.strip(), docker)
+    text = '{"path": "C:\\new", "it\'s": "$(date) 5$"}'
+    Template.build(Template().from_template("template").set_envs({"TEXT": text}), "text")
+    expect("what has no variable", Sandbox.create("text").commands.run("printenv TEXT").stdout.strip(), text)
 
 
 @known
