@@ -1,12 +1,18 @@
-# A failed write to a hard link prevents every capture
+# A failed write to a hard link prevented every capture
 
-**Ids:** DSK-8. It is open.
+**Ids.** DSK-8.
 
-**How it shows.** Every save fails once a write to an inherited hard link has met a full disk.
+**How it showed.** `echo new >a` met a full disk, where `a` was inherited and had two names. Every save then said `no link count`.
 
-**Cause.** overlayfs has put the copy into its index, and then had no block for the `nlink` attribute. `disk/links.go` takes that for an error.
+**Cause.** Overlayfs had put the copy into its index, and had no block for the `nlink` attribute, which did not fit in an inode of 256 bytes. The
+capture took that for an error. The kernel is misled too: once it has dropped the inode, it shows one link for the two names.
 
-**Test.** Expected to fail:
-- `test_a_failed_write_to_a_hard_link_leaves_a_disk_that_can_be_saved` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make known`
+**Fix.** Inodes have 512 bytes, so overlayfs's attributes need no block. Where a file's own attributes fill the inode it can still happen, and the
+capture then takes the original's count.
 
-**Fix.** None has been tried yet.
+**Test.** `TestAFailedWriteToAHardLinkLeavesADiskThatCanBeCaptured` failed with `no link count`, and with only the second half of the fix it showed
+the wrong count. `TestACopyWithoutALinkCountHasThatOfItsOriginal` covers the rest.
+
+**Cost.** Each new file takes 256 bytes more of the host's disk and page cache.
+
+**Attempts to break it.** Nobody but its author has tried yet.

@@ -63,12 +63,21 @@ func (s *Sandbox) fileCall(ctx context.Context, key, name string, f func(root ro
 
 // checkDisk ends a sandbox whose disk has lost a write: it may have read wrong bytes since.
 func (s *Sandbox) checkDisk() error {
-	isDamaged := func(d *disk.Disk) bool { return d != nil && errors.Is(d.Err(), disk.ErrDamaged) }
-	if !isDamaged(s.currentDisk()) && !isDamaged(s.spareDisk()) {
-		return nil
+	for _, d := range []*disk.Disk{s.currentDisk(), s.spareDisk()} {
+		if d == nil {
+			continue
+		}
+		switch err := d.Err(); {
+		case errors.Is(err, disk.ErrDamaged):
+			s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped: %v", disk.ErrDamaged))
+		case errors.Is(err, disk.ErrExhausted): // by its own doing
+			s.end(api.Errorf(api.LimitExceeded, "the sandbox was stopped: %v", err))
+		default:
+			continue
+		}
+		return s.Err()
 	}
-	s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped: %v", disk.ErrDamaged))
-	return s.Err()
+	return nil
 }
 
 // findDamage says whether an EIO, which is all that FUSE can tell us, means that a file is corrupt.

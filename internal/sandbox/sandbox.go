@@ -3,7 +3,6 @@ package sandbox
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -299,7 +298,7 @@ func (s *Sandbox) bind(ctx context.Context) (context.Context, func()) {
 
 // explain turns err into an api error. Once the sandbox has ended, that is the reason for any.
 func (s *Sandbox) explain(err error) error {
-	if errors.Is(err, disk.ErrDamaged) {
+	if isAny(err, disk.ErrDamaged, disk.ErrExhausted) {
 		_ = s.checkDisk() // the reason is returned below
 	}
 	if err != nil && s.life.Err() != nil {

@@ -34,6 +34,9 @@ var (
 	ErrClosed = errors.New("disk is closed")
 	// ErrDamaged says that the host failed to store something written to a disk, most likely for lack of space.
 	ErrDamaged = errors.New("the host has lost a write to the disk")
+	// ErrExhausted says that a full disk has used up its reserve for extents too, after which ext4 drops what it cannot
+	// write back. That takes a program which has single pages written back in an order chosen to split ext4's trees.
+	ErrExhausted = errors.New("the disk is full, and its files are too fragmented to be written back")
 )
 
 // Disk is one sandbox's root file system. It is safe for concurrent use.
@@ -205,13 +208,16 @@ func (d *Disk) Shrink(room int64) error {
 	return d.upper.tune("reserved_clusters", st.Bfree-min(st.Bavail, uint64(room)/blockSize))
 }
 
-// Err returns ErrDamaged from the first lost write on. The sandbox may then read
+// Err returns ErrDamaged or ErrExhausted from the first lost write on. The sandbox may then read
 // wrong bytes, so it must be ended. Err takes microseconds, and writes nothing.
 func (d *Disk) Err() error {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if d.upper == nil {
 		return ErrClosed
+	}
+	if d.upper.used(); d.upper.exhausted.Load() {
+		return ErrExhausted
 	}
 	if d.upper.broken() {
 		return fmt.Errorf("%w: %w", ErrDamaged, unix.EROFS)

@@ -37,3 +37,6 @@ func (d *Disk) Sync() error {
 
 // Settle waits until the pool has nothing more to do. Nothing else may use it meanwhile.
 func (p *Pool) Settle() { p.background.Wait() }
+
+// DropReserve lets any write take the blocks that are kept for extents.
+func (d *Disk) DropReserve() error { return d.upper.tune("reserved_clusters", 0) }

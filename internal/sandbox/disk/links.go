@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -147,9 +148,8 @@ func (c *capture) scanIndexed(index int, name string, lower int) (uint64, *fileS
 	}
 	state, err := c.once(&st, c.last.indexed[ino], func(old *fileState) (*fileState, error) {
 		return c.readFile(index, name, &st, old, func(e *snapshot.Entry, m marks) (snapshot.Blob, error) {
-			if m.nlink == "" {
-				return snapshot.Blob{}, errors.New("no link count")
-			}
+			// A copy-up that met a full disk may have left no count. Overlayfs then takes the lower file's.
+			m.nlink = cmp.Or(m.nlink, "L+0")
 			if m.nlink[0] == 'L' {
 				e.Nlink = below.nlink
 			}

@@ -14,7 +14,9 @@ import (
 
 const (
 	blockSize = 4 << 10
-	inodeSize = 256
+	// inodeSize leaves room for all of overlayfs's attributes. One that needs a block can fail on a full disk, halfway
+	// through a copy-up, and a file with several names then shows a wrong count of them.
+	inodeSize = 512
 
 	bytesPerInode = 16 << 10
 	minInodes     = 128 << 10
@@ -38,6 +40,11 @@ func shapeFor(size int64, taken uint64) shape {
 	}
 	return s
 }
+
+// extentReserve is the room, beyond its size, that a layer keeps for extent trees. ext4 takes their blocks only when it
+// writes data back, and drops the data if it finds none. A file needs one from its fifth extent on, so writing back in
+// the order of offsets never takes more than a fifth of the size. See ErrExhausted for other orders.
+func (s shape) extentReserve() int64 { return s.size / 4 }
 
 // A template is an empty ext4, held as the few blocks that are not zero.
 type template struct {
@@ -65,9 +72,9 @@ func format(dir string, s shape) (*template, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Besides inode tables, ext4 takes bitmaps, and sets a fiftieth aside up to 16 MiB.
-	size := s.size + int64(s.inodes)*inodeSize
-	size += size/8192 + min(size/49, 16<<20) + 256<<10
+	// Besides inode tables, ext4 takes bitmaps.
+	size := s.size + s.extentReserve() + int64(s.inodes)*inodeSize
+	size += size/8192 + 256<<10
 	image, err := newImage(dir, size/blockSize*blockSize)
 	if err != nil {
 		return nil, err

@@ -31,6 +31,7 @@ type upper struct {
 	bare      free   // before it has its directories
 	emptyFree uint64 // blocks, once it has them
 	shrunk    atomic.Bool
+	exhausted atomic.Bool // it has been seen with no block left, not even for extents
 	queue     queue
 }
 
@@ -60,7 +61,8 @@ func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error)
 	// Keeping to one group's bitmaps saves memory, and no more than that if it fails.
 	_ = u.tune("mb_prefetch", 1)
 	var st unix.Statfs_t
-	if err := errors.Join(mounts.attach(mount), unix.Fstatfs(mount, &st), u.makeDirectories()); err != nil {
+	reserve := u.tune("reserved_clusters", uint64(t.shape.extentReserve()/blockSize))
+	if err := errors.Join(reserve, mounts.attach(mount), unix.Fstatfs(mount, &st), u.makeDirectories()); err != nil {
 		return nil, errors.Join(err, u.close())
 	}
 	u.inodes, u.bare = st.Files, freeIn(&st)
@@ -113,6 +115,9 @@ func (u *upper) used() int64 {
 	var st unix.Statfs_t
 	if unix.Fstatfs(u.mount, &st) != nil {
 		return 0
+	}
+	if st.Bfree == 0 {
+		u.exhausted.Store(true)
 	}
 	return max(0, int64(u.emptyFree)-int64(st.Bfree)) * blockSize
 }

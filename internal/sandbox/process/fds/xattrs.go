@@ -53,7 +53,7 @@ func (c *Capture) attributeSizes(path string) (sizes []int) {
 
 // fitInInode places attributes as ext4 does: each in the inode's spare bytes if it fits there, or else in its one block.
 func fitInInode(sizes []int) bool {
-	spare, block := 88, 4060
+	spare, block := 344, 4060
 	for _, size := range sizes {
 		if size <= spare {
 			spare -= size

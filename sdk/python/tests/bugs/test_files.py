@@ -155,8 +155,6 @@ print(error_of(lambda: write("/second") or "ok"))"""
     same_after_a_fork(yard, program, "ENOSPC", disk_mb=64)
 
 
-@known
-@pytest.mark.bug("DSK-8", "a pause: Unavailable: .*no link count")
 def test_a_failed_write_to_a_hard_link_leaves_a_disk_that_can_be_saved(yard):
     box = yard.create("base", disk_mb=64)
     box.exec("echo old >/root/a; ln /root/a /root/b")
@@ -169,8 +167,6 @@ def test_a_failed_write_to_a_hard_link_leaves_a_disk_that_can_be_saved(yard):
     assert box.exec(look).stdout == before
 
 
-@known
-@pytest.mark.bug("DSK-9", r"files that are lost after fsync: [1-9]\d*$", sometimes=True)
 def test_filling_the_disk_loses_no_earlier_write(yard):
     program = """
 import os, sys
