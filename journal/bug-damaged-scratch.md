@@ -1,12 +1,18 @@
-# Damaged scratch fails every later save
+# Damaged scratch failed every later save
 
-**Ids:** DSK-11. It is open.
+**Ids.** DSK-11.
 
-**How it shows.** Every save fails once the host's copy of the last capture is damaged, though the data is elsewhere too.
+**How it showed.** One byte of a scratch pack was damaged. Every snapshot and pause then said `Corrupt`, though the data was on the sandbox's disk
+too.
 
-**Cause.** `disk/file.go` builds on the last capture, which `Update` reads only to compare, and a failure keeps it.
+**Cause.** Each capture of files or memory builds on the last, and a failure kept that.
 
-**Test.** Expected to fail:
-- `test_damaged_scratch_does_not_fail_every_later_save` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make known`
+**Fix.** A capture or an upload that meets a chunk which is damaged, missing or unreadable has the sandbox forget its last capture, and is made once
+more. Memory that is only in scratch, as a parked sandbox's is, has no other copy, and its damage still ends the sandbox by name.
 
-**Fix.** None has been tried yet.
+**Test.** `TestSandbox/ADamagedCaptureIsNotBuiltOn`, for files and for memory, and `test_damaged_scratch_that_only_the_upload_reads_fails_no_save`.
+Both failed with `Corrupt` without the fix.
+
+**Cost.** A save that meets damage which is not in its last capture fails only at its second try.
+
+**Attempts to break it.** Nobody but its author has tried yet.

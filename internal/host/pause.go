@@ -49,13 +49,13 @@ func (h *Host) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes
 }
 
 // pauseAll pauses sandboxes together. Those for which the host had no room then go one
-// at a time, smallest first, as each that leaves makes room for the next.
+// at a time, smallest first, as each that leaves makes room for the next. Those that met damage get that second try too.
 func (h *Host) pauseAll(ctx context.Context, ids []string, how pause) []*api.Outcome {
 	outcomes := h.pauseGroups(ctx, ids, how)
 	var refused []int
 	sizes := map[int]uint64{}
 	for i, outcome := range outcomes {
-		if in := h.running(outcome.Id); in != nil && outcome.Failure.GetKind() == api.Refused {
+		if in, kind := h.running(outcome.Id), outcome.Failure.GetKind(); in != nil && (kind == api.Refused || kind == api.Corrupt) {
 			refused, sizes[i] = append(refused, i), in.CaptureBytes()
 		}
 	}
@@ -223,7 +223,9 @@ func (h *Host) runOnLocked(s *stopped) {
 	s.capture.Release()
 	if h.life.Err() == nil { // else the commit may have landed
 		slog.Warn("a pause has failed; the sandbox runs on", "sandbox", s.box.id, "error", s.err)
-		s.box.live.Load().Continue()
+		in := s.box.live.Load()
+		in.ForgetUnreadable(s.err)
+		in.Continue()
 	}
 }
 

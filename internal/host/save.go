@@ -106,7 +106,11 @@ func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (
 			snap.Expires = began.Add(ttl)
 		}
 		timing := &api.Timing{QueueUs: time.Since(began).Microseconds()}
-		if err := h.snapshotLocked(ctx, b, in, snap, timing); err != nil {
+		err := h.snapshotLocked(ctx, b, in, snap, timing)
+		if in.ForgetUnreadable(err) {
+			err = h.snapshotLocked(ctx, b, in, snap, timing)
+		}
+		if err != nil {
 			return err
 		}
 		res = snap.API()

@@ -158,7 +158,10 @@ func (s *Sandbox) capture(ctx context.Context, p purpose) (*Capture, error) {
 	ctx, account := s.rt.budget.Open(ctx)
 	var c *Capture
 	err := s.contain(func() (err error) {
-		c, err = s.captureAdmitted(ctx, p)
+		if c, err = s.captureAdmitted(ctx, p); s.ForgetUnreadable(err) {
+			budget.Restart(ctx)
+			c, err = s.captureAdmitted(ctx, p)
+		}
 		return err
 	})
 	if short := account.Close(); short != nil && err != nil {

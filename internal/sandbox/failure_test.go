@@ -13,6 +13,7 @@ import (
 )
 
 var failureTests = map[string]func(*testing.T, *yard){
+	"ADamagedCaptureIsNotBuiltOn": testADamagedCaptureIsNotBuiltOn,
 	"APanicEndsOnlyItsSandbox": func(t *testing.T, y *yard) {
 		victim, neighbour := y.create(t, nil), y.create(t, nil)
 		err := victim.Exec(t.Context(), &api.ExecRequest{Script: "sleep 600"}, func(*api.ExecEvent) error { panic("planted") })

@@ -77,6 +77,15 @@ func (s *Sandbox) takeBaseline(t *tracker) (last *content, trusted bool, capture
 	return last, trusted, captured
 }
 
+// ForgetCaptures has the next capture build on no earlier one.
+func (s *Sandbox) ForgetCaptures() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range s.trackers {
+		t.last, t.protected, t.captured = nil, false, nil
+	}
+}
+
 // A stretch is the mappings of one area that are not paged. They are tracked and scanned as one.
 type stretch struct {
 	span
