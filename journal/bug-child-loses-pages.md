@@ -1,14 +1,23 @@
-# A process's child can lose pages
+# A process's child lost pages that its parent was freeing
 
-**Ids:** MEM-14. It is open.
+**Ids.** MEM-14
 
-**How it shows.** A forked process can lose pages that another thread of its parent frees at that moment.
+**How it showed.** One thread discarded restored memory with `MADV_DONTNEED` while another forked. Up to one child in six kept a piece's present page and read zeros from its absent ones.
 
-**Cause.** The fork's event is queued after the address space is unlocked, so a later `munmap` can be heard of first, and the child's table is cloned from the later one
-(`pager/space.go`).
+**Cause.** The pager hears of a discard before the kernel carries it out, and of a fork after the address space has been copied. So the child's table was cloned from one that had
+lost more than the child had. A `munmap` can overtake a fork's event in the same way; that was found by reading.
 
-**Test.** `test_a_child_has_all_or_none_of_what_its_parent_is_discarding` in `test_mappings.py`, under `make known`. One thread discards restored memory with `MADV_DONTNEED` while another
-forks, and a child keeps a piece's present page but reads zeros from its absent one. That may be a wider window than the one above: the pager hears of a discard before the kernel
-carries it out. The race with `munmap` was found by reading, and tens of thousands of racing forks did not show it.
+**Fix.** A Space keeps what its table has lately lost (`pager/fork.go`). A child gets back all that was unmapped, which does no harm if it lacks the mapping. It gets back what was discarded
+if it still has a page of that range which was present.
 
-**Fix.** None has been tried yet.
+**What is left.** The kernel gives the same events for "fork, then discard" and "discard, then fork", so with no present page in the range nothing tells them apart, and the discard is taken to have come first.
+The child is then whole, but wrong if the discard began after the copy and yet was heard of first. That needs the forking thread to lose its processor in the few instructions between unlocking and
+sending its event. Some thousands of racing forks did not show it, with the forking thread in the idle class on the other's processor, on a kernel that does not preempt. A program's own data segment
+is not probed either. Having the filter report `fork` or `MADV_DONTNEED` would close both, but every program's calls could then fail with `EINTR`.
+
+**Test.** `TestFreeingMemoryHarmsNoOtherThread`: both `discarded_` cases lost 13 to 69 children in each of six runs without the fix. `freed_before_a_fork` checks that nothing comes back which should not.
+`TestAChildHasWhatWasUnmappedBeforeItsForkWasHeardOf` gives the pager the order that no program could force.
+
+**Cost.** A request or two for each unmap or discard, and for each recent discard at a fork. A fork copies 200 bytes for each 2 MiB that its parent has touched. Slots on disk are freed a second later. Not timed.
+
+**Attempts to break it.** None yet.

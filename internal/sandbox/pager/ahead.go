@@ -388,6 +388,9 @@ func (s *Space) loadEmpty(ctx context.Context, p piece) error {
 		return s.copyPages(ctx, p, empty)
 	}
 	return s.whileCurrent(p, func() error {
+		if err := s.beforeZeros(p.Range); err != nil {
+			return err
+		}
 		for _, run := range runsOf(empty) {
 			_ = s.uffd.unprotect(run) // see mapZeros
 			if err := installAll(run, s.uffd.mapZeros); err != nil {

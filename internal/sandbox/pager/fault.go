@@ -33,7 +33,7 @@ var errStale = errors.New("the address space has changed")
 
 // A windowState says what has been done in a window. It is only advice, which saves work.
 type windowState struct {
-	// copied are the pages that have been given to the process as private ones.
+	// copied are the pages that have been given to the process as private ones, or as zeros.
 	copied bitmap
 	// mapped are the pages of a base that it has been given, since Pager.evictions was mappedAt. The kernel would
 	// refuse them one request at a time.
@@ -282,16 +282,21 @@ func (s *Space) copyPages(ctx context.Context, p piece, addrs []uint64) error {
 			if err != nil {
 				return err
 			}
+			s.noteCopied(run)
 			data = data[run.Size():]
-		}
-		s.seenMu.Lock()
-		defer s.seenMu.Unlock()
-		state := s.stateAt(p.Start)
-		for _, addr := range addrs {
-			state.copied.set(addr)
 		}
 		return nil
 	})
+}
+
+// noteCopied takes pages of one window.
+func (s *Space) noteCopied(r Range) {
+	s.seenMu.Lock()
+	defer s.seenMu.Unlock()
+	state := s.stateAt(r.Start)
+	for addr := r.Start; addr < r.End; addr += pageSize {
+		state.copied.set(addr)
+	}
 }
 
 // mapZeros maps zeros at addr, and at the pages of a piece after it that the table does not have either.
@@ -301,12 +306,16 @@ func (s *Space) mapZeros(p piece, addr uint64) error {
 		r.End += pageSize
 	}
 	return s.whileCurrent(p, func() error {
+		if err := s.beforeZeros(r); err != nil {
+			return err
+		}
 		// One request cannot leave the mapping that has faulted, and where that ends may not be known.
 		for {
 			// A protected page that was discarded leaves a marker, on which the request would fail for ever.
 			_ = s.uffd.unprotect(r) // whatever makes this fail does the same to the next
-			_, err := s.uffd.mapZeros(r)
+			done, err := s.uffd.mapZeros(r)
 			if !errors.Is(err, unix.ENOENT) || r.Size() == pageSize {
+				s.noteCopied(Range{Start: r.Start, End: r.Start + done})
 				return installError(err)
 			}
 			r.End = r.Start + r.Size()/pageSize/2*pageSize

@@ -161,7 +161,7 @@ func (g *Group) Attach(fd int) (*Space, error) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s, err := g.newSpace(fd)
+	s, err := g.newSpace(fd, newUserfault(fd))
 	if err = errors.Join(err, g.life.Err()); err != nil {
 		s.closeDescriptor()
 		return nil, err
@@ -171,15 +171,14 @@ func (g *Group) Attach(fd int) (*Space, error) {
 }
 
 // newSpace returns a Space even if it fails, as the descriptor of a process that runs must not be closed.
-func (g *Group) newSpace(fd int) (*Space, error) {
-	s := &Space{group: g, id: g.pager.lastID.Add(1), seen: map[uint64]*windowState{}, pageTables: map[uint64]bool{}}
+func (g *Group) newSpace(fd int, uffd userfault) (*Space, error) {
+	s := &Space{group: g, id: g.pager.lastID.Add(1), uffd: uffd, seen: map[uint64]*windowState{}, pageTables: map[uint64]bool{}}
 	var err error
 	if keeper := g.pager.cfg.Keeper; keeper != nil {
 		if err = keeper.Hold(s.id, fd); err != nil {
 			err = fmt.Errorf("handing over a userfaultfd: %w", err)
 		}
 	}
-	s.uffd = newUserfault(fd)
 	return s, err
 }
 
@@ -260,12 +259,17 @@ func (g *Group) tidySoon() {
 	})
 }
 
-// leaves returns those of all its tables and Views. The caller holds mu.
+// leaves returns those of all its tables, their losses, and its Views. The caller holds mu.
 func (g *Group) leaves() map[*leaf]bool {
 	leaves := map[*leaf]bool{}
 	for _, s := range g.spaces {
 		for _, l := range s.table.leaves {
 			leaves[l] = true
+		}
+		for _, lost := range s.recentLosses() {
+			for _, p := range lost.pieces {
+				leaves[p.leaf] = true
+			}
 		}
 	}
 	for _, v := range g.views {

@@ -35,6 +35,7 @@ const (
 // Scan finds what a stopped process has written. paged must be all its mappings that are registered with the Space.
 func (s *Space) Scan(pid int, paged []Range, purpose Purpose) (*Stopped, error) {
 	s.cancelSweep()
+	s.clearLosses()
 	if err := s.checkOwns(paged); err != nil {
 		return nil, err
 	}

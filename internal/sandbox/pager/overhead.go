@@ -11,7 +11,7 @@ import (
 // into which pages are installed. A program chooses how much, so each Group has a limit.
 const (
 	// These are about the bytes that one entry of a table takes.
-	regionCost, leafCost = 48, 32
+	regionCost, leafCost, windowCost = 48, 32, 192
 	// pageTableCost is what the kernel needs to map one window.
 	pageTableCost = pageSize
 )

@@ -13,7 +13,7 @@
 //   - Pages are installed only while the table is current: the kernel refuses while an event is unread, and an event
 //     is read and applied under the exclusive lock.
 //   - Events are applied as they come. The kernel does not keep those of different threads in order, which matters
-//     only for mremap. So the caller must see to it that no thread moves or grows paged memory while another runs,
+//     for fork (fork.go) and for mremap. So the caller must see to it that no thread moves or grows paged memory while another runs,
 //     and that none shrinks it as it moves, which Linux 6.12 reports with the old length. See also remap.go.
 //   - A table's leaves never change. So a reader needs no lock, and finds out by a leaf's identity whether what it
 //     has read still applies.

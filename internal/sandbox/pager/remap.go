@@ -4,7 +4,8 @@ import "slices"
 
 // The kernel reports which pages an mremap has moved, and nothing of the addresses that it has added. As a rule those
 // are zero, and the table has nothing there. There are two exceptions, for which the caller must use Space.Remap:
-//   - A fork's child starts with its parent's table, which includes what MADV_DONTFORK has kept from the child.
+//   - A fork's child starts with its parent's table, which includes what MADV_DONTFORK has kept from the child, and what
+//     the parent has just unmapped (fork.go).
 //   - A segment stands for a file, and grows into more of that file.
 
 // A Remapping is the arguments of an mremap.
@@ -21,10 +22,11 @@ func (g *Group) NeedsRemap(m Remapping) bool {
 	if !grows && !m.KeepsSource {
 		return false
 	}
+	growsOver := func(l loss) bool { return overlap(l.Range, Range{Start: m.From.End, End: m.From.Start + m.NewSize}) }
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	return slices.ContainsFunc(g.spaces, func(s *Space) bool {
-		return grows && s.inherited || s.table.segmentsIn(m.From) != nil
+		return grows && (s.inherited || slices.ContainsFunc(s.recentLosses(), growsOver)) || len(s.table.segmentsIn(m.From)) > 0
 	})
 }
 
@@ -40,6 +42,7 @@ func (s *Space) Remap(m Remapping, call func() (to uint64, err error)) (to uint6
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	s.clearLosses()
 	if m.KeepsSource {
 		for _, r := range segments {
 			s.table.replaceRegions(r.Range, r)
@@ -58,14 +61,6 @@ func (s *Space) Remap(m Remapping, call func() (to uint64, err error)) (to uint6
 }
 
 // segmentsIn returns the parts of r that stand for files.
-func (t *table) segmentsIn(r Range) (parts []region) {
-	for _, found := range t.regions[t.firstRegion(r.Start):] {
-		if found.Start >= r.End {
-			break
-		}
-		if found.segment != nil {
-			parts = append(parts, region{common(found.Range, r), found.backing})
-		}
-	}
-	return parts
+func (t *table) segmentsIn(r Range) []region {
+	return slices.DeleteFunc(t.regionsIn(r), func(part region) bool { return part.segment == nil })
 }

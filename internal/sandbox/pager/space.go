@@ -43,6 +43,7 @@ type Space struct {
 	touched []Range
 	// stopSweep is set while the rest of a region is being read ahead.
 	stopSweep context.CancelFunc
+	losses    []loss // oldest first
 
 	burst burst // only serve uses it
 }
@@ -149,6 +150,9 @@ func (s *Space) serve() {
 	})
 	var messages [16 * messageSize]byte
 	for patience := firstDeathCheck; ; {
+		if s.expireLosses() {
+			patience = discardTime
+		}
 		_ = s.uffd.file.SetReadDeadline(time.Now().Add(patience)) // the file is open, and can be polled
 		if s.interrupted.Load() || s.group.life.Err() != nil {
 			return
@@ -222,29 +226,18 @@ func (s *Space) apply(e event) {
 	case e.kind == eventRemove && s.dropping, e.kind == eventRemap && e.to == e.Start:
 		return
 	case e.kind == eventRemove:
+		s.noteDiscard(e.Range)
 		s.table.discard(e.Range)
 	case e.kind == eventUnmap:
+		s.noteUnmap(e.Range)
 		s.table.unmap(e.Range)
 		s.freePageTables(e.Range)
 	case e.kind == eventRemap:
+		s.clearLosses()
 		s.table.move(e.Range, e.to)
 		s.chargeLeaves(Range{Start: e.to, End: e.to + e.Size()})
 	}
 	s.chargeLeaves(e.Range)
 	s.forget(e.Range)
 	s.group.tidySoon()
-}
-
-// fork begins to serve a child, which has its parent's pages and so starts with the same table.
-func (s *Space) fork(fd int) {
-	g := s.group
-	child, err := g.newSpace(fd)
-	if err != nil {
-		go g.fail(err)
-	}
-	if len(g.spaces) >= g.reapAt {
-		g.reap()
-	}
-	child.inherited = true
-	g.start(child, s.table.clone())
 }

@@ -104,6 +104,17 @@ func (t *table) regionAt(addr uint64) (r region, known bool) {
 	return t.regions[i], true
 }
 
+// regionsIn returns the parts of regions that lie in r.
+func (t *table) regionsIn(r Range) (parts []region) {
+	for _, found := range t.regions[t.firstRegion(r.Start):] {
+		if found.Start >= r.End {
+			break
+		}
+		parts = append(parts, region{common(found.Range, r), found.backing})
+	}
+	return parts
+}
+
 // replaceRegions makes regions, which lie in r, all that r has. It returns the parts that they replace.
 func (t *table) replaceRegions(r Range, regions ...region) (old []region) {
 	first := t.firstRegion(r.Start)
@@ -290,7 +301,11 @@ func (t *table) move(from Range, to uint64) {
 		regions[i].moved += distance
 	}
 	t.replaceRegions(target, regions...)
+	t.put(pieces, distance)
+}
 
+// put adds the pages of some pieces, that far from where they were.
+func (t *table) put(pieces []piece, distance uint64) {
 	e := editor{table: t}
 	for _, p := range pieces {
 		for addr, page := range p.pages() {

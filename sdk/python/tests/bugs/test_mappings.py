@@ -122,7 +122,6 @@ int main() {
 """
 
 
-@pytest.mark.bug("MEM-14", r"after a fork: \d+ children lost pages$", sometimes=True)
 def test_a_child_has_all_or_none_of_what_its_parent_is_discarding(yard):
     box = yard.create("base", memory_mb=512)
     compile_c(box, "race", FORK_AND_DISCARD)
