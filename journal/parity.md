@@ -5,7 +5,7 @@ One test that differs makes a correct patch score zero. Our own tests check what
 
 ## The check
 `make parity` runs each project's own suite on the same files three ways: under runc with Docker's capabilities, addresses and our default limits; in a sandbox; and in one that is forked to the other host,
-parked or paused after every second of running. Any test whose result differs fails the check, unless `test/parity/testdata/differences.txt` gives a reason that docs/process-state.md has word for word.
+parked or paused after every second of running. Any test whose result differs fails the check, unless `test/parity/testdata/differences.txt` expects it to. That names a bug of the README's known issues, and a reason that docs/process-state.md has word for word.
 Docker itself cannot be assumed on a test machine, and the container has no seccomp filter. `make test` runs parts of three projects, one in each language: 30 to 35 s without the downloads.
 
 ## Result
@@ -29,6 +29,8 @@ At "process: a debugger that starts during a capture is not refused", on an idle
   they match sockets' inode numbers between two files of `/proc`, and a restore came in between.
 - On a machine at a load of 100, tests with deadlines of under a second also failed in a sandbox that was left alone, and one of Commons Net timed out under captures. psutil's suite had not ended there
   after 14 minutes of captures; we did not find out why. The long form needs an idle machine.
+- sonic-boom once failed in the container only, on a descriptor that was already closed, and was left out for a while. It is back: 60 tests pass all three ways.
+- psutil's `test_long_name` failed once under captures, on a busy machine, and is not excused. We infer that it read a new child's `cmdline` before the kernel had filled it in.
 
 ## What it found
 | Test | Fault | Now |
@@ -40,7 +42,7 @@ At "process: a debugger that starts during a capture is not refused", on an idle
 | psutil's disks and battery | `/proc/diskstats` was empty, and `/sys/class/power_supply` missing | One idle disk, and an empty directory |
 
 ## Left out
-- resolve: its package lacks its tests' fixtures. sonic-boom: it failed in the container only, on a descriptor that was already closed.
+- resolve: its package lacks its tests' fixtures.
 - pexpect's `interrupt` tests of sockets. One hung under captures. Its client had exited with 0, which means that both of its reads returned data: the first fell between the server's two writes, and the test then waits for ever.
 
 ## Denied, with no cure tried

@@ -15,44 +15,58 @@ var underCaptures = []string{
 	"A process's resident size falls at a restore",
 }
 
-// A difference lets some tests of a project have another result than in the container.
+// A difference is the expected failure of some tests of a project: they have another result than in the container.
 type difference struct {
-	project string
-	tests   *regexp.Regexp
-	reason  string
+	bug, reason string
+	always      bool
+	project     string
+	tests       *regexp.Regexp
 }
 
-type differences []difference
+type differences []*difference
 
-// readDifferences fails for a reason that the documentation does not have.
+// readDifferences fails for a bug that is not open, and for a reason that the documentation does not have.
 func readDifferences(t *testing.T) (all differences) {
-	text, err := os.ReadFile("testdata/differences.txt")
-	check(t, err)
-	documentation, err := os.ReadFile("../../docs/process-state.md")
-	check(t, err)
-	documented := strings.Join(strings.Fields(string(documentation)), " ")
-	var reason string
-	for line := range strings.Lines(string(text)) {
+	read := func(path string) string {
+		text, err := os.ReadFile(path)
+		check(t, err)
+		return string(text)
+	}
+	readme, documented := read("../../README.md"), strings.Join(strings.Fields(read("../../docs/process-state.md")), " ")
+	var group difference
+	for line := range strings.Lines(read("testdata/differences.txt")) {
 		switch fields := strings.Fields(line); {
 		case len(fields) == 0 || strings.HasPrefix(fields[0], "#"):
 		case line[0] != '\t':
-			reason = strings.Join(fields, " ")
-			if !strings.Contains(documented, reason) {
-				t.Errorf("docs/process-state.md does not say %q", reason)
+			group = difference{bug: fields[0], always: fields[1] != "sometimes", reason: strings.Join(fields[2:], " ")}
+			if !strings.Contains(readme, "| ["+group.bug+"](") {
+				t.Errorf("the README's known issues do not have %s", group.bug)
+			}
+			if !strings.Contains(documented, group.reason) {
+				t.Errorf("docs/process-state.md does not say %q", group.reason)
 			}
 		default:
-			all = append(all, difference{fields[0], regexp.MustCompile(strings.Join(fields[1:], " ")), reason})
+			d := group
+			d.project, d.tests = fields[0], regexp.MustCompile(strings.Join(fields[1:], " "))
+			all = append(all, &d)
 		}
 	}
 	return all
 }
 
-// reason returns why a test may differ, or nothing.
-func (all differences) reason(project string, way way, test string) string {
+// of returns those that are expected of one run.
+func (all differences) of(project string, way way) differences {
+	return slices.DeleteFunc(slices.Clone(all), func(d *difference) bool {
+		return d.project != project || way != captured && slices.Contains(underCaptures, d.reason)
+	})
+}
+
+// find returns the one that covers a test, or nil.
+func (all differences) find(test string) *difference {
 	for _, d := range all {
-		if d.project == project && d.tests.MatchString(test) && (way == captured || !slices.Contains(underCaptures, d.reason)) {
-			return d.reason
+		if d.tests.MatchString(test) {
+			return d
 		}
 	}
-	return ""
+	return nil
 }

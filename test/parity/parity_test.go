@@ -2,7 +2,7 @@
 //
 // Each project's suite runs three ways on the same files: under runc, in a sandbox that is left alone, and in one that is
 // forked, parked or paused every second. Any test whose result differs from the container's fails the check, unless
-// testdata/differences.txt gives a reason that docs/process-state.md names.
+// testdata/differences.txt expects it to, for a bug that is open.
 package parity
 
 import (
@@ -48,6 +48,7 @@ var projects = []project{
 	{"pexpect", 0, 240},
 	{"psutil", 0, 450},
 	{"requests", 0, 570},
+	{"sonic-boom", 0, 55},
 	{"tar-fs", 12, 12},
 	{"tornado", 150, 1100},
 	{"watchdog", 0, 160},
@@ -91,14 +92,15 @@ func TestParity(t *testing.T) {
 			for _, way := range []way{alone, captured} {
 				t.Run(string(way), func(t *testing.T) {
 					got := runInSandbox(t, cluster, installed, p, way)
-					compare(t, want, got, func(test string) string { return known.reason(p.name, way, test) })
+					compare(t, want, got, known.of(p.name, way))
 				})
 			}
 		})
 	}
 }
 
-func compare(t *testing.T, want, got report, reasonFor func(test string) string) {
+func compare(t *testing.T, want, got report, expected differences) {
+	shown := map[*difference]bool{}
 	all := maps.Clone(want.tests)
 	maps.Copy(all, got.tests)
 	for _, test := range slices.Sorted(maps.Keys(all)) {
@@ -107,10 +109,20 @@ func compare(t *testing.T, want, got report, reasonFor func(test string) string)
 			continue
 		}
 		difference := fmt.Sprintf("%s: %v in the container, and %v here", test, want.status, got.status)
-		if reason := reasonFor(test); reason != "" {
-			t.Logf("known: %s (%s)", difference, reason)
+		if d := expected.find(test); d != nil {
+			shown[d] = true
+			t.Logf("%s shows: %s (%s)", d.bug, difference, d.reason)
 		} else {
 			t.Errorf("%s\n%.1500s%.1500s", difference, want.detail, got.detail)
+		}
+	}
+	for _, d := range expected {
+		switch {
+		case shown[d] || !*long:
+		case d.always:
+			t.Errorf("%s: %s no longer differs; if the bug is fixed, remove its line", d.bug, d.tests)
+		default:
+			t.Logf("%s did not show this time: %s", d.bug, d.tests)
 		}
 	}
 	if t.Failed() {

@@ -1,0 +1,12 @@
+# Three things are shown otherwise than in a container
+
+**Ids:** PAR-1. It is open.
+
+**How it shows.** `sched_getcpu`, `nproc --all` and `/proc/PID/stat` have the host's processors, where `sched_getaffinity` has the sandbox's. So six of psutil's tests fail that pass in a container.
+No memory is shown as shared, and root is subject to `RLIMIT_NPROC`; for each of those one test is skipped on one side only.
+
+**Cause.** Only some of the places that name processors are served by us ([shown-limits.md](shown-limits.md)). The kernel exempts only the machine's own root from that limit.
+
+**Test.** Expected to fail in `make parity`: the groups of this id in [differences.txt](../test/parity/testdata/differences.txt). They used to be excused there without a bug.
+
+**Fix.** None has been tried since it was listed.
