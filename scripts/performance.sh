@@ -120,7 +120,11 @@ run() {
 	while df -BG --output=avail "$dir" | tail -1; do sleep 2; done >"$name.disk" 2>/dev/null &
 	rm -f "$name.log" "$name.admission"
 	if [[ -n ${TRY_ADMISSION:-} ]]; then try_admission "$name.log" >"$name.admission" & fi
-	timeout -k 45 "${LIMIT:-480}" "$driver" bench "$profile" --tasks "$tasks" --seed "$seed" --json "$@" >"$name.json" 2>"$name.log" || true
+	timeout -k 45 "${LIMIT:-480}" "$driver" bench "$profile" --tasks "$tasks" --seed "$seed" --json "$@" >"$name.json" 2>"$name.log" &
+	local bench=$!
+	# Just before the cut, which would cancel the calls that hang.
+	timeout $((${LIMIT:-480} - 5)) tail --pid $bench -s 0.2 -f /dev/null || "$repo/scripts/goroutines.sh" "$dir/yard" | tee "$name.goroutines" >&2
+	wait $bench || true
 	record "commit=$commit" "store=$store" "least_free_disk=$(sort -n "$name.disk" | awk 'NR == 1 { print $1 }')" \
 		--log "$name.log" --admission "$name.admission" <"$name.json"
 }

@@ -109,6 +109,7 @@ func (f *roleFlags) command(role, short string, run func(context.Context, *wire.
 			if err := f.startLogging(); err != nil {
 				return err
 			}
+			dumpGoroutinesOn(unix.SIGUSR1)
 			var keys *wire.Keys
 			if f.keyDir != "" {
 				if keys, err = wire.Load(f.keyDir); err != nil {

@@ -25,16 +25,22 @@ var Binary = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv("FORKYARD_BINARY"); path != "" {
 		return path, nil
 	}
-	_, file, _, _ := runtime.Caller(0)
 	build := exec.Command("make", "-s", "build")
-	build.Dir = filepath.Join(filepath.Dir(file), "../..")
+	build.Dir = checkout()
 	if out, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w: %s", err, out)
 	}
 	return filepath.Join(build.Dir, "bin/forkyard"), nil
 })
 
+func checkout() string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(file), "../..")
+}
+
 const (
+	// dumpLead is how long before `go test` gives up the roles are asked for their goroutines.
+	dumpLead = 20 * time.Second
 	// startTimeout leaves time to build the base image.
 	startTimeout = 8 * time.Minute
 	stopTimeout  = 3 * time.Minute
@@ -83,9 +89,17 @@ func start(c *Cluster) *Cluster {
 	t.Cleanup(func() {
 		if t.Failed() {
 			c.showLogs()
+			t.Log(c.Goroutines())
 		}
 		c.Kill()
 	})
+	// A test binary that times out runs no cleanup, and prints no test's log.
+	if test, ok := t.(*testing.T); ok {
+		if deadline, ok := test.Deadline(); ok {
+			dump := time.AfterFunc(time.Until(deadline)-dumpLead, func() { fmt.Printf("%s is about to time out:\n%s", t.Name(), c.Goroutines()) })
+			t.Cleanup(func() { dump.Stop() })
+		}
+	}
 	c.Start()
 	return c
 }
@@ -273,6 +287,15 @@ func (c *Cluster) Command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, binary, args...)
 	cmd.Env = append(os.Environ(), c.Env...)
 	return cmd
+}
+
+// Goroutines returns the stacks of every role.
+func (c *Cluster) Goroutines() string {
+	out, err := exec.Command(filepath.Join(checkout(), "scripts/goroutines.sh"), c.Dir).CombinedOutput()
+	if err != nil {
+		return fmt.Sprintf("%sno goroutines: %v\n", out, err)
+	}
+	return string(out)
 }
 
 func (c *Cluster) showLogs() {

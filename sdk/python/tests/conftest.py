@@ -1,5 +1,6 @@
 """One real cluster for the whole run: bin/forkyard, from `make build`."""
 
+import contextlib
 import os
 import shlex
 import subprocess
@@ -14,6 +15,18 @@ from known_bugs import pytest_runtest_makereport  # noqa: F401
 from forkyard import AsyncClient
 
 BINARY = Path(__file__).parents[3] / "bin" / "forkyard"
+GOROUTINES = Path(__file__).parents[3] / "scripts" / "goroutines.sh"
+
+
+def pytest_exception_interact(report):
+    """A test that fails or is cut off shows the goroutines of every cluster that this process has started."""
+    for threads_children in Path("/proc/self/task").glob("*/children"):
+        with contextlib.suppress(OSError):
+            for pid in threads_children.read_text().split():
+                args = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+                if args[1:3] == ["up", "--dir"]:
+                    dump = subprocess.run([GOROUTINES, args[3]], capture_output=True, text=True)
+                    report.sections.append((f"Goroutines of {args[3]}", dump.stdout))
 
 
 @pytest.fixture(scope="session", autouse=True)
