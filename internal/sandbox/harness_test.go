@@ -155,7 +155,7 @@ func (r *result) out() string {
 func key(k string) *api.Target { return &api.Target{Key: k} }
 
 func (b box) exec(req *api.ExecRequest) (*result, error) {
-	ctx, cancel := context.WithTimeout(b.t.Context(), 5*time.Minute) // some commands take minutes on an emulated machine
+	ctx, cancel := context.WithTimeout(b.t.Context(), jailtest.Patience(2*time.Minute))
 	defer cancel()
 	r := &result{}
 	return r, b.Exec(ctx, req, r.take)

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
 )
 
 // interludes are the things that take a sandbox's memory out of its cgroup.
@@ -121,9 +123,10 @@ func (y *yard) startForked(t *testing.T, inChild string) box {
 		equal(t, b.sh("cat /out"), "done\n")
 		b = interludes["a pause"](b, y)
 	}
-	b.tell(fmt.Sprintf(`r, w = os.pipe(); children = [os.fork() or (%s, os.write(w, b"x"), time.sleep(600), os._exit(0)) for _ in range(30)]; `+
-		"[os.read(r, 1) for _ in children]", inChild))
-	equal(t, b.sh("cat /out"), "done\n")
+	patience := jailtest.Patience(time.Minute).Seconds()
+	b.tell(fmt.Sprintf(`r, w = os.pipe(); children = [os.fork() or (%s, os.write(w, b"x"), time.sleep(%.0f), os._exit(0)) for _ in range(30)]; `+
+		"[os.read(r, 1) for _ in children]", inChild, patience*5/3))
+	equal(t, b.sh(fmt.Sprintf("timeout %.0f cat /out", patience)), "done\n")
 	return b
 }
 

@@ -4,6 +4,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/forkyard/forkyard/test/clustertest"
 )
@@ -28,7 +29,11 @@ func TestDoctor(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			script := c.change + "\n" + `exec "$0" doctor --dir "$1"`
+			began := time.Now()
 			out, err := exec.CommandContext(t.Context(), "unshare", "--mount", "bash", "-ec", script, binary, t.TempDir()).CombinedOutput()
+			if took := time.Since(began); took > 3*time.Minute { // its own limit is for emulated machines
+				t.Errorf("it took %v", took)
+			}
 			if (err == nil) != c.passes || !strings.Contains(string(out), c.want) {
 				t.Errorf("%v:\n%s", err, out)
 			}

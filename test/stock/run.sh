@@ -42,7 +42,7 @@ try() {
 	$guest "$dir" run 'dpkg -i payload/*.deb >/dev/null' || return
 	while read -r package; do
 		local began=$SECONDS
-		if timeout 45m $guest "$dir" run "cd payload/$package && FORKYARD_CACHE=/root/payload ./test -test.v -test.timeout $timeout" >"$dir/test.log" 2>&1; then
+		if timeout 45m $guest "$dir" run "cd payload/$package && FORKYARD_CACHE=/root/payload FORKYARD_EMULATED=1 ./test -test.v -test.timeout $timeout" >"$dir/test.log" 2>&1; then
 			printf 'ok  \t%s\t%ds\t%d tests on %s\n' "$package" $((SECONDS - began)) "$(grep -c -e '--- PASS' "$dir/test.log")" "$1"
 		else
 			grep -v -e '^=== ' -e '--- PASS' "$dir/test.log" | tail -200

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/jail/jailtest"
 )
 
 // torture captures, offloads or moves a sandbox at random moments until it prints a line, and returns the last sandbox.
@@ -11,7 +13,7 @@ func (b *box) torture(gap time.Duration) (last *box, line string, moves int) {
 	time.Sleep(rand.N(gap / 4))
 	b, moves = b.move(rand.N(Waking+1)), 1
 	for began := time.Now(); time.Since(began) < 5*time.Minute; {
-		if time.Since(began) > time.Minute { // an emulated machine gets almost nothing done in one gap
+		if jailtest.Emulated() && time.Since(began) > time.Minute { // such a machine gets almost nothing done in one gap
 			gap = min(gap+gap/4, time.Second)
 		}
 		if line, ok := b.line(rand.N(gap)); ok {

@@ -22,6 +22,17 @@ import (
 // Env is the environment of the commands that Run starts.
 var Env = []string{"PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin", "HOME=/root"}
 
+// Emulated reports whether this is a guest of `make stock`, which is many times slower than a real machine.
+func Emulated() bool { return os.Getenv("FORKYARD_EMULATED") != "" }
+
+// Patience returns how long to wait for what takes at most d on a real machine.
+func Patience(d time.Duration) time.Duration {
+	if Emulated() {
+		return max(d, 5*time.Minute)
+	}
+	return d
+}
+
 func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {

@@ -126,7 +126,7 @@ func (o *output) take(e *api.ExecEvent) error {
 }
 
 // patience ends a test that hangs. On an emulated machine one case takes minutes to set itself up.
-const patience = 5 * time.Minute
+var patience = jailtest.Patience(time.Minute)
 
 func (b box) exec(req *api.ExecRequest) *output {
 	b.t.Helper()
