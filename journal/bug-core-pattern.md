@@ -6,6 +6,7 @@
 
 **Cause.** A sandbox may lower the `RLIMIT_CORE` that keeps the kernel from starting the helper.
 
-**Test.** None. It would change a setting of the whole machine.
+**Test.** Expected to fail: `test_a_sandbox_keeps_the_limit_that_stops_a_core_helper` in [sdk/python/tests/bugs/test_shared_machine.py](../sdk/python/tests/bugs/test_shared_machine.py), run by `make known`.
+Only its own host reads a pattern with a helper, from a file mounted over the real one. A sandbox there lowers the limit to 0. No helper is run.
 
 **Fix.** None has been tried yet.

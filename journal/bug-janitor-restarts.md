@@ -9,7 +9,7 @@ on an older kernel.
 
 **Test.** Expected to fail:
 - `test_a_sandbox_expires_though_janitors_keep_restarting` in [sdk/python/tests/bugs/test_roles.py](../sdk/python/tests/bugs/test_roles.py), run by `make known`
-
-Only the first has a test.
+- `TestAHostThatWasCutOffDoesNotShareItsName` in [internal/ledger/name_after_cut_test.go](../internal/ledger/name_after_cut_test.go)
+- `TestASnapshotSaysThatItNeedsAHighTimerID` in [internal/sandbox/timer_needs_test.go](../internal/sandbox/timer_needs_test.go), run by `make known`
 
 **Fix.** None has been tried since it was listed. Earlier work is in [clocks.md](clocks.md), [keys.md](keys.md), [stock-machines.md](stock-machines.md).

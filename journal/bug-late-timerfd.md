@@ -6,6 +6,7 @@
 
 **Cause.** Such a timer shows neither time left nor a tick (`fds/event.go`).
 
-**Test.** None. It needs the kernel to be late, which a test cannot bring about.
+**Test.** `test_timerfds_that_fall_due_during_a_capture_all_fire` in [sdk/python/tests/bugs/test_caught_midway.py](../sdk/python/tests/bugs/test_caught_midway.py), run by `make known`. It only reports what it saw, and **has not shown the bug yet**.
+The kernel is late only when a processor takes no interrupts for milliseconds, which a test cannot bring about without harm to its machine.
 
 **Fix.** None has been tried since it was listed. Earlier work is in [flaky-tests.md](flaky-tests.md).

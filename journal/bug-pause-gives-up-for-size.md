@@ -11,6 +11,9 @@ whoever waits for the same sandbox. A capture that is called off for silence is 
 
 **Test.** `TestCapturesEnd/OneThatMovesHasNoLimit` (sandbox). It fails if editors do not report their progress.
 
+**Still open.** Neither a wake nor the copy at a first write to an inherited file reports progress. `TestAPauseWaitsForAWakeThatMoves` and `TestAPauseWaitsForAFirstWriteThatMoves`
+in [internal/sandbox/slow_but_moving_test.go](../internal/sandbox/slow_but_moving_test.go), run by `make known`, show both.
+
 **Cost.** A large sandbox on a slow disk keeps its place among the host's pauses for as long as it needs. A wake reports no progress, so a pause that waits two minutes for one is called off.
 
 **Attempts to break it.** Nobody else has tried.

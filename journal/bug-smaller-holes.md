@@ -9,7 +9,9 @@ anonymous requests can shut off signed URLs.
 
 **Test.** Expected to fail:
 - `test_sandboxes_share_no_count_of_a_high_user_id` in [sdk/python/tests/bugs/test_full_host.py](../sdk/python/tests/bugs/test_full_host.py), run by `make known`
-
-Only the first has a test.
+- in [sdk/python/tests/bugs/test_shared_machine.py](../sdk/python/tests/bugs/test_shared_machine.py), run by `make known`: `test_tcp_buffers_count_against_the_memory_limit`,
+  `test_greedy_captures_leave_room_for_a_neighbours_park`, `test_a_hostile_program_is_searched_only_once` and `test_a_fork_bomb_does_not_hold_up_calls_to_its_sandbox`.
+  Beside a bomb that did not end by itself, one call had no answer for about two minutes, when the run was stopped.
+- `TestDenialsOfStrangersDoNotShutOutAValidSignature` in [internal/gateway/e2b/anonymous_test.go](../internal/gateway/e2b/anonymous_test.go)
 
 **Fix.** None has been tried since it was listed. Earlier work is in [hogs.md](hogs.md).
