@@ -145,7 +145,8 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
 async def _fail_unless_fair(trial: Trial) -> None:
     """A scorer need not call the sandbox. So it falls to this to raise a fault, or a time limit that we used up."""
     events = transcript().events
-    if any(event.event == "error" for event in events):
+    kinds = {event.event for event in events}
+    if "sample_init" not in kinds or "error" in kinds:  # there is no sample to fail, or it has failed
         return
     if any(event.event == "sample_limit" and event.type in ("time", "working") for event in events):
         trial.note_timeout()
