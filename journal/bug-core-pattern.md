@@ -1,12 +1,15 @@
-# A core_pattern helper runs on a sandbox's bytes
+# A core_pattern helper ran on a sandbox's bytes
 
-**Ids:** KN-46. It is open.
+**Ids:** KN-46.
 
-**How it shows.** If the host's `core_pattern` names a helper, a sandbox can have it run as root on bytes of its choice.
+**How it showed.** If the host's `core_pattern` named a helper, a sandbox could have it run as root on bytes of its choice.
 
-**Cause.** A sandbox may lower the `RLIMIT_CORE` that keeps the kernel from starting the helper.
+**Cause.** A sandbox could lower the `RLIMIT_CORE` of 1 that keeps the kernel from starting the helper.
 
-**Test.** Expected to fail: `test_a_sandbox_keeps_the_limit_that_stops_a_core_helper` in [sdk/python/tests/bugs/test_shared_machine.py](../sdk/python/tests/bugs/test_shared_machine.py), run by `make known`.
-Only its own host reads a pattern with a helper, from a file mounted over the real one. A sandbox there lowers the limit to 0. No helper is run.
+**Fix.** On such a host the filter answers a change of that limit with success, and nothing changes. A `prlimit` that also asks for the old value gets `EPERM`. A restore goes through the same filter.
 
-**Fix.** None has been tried yet.
+**Test.** `test_a_sandbox_keeps_the_limit_that_stops_a_core_helper`, which was an expected failure until the fix, and `TestTheMachinesSettingsAreSafeFromAJail`. Neither runs a helper: the setting is the whole machine's.
+
+**Cost.** On such a host a program reads 1 after it has set 0. The pattern is read when the host starts. One that names a socket (Linux 6.16) obeys no limit, so this does not help there.
+
+**Attempts to break it.** Nobody else has tried yet.

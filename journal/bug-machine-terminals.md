@@ -1,12 +1,15 @@
-# Sandboxes can use up the machine's terminals
+# Sandboxes could use up the machine's terminals
 
-**Ids:** KN-43. It is open.
+**Ids:** KN-43.
 
-**How it shows.** About 24 sandboxes can use up the machine's terminals, and others' terminals and restores then fail.
+**How it showed.** About 24 sandboxes could use up the machine's terminals, and others' terminals and restores then failed.
 
-**Cause.** Each may have 128, and nothing raises `kernel.pty.max`.
+**Cause.** Each may have 128, and nothing raised `kernel.pty.max`.
 
-**Test.** Expected to fail: `test_the_machine_has_the_terminals_that_its_sandboxes_may_open` in [sdk/python/tests/bugs/test_shared_machine.py](../sdk/python/tests/bugs/test_shared_machine.py), run by `make known`.
-It opens none: 64 sandboxes of one host are allowed 8,192 together, where the machine has 3,072 to give.
+**Fix.** A host raises it to the kernel's most, 2^20, which is enough for 8,184 live sandboxes that open all theirs. `doctor` says if it cannot.
 
-**Fix.** None has been tried yet.
+**Test.** `test_the_machine_has_the_terminals_that_its_sandboxes_may_open`, which was an expected failure until the fix, and `TestTheMachinesSettingsAreSafeFromAJail`.
+
+**Cost.** A setting of the whole machine changes, also when `doctor` runs.
+
+**Attempts to break it.** Nobody else has tried yet.

@@ -74,6 +74,9 @@ func Try(ctx context.Context) (findings []Finding) {
 	if err != nil {
 		return findings
 	}
+	terminals := finding("terminals", raiseTerminalLimit(), "set kernel.pty.max to 1048576, or a few dozen sandboxes can use them all")
+	terminals.Optional = true
+	findings = append(findings, terminals)
 	egressErr, err := tryJail(ctx, group)
 	findings = append(findings, finding("a real jail", err, "a security module or an outer container may forbid it"))
 	if err != nil {

@@ -1,7 +1,6 @@
 package jail
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -79,6 +78,9 @@ const poolFillers = 2
 
 // NewFactory starts the zygote and begins to fill the pool.
 func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
+	if err := raiseTerminalLimit(); err != nil {
+		slog.Warn("jail: a few dozen sandboxes can use up this machine's terminals", "err", err)
+	}
 	if err := cfg.Parent.Clear(ctx); err != nil {
 		return nil, err
 	}
@@ -229,16 +231,6 @@ func (f *Factory) prepareZygote(ctx context.Context, notify func(int)) error {
 }
 
 const secureNoSetuidFixup = 1 << 2
-
-// highestCoreLimit lets programs ask for core files if the kernel would write them in the jail, and not hand them to the host.
-func highestCoreLimit() uint64 {
-	pattern, err := os.ReadFile("/proc/sys/kernel/core_pattern")
-	var own unix.Rlimit
-	if err != nil || bytes.IndexAny(pattern, "|@") == 0 || unix.Getrlimit(unix.RLIMIT_CORE, &own) != nil {
-		return 1
-	}
-	return max(own.Max, 1)
-}
 
 // MaxOpenFiles is the highest limit on descriptors that a command can have.
 func MaxOpenFiles() uint64 {

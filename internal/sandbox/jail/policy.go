@@ -47,6 +47,7 @@ func policy(key uint64, supervised bool) filter {
 		is(internetSockets(), unix.AF_INET, unix.AF_INET6),
 		is(fail(unix.EPERM), unix.AF_PACKET),
 		is(choose(arg(2), fail(unix.EPROTONOSUPPORT), is(allow, unix.NETLINK_ROUTE, unix.NETLINK_SOCK_DIAG)), unix.AF_NETLINK))
+	setrlimit, prlimit := limitCalls()
 	// Those that look at arguments come first: the kernel caches the others' verdicts.
 	// x32 calls have other numbers, and match nothing.
 	native := choose(atNumber, fail(unix.ENOSYS),
@@ -65,7 +66,8 @@ func policy(key uint64, supervised bool) filter {
 		is(choose(arg(0), allow, has(fail(unix.EPERM), namespaces)), unix.SYS_CLONE),
 		is(choose(arg(0), allow, has(initOnly(unix.EPERM), namespaces|unix.CLONE_NEWTIME)), unix.SYS_UNSHARE),
 		// Root has init's uid, which is all that the kernel asks of whoever lowers its limits.
-		is(choose(arg(0), allow, is(fail(unix.EPERM), 1)), unix.SYS_PRLIMIT64),
+		is(choose(arg(0), prlimit, is(fail(unix.EPERM), 1)), unix.SYS_PRLIMIT64),
+		is(setrlimit, unix.SYS_SETRLIMIT),
 		is(sockets, unix.SYS_SOCKET, unix.SYS_SOCKETPAIR),
 		is(socketOptions(), unix.SYS_SETSOCKOPT),
 		is(choose(arg(0), allow, is(fail(unix.EINVAL), unix.PR_SET_SECCOMP, unix.PR_SET_SYSCALL_USER_DISPATCH,
@@ -177,7 +179,7 @@ var ordinaryCalls = []uint32{
 	unix.SYS_SEMTIMEDOP, unix.SYS_SENDFILE, unix.SYS_SENDMMSG, unix.SYS_SENDMSG, unix.SYS_SENDTO, unix.SYS_SET_ROBUST_LIST,
 	unix.SYS_SET_TID_ADDRESS, unix.SYS_SETFSGID, unix.SYS_SETFSUID, unix.SYS_SETGID, unix.SYS_SETGROUPS, unix.SYS_SETITIMER,
 	unix.SYS_SETPGID, unix.SYS_SETPRIORITY, unix.SYS_SETREGID, unix.SYS_SETRESGID, unix.SYS_SETRESUID, unix.SYS_SETREUID,
-	unix.SYS_SETRLIMIT, unix.SYS_SETSID, unix.SYS_SETUID, unix.SYS_SETXATTR, unix.SYS_SHMAT, unix.SYS_SHMCTL, unix.SYS_SHMDT,
+	unix.SYS_SETSID, unix.SYS_SETUID, unix.SYS_SETXATTR, unix.SYS_SHMAT, unix.SYS_SHMCTL, unix.SYS_SHMDT,
 	unix.SYS_SHMGET, unix.SYS_SHUTDOWN, unix.SYS_SIGALTSTACK, unix.SYS_SIGNALFD, unix.SYS_SIGNALFD4, unix.SYS_SPLICE,
 	unix.SYS_STAT, unix.SYS_STATFS, unix.SYS_STATX, unix.SYS_SYMLINK, unix.SYS_SYMLINKAT, unix.SYS_SYNC_FILE_RANGE,
 	unix.SYS_SYNCFS, unix.SYS_TEE, unix.SYS_TGKILL, unix.SYS_TIME, unix.SYS_TIMER_CREATE,

@@ -29,7 +29,6 @@ from .rig import (
 pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
 
 
-@pytest.mark.bug("KN-43", r"sandboxes may have \d+ terminals, of the machine's \d+")
 def test_the_machine_has_the_terminals_that_its_sandboxes_may_open(yard):
     """Adds up what each is allowed, and opens none."""
     boxes = yard.create("base", memory_mb=32).snapshot().fork(64)
@@ -40,7 +39,6 @@ def test_the_machine_has_the_terminals_that_its_sandboxes_may_open(yard):
     assert allowed <= there, f"{len(boxes)} sandboxes may have {allowed} terminals, of the machine's {there}"
 
 
-@pytest.mark.bug("KN-46", "its limit on core files: 0$")
 def test_a_sandbox_keeps_the_limit_that_stops_a_core_helper(cluster):
     """The kernel starts the helper under any limit but 1. Only this cluster reads the pattern, and nothing crashes."""
     pattern = cluster.top / "core_pattern"
