@@ -31,7 +31,11 @@ type ReserveRequest struct {
 	// How long the fork has waited already, here or at other hosts. It keeps its place in the queue by that.
 	Waited *durationpb.Duration `protobuf:"bytes,11,opt,name=waited,proto3" json:"waited,omitempty"`
 	// It branches a rollout that is running, and so goes ahead of new groups.
-	Branch        bool `protobuf:"varint,12,opt,name=branch,proto3" json:"branch,omitempty"`
+	Branch bool `protobuf:"varint,12,opt,name=branch,proto3" json:"branch,omitempty"`
+	// The children will be recorded under this one. Any other at its address answers UNAVAILABLE.
+	Incarnation string `protobuf:"bytes,53,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Another host would do, and can reach the store. So one that cannot answers UNAVAILABLE.
+	Elsewhere     bool `protobuf:"varint,54,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +105,20 @@ func (x *ReserveRequest) GetBranch() bool {
 	return false
 }
 
+func (x *ReserveRequest) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
+}
+
+func (x *ReserveRequest) GetElsewhere() bool {
+	if x != nil {
+		return x.Elsewhere
+	}
+	return false
+}
+
 type ReserveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the host has declined, and then it says how busy it is.
@@ -159,7 +177,9 @@ type StartRequest struct {
 	Reservation string                 `protobuf:"bytes,1,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	Ids         []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
 	// Many hosts are starting from the same snapshot, so they read it through each other.
-	Shared        bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
+	Shared bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
+	// As in ReserveRequest. A host that cannot start a child then pauses it as it is, and says MOVED.
+	Elsewhere     bool `protobuf:"varint,44,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +231,13 @@ func (x *StartRequest) GetIds() []string {
 func (x *StartRequest) GetShared() bool {
 	if x != nil {
 		return x.Shared
+	}
+	return false
+}
+
+func (x *StartRequest) GetElsewhere() bool {
+	if x != nil {
+		return x.Elsewhere
 	}
 	return false
 }
@@ -336,7 +363,11 @@ type HostBatch struct {
 	// For Pause: as in BatchRequest.
 	Hold bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
 	// For Park: as in BatchRequest.
-	Offload       bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
+	Offload bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
+	// From Drain: whose sandboxes they are.
+	Incarnation string `protobuf:"bytes,66,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// For Resume: as in StartRequest.
+	Elsewhere     bool `protobuf:"varint,67,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +451,20 @@ func (x *HostBatch) GetOffload() bool {
 	return false
 }
 
+func (x *HostBatch) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
+}
+
+func (x *HostBatch) GetElsewhere() bool {
+	if x != nil {
+		return x.Elsewhere
+	}
+	return false
+}
+
 type HostOutcomes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -468,26 +513,29 @@ var File_api_host_proto protoreflect.FileDescriptor
 
 const file_api_host_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/host.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\x1a\x1egoogle/protobuf/duration.proto\"\xbf\x01\n" +
+	"\x0eapi/host.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\x1a\x1egoogle/protobuf/duration.proto\"\xff\x01\n" +
 	"\x0eReserveRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12/\n" +
 	"\x05queue\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12\x1b\n" +
 	"\tmost_busy\x18\x03 \x01(\x01R\bmostBusy\x121\n" +
 	"\x06waited\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x16\n" +
-	"\x06branch\x18\f \x01(\bR\x06branch\"G\n" +
+	"\x06branch\x18\f \x01(\bR\x06branch\x12 \n" +
+	"\vincarnation\x185 \x01(\tR\vincarnation\x12\x1c\n" +
+	"\telsewhere\x186 \x01(\bR\telsewhere\"G\n" +
 	"\x0fReserveResponse\x12 \n" +
 	"\vreservation\x18\x01 \x01(\tR\vreservation\x12\x12\n" +
-	"\x04busy\x18\x02 \x01(\x01R\x04busy\"Z\n" +
+	"\x04busy\x18\x02 \x01(\x01R\x04busy\"x\n" +
 	"\fStartRequest\x12 \n" +
 	"\vreservation\x18\x01 \x01(\tR\vreservation\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x16\n" +
-	"\x06shared\x18\x03 \x01(\bR\x06shared\"2\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x1c\n" +
+	"\telsewhere\x18, \x01(\bR\telsewhere\"2\n" +
 	"\fFetchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xdb\x01\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\x9b\x02\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -495,7 +543,9 @@ const file_api_host_proto_rawDesc = "" +
 	"\x06waited\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
 	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
-	"\aoffload\x18\x19 \x01(\bR\aoffload\"F\n" +
+	"\aoffload\x18\x19 \x01(\bR\aoffload\x12 \n" +
+	"\vincarnation\x18B \x01(\tR\vincarnation\x12\x1c\n" +
+	"\telsewhere\x18C \x01(\bR\telsewhere\"F\n" +
 	"\fHostOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x99\b\n" +
 	"\x04Host\x12D\n" +

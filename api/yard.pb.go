@@ -3074,14 +3074,16 @@ type Load struct {
 	// A sketch of the stored chunks that it has needed since its caches were last
 	// emptied, for the benchmark. Only a full Status has it.
 	Needed []float32 `protobuf:"fixed32,20,rep,packed,name=needed,proto3" json:"needed,omitempty"`
-	// All that a janitor reports: that it cannot reach the store.
+	// It cannot reach the store. This is all that a janitor reports.
 	Stranded bool `protobuf:"varint,30,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// What is wrong with the host, such as a stall, in sentences.
 	Problems []string `protobuf:"bytes,31,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The highest memory limit that it can honour for one sandbox.
 	MostSandboxMemory uint64 `protobuf:"varint,40,opt,name=most_sandbox_memory,json=mostSandboxMemory,proto3" json:"most_sandbox_memory,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Its own disk fails, so it takes no sandboxes.
+	DiskFails     bool `protobuf:"varint,81,opt,name=disk_fails,json=diskFails,proto3" json:"disk_fails,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -3245,6 +3247,13 @@ func (x *Load) GetMostSandboxMemory() uint64 {
 		return x.MostSandboxMemory
 	}
 	return 0
+}
+
+func (x *Load) GetDiskFails() bool {
+	if x != nil {
+		return x.DiskFails
+	}
+	return false
 }
 
 type EvictRequest struct {
@@ -5843,7 +5852,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03cpu\x18\x05 \x01(\tR\x03cpu\x12%\n" +
 	"\x04load\x18\x06 \x01(\v2\x11.forkyard.v1.LoadR\x04load\x12\x1c\n" +
 	"\tanswering\x18\a \x01(\bR\tanswering\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversion\"\xf1\x04\n" +
+	"\aversion\x18( \x01(\tR\aversion\"\x90\x05\n" +
 	"\x04Load\x12\x1a\n" +
 	"\bresident\x18\x01 \x01(\rR\bresident\x12\x16\n" +
 	"\x06parked\x18\x02 \x01(\rR\x06parked\x12!\n" +
@@ -5866,7 +5875,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06needed\x18\x14 \x03(\x02R\x06needed\x12\x1a\n" +
 	"\bstranded\x18\x1e \x01(\bR\bstranded\x12\x1a\n" +
 	"\bproblems\x18\x1f \x03(\tR\bproblems\x12.\n" +
-	"\x13most_sandbox_memory\x18( \x01(\x04R\x11mostSandboxMemoryJ\x04\b\r\x10\x0e\"<\n" +
+	"\x13most_sandbox_memory\x18( \x01(\x04R\x11mostSandboxMemory\x12\x1d\n" +
+	"\n" +
+	"disk_fails\x18Q \x01(\bR\tdiskFailsJ\x04\b\r\x10\x0e\"<\n" +
 	"\fEvictRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"\"\n" +

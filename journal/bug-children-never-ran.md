@@ -1,13 +1,17 @@
 # A fork succeeds with children that never ran
 
-**Ids:** PR-5, HO-14, KN-10, CHK-3. It is open.
+**Ids:** PR-5, HO-14, KN-10, CHK-3
 
-**How it shows.** Just after a host restarts, a fork can succeed with children that are lost from the start.
+**How it showed.** Just after a host restarts, a fork can succeed with children that are lost from the start.
 
 **Cause.** `Reserve` names no incarnation, so the new one grants room for records of the old. `gateway/fork.go` takes `Moved` from `Start` for success.
 
-**Test.** Expected to fail:
-- `TestAForkJustAfterADaemonCrashHasLiveChildren` in [test/bugs/restart_test.go](../test/bugs/restart_test.go), run by `make known`; it depends on timing
-- `TestCreateBesideARestartedHost` in [test/bugs/restart_test.go](../test/bugs/restart_test.go), run by `make known`; it depends on timing
+**Fix.** `Reserve` names the incarnation, and any other answers `Unavailable`. `Moved` from `Start` is no longer taken on trust: the gateway reads the record.
+If that still names the old incarnation the fork is undecided, and if the child was paused before it ever ran, it is started elsewhere.
+A host that dies after it has granted the room can still lose the children, as it can a moment later.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [independent-check-3.md](independent-check-3.md).
+**Test.** `TestAForkJustAfterADaemonCrashHasLiveChildren` in [test/bugs/unfit_test.go](../test/bugs/unfit_test.go), which failed without the fix, and `TestCreateBesideARestartedHost` in `make known`.
+
+**Cost.** A field in `ReserveRequest`.
+
+**Attempts to break it.** Nobody but its author has tried yet.

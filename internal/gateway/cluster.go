@@ -196,6 +196,9 @@ func (g *Gateway) Drain(ctx context.Context, req *api.DrainRequest, out *connect
 		if err != nil {
 			return err
 		}
+		if present.Incarnation != "" && present.Incarnation != string(p.id) {
+			return api.Errorf(api.Unavailable, "host %s has started afresh", p.name)
+		}
 		if len(present.Ids) == 0 {
 			return out.Send(&api.Progress{})
 		}

@@ -38,6 +38,7 @@ const (
 type group struct {
 	peer        *peer
 	reservation string
+	elsewhere   bool // as in terms
 	children    []*ledger.Sandbox
 }
 
@@ -78,11 +79,11 @@ func (g *Gateway) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResp
 			if len(children) == 0 || errors.Is(err, ledger.ErrInvalid) {
 				return nil, err
 			}
-			if groups, try, err = g.regroup(ctx, req.Key, children); err != nil {
+			if groups, try, err = g.regroup(ctx, req, children); err != nil {
 				return nil, err
 			}
 		}
-		return g.start(ctx, req.Key, try, groups, timing)
+		return g.start(ctx, req, try, groups, deadline, timing)
 	}
 }
 
@@ -134,7 +135,7 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 	if err != nil {
 		return nil, 0, err
 	}
-	return g.regroup(ctx, req.Key, children)
+	return g.regroup(ctx, req, children)
 }
 
 // lap returns the microseconds since *since, and moves that to now.
@@ -188,7 +189,7 @@ func (g *Gateway) reserve(ctx context.Context, groups []*group, w wish, deadline
 				// Finding out costs a read, so only a fork that has to queue does.
 				on.branch = on.queue > 0 && isBranch()
 				if group.reservation, err = reserveOn(ctx, p, w.count, on); err == nil {
-					group.peer = p
+					group.peer, group.elsewhere = p, on.elsewhere
 				}
 				return err
 			})
@@ -216,6 +217,7 @@ func reserveOn(ctx context.Context, p *peer, count int, on terms) (reservation s
 		defer cancel()
 		res, err := p.host.Reserve(call, &api.ReserveRequest{
 			Count: uint32(count), Queue: durationpb.New(on.queue), Waited: durationpb.New(on.waited), Branch: on.branch, MostBusy: on.mostBusy,
+			Incarnation: string(p.id), Elsewhere: on.elsewhere,
 		})
 		select {
 		case answered <- answer{res, err}:
@@ -265,8 +267,8 @@ func eachGroup(groups []*group, fn func(*group) error) error {
 }
 
 // regroup finds where the children of an earlier try are now, keeping their order.
-func (g *Gateway) regroup(ctx context.Context, key string, children []*ledger.Sandbox) (groups []*group, _ ledger.Try, err error) {
-	try, stands, err := g.ledger.RetryFork(ctx, key)
+func (g *Gateway) regroup(ctx context.Context, req *api.ForkRequest, children []*ledger.Sandbox) (groups []*group, _ ledger.Try, err error) {
+	try, stands, err := g.ledger.RetryFork(ctx, req.Key)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -283,7 +285,7 @@ func (g *Gateway) regroup(ctx context.Context, key string, children []*ledger.Sa
 			p = nil // it has begun a life of its own, whose troubles must not end its siblings
 		}
 		if n := len(groups); n == 0 || groups[n-1].peer != p {
-			groups = append(groups, &group{peer: p})
+			groups = append(groups, &group{peer: p, elsewhere: req.Host == "" && g.othersHaveTheStore(child.Needs, owner.Name)})
 		}
 		last := groups[len(groups)-1]
 		last.children = append(last.children, child)
@@ -292,22 +294,27 @@ func (g *Gateway) regroup(ctx context.Context, key string, children []*ledger.Sa
 }
 
 // start takes a fork's last step. If a child can never start, none is kept.
-func (g *Gateway) start(ctx context.Context, key string, try ledger.Try, groups []*group, timing *api.Timing) (*api.ForkResponse, error) {
+func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Try, groups []*group, deadline time.Time, timing *api.Timing) (*api.ForkResponse, error) {
 	var mu sync.Mutex
 	var slowest *api.Timing
+	moved := map[string]bool{}
 	err := eachGroup(groups, func(group *group) error {
 		return group.peer.do(ctx, func(ctx context.Context, p *peer) error {
-			res, err := p.host.Start(ctx, &api.StartRequest{Reservation: group.reservation, Ids: idsOf(group.children), Shared: len(groups) >= sharedAbove})
+			res, err := p.host.Start(ctx, &api.StartRequest{
+				Reservation: group.reservation, Ids: idsOf(group.children), Shared: len(groups) >= sharedAbove, Elsewhere: group.elsewhere,
+			})
 			for _, outcome := range res.GetOutcomes() {
 				mu.Lock()
 				if total(outcome.Timing) > total(slowest) {
 					slowest = outcome.Timing
 				}
+				moved[outcome.Id] = outcome.Failure.GetKind() == api.Moved
 				mu.Unlock()
 				switch outcome.Failure.GetKind() {
 				case 0:
 					g.routes.Set(outcome.Id, p)
-				case api.Moved, api.NotFound, api.SandboxLost: // its own life has begun already
+				case api.Moved: // its record will say why
+				case api.NotFound, api.SandboxLost: // its own life has begun already
 				default:
 					err = outcome.Failure.Err()
 				}
@@ -315,6 +322,9 @@ func (g *Gateway) start(ctx context.Context, key string, try ledger.Try, groups 
 			return err
 		})
 	})
+	if err == nil {
+		err = g.startStrays(ctx, req, groups, moved, deadline)
+	}
 	timing.QueueUs += slowest.GetQueueUs()
 	timing.EtcdUs += slowest.GetEtcdUs()
 	timing.FetchUs, timing.RestoreUs = slowest.GetFetchUs(), slowest.GetRestoreUs()
@@ -331,7 +341,7 @@ func (g *Gateway) start(ctx context.Context, key string, try ledger.Try, groups 
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
 		defer cancel()
 		// While they may still exist the call has not failed, but is undecided.
-		if gone, err := g.ledger.GiveUpFork(ctx, key, try); err != nil {
+		if gone, err := g.ledger.GiveUpFork(ctx, req.Key, try); err != nil {
 			return nil, err
 		} else if !gone {
 			return nil, api.Errorf(api.Unavailable, "a later try with this key has taken the fork over")
@@ -341,6 +351,56 @@ func (g *Gateway) start(ctx context.Context, key string, try ledger.Try, groups 
 		}
 	}
 	return res, err
+}
+
+// startStrays sees to the children that were not where they were recorded, and brings their records up to date.
+// Those that a host has paused before they ever ran are started elsewhere.
+func (g *Gateway) startStrays(ctx context.Context, req *api.ForkRequest, groups []*group, moved map[string]bool, deadline time.Time) error {
+	var strays []*ledger.Sandbox
+	for _, group := range groups {
+		for _, child := range group.children {
+			if moved[child.ID] || child.NeverRan() {
+				strays = append(strays, child)
+			}
+		}
+	}
+	for round := 0; len(strays) > 0; round++ {
+		records, err := g.ledger.GetSandboxes(ctx, idsOf(strays))
+		if err != nil {
+			return err
+		}
+		var unstarted []*ledger.Sandbox
+		for i, now := range records {
+			switch child := strays[i]; {
+			case now == nil:
+			case round == 0 && !now.Paused() && now.Incarnation == child.Incarnation && now.Epoch == child.Epoch:
+				return api.Errorf(api.Unavailable, "the host of sandbox %s has started afresh", child.ID)
+			case !now.NeverRan():
+				*child = *now
+			case round == maxRounds:
+				return api.Errorf(api.Unavailable, "no host has been able to start sandbox %s", child.ID)
+			default:
+				*child, unstarted = *now, append(unstarted, child)
+			}
+		}
+		var all errgroup.Group
+		all.SetLimit(fanOut)
+		for siblings := range slices.Chunk(unstarted, groupSize) {
+			all.Go(func() error {
+				for _, outcome := range g.resumeGroup(ctx, siblings, wish{host: req.Host}, "", false, deadline) {
+					if kind := outcome.Failure.GetKind(); kind != 0 && kind != api.Moved && kind != api.NotFound {
+						return outcome.Failure.Err()
+					}
+				}
+				return nil
+			})
+		}
+		if err := all.Wait(); err != nil {
+			return err
+		}
+		strays = unstarted
+	}
+	return nil
 }
 
 func total(t *api.Timing) int64 {

@@ -63,6 +63,8 @@ type clerk struct {
 	self *ledger.Incarnation
 	// listed is called once a drain has listed its sandboxes.
 	listed func()
+	// reserving, if it is set, answers every Reserve.
+	reserving atomic.Pointer[func(context.Context, *api.ReserveRequest) (*api.ReserveResponse, error)]
 	// starting, if it is set, is taken by the next Start, which fails as it says.
 	starting atomic.Pointer[func() error]
 	// stranded says that it cannot reach the store. fetched has the sandboxes whose data it was told to read.
@@ -144,7 +146,10 @@ func (y *yard) record(box *client.Sandbox) *ledger.Sandbox {
 	return must(y.ledger.GetSandboxes(y.t.Context(), []string{box.ID}))[0]
 }
 
-func (*clerk) Reserve(context.Context, *api.ReserveRequest) (*api.ReserveResponse, error) {
+func (c *clerk) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.ReserveResponse, error) {
+	if reserving := c.reserving.Load(); reserving != nil {
+		return (*reserving)(ctx, req)
+	}
 	return &api.ReserveResponse{Reservation: "room"}, nil
 }
 
@@ -161,7 +166,7 @@ func (c *clerk) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutc
 
 func (c *clerk) Drain(ctx context.Context, _ *api.Empty) (*api.HostBatch, error) {
 	defer c.listed()
-	return &api.HostBatch{Ids: must(c.OwnedBy(ctx, c.self.ID))}, nil
+	return &api.HostBatch{Ids: must(c.OwnedBy(ctx, c.self.ID)), Incarnation: string(c.self.ID)}, nil
 }
 
 func (c *clerk) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {

@@ -60,10 +60,13 @@ func (g *Gateway) place(ctx context.Context, w wish) (*contest, error) {
 	if err != nil && g.members.Refresh(ctx) == nil {
 		hosts, err = g.candidates(w) // a host may have just started
 	}
+	elsewhere := len(hosts) > 1 && !isStranded(hosts[0]) || w.host != "" && w.orElsewhere && g.othersHaveTheStore(w.needs, w.host)
 	if hosts = slices.DeleteFunc(hosts, func(s ledger.Status) bool { return w.refused[s.ID] }); len(hosts) == 0 {
 		return nil, err
 	}
-	return g.placer.choose(g.preferLarge(hosts, w.limits), w), nil
+	c := g.placer.choose(g.preferLarge(hosts, w.limits), w)
+	c.elsewhere = elsewhere
+	return c, nil
 }
 
 func (g *Gateway) preferLarge(hosts []ledger.Status, limits *api.Limits) []ledger.Status {
@@ -90,6 +93,15 @@ func preferCores(hosts []ledger.Status, cpus uint32) []ledger.Status {
 	return slices.DeleteFunc(hosts, func(s ledger.Status) bool { return !enough(s) })
 }
 
+func isStranded(s ledger.Status) bool { return s.Load.GetStranded() }
+
+// othersHaveTheStore reports whether a host other than the named one meets those needs, and can reach the store.
+func (g *Gateway) othersHaveTheStore(needs, host string) bool {
+	others, _ := g.candidates(wish{needs: needs, avoid: []string{host}})
+	return len(others) > 0 && !isStranded(others[0])
+}
+
+// candidates lists the hosts that could take w. Those that cannot reach the store are listed only if none can.
 func (g *Gateway) candidates(w wish) (hosts []ledger.Status, err error) {
 	named, able := 0, 0
 	var mismatch error
@@ -114,9 +126,12 @@ func (g *Gateway) candidates(w wish) (hosts []ledger.Status, err error) {
 			continue
 		}
 		able++
-		if g.state(s) == "live" {
+		if g.state(s) == "live" && !s.Load.GetDiskFails() {
 			hosts = append(hosts, s)
 		}
+	}
+	if slices.ContainsFunc(hosts, func(s ledger.Status) bool { return !isStranded(s) }) {
+		hosts = slices.DeleteFunc(hosts, isStranded)
 	}
 	switch {
 	case len(hosts) > 0:
@@ -151,6 +166,8 @@ type terms struct {
 	waited time.Duration
 	// branch puts it ahead of new groups there.
 	branch bool
+	// elsewhere says that another host would do, and can reach the store.
+	elsewhere bool
 	// If it is busier than mostBusy, and that is not zero, the offer may fail with tooBusy.
 	mostBusy float64
 }
@@ -165,7 +182,7 @@ func (g *Gateway) settle(ctx context.Context, hosts *contest, on terms, try func
 	for {
 		host, mostBusy := hosts.offer()
 		p := g.peer(host)
-		on.mostBusy = mostBusy
+		on.mostBusy, on.elsewhere = mostBusy, hosts.elsewhere
 		err := p.do(ctx, func(ctx context.Context, p *peer) error { return try(ctx, p, on) })
 		busy, declined := errors.AsType[tooBusy](err)
 		if !declined || mostBusy == 0 {

@@ -80,6 +80,7 @@ type contest struct {
 	placer    *placer
 	wish      wish
 	finalists []finalist // the best first
+	elsewhere bool       // as in terms
 }
 
 // choose returns a contest among hosts, of which there is at least one.
@@ -105,7 +106,7 @@ func (p *placer) choose(hosts []ledger.Status, w wish) *contest {
 		sample = append(slices.DeleteFunc(sample, func(f finalist) bool { return f.ID == id }), home)
 	}
 	slices.SortStableFunc(sample, byCost)
-	c := &contest{p, w, sample[:min(finalists, len(sample))]}
+	c := &contest{placer: p, wish: w, finalists: sample[:min(finalists, len(sample))]}
 	c.countLocked(1)
 	return c
 }

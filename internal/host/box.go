@@ -143,6 +143,12 @@ func (h *Host) ownLocked(b *box) error {
 
 // ensureLocked makes b's sandbox run here, if its record, as read, says that it should.
 func (h *Host) ensureLocked(ctx context.Context, b *box) error {
+	// Not the caller's context: a start that was given up half way would be work lost for the next.
+	return h.ensureWithinLocked(ctx, h.life, b)
+}
+
+// ensureWithinLocked gives up a start that is under way when life ends.
+func (h *Host) ensureWithinLocked(ctx, life context.Context, b *box) error {
 	if err := h.ownLocked(b); err != nil || b.live.Load() != nil {
 		return err
 	}
@@ -158,8 +164,7 @@ func (h *Host) ensureLocked(ctx context.Context, b *box) error {
 	// Only a pause saves a sandbox under no name. Any other state is also its
 	// relatives', and the calls made to it are not theirs.
 	options := sandbox.Options{ID: b.id, Spec: began.Spec, Child: began.Saved.GetSnapshot() != ""}
-	// Not the caller's context: a start that was given up half way would be work lost for the next.
-	started, err := h.runtime.Start(phase.Lend(h.life, ctx), began.Root, options)
+	started, err := h.runtime.Start(phase.Lend(life, ctx), began.Root, options)
 	if err != nil {
 		return err
 	}

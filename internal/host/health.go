@@ -13,18 +13,21 @@ import (
 )
 
 const (
-	probeInterval = 10 * time.Second
+	// The store is probed every probeInterval, and every failingInterval while it fails.
+	probeInterval, failingInterval = 10 * time.Second, time.Second
 	// stalledAfter is how long a fault must have held a command up before the host reports it.
 	stalledAfter = 5 * time.Second
 )
 
 // probeStore keeps storeProblem up to date, so that an outage shows even on a host that reads nothing.
 func (h *Host) probeStore() {
-	for sleep(h.life, probeInterval) {
+	for delay := probeInterval; sleep(h.life, delay); {
 		if err := blob.Probe(h.life, h.config.Store); err != nil {
 			h.storeProblem.Store(new("it cannot reach the store"))
+			delay = failingInterval
 		} else {
 			h.storeProblem.Store(nil)
+			delay = probeInterval
 		}
 	}
 }
@@ -34,7 +37,7 @@ func (h *Host) problems() (all []string) {
 	if !h.given.Fence.Open() {
 		all = append(all, "it cannot reach etcd, so its sandboxes are frozen")
 	}
-	for _, problem := range []*string{h.storeProblem.Load(), h.egressProblem.Load()} {
+	for _, problem := range []*string{h.diskProblem.Load(), h.storeProblem.Load(), h.egressProblem.Load()} {
 		if problem != nil {
 			all = append(all, *problem)
 		}

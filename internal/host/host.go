@@ -106,6 +106,8 @@ type Host struct {
 	storageShort atomic.Bool
 	// storeProblem says why the store cannot be reached, and egressProblem why egress is closed for every sandbox. Both are usually nil.
 	storeProblem, egressProblem atomic.Pointer[string]
+	// diskProblem says how the host's own disk fails, if it does.
+	diskProblem atomic.Pointer[string]
 	// load is the latest report; renewals must not wait to make one.
 	load atomic.Pointer[api.Load]
 
@@ -127,6 +129,9 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 	h.resuming = semaphore.NewWeighted(4 * int64(cap(h.working)))
 	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer h.die(nil)
+	if !h.awaitDisk(ctx) {
+		return nil
+	}
 	if err := h.open(); err != nil {
 		return err
 	}
@@ -142,6 +147,7 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 	go h.pulse()
 	go h.reportStalls()
 	go h.probeStore()
+	go h.watchDisk()
 	go h.logProblems()
 	go h.report()
 	go h.openUploads()
@@ -229,7 +235,7 @@ func (h *Host) renew() {
 	h.ledger.KeepRenewing(h.life, h.self, func() (*api.Load, func(error)) {
 		sent := warden.Now()
 		load := proto.CloneOf(h.load.Load())
-		load.Problems = h.problems()
+		load.Problems, load.Stranded, load.DiskFails = h.problems(), h.stranded(), h.diskProblem.Load() != nil
 		return load, func(err error) {
 			switch {
 			case err == nil:
@@ -246,13 +252,13 @@ func (h *Host) renew() {
 	})
 }
 
-// pulse hangs if the daemon's main locks, its renewals or lazyfs do. The warden then starts the host afresh.
+// pulse hangs if the daemon's main locks, its renewals or lazyfs do, and stops while its disk fails. The warden then starts the host afresh.
 // It waits for neither etcd nor the store, whose outages must lose nothing.
 func (h *Host) pulse() {
 	for last := uint64(0); sleep(h.life, warden.PulseInterval); {
 		h.running("")
 		h.governor.Load()
-		if tries := h.renewals.Load(); tries != last && h.files.Ping(h.life) == nil {
+		if tries := h.renewals.Load(); tries != last && h.diskProblem.Load() == nil && h.files.Ping(h.life) == nil {
 			last = tries
 			h.given.Fence.Pulse()
 		}

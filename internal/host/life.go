@@ -38,7 +38,10 @@ func (h *Host) batch(ctx context.Context, ids []string, act func([]*box) ([]*api
 
 // Reserve implements Host.
 func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.ReserveResponse, error) {
-	if err := h.mayAnswer(ctx); err != nil {
+	if req.Incarnation != "" && req.Incarnation != string(h.self.ID) { // the port outlives a daemon
+		return nil, api.Errorf(api.Unavailable, "host %s has started afresh", h.config.Name)
+	}
+	if err := cmp.Or(h.unfit(req.Elsewhere), h.mayAnswer(ctx)); err != nil {
 		return nil, err
 	}
 	if busy, ok := h.governor.ExpectWork(api.Rush(int(req.Count), runtime.NumCPU()), req.MostBusy); !ok {
@@ -62,7 +65,9 @@ func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutco
 			h.chunks.Share(packs)
 			_ = h.files.Share(ctx, packs) // it only spares the store
 		}
-		return h.eachTimed(ctx, boxes, h.ensureLocked), nil
+		fit, done := h.whileFit(req.Elsewhere)
+		defer done()
+		return h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error { return h.startOrHandBackLocked(ctx, fit, b) }), nil
 	})
 }
 
@@ -123,6 +128,9 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 // resume starts the sandboxes of req. admitted has those that are not running here yet.
 func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[string]bool) (*api.HostOutcomes, error) {
 	if len(admitted) > 0 {
+		if err := h.unfit(req.Elsewhere); err != nil {
+			return nil, err
+		}
 		reserved := phase.Enter(ctx, phase.Queue)
 		request := h.governor.ResumeRequest(slices.Collect(maps.Keys(admitted)), req.Waited.AsDuration())
 		reservation, err := h.governor.Reserve(ctx, request, req.Queue.AsDuration())
@@ -137,12 +145,14 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
 		claimed := h.claimLocked(ctx, boxes, req, admitted)
 		h.prefetchResumedLocked(claimed)
+		fit, done := h.whileFit(req.Elsewhere)
+		defer done()
 		return h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {
 			err, tried := claimed[b]
 			if err != nil || tried && b.record.Paused() {
 				return err
 			}
-			if err = h.ensureLocked(ctx, b); err == nil {
+			if err = h.startOrHandBackLocked(ctx, fit, b); err == nil {
 				h.governor.NoteResume(b.live.Load().Sandbox, req.Waited.AsDuration())
 				return b.live.Load().Wake(ctx)
 			}
@@ -414,7 +424,7 @@ func (h *Host) Drain(ctx context.Context, _ *api.Empty) (*api.HostBatch, error) 
 		return nil, err
 	}
 	ids, err := h.ledger.OwnedBy(ctx, h.self.ID)
-	return &api.HostBatch{Ids: ids}, err
+	return &api.HostBatch{Ids: ids, Incarnation: string(h.self.ID)}, err
 }
 
 // checkClass says why this host cannot run a snapshot with those needs, or returns nil.

@@ -81,6 +81,12 @@ type Sandbox struct {
 // Paused reports whether the sandbox is on no host.
 func (s *Sandbox) Paused() bool { return s.Incarnation == "" }
 
+// NeverRan reports whether it is a child that its host has paused, unasked, without having started it.
+// A pause of one that has run saves it under no name.
+func (s *Sandbox) NeverRan() bool {
+	return s.Paused() && s.Displaced && s.Generation == 1 && s.Saved.GetSnapshot() != "" && s.Line == s.Parent
+}
+
 // API describes s to clients. host is its incarnation's status, unless it is paused.
 func (s *Sandbox) API(host Status) *api.Sandbox {
 	out := &api.Sandbox{

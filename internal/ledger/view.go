@@ -106,7 +106,10 @@ func (v *view) setRoster(roster kv.Pair, members []kv.Pair) (err error) {
 	if v.list, err = decodeAll(members, decodeStatus); err != nil {
 		return err
 	}
-	slices.SortFunc(v.list, func(a, b Status) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.rev, b.rev)) })
+	// Only of a live member is rev when it registered.
+	slices.SortFunc(v.list, func(a, b Status) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.State, b.State), cmp.Compare(a.rev, b.rev))
+	})
 	v.roster, v.index = roster.Rev, make(map[IncarnationID]int, len(v.list))
 	for i, s := range v.list {
 		v.index[s.ID] = i
@@ -134,7 +137,7 @@ func (v *view) setBeats(old *view, beats []kv.Pair) error {
 	return nil
 }
 
-// List returns the members in order of name. Callers must not change the slice.
+// List returns the members in order of name, and of each name the newest live one last. Callers must not change the slice.
 func (m *Members) List() []Status { return m.view.Load().list }
 
 // Janitors returns the live janitors that can reach the store, in order of name, or all live ones if none can.

@@ -1,10 +1,7 @@
-//go:build known
-
 package bugs
 
 import (
 	"bytes"
-	"context"
 	"crypto/md5"
 	"encoding/xml"
 	"fmt"
@@ -36,13 +33,6 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-func twoHosts(t *testing.T) (*clustertest.Cluster, context.Context) {
-	c := clustertest.Start(t, "--hosts", "2", "--host-memory", "2GiB", "--host-cache", "256MiB").AcceptInterrupted()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	t.Cleanup(cancel)
-	return c, ctx
-}
-
 // crash kills a host's daemon, which its warden starts again, and returns once the old one is gone.
 func crash(t *testing.T, c *clustertest.Cluster, host string) {
 	pid := c.Part(host, "daemon")
@@ -54,25 +44,16 @@ func crash(t *testing.T, c *clustertest.Cluster, host string) {
 	}
 }
 
-func statesOf(ctx context.Context, t *testing.T, c *clustertest.Cluster, host string) (states []string) {
-	status, err := c.Status(ctx, true)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, h := range status.Hosts {
-		if h.Name == host {
-			states = append(states, h.State)
-		}
-	}
-	return states
-}
-
 // addHost starts one more host, which reaches the store at another URL.
 func addHost(t *testing.T, c *clustertest.Cluster, name, store string) {
+	addHostIn(t, c, name, filepath.Join(c.Dir, "hosts", name), store)
+}
+
+func addHostIn(t *testing.T, c *clustertest.Cluster, name, dir, store string) {
 	line := must(os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", c.PID("host0"))))(t)
 	args := strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")[1:]
 	args[slices.Index(args, "--name")+1] = name
-	args[slices.Index(args, "--dir")+1] = filepath.Join(c.Dir, "hosts", name)
+	args[slices.Index(args, "--dir")+1] = dir
 	host := exec.Command(must(clustertest.Binary())(t), args...)
 	host.Env = append(os.Environ(), "FORKYARD_STORE="+store)
 	host.Stderr = must(os.Create(filepath.Join(c.Dir, "logs", name+".log")))(t)

@@ -1,4 +1,4 @@
-// Package bugs has the end-to-end tests of the protocol's open bugs. Each is marked as expected to fail.
+// Package bugs has the end-to-end tests of the protocol's bugs. Those of open ones are marked as expected to fail.
 package bugs
 
 import (

@@ -3,43 +3,40 @@
 package bugs
 
 import (
+	"context"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
-// The warden holds the port, so a Reserve that is sent while the daemon restarts is answered by the next incarnation.
-func TestAForkJustAfterADaemonCrashHasLiveChildren(t *testing.T) {
-	if knownbug.MayShow(t, "PR-5", `the create succeeded after the crash.* lost`) {
-		return
-	}
-	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB")
-	ctx := t.Context()
-	sh(t, must(c.Create(ctx, "base"))(t), "true") // the control
-	daemon := c.Part("host0", "daemon")
-	check(t, syscall.Kill(daemon, syscall.SIGKILL))
-	eventually(t, "the daemon is gone", func() bool { return !clustertest.Alive(daemon) })
+func twoHosts(t *testing.T) (*clustertest.Cluster, context.Context) {
+	c := clustertest.Start(t, "--hosts", "2", "--host-memory", "2GiB", "--host-cache", "256MiB").AcceptInterrupted()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	return c, ctx
+}
 
-	box := must(c.Create(ctx, "base"))(t) // nothing fails from here on
-	began := time.Now()
-	if _, err := box.Run(ctx, "true"); err != nil {
-		t.Errorf("the create succeeded after the crash, and its first command ended after %v with: %v", time.Since(began).Round(time.Second), err)
+func statesOf(ctx context.Context, t *testing.T, c *clustertest.Cluster, host string) (states []string) {
+	status, err := c.Status(ctx, true)
+	if err != nil {
+		t.Fatal(err)
 	}
+	for _, h := range status.Hosts {
+		if h.Name == host {
+			states = append(states, h.State)
+		}
+	}
+	return states
 }
 
 // A create that begins after a host's daemon has died may wait or fail. If it succeeds, its sandbox must run.
 // No call names a host.
 func TestCreateBesideARestartedHost(t *testing.T) {
-	if knownbug.MayShow(t, "PR-5", `after a crash: \S+ was created on .* lost`) {
-		return
-	}
 	c, ctx := twoHosts(t)
 	creates := func(what string) (lost int) {
 		var mu sync.Mutex
@@ -80,9 +77,6 @@ func TestCreateBesideARestartedHost(t *testing.T) {
 
 // A drain that succeeds must have paused the host's sandboxes, also while an earlier incarnation of it is being waited out.
 func TestDrainOfARestartedHost(t *testing.T) {
-	if knownbug.MayShow(t, "CHK-2", `after a crash: the drain succeeded, and its sandbox is still`) {
-		return
-	}
 	c, ctx := twoHosts(t)
 	drain := func(what, host string, ready func()) {
 		box, err := c.Create(ctx, "base", client.Options{Host: host})

@@ -46,9 +46,6 @@ func TestAWrongHintCostsOnlyADetour(t *testing.T) {
 
 // One host of two is cut off from the store, and has said so in its reports.
 func TestAHostWithoutTheStoreGetsNoNewSandboxes(t *testing.T) {
-	if knownbug.Shows(t, "PR-2", `was not decided in 45 s`) {
-		return
-	}
 	store := newBucket()
 	sound, cut := store.listen(t), store.listen(t)
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB", "--store", sound.url)

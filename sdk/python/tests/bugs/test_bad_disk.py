@@ -17,7 +17,6 @@ pytestmark = [pytest.mark.known, pytest.mark.timeout(600)]
 DATA_MIB = 48
 
 
-@pytest.mark.bug("RS-2", "beside a sound and empty host: (Unavailable|SandboxLost|no answer)", sometimes=True)
 def test_work_goes_on_beside_a_host_whose_disk_has_died(cluster):
     volume = cluster.volume("hosts/host0", 6000)
     yard = cluster.start(hosts=2, memory="1GiB", patience=5)
