@@ -9,12 +9,16 @@ library's first page, which after a copy-up is saved as an unnamed file that end
 
 **Fix.** A restore has init keep a private mapping of each paged segment (`fds.Original`). The pager reads through that, so it sees what the program's own mapping would
 have. A capture names the segment's file by the same mapping, and saves its old bytes if it is from before a copy-up. A restored library that has unmapped its
-first page is therefore no longer refused. A page past the end of the file that the mapping shows still reads as zeros, where Linux sends `SIGBUS`.
+first page is therefore no longer refused.
+
+That left a page past the end of a shortened file reading as zeros, where Linux sends `SIGBUS`. The pager could poison such a page, but the signal would then claim a hardware error. So a segment is
+paged only if its file is in the lower layer, where it cannot shrink, and covers it (`copyShortSegments`). Any other is a mapping of the file itself. An `mremap` that would grow a paged one past its file fails with `ENOMEM`.
 
 **Test.** `TestSandbox/LoadedLibrariesKeepTheirBytes`: touched, overwritten, cut short, removed, and given another mode first. All five had 262,144 wrong bytes without the fix.
-The missing `SIGBUS` is open: `test_a_page_past_the_end_of_a_shortened_library_is_a_bus_error` in `test_mappings.py` shows it, under `make known`.
+Its cases `new, cut`, `new, cut later` and `grown past its end` each read a byte without the second fix.
 
 **Cost.** One more call in init for each paged segment at a restore, and a reading of init's mappings at a capture. Such a segment can grow by 1 GiB at most.
+A wake copies the written data of libraries that were installed since the sandbox's last fork or resume, where it used to page it.
 
 **Attempts to break it.** A reviewer who did not write the fix overwrote, cut, removed, renamed, appended to and touched a library that a process and its child had loaded, with and without a restore before, and
 then parked, paused and forked. All held.

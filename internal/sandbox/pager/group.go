@@ -100,6 +100,8 @@ type Segment struct {
 	File io.ReaderAt
 	// Start is the address at which the file had Offset.
 	Start, Offset uint64
+	// Size is the file's.
+	Size uint64
 }
 
 // Touch notes that the sandbox was in use at that time, which puts off the eviction of its bases.

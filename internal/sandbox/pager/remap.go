@@ -1,6 +1,12 @@
 package pager
 
-import "slices"
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
 
 // The kernel reports which pages an mremap has moved, and nothing of the addresses that it has added. As a rule those
 // are zero, and the table has nothing there. There are two exceptions, for which the caller must use Space.Remap:
@@ -36,6 +42,12 @@ func (s *Space) Remap(m Remapping, call func() (to uint64, err error)) (to uint6
 	g.mu.RLock()
 	segments := s.table.segmentsIn(m.From)
 	g.mu.RUnlock()
+	if n := len(segments); n > 0 && segments[n-1].End == m.From.End && m.NewSize > m.From.Size() {
+		// Beyond its file it would read as zeros, and not give SIGBUS.
+		if last := segments[n-1]; last.fileOffset(m.From.Start+m.NewSize-pageSize) >= last.segment.Size {
+			return 0, &tracee.CallError{Errno: unix.ENOMEM}
+		}
+	}
 	if to, err = call(); err != nil {
 		return to, err
 	}

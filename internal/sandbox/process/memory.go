@@ -45,6 +45,17 @@ type layout struct {
 
 func (l *layout) paged() pages { return l.base.union(l.own).union(l.private) }
 
+func (l *layout) sumAreas() {
+	*l = layout{areas: l.areas, early: l.early}
+	for _, a := range l.areas {
+		l.base = l.base.addAll(a.base)
+		l.own = l.own.addAll(a.own)
+		l.private = l.private.addAll(a.private)
+		l.copied = l.copied.addAll(a.copied)
+		l.patched = l.patched.addAll(a.patched)
+	}
+}
+
 type areaLayout struct {
 	*state.Area
 	base, own, private, copied, patched pages
@@ -53,6 +64,10 @@ type areaLayout struct {
 }
 
 func (a areaLayout) isPaged() bool { return a.base != nil || a.own != nil }
+
+func (a areaLayout) allCopied() areaLayout {
+	return areaLayout{Area: a.Area, copied: a.base.union(a.own).union(a.private), patched: a.patched}
+}
 
 // mayBePaged reports whether an area with that much data is worth paging, and can be.
 func mayBePaged(area *state.Area, data uint64) bool {
@@ -120,19 +135,15 @@ func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error
 		for i := range l.areas {
 			a := &l.areas[i]
 			if paged < smallProcess && a.isPaged() {
-				*a = areaLayout{Area: a.Area, copied: a.base.union(a.own).union(a.private), patched: a.patched}
+				*a = a.allCopied()
 			}
 			if again := private.within(span{Start: a.Start, End: a.End}).intersect(a.private).bytes(); repeated+again <= maxRepeated {
 				repeated += again
 			} else {
 				*a = areaLayout{Area: a.Area, own: a.base.union(a.private), patched: a.patched}
 			}
-			l.base = l.base.addAll(a.base)
-			l.own = l.own.addAll(a.own)
-			l.private = l.private.addAll(a.private)
-			l.copied = l.copied.addAll(a.copied)
-			l.patched = l.patched.addAll(a.patched)
 		}
+		l.sumAreas()
 		if written := l.private.union(l.patched); written.bytes() <= budget {
 			l.early = written.minus(middles(p))
 			budget -= l.early.bytes()
@@ -286,7 +297,7 @@ func (r *restorer) startPaging(p *state.Process, t *task, deltas []pager.Delta) 
 			if err != nil {
 				return err
 			}
-			area.Segment = &pager.Segment{File: file, Start: a.Start, Offset: a.Offset}
+			area.Segment = &pager.Segment{File: file, Start: a.Start, Offset: a.Offset, Size: file.Size()}
 		}
 		areas = append(areas, area)
 	}

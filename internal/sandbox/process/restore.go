@@ -125,9 +125,6 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	if r.layouts, err = planMemory(r.state, options.Occasion); err != nil {
 		return nil, err
 	}
-	if most := r.mostUnshared(); most > 0 && options.Unsharing != nil {
-		options.Unsharing(most)
-	}
 	if err := s.gate.enter(ctx); err != nil {
 		return nil, err
 	}
@@ -181,6 +178,12 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	r.files.OpenMark, r.files.Spare = r.options.OpenMark, r.passed[spareKey]
 	if err := r.files.Begin(init.forFiles()); err != nil {
 		return nil, err
+	}
+	if err := r.copyShortSegments(); err != nil {
+		return nil, err
+	}
+	if most := r.mostUnshared(); most > 0 && r.options.Unsharing != nil {
+		r.options.Unsharing(most)
 	}
 	if err := r.mapTemplates(init); err != nil {
 		return nil, fmt.Errorf("memory that processes share: %w", err)

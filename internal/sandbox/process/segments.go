@@ -11,6 +11,34 @@ import (
 // capture must then turn it back into written pages of its file. The process has no mapping of that part of the file, so
 // init keeps one (fds.Original), from which the pager reads the other pages and by which a capture finds the file.
 
+// copyShortSegments has those copied that reach past the end of their files, or may come to. Only a mapping of the
+// file itself gives SIGBUS there, and loses its written pages when the file is cut.
+func (r *restorer) copyShortSegments() error {
+	ends := map[uint32]uint64{}
+	for _, l := range r.layouts {
+		for i, a := range l.areas {
+			if a.File == 0 || !a.isPaged() {
+				continue
+			}
+			if _, known := ends[a.File]; !known {
+				size, fixed, err := r.files.FixedSize(a.File)
+				if err != nil {
+					return err
+				}
+				if ends[a.File] = 0; fixed || r.sandbox.disk == nil { // with no Disk, nothing is known of layers
+					ends[a.File] = roundUp(size)
+				}
+			}
+			if a.Offset+a.End-a.Start > ends[a.File] {
+				l.areas[i] = a.allCopied()
+			}
+		}
+		l.sumAreas()
+		l.early = l.early.minus(l.copied)
+	}
+	return nil
+}
+
 // splitAtSegments yields mappings, cut where segments begin and end, since the kernel joins a segment's last pages
 // with the zeroed variables that follow them. A part that is a segment has the offset in its file. paged may be nil.
 func splitAtSegments(maps []tracee.Mapping, paged *pager.Space) iter.Seq2[*tracee.Mapping, *pager.SegmentPart] {

@@ -24,6 +24,24 @@ type Original struct {
 	upper bool
 }
 
+// FixedSize returns the size of a file that Map takes, and whether that is its size for as long as it is mapped. It is
+// in the lower layer, where a write goes to a copy.
+func (r *Restorer) FixedSize(id ID) (size uint64, fixed bool, err error) {
+	if r.FD(id) < 0 {
+		return 0, false, r.err
+	}
+	err = borrow(r.initPID, r.FD(id), func(fd int) error {
+		var st unix.Stat_t
+		err := unix.Fstat(fd, &st)
+		size, fixed = uint64(st.Size), isOnOverlay(slotPath(fd)) && !inUpperLayer(slotPath(fd))
+		return err
+	})
+	return size, fixed, err
+}
+
+// Size returns the file's at the restore.
+func (o *Original) Size() uint64 { return uint64(o.size) }
+
 // Original returns one for size bytes from offset, of a file that Map takes.
 func (r *Restorer) Original(id ID, offset, size uint64) (*Original, error) {
 	key := originalKey{id, offset, size}

@@ -25,7 +25,6 @@ if os.WIFSIGNALED(status := os.wait()[1]): print(signal.Signals(os.WTERMSIG(stat
 os._exit(0)"""
 
 
-@pytest.mark.bug("MEM-5", "after a fork: reads 0$")
 def test_a_page_past_the_end_of_a_shortened_library_is_a_bus_error(yard):
     same_after_a_fork(yard, SHORTENED_LIBRARY, "SIGBUS")
 
