@@ -367,7 +367,9 @@ type HostBatch struct {
 	// From Drain: whose sandboxes they are.
 	Incarnation string `protobuf:"bytes,66,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// For Resume: as in StartRequest.
-	Elsewhere     bool `protobuf:"varint,67,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Elsewhere bool `protobuf:"varint,67,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	// For Pause: it is a drain's, and no client has asked for it.
+	Displaces     bool `protobuf:"varint,68,opt,name=displaces,proto3" json:"displaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +467,13 @@ func (x *HostBatch) GetElsewhere() bool {
 	return false
 }
 
+func (x *HostBatch) GetDisplaces() bool {
+	if x != nil {
+		return x.Displaces
+	}
+	return false
+}
+
 type HostOutcomes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -535,7 +544,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\x9b\x02\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xb9\x02\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -545,7 +554,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
 	"\aoffload\x18\x19 \x01(\bR\aoffload\x12 \n" +
 	"\vincarnation\x18B \x01(\tR\vincarnation\x12\x1c\n" +
-	"\telsewhere\x18C \x01(\bR\telsewhere\"F\n" +
+	"\telsewhere\x18C \x01(\bR\telsewhere\x12\x1c\n" +
+	"\tdisplaces\x18D \x01(\bR\tdisplaces\"F\n" +
 	"\fHostOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x99\b\n" +
 	"\x04Host\x12D\n" +

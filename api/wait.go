@@ -17,3 +17,6 @@ func WaitBefore(ctx context.Context, patience time.Duration) time.Duration {
 	notice := min(max(left/10, leastNotice), mostNotice, left/2)
 	return max(0, min(patience, left-notice))
 }
+
+// ReservationLife is how long a host keeps room that it has granted. It frees that of a gateway that died in mid-fork.
+const ReservationLife = 30 * time.Second

@@ -10,7 +10,7 @@
 // Every call that changes something takes a key chosen by the client. Repeating
 // a call with its key never does the work twice. A key is remembered for at least
 // ten minutes, not counting pauses; but of its pauses, resumes and rollbacks a
-// sandbox remembers only the last of each.
+// sandbox remembers only the last of each, and the last four that had nothing to do.
 
 package api
 
@@ -1424,10 +1424,11 @@ type ForkRequest struct {
 	Source isForkRequest_Source `protobuf_oneof:"source"`
 	Count  uint32               `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// Set fields replace the source's; env and labels are merged.
-	Spec   *Spec                `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
-	Labels map[string]string    `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Ttl    *durationpb.Duration `protobuf:"bytes,7,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	Host   string               `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
+	Spec   *Spec             `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
+	Labels map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// It counts from the answer, or if it is ten minutes or more, from when the children are recorded.
+	Ttl  *durationpb.Duration `protobuf:"bytes,7,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Host string               `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
 	// How long to wait for room before the call is refused.
 	Queue         *durationpb.Duration `protobuf:"bytes,9,opt,name=queue,proto3" json:"queue,omitempty"`
 	unknownFields protoimpl.UnknownFields

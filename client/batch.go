@@ -123,7 +123,7 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 			for _, o := range p.Outcomes {
 				if kind := o.Failure.GetKind(); kind == api.Unavailable || kind == api.Moved {
 					undecided.Failed = append(undecided.Failed, o)
-				} else if !final[o.Id] {
+				} else if !final[o.Id] && (kind != api.NotFound || len(b.Labels) == 0) { // labels name only what exists
 					progressed()
 					final[o.Id], outcomes = true, append(outcomes, o)
 					if o.Failure != nil {

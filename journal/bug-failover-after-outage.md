@@ -1,12 +1,17 @@
 # Failover is late after an outage of etcd
 
-**Ids:** PR-10, CHK-4, KN-39. It is open.
+**Ids:** PR-10, CHK-4, KN-39
 
-**How it shows.** After an outage of etcd a failover takes up to 37 s.
+**How it showed.** After an outage of etcd a failover takes up to 37 s.
 
 **Cause.** `janitor/failover.go` spares a silent host for as long as the outage, up to 30 s, though all the others have come back.
 
-**Test.** Expected to fail:
-- `TestFailoverFollowsSoonAfterAnOutageOfEtcd` in [internal/janitor/failover_delay_test.go](../internal/janitor/failover_delay_test.go), run by `make test`
+**Fix.** A janitor counts for how long a host has been silent while at least half of the hosts renew. After 9 s of that the grace is over, if it is
+the only one, or one in a hundred. If more are silent the grace stays: nothing tells several hosts that died from a rack that is slow to return, and an outage must lose nothing.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [second-faults.md](second-faults.md).
+**Test.** `TestFailoverFollowsSoonAfterAnOutageOfEtcd` in [internal/janitor/failover_delay_test.go](../internal/janitor/failover_delay_test.go), which failed without the fix.
+`TestHostsThatAreSlowToReturnFromAnOutageAreNotLost` guards the other side.
+
+**Cost.** A single host that comes back over 9 s after the others is lost, where it had up to 30 s. Several that die together during an outage still take up to 37 s after it.
+
+**Attempts to break it.** Nobody but its author has tried yet.

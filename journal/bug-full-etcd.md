@@ -1,13 +1,17 @@
 # Nothing refuses the fork that fills etcd
 
-**Ids:** PR-6. It is open.
+**Ids:** PR-6
 
-**How it shows.** Nothing refuses the fork that fills etcd. Every host then freezes, and nothing can be deleted.
+**How it showed.** Nothing refuses the fork that fills etcd. Every host then freezes, and nothing can be deleted.
 
 **Cause.** Each child's record has its own copy of the spec and labels. At its quota etcd refuses every put, renewals and deletions included, and `kv/etcd.go` retries
 that as an outage.
 
-**Test.** Expected to fail:
-- `TestAFullEtcdRefusesForksAndStopsNothingElse` in [test/bugs/room_test.go](../test/bugs/room_test.go), run by `make known`
+**Fix.** Each gateway asks etcd for its size and quota twice a second (`ledger/space.go`). A fork is refused if its records, with those that the gateway has just
+admitted, would take etcd above a third of the quota, and snapshots are refused above that. The rest is for the history of a pause and a resume. `status` names the shortage, and `NOSPACE` if something else has caused that.
 
-**Fix.** None has been tried yet.
+**Test.** `TestAFullEtcdRefusesForksAndStopsNothingElse` in [test/bugs/full_etcd_test.go](../test/bugs/full_etcd_test.go), which failed without the fix.
+
+**Cost.** A third of the quota is usable: 300,000 records of up to 9 KiB in the advised 8 GiB. Pauses and resumes are never refused, so repeating them many times within the four minutes of history could still fill an etcd that is near that third.
+
+**Attempts to break it.** Nobody but its author has tried yet.

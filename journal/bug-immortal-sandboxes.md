@@ -1,12 +1,16 @@
 # A displaced sandbox never expires
 
-**Ids:** PR-15, HO-18. It is open.
+**Ids:** PR-15, HO-18
 
-**How it shows.** A sandbox that a drain or its host has paused never expires.
+**How it showed.** A sandbox that a drain or its host has paused never expires.
 
 **Cause.** `ledger/records.go` drops the expiry of every paused record, displaced or not.
 
-**Test.** Expected to fail:
-- `TestADrainedSandboxStillExpires` in [test/bugs/expiry_test.go](../test/bugs/expiry_test.go), run by `make known`
+**Fix.** The time to live of a displaced sandbox runs on. A client's pause stops it, even if the sandbox was paused already. A drain now says that a pause is its
+own, where a draining host used to take every pause for one: a client's would have expired. After a cluster has been off, lives count from the janitor's start, as before.
 
-**Fix.** None has been tried yet.
+**Test.** `TestOnlyAPauseThatAClientAsksForStopsATimeToLive` in [internal/gateway/expiry_test.go](../internal/gateway/expiry_test.go), and `TestADrainedSandboxStillExpires` in `make known`, which failed without the fix.
+
+**Cost.** `HostBatch` has `displaces`, so upgrade gateways before draining upgraded hosts.
+
+**Attempts to break it.** Nobody but its author has tried yet.

@@ -1,12 +1,17 @@
 # A pause by label fails for the destroyed
 
-**Ids:** KN-23. It is open.
+**Ids:** KN-23
 
-**How it shows.** A pause by label raises `NotFound` if one of its sandboxes is destroyed meanwhile.
+**How it showed.** A pause by label raises `NotFound` if one of its sandboxes is destroyed meanwhile.
 
 **Cause.** Only a destroy takes a sandbox that is gone for done (`gateway/batch.go`).
 
-**Test.** Expected to fail:
-- `test_a_pause_by_label_passes_over_the_destroyed` in [sdk/python/tests/bugs/test_pauses.py](../sdk/python/tests/bugs/test_pauses.py), run by `make known`; it depends on timing
+**Fix.** A batch by label leaves out a sandbox that has gone since the listing, as it would have a moment later. That holds for resumes and parks too, and in
+the SDKs, which repeat the undecided part of such a batch by id.
 
-**Fix.** None has been tried yet.
+**Test.** `TestABatchByLabelPassesOverWhatIsDestroyedMeanwhile` in [internal/gateway/detour_test.go](../internal/gateway/detour_test.go), which failed without the fix, and
+`test_a_pause_by_label_passes_over_the_destroyed` in `make known`.
+
+**Cost.** None.
+
+**Attempts to break it.** Nobody but its author has tried yet.

@@ -1,12 +1,15 @@
 # A repeated fork queues behind itself
 
-**Ids:** PR-12. It is open.
+**Ids:** PR-12
 
-**How it shows.** A fork that is repeated queues for the room that its own children have.
+**How it showed.** A fork that is repeated queues for the room that its own children have.
 
 **Cause.** `gateway/fork.go` reserves before anything looks for the key.
 
-**Test.** Expected to fail:
-- `TestARepeatedForkDoesNotQueueForRoomThatItHas` in [test/bugs/room_test.go](../test/bugs/room_test.go), run by `make known`
+**Fix.** A fork looks for its key before it queues, and again in each round of 15 s.
 
-**Fix.** None has been tried yet.
+**Test.** `TestARepeatedForkDoesNotQueue` in [internal/gateway/detour_test.go](../internal/gateway/detour_test.go), and `TestARepeatedForkDoesNotQueueForRoomThatItHas` in `make known`, which failed without the fix.
+
+**Cost.** One read for each round of a fork that queues.
+
+**Attempts to break it.** Nobody but its author has tried yet.

@@ -1,12 +1,18 @@
 # A restored etcd rolls paused sandboxes back in silence
 
-**Ids:** PR-8. It is open.
+**Ids:** PR-8
 
-**How it shows.** After etcd is restored from a backup, paused sandboxes go back to an earlier state with no error.
+**How it showed.** After etcd is restored from a backup, paused sandboxes go back to an earlier state with no error.
 
 **Cause.** `declareRestored` (`ledger/mark.go`) voids incarnations only. A record that was paused in the backup keeps its generation, and its packs usually survive.
 
-**Test.** Expected to fail:
-- `TestARestoredEtcdRollsNothingBackSilently` in [test/bugs/restored_etcd_test.go](../test/bugs/restored_etcd_test.go), run by `make known`
+**Fix.** Declaring a restore now also raises every sandbox's generation, to the time in milliseconds: clients may have seen any number of later ones, those of an
+earlier restore of the same backup too. Nobody can register until that is done, and all older incarnations are void, so nothing runs meanwhile. A host looks at the store's
+mark before it registers, so that it cannot serve an old state before a janitor has noticed. If the store is away just then it starts anyway, and can run only what it has cached until a janitor has looked.
 
-**Fix.** None has been tried yet.
+**Test.** `TestARestoredEtcdRollsNothingBackSilently` in [test/bugs/restored_etcd_test.go](../test/bugs/restored_etcd_test.go), which failed without the fix, and
+`TestNoGenerationIsUsedAgainAfterARestore` in the janitor.
+
+**Cost.** One write for each sandbox after a restore, and one listing when a host starts. Sandboxes that had not changed since the backup report a loss too.
+
+**Attempts to break it.** Nobody but its author has tried yet.

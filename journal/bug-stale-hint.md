@@ -1,12 +1,17 @@
 # A stale hint makes a sandbox unreachable
 
-**Ids:** PR-7. It is open.
+**Ids:** PR-7
 
-**How it shows.** A handle cannot reach its healthy sandbox while the host that it last saw it on is cut off.
+**How it showed.** A handle cannot reach its healthy sandbox while the host that it last saw it on is cut off.
 
 **Cause.** `gateway/route.go` follows the hint, and returns `Unavailable` without reading the record.
 
-**Test.** Expected to fail:
-- `TestAWrongHintCostsOnlyADetour` in [test/bugs/routes_test.go](../test/bugs/routes_test.go), run by `make known`
+**Fix.** After `Unavailable` from a host that was only guessed, by a hint or a remembered route, the gateway reads the record. If that names another host or none,
+the call goes on as after `Moved`, and the new route is remembered.
 
-**Fix.** None has been tried yet.
+**Test.** `TestAStaleHintToAHostThatCannotAnswerIsADetour` in [internal/gateway/detour_test.go](../internal/gateway/detour_test.go), and
+`TestAWrongHintCostsOnlyADetour` in `make known`. Both failed without the fix.
+
+**Cost.** One read after such a failure.
+
+**Attempts to break it.** Nobody but its author has tried yet.

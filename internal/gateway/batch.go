@@ -117,7 +117,7 @@ func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, list list
 
 	b := &batch{Gateway: g, req: req, act: act, send: stream.send, cancel: cancel}
 	if ids := slices.Compact(slices.Sorted(slices.Values(req.Ids))); len(ids) > 0 {
-		b.total.Store(uint64(len(ids)))
+		b.total.Store(int64(len(ids)))
 		b.follow(ctx, ids, nil)
 	} else if err := b.allLabelled(ctx, list, reach); err != nil {
 		return err
@@ -135,7 +135,7 @@ type batch struct {
 	act    round
 	send   func(*api.Progress) error
 	cancel context.CancelCauseFunc
-	total  atomic.Uint64
+	total  atomic.Int64
 }
 
 // allLabelled acts on the labels' sandboxes. With latecomers it ends only once a listing has found no new one.
@@ -167,7 +167,7 @@ func (b *batch) labelled(ctx context.Context, list lister, seen map[string]bool)
 		for _, s := range found {
 			seen[s.ID] = true
 		}
-		b.total.Add(uint64(len(found)))
+		b.total.Add(int64(len(found)))
 		if wave, page = append(wave, found...), next; len(wave) >= size || next == "" {
 			records := wave
 			waves.Go(func() { b.follow(ctx, nil, records) })
@@ -188,6 +188,10 @@ func (b *batch) follow(ctx context.Context, ids []string, records []*ledger.Sand
 			mu.Lock()
 			defer mu.Unlock()
 			outcomes = slices.DeleteFunc(outcomes, func(o *api.Outcome) bool {
+				if len(b.req.Labels) > 0 && o.Failure.GetKind() == api.NotFound { // it was destroyed after the listing
+					b.total.Add(-1)
+					return true
+				}
 				if o.Failure.GetKind() != api.Moved {
 					return false
 				}
@@ -198,7 +202,7 @@ func (b *batch) follow(ctx context.Context, ids []string, records []*ledger.Sand
 				return n < maxRounds
 			})
 			for part := range slices.Chunk(outcomes, maxOutcomes) {
-				if err := b.send(&api.Progress{Total: b.total.Load(), Outcomes: part}); err != nil {
+				if err := b.send(&api.Progress{Total: uint64(b.total.Load()), Outcomes: part}); err != nil {
 					b.cancel(err)
 				}
 			}
@@ -337,24 +341,24 @@ func (g *Gateway) onHosts(call hostCall) round {
 	}
 }
 
-// pauseRound also puts a hold, if one is asked for, on the sandboxes that are paused already.
+// pauseRound also writes to the sandboxes that are paused already: its key, its hold, and that a client has now asked.
 func (g *Gateway) pauseRound(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox, report report) {
 	var commits []ledger.Commit
 	var others []*ledger.Sandbox
 	for _, record := range records {
-		// One that this key has paused before has been resumed since.
-		if !req.Hold || !record.Paused() || record.OnHold || req.Key != "" && record.PauseKey == req.Key {
+		// If this key has paused it before, whatever has happened since stands.
+		if !record.Paused() || record.PausedBy(req.Key) {
 			others = append(others, record)
 			continue
 		}
-		record.OnHold = true
-		record.PauseKey = cmp.Or(req.Key, record.PauseKey)
+		record.OnHold, record.Displaced = record.OnHold || req.Hold, false
+		record.NoteIdleCall(req.Key)
 		commits = append(commits, ledger.Commit{Put: []ledger.Record{record}})
 	}
-	var holding sync.WaitGroup
-	defer holding.Wait()
+	var writing sync.WaitGroup
+	defer writing.Wait()
 	if len(commits) > 0 {
-		holding.Go(func() { report(g.commitHolds(ctx, commits)...) })
+		writing.Go(func() { report(g.commitPauses(ctx, commits)...) })
 	}
 	pause := func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
 		batch.Hold = req.Hold
@@ -363,7 +367,7 @@ func (g *Gateway) pauseRound(ctx context.Context, req *api.BatchRequest, records
 	g.onHosts(pause)(ctx, req, others, report)
 }
 
-func (g *Gateway) commitHolds(ctx context.Context, commits []ledger.Commit) (outcomes []*api.Outcome) {
+func (g *Gateway) commitPauses(ctx context.Context, commits []ledger.Commit) (outcomes []*api.Outcome) {
 	for i, err := range g.ledger.CommitEach(ctx, commits) {
 		record := commits[i].Put[0].(*ledger.Sandbox)
 		if errors.Is(err, ledger.ErrConflict) {

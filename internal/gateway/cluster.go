@@ -65,6 +65,9 @@ func (g *Gateway) Status(ctx context.Context, req *api.StatusRequest) (*api.Stat
 		err = g.askForStatus(ctx, req, hosts, res)
 	}
 	res.Problems = append(problemsOf(res), res.Problems...)
+	if full := g.ledger.CheckSpace(); full != nil {
+		res.Problems = append(res.Problems, full.Error())
+	}
 	if lost := g.Ready(); lost != nil {
 		res.Problems = append(res.Problems, api.FailureOf(lost).Message)
 	}
@@ -206,8 +209,7 @@ func (g *Gateway) Drain(ctx context.Context, req *api.DrainRequest, out *connect
 	})
 }
 
-// drainRound pauses only what is still on p. Another host would take the pause for
-// a client's, and a command under it would wait for a resume that never comes.
+// drainRound pauses only what is still on p.
 func (g *Gateway) drainRound(p *peer) round {
 	return func(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox, report report) {
 		var left []*api.Outcome
@@ -219,7 +221,10 @@ func (g *Gateway) drainRound(p *peer) round {
 			return s.Incarnation != p.id
 		})
 		report(left...)
-		g.onHosts(apiconnect.HostClient.Pause)(ctx, req, records, report)
+		g.onHosts(func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
+			batch.Displaces = true
+			return host.Pause(ctx, batch)
+		})(ctx, req, records, report)
 	}
 }
 

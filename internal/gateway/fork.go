@@ -118,12 +118,12 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 		groups = append(groups, &group{children: children[at:min(at+groupSize, len(children))]})
 	}
 	from.wish.limits = spec.GetLimits()
-	err = g.reserve(ctx, groups, from.wish, deadline)
+	err = g.reserve(ctx, req.Key, groups, from.wish, deadline)
 	timing.QueueUs += lap(&began)
 	repeated := false
 	if err == nil {
 		for i := range children {
-			children[i] = &ledger.Sandbox{Incarnation: groups[i/groupSize].peer.id, Spec: spec, Labels: labels, TTL: req.Ttl.AsDuration()}
+			children[i] = &ledger.Sandbox{Incarnation: groups[i/groupSize].peer.id, Spec: spec, Labels: labels, TTL: req.Ttl.AsDuration(), Starting: true}
 		}
 		children, repeated, err = g.ledger.Fork(ctx, req.Key, from.record, children)
 		timing.EtcdUs += lap(&began)
@@ -177,16 +177,46 @@ func (g *Gateway) isBranch(ctx context.Context, w wish) bool {
 	return err == nil && !record.Destroyed && (!record.Paused() || record.Displaced)
 }
 
-func (g *Gateway) reserve(ctx context.Context, groups []*group, w wish, deadline time.Time) error {
+// errForked ends the wait of a fork whose children exist.
+var errForked = api.Errorf(api.NotFound, "an earlier try with this key has made its sandboxes")
+
+// reserve finds room for all groups within one reservation's life. If that is too short it gives back what it has got and
+// begins again, in the same place in the hosts' queues: two large forks that kept theirs could block each other.
+func (g *Gateway) reserve(ctx context.Context, key string, groups []*group, w wish, deadline time.Time) error {
+	w.since = time.Now()
+	deadline = w.since.Add(api.WaitBefore(ctx, deadline.Sub(w.since)))
+	for {
+		until := time.Now().Add(g.reserveRound)
+		if until.After(deadline) {
+			return g.reserveUntil(ctx, key, groups, w, deadline)
+		}
+		if err := g.reserveUntil(ctx, key, groups, w, until); api.KindOf(err) != api.Refused {
+			return err
+		}
+		g.release(ctx, groups)
+		for _, group := range groups {
+			group.peer = nil
+		}
+	}
+}
+
+func (g *Gateway) reserveUntil(ctx context.Context, key string, groups []*group, w wish, deadline time.Time) error {
 	var all errgroup.Group
 	all.SetLimit(fanOut)
 	isBranch := sync.OnceValue(func() bool { return g.isBranch(ctx, w) })
+	forked := sync.OnceValue(func() bool {
+		children, _ := g.ledger.Forked(ctx, key) // the next round asks again
+		return len(children) > 0
+	})
 	for _, group := range groups {
 		w := w
 		w.count = len(group.children)
 		all.Go(func() error {
 			return g.findRoom(ctx, w, deadline, func(ctx context.Context, p *peer, on terms) (err error) {
-				// Finding out costs a read, so only a fork that has to queue does.
+				// Finding these out costs reads, so only a fork that has to queue does.
+				if on.queue > 0 && forked() {
+					return errForked
+				}
 				on.branch = on.queue > 0 && isBranch()
 				if group.reservation, err = reserveOn(ctx, p, w.count, on); err == nil {
 					group.peer, group.elsewhere = p, on.elsewhere
@@ -322,20 +352,26 @@ func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Tr
 			return err
 		})
 	})
+	var children []*ledger.Sandbox
+	for _, group := range groups {
+		children = append(children, group.children...)
+	}
 	if err == nil {
-		err = g.startStrays(ctx, req, groups, moved, deadline)
+		strays := slices.DeleteFunc(slices.Clone(children), func(s *ledger.Sandbox) bool { return !moved[s.ID] && !s.NeverRan() })
+		err = g.startStrays(ctx, req, strays, deadline)
+	}
+	if began := time.Now(); err == nil {
+		err = g.ledger.BeginLives(ctx, children)
+		timing.EtcdUs += lap(&began)
 	}
 	timing.QueueUs += slowest.GetQueueUs()
 	timing.EtcdUs += slowest.GetEtcdUs()
 	timing.FetchUs, timing.RestoreUs = slowest.GetFetchUs(), slowest.GetRestoreUs()
 
 	res := &api.ForkResponse{Timing: timing}
-	var ids []string
-	for _, group := range groups {
-		for _, child := range group.children {
-			owner, _ := g.members.Get(child.Incarnation)
-			ids, res.Sandboxes = append(ids, child.ID), append(res.Sandboxes, child.API(owner))
-		}
+	for _, child := range children {
+		owner, _ := g.members.Get(child.Incarnation)
+		res.Sandboxes = append(res.Sandboxes, child.API(owner))
 	}
 	if kind := api.KindOf(err); err != nil && kind != api.Unavailable {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
@@ -346,7 +382,7 @@ func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Tr
 		} else if !gone {
 			return nil, api.Errorf(api.Unavailable, "a later try with this key has taken the fork over")
 		}
-		if err := g.runBatch(ctx, &api.BatchRequest{Ids: ids}, nil, g.destroyRound, listedOnce, func(*api.Progress) error { return nil }); err != nil {
+		if err := g.runBatch(ctx, &api.BatchRequest{Ids: idsOf(children)}, nil, g.destroyRound, listedOnce, func(*api.Progress) error { return nil }); err != nil {
 			slog.Warn("the janitor will have to end the children of a failed fork", "error", err)
 		}
 	}
@@ -355,15 +391,7 @@ func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Tr
 
 // startStrays sees to the children that were not where they were recorded, and brings their records up to date.
 // Those that a host has paused before they ever ran are started elsewhere.
-func (g *Gateway) startStrays(ctx context.Context, req *api.ForkRequest, groups []*group, moved map[string]bool, deadline time.Time) error {
-	var strays []*ledger.Sandbox
-	for _, group := range groups {
-		for _, child := range group.children {
-			if moved[child.ID] || child.NeverRan() {
-				strays = append(strays, child)
-			}
-		}
-	}
+func (g *Gateway) startStrays(ctx context.Context, req *api.ForkRequest, strays []*ledger.Sandbox, deadline time.Time) error {
 	for round := 0; len(strays) > 0; round++ {
 		records, err := g.ledger.GetSandboxes(ctx, idsOf(strays))
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/maypok86/otter/v2"
@@ -52,6 +53,9 @@ type Gateway struct {
 	// routes remembers each sandbox's host, so that a call needs no etcd read.
 	routes *otter.Cache[string, *peer]
 
+	// reserveRound is how long a fork holds some room while it waits for the rest. Tests lower it.
+	reserveRound time.Duration
+
 	// sentAhead has the digests that failover targets are being told to fetch.
 	sentAhead sync.Map
 
@@ -75,8 +79,11 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		placer:  newPlacer(),
 		routes:  otter.Must(&otter.Options[string, *peer]{MaximumSize: maxRoutes}),
 		peers:   map[ledger.IncarnationID]*peer{},
+
+		reserveRound: api.ReservationLife / 2,
 	}
 	g.contact.set(nil)
+	g.ledger.WatchSpace(ctx)
 	for _, key := range config.APIKeys {
 		g.keys[sha256.Sum256([]byte(key))] = true // looking a hash up leaks nothing by its timing
 	}

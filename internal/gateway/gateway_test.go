@@ -155,7 +155,9 @@ func (c *clerk) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Rese
 
 func (c *clerk) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutcomes, error) {
 	if starting := c.starting.Swap(nil); starting != nil {
-		return nil, (*starting)()
+		if err := (*starting)(); err != nil {
+			return nil, err
+		}
 	}
 	res := &api.HostOutcomes{}
 	for _, s := range must(c.GetSandboxes(ctx, req.Ids)) {
@@ -171,7 +173,7 @@ func (c *clerk) Drain(ctx context.Context, _ *api.Empty) (*api.HostBatch, error)
 
 func (c *clerk) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
 	return c.each(ctx, req, func(s *ledger.Sandbox) ledger.Commit {
-		s.Incarnation = ""
+		s.Incarnation, s.Displaced = "", req.Displaces
 		return ledger.Commit{By: c.self, Put: []ledger.Record{s}}
 	})
 }

@@ -41,6 +41,8 @@ type wish struct {
 	orElsewhere bool
 	// avoid names hosts that will not do.
 	avoid []string
+	// since is when it began to wait, if that was before this search.
+	since time.Time
 	// refused has the hosts that have turned this group away.
 	refused map[ledger.IncarnationID]bool
 }
@@ -210,6 +212,9 @@ func (g *Gateway) findRoom(ctx context.Context, w wish, deadline time.Time, try 
 	w.refused = map[ledger.IncarnationID]bool{}
 	began := time.Now()
 	deadline = began.Add(api.WaitBefore(ctx, deadline.Sub(began)))
+	if !w.since.IsZero() {
+		began = w.since
+	}
 	var last error
 	var queue time.Duration
 	for {

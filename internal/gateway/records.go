@@ -99,14 +99,14 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 		case err != nil:
 		case p == nil:
 			record.Update(req)
-			err = g.ledger.Commit(ctx, ledger.Commit{Put: []ledger.Record{record}})
+			err = g.ledger.Commit(ctx, ledger.Commit{Once: ledger.OnceFor("update", req.Target), Put: []ledger.Record{record}})
 		default:
 			err = p.do(ctx, func(ctx context.Context, p *peer) error {
 				_, err := p.host.Update(ctx, req)
 				return err
 			})
 		}
-		if err == nil {
+		if err == nil || errors.Is(err, ledger.ErrRepeated) {
 			return g.GetSandbox(ctx, &api.GetRequest{Id: record.ID})
 		}
 		if !errors.Is(err, ledger.ErrConflict) && api.KindOf(err) != api.Moved {
@@ -121,6 +121,13 @@ func (g *Gateway) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest
 		return nil, err
 	}
 	req.Target.Key = cmp.Or(req.Target.Key, newKey())
+	if full := g.ledger.CheckSpace(); full != nil {
+		earlier, err := g.GetSnapshot(ctx, &api.GetRequest{Id: ledger.DeriveID(req.Target.Sandbox, req.Target.Key)})
+		if api.KindOf(err) == api.NotFound {
+			err = full
+		}
+		return earlier, err
+	}
 	if req.LastSaved {
 		return g.snapshotLastSaved(ctx, req)
 	}
@@ -164,7 +171,10 @@ func (g *Gateway) snapshotLastSaved(ctx context.Context, req *api.TakeSnapshotRe
 		if ttl := req.Ttl.AsDuration(); ttl > 0 {
 			snap.Expires = snap.Created.Add(ttl)
 		}
-		err = g.ledger.Commit(ctx, ledger.Commit{Holders: []ledger.Record{record}, Put: []ledger.Record{snap}})
+		err = g.ledger.Commit(ctx, ledger.Commit{Once: id, Holders: []ledger.Record{record}, Put: []ledger.Record{snap}})
+		if errors.Is(err, ledger.ErrRepeated) {
+			return g.GetSnapshot(ctx, &api.GetRequest{Id: id})
+		}
 		if !errors.Is(err, ledger.ErrConflict) {
 			return snap.API(), err
 		}
@@ -276,7 +286,7 @@ func (g *Gateway) ListImages(ctx context.Context, req *api.ListImagesRequest) (*
 
 // NameImage implements Yard.
 func (g *Gateway) NameImage(ctx context.Context, req *api.NameImageRequest) (*api.Image, error) {
-	if err := checkImageName(req.Name); err != nil {
+	if err := cmp.Or(checkImageName(req.Name), g.ledger.CheckSpace()); err != nil {
 		return nil, err
 	}
 	for {

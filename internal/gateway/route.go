@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sort"
 	"time"
 
@@ -104,7 +105,9 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 			p, ok = g.peerNamed(hint)
 			hint = ""
 		}
+		guessed := ok
 		if !ok || p.alive() != nil {
+			guessed = false
 			g.routes.Invalidate(id)
 			record, owner, err := g.locate(ctx, id)
 			if err == nil {
@@ -139,10 +142,20 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 		if kind == api.Moved || kind == api.Unavailable {
 			g.routes.Invalidate(id)
 		}
-		if kind != api.Moved {
+		if kind == api.Unavailable && guessed && g.hasLeft(ctx, id, p) {
+			hint = ""
+		} else if kind != api.Moved {
 			return err
 		}
 	}
+}
+
+// hasLeft reports whether a sandbox's record no longer names p, which may be in no state to say so.
+func (g *Gateway) hasLeft(ctx context.Context, id string, p *peer) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second) // etcd may be why p has failed
+	defer cancel()
+	record, err := g.ledger.GetSandbox(ctx, id)
+	return errors.Is(err, ledger.ErrNotFound) || err == nil && record.Incarnation != p.id
 }
 
 // awaitRoute sleeps for that long, or until this gateway has resumed the sandbox: its commands run on at once.

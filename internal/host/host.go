@@ -209,6 +209,8 @@ func (h *Host) open() (err error) {
 	return nil
 }
 
+const restoreCheckTimeout = 2 * time.Second
+
 // join registers a new incarnation. Nothing on the local disk is trusted but
 // cached chunks, which are checked when read, so an old or empty disk is fine.
 func (h *Host) join(ctx context.Context) (err error) {
@@ -217,6 +219,16 @@ func (h *Host) join(ctx context.Context) (err error) {
 	}
 	checked, err := h.ledger.CheckName(ctx, member)
 	if err != nil {
+		return err
+	}
+	// A host must be able to start while the store is away.
+	looking, cancel := context.WithTimeout(ctx, restoreCheckTimeout)
+	defer cancel()
+	marks, err := blob.Names(looking, h.config.Store, ledger.MarkPrefix)
+	if err != nil {
+		slog.Warn("the store cannot say whether etcd has been restored; a janitor will look", "error", err)
+	}
+	if err := h.ledger.NoticeRestore(ctx, marks); err != nil {
 		return err
 	}
 	sent := warden.Now()

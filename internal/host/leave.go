@@ -79,7 +79,7 @@ func (h *Host) saveAll() error {
 			break
 		}
 		uncapturable := map[string]*api.Failure{}
-		for _, outcome := range h.pauseAll(h.life, ids, pause{}) {
+		for _, outcome := range h.pauseAll(h.life, ids, pause{displaces: true}) {
 			id, in, kind := outcome.Id, h.running(outcome.Id), outcome.Failure.GetKind()
 			switch {
 			case kind == 0:

@@ -59,6 +59,15 @@ func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reser
 func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutcomes, error) {
 	defer h.governor.Release(req.Reservation)
 	ctx = phase.Begin(ctx)
+	var refusal error
+	if absent := h.absent(req.Ids); len(absent) > 0 && !h.governor.Holds(req.Reservation) {
+		// It is a retry, or late. The room that an earlier try still holds comes back within the wait.
+		var again string
+		reserved := phase.Enter(ctx, phase.Queue)
+		again, refusal = h.governor.Reserve(ctx, policy.Request{Kind: policy.Resume, Count: len(absent)}, api.ReservationLife+time.Second)
+		reserved()
+		defer h.governor.Release(again)
+	}
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
 		if req.Shared && len(boxes) > 0 && boxes[0].record != nil {
 			packs := boxes[0].record.Root.Packs
@@ -67,8 +76,24 @@ func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutco
 		}
 		fit, done := h.whileFit(req.Elsewhere)
 		defer done()
-		return h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error { return h.startOrHandBackLocked(ctx, fit, b) }), nil
+		return h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {
+			if refusal != nil && b.live.Load() == nil && h.ownLocked(b) == nil {
+				return h.handBackLocked(b)
+			}
+			return h.startOrHandBackLocked(ctx, fit, b)
+		}), nil
 	})
+}
+
+// absent returns those of ids that are not running here.
+func (h *Host) absent(ids []string) map[string]bool {
+	absent := map[string]bool{}
+	for _, id := range ids {
+		if h.running(id) == nil {
+			absent[id] = true
+		}
+	}
+	return absent
 }
 
 // leastSiblings is how many sandboxes make a resume a batch.
@@ -77,12 +102,7 @@ const leastSiblings = 2
 // Resume implements Host. If it is refused, it has claimed nothing.
 func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
 	ctx = phase.Begin(ctx)
-	admitted := map[string]bool{}
-	for _, id := range req.Ids {
-		if h.running(id) == nil {
-			admitted[id] = true
-		}
-	}
+	admitted := h.absent(req.Ids)
 	if len(admitted) < leastSiblings {
 		return h.resume(ctx, req, admitted)
 	}
@@ -152,7 +172,13 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			if err != nil || tried && b.record.Paused() {
 				return err
 			}
-			if err = h.startOrHandBackLocked(ctx, fit, b); err == nil {
+			if err = h.startOrHandBackLocked(ctx, fit, b); err == nil && req.Key != "" && !b.record.ResumedBy(req.Key) {
+				err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
+					next.NoteIdleCall(req.Key)
+					return ledger.Commit{}, nil
+				})
+			}
+			if err == nil {
 				h.governor.NoteResume(b.live.Load().Sandbox, req.Waited.AsDuration())
 				return b.live.Load().Wake(ctx)
 			}
@@ -202,7 +228,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 		if r == nil || r.Destroyed || r.Incarnation == h.self.ID && r.Failed == nil || !r.Paused() && !req.Recover {
 			continue
 		}
-		if r.Paused() && req.Key != "" && r.ResumeKey == req.Key { // it has been paused again since
+		if r.Paused() && r.ResumedBy(req.Key) { // it has been paused again since
 			results[b] = nil
 			continue
 		}
@@ -228,6 +254,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 			next.Generation++ // the ledger refuses this unless it has Failed, or its last host is fenced
 		}
 		next.ResumeKey = cmp.Or(req.Key, r.ResumeKey)
+		next.Displaced = r.Paused() && r.Displaced // it is paused like that again if it cannot start
 		next.RestartTTL()
 		commits, claimants = append(commits, ledger.Commit{Put: []ledger.Record{&next}}), append(claimants, b)
 	}
@@ -390,20 +417,29 @@ func (h *Host) Update(ctx context.Context, req *api.UpdateRequest) (*api.GuestRe
 	res := &api.GuestResponse{}
 	err := h.withRunning(ctx, req.Target, func(b *box, in *instance) error {
 		res.Generation = b.record.Generation
+		once := ledger.OnceFor("update", req.Target)
 		// Egress narrows before the commit and widens after it, so it is never wider than the record says.
 		if req.Network != nil {
+			if spent, err := h.ledger.Spent(ctx, once); err != nil {
+				return err
+			} else if spent {
+				return in.SetNetwork(h.life, b.record.Spec.GetNetwork())
+			}
 			if err := in.SetNetwork(ctx, req.Network.Common(b.record.Spec.GetNetwork())); err != nil {
 				return err
 			}
 		}
 		err := h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 			next.Update(req)
-			return ledger.Commit{}, nil
+			return ledger.Commit{Once: once}, nil
 		})
+		if errors.Is(err, ledger.ErrRepeated) {
+			err = nil
+		}
 		if err != nil || req.Network == nil {
 			return err
 		}
-		return in.SetNetwork(h.life, req.Network)
+		return in.SetNetwork(h.life, b.record.Spec.GetNetwork())
 	})
 	return res, err
 }

@@ -45,7 +45,7 @@ type pause struct {
 
 // Pause implements Host.
 func (h *Host) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids, pause{key: req.Key, hold: req.Hold})}, nil
+	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids, pause{key: req.Key, hold: req.Hold, displaces: req.Displaces})}, nil
 }
 
 // pauseAll pauses sandboxes together. Those for which the host had no room then go one
@@ -132,7 +132,7 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 	saves := map[*box]*stopped{}
 	added, writing := make(chan *stopped), semaphore.NewWeighted(writingBytes)
 	for _, b := range boxes {
-		if how.key == "" || b.record == nil || b.record.PauseKey != how.key { // else it has been resumed since
+		if b.record == nil || !b.record.PausedBy(how.key) { // else it has been resumed since
 			s := &stopped{box: b}
 			saves[b] = s
 			go func() {
@@ -202,7 +202,7 @@ func (h *Host) commitPauseLocked(s *stopped, up *upload, how pause) {
 			setSaved(next, "", s.root, s.capture.Needs)
 		}
 		next.Incarnation = ""
-		next.Displaced = how.displaces || h.governor.Load().Draining
+		next.Displaced = how.displaces
 		next.OnHold = how.hold
 		next.PauseKey = cmp.Or(how.key, next.PauseKey)
 		return ledger.Commit{Upload: up.id}, nil

@@ -113,7 +113,7 @@ func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (
 		res.Timing = timing
 		return nil
 	})
-	if errors.Is(err, ledger.ErrConflict) { // an earlier try has saved it
+	if errors.Is(err, ledger.ErrConflict) || errors.Is(err, ledger.ErrRepeated) { // an earlier try has saved it
 		snap, err := h.ledger.GetSnapshot(ctx, id)
 		if err != nil {
 			return nil, err
@@ -194,7 +194,7 @@ func (h *Host) publishLocked(ctx context.Context, b *box, root snapshot.Root, sn
 	err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 		snap.Parent, snap.Spec, next.Line = next.Line, next.Spec, snap.ID
 		setSaved(next, snap.ID, snap.Root, snap.Needs)
-		return ledger.Commit{Upload: up.id, CloseUpload: true, Holders: lenders, Put: []ledger.Record{snap}}, nil
+		return ledger.Commit{Upload: up.id, CloseUpload: true, Once: snap.ID, Holders: lenders, Put: []ledger.Record{snap}}, nil
 	})
 	up.closed = err == nil
 	timing.UploadUs, timing.EtcdUs = uploaded.Sub(began).Microseconds(), time.Since(uploaded).Microseconds()

@@ -119,13 +119,17 @@ func (h *Host) whileFit(elsewhere bool) (context.Context, context.CancelFunc) {
 	return ctx, cancel
 }
 
-// startOrHandBackLocked is ensureLocked within fit, which is from whileFit. If the host is why that fails, it
-// pauses the sandbox in the state that it came with, and says that it has moved.
+// startOrHandBackLocked is ensureLocked within fit, which is from whileFit. If the host is why that fails, it hands the sandbox back.
 func (h *Host) startOrHandBackLocked(ctx, fit context.Context, b *box) error {
 	err := h.ensureWithinLocked(ctx, fit, b)
 	if api.KindOf(err) != api.Unavailable || fit.Err() == nil && h.unfit(false) == nil {
 		return err
 	}
+	return h.handBackLocked(b)
+}
+
+// handBackLocked pauses a sandbox that has not started, in the state that it came with, and says that it has moved.
+func (h *Host) handBackLocked(b *box) error {
 	if err := h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 		// One that was being resumed is paused as it was before.
 		next.Incarnation, next.ResumeKey, next.Displaced = "", "", next.Displaced || next.Epoch == 1

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"strconv"
-	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -16,11 +15,6 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
-
-// markPrefix starts the name of an empty object, which ends in the count of the
-// ledger's mark. Each count has a name of its own, so a slow janitor cannot
-// lower it.
-const markPrefix = "mark/"
 
 // storeCalls is how many deletions or whole-pack reads run at once.
 const storeCalls = 32
@@ -51,7 +45,7 @@ type marks struct {
 	stored uint64
 }
 
-func markName(count uint64) string { return markPrefix + strconv.FormatUint(count, 10) }
+func markName(count uint64) string { return ledger.MarkPrefix + strconv.FormatUint(count, 10) }
 
 func (j *Janitor) readMarks(ctx context.Context) (m marks, err error) {
 	// Both rise while this runs, so each is read before the one that it must not pass.
@@ -60,15 +54,11 @@ func (j *Janitor) readMarks(ctx context.Context) (m marks, err error) {
 		return m, err
 	}
 	m.stored = before.Stored
-	err = j.store.List(ctx, markPrefix, func(info blob.Info) error {
-		if count, err := strconv.ParseUint(strings.TrimPrefix(info.Name, markPrefix), 10, 63); err == nil {
-			m.inStore, m.top = append(m.inStore, count), max(m.top, count)
-		}
-		return nil
-	})
+	names, err := blob.Names(ctx, j.store, ledger.MarkPrefix)
 	if err != nil {
 		return m, err
 	}
+	m.inStore, m.top = ledger.MarkCounts(names)
 	m.Mark, err = j.ledger.GetMark(ctx)
 	return m, err
 }
@@ -82,7 +72,7 @@ func (j *Janitor) checkMark(ctx context.Context) (marks, error) {
 		return m, err
 	case m.Restored:
 		return m, errRestored
-	case m.Moved || m.top > m.Count:
+	case m.Behind(m.top):
 		if err := j.ledger.DeclareRestored(ctx, m.Mark); err != nil {
 			return m, err
 		}

@@ -17,6 +17,11 @@ const (
 	// maxGrace bounds the wait for members to come back, which is otherwise as
 	// long as the outage was.
 	maxGrace = 30 * time.Second
+	// rejoinTime ends that wait for the last few, once the others are back. It covers a connection that has to be found dead
+	// and made again, and leaves time for the fence within 20 s.
+	rejoinTime = 9 * time.Second
+	// A host that is silent is one of the last few if no more than one in fewOf is. More may be a rack that is still on its way.
+	fewOf = 100
 	// maxHush is how long hosts are spared when all go silent at once. That is
 	// more likely their way to etcd, and there is no host to fail over to.
 	maxHush = 5 * time.Minute
@@ -41,6 +46,8 @@ type failover struct {
 	watched map[ledger.IncarnationID]*watched
 	// looked is when etcd last answered, and heard when a host last renewed.
 	looked, heard time.Time
+	// patience is how long a host may be left behind, whatever outage there has been.
+	patience time.Duration
 	// lateFrom and lateUntil span the latest run of late renewals.
 	lateFrom, lateUntil time.Time
 }
@@ -50,6 +57,8 @@ type watched struct {
 	silent time.Duration
 	// excused is how much of that silence fell in an overload.
 	excused time.Duration
+	// behind is for how much of that silence at least half of the hosts have been renewing.
+	behind time.Duration
 	// dead is when it was first seen so, and late when it last renewed late.
 	dead, late time.Time
 	// It has until spared to come back from an outage. Once it has, its silence is its own again.
@@ -94,7 +103,7 @@ func (f *failover) look(ctx context.Context) (again time.Duration, err error) {
 	for _, s := range list {
 		w := f.watched[s.ID]
 		// A member that is back under a new incarnation has no use for the old one.
-		spared := (now.Before(w.spared) || hushed && s.Role == ledger.Host || w.silent-w.excused < s.Term+ledger.RenewInterval) &&
+		spared := (now.Before(w.spared) && w.behind < f.patience || hushed && s.Role == ledger.Host || w.silent-w.excused < s.Term+ledger.RenewInterval) &&
 			!heard[s.Name] && w.silent < maxHush
 		switch {
 		case s.State == ledger.Dead && now.Sub(w.dead) >= fenceDelay(s.Term):
@@ -117,10 +126,13 @@ func (f *failover) observe(list []ledger.Status, now time.Time) (hushed bool) {
 	}
 	gap := now.Sub(f.looked)
 	f.looked = now
-	outage := gap - blindGap
+	var outage time.Duration
+	if gap >= lateAfter { // less is only a slow answer
+		outage = gap - blindGap
+	}
 
 	watching := make(map[ledger.IncarnationID]*watched, len(list))
-	hosts, late, lateAgain, renewed := 0, 0, 0, false
+	hosts, silentHosts, late, lateAgain, renewed := 0, 0, 0, 0, false
 	for _, s := range list {
 		w := f.watched[s.ID]
 		if w == nil {
@@ -144,11 +156,13 @@ func (f *failover) observe(list []ledger.Status, now time.Time) (hushed bool) {
 				}
 				w.late, f.lateUntil = now, now
 			}
-			w.beat, w.silent, w.excused, w.spared = s.Beat, 0, 0, time.Time{}
+			w.beat, w.silent, w.excused, w.behind, w.spared = s.Beat, 0, 0, 0, time.Time{}
 			renewed = renewed || s.Role == ledger.Host
 		}
 		if s.State == ledger.Live && s.Role == ledger.Host {
-			hosts++
+			if hosts++; w.silent >= 2*ledger.RenewInterval {
+				silentHosts++
+			}
 		}
 		if !w.late.IsZero() && now.Sub(w.late) < lately {
 			if late++; w.silent >= 2*ledger.RenewInterval {
@@ -159,10 +173,20 @@ func (f *failover) observe(list []ledger.Status, now time.Time) (hushed bool) {
 	if lateAgain >= lateMembers { // the overload is not over
 		outage = max(outage, blindGap)
 	}
+	f.patience = maxGrace
+	if silentHosts <= max(1, hosts/fewOf) {
+		f.patience = rejoinTime
+	}
+	working := 2*silentHosts <= hosts && lateAgain < lateMembers && gap <= ledger.DefaultTerm+ledger.RenewInterval
 	// A renewal that is first seen now may be from before the outage, so these are spared too.
 	for _, w := range watching {
 		if until := now.Add(min(outage, maxGrace)); until.After(w.spared) {
 			w.spared = until
+		}
+		if !working {
+			w.behind = 0
+		} else if w.silent > 0 {
+			w.behind += min(gap, lateAfter)
 		}
 	}
 	if late >= lateMembers {

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
@@ -18,9 +17,6 @@ import (
 func TestFailoverFollowsSoonAfterAnOutageOfEtcd(t *testing.T) {
 	for _, away := range []time.Duration{2 * time.Second, 40 * time.Second} { // the first is the control
 		t.Run(fmt.Sprint(away), func(t *testing.T) {
-			if away > 2*time.Second && knownbug.Shows(t, "PR-10", `fenced 3[\d.]+s after etcd was back`) {
-				return
-			}
 			runFleet(t, 5, func(t *testing.T, f *fleet) {
 				f.cut(true, 0, 1, 2, 3, 4, 5)
 				time.Sleep(away)
@@ -30,6 +26,24 @@ func TestFailoverFollowsSoonAfterAnOutageOfEtcd(t *testing.T) {
 					t.Errorf("fenced %v after etcd was back", took)
 				}
 			})
+		})
+	}
+}
+
+// Connections that an outage has broken take some seconds to be found dead, and a rack may be later than the rest.
+// Here each host is up to 4 s later still, as it waits for its last try to time out.
+func TestHostsThatAreSlowToReturnFromAnOutageAreNotLost(t *testing.T) {
+	for lateBy, late := range map[time.Duration][]int{4 * time.Second: {0}, 22 * time.Second: {0, 1}} {
+		runFleet(t, 5, func(t *testing.T, f *fleet) {
+			f.cut(true, 0, 1, 2, 3, 4, 5)
+			time.Sleep(40 * time.Second)
+			f.cut(false, []int{0, 1, 2, 3, 4, 5}[len(late):]...)
+			time.Sleep(lateBy)
+			f.cut(false, late...)
+			time.Sleep(time.Minute)
+			if f.state(0) != ledger.Live || f.state(1) != ledger.Live {
+				t.Errorf("of %d that were %v late, the first is %v", len(late), lateBy, f.state(0))
+			}
 		})
 	}
 }
@@ -47,11 +61,8 @@ func (l tardyEtcd) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
 
 // etcd is steadily a little slow for everybody. No renewal is late, and no host freezes.
 func TestASlowEtcdDelaysFailoverOnlyALittle(t *testing.T) {
-	for _, lag := range []time.Duration{450 * time.Millisecond, 550 * time.Millisecond} { // the first is the control
+	for _, lag := range []time.Duration{450 * time.Millisecond, 550 * time.Millisecond, 900 * time.Millisecond} { // the first is the control
 		t.Run(fmt.Sprint(lag), func(t *testing.T) {
-			if lag > 450*time.Millisecond && knownbug.Shows(t, "PR-9", `fenced after 5m`) {
-				return
-			}
 			synctest.Test(t, func(t *testing.T) {
 				etcd, ctx := kvtest.New(), t.Context()
 				f, slow := &fleet{truth: must(ledger.OpenStore(ctx, etcd))}, tardyEtcd{etcd, lag}

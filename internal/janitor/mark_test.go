@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
@@ -17,7 +18,7 @@ type overtaken struct {
 
 func (o *overtaken) List(ctx context.Context, prefix string, fn func(blob.Info) error) error {
 	return o.bucket.List(ctx, prefix, func(info blob.Info) error {
-		if meanwhile := o.meanwhile; prefix == markPrefix && meanwhile != nil {
+		if meanwhile := o.meanwhile; prefix == ledger.MarkPrefix && meanwhile != nil {
 			o.meanwhile = nil
 			meanwhile()
 		}

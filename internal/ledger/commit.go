@@ -6,17 +6,21 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 const (
 	// MaxCommit is how many records one Commit may name in all. A sandbox taken
-	// from another incarnation counts twice.
+	// from another incarnation counts twice, and Once counts as one.
 	MaxCommit = kv.MaxNestedCmps - 2
 	// MaxLabels bounds the labels of a record, and the distinct labels of a fork.
 	MaxLabels = 64
+	// KeyMemory is how long a Commit's Once is remembered.
+	KeyMemory = 15 * time.Minute
 	// maxRecordBytes keeps one record from crowding out a transaction.
 	maxRecordBytes = maxBytes / 4
 )
@@ -40,6 +44,8 @@ type Commit struct {
 	Upload pack.UploadID
 	// CloseUpload closes Upload, if the commit succeeds.
 	CloseUpload bool
+	// Once, if set, is a name from DeriveID. For KeyMemory, any other commit with it fails with ErrRepeated.
+	Once string
 	// Holders are not changed, but lend their packs.
 	Holders []Record
 	// Put writes records, and creates snapshots and images whose Rev is zero.
@@ -54,6 +60,20 @@ type Commit struct {
 // with a context that lasts as long as the incarnation the outcome is definite.
 func (l *Ledger) Commit(ctx context.Context, c Commit) error {
 	return l.CommitEach(ctx, []Commit{c})[0]
+}
+
+// Spent reports whether a commit with that Once has been made.
+func (l *Ledger) Spent(ctx context.Context, once string) (bool, error) {
+	reply, err := l.readOne(ctx, kv.Get(spentPrefix+once))
+	return len(reply.Pairs) > 0, err
+}
+
+// OnceFor returns the Once of a call of that kind, which is empty if the call has no key.
+func OnceFor(kind string, target *api.Target) string {
+	if target.GetKey() == "" {
+		return ""
+	}
+	return DeriveID(kind, target.Sandbox, target.Key)
 }
 
 // CommitEach applies any number of commits in few transactions and no set order,
@@ -100,6 +120,11 @@ func (c *Commit) change() (*change, error) {
 		if c.CloseUpload {
 			ch.delete(uploadKey(c.By.ID, c.Upload))
 		}
+	}
+	if c.Once != "" {
+		ch.require(kv.Absent(spentPrefix+c.Once), ErrRepeated)
+		ch.put(spentPrefix+c.Once, nil)
+		ch.put(spentExpiryPrefix+timeKey(time.Now().Add(KeyMemory))+c.Once, nil)
 	}
 	held := map[pack.ID]bool{}
 	for _, r := range slices.Concat(c.Put, c.Delete, c.Holders) {

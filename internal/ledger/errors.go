@@ -23,7 +23,9 @@ var (
 	ErrOwned = errors.New("the sandbox belongs to a host that is not fenced")
 	// ErrUploadClosed means that an upload's packs may be gone by now.
 	ErrUploadClosed = errors.New("the upload is closed")
-	// ErrFull means that the cluster's storage is spent.
+	// ErrRepeated means that a commit with the same Once has been made.
+	ErrRepeated = errors.New("an earlier try has done it")
+	// ErrFull means that the cluster's storage is spent, or etcd's.
 	ErrFull = errors.New("storage is full")
 	// ErrInvalid means that the call breaks a rule or a size limit, and always will.
 	ErrInvalid = errors.New("invalid change")

@@ -19,6 +19,8 @@ const (
 	MaxFork = 1 << (4 * childLen)
 	// ForkMemory is how long a fork's key is remembered after its last child has gone.
 	ForkMemory = time.Hour
+	// startGrace is the least that a child has to live until its fork is answered, which an outage may hold up.
+	startGrace = 10 * time.Minute
 	// forkPatience is how long a fork waits for another try with the same key,
 	// before it takes that one for dead.
 	forkPatience = 5 * time.Second
@@ -32,10 +34,10 @@ var (
 )
 
 // Fork creates children from source, a *Snapshot or an *Image as it was read:
-// all of them or none. The caller sets each child's Incarnation, Spec, Labels
-// and TTL; Fork sets the rest, and returns the same slice. It fails with a
+// all of them or none. The caller sets each child's Incarnation, Spec, Labels,
+// TTL and Starting; Fork sets the rest, and returns the same slice. It fails with a
 // *ConflictError if source has changed, and a *DeadError if an incarnation is
-// not live. A host that dies during the call may still get children, lost ones.
+// not live, and ErrFull if etcd has no room. A host that dies during the call may still get children, lost ones.
 //
 // If key has been used, Fork returns what Forked does and repeated is true.
 func (l *Ledger) Fork(ctx context.Context, key string, source Record, children []*Sandbox) (_ []*Sandbox, repeated bool, err error) {
@@ -43,6 +45,15 @@ func (l *Ledger) Fork(ctx context.Context, key string, source Record, children [
 	if err != nil {
 		return nil, false, err
 	}
+	var bytes int64
+	for _, part := range f.parts {
+		bytes += int64(part.bytes)
+	}
+	done, err := l.space.claim(bytes)
+	if err != nil {
+		return nil, false, err
+	}
+	defer done()
 	for began := time.Now(); ; {
 		if err = l.tryFork(ctx, f); !errors.Is(err, errKeyTaken) {
 			if err != nil {
@@ -67,6 +78,44 @@ func (l *Ledger) Fork(ctx context.Context, key string, source Record, children [
 		if err != nil {
 			return nil, false, err
 		}
+	}
+}
+
+// BeginLives counts from now the time to live of those children that are still Starting. It is for a fork that is about
+// to be answered. It brings the records up to date, except those that are gone.
+func (l *Ledger) BeginLives(ctx context.Context, children []*Sandbox) error {
+	for {
+		children = slices.DeleteFunc(slices.Clone(children), func(s *Sandbox) bool { return !s.Starting || s.Destroyed })
+		if len(children) == 0 {
+			return nil
+		}
+		commits := make([]Commit, len(children))
+		for i, s := range children {
+			s.RestartTTL()
+			commits[i].Put = []Record{s}
+		}
+		var changed []*Sandbox
+		var ids []string
+		for i, err := range l.CommitEach(ctx, commits) {
+			if errors.Is(err, ErrConflict) {
+				changed, ids = append(changed, children[i]), append(ids, children[i].ID)
+			} else if err != nil {
+				return err
+			}
+		}
+		if len(ids) == 0 {
+			return nil
+		}
+		records, err := l.GetSandboxes(ctx, ids)
+		if err != nil {
+			return err
+		}
+		for i, now := range records {
+			if now != nil {
+				*changed[i] = *now
+			}
+		}
+		children = changed
 	}
 }
 
@@ -134,10 +183,10 @@ func newFork(key string, source Record, children []*Sandbox, partBytes int) (*fo
 		*s = Sandbox{
 			ID: childID(f.family, i), Incarnation: s.Incarnation, Spec: s.Spec, Labels: s.Labels, TTL: s.TTL,
 			Root: first.Root, Needs: first.Needs, Parent: first.Parent, Line: first.Parent, Saved: first.Saved,
-			Epoch: 1, Generation: 1, Created: now,
+			Epoch: 1, Generation: 1, Created: now, Starting: s.Starting && s.TTL > 0 && s.TTL < startGrace,
 		}
 		if s.TTL > 0 {
-			s.Expires = now.Add(s.TTL)
+			s.Expires = now.Add(s.life())
 		}
 		if i == 0 || !maps.Equal(s.Labels, children[i-1].Labels) {
 			for _, hash := range labelHashes(s.Labels) {

@@ -29,6 +29,10 @@ const (
 	shrunkPrefix      = "fy/x/" // + family: it may be empty now
 	forgetPrefix      = "fy/r/" // + time + family: it is empty, and can go then
 
+	// The keys of calls that leave no record, or one that can be deleted.
+	spentPrefix       = "fy/y/" // + name
+	spentExpiryPrefix = "fy/z/" // + time + name
+
 	// Indexes, written in the same transaction as their records.
 	snapshotLabelPrefix  = "fy/k/" // + label hash + id
 	ownerPrefix          = "fy/o/" // + incarnation + id
@@ -51,6 +55,7 @@ const (
 	markKey       = "fy/mark"
 	storedMarkKey = "fy/mark-stored"
 	restoredKey   = "fy/restored"
+	floorKey      = "fy/floor" // after a restore: the generation to which sandboxes are still being raised
 )
 
 // Names are lower-case letters and digits, so that ids fit in host names.

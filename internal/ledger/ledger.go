@@ -45,6 +45,7 @@ type Ledger struct {
 	store   kv.Store
 	cluster string
 	lanes   lanes
+	space   space
 	// reading counts the records that a host is reading in bulk. It is nil for any other role.
 	reading atomic.Pointer[semaphore.Weighted]
 	// stampsSeen is the revision up to which Tidy has looked at the stamps.

@@ -4,6 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
@@ -65,8 +68,35 @@ func (l *Ledger) ConfirmMark(ctx context.Context, m Mark) error {
 	return err
 }
 
-// DeclareRestored stops collection and voids every incarnation, and so every
-// upload, unless m is out of date.
+// MarkPrefix starts the name of an empty object in the store, which ends in a mark's count.
+// Each count has a name of its own, so a slow janitor cannot lower it.
+const MarkPrefix = "mark/"
+
+// MarkCounts returns the counts in the names that the store has under MarkPrefix, and the highest.
+func MarkCounts(names []string) (counts []uint64, top uint64) {
+	for _, name := range names {
+		if count, err := strconv.ParseUint(strings.TrimPrefix(name, MarkPrefix), 10, 63); err == nil {
+			counts, top = append(counts, count), max(top, count)
+		}
+	}
+	return counts, top
+}
+
+// Behind reports whether etcd was restored, given the store's highest count from before m was read.
+func (m Mark) Behind(top uint64) bool { return m.Moved || top > m.Count }
+
+// NoticeRestore declares a restore that the names under MarkPrefix show. A host calls it before it registers, as it may be sooner than any janitor.
+func (l *Ledger) NoticeRestore(ctx context.Context, names []string) error {
+	_, top := MarkCounts(names)
+	m, err := l.GetMark(ctx)
+	if err != nil || m.Restored || !m.Behind(top) {
+		return err
+	}
+	return l.DeclareRestored(ctx, m)
+}
+
+// DeclareRestored stops collection, voids every incarnation, and so every upload,
+// and raises every sandbox's generation, unless m is out of date.
 func (l *Ledger) DeclareRestored(ctx context.Context, m Mark) error {
 	return l.declareRestored(ctx, kv.Unchanged(markKey, m.Rev), kv.Absent(restoredKey))
 }
@@ -77,6 +107,8 @@ func (l *Ledger) declareRestored(ctx context.Context, guards ...kv.Cmp) error {
 		ch.require(guard, ErrConflict)
 	}
 	ch.put(restoredKey, nil)
+	// Clients may have seen generations that etcd has forgotten, those of an earlier restore too. None rises as fast as time.
+	ch.put(floorKey, binary.AppendUvarint(nil, uint64(time.Now().UnixMilli())))
 	if _, err := l.apply(ctx, ch); err != nil && !errors.Is(err, ErrConflict) {
 		return err
 	}
@@ -84,19 +116,21 @@ func (l *Ledger) declareRestored(ctx context.Context, guards ...kv.Cmp) error {
 }
 
 // VoidRestored marks dead every incarnation that is older than a declared
-// restore, if there is one. It finishes a declaration that was cut short.
+// restore, if there is one, and then raises the generations. It finishes a
+// declaration that was cut short. Nobody can register until it has, so no sandbox runs meanwhile.
 func (l *Ledger) VoidRestored(ctx context.Context) error {
-	res, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(restoredKey)}, Then: []kv.Op{kv.Get(restoredKey), kv.Prefix(memberPrefix)}})
+	res, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(floorKey)}, Then: []kv.Op{kv.Get(floorKey), kv.Prefix(memberPrefix)}})
 	if err != nil || !res.Succeeded {
 		return err
 	}
+	floor := res.Replies[0].One()
 	members, err := decodeAll(res.Replies[1].Pairs, decodeStatus)
 	if err != nil {
 		return err
 	}
 	var changes []*change
 	for _, s := range members {
-		if s.State == Live && s.rev < res.Replies[0].One().Rev {
+		if s.State == Live {
 			ch, err := markDead(s)
 			if err != nil {
 				return err
@@ -104,5 +138,36 @@ func (l *Ledger) VoidRestored(ctx context.Context) error {
 			changes = append(changes, ch)
 		}
 	}
-	return unlessConflict(l.applyEach(ctx, changes))
+	if err := unlessConflict(l.applyEach(ctx, changes)); err != nil {
+		return err
+	}
+	if err := l.raiseGenerations(ctx, floor); errors.Is(err, ErrConflict) {
+		return l.VoidRestored(ctx) // a record has changed, or another has finished
+	} else if err != nil {
+		return err
+	}
+	return l.deleteUnchanged(ctx, []kv.Pair{floor})
+}
+
+// raiseGenerations tells every client that its sandbox may have gone back (rule 6).
+func (l *Ledger) raiseGenerations(ctx context.Context, floor kv.Pair) error {
+	generation, _ := binary.Uvarint(floor.Value)
+	return l.eachPage(ctx, kv.Prefix(sandboxPrefix), func(pairs []kv.Pair) error {
+		var changes []*change
+		for _, p := range pairs {
+			s, err := decodeSandbox(p)
+			if err != nil || s.Generation >= generation { // nobody can use one that is damaged
+				continue
+			}
+			s.Generation = generation
+			ch := new(change)
+			ch.require(kv.Unchanged(floorKey, floor.Rev), ErrConflict)
+			ch.require(kv.Unchanged(p.Key, p.Rev), ErrConflict)
+			if err := ch.putRecord(s); err != nil {
+				return err
+			}
+			changes = append(changes, ch)
+		}
+		return errors.Join(l.applyEach(ctx, changes)...)
+	})
 }

@@ -130,10 +130,18 @@ func (l *Ledger) Register(ctx context.Context, m Member) (*Incarnation, error) {
 	if m.Role == Host {
 		ch.delete(missingPrefix + m.Name)
 	}
-	if _, err := l.apply(ctx, ch); err != nil {
-		return nil, err
+	ch.require(kv.Absent(floorKey), ErrConflict)
+	for {
+		if _, err = l.apply(ctx, ch); err == nil {
+			return inc, nil
+		}
+		if errors.Is(err, ErrConflict) {
+			err = l.VoidRestored(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return inc, nil
 }
 
 // Renew reports load, which may be nil. If it succeeds, inc may act until its

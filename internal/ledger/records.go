@@ -66,12 +66,16 @@ type Sandbox struct {
 	Running []pack.ID
 
 	Created time.Time
-	// Expires is zero for never, and is ignored while the sandbox is paused.
+	// Expires is zero for never, and is ignored while a client has the sandbox paused.
 	// Whoever resumes it sets Expires afresh from TTL.
 	TTL     time.Duration
 	Expires time.Time
+	// Starting says that its fork has not been answered, and that until then it has startGrace to live instead of TTL.
+	Starting bool
 	// These are the idempotency keys of its last rollback, pause and resume.
 	LastKey, PauseKey, ResumeKey string
+	// idleKeys stand for those of its last few pauses and resumes that found it paused or live already.
+	idleKeys []string
 
 	// Rev is the etcd revision at which the record was last written.
 	Rev int64
@@ -80,6 +84,29 @@ type Sandbox struct {
 
 // Paused reports whether the sandbox is on no host.
 func (s *Sandbox) Paused() bool { return s.Incarnation == "" }
+
+const mostIdleKeys = 4
+
+// PausedBy reports whether a pause with that key has been made.
+func (s *Sandbox) PausedBy(key string) bool {
+	return key != "" && (s.PauseKey == key || slices.Contains(s.idleKeys, DeriveID("pause", key)))
+}
+
+// ResumedBy reports whether a resume with that key has been made.
+func (s *Sandbox) ResumedBy(key string) bool {
+	return key != "" && (s.ResumeKey == key || slices.Contains(s.idleKeys, DeriveID("resume", key)))
+}
+
+// NoteIdleCall remembers the key of a pause that has found s paused, or of a resume that has found it live.
+func (s *Sandbox) NoteIdleCall(key string) {
+	kind := "resume"
+	if s.Paused() {
+		kind = "pause"
+	}
+	if key != "" {
+		s.idleKeys = slices.Concat(s.idleKeys[max(len(s.idleKeys)-mostIdleKeys+1, 0):], []string{DeriveID(kind, key)})
+	}
+}
 
 // NeverRan reports whether it is a child that its host has paused, unasked, without having started it.
 // A pause of one that has run saves it under no name.
@@ -94,7 +121,10 @@ func (s *Sandbox) API(host Status) *api.Sandbox {
 		Parent: s.Parent, Saved: s.Saved, Created: timestamp(s.Created), OnHold: s.Paused() && s.OnHold,
 	}
 	if !s.Paused() {
-		out.State, out.Host, out.Expires = api.Sandbox_LIVE, host.Name, timestamp(s.Expires)
+		out.State, out.Host = api.Sandbox_LIVE, host.Name
+	}
+	if s.mortal() {
+		out.Expires = timestamp(s.Expires)
 	}
 	if s.Failed != nil || !s.Paused() && host.State != Live {
 		out.State = api.Sandbox_LOST
@@ -107,15 +137,27 @@ func (s *Sandbox) key() string      { return sandboxPrefix + s.ID }
 func (s *Sandbox) revision() int64  { return s.Rev }
 func (s *Sandbox) packs() []pack.ID { return slices.Concat(s.Root.Packs, s.Running) }
 
-func (s *Sandbox) indexKeys() []string {
-	if s.Paused() {
-		return nil
+// mortal reports whether its time to live is running. A pause that nobody has asked for does not stop that.
+func (s *Sandbox) mortal() bool {
+	return !s.Expires.IsZero() && (!s.Paused() || s.Displaced && !s.OnHold && !s.Spec.GetPauseOnExpiry())
+}
+
+// life is how long before Expires that was set.
+func (s *Sandbox) life() time.Duration {
+	if s.Starting {
+		return startGrace
 	}
-	keys := []string{ownerPrefix + string(s.Incarnation) + s.ID}
+	return s.TTL
+}
+
+func (s *Sandbox) indexKeys() (keys []string) {
+	if !s.Paused() {
+		keys = append(keys, ownerPrefix+string(s.Incarnation)+s.ID)
+	}
 	if s.Destroyed {
 		return append(keys, tombstonePrefix+s.ID)
 	}
-	if !s.Expires.IsZero() {
+	if s.mortal() {
 		return append(keys, sandboxExpiryPrefix+timeKey(s.Expires)+s.ID)
 	}
 	return keys
@@ -263,7 +305,7 @@ func (s *Sandbox) Update(req *api.UpdateRequest) {
 
 // RestartTTL counts the sandbox's time to live from now.
 func (s *Sandbox) RestartTTL() {
-	s.Expires = time.Time{}
+	s.Expires, s.Starting = time.Time{}, false
 	if s.TTL > 0 {
 		s.Expires = time.Now().Add(s.TTL)
 	}

@@ -69,7 +69,7 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, pause func(*Sandbox)) 
 	err := l.eachPage(ctx, due(sandboxExpiryPrefix, now).Keys(), func(pairs []kv.Pair) error {
 		page := revisions(pairs)
 		_, err := l.destroyIf(ctx, suffixes(pairs, sandboxExpiryPrefix, timeLen), func(s *Sandbox) bool {
-			due := !s.Paused() && over(page, sandboxExpiryPrefix, s.ID, s.TTL, s.Expires)
+			due := s.mortal() && over(page, sandboxExpiryPrefix, s.ID, s.life(), s.Expires)
 			if due && s.Spec.GetPauseOnExpiry() {
 				pause(s)
 				return false
@@ -111,7 +111,7 @@ func (l *Ledger) Tombstones(ctx context.Context) (map[IncarnationID][]string, er
 }
 
 // Tidy removes the ledger's own leftovers: uploads of dead incarnations, label
-// entries and old receipts of empty families, stamps of empty shards, and unused lanes.
+// entries and old receipts of empty families, stamps of empty shards, old keys of calls, and unused lanes.
 func (l *Ledger) Tidy(ctx context.Context, clock Clock) error {
 	now := clock.Now()
 	return errors.Join(
@@ -122,21 +122,27 @@ func (l *Ledger) Tidy(ctx context.Context, clock Clock) error {
 				return l.retireFamilies(ctx, hints, now)
 			})
 		}),
-		l.eachPage(ctx, due(forgetPrefix, now), func(pairs []kv.Pair) error {
-			pairs = slices.DeleteFunc(pairs, func(p kv.Pair) bool { return !clock.Over(p.Rev, ForkMemory, timeIn(p.Key, forgetPrefix)) })
-			changes := make([]*change, len(pairs))
-			for i, p := range pairs {
-				changes[i] = consume(p)
-				changes[i].delete(familyPrefix + suffix(p.Key, forgetPrefix, timeLen))
-			}
-			return unlessConflict(l.applyEach(ctx, changes))
-		}),
+		l.forget(ctx, clock, forgetPrefix, familyPrefix, ForkMemory),
+		l.forget(ctx, clock, spentExpiryPrefix, spentPrefix, KeyMemory),
 		l.eachPage(ctx, kv.Prefix(lanePrefix), func(pairs []kv.Pair) error {
 			return l.deleteUnchanged(ctx, slices.DeleteFunc(pairs, func(p kv.Pair) bool {
 				var m recordpb.Lane
 				return unmarshal(p, &m) != nil || !clock.Over(p.Rev, laneLifetime, decodeTime(m.Used).Add(laneLifetime))
 			}))
 		}))
+}
+
+// forget deletes the keys under prefix whose entries in a time index have lasted for memory.
+func (l *Ledger) forget(ctx context.Context, clock Clock, index, prefix string, memory time.Duration) error {
+	return l.eachPage(ctx, due(index, clock.Now()), func(pairs []kv.Pair) error {
+		pairs = slices.DeleteFunc(pairs, func(p kv.Pair) bool { return !clock.Over(p.Rev, memory, timeIn(p.Key, index)) })
+		changes := make([]*change, len(pairs))
+		for i, p := range pairs {
+			changes[i] = consume(p)
+			changes[i].delete(prefix + suffix(p.Key, index, timeLen))
+		}
+		return unlessConflict(l.applyEach(ctx, changes))
+	})
 }
 
 // retireFamilies takes the hinted families that are empty out of the label

@@ -8,15 +8,11 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
 // Nobody asked for this pause, and the sandbox's owner has gone.
 func TestADrainedSandboxStillExpires(t *testing.T) {
-	if knownbug.Shows(t, "PR-15", `after three times its life it is still there`) {
-		return
-	}
 	c := clustertest.Start(t, "--hosts", "2", "--host-memory", "1GiB", "--host-cache", "256MiB")
 	ctx := t.Context()
 	drained := must(c.Create(ctx, "base", client.Options{Host: "host0", TTL: 8 * time.Second}))(t)

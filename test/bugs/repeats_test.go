@@ -9,36 +9,55 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
 // Each call is repeated with its key, as a try that was held up on its way would be.
 func TestALateRepeatUndoesNothing(t *testing.T) {
-	t.Run("resume", func(t *testing.T) {
-		if knownbug.Shows(t, "PR-13", `has ended the hold`) {
-			return
+	c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
+	batch := func(t *testing.T, method func(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error), id string) {
+		stream := must(method(ctx, &api.BatchRequest{Key: "key", Ids: []string{id}}))(t)
+		for stream.Receive() {
 		}
-		c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
+		check(t, stream.Err())
+	}
+	t.Run("pause", func(t *testing.T) {
 		box := must(c.Create(ctx, "base"))(t)
-		batch := func(method func(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error), key string) {
-			stream := must(method(ctx, &api.BatchRequest{Key: key, Ids: []string{box.ID}}))(t)
-			for stream.Receive() {
-			}
-			check(t, stream.Err())
+		check(t, box.Pause(ctx))
+		batch(t, c.Yard.Pause, box.ID) // it is paused
+		check(t, box.Resume(ctx))
+		batch(t, c.Yard.Pause, box.ID)
+		if got := must(box.Get(ctx))(t); got.State != api.Sandbox_LIVE {
+			t.Errorf("after the repeat of its last pause it is %v", got.State)
 		}
-		batch(c.Yard.Resume, "key") // it is live
+	})
+	t.Run("update while paused", func(t *testing.T) {
+		box := must(c.Create(ctx, "base"))(t)
+		first := &api.UpdateRequest{Target: box.Target(), Network: &api.Network{Open: true}}
+		must(c.Yard.Update(ctx, first))(t)
+		check(t, box.Pause(ctx))
+		must(c.Yard.Update(ctx, &api.UpdateRequest{Target: box.Target(), Network: &api.Network{}}))(t)
+		if must(c.Yard.Update(ctx, first))(t).Spec.Network.GetOpen() {
+			t.Error("its network is open")
+		}
+	})
+	t.Run("snapshot of what was last saved", func(t *testing.T) {
+		req := &api.TakeSnapshotRequest{Target: must(c.Create(ctx, "base"))(t).Target(), LastSaved: true}
+		check(t, c.Snapshot(must(c.Yard.TakeSnapshot(ctx, req))(t).Id).Delete(ctx))
+		if _, err := c.Yard.TakeSnapshot(ctx, req); api.KindOf(err) != api.NotFound {
+			t.Errorf("the repeat gave %v", err)
+		}
+	})
+	t.Run("resume", func(t *testing.T) {
+		box := must(c.Create(ctx, "base"))(t)
+		batch(t, c.Yard.Resume, box.ID) // it is live
 		check(t, box.PauseAndHold(ctx))
-		batch(c.Yard.Resume, "key")
+		batch(t, c.Yard.Resume, box.ID)
 		if got := must(box.Get(ctx))(t); !got.OnHold {
 			t.Errorf("the repeat of its last resume has ended the hold: it is %v", got.State)
 		}
 	})
 	t.Run("update", func(t *testing.T) {
-		if knownbug.Shows(t, "PR-13", `its network is open: true`) {
-			return
-		}
-		c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
 		box := must(c.Create(ctx, "base"))(t)
 		first := &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(time.Minute), Network: &api.Network{Open: true}}
 		must(c.Yard.Update(ctx, first))(t)
@@ -49,10 +68,6 @@ func TestALateRepeatUndoesNothing(t *testing.T) {
 		}
 	})
 	t.Run("snapshot", func(t *testing.T) {
-		if knownbug.Shows(t, "PR-13", `is back, with another state`) {
-			return
-		}
-		c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
 		box := must(c.Create(ctx, "base"))(t)
 		req := &api.TakeSnapshotRequest{Target: box.Target()}
 		first := must(c.Yard.TakeSnapshot(ctx, req))(t)

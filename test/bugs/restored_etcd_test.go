@@ -1,5 +1,3 @@
-//go:build known
-
 package bugs
 
 import (
@@ -11,14 +9,10 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
 func TestARestoredEtcdRollsNothingBackSilently(t *testing.T) {
-	if knownbug.Shows(t, "PR-8", `now reads step "1\\n", with no error`) {
-		return
-	}
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB")
 	ctx := t.Context()
 	live, backup := filepath.Join(c.Dir, "etcd"), filepath.Join(t.TempDir(), "etcd")
@@ -37,6 +31,9 @@ func TestARestoredEtcdRollsNothingBackSilently(t *testing.T) {
 	check(t, exec.Command("cp", "-a", backup, live).Run())
 
 	c.Start()
+	if _, err := c.SandboxAt(box.ID, box.Generation()).Run(ctx, "cat /step"); api.KindOf(err) != api.SandboxLost {
+		t.Errorf("at once, a handle of the same generation gets %v", err)
+	}
 	if _, err := c.Collect(ctx); err == nil || !strings.Contains(err.Error(), "restored") {
 		t.Fatalf("the restore was not noticed: %v", err)
 	}
@@ -45,5 +42,8 @@ func TestARestoredEtcdRollsNothingBackSilently(t *testing.T) {
 	res, err := c.SandboxAt(box.ID, box.Generation()).Run(ctx, "cat /step")
 	if err == nil && string(res.Stdout) != "2\n" {
 		t.Errorf("its pause at step 2 was acknowledged; a handle of the same generation now reads step %q, with no error", res.Stdout)
+	}
+	if got := sh(t, c.Sandbox(box.ID), "cat /step"); got != "1" {
+		t.Errorf("a new handle reads step %q", got)
 	}
 }

@@ -14,15 +14,11 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
 // The sandbox is in storage. The host that it was last on renews its term, but gateways cannot reach it.
 func TestAWrongHintCostsOnlyADetour(t *testing.T) {
-	if knownbug.Shows(t, "PR-7", `the sandbox is healthy on host1, but`) {
-		return
-	}
 	c := clustertest.Start(t, "--hosts", "3", "--host-memory", "1GiB", "--host-cache", "256MiB")
 	ctx := t.Context()
 	box := must(c.Create(ctx, "base", client.Options{Host: "host0"}))(t)

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// reservationLife frees the room of a gateway that died in mid-fork.
-	reservationLife = 30 * time.Second
 	// retryAfter is what a refusal advises.
 	retryAfter = time.Second
 	forever    = time.Duration(math.MaxInt64)
@@ -240,7 +238,7 @@ func (g *Governor) Reserve(ctx context.Context, request policy.Request, patience
 	g.mu.Lock()
 	draining := isClosed(g.draining)
 	if !draining {
-		lapse := time.AfterFunc(reservationLife, func() { g.Release(id) })
+		lapse := time.AfterFunc(api.ReservationLife, func() { g.Release(id) })
 		g.reservations[id] = func() {
 			lapse.Stop()
 			g.finish(w)
@@ -252,6 +250,13 @@ func (g *Governor) Reserve(ctx context.Context, request policy.Request, patience
 		return "", errDraining
 	}
 	return id, nil
+}
+
+// Holds reports whether a reservation has been granted, and has not ended or lapsed.
+func (g *Governor) Holds(id string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.reservations[id] != nil
 }
 
 // Release ends a reservation. What it has started shows in the next sample.

@@ -75,13 +75,13 @@ func (e *etcd) Close() (err error) {
 	return err
 }
 
-func (e *etcd) try(ctx context.Context, call func(context.Context, pb.KVClient) error) error {
+func (e *etcd) try(ctx context.Context, call func(context.Context, *grpc.ClientConn) error) error {
 	// A member cut off from the leader then refuses at once.
 	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
 	i := e.current.Load()
 	moveOn := func() { e.current.CompareAndSwap(i, (i+1)%uint32(len(e.conns))) }
 	defer time.AfterFunc(slow, moveOn).Stop()
-	err := call(ctx, pb.NewKVClient(e.conns[i]))
+	err := call(ctx, e.conns[i])
 	switch status.Code(err) {
 	case codes.OK:
 		return nil
@@ -97,15 +97,27 @@ func (e *etcd) try(ctx context.Context, call func(context.Context, pb.KVClient) 
 }
 
 func (e *etcd) Compact(ctx context.Context, rev int64) error {
-	return e.try(ctx, func(ctx context.Context, c pb.KVClient) error {
-		_, err := c.Compact(ctx, &pb.CompactionRequest{Revision: rev})
+	return e.try(ctx, func(ctx context.Context, conn *grpc.ClientConn) error {
+		_, err := pb.NewKVClient(conn).Compact(ctx, &pb.CompactionRequest{Revision: rev})
 		return err
 	})
 }
 
+func (e *etcd) Space(ctx context.Context) (space Space, err error) {
+	err = e.try(ctx, func(ctx context.Context, conn *grpc.ClientConn) error {
+		res, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
+		if err == nil {
+			spent := slices.ContainsFunc(res.Errors, func(alarm string) bool { return strings.Contains(alarm, pb.AlarmType_NOSPACE.String()) })
+			space = Space{Used: res.DbSizeInUse, Quota: res.DbSizeQuota, Spent: spent}
+		}
+		return err
+	})
+	return space, err
+}
+
 func (e *etcd) Txn(ctx context.Context, txn Txn) (result Result, err error) {
-	err = e.try(ctx, func(ctx context.Context, c pb.KVClient) error {
-		res, err := c.Txn(ctx, request(txn))
+	err = e.try(ctx, func(ctx context.Context, conn *grpc.ClientConn) error {
+		res, err := pb.NewKVClient(conn).Txn(ctx, request(txn))
 		if err == nil {
 			result = Result{Succeeded: res.Succeeded, Replies: replies(res), Rev: res.Header.Revision, Cluster: res.Header.ClusterId}
 		}

@@ -15,7 +15,17 @@ type Store interface {
 	Txn(ctx context.Context, txn Txn) (Result, error)
 	// Compact forgets history before rev.
 	Compact(ctx context.Context, rev int64) error
+	// Space says how full the store is.
+	Space(ctx context.Context) (Space, error)
 	Close() error
+}
+
+// Space is a store's size in bytes, history included.
+type Space struct {
+	// Quota is zero if the store does not say.
+	Used, Quota int64
+	// Spent says that the quota has been reached, and that every write fails until an operator clears the alarm.
+	Spent bool
 }
 
 var (

@@ -18,3 +18,12 @@ func Probe(ctx context.Context, store Store) error {
 	}
 	return nil
 }
+
+// Names lists the objects under a prefix that has few.
+func Names(ctx context.Context, store Store, prefix string) (names []string, err error) {
+	err = store.List(ctx, prefix, func(info Info) error {
+		names = append(names, info.Name)
+		return nil
+	})
+	return names, err
+}

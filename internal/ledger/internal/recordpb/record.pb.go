@@ -130,13 +130,15 @@ type Sandbox struct {
 	Destroyed   bool                   `protobuf:"varint,14,opt,name=destroyed,proto3" json:"destroyed,omitempty"`
 	Saved       *api.Saved             `protobuf:"bytes,15,opt,name=saved,proto3" json:"saved,omitempty"`
 	// Running is the root's packs, so it is not stored again.
-	RunsOnRoot    bool   `protobuf:"varint,16,opt,name=runs_on_root,json=runsOnRoot,proto3" json:"runs_on_root,omitempty"`
-	Running       []byte `protobuf:"bytes,17,opt,name=running,proto3" json:"running,omitempty"`
-	LastKey       string `protobuf:"bytes,18,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
-	Displaced     bool   `protobuf:"varint,19,opt,name=displaced,proto3" json:"displaced,omitempty"`
-	PauseKey      string `protobuf:"bytes,20,opt,name=pause_key,json=pauseKey,proto3" json:"pause_key,omitempty"`
-	ResumeKey     string `protobuf:"bytes,21,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	OnHold        bool   `protobuf:"varint,30,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
+	RunsOnRoot    bool     `protobuf:"varint,16,opt,name=runs_on_root,json=runsOnRoot,proto3" json:"runs_on_root,omitempty"`
+	Running       []byte   `protobuf:"bytes,17,opt,name=running,proto3" json:"running,omitempty"`
+	LastKey       string   `protobuf:"bytes,18,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	Displaced     bool     `protobuf:"varint,19,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	PauseKey      string   `protobuf:"bytes,20,opt,name=pause_key,json=pauseKey,proto3" json:"pause_key,omitempty"`
+	ResumeKey     string   `protobuf:"bytes,21,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	OnHold        bool     `protobuf:"varint,30,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
+	IdleKeys      []string `protobuf:"bytes,71,rep,name=idle_keys,json=idleKeys,proto3" json:"idle_keys,omitempty"`
+	Starting      bool     `protobuf:"varint,72,opt,name=starting,proto3" json:"starting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +323,20 @@ func (x *Sandbox) GetResumeKey() string {
 func (x *Sandbox) GetOnHold() bool {
 	if x != nil {
 		return x.OnHold
+	}
+	return false
+}
+
+func (x *Sandbox) GetIdleKeys() []string {
+	if x != nil {
+		return x.IdleKeys
+	}
+	return nil
+}
+
+func (x *Sandbox) GetStarting() bool {
+	if x != nil {
+		return x.Starting
 	}
 	return false
 }
@@ -921,7 +937,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x14\n" +
 	"\x05packs\x18\x05 \x01(\fR\x05packs\x12\x12\n" +
-	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xff\x05\n" +
+	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xb8\x06\n" +
 	"\aSandbox\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -949,7 +965,9 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\tpause_key\x18\x14 \x01(\tR\bpauseKey\x12\x1d\n" +
 	"\n" +
 	"resume_key\x18\x15 \x01(\tR\tresumeKey\x12\x17\n" +
-	"\aon_hold\x18\x1e \x01(\bR\x06onHold\x1a9\n" +
+	"\aon_hold\x18\x1e \x01(\bR\x06onHold\x12\x1b\n" +
+	"\tidle_keys\x18G \x03(\tR\bidleKeys\x12\x1a\n" +
+	"\bstarting\x18H \x01(\bR\bstarting\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x03\n" +

@@ -36,6 +36,9 @@ func (m *Memory) Backup() *Memory {
 // Close implements kv.Store.
 func (m *Memory) Close() error { return nil }
 
+// Space implements kv.Store. It is always empty.
+func (m *Memory) Space(context.Context) (kv.Space, error) { return kv.Space{}, nil }
+
 // Compact implements kv.Store.
 func (m *Memory) Compact(_ context.Context, rev int64) error {
 	m.mu.Lock()

@@ -13,7 +13,7 @@ from typing import IO
 from . import _copy, _wire
 from ._transport import VERY_SLOW, Transport, new_key
 from ._wire import Message, decode, duration, present
-from .errors import ForkyardError, Invalid, Unavailable
+from .errors import ForkyardError, Invalid, NotFound, Unavailable
 from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot, Egress, Strings, egress, limits
 from .types import Collected, Image, Outcome, SandboxInfo, SnapshotInfo, Status
 
@@ -287,6 +287,8 @@ class AsyncClient:
                             if "failure" in outcome:
                                 if id not in done:
                                     failures[id] = _wire.failure(outcome["failure"])
+                                    if labels and isinstance(failures[id], NotFound):  # labels name only what exists
+                                        del failures[id]
                                 continue
                             if id not in done:
                                 attempts.progressed()

@@ -99,7 +99,6 @@ def test_a_slow_store_is_not_scored(cluster):
     expect("at 20 Mbit/s", read_cold_file("slow"), "read", "excused")
 
 
-@pytest.mark.bug("CHK-9", "across an outage: NotFound", sometimes=True)
 def test_children_do_not_expire_before_their_fork_is_answered(cluster):
     store = Endpoint({})
     yard = cluster.start("--store", url(store))

@@ -91,7 +91,6 @@ def test_a_sandbox_cannot_earn_a_loss(yard):
         assert not got.startswith("SandboxLost"), f"past its own limit: {got}"
 
 
-@pytest.mark.bug("KN-23", "while rollouts finish: NotFound", sometimes=True)
 def test_a_pause_by_label_passes_over_the_destroyed(cluster):
     yard = cluster.start(hosts=2)
     snapshot = yard.create("base").snapshot()
