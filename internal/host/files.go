@@ -27,7 +27,7 @@ func scratchDir(config Config) string { return filepath.Join(config.Dir, "scratc
 
 // ServeFiles is the life of the lazyfs process.
 func ServeFiles(ctx context.Context, config Config, control io.ReadWriteCloser, devices []*os.File) error {
-	chunks, err := openCache(ctx, config)
+	chunks, err := openCache(ctx, config, nil)
 	if err != nil {
 		return err
 	}
@@ -37,11 +37,11 @@ func ServeFiles(ctx context.Context, config Config, control io.ReadWriteCloser, 
 // cacheShare is the part of its heap that a process gives to chunks and nodes.
 const cacheShare = 40
 
-// openCache returns this process's view of the host's cache, with the other hosts as its peers.
-func openCache(ctx context.Context, config Config) (*cache.Cache, error) {
+// openCache returns this process's view of the host's cache, with the other hosts as its peers. Only the daemon has scratch.
+func openCache(ctx context.Context, config Config, scratch *pack.Scratch) (*cache.Cache, error) {
 	chunks, err := cache.New(cache.Config{
 		Dir: filepath.Join(config.Dir, "cache"), ScratchDir: scratchDir(config), Store: config.Store, MaxBytes: config.CacheBytes,
-		MemoryBytes: min(max(debug.SetMemoryLimit(-1)/cacheShare, 32<<20), 256<<20),
+		MemoryBytes: min(max(debug.SetMemoryLimit(-1)/cacheShare, 32<<20), 256<<20), Scratch: scratch,
 	})
 	if err != nil {
 		return nil, err

@@ -174,7 +174,7 @@ func (h *Host) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if h.chunks, err = openCache(h.life, h.config); err != nil {
+	if h.chunks, err = openCache(h.life, h.config, h.scratch); err != nil {
 		return err
 	}
 	h.files = lazyfs.Dial(h.given.Control, warden.MountDir(h.config.Dir))

@@ -86,8 +86,10 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	sample.Memory.Used = l.config.Whole.MemoryTotal()
 	sample.Memory.Private = sandboxes.Private
 	sample.Memory.Names = l.config.Sandboxes.Names()
-	sample.Memory.Services = services.Anonymous
 	sample.Memory.SharedInUse = l.measureShared()
+	sample.Memory.Services = services.Anonymous + l.config.Scratch.MemoryBytes()
+	// A pause on a full disk may have the memory that nobody holds, but for an eighth of all.
+	l.config.Scratch.AllowMemory(less(sample.Memory.Limit/8*7, sandboxes.Private+services.Anonymous+sample.Memory.SharedInUse))
 	sample.Memory.SharedEvicted = l.runtime.SharedEvicted()
 	sample.Memory.Stalled = l.runtime.Frozen() + l.config.Sandboxes.MemoryStall()
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -117,14 +116,14 @@ func (b *bulk) readLocal() (missing []pack.Ref) {
 
 // readPack gives out those of the wanted chunks that the disk has whole. They are in one pack, and in order.
 func (b *bulk) readPack(wanted []int) {
-	id, dir := b.refs[wanted[0]].Pack, b.mirror.dir
+	id := b.refs[wanted[0]].Pack
+	path := b.mirror.path(id)
 	if id.IsScratch() {
-		dir = b.scratchDir
-	}
-	if dir == "" {
+		path = b.scratch(id)
+	} else if b.mirror.dir == "" {
 		return
 	}
-	f, err := pagecache.Open(filepath.Join(dir, id.FileName()))
+	f, err := pagecache.Open(path)
 	if err != nil {
 		return
 	}

@@ -39,6 +39,15 @@ type Config struct {
 	MaxBytes      int64 // of Dir
 	MemoryBytes   int64 // of chunks and decoded nodes; as much again may go to peers, and half to what Dir cannot take
 	MaxStoreReads int   // at once
+	// Scratch takes the place of ScratchDir in the process that writes there. It has the packs in memory too.
+	Scratch *pack.Scratch
+}
+
+func (cfg Config) scratchPath(id pack.ID) string {
+	if cfg.Scratch != nil {
+		return cfg.Scratch.Path(id)
+	}
+	return filepath.Join(cfg.ScratchDir, id.FileName())
 }
 
 const (
@@ -66,7 +75,7 @@ type Stats struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	scratchDir string
+	scratch    func(pack.ID) string // a scratch pack's path
 	store      blob.Store
 	memory     *otter.Cache[key, entry]
 	decoding   sync.Map // by pack.Ref: a channel that is closed when that is over
@@ -104,8 +113,8 @@ func New(cfg Config) (*Cache, error) {
 		return nil, errors.New("a cache's limits cannot be negative")
 	}
 	c := &Cache{
-		scratchDir: cfg.ScratchDir,
-		store:      cfg.Store,
+		scratch: cfg.scratchPath,
+		store:   cfg.Store,
 		memory: otter.Must(&otter.Options[key, entry]{
 			MaximumWeight: uint64(memoryBytes),
 			Weigher:       func(_ key, e entry) uint32 { return uint32(e.weight + entryOverhead) },
@@ -231,7 +240,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 }
 
 func (c *Cache) readScratch(ref pack.Ref) ([]byte, error) {
-	data, err := readFile(filepath.Join(c.scratchDir, ref.Pack.FileName()), recordOf(ref))
+	data, err := readFile(c.scratch(ref.Pack), recordOf(ref))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = blob.ErrNotFound

@@ -50,7 +50,7 @@ func TestScratchPackLastsAsLongAsItsUsers(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.Release(ids)
-	if got := must(os.ReadFile(s.path(loc.Pack))); !bytes.Equal(got, chunk.Encode([]byte("data"))) {
+	if got := must(os.ReadFile(s.Path(loc.Pack))); !bytes.Equal(got, chunk.Encode([]byte("data"))) {
 		t.Errorf("got %q", got)
 	}
 	s.Release(ids)

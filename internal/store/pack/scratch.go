@@ -30,10 +30,14 @@ const (
 )
 
 // Scratch is a directory of scratch packs. It counts each pack's users, and removes the file when none is left.
+// A pause that finds the disk full keeps its packs in memory, where only this process can read them.
 type Scratch struct {
 	dir            string
 	spare, reserve atomic.Uint64
 	sweeper        pagecache.Sweeper
+
+	inMemory                sync.Map // ID to *os.File
+	memoryBytes, mostMemory atomic.Int64
 
 	mu    sync.Mutex
 	users map[ID]int
@@ -68,6 +72,12 @@ func (s *Scratch) Spare(bytes, reserve uint64) {
 	s.spare.Store(bytes)
 	s.reserve.Store(reserve)
 }
+
+// AllowMemory sets how much all packs in memory may take.
+func (s *Scratch) AllowMemory(bytes uint64) { s.mostMemory.Store(int64(bytes)) }
+
+// MemoryBytes is how much they do take.
+func (s *Scratch) MemoryBytes() uint64 { return uint64(s.memoryBytes.Load()) }
 
 func (s *Scratch) checkSpare(useReserve bool) error {
 	spare := s.spare.Load()
@@ -116,27 +126,48 @@ func (s *Scratch) Hold(ids []ID) {
 
 // Release undoes one Hold.
 func (s *Scratch) Release(ids []ID) {
-	var unused []ID
+	unused := map[ID]uint64{}
 	s.mu.Lock()
 	for _, id := range ids {
 		if n := s.users[id]; n > 1 {
 			s.users[id]--
 		} else if n == 1 {
+			unused[id] = s.sizes[id]
 			s.total -= s.sizes[id]
 			delete(s.users, id)
 			delete(s.sizes, id)
-			unused = append(unused, id)
 		}
 	}
 	s.mu.Unlock()
-	for _, id := range unused {
-		if err := os.Remove(s.path(id)); err != nil {
+	for id, size := range unused {
+		if file, ok := s.inMemory.LoadAndDelete(id); ok {
+			_ = file.(*os.File).Close()
+			s.memoryBytes.Add(-int64(size))
+		} else if err := os.Remove(s.Path(id)); err != nil && !errors.Is(err, os.ErrNotExist) { // making it may have failed
 			slog.Warn("cannot remove a scratch pack", "error", err)
 		}
 	}
 }
 
-func (s *Scratch) path(id ID) string { return filepath.Join(s.dir, id.FileName()) }
+// Path returns where this process can open a pack, for as long as that is held.
+func (s *Scratch) Path(id ID) string {
+	if file, ok := s.inMemory.Load(id); ok {
+		return fmt.Sprint("/proc/self/fd/", file.(*os.File).Fd())
+	}
+	return filepath.Join(s.dir, id.FileName())
+}
+
+func (s *Scratch) create(id ID, inMemory bool) (*os.File, error) {
+	if !inMemory {
+		return os.OpenFile(s.Path(id), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	}
+	fd, err := unix.MemfdCreate("scratch", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	s.inMemory.Store(id, os.NewFile(uintptr(fd), "scratch"))
+	return os.OpenFile(s.Path(id), os.O_WRONLY, 0)
+}
 
 // ScratchWriter is a Sink whose chunks can be read as soon as Add returns. It holds the packs that it makes until
 // Close, so Hold the packs of what it wrote before that.
@@ -150,6 +181,7 @@ type ScratchWriter struct {
 	bytes   atomic.Int64
 
 	usesReserve bool
+	diskIsFull  atomic.Bool // only if usesReserve
 	adding      atomic.Int32
 
 	mu    sync.Mutex
@@ -160,16 +192,17 @@ type ScratchWriter struct {
 // lane is a pack being written. The kernel takes writes to one file in turn, and those who wait there spin, so a
 // large capture writes several files and waits in Go.
 type lane struct {
-	mu   sync.Mutex
-	file *os.File
-	id   ID
-	size uint32
+	mu       sync.Mutex
+	file     *os.File
+	id       ID
+	size     uint32
+	inMemory bool
 }
 
 // Compress has the writer compress, which suits chunks that will go to disk. Call it before any Add.
 func (w *ScratchWriter) Compress() { w.effort = chunk.Quick }
 
-// UseReserve lets the writer take the reserve that Spare has set. Call it before any Add.
+// UseReserve lets the writer take the reserve that Spare has set, and then what AllowMemory has. Call it before any Add.
 func (w *ScratchWriter) UseReserve() { w.usesReserve = true }
 
 // Writing reports whether an Add is under way.
@@ -195,24 +228,51 @@ func (w *ScratchWriter) Add(_ context.Context, _ chunk.Hash, data []byte) (Locat
 	defer w.adding.Add(-1)
 	l := w.lockLane()
 	defer l.mu.Unlock()
-	if l.file == nil || int(l.size)+len(data) > scratchPackSize {
-		if err := w.nextPack(l); err != nil {
-			return Location{}, err
-		}
+	err := w.write(l, data)
+	if w.usesReserve && !l.inMemory && (errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)) {
+		w.diskIsFull.Store(true)
+		err = w.write(l, data)
 	}
-	if at := int(l.size); at == 0 || at/checkBytes != (at+len(data))/checkBytes {
-		if err := w.note(w.scratch.checkSpare(w.usesReserve)); err != nil {
-			return Location{}, err
-		}
+	loc := Location{Pack: l.id, Offset: l.size, Length: uint32(len(data))}
+	if err == nil {
+		l.size += loc.Length
 	}
-	_, err := l.file.Write(data)
 	if err := w.note(err); err != nil {
 		return Location{}, err
 	}
-	loc := Location{Pack: l.id, Offset: l.size, Length: uint32(len(data))}
-	l.size += loc.Length
 	w.bytes.Add(int64(len(data)))
 	return loc, nil
+}
+
+// write appends data to a locked lane.
+func (w *ScratchWriter) write(l *lane, data []byte) error {
+	if inMemory := w.diskIsFull.Load(); l.file == nil || l.inMemory != inMemory || int(l.size)+len(data) > scratchPackSize {
+		if err := w.nextPack(l, inMemory); err != nil {
+			return err
+		}
+	}
+	if l.inMemory {
+		return w.scratch.writeToMemory(l.file, data)
+	}
+	if at := int(l.size); at == 0 || at/checkBytes != (at+len(data))/checkBytes {
+		if err := w.scratch.checkSpare(w.usesReserve); err != nil {
+			return err
+		}
+	}
+	_, err := l.file.Write(data)
+	return err
+}
+
+func (s *Scratch) writeToMemory(file *os.File, data []byte) (err error) {
+	if s.memoryBytes.Add(int64(len(data))) > s.mostMemory.Load() {
+		err = fmt.Errorf("the host's disk is short, and so is its memory: %w", unix.ENOSPC)
+	} else {
+		_, err = file.Write(data)
+	}
+	if err != nil {
+		s.memoryBytes.Add(-int64(len(data)))
+	}
+	return err
 }
 
 func (w *ScratchWriter) lockLane() *lane {
@@ -228,7 +288,7 @@ func (w *ScratchWriter) lockLane() *lane {
 }
 
 // nextPack gives a locked lane a new file.
-func (w *ScratchWriter) nextPack(l *lane) error {
+func (w *ScratchWriter) nextPack(l *lane, inMemory bool) error {
 	if err := w.note(w.closePack(l)); err != nil {
 		return err
 	}
@@ -238,9 +298,9 @@ func (w *ScratchWriter) nextPack(l *lane) error {
 	w.scratch.Hold([]ID{id})
 	w.mu.Unlock()
 	var err error
-	l.file, err = os.OpenFile(w.scratch.path(id), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	l.id, l.size = id, 0
-	return w.note(err)
+	l.file, err = w.scratch.create(id, inMemory)
+	l.id, l.size, l.inMemory = id, 0, inMemory
+	return err
 }
 
 // closePack closes the file of a locked lane, if it has one.

@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from .rig import ASK, BINARY, answer, background, begin, control, expect, keeper, libc, outcome, sh, verdict
+from .rig import ASK, BINARY, answer, background, control, expect, keeper, libc, outcome, sh, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(600)]
 
@@ -101,11 +101,12 @@ def test_a_stalled_disk_is_not_scored(cluster):
     expect("while the disk stalls", got, "ran", "excused")
 
 
-@pytest.mark.bug("CHK-6", "on a full disk: Refused: .*disk is short")
-def test_a_pause_needs_no_room_that_others_can_take(cluster):
-    volume = cluster.volume("hosts", 3000)
+@pytest.mark.bug("CHK-6", "on a full disk: Refused: .*so is its memory")
+def test_a_pause_that_is_larger_than_free_memory_needs_no_room_that_others_can_take(cluster):
+    volume = cluster.volume("hosts", 4000)
     box = cluster.start(memory="1GiB", patience=5).create("base")
-    begin(box, "shared = mmap.mmap(-1, 32 << 20); shared.write(os.urandom(32 << 20)); midway()")
+    box.exec("head -c 1100M /dev/urandom >/f")
+    box.exec("dd if=/f of=/dev/null bs=1M iflag=direct")  # which has it written back
     sh('sync -f "$1"', volume.at)
     volume.fill(leaving_mib=1)
     time.sleep(2)  # for the host to notice
