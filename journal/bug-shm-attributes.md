@@ -1,12 +1,18 @@
-# /dev/.shm drops attributes
+# `/dev/.shm` lost attributes, and a directory there refused every capture
 
-**Ids:** KN-25. It is open.
+**Ids.** KN-25, and the part of KN-4 about `/dev/.shm`.
 
-**How it shows.** `/dev/.shm` loses its mode and its files' attributes.
+**How it showed.** After a fork `/dev/.shm` had its first mode again, and its files had no extended attributes. With a directory in it, a pause was
+`Uncapturable`.
 
-**Cause.** `fds/memorydir.go` saves neither.
+**Cause.** That tmpfs is not on the disk, and was saved as a flat list of regular files.
 
-**Test.** Expected to fail:
-- `test_shm_keeps_attributes_and_its_mode` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
+**Fix.** It is saved as a tree, with links, FIFOs and sockets' files, and with the attributes of each and of the top. Ids in ACLs and capabilities are
+translated. Unlinked files and memfds keep their extended attributes in the same way (part of DSK-12). Names are made in an order that keeps that of a
+listing, but for a file's second name. Inotify watches there are found too.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [attack-review-3.md](attack-review-3.md).
+**Test.** The cases of `fds/testdata/memorydir.py`, and `test_shm_keeps_attributes_and_its_mode`, which failed before.
+
+**Cost.** One more call for each unlinked file in a capture. `State` and `Attributes` have a new field each; older saves read as before.
+
+**Attempts to break it.** Nobody but its author has tried yet.

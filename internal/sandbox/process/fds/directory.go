@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/internal/sandbox/devices"
 )
 
 type entry struct {
@@ -141,7 +143,7 @@ func (c *Capture) search(near string, done func(path string, st *unix.Stat_t) bo
 		}
 	}
 	seen := map[string]bool{"/proc": true, "/sys": true, "/dev": true}
-	for _, start := range append(starts, "/tmp", "/dev/shm", "/") {
+	for _, start := range append(starts, "/tmp", "/dev/shm", devices.MemoryDir, "/") {
 		if st, err := c.statInside(start); err == nil && done(start, &st) {
 			return nil
 		}

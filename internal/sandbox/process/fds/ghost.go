@@ -17,7 +17,10 @@ func (c *Capture) captureGhost(file *File, via, name string, st *unix.Stat_t) (e
 	key := inode{st.Dev, st.Ino}
 	index, known := c.ghosts[key]
 	if !known {
-		ghost := &Ghost{Attributes: c.attributes(st), Directory: []byte(c.ghostDirectory(name))}
+		ghost := &Ghost{Directory: []byte(c.ghostDirectory(name))}
+		if ghost.Attributes, err = c.allAttributes(via, st, unix.Listxattr, unix.Getxattr); err != nil {
+			return err
+		}
 		if _, err := c.statInside(name); err == unix.ENOENT && string(ghost.Directory) == parent(name) {
 			ghost.Name = []byte(path.Base(name))
 		}

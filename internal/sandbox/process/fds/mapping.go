@@ -136,7 +136,7 @@ func (c *Capture) copyUpWritten() error {
 func isOnDisk(path string) bool {
 	name, inDev := strings.CutPrefix(path, "/dev/")
 	isDevice := inDev && (devices.Numbers[name] != 0 || strings.HasPrefix(name, "pts/"))
-	return path != "" && !strings.HasPrefix(path, "/proc/") && !isDevice && parent(path) != devices.MemoryDir
+	return path != "" && !strings.HasPrefix(path, "/proc/") && !isDevice && !isInMemoryDir(path)
 }
 
 // inUpperLayer reports whether a file's data is in the upper layer, whose file system alone keeps birth times.

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forkyard/forkyard/internal/sandbox/devices"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -145,7 +144,7 @@ func (c *Capture) otherName(via, link string, st *unix.Stat_t) (string, error) {
 		return link, nil // that is its name
 	}
 	// A lower file keeps its count of links, but one with several is copied up before it is unlinked.
-	if st.Nlink == 0 || st.Mode&unix.S_IFMT == unix.S_IFDIR || parent(link) != devices.MemoryDir && !inUpperLayer(via) {
+	if st.Nlink == 0 || st.Mode&unix.S_IFMT == unix.S_IFDIR || !isInMemoryDir(link) && !inUpperLayer(via) {
 		return "", nil
 	}
 	var found string

@@ -77,6 +77,9 @@ func (c *Capture) measureGhosts(disk uint64) {
 		own[index] = key.dev == disk && (own[index] || snapshot.TreeInode(key.ino) == key.ino)
 	}
 	for i, ghost := range c.state.Ghosts {
+		if len(ghost.Attributes.GetExtended()) > 0 && !ghost.inMemory() {
+			c.room.Own += blockSize
+		}
 		if ghost.inMemory() || ghost.Blob == 0 {
 			continue
 		}

@@ -122,7 +122,7 @@ func (x UnixSocket_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UnixSocket_Phase.Descriptor instead.
 func (UnixSocket_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type TCPSocket_Phase int32
@@ -183,7 +183,7 @@ func (x TCPSocket_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TCPSocket_Phase.Descriptor instead.
 func (TCPSocket_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // State is every descriptor and shared object of a sandbox. Messages refer to
@@ -203,8 +203,10 @@ type State struct {
 	MessageQueues []*MessageQueue        `protobuf:"bytes,10,rep,name=message_queues,json=messageQueues,proto3" json:"message_queues,omitempty"`
 	MemoryFiles   []*MemoryFile          `protobuf:"bytes,11,rep,name=memory_files,json=memoryFiles,proto3" json:"memory_files,omitempty"`
 	Zombies       []int32                `protobuf:"varint,22,rep,packed,name=zombies,proto3" json:"zombies,omitempty"` // their pids
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The attributes of the directory that holds memory_files, unless it is as a new sandbox has it.
+	MemoryDirectory *Attributes `protobuf:"bytes,43,opt,name=memory_directory,json=memoryDirectory,proto3" json:"memory_directory,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -317,6 +319,13 @@ func (x *State) GetMemoryFiles() []*MemoryFile {
 func (x *State) GetZombies() []int32 {
 	if x != nil {
 		return x.Zombies
+	}
+	return nil
+}
+
+func (x *State) GetMemoryDirectory() *Attributes {
+	if x != nil {
+		return x.MemoryDirectory
 	}
 	return nil
 }
@@ -1162,6 +1171,7 @@ type Attributes struct {
 	Gid           uint32                 `protobuf:"varint,3,opt,name=gid,proto3" json:"gid,omitempty"`
 	AtimeNs       int64                  `protobuf:"varint,4,opt,name=atime_ns,json=atimeNs,proto3" json:"atime_ns,omitempty"`
 	MtimeNs       int64                  `protobuf:"varint,5,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
+	Extended      []*ExtendedAttribute   `protobuf:"bytes,26,rep,name=extended,proto3" json:"extended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1241,66 @@ func (x *Attributes) GetMtimeNs() int64 {
 	return 0
 }
 
+func (x *Attributes) GetExtended() []*ExtendedAttribute {
+	if x != nil {
+		return x.Extended
+	}
+	return nil
+}
+
+// ExtendedAttribute has the sandbox's own ids in its value.
+type ExtendedAttribute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendedAttribute) Reset() {
+	*x = ExtendedAttribute{}
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendedAttribute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendedAttribute) ProtoMessage() {}
+
+func (x *ExtendedAttribute) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendedAttribute.ProtoReflect.Descriptor instead.
+func (*ExtendedAttribute) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ExtendedAttribute) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *ExtendedAttribute) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 // Ghost is a file that no path leads to.
 type Ghost struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1253,7 +1323,7 @@ type Ghost struct {
 
 func (x *Ghost) Reset() {
 	*x = Ghost{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[9]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1335,7 @@ func (x *Ghost) String() string {
 func (*Ghost) ProtoMessage() {}
 
 func (x *Ghost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[9]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1348,7 @@ func (x *Ghost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ghost.ProtoReflect.Descriptor instead.
 func (*Ghost) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ghost) GetAttributes() *Attributes {
@@ -1351,10 +1421,10 @@ func (x *Ghost) GetInherited() bool {
 	return false
 }
 
-// MemoryFile is a file of the sandbox's one tmpfs, which has no directories.
+// MemoryFile is a file of the sandbox's one tmpfs, of any kind. A directory comes before what is in it.
 type MemoryFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         [][]byte               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Names         [][]byte               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // paths within that tmpfs
 	Contents      *Ghost                 `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1362,7 +1432,7 @@ type MemoryFile struct {
 
 func (x *MemoryFile) Reset() {
 	*x = MemoryFile{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1444,7 @@ func (x *MemoryFile) String() string {
 func (*MemoryFile) ProtoMessage() {}
 
 func (x *MemoryFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1457,7 @@ func (x *MemoryFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemoryFile.ProtoReflect.Descriptor instead.
 func (*MemoryFile) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MemoryFile) GetNames() [][]byte {
@@ -1421,7 +1491,7 @@ type Pipe struct {
 
 func (x *Pipe) Reset() {
 	*x = Pipe{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1503,7 @@ func (x *Pipe) String() string {
 func (*Pipe) ProtoMessage() {}
 
 func (x *Pipe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1516,7 @@ func (x *Pipe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipe.ProtoReflect.Descriptor instead.
 func (*Pipe) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pipe) GetFifo() []byte {
@@ -1521,7 +1591,7 @@ type Terminal struct {
 
 func (x *Terminal) Reset() {
 	*x = Terminal{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1603,7 @@ func (x *Terminal) String() string {
 func (*Terminal) ProtoMessage() {}
 
 func (x *Terminal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1616,7 @@ func (x *Terminal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
 func (*Terminal) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Terminal) GetIndex() uint32 {
@@ -1651,7 +1721,7 @@ type TerminalEnd struct {
 
 func (x *TerminalEnd) Reset() {
 	*x = TerminalEnd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1733,7 @@ func (x *TerminalEnd) String() string {
 func (*TerminalEnd) ProtoMessage() {}
 
 func (x *TerminalEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1746,7 @@ func (x *TerminalEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminalEnd.ProtoReflect.Descriptor instead.
 func (*TerminalEnd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TerminalEnd) GetTerminal() uint32 {
@@ -1710,7 +1780,7 @@ type Eventfd struct {
 
 func (x *Eventfd) Reset() {
 	*x = Eventfd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1792,7 @@ func (x *Eventfd) String() string {
 func (*Eventfd) ProtoMessage() {}
 
 func (x *Eventfd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1805,7 @@ func (x *Eventfd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eventfd.ProtoReflect.Descriptor instead.
 func (*Eventfd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Eventfd) GetCount() uint64 {
@@ -1761,7 +1831,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1843,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1856,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Epoll) GetWatches() []*Epoll_Watch {
@@ -1809,7 +1879,7 @@ type Timerfd struct {
 
 func (x *Timerfd) Reset() {
 	*x = Timerfd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1891,7 @@ func (x *Timerfd) String() string {
 func (*Timerfd) ProtoMessage() {}
 
 func (x *Timerfd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1904,7 @@ func (x *Timerfd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timerfd.ProtoReflect.Descriptor instead.
 func (*Timerfd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Timerfd) GetClock() int32 {
@@ -1882,7 +1952,7 @@ type Inotify struct {
 
 func (x *Inotify) Reset() {
 	*x = Inotify{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1964,7 @@ func (x *Inotify) String() string {
 func (*Inotify) ProtoMessage() {}
 
 func (x *Inotify) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1977,7 @@ func (x *Inotify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inotify.ProtoReflect.Descriptor instead.
 func (*Inotify) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Inotify) GetWatches() []*Inotify_Watch {
@@ -1935,7 +2005,7 @@ type Option struct {
 
 func (x *Option) Reset() {
 	*x = Option{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2017,7 @@ func (x *Option) String() string {
 func (*Option) ProtoMessage() {}
 
 func (x *Option) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2030,7 @@ func (x *Option) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Option.ProtoReflect.Descriptor instead.
 func (*Option) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Option) GetLevel() int32 {
@@ -1996,7 +2066,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2078,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2091,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Credentials) GetPid() int32 {
@@ -2066,7 +2136,7 @@ type Packet struct {
 
 func (x *Packet) Reset() {
 	*x = Packet{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2148,7 @@ func (x *Packet) String() string {
 func (*Packet) ProtoMessage() {}
 
 func (x *Packet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2161,7 @@ func (x *Packet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Packet.ProtoReflect.Descriptor instead.
 func (*Packet) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Packet) GetData() []byte {
@@ -2159,7 +2229,7 @@ type UnixSocket struct {
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2241,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2254,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -2339,7 +2409,7 @@ type TCPSocket struct {
 
 func (x *TCPSocket) Reset() {
 	*x = TCPSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2421,7 @@ func (x *TCPSocket) String() string {
 func (*TCPSocket) ProtoMessage() {}
 
 func (x *TCPSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2434,7 @@ func (x *TCPSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TCPSocket.ProtoReflect.Descriptor instead.
 func (*TCPSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TCPSocket) GetFamily() int32 {
@@ -2490,7 +2560,7 @@ type UDPSocket struct {
 
 func (x *UDPSocket) Reset() {
 	*x = UDPSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2572,7 @@ func (x *UDPSocket) String() string {
 func (*UDPSocket) ProtoMessage() {}
 
 func (x *UDPSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2585,7 @@ func (x *UDPSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UDPSocket.ProtoReflect.Descriptor instead.
 func (*UDPSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UDPSocket) GetFamily() int32 {
@@ -2587,7 +2657,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2669,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2682,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -2664,7 +2734,7 @@ type IPCObject struct {
 
 func (x *IPCObject) Reset() {
 	*x = IPCObject{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2746,7 @@ func (x *IPCObject) String() string {
 func (*IPCObject) ProtoMessage() {}
 
 func (x *IPCObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2759,7 @@ func (x *IPCObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IPCObject.ProtoReflect.Descriptor instead.
 func (*IPCObject) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IPCObject) GetId() int32 {
@@ -2739,7 +2809,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2821,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2834,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Segment) GetObject() *IPCObject {
@@ -2807,7 +2877,7 @@ type Semaphores struct {
 
 func (x *Semaphores) Reset() {
 	*x = Semaphores{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2889,7 @@ func (x *Semaphores) String() string {
 func (*Semaphores) ProtoMessage() {}
 
 func (x *Semaphores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2902,7 @@ func (x *Semaphores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Semaphores.ProtoReflect.Descriptor instead.
 func (*Semaphores) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Semaphores) GetObject() *IPCObject {
@@ -2874,7 +2944,7 @@ type MessageQueue struct {
 
 func (x *MessageQueue) Reset() {
 	*x = MessageQueue{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +2956,7 @@ func (x *MessageQueue) String() string {
 func (*MessageQueue) ProtoMessage() {}
 
 func (x *MessageQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +2969,7 @@ func (x *MessageQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageQueue.ProtoReflect.Descriptor instead.
 func (*MessageQueue) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MessageQueue) GetObject() *IPCObject {
@@ -2935,7 +3005,7 @@ type Epoll_Watch struct {
 
 func (x *Epoll_Watch) Reset() {
 	*x = Epoll_Watch{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3017,7 @@ func (x *Epoll_Watch) String() string {
 func (*Epoll_Watch) ProtoMessage() {}
 
 func (x *Epoll_Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3030,7 @@ func (x *Epoll_Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll_Watch.ProtoReflect.Descriptor instead.
 func (*Epoll_Watch) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Epoll_Watch) GetFile() uint32 {
@@ -3003,7 +3073,7 @@ type Inotify_Watch struct {
 
 func (x *Inotify_Watch) Reset() {
 	*x = Inotify_Watch{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3085,7 @@ func (x *Inotify_Watch) String() string {
 func (*Inotify_Watch) ProtoMessage() {}
 
 func (x *Inotify_Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3098,7 @@ func (x *Inotify_Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inotify_Watch.ProtoReflect.Descriptor instead.
 func (*Inotify_Watch) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Inotify_Watch) GetNumber() int32 {
@@ -3071,7 +3141,7 @@ type Inotify_Event struct {
 
 func (x *Inotify_Event) Reset() {
 	*x = Inotify_Event{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3153,7 @@ func (x *Inotify_Event) String() string {
 func (*Inotify_Event) ProtoMessage() {}
 
 func (x *Inotify_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3166,7 @@ func (x *Inotify_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inotify_Event.ProtoReflect.Descriptor instead.
 func (*Inotify_Event) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17, 1}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *Inotify_Event) GetWatch() int32 {
@@ -3140,7 +3210,7 @@ type TCPSocket_Pending struct {
 
 func (x *TCPSocket_Pending) Reset() {
 	*x = TCPSocket_Pending{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3222,7 @@ func (x *TCPSocket_Pending) String() string {
 func (*TCPSocket_Pending) ProtoMessage() {}
 
 func (x *TCPSocket_Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3235,7 @@ func (x *TCPSocket_Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TCPSocket_Pending.ProtoReflect.Descriptor instead.
 func (*TCPSocket_Pending) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *TCPSocket_Pending) GetClient() uint32 {
@@ -3215,7 +3285,7 @@ type Semaphores_Adjustment struct {
 
 func (x *Semaphores_Adjustment) Reset() {
 	*x = Semaphores_Adjustment{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3297,7 @@ func (x *Semaphores_Adjustment) String() string {
 func (*Semaphores_Adjustment) ProtoMessage() {}
 
 func (x *Semaphores_Adjustment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3310,7 @@ func (x *Semaphores_Adjustment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Semaphores_Adjustment.ProtoReflect.Descriptor instead.
 func (*Semaphores_Adjustment) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *Semaphores_Adjustment) GetPid() int32 {
@@ -3268,7 +3338,7 @@ var File_internal_sandbox_process_fds_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xc0\x04\n" +
+	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\x85\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.forkyard.fds.FileR\x05files\x12+\n" +
@@ -3284,7 +3354,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x0emessage_queues\x18\n" +
 	" \x03(\v2\x1a.forkyard.fds.MessageQueueR\rmessageQueues\x12;\n" +
 	"\fmemory_files\x18\v \x03(\v2\x18.forkyard.fds.MemoryFileR\vmemoryFiles\x12\x18\n" +
-	"\azombies\x18\x16 \x03(\x05R\azombies\"\x9b\x01\n" +
+	"\azombies\x18\x16 \x03(\x05R\azombies\x12C\n" +
+	"\x10memory_directory\x18+ \x01(\v2\x18.forkyard.fds.AttributesR\x0fmemoryDirectory\"\x9b\x01\n" +
 	"\x05Table\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12:\n" +
 	"\vdescriptors\x18\x02 \x03(\v2\x18.forkyard.fds.DescriptorR\vdescriptors\x12(\n" +
@@ -3356,14 +3427,18 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"next_entry\x18\x02 \x01(\fR\tnextEntry\x12\x1c\n" +
 	"\texhausted\x18\x03 \x01(\bR\texhausted\x12\x17\n" +
 	"\acopy_up\x18\x04 \x01(\bR\x06copyUp\x12\x16\n" +
-	"\x06sparse\x18\x05 \x01(\bR\x06sparse\"z\n" +
+	"\x06sparse\x18\x05 \x01(\bR\x06sparse\"\xb7\x01\n" +
 	"\n" +
 	"Attributes\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x19\n" +
 	"\batime_ns\x18\x04 \x01(\x03R\aatimeNs\x12\x19\n" +
-	"\bmtime_ns\x18\x05 \x01(\x03R\amtimeNs\"\x99\x02\n" +
+	"\bmtime_ns\x18\x05 \x01(\x03R\amtimeNs\x12;\n" +
+	"\bextended\x18\x1a \x03(\v2\x1f.forkyard.fds.ExtendedAttributeR\bextended\"=\n" +
+	"\x11ExtendedAttribute\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x99\x02\n" +
 	"\x05Ghost\x128\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x18.forkyard.fds.AttributesR\n" +
@@ -3582,7 +3657,7 @@ func file_internal_sandbox_process_fds_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_sandbox_process_fds_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_sandbox_process_fds_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_sandbox_process_fds_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_sandbox_process_fds_state_proto_goTypes = []any{
 	(Lock_Kind)(0),                // 0: forkyard.fds.Lock.Kind
 	(UnixSocket_Phase)(0),         // 1: forkyard.fds.UnixSocket.Phase
@@ -3596,87 +3671,90 @@ var file_internal_sandbox_process_fds_state_proto_goTypes = []any{
 	(*SignalOwner)(nil),           // 9: forkyard.fds.SignalOwner
 	(*Path)(nil),                  // 10: forkyard.fds.Path
 	(*Attributes)(nil),            // 11: forkyard.fds.Attributes
-	(*Ghost)(nil),                 // 12: forkyard.fds.Ghost
-	(*MemoryFile)(nil),            // 13: forkyard.fds.MemoryFile
-	(*Pipe)(nil),                  // 14: forkyard.fds.Pipe
-	(*Terminal)(nil),              // 15: forkyard.fds.Terminal
-	(*TerminalEnd)(nil),           // 16: forkyard.fds.TerminalEnd
-	(*Eventfd)(nil),               // 17: forkyard.fds.Eventfd
-	(*Epoll)(nil),                 // 18: forkyard.fds.Epoll
-	(*Timerfd)(nil),               // 19: forkyard.fds.Timerfd
-	(*Inotify)(nil),               // 20: forkyard.fds.Inotify
-	(*Option)(nil),                // 21: forkyard.fds.Option
-	(*Credentials)(nil),           // 22: forkyard.fds.Credentials
-	(*Packet)(nil),                // 23: forkyard.fds.Packet
-	(*UnixSocket)(nil),            // 24: forkyard.fds.UnixSocket
-	(*TCPSocket)(nil),             // 25: forkyard.fds.TCPSocket
-	(*UDPSocket)(nil),             // 26: forkyard.fds.UDPSocket
-	(*NetlinkSocket)(nil),         // 27: forkyard.fds.NetlinkSocket
-	(*IPCObject)(nil),             // 28: forkyard.fds.IPCObject
-	(*Segment)(nil),               // 29: forkyard.fds.Segment
-	(*Semaphores)(nil),            // 30: forkyard.fds.Semaphores
-	(*MessageQueue)(nil),          // 31: forkyard.fds.MessageQueue
-	(*Epoll_Watch)(nil),           // 32: forkyard.fds.Epoll.Watch
-	(*Inotify_Watch)(nil),         // 33: forkyard.fds.Inotify.Watch
-	(*Inotify_Event)(nil),         // 34: forkyard.fds.Inotify.Event
-	(*TCPSocket_Pending)(nil),     // 35: forkyard.fds.TCPSocket.Pending
-	(*Semaphores_Adjustment)(nil), // 36: forkyard.fds.Semaphores.Adjustment
+	(*ExtendedAttribute)(nil),     // 12: forkyard.fds.ExtendedAttribute
+	(*Ghost)(nil),                 // 13: forkyard.fds.Ghost
+	(*MemoryFile)(nil),            // 14: forkyard.fds.MemoryFile
+	(*Pipe)(nil),                  // 15: forkyard.fds.Pipe
+	(*Terminal)(nil),              // 16: forkyard.fds.Terminal
+	(*TerminalEnd)(nil),           // 17: forkyard.fds.TerminalEnd
+	(*Eventfd)(nil),               // 18: forkyard.fds.Eventfd
+	(*Epoll)(nil),                 // 19: forkyard.fds.Epoll
+	(*Timerfd)(nil),               // 20: forkyard.fds.Timerfd
+	(*Inotify)(nil),               // 21: forkyard.fds.Inotify
+	(*Option)(nil),                // 22: forkyard.fds.Option
+	(*Credentials)(nil),           // 23: forkyard.fds.Credentials
+	(*Packet)(nil),                // 24: forkyard.fds.Packet
+	(*UnixSocket)(nil),            // 25: forkyard.fds.UnixSocket
+	(*TCPSocket)(nil),             // 26: forkyard.fds.TCPSocket
+	(*UDPSocket)(nil),             // 27: forkyard.fds.UDPSocket
+	(*NetlinkSocket)(nil),         // 28: forkyard.fds.NetlinkSocket
+	(*IPCObject)(nil),             // 29: forkyard.fds.IPCObject
+	(*Segment)(nil),               // 30: forkyard.fds.Segment
+	(*Semaphores)(nil),            // 31: forkyard.fds.Semaphores
+	(*MessageQueue)(nil),          // 32: forkyard.fds.MessageQueue
+	(*Epoll_Watch)(nil),           // 33: forkyard.fds.Epoll.Watch
+	(*Inotify_Watch)(nil),         // 34: forkyard.fds.Inotify.Watch
+	(*Inotify_Event)(nil),         // 35: forkyard.fds.Inotify.Event
+	(*TCPSocket_Pending)(nil),     // 36: forkyard.fds.TCPSocket.Pending
+	(*Semaphores_Adjustment)(nil), // 37: forkyard.fds.Semaphores.Adjustment
 }
 var file_internal_sandbox_process_fds_state_proto_depIdxs = []int32{
 	8,  // 0: forkyard.fds.State.files:type_name -> forkyard.fds.File
 	4,  // 1: forkyard.fds.State.tables:type_name -> forkyard.fds.Table
 	7,  // 2: forkyard.fds.State.host_ends:type_name -> forkyard.fds.HostEnd
-	14, // 3: forkyard.fds.State.pipes:type_name -> forkyard.fds.Pipe
-	15, // 4: forkyard.fds.State.terminals:type_name -> forkyard.fds.Terminal
-	12, // 5: forkyard.fds.State.ghosts:type_name -> forkyard.fds.Ghost
-	29, // 6: forkyard.fds.State.segments:type_name -> forkyard.fds.Segment
-	30, // 7: forkyard.fds.State.semaphores:type_name -> forkyard.fds.Semaphores
-	31, // 8: forkyard.fds.State.message_queues:type_name -> forkyard.fds.MessageQueue
-	13, // 9: forkyard.fds.State.memory_files:type_name -> forkyard.fds.MemoryFile
-	5,  // 10: forkyard.fds.Table.descriptors:type_name -> forkyard.fds.Descriptor
-	6,  // 11: forkyard.fds.Table.locks:type_name -> forkyard.fds.Lock
-	0,  // 12: forkyard.fds.Lock.kind:type_name -> forkyard.fds.Lock.Kind
-	9,  // 13: forkyard.fds.File.owner:type_name -> forkyard.fds.SignalOwner
-	10, // 14: forkyard.fds.File.path:type_name -> forkyard.fds.Path
-	16, // 15: forkyard.fds.File.terminal:type_name -> forkyard.fds.TerminalEnd
-	17, // 16: forkyard.fds.File.eventfd:type_name -> forkyard.fds.Eventfd
-	18, // 17: forkyard.fds.File.epoll:type_name -> forkyard.fds.Epoll
-	19, // 18: forkyard.fds.File.timerfd:type_name -> forkyard.fds.Timerfd
-	20, // 19: forkyard.fds.File.inotify:type_name -> forkyard.fds.Inotify
-	24, // 20: forkyard.fds.File.unix:type_name -> forkyard.fds.UnixSocket
-	25, // 21: forkyard.fds.File.tcp:type_name -> forkyard.fds.TCPSocket
-	26, // 22: forkyard.fds.File.udp:type_name -> forkyard.fds.UDPSocket
-	27, // 23: forkyard.fds.File.netlink:type_name -> forkyard.fds.NetlinkSocket
-	11, // 24: forkyard.fds.Ghost.attributes:type_name -> forkyard.fds.Attributes
-	12, // 25: forkyard.fds.MemoryFile.contents:type_name -> forkyard.fds.Ghost
-	11, // 26: forkyard.fds.Pipe.attributes:type_name -> forkyard.fds.Attributes
-	11, // 27: forkyard.fds.Terminal.attributes:type_name -> forkyard.fds.Attributes
-	32, // 28: forkyard.fds.Epoll.watches:type_name -> forkyard.fds.Epoll.Watch
-	33, // 29: forkyard.fds.Inotify.watches:type_name -> forkyard.fds.Inotify.Watch
-	34, // 30: forkyard.fds.Inotify.events:type_name -> forkyard.fds.Inotify.Event
-	22, // 31: forkyard.fds.Packet.credentials:type_name -> forkyard.fds.Credentials
-	1,  // 32: forkyard.fds.UnixSocket.phase:type_name -> forkyard.fds.UnixSocket.Phase
-	11, // 33: forkyard.fds.UnixSocket.attributes:type_name -> forkyard.fds.Attributes
-	22, // 34: forkyard.fds.UnixSocket.peer_credentials:type_name -> forkyard.fds.Credentials
-	23, // 35: forkyard.fds.UnixSocket.queue:type_name -> forkyard.fds.Packet
-	21, // 36: forkyard.fds.UnixSocket.options:type_name -> forkyard.fds.Option
-	22, // 37: forkyard.fds.UnixSocket.own_credentials:type_name -> forkyard.fds.Credentials
-	24, // 38: forkyard.fds.UnixSocket.unaccepted:type_name -> forkyard.fds.UnixSocket
-	2,  // 39: forkyard.fds.TCPSocket.phase:type_name -> forkyard.fds.TCPSocket.Phase
-	35, // 40: forkyard.fds.TCPSocket.pending:type_name -> forkyard.fds.TCPSocket.Pending
-	21, // 41: forkyard.fds.TCPSocket.options:type_name -> forkyard.fds.Option
-	23, // 42: forkyard.fds.UDPSocket.queue:type_name -> forkyard.fds.Packet
-	21, // 43: forkyard.fds.UDPSocket.options:type_name -> forkyard.fds.Option
-	21, // 44: forkyard.fds.NetlinkSocket.options:type_name -> forkyard.fds.Option
-	28, // 45: forkyard.fds.Segment.object:type_name -> forkyard.fds.IPCObject
-	28, // 46: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
-	36, // 47: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
-	28, // 48: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	15, // 3: forkyard.fds.State.pipes:type_name -> forkyard.fds.Pipe
+	16, // 4: forkyard.fds.State.terminals:type_name -> forkyard.fds.Terminal
+	13, // 5: forkyard.fds.State.ghosts:type_name -> forkyard.fds.Ghost
+	30, // 6: forkyard.fds.State.segments:type_name -> forkyard.fds.Segment
+	31, // 7: forkyard.fds.State.semaphores:type_name -> forkyard.fds.Semaphores
+	32, // 8: forkyard.fds.State.message_queues:type_name -> forkyard.fds.MessageQueue
+	14, // 9: forkyard.fds.State.memory_files:type_name -> forkyard.fds.MemoryFile
+	11, // 10: forkyard.fds.State.memory_directory:type_name -> forkyard.fds.Attributes
+	5,  // 11: forkyard.fds.Table.descriptors:type_name -> forkyard.fds.Descriptor
+	6,  // 12: forkyard.fds.Table.locks:type_name -> forkyard.fds.Lock
+	0,  // 13: forkyard.fds.Lock.kind:type_name -> forkyard.fds.Lock.Kind
+	9,  // 14: forkyard.fds.File.owner:type_name -> forkyard.fds.SignalOwner
+	10, // 15: forkyard.fds.File.path:type_name -> forkyard.fds.Path
+	17, // 16: forkyard.fds.File.terminal:type_name -> forkyard.fds.TerminalEnd
+	18, // 17: forkyard.fds.File.eventfd:type_name -> forkyard.fds.Eventfd
+	19, // 18: forkyard.fds.File.epoll:type_name -> forkyard.fds.Epoll
+	20, // 19: forkyard.fds.File.timerfd:type_name -> forkyard.fds.Timerfd
+	21, // 20: forkyard.fds.File.inotify:type_name -> forkyard.fds.Inotify
+	25, // 21: forkyard.fds.File.unix:type_name -> forkyard.fds.UnixSocket
+	26, // 22: forkyard.fds.File.tcp:type_name -> forkyard.fds.TCPSocket
+	27, // 23: forkyard.fds.File.udp:type_name -> forkyard.fds.UDPSocket
+	28, // 24: forkyard.fds.File.netlink:type_name -> forkyard.fds.NetlinkSocket
+	12, // 25: forkyard.fds.Attributes.extended:type_name -> forkyard.fds.ExtendedAttribute
+	11, // 26: forkyard.fds.Ghost.attributes:type_name -> forkyard.fds.Attributes
+	13, // 27: forkyard.fds.MemoryFile.contents:type_name -> forkyard.fds.Ghost
+	11, // 28: forkyard.fds.Pipe.attributes:type_name -> forkyard.fds.Attributes
+	11, // 29: forkyard.fds.Terminal.attributes:type_name -> forkyard.fds.Attributes
+	33, // 30: forkyard.fds.Epoll.watches:type_name -> forkyard.fds.Epoll.Watch
+	34, // 31: forkyard.fds.Inotify.watches:type_name -> forkyard.fds.Inotify.Watch
+	35, // 32: forkyard.fds.Inotify.events:type_name -> forkyard.fds.Inotify.Event
+	23, // 33: forkyard.fds.Packet.credentials:type_name -> forkyard.fds.Credentials
+	1,  // 34: forkyard.fds.UnixSocket.phase:type_name -> forkyard.fds.UnixSocket.Phase
+	11, // 35: forkyard.fds.UnixSocket.attributes:type_name -> forkyard.fds.Attributes
+	23, // 36: forkyard.fds.UnixSocket.peer_credentials:type_name -> forkyard.fds.Credentials
+	24, // 37: forkyard.fds.UnixSocket.queue:type_name -> forkyard.fds.Packet
+	22, // 38: forkyard.fds.UnixSocket.options:type_name -> forkyard.fds.Option
+	23, // 39: forkyard.fds.UnixSocket.own_credentials:type_name -> forkyard.fds.Credentials
+	25, // 40: forkyard.fds.UnixSocket.unaccepted:type_name -> forkyard.fds.UnixSocket
+	2,  // 41: forkyard.fds.TCPSocket.phase:type_name -> forkyard.fds.TCPSocket.Phase
+	36, // 42: forkyard.fds.TCPSocket.pending:type_name -> forkyard.fds.TCPSocket.Pending
+	22, // 43: forkyard.fds.TCPSocket.options:type_name -> forkyard.fds.Option
+	24, // 44: forkyard.fds.UDPSocket.queue:type_name -> forkyard.fds.Packet
+	22, // 45: forkyard.fds.UDPSocket.options:type_name -> forkyard.fds.Option
+	22, // 46: forkyard.fds.NetlinkSocket.options:type_name -> forkyard.fds.Option
+	29, // 47: forkyard.fds.Segment.object:type_name -> forkyard.fds.IPCObject
+	29, // 48: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
+	37, // 49: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
+	29, // 50: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_fds_state_proto_init() }
@@ -3710,7 +3788,7 @@ func file_internal_sandbox_process_fds_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_process_fds_state_proto_rawDesc), len(file_internal_sandbox_process_fds_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -119,7 +119,6 @@ print(os.fstat(f.fileno()).st_nlink, error_of(lambda: os.fchmod(f.fileno(), 0o60
     same_after_a_fork(yard, OLD + program, "0 None ENODATA")
 
 
-@pytest.mark.bug("KN-25", "after a fork: ENODATA 0o1777")
 def test_shm_keeps_attributes_and_its_mode(yard):
     program = """open("/dev/.shm/x", "w").close()
 os.setxattr("/dev/.shm/x", "user.note", b"kept")
@@ -130,7 +129,7 @@ print(note, oct(os.stat("/dev/.shm").st_mode & 0o7777))"""
     same_after_a_fork(yard, program, "kept 0o700")
 
 
-@pytest.mark.bug("DSK-12", "after a fork: ctime False, mtime False, copied EXDEV, attributes \\[\\]")
+@pytest.mark.bug("DSK-12", "after a fork: ctime False, mtime False, copied EXDEV, attributes \\['user.a'\\]")
 def test_times_attributes_and_copy_file_range_are_as_in_the_parent(yard):
     program = """os.utime("/data", (1, 1))
 log = open("/log", "w")

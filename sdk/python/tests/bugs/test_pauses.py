@@ -35,7 +35,7 @@ def refused(name, program, why):
         refused("a stopped terminal", 'master, slave = os.openpty(); os.write(master, b"\\x13")', "terminal"),
         refused("a full listen queue", CROWDED, "overflowed"),
         refused("an unread netlink reply", NETLINK, "netlink"),
-        refused("a directory in shm", 'os.mkdir("/dev/.shm/d")', "shm"),
+        pytest.param('os.mkdir("/dev/.shm/d")', id="a directory in shm"),
     ],
 )
 def test_an_ordinary_state_can_be_paused(yard, program):

@@ -9,6 +9,7 @@ import sys
 import time
 
 import files
+import memorydir
 import objects
 import pipes
 import procfiles
@@ -19,7 +20,7 @@ import terminals
 
 CASES = {
     f"{module.__name__}.{name}": case
-    for module in (files, objects, pipes, procfiles, rare, reopening, sockets, terminals)
+    for module in (files, memorydir, objects, pipes, procfiles, rare, reopening, sockets, terminals)
     for name, case in vars(module).items()
     if name.startswith(("keeps_", "refuses_"))
 }
