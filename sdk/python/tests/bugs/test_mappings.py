@@ -25,7 +25,6 @@ if os.WIFSIGNALED(status := os.wait()[1]): print(signal.Signals(os.WTERMSIG(stat
 os._exit(0)"""
 
 
-@pytest.mark.bug("MEM-5", "after a fork: reads 0$")
 def test_a_page_past_the_end_of_a_shortened_library_is_a_bus_error(yard):
     same_after_a_fork(yard, SHORTENED_LIBRARY, "SIGBUS")
 
@@ -122,7 +121,6 @@ int main() {
 """
 
 
-@pytest.mark.bug("MEM-14", r"after a fork: \d+ children lost pages$", sometimes=True)
 def test_a_child_has_all_or_none_of_what_its_parent_is_discarding(yard):
     box = yard.create("base", memory_mb=512)
     compile_c(box, "race", FORK_AND_DISCARD)
