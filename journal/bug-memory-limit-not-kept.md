@@ -1,14 +1,18 @@
-# The memory limit is not always kept
+# The memory limit was not always kept
 
-**Ids:** KN-20, HO-17. It is open.
+**Ids.** KN-20, HO-17
 
-**How it shows.** The memory limit is not kept under a debugger, or for memory that replaces the pager's copies between two looks.
+**How it showed.** Under a debugger a fork held 180 MiB with a limit of 128. And 400 MiB of page tables that replaced the pager's copies between two looks were never counted.
 
-**Cause.** Counting needs to stop the processes, which a tracer prevents. `sandbox/limit.go` skips the count until the estimate passes the last counted one, which
-included the copies.
+**Cause.** An exact count stops the processes, which a tracer prevents. And it was made again only once the estimate had passed the last counted one, which included the copies.
 
-**Test.** Expected to fail:
-- `TestALateLimiterStillCounts` in [internal/sandbox/late_limiter_test.go](../internal/sandbox/late_limiter_test.go), run by `make known`; it depends on timing
-- `test_the_memory_limit_is_kept_under_a_debugger` in [sdk/python/tests/bugs/test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py), run by `make known`
+**Fix.** If the exact count fails, the sandbox is counted as it runs (`EnforceLimitRunning`): its cgroup's pages, less the pager's copies, and the pager's pages at addresses where no process has
+one of its own. That errs towards too little, and two counts must agree. A sandbox whose estimate is over its limit is counted again when that falls as well as rises, and every two seconds while it
+uses a processor. Page tables count in the choice of the victim.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [memory-limit.md](memory-limit.md).
+**Test.** `TestTheLimitIsKeptUnderADebugger` and `TestALateLimiterStillCounts`; both let the program live without the fix.
+`TestScatteredChangesAreNotCopied` measures after the heap has been read again, as it did before the pager came. It leaves out the pager's copies of changed pages, which reading must make.
+
+**Cost.** A pool of workers whose copies pass its limit is stopped for a count every two seconds, for at most a fifth of its time.
+
+**Attempts to break it.** None yet.

@@ -65,6 +65,19 @@ func (a *allowance) inUse() bool {
 	return a.granted > 0
 }
 
+// isRaised reports whether the cgroup's limit allows for copies of any kind.
+func (a *allowance) isRaised() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.granted+a.unshared > 0
+}
+
+func (a *allowance) mostCopied() uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.needed
+}
+
 // raise allows for pages that are about to be installed.
 func (a *allowance) raise(bytes uint64) (done func()) {
 	a.mu.Lock()

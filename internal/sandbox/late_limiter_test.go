@@ -1,5 +1,3 @@
-//go:build known
-
 package sandbox
 
 import (
@@ -12,15 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // This is AllowanceEndsWithTheCopies with the limiter late, as on a loaded machine: it does not look between the
 // children's end and the holder's growth. Holding the allowance's lock stands for that.
 func TestALateLimiterStillCounts(t *testing.T) {
-	if knownbug.MayShow(t, "KN-20", `late true: 400 MiB were held`) {
-		return
-	}
 	y := newYard(t)
 	for name, late := range map[string]bool{"control": false, "late": true} {
 		t.Run(name, func(t *testing.T) {

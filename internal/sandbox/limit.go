@@ -16,9 +16,12 @@ const (
 	// The next look comes before the room that is left can be filled at limitFillRate, in bytes a second.
 	limitFillRate           = 4 << 30
 	soonestLook, latestLook = time.Millisecond, 2 * time.Second
-	// An exact count stops the sandbox. So it is made again only after this much growth, and takes at most one part
+	// An exact count stops the sandbox. So it is made again only after this much change, and takes at most one part
 	// in countShare of the sandbox's time.
 	countAfter, countShare = 256 << 10, 5
+	// A program can put memory of its own in place of the pager's copies, with no change in the estimate. So a count
+	// is also made again, no sooner than latestLook, once the sandbox has had this much of a processor.
+	countAfterMicros = 10_000
 	// sharedSlack is how far the kernel's count of shared memory may lag, as each core gathers changes of its own.
 	sharedSlack = 16 << 20
 	// Paging a sandbox may take one part in overheadShare of its limit from the daemon, beside the limit itself.
@@ -40,6 +43,9 @@ type limiter struct {
 	run     *run
 	// counted is the estimate just after the last exact count, if that found the sandbox within its limit.
 	counted uint64
+	// countedAt and countedMicros are the time then, and the sandbox's CPU time.
+	countedAt     time.Time
+	countedMicros uint64
 }
 
 // watchLimit returns when the run has ended. It does nothing for as long as the kernel knows of all its memory.
@@ -59,7 +65,7 @@ func (s *Sandbox) watchLimit(r *run) {
 			wait = 0
 		}
 		r.allowance.relieve(l.dropCopies)
-		if r.processes.AbsentBytes() == 0 && !r.allowance.inUse() {
+		if r.processes.AbsentBytes() == 0 && !r.allowance.isRaised() {
 			continue
 		}
 		next := l.look()
@@ -95,18 +101,29 @@ func (l *limiter) dropCopies() {
 
 // look returns how soon the sandbox could be over its limit.
 func (l *limiter) look() time.Duration {
-	limit := l.sandbox.memoryLimit() + l.run.processes.UnsharedBytes()
+	limit, group := l.sandbox.memoryLimit(), l.run.jail.Cgroup()
 	if l.run.allowance.inUse() {
 		lowerTo := l.run.allowance.beginMeasuring()
 		lowerTo(l.processBytes())
 	}
 	estimate := l.estimate(limit)
-	if estimate <= limit {
-		return max(time.Duration(float64(limit-estimate)/limitFillRate*float64(time.Second)), soonestLook)
+	unshared := l.run.processes.UnsharedBytes()
+	next := soonestLook
+	if estimate <= limit+unshared {
+		l.run.allowance.setUnshared(unshared)
+		next = max(time.Duration(float64(limit+unshared-estimate)/limitFillRate*float64(time.Second)), soonestLook)
 	}
-	if estimate < l.counted+countAfter {
-		l.counted = min(l.counted, estimate)
-		return soonestLook
+	if estimate <= limit {
+		l.counted = 0
+		return next
+	}
+	since := time.Since(l.countedAt)
+	changed := estimate >= l.counted+countAfter || estimate+countAfter <= l.counted
+	switch {
+	case since >= latestLook && (changed || group.CPUMicros() >= l.countedMicros+countAfterMicros):
+	// Within a restore's raise there is no hurry: the count only finds out whether that is still needed.
+	case !changed, estimate <= limit+unshared:
+		return next
 	}
 	began := time.Now()
 	killed, err := l.count(limit)
@@ -116,7 +133,7 @@ func (l *limiter) look() time.Duration {
 	}
 	l.counted = 0
 	if !killed {
-		l.counted = l.estimate(limit)
+		l.counted, l.countedAt, l.countedMicros = l.estimate(limit), time.Now(), group.CPUMicros()
 	}
 	return max((countShare-1)*time.Since(began), soonestLook)
 }
@@ -139,6 +156,13 @@ func (l *limiter) processBytes() uint64 {
 	return memory.Private - min(memory.Private, memory.Kernel)
 }
 
+// ownBytes returns at most what the cgroup holds beside the pager's copies.
+func (l *limiter) ownBytes() uint64 {
+	memory, _ := l.run.jail.Cgroup().Memory() // a group that is gone holds nothing
+	held := memory.Anonymous + memory.Shared
+	return held - min(held, l.run.allowance.mostCopied()+sharedSlack)
+}
+
 // count measures the sandbox exactly, and kills its largest process if it is over the limit.
 func (l *limiter) count(limit uint64) (killed bool, err error) {
 	s, r := l.sandbox, l.run
@@ -154,12 +178,15 @@ func (l *limiter) count(limit uint64) (killed bool, err error) {
 	memory, _ := r.jail.Cgroup().Memory() // a group that is gone holds nothing
 	shared := min(memory.Shared-min(memory.Shared, sharedSlack), limit)
 	lowerTo := r.allowance.beginMeasuring()
-	copied, err := r.processes.EnforceLimit(s.life, limit-shared, func() {
+	killing := func() {
 		killed = true
 		s.limitKills.Add(1)
-	})
+	}
+	copied, err := r.processes.EnforceLimit(s.life, limit-shared, killing)
 	if err == nil {
 		lowerTo(copied)
+	} else if !killed && s.life.Err() == nil { // as under a debugger
+		err = r.processes.EnforceLimitRunning(limit, l.ownBytes, killing)
 	}
 	return killed, err
 }

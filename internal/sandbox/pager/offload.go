@@ -143,6 +143,42 @@ func (st *Stopped) Held() (origins []Range, copied uint64) {
 	return origins, copied
 }
 
+// Unmoved returns, in no order, the pages that any table has outside its process, at the addresses that they began with.
+// Some may have been written since.
+func (g *Group) Unmoved() (held []Range) {
+	g.mu.Lock()
+	g.reap()
+	spaces := slices.Clone(g.spaces)
+	g.mu.Unlock()
+	seen := map[piece]bool{} // relatives have most in common
+	for _, s := range spaces {
+		for _, p := range s.piecesIn([]Range{everything}) {
+			if seen[p] || p.moved != 0 {
+				continue
+			}
+			seen[p] = true
+			for addr, e := range p.pages() {
+				if k := e.kind(); k != none && k != resident {
+					held = extend(held, pageAt(addr))
+				}
+			}
+		}
+	}
+	return held
+}
+
+// PrivatePages returns those that a process has in some ranges. It changes nothing, so the process may be running.
+func PrivatePages(pid int, ranges []Range) (present []Range, err error) {
+	fd, err := tracee.Open(pid, "pagemap", unix.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(fd)
+	q := pageQuery{required: isPresent, excluded: isOfFile | isZero, reported: isPresent}
+	err = (&pagemap{fd: fd}).scan(q, ranges, func(found pageRun) { present = extend(present, found.Range) })
+	return present, err
+}
+
 // Shared returns the private pages that another process maps too, since a fork.
 func (st *Stopped) Shared() (shared []Range, err error) {
 	const entrySize, isExclusive = 8, 1 << 56

@@ -15,7 +15,7 @@ import (
 func (s *Sandbox) AbsentBytes() uint64 { return s.absent.Load() }
 
 // EnforceLimit does what the kernel would if it knew of the absent memory: it kills the largest process if all of them
-// together have more than limit. It calls killing first. The processes stand still meanwhile, and init must not
+// together have more than limit and UnsharedBytes. It calls killing first. The processes stand still meanwhile, and init must not
 // start commands. It returns how much of their memory is copies that the pager has made, and they have not written.
 //
 // In doubt it counts too little. Pages that the pager holds, and that were at the same address, count once, as they would after a fork.
@@ -35,9 +35,10 @@ func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing func()
 				return err
 			}
 		}
-		pageTables += v.process.threads[0].status.Uint("VmPTE", 10) << 10
+		tables := v.process.threads[0].status.Uint("VmPTE", 10) << 10
+		pageTables += tables
 		size, err := count.add(v.process.pid, stopped)
-		if size > largest {
+		if size += tables; size > largest {
 			victim, largest = v.process, size
 		}
 		return err
@@ -46,11 +47,66 @@ func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing func()
 		return 0, err
 	}
 	s.absent.Store(less(count.held.bytes(), count.copied))
-	if count.total()+pageTables <= limit {
+	total := count.total() + pageTables
+	s.unshared.Store(min(s.unshared.Load(), less(total, largest))) // no process shares anything with itself
+	if total <= limit+s.unshared.Load() {
 		return count.copied, nil
 	}
 	killing()
 	return count.copied, unix.Kill(victim.pid, unix.SIGKILL) // being traced, it still has its id
+}
+
+// EnforceLimitRunning is EnforceLimit for processes that cannot be stopped. present returns at most what their cgroup holds of their
+// own. To that it adds the pager's pages at addresses where no process has a private one, and so counts less exactly.
+func (s *Sandbox) EnforceLimitRunning(limit uint64, present func() uint64, killing func()) error {
+	var victim int
+	for range 2 { // a process that comes or goes can spoil a count
+		total := present()
+		var absent uint64
+		if absent, victim = s.countAbsent(); total+absent <= limit+s.unshared.Load() || victim == 0 {
+			return nil
+		}
+	}
+	fd, err := unix.PidfdOpen(victim, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	if namespace, err := namespaceOf(victim); err != nil || namespace != s.namespace {
+		return tracee.ErrGone
+	}
+	killing()
+	return unix.PidfdSendSignal(fd, unix.SIGKILL, nil, 0)
+}
+
+// countAbsent also returns the largest process.
+func (s *Sandbox) countAbsent() (bytes uint64, victim int) {
+	held := pages(s.memory.Unmoved()).union(nil)
+	var mapped, private pages
+	var largest uint64
+	pids, _ := childrenOf(s.init) // whatever cannot be read has gone
+	for i := 0; i < len(pids); i++ {
+		tids, _ := tracee.ListNumbers(pids[i], "task")
+		counted := false
+		for _, tid := range tids {
+			children, _ := childrenOf(tid)
+			if pids = append(pids, children...); counted {
+				continue
+			}
+			maps, _ := tracee.ReadSmaps(tid) // empty for a thread that has exited
+			theirs := pagedRanges(maps)
+			own, err := pager.PrivatePages(tid, theirs)
+			if counted = len(maps) > 0 && err == nil; !counted {
+				continue
+			}
+			mapped, private = mapped.union(theirs), private.union(own)
+			status, _ := tracee.ReadFields(tid, "status")
+			if size := (status.Uint("RssAnon", 10)+status.Uint("VmPTE", 10))<<10 + held.intersect(theirs).minus(own).bytes(); size > largest {
+				victim, largest = pids[i], size
+			}
+		}
+	}
+	return held.intersect(mapped).minus(private).bytes(), victim
 }
 
 // A memoryCount adds up the memory of stopped processes.
@@ -85,6 +141,7 @@ func less(a, b uint64) uint64 { return a - min(a, b) }
 // capture counts their memory, the restore counts it again, and the limit is raised by the difference.
 
 // UnsharedBytes returns how much more the processes' memory counts for because they have been restored.
+// EnforceLimit lowers it as the copies go.
 func (s *Sandbox) UnsharedBytes() uint64 { return s.unshared.Load() }
 
 // mayShareMuch reports whether two processes are large enough for it, or have paged memory.
@@ -124,7 +181,6 @@ func (r *restorer) countUnshared() error {
 		_, err := count.add(t.threads[len(t.threads)-1].TID, nil)
 		return err
 	})
-	// No process shares anything with itself, so the raise ends when the others do.
 	// Paged memory at one address counts once even if it differs, which can hide copies that are known to be ours.
 	if unshared := max(less(count.total(), max(r.state.CountedBytes, largest)), uint64(r.alikeCopies)*pageSize); unshared > noise {
 		r.sandbox.unshared.Store(unshared)

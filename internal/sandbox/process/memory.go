@@ -59,8 +59,9 @@ func (l *layout) sumAreas() {
 type areaLayout struct {
 	*state.Area
 	base, own, private, copied, patched pages
-	// template is set if it shares copied pages with other processes.
+	// template is set if it shares copied pages with other processes. shift is its address less its place in that.
 	template *template
+	shift    uint64
 }
 
 func (a areaLayout) isPaged() bool { return a.base != nil || a.own != nil }

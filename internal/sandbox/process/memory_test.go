@@ -179,6 +179,12 @@ func TestScatteredChangesAreNotCopied(t *testing.T) {
 		if b.ask("sum") != want {
 			t.Fatalf("the heap changed on occasion %d", occasion)
 		}
+		// Reading it all adds only the pager's copies, which are not the program's and can be dropped.
+		copied, err := b.EnforceLimit(t.Context(), 1<<40, nil)
+		check(t, err)
+		if own := b.sum("Anonymous") - copied; own > 6<<20 {
+			t.Errorf("on occasion %d it holds %d bytes after reading", occasion, own)
+		}
 	}
 }
 

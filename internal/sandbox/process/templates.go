@@ -23,11 +23,12 @@ const (
 	leastRepeated = 1 << 20
 	// maxHashed bounds the pages that are hashed for one area. Further processes use its first template.
 	maxHashed = 4 << 20
-	// maxVersions bounds the templates of one area, for processes that were forked at different times.
-	maxVersions = 16
+	// Processes that were forked at different times need several templates of one area. maxTallied bounds the hashes
+	// that are gone through to find those.
+	maxTallied = 16 * maxHashed
 )
 
-// A template is a mapping in init, which stands for some addresses of its users.
+// A template is a mapping in init, which stands for some places of its users.
 type template struct {
 	span
 	users []*sharer
@@ -41,6 +42,9 @@ type template struct {
 type sharer struct {
 	*areaLayout
 	blob snapshot.Blob
+	// place and has are the area and its copied pages, less its shift.
+	place span
+	has   pages
 	// hashes are of the pages that it may have in common with others. One that it lacks has zero.
 	hashes []uint32
 }
@@ -49,6 +53,7 @@ type sharer struct {
 func (r *restorer) alikeAreas() (groups [][]*sharer) {
 	type kind struct {
 		file        uint32
+		fixed       bool
 		origin      uint64
 		prot, flags int
 	}
@@ -56,28 +61,36 @@ func (r *restorer) alikeAreas() (groups [][]*sharer) {
 	byKind := map[kind][]*sharer{}
 	for _, p := range r.state.Processes {
 		areas := r.layouts[p.Pid].areas
+		taken := map[kind]pages{} // a process can take each page of a template once
 		for i, a := range areas {
 			if a.copied == nil {
 				continue
 			}
 			k := kind{file: a.File, prot: a.protection(), flags: a.mapFlags()}
-			if a.File != 0 {
-				k.origin = a.Start - a.Offset
+			s := &sharer{areaLayout: &areas[i], blob: r.blobs[p.Memory.Own-1], place: span{Start: a.Start, End: a.End}}
+			// A mapping of a file may have been moved since a fork, so its place is in the file. Libraries stay put.
+			inFile := span{Start: a.Offset, End: a.Offset + s.place.Size()}
+			if a.File != 0 && !a.Segment && a.Protection&unix.PROT_EXEC == 0 && inFile.Start < inFile.End && taken[k].within(inFile) == nil {
+				s.place, taken[k] = inFile, taken[k].union(pages{inFile})
+			} else if a.File != 0 {
+				k.fixed, k.origin = true, a.Start-a.Offset
 			}
+			s.shift = a.Start - s.place.Start
+			s.has = a.copied.shifted(-s.shift)
 			if byKind[k] == nil {
 				kinds = append(kinds, k)
 			}
-			byKind[k] = append(byKind[k], &sharer{areaLayout: &areas[i], blob: r.blobs[p.Memory.Own-1]})
+			byKind[k] = append(byKind[k], s)
 		}
 	}
 	for _, k := range kinds {
-		slices.SortStableFunc(byKind[k], func(a, b *sharer) int { return cmp.Compare(a.Start, b.Start) })
+		slices.SortStableFunc(byKind[k], func(a, b *sharer) int { return cmp.Compare(a.place.Start, b.place.Start) })
 		var end uint64
 		for i, s := range byKind[k] {
-			if i == 0 || s.Start >= end {
+			if i == 0 || s.place.Start >= end {
 				groups = append(groups, nil)
 			}
-			groups[len(groups)-1], end = append(groups[len(groups)-1], s), max(end, s.End)
+			groups[len(groups)-1], end = append(groups[len(groups)-1], s), max(end, s.place.End)
 		}
 	}
 	return slices.DeleteFunc(groups, func(group []*sharer) bool { return len(group) == 1 })
@@ -87,8 +100,8 @@ func (r *restorer) alikeAreas() (groups [][]*sharer) {
 func repeatedPages(group []*sharer) (repeated pages, bytes uint64) {
 	var seen pages
 	for _, s := range group {
-		again := s.copied.intersect(seen)
-		repeated, seen, bytes = repeated.union(again), seen.union(s.copied), bytes+again.bytes()
+		again := s.has.intersect(seen)
+		repeated, seen, bytes = repeated.union(again), seen.union(s.has), bytes+again.bytes()
 	}
 	return repeated, bytes
 }
@@ -143,8 +156,8 @@ func (r *restorer) hashPages(s *sharer, repeated pages) error {
 	for i := 1; i < len(repeated); i++ {
 		before[i] = before[i-1] + repeated[i-1].Size()/pageSize
 	}
-	return r.readPages(s.blob, s.copied.intersect(repeated), func(part pages, data []byte) error {
-		for addr := range part.each {
+	return r.readPages(s.blob, s.has.intersect(repeated).shifted(s.shift), func(part pages, data []byte) error {
+		for addr := range part.shifted(-s.shift).each {
 			i, _ := slices.BinarySearchFunc(repeated, addr, func(run span, addr uint64) int { return cmp.Compare(run.End, addr+1) })
 			s.hashes[before[i]+(addr-repeated[i].Start)/pageSize] = uint32(maphash.Bytes(pageSeed, data[:pageSize])) | 1
 			data = data[pageSize:]
@@ -194,7 +207,7 @@ func tallyOf(group []*sharer) tally {
 
 // sortIntoVersions splits a group for as long as those whom a template serves worst gain by another.
 func sortIntoVersions(group []*sharer) (versions [][]*sharer) {
-	for all := tallyOf(group); len(all.missed) > 0 && len(versions) < maxVersions-1; {
+	for all, tallied := tallyOf(group), 0; len(all.missed) > 0 && tallied < maxTallied; tallied += len(group) * len(all.donors) {
 		worst := slices.Max(slices.Collect(maps.Values(all.missed)))
 		var served, others []*sharer
 		var gain int
@@ -233,9 +246,9 @@ func (r *restorer) mapTemplates(init *task) error {
 	}
 	var size uint64
 	for _, t := range templates {
-		t.span = span{Start: t.users[0].Start}
+		t.span = span{Start: t.users[0].place.Start}
 		for _, s := range t.users {
-			t.End = max(t.End, s.End)
+			t.End = max(t.End, s.place.End)
 		}
 		t.at, size = size, min(size+t.Size()+pageSize, tracee.UserTop) // with a gap, so that the kernel joins no two
 	}
@@ -258,8 +271,8 @@ func (r *restorer) mapTemplates(init *task) error {
 	}
 	for _, t := range templates {
 		for donor, where := range t.from {
-			err := r.readPages(donor.blob, where, func(part pages, data []byte) error {
-				return tracee.WriteRanges(r.sandbox.init, part.shifted(t.at-t.Start), data)
+			err := r.readPages(donor.blob, where.shifted(donor.shift), func(part pages, data []byte) error {
+				return tracee.WriteRanges(r.sandbox.init, part.shifted(t.at-t.Start-donor.shift), data)
 			})
 			if err != nil {
 				return err
@@ -272,10 +285,15 @@ func (r *restorer) mapTemplates(init *task) error {
 // takeTemplate appends the calls that make an area out of its template, without the pages that it must not have.
 func (a areaLayout) takeTemplate(b *tracee.Batch) {
 	t, size := a.template, a.End-a.Start
-	b.Call(unix.SYS_MREMAP, t.at+a.Start-t.Start, size, size, moveTo, a.Start).Label("memory shared since a fork")
-	for _, run := range t.filled.within(span{Start: a.Start, End: a.End}).minus(a.copied) {
+	b.Call(unix.SYS_MREMAP, t.at+a.Start-a.shift-t.Start, size, size, moveTo, a.Start).Label("memory shared since a fork")
+	for _, run := range a.inTemplate().minus(a.copied) {
 		b.Call(unix.SYS_MADVISE, run.Start, run.Size(), unix.MADV_DONTNEED)
 	}
+}
+
+// inTemplate returns the addresses at which the area's template has pages.
+func (a areaLayout) inTemplate() pages {
+	return a.template.filled.within(span{Start: a.Start - a.shift, End: a.End - a.shift}).shifted(a.shift)
 }
 
 // dropTemplates appends the call that unmaps those that a task still has.
@@ -289,7 +307,7 @@ func (r *restorer) dropTemplates(b *tracee.Batch) {
 func (l *layout) fromTemplates() (given pages) {
 	for _, a := range l.areas {
 		if a.template != nil {
-			given = given.addAll(a.copied.intersect(a.template.filled))
+			given = given.addAll(a.copied.intersect(a.inTemplate()))
 		}
 	}
 	return given

@@ -1,7 +1,7 @@
 // Workers share what was written before they were forked. Nothing that the host does may give each its own copy.
 #include "steps.h"
 
-enum { PAGES = 1500, MOST_WORKERS = 16 };
+enum { PAGES = 1500, MOST_WORKERS = 64 };
 
 static char *data;
 // What each page must hold in this process.
@@ -32,7 +32,7 @@ static void start_workers(int count, int orphans) {
 		}
 		if (orphans && fork())
 			_exit(0);
-		set(workers, 1, 100 + workers);
+		set(workers, 1, 50 + workers);
 		CHECK(!madvise(data + (100 + workers) * PAGE, PAGE, MADV_DONTNEED));
 		model[100 + workers] = 0;
 		for (char c; read(orders[workers][0], &c, 1) == 1;)
@@ -96,16 +96,33 @@ static void restored_generations_case(void) {
 	after("pause", "fork");
 }
 
+static void restored_many_generations_case(void) {
+	use_file(1);
+	for (int generation = 2; generation < 22; generation++)
+		set(0, PAGES, generation), start_workers(3, 0);
+	after("pause", "fork");
+}
+
+static void restored_moved_file_case(void) {
+	use_file(1);
+	for (int i = 0; i < 6; i++) {
+		start_workers(1, 0);
+		char *to = mmap(0, PAGES * PAGE, PROT_NONE, FRESH, -1, 0);
+		CHECK((data = mremap(data, PAGES * PAGE, PAGES * PAGE, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, to)) == to);
+	}
+	after("pause", "fork");
+}
+
 // Most of the area is still as its base has it, so a resume would give the changed pages to each worker as private ones.
 static void resumed_changes_case(void) {
 	data = area(5 * PAGES, 1);
 	host("fork");
 	set(0, PAGES, 2);
-	start_workers(MOST_WORKERS, 0);
+	start_workers(16, 0);
 	all_read();
 	host("allow for private pages");
 	after("pause", "pause");
 }
 
 MAIN(TEST(captured), TEST(offloaded), TEST(paged_and_offloaded), TEST(restored_file), TEST(restored_orphans), TEST(restored_stack),
-	TEST(restored_generations), TEST(resumed_changes))
+	TEST(restored_generations), TEST(restored_many_generations), TEST(restored_moved_file), TEST(resumed_changes))

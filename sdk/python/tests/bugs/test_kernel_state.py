@@ -414,9 +414,8 @@ return os.stat("server").st_ctime_ns == before
 
 
 @pytest.mark.timeout(400)
-@pytest.mark.bug("MEM-8", "after a park: (died|False)", sometimes=True)
 def test_twenty_generations_of_workers_survive_parks(yard):
-    """The pool is close to its limit. It has died in another rig, once with no park, but not yet in this test."""
+    """The pool is close to its limit, so a restore must share every generation's pages again."""
     body = """
 import hashlib, random
 def h(*pieces):

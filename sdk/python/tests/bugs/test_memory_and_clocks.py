@@ -24,7 +24,6 @@ def test_memory_that_was_freed_lazily_does_not_count(yard):
     same_after_a_fork(yard, FILL + program, "passed", memory_mb=256)
 
 
-@pytest.mark.bug("KN-20", "after a fork: holds 180 MiB")
 def test_the_memory_limit_is_kept_under_a_debugger(yard):
     program = 'old = fill(90); midway(); traced_child(); new = fill(90); time.sleep(4); print("holds 180 MiB")'
     same_after_a_fork(yard, FILL + program, "OutOfMemory", memory_mb=128)
@@ -150,7 +149,6 @@ assert not any(os.waitpid(worker, 0)[1] for worker in workers)"""
     expect("after an offload", run(offload=True), "done")
 
 
-@pytest.mark.bug("MEM-8", "after a fork: holds 200 MiB")
 def test_the_limit_is_kept_once_a_restores_copies_are_gone(yard):
     program = """
 libc.mremap.restype, libc.mremap.argtypes = ctypes.c_long, [ctypes.c_long] * 5
