@@ -32,7 +32,7 @@ func classify(err error) error {
 	switch {
 	case err == nil || errors.As(err, &typed):
 		return err
-	case errors.As(err, &uncapturable), isAny(err, tracee.ErrFlooded, disk.ErrTooDeep, disk.ErrTooManyNames, snapshot.ErrTooManyEntries, budget.ErrTooLarge):
+	case errors.As(err, &uncapturable), isAny(err, tracee.ErrFlooded, tracee.ErrNoRoom, disk.ErrTooDeep, disk.ErrTooManyNames, snapshot.ErrTooManyEntries, budget.ErrTooLarge):
 		kind = api.Uncapturable
 	case errors.As(err, &incompatible):
 		kind = api.Incompatible

@@ -194,8 +194,13 @@ func (t *commands) checkRoom() error {
 func (s *Sandbox) spawnError(r *run, name, dir string, err error) error {
 	var failed *jail.CallError
 	switch {
+	case errors.Is(err, jail.ErrGone):
+		s.endWithInit(r)
+		return err
 	case !errors.As(err, &failed):
 		return err
+	case failed.Errno == unix.ENOMEM && r.kills.AtOwnLimit():
+		return api.Errorf(api.OutOfMemory, "cannot run %s, as the sandbox is at its memory limit", name)
 	case failed.What == jail.StepFork && failed.Errno == unix.EAGAIN && r.jail.Cgroup().Threads() >= uint64(s.limits.Processes)/2:
 		// Far below its own limit it has met the host's, and is refused.
 		return api.Errorf(api.LimitExceeded, "the sandbox has as many processes as it may")

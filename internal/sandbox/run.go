@@ -122,15 +122,21 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	}
 	go func() {
 		s.watchLimit(r)
-		if s.current() == r && !s.processesDropped.Load() && s.checkOverrun() == nil {
-			why := "the sandbox's init was killed"
-			if j.Cgroup().OOMKills() > 0 {
-				why += ", and the sandbox had passed its own memory limit"
-			}
-			s.end(api.Errorf(api.SandboxLost, "%s", why))
-		}
+		s.endWithInit(r)
 	}()
 	return nil
+}
+
+// endWithInit follows the death of a run's init. The kernel kills it last of all, when memory that belongs to no process
+// has filled the sandbox's limit. That is the sandbox's own doing.
+func (s *Sandbox) endWithInit(r *run) {
+	switch {
+	case s.current() != r || s.processesDropped.Load() || s.checkOverrun() != nil:
+	case r.kills.AtOwnLimit():
+		s.end(api.Errorf(api.OutOfMemory, "the sandbox was stopped, as it passed its memory limit and killing its processes did not free enough"))
+	default:
+		s.end(api.Errorf(api.SandboxLost, "the sandbox's init was killed"))
+	}
 }
 
 // restore lifts the limit on processes, and gives headroom in memory and room on the spare disk, until the programs are

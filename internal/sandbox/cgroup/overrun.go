@@ -148,6 +148,9 @@ func (k *Kills) FromOutside() bool {
 	return k.outside
 }
 
+// AtOwnLimit reports whether the group has just overrun its own limit, and none above it.
+func (k *Kills) AtOwnLimit() bool { return k.own.recent() && !k.above.recent() }
+
 // Observe notes the time of the group's overruns so far.
 func (k *Kills) Observe() { k.own.update() }
 

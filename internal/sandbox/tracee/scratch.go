@@ -64,6 +64,9 @@ type Range struct{ Start, End uint64 }
 // Size returns the number of bytes in r.
 func (r Range) Size() uint64 { return r.End - r.Start }
 
+// ErrNoRoom says that programs have reserved nearly all addresses.
+var ErrNoRoom = errors.New("its address space is full, and leaves no room for a page of ours")
+
 // FindRoom returns an address for a Scratch, far from all the used ranges. They may overlap, in any order.
 func FindRoom(used []Range) (uint64, error) {
 	used = append(slices.Clone(used), Range{UserTop, UserTop})
@@ -77,7 +80,7 @@ func FindRoom(used []Range) (uint64, error) {
 		at = max(at, r.End)
 	}
 	if widest.Size() < 4*MaxScratch {
-		return 0, errors.New("the address space is full")
+		return 0, ErrNoRoom
 	}
 	return (widest.Start + widest.Size()/2) &^ (MaxScratch - 1), nil
 }

@@ -17,6 +17,9 @@ func (c *Capture) saveBlob(size int64, fill func(*snapshot.BlobEditor) error) (u
 	if size == 0 {
 		return 0, nil
 	}
+	if size < 0 || size > snapshot.MaxBlobSize {
+		return 0, refuse("a file or shared memory of over %d TiB", snapshot.MaxBlobSize>>40)
+	}
 	editor := snapshot.Edit(c.reader, c.sink, snapshot.Blob{})
 	if err := errors.Join(editor.Truncate(c.ctx, size), fill(editor)); err != nil {
 		return 0, err

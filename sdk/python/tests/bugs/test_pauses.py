@@ -63,7 +63,6 @@ while size >= 1 << 32:
     if libc.mmap(0, size, 0, 0x4022, -1, 0) == -1: size >>= 1  # PROT_NONE; private, anonymous, no reserve"""
 
 
-@pytest.mark.bug("SEC-13", "a snapshot: Unavailable")
 @pytest.mark.parametrize(
     "program",
     ['os.ftruncate(os.memfd_create("x"), 7 << 60)', FULL_ADDRESS_SPACE],
@@ -80,7 +79,6 @@ int main() { for (;;) { char *p = shmat(shmget(0, 1 << 16, 0600), 0, 0); memset(
 """
 
 
-@pytest.mark.bug("SEC-13", "past its own limit: SandboxLost", sometimes=True)
 def test_a_sandbox_cannot_earn_a_loss(yard):
     box = yard.create("base", memory_mb=64)
     control(verdict(box.exec, "tail /dev/zero"), "OutOfMemory")
