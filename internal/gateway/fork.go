@@ -38,6 +38,7 @@ const (
 type group struct {
 	peer        *peer
 	reservation string
+	elsewhere   bool // as in terms
 	children    []*ledger.Sandbox
 }
 
@@ -78,11 +79,11 @@ func (g *Gateway) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResp
 			if len(children) == 0 || errors.Is(err, ledger.ErrInvalid) {
 				return nil, err
 			}
-			if groups, try, err = g.regroup(ctx, req.Key, children); err != nil {
+			if groups, try, err = g.regroup(ctx, req, children); err != nil {
 				return nil, err
 			}
 		}
-		return g.start(ctx, req.Key, try, groups, timing)
+		return g.start(ctx, req, try, groups, deadline, timing)
 	}
 }
 
@@ -117,12 +118,12 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 		groups = append(groups, &group{children: children[at:min(at+groupSize, len(children))]})
 	}
 	from.wish.limits = spec.GetLimits()
-	err = g.reserve(ctx, groups, from.wish, deadline)
+	err = g.reserve(ctx, req.Key, groups, from.wish, deadline)
 	timing.QueueUs += lap(&began)
 	repeated := false
 	if err == nil {
 		for i := range children {
-			children[i] = &ledger.Sandbox{Incarnation: groups[i/groupSize].peer.id, Spec: spec, Labels: labels, TTL: req.Ttl.AsDuration()}
+			children[i] = &ledger.Sandbox{Incarnation: groups[i/groupSize].peer.id, Spec: spec, Labels: labels, TTL: req.Ttl.AsDuration(), Starting: true}
 		}
 		children, repeated, err = g.ledger.Fork(ctx, req.Key, from.record, children)
 		timing.EtcdUs += lap(&began)
@@ -134,7 +135,7 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 	if err != nil {
 		return nil, 0, err
 	}
-	return g.regroup(ctx, req.Key, children)
+	return g.regroup(ctx, req, children)
 }
 
 // lap returns the microseconds since *since, and moves that to now.
@@ -176,19 +177,49 @@ func (g *Gateway) isBranch(ctx context.Context, w wish) bool {
 	return err == nil && !record.Destroyed && (!record.Paused() || record.Displaced)
 }
 
-func (g *Gateway) reserve(ctx context.Context, groups []*group, w wish, deadline time.Time) error {
+// errForked ends the wait of a fork whose children exist.
+var errForked = api.Errorf(api.NotFound, "an earlier try with this key has made its sandboxes")
+
+// reserve finds room for all groups within one reservation's life. If that is too short it gives back what it has got and
+// begins again, in the same place in the hosts' queues: two large forks that kept theirs could block each other.
+func (g *Gateway) reserve(ctx context.Context, key string, groups []*group, w wish, deadline time.Time) error {
+	w.since = time.Now()
+	deadline = w.since.Add(api.WaitBefore(ctx, deadline.Sub(w.since)))
+	for {
+		until := time.Now().Add(g.reserveRound)
+		if until.After(deadline) {
+			return g.reserveUntil(ctx, key, groups, w, deadline)
+		}
+		if err := g.reserveUntil(ctx, key, groups, w, until); api.KindOf(err) != api.Refused {
+			return err
+		}
+		g.release(ctx, groups)
+		for _, group := range groups {
+			group.peer = nil
+		}
+	}
+}
+
+func (g *Gateway) reserveUntil(ctx context.Context, key string, groups []*group, w wish, deadline time.Time) error {
 	var all errgroup.Group
 	all.SetLimit(fanOut)
 	isBranch := sync.OnceValue(func() bool { return g.isBranch(ctx, w) })
+	forked := sync.OnceValue(func() bool {
+		children, _ := g.ledger.Forked(ctx, key) // the next round asks again
+		return len(children) > 0
+	})
 	for _, group := range groups {
 		w := w
 		w.count = len(group.children)
 		all.Go(func() error {
 			return g.findRoom(ctx, w, deadline, func(ctx context.Context, p *peer, on terms) (err error) {
-				// Finding out costs a read, so only a fork that has to queue does.
+				// Finding these out costs reads, so only a fork that has to queue does.
+				if on.queue > 0 && forked() {
+					return errForked
+				}
 				on.branch = on.queue > 0 && isBranch()
 				if group.reservation, err = reserveOn(ctx, p, w.count, on); err == nil {
-					group.peer = p
+					group.peer, group.elsewhere = p, on.elsewhere
 				}
 				return err
 			})
@@ -216,6 +247,7 @@ func reserveOn(ctx context.Context, p *peer, count int, on terms) (reservation s
 		defer cancel()
 		res, err := p.host.Reserve(call, &api.ReserveRequest{
 			Count: uint32(count), Queue: durationpb.New(on.queue), Waited: durationpb.New(on.waited), Branch: on.branch, MostBusy: on.mostBusy,
+			Incarnation: string(p.id), Elsewhere: on.elsewhere,
 		})
 		select {
 		case answered <- answer{res, err}:
@@ -265,8 +297,8 @@ func eachGroup(groups []*group, fn func(*group) error) error {
 }
 
 // regroup finds where the children of an earlier try are now, keeping their order.
-func (g *Gateway) regroup(ctx context.Context, key string, children []*ledger.Sandbox) (groups []*group, _ ledger.Try, err error) {
-	try, stands, err := g.ledger.RetryFork(ctx, key)
+func (g *Gateway) regroup(ctx context.Context, req *api.ForkRequest, children []*ledger.Sandbox) (groups []*group, _ ledger.Try, err error) {
+	try, stands, err := g.ledger.RetryFork(ctx, req.Key)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -283,7 +315,7 @@ func (g *Gateway) regroup(ctx context.Context, key string, children []*ledger.Sa
 			p = nil // it has begun a life of its own, whose troubles must not end its siblings
 		}
 		if n := len(groups); n == 0 || groups[n-1].peer != p {
-			groups = append(groups, &group{peer: p})
+			groups = append(groups, &group{peer: p, elsewhere: req.Host == "" && g.othersHaveTheStore(child.Needs, owner.Name)})
 		}
 		last := groups[len(groups)-1]
 		last.children = append(last.children, child)
@@ -292,22 +324,27 @@ func (g *Gateway) regroup(ctx context.Context, key string, children []*ledger.Sa
 }
 
 // start takes a fork's last step. If a child can never start, none is kept.
-func (g *Gateway) start(ctx context.Context, key string, try ledger.Try, groups []*group, timing *api.Timing) (*api.ForkResponse, error) {
+func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Try, groups []*group, deadline time.Time, timing *api.Timing) (*api.ForkResponse, error) {
 	var mu sync.Mutex
 	var slowest *api.Timing
+	moved := map[string]bool{}
 	err := eachGroup(groups, func(group *group) error {
 		return group.peer.do(ctx, func(ctx context.Context, p *peer) error {
-			res, err := p.host.Start(ctx, &api.StartRequest{Reservation: group.reservation, Ids: idsOf(group.children), Shared: len(groups) >= sharedAbove})
+			res, err := p.host.Start(ctx, &api.StartRequest{
+				Reservation: group.reservation, Ids: idsOf(group.children), Shared: len(groups) >= sharedAbove, Elsewhere: group.elsewhere,
+			})
 			for _, outcome := range res.GetOutcomes() {
 				mu.Lock()
 				if total(outcome.Timing) > total(slowest) {
 					slowest = outcome.Timing
 				}
+				moved[outcome.Id] = outcome.Failure.GetKind() == api.Moved
 				mu.Unlock()
 				switch outcome.Failure.GetKind() {
 				case 0:
 					g.routes.Set(outcome.Id, p)
-				case api.Moved, api.NotFound, api.SandboxLost: // its own life has begun already
+				case api.Moved: // its record will say why
+				case api.NotFound, api.SandboxLost: // its own life has begun already
 				default:
 					err = outcome.Failure.Err()
 				}
@@ -315,32 +352,83 @@ func (g *Gateway) start(ctx context.Context, key string, try ledger.Try, groups 
 			return err
 		})
 	})
+	var children []*ledger.Sandbox
+	for _, group := range groups {
+		children = append(children, group.children...)
+	}
+	if err == nil {
+		strays := slices.DeleteFunc(slices.Clone(children), func(s *ledger.Sandbox) bool { return !moved[s.ID] && !s.NeverRan() })
+		err = g.startStrays(ctx, req, strays, deadline)
+	}
+	if began := time.Now(); err == nil {
+		err = g.ledger.BeginLives(ctx, children)
+		timing.EtcdUs += lap(&began)
+	}
 	timing.QueueUs += slowest.GetQueueUs()
 	timing.EtcdUs += slowest.GetEtcdUs()
 	timing.FetchUs, timing.RestoreUs = slowest.GetFetchUs(), slowest.GetRestoreUs()
 
 	res := &api.ForkResponse{Timing: timing}
-	var ids []string
-	for _, group := range groups {
-		for _, child := range group.children {
-			owner, _ := g.members.Get(child.Incarnation)
-			ids, res.Sandboxes = append(ids, child.ID), append(res.Sandboxes, child.API(owner))
-		}
+	for _, child := range children {
+		owner, _ := g.members.Get(child.Incarnation)
+		res.Sandboxes = append(res.Sandboxes, child.API(owner))
 	}
 	if kind := api.KindOf(err); err != nil && kind != api.Unavailable {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
 		defer cancel()
 		// While they may still exist the call has not failed, but is undecided.
-		if gone, err := g.ledger.GiveUpFork(ctx, key, try); err != nil {
+		if gone, err := g.ledger.GiveUpFork(ctx, req.Key, try); err != nil {
 			return nil, err
 		} else if !gone {
 			return nil, api.Errorf(api.Unavailable, "a later try with this key has taken the fork over")
 		}
-		if err := g.runBatch(ctx, &api.BatchRequest{Ids: ids}, nil, g.destroyRound, listedOnce, func(*api.Progress) error { return nil }); err != nil {
+		if err := g.runBatch(ctx, &api.BatchRequest{Ids: idsOf(children)}, nil, g.destroyRound, listedOnce, func(*api.Progress) error { return nil }); err != nil {
 			slog.Warn("the janitor will have to end the children of a failed fork", "error", err)
 		}
 	}
 	return res, err
+}
+
+// startStrays sees to the children that were not where they were recorded, and brings their records up to date.
+// Those that a host has paused before they ever ran are started elsewhere.
+func (g *Gateway) startStrays(ctx context.Context, req *api.ForkRequest, strays []*ledger.Sandbox, deadline time.Time) error {
+	for round := 0; len(strays) > 0; round++ {
+		records, err := g.ledger.GetSandboxes(ctx, idsOf(strays))
+		if err != nil {
+			return err
+		}
+		var unstarted []*ledger.Sandbox
+		for i, now := range records {
+			switch child := strays[i]; {
+			case now == nil:
+			case round == 0 && !now.Paused() && now.Incarnation == child.Incarnation && now.Epoch == child.Epoch:
+				return api.Errorf(api.Unavailable, "the host of sandbox %s has started afresh", child.ID)
+			case !now.NeverRan():
+				*child = *now
+			case round == maxRounds:
+				return api.Errorf(api.Unavailable, "no host has been able to start sandbox %s", child.ID)
+			default:
+				*child, unstarted = *now, append(unstarted, child)
+			}
+		}
+		var all errgroup.Group
+		all.SetLimit(fanOut)
+		for siblings := range slices.Chunk(unstarted, groupSize) {
+			all.Go(func() error {
+				for _, outcome := range g.resumeGroup(ctx, siblings, wish{host: req.Host}, "", false, deadline) {
+					if kind := outcome.Failure.GetKind(); kind != 0 && kind != api.Moved && kind != api.NotFound {
+						return outcome.Failure.Err()
+					}
+				}
+				return nil
+			})
+		}
+		if err := all.Wait(); err != nil {
+			return err
+		}
+		strays = unstarted
+	}
+	return nil
 }
 
 func total(t *api.Timing) int64 {

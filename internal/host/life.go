@@ -38,7 +38,10 @@ func (h *Host) batch(ctx context.Context, ids []string, act func([]*box) ([]*api
 
 // Reserve implements Host.
 func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.ReserveResponse, error) {
-	if err := h.mayAnswer(ctx); err != nil {
+	if req.Incarnation != "" && req.Incarnation != string(h.self.ID) { // the port outlives a daemon
+		return nil, api.Errorf(api.Unavailable, "host %s has started afresh", h.config.Name)
+	}
+	if err := cmp.Or(h.unfit(req.Elsewhere), h.mayAnswer(ctx)); err != nil {
 		return nil, err
 	}
 	if busy, ok := h.governor.ExpectWork(api.Rush(int(req.Count), runtime.NumCPU()), req.MostBusy); !ok {
@@ -56,14 +59,41 @@ func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reser
 func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutcomes, error) {
 	defer h.governor.Release(req.Reservation)
 	ctx = phase.Begin(ctx)
+	var refusal error
+	if absent := h.absent(req.Ids); len(absent) > 0 && !h.governor.Holds(req.Reservation) {
+		// It is a retry, or late. The room that an earlier try still holds comes back within the wait.
+		var again string
+		reserved := phase.Enter(ctx, phase.Queue)
+		again, refusal = h.governor.Reserve(ctx, policy.Request{Kind: policy.Resume, Count: len(absent)}, api.ReservationLife+time.Second)
+		reserved()
+		defer h.governor.Release(again)
+	}
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
 		if req.Shared && len(boxes) > 0 && boxes[0].record != nil {
 			packs := boxes[0].record.Root.Packs
 			h.chunks.Share(packs)
 			_ = h.files.Share(ctx, packs) // it only spares the store
 		}
-		return h.eachTimed(ctx, boxes, h.ensureLocked), nil
+		fit, done := h.whileFit(req.Elsewhere)
+		defer done()
+		return h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {
+			if refusal != nil && b.live.Load() == nil && h.ownLocked(b) == nil {
+				return h.handBackLocked(b)
+			}
+			return h.startOrHandBackLocked(ctx, fit, b)
+		}), nil
 	})
+}
+
+// absent returns those of ids that are not running here.
+func (h *Host) absent(ids []string) map[string]bool {
+	absent := map[string]bool{}
+	for _, id := range ids {
+		if h.running(id) == nil {
+			absent[id] = true
+		}
+	}
+	return absent
 }
 
 // leastSiblings is how many sandboxes make a resume a batch.
@@ -72,12 +102,7 @@ const leastSiblings = 2
 // Resume implements Host. If it is refused, it has claimed nothing.
 func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
 	ctx = phase.Begin(ctx)
-	admitted := map[string]bool{}
-	for _, id := range req.Ids {
-		if h.running(id) == nil {
-			admitted[id] = true
-		}
-	}
+	admitted := h.absent(req.Ids)
 	if len(admitted) < leastSiblings {
 		return h.resume(ctx, req, admitted)
 	}
@@ -123,6 +148,9 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 // resume starts the sandboxes of req. admitted has those that are not running here yet.
 func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[string]bool) (*api.HostOutcomes, error) {
 	if len(admitted) > 0 {
+		if err := h.unfit(req.Elsewhere); err != nil {
+			return nil, err
+		}
 		reserved := phase.Enter(ctx, phase.Queue)
 		request := h.governor.ResumeRequest(slices.Collect(maps.Keys(admitted)), req.Waited.AsDuration())
 		reservation, err := h.governor.Reserve(ctx, request, req.Queue.AsDuration())
@@ -137,12 +165,20 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
 		claimed := h.claimLocked(ctx, boxes, req, admitted)
 		h.prefetchResumedLocked(claimed)
+		fit, done := h.whileFit(req.Elsewhere)
+		defer done()
 		return h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {
 			err, tried := claimed[b]
 			if err != nil || tried && b.record.Paused() {
 				return err
 			}
-			if err = h.ensureLocked(ctx, b); err == nil {
+			if err = h.startOrHandBackLocked(ctx, fit, b); err == nil && req.Key != "" && !b.record.ResumedBy(req.Key) {
+				err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
+					next.NoteIdleCall(req.Key)
+					return ledger.Commit{}, nil
+				})
+			}
+			if err == nil {
 				h.governor.NoteResume(b.live.Load().Sandbox, req.Waited.AsDuration())
 				return b.live.Load().Wake(ctx)
 			}
@@ -192,7 +228,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 		if r == nil || r.Destroyed || r.Incarnation == h.self.ID && r.Failed == nil || !r.Paused() && !req.Recover {
 			continue
 		}
-		if r.Paused() && req.Key != "" && r.ResumeKey == req.Key { // it has been paused again since
+		if r.Paused() && r.ResumedBy(req.Key) { // it has been paused again since
 			results[b] = nil
 			continue
 		}
@@ -218,6 +254,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 			next.Generation++ // the ledger refuses this unless it has Failed, or its last host is fenced
 		}
 		next.ResumeKey = cmp.Or(req.Key, r.ResumeKey)
+		next.Displaced = r.Paused() && r.Displaced // it is paused like that again if it cannot start
 		next.RestartTTL()
 		commits, claimants = append(commits, ledger.Commit{Put: []ledger.Record{&next}}), append(claimants, b)
 	}
@@ -380,20 +417,29 @@ func (h *Host) Update(ctx context.Context, req *api.UpdateRequest) (*api.GuestRe
 	res := &api.GuestResponse{}
 	err := h.withRunning(ctx, req.Target, func(b *box, in *instance) error {
 		res.Generation = b.record.Generation
+		once := ledger.OnceFor("update", req.Target)
 		// Egress narrows before the commit and widens after it, so it is never wider than the record says.
 		if req.Network != nil {
+			if spent, err := h.ledger.Spent(ctx, once); err != nil {
+				return err
+			} else if spent {
+				return in.SetNetwork(h.life, b.record.Spec.GetNetwork())
+			}
 			if err := in.SetNetwork(ctx, req.Network.Common(b.record.Spec.GetNetwork())); err != nil {
 				return err
 			}
 		}
 		err := h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 			next.Update(req)
-			return ledger.Commit{}, nil
+			return ledger.Commit{Once: once}, nil
 		})
+		if errors.Is(err, ledger.ErrRepeated) {
+			err = nil
+		}
 		if err != nil || req.Network == nil {
 			return err
 		}
-		return in.SetNetwork(h.life, req.Network)
+		return in.SetNetwork(h.life, b.record.Spec.GetNetwork())
 	})
 	return res, err
 }
@@ -414,7 +460,7 @@ func (h *Host) Drain(ctx context.Context, _ *api.Empty) (*api.HostBatch, error) 
 		return nil, err
 	}
 	ids, err := h.ledger.OwnedBy(ctx, h.self.ID)
-	return &api.HostBatch{Ids: ids}, err
+	return &api.HostBatch{Ids: ids, Incarnation: string(h.self.ID)}, err
 }
 
 // checkClass says why this host cannot run a snapshot with those needs, or returns nil.

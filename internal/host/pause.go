@@ -45,17 +45,17 @@ type pause struct {
 
 // Pause implements Host.
 func (h *Host) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids, pause{key: req.Key, hold: req.Hold})}, nil
+	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids, pause{key: req.Key, hold: req.Hold, displaces: req.Displaces})}, nil
 }
 
 // pauseAll pauses sandboxes together. Those for which the host had no room then go one
-// at a time, smallest first, as each that leaves makes room for the next.
+// at a time, smallest first, as each that leaves makes room for the next. Those that met damage get that second try too.
 func (h *Host) pauseAll(ctx context.Context, ids []string, how pause) []*api.Outcome {
 	outcomes := h.pauseGroups(ctx, ids, how)
 	var refused []int
 	sizes := map[int]uint64{}
 	for i, outcome := range outcomes {
-		if in := h.running(outcome.Id); in != nil && outcome.Failure.GetKind() == api.Refused {
+		if in, kind := h.running(outcome.Id), outcome.Failure.GetKind(); in != nil && (kind == api.Refused || kind == api.Corrupt) {
 			refused, sizes[i] = append(refused, i), in.CaptureBytes()
 		}
 	}
@@ -132,7 +132,7 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 	saves := map[*box]*stopped{}
 	added, writing := make(chan *stopped), semaphore.NewWeighted(writingBytes)
 	for _, b := range boxes {
-		if how.key == "" || b.record == nil || b.record.PauseKey != how.key { // else it has been resumed since
+		if b.record == nil || !b.record.PausedBy(how.key) { // else it has been resumed since
 			s := &stopped{box: b}
 			saves[b] = s
 			go func() {
@@ -202,7 +202,7 @@ func (h *Host) commitPauseLocked(s *stopped, up *upload, how pause) {
 			setSaved(next, "", s.root, s.capture.Needs)
 		}
 		next.Incarnation = ""
-		next.Displaced = how.displaces || h.governor.Load().Draining
+		next.Displaced = how.displaces
 		next.OnHold = how.hold
 		next.PauseKey = cmp.Or(how.key, next.PauseKey)
 		return ledger.Commit{Upload: up.id}, nil
@@ -223,7 +223,9 @@ func (h *Host) runOnLocked(s *stopped) {
 	s.capture.Release()
 	if h.life.Err() == nil { // else the commit may have landed
 		slog.Warn("a pause has failed; the sandbox runs on", "sandbox", s.box.id, "error", s.err)
-		s.box.live.Load().Continue()
+		in := s.box.live.Load()
+		in.ForgetUnreadable(s.err)
+		in.Continue()
 	}
 }
 

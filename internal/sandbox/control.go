@@ -36,6 +36,7 @@ func (s *Sandbox) Memory() cgroup.Memory {
 		return cgroup.Memory{}
 	}
 	memory, _ := r.jail.Cgroup().Memory() // a group that is gone holds nothing
+	r.lastTotal.Store(memory.Total)
 	s.noteMemory(memory.Private)
 	return memory
 }
@@ -83,6 +84,27 @@ func (s *Sandbox) Hold(on bool) {
 		s.mu.Unlock()
 		callOff(background)
 		s.awaitFreeze()
+	}
+}
+
+// FailWaitsAfter is for a Hold with no end in sight. From that long on, until undo is called, a call that has to wait for
+// the sandbox's programs ends with err. They lose nothing by that.
+func (s *Sandbox) FailWaitsAfter(patience time.Duration, err error) (undo func()) {
+	t := s.commands
+	undone := false
+	timer := time.AfterFunc(patience, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if !undone {
+			t.overdue = err
+			t.notifyLocked()
+		}
+	})
+	return func() {
+		timer.Stop()
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		undone, t.overdue = true, nil
 	}
 }
 

@@ -40,12 +40,8 @@ func equal[T comparable](t testing.TB, got, want T) {
 	}
 }
 
-// wantKind looks past an interruption, which an overloaded machine may rightly add to any command's end.
 func wantKind(t testing.TB, err error, kind api.Failure_Kind) {
 	t.Helper()
-	if kind != api.Interrupted {
-		err = api.Uninterrupted(err)
-	}
 	if api.KindOf(err) != kind {
 		t.Fatalf("got error %v, want one of kind %v", err, kind)
 	}
@@ -155,7 +151,7 @@ func (r *result) out() string {
 func key(k string) *api.Target { return &api.Target{Key: k} }
 
 func (b box) exec(req *api.ExecRequest) (*result, error) {
-	ctx, cancel := context.WithTimeout(b.t.Context(), 5*time.Minute) // some commands take minutes on an emulated machine
+	ctx, cancel := context.WithTimeout(b.t.Context(), jailtest.Patience(2*time.Minute))
 	defer cancel()
 	r := &result{}
 	return r, b.Exec(ctx, req, r.take)

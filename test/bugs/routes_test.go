@@ -14,15 +14,11 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
 // The sandbox is in storage. The host that it was last on renews its term, but gateways cannot reach it.
 func TestAWrongHintCostsOnlyADetour(t *testing.T) {
-	if knownbug.Shows(t, "PR-7", `the sandbox is healthy on host1, but`) {
-		return
-	}
 	c := clustertest.Start(t, "--hosts", "3", "--host-memory", "1GiB", "--host-cache", "256MiB")
 	ctx := t.Context()
 	box := must(c.Create(ctx, "base", client.Options{Host: "host0"}))(t)
@@ -46,9 +42,6 @@ func TestAWrongHintCostsOnlyADetour(t *testing.T) {
 
 // One host of two is cut off from the store, and has said so in its reports.
 func TestAHostWithoutTheStoreGetsNoNewSandboxes(t *testing.T) {
-	if knownbug.Shows(t, "PR-2", `was not decided in 45 s`) {
-		return
-	}
 	store := newBucket()
 	sound, cut := store.listen(t), store.listen(t)
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB", "--store", sound.url)

@@ -26,7 +26,6 @@ pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
 SERVICE = "192.0.2.10"
 
 
-@pytest.mark.bug("KN-2", "after a fence: failed")
 def test_a_background_job_that_lost_time_is_reported(cluster):
     yard = cluster.start()
 
@@ -78,7 +77,6 @@ def test_a_download_that_we_reset_is_not_scored(cluster, fault):
     expect(f"across a {fault}", download(faults[fault]), "100000", "excused")
 
 
-@pytest.mark.bug("KN-3", "across a drain: failed")
 def test_a_background_download_that_we_reset_is_reported(cluster):
     cluster.own_network(SERVICE)
     background(http.server.ThreadingHTTPServer((SERVICE, 8000), SlowDownload).serve_forever)
@@ -114,7 +112,6 @@ print(len(open(r, "rb").read()))"""
     expect("after a short fence", finish(box, command), "1000000", "excused")
 
 
-@pytest.mark.bug("KN-8", "with four times the time that it needs: CommandTimeout", sometimes=True)
 def test_short_stalls_add_up_to_an_excuse(cluster):
     lookups = ["python3", "-c", "import os\nfor i in range(20000): os.path.exists(f'/usr/lib/{os.getpid()}-{i}')"]
     box = cluster.start().create("base")
@@ -133,7 +130,6 @@ def test_short_stalls_add_up_to_an_excuse(cluster):
     expect("with four times the time that it needs", got, "", "excused")
 
 
-@pytest.mark.bug("KN-8", "beside four short jobs: CommandTimeout", sometimes=True)
 def test_a_long_job_is_not_starved_into_its_timeout(cluster):
     compute = ["python3", "-c", "import time\nwhile time.process_time() < 15: pass\nprint('done')"]
     cluster.on_two_cores()
@@ -151,7 +147,6 @@ def test_a_long_job_is_not_starved_into_its_timeout(cluster):
     expect("beside four short jobs", got, "done", "excused")
 
 
-@pytest.mark.bug("KN-13", "across a pause of 10 s: timed out")
 def test_a_wall_clock_timeout_that_a_pause_fires_is_not_scored(cluster):
     program = """
 import multiprocessing
@@ -160,6 +155,25 @@ lock.acquire()
 threading.Timer(3, lock.release).start()
 threading.Timer(0.2, lambda: open("/ready", "w")).start()
 print("passed" if lock.acquire(timeout=8) else "timed out")"""
+    yard = cluster.start()
+    box = yard.create("base")
+    control(finish(box, begin(box, program)), "passed")
+    box = yard.create("base")
+    command = begin(box, program)
+    box.pause(hold=True)
+    time.sleep(10)
+    box.resume()
+    expect("across a pause of 10 s", finish(box, command), "passed", "excused")
+
+
+@pytest.mark.bug("KN-13", "across a pause of 10 s: timed out")
+def test_a_timeout_that_polls_the_wall_clock_is_not_scored_across_a_pause(cluster):
+    program = """
+done, deadline = threading.Event(), time.time() + 8
+threading.Timer(3, done.set).start()
+open("/ready", "w")
+while time.time() < deadline and not done.is_set(): time.sleep(0.05)
+print("passed" if done.is_set() else "timed out")"""
     yard = cluster.start()
     box = yard.create("base")
     control(finish(box, begin(box, program)), "passed")
@@ -233,7 +247,6 @@ def test_a_neighbours_madv_free_stops_nobody(cluster):
         expect("beside a flood of MADV_FREE", answer(background(verdict, box.exec, grader, timeout=5), 40), "999")
 
 
-@pytest.mark.bug("HO-9", r"beside 2,000 threads: .*Resource temporarily unavailable.*\[exit 1\]")
 def test_neighbours_threads_do_not_fail_a_fork(cluster):
     threads = """
 threading.stack_size(64 << 10)
@@ -252,7 +265,6 @@ open("/ready", "w")"""
     expect("beside 2,000 threads", finish(box, test).splitlines()[-1], "passed", "excused")
 
 
-@pytest.mark.bug("HO-10", "held for a store that others filled: CommandTimeout", sometimes=True)
 def test_a_sandbox_is_not_blamed_for_a_store_that_others_filled(cluster):
     writer = """import time
 with open("/out", "wb") as f:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from .rig import control, expect, outcome, same_after_a_fork, verdict
+from .rig import begin, control, expect, finish, outcome, same_after_a_fork, verdict
 
 known = pytest.mark.known
 
@@ -119,7 +119,6 @@ print(os.fstat(f.fileno()).st_nlink, error_of(lambda: os.fchmod(f.fileno(), 0o60
     same_after_a_fork(yard, OLD + program, "0 None ENODATA")
 
 
-@pytest.mark.bug("KN-25", "after a fork: ENODATA 0o1777")
 def test_shm_keeps_attributes_and_its_mode(yard):
     program = """open("/dev/.shm/x", "w").close()
 os.setxattr("/dev/.shm/x", "user.note", b"kept")
@@ -130,7 +129,7 @@ print(note, oct(os.stat("/dev/.shm").st_mode & 0o7777))"""
     same_after_a_fork(yard, program, "kept 0o700")
 
 
-@pytest.mark.bug("DSK-12", "after a fork: ctime False, mtime False, copied EXDEV, attributes \\[\\]")
+@pytest.mark.bug("DSK-12", "after a fork: ctime False, mtime False, copied EXDEV, attributes \\['user.a'\\]")
 def test_times_attributes_and_copy_file_range_are_as_in_the_parent(yard):
     program = """os.utime("/data", (1, 1))
 log = open("/log", "w")
@@ -155,8 +154,6 @@ print(error_of(lambda: write("/second") or "ok"))"""
     same_after_a_fork(yard, program, "ENOSPC", disk_mb=64)
 
 
-@known
-@pytest.mark.bug("DSK-8", "a pause: Unavailable: .*no link count")
 def test_a_failed_write_to_a_hard_link_leaves_a_disk_that_can_be_saved(yard):
     box = yard.create("base", disk_mb=64)
     box.exec("echo old >/root/a; ln /root/a /root/b")
@@ -169,8 +166,6 @@ def test_a_failed_write_to_a_hard_link_leaves_a_disk_that_can_be_saved(yard):
     assert box.exec(look).stdout == before
 
 
-@known
-@pytest.mark.bug("DSK-9", r"files that are lost after fsync: [1-9]\d*$", sometimes=True)
 def test_filling_the_disk_loses_no_earlier_write(yard):
     program = """
 import os, sys
@@ -194,19 +189,35 @@ print(bad)"""
     box.pause()
 
 
-@known
-@pytest.mark.bug("DSK-11", "the third pause: Corrupt: .*scratch pack")
-def test_damaged_scratch_does_not_fail_every_later_save(cluster):
-    yard = cluster.start(patience=10)
-    box = yard.create("base")
-    box.exec("head -c 8M /dev/urandom >/root/f")
-    box.snapshot()
+def damage_scratch(cluster):
     for path in cluster.dir.glob("hosts/*/scratch/*"):
         if path.stat().st_size > 1 << 20:
             with open(path, "r+b") as pack:
                 pack.seek(1 << 19)
                 pack.write(b"garbage")
-    yard.evict()
+    cluster.yard.evict()
+
+
+def test_damaged_scratch_does_not_fail_every_later_save(cluster):
+    yard = cluster.start(patience=10)
+    box = yard.create("base")
+    box.exec("head -c 8M /dev/urandom >/root/f")
+    box.snapshot()
+    damage_scratch(cluster)
     want = box.exec("head -c 8M /dev/urandom | dd of=/root/f conv=notrunc status=none; md5sum /root/f").stdout
-    expect("the third pause", [outcome(box.pause) for _ in range(3)][-1], "done")
+    expect("a pause", outcome(box.pause), "done")
+    assert box.exec("md5sum /root/f").stdout == want
+
+
+@pytest.mark.parametrize("save", ["snapshot", "pause"])
+def test_damaged_scratch_that_only_the_upload_reads_fails_no_save(cluster, save):
+    box = cluster.start(patience=10).create("base")
+    want = box.exec("head -c 8M /dev/urandom >/root/f; md5sum /root/f").stdout
+    # A snapshot that is refused has captured the files, and uploaded nothing.
+    command = begin(box, 'os.lseek(os.open("/etc/passwd", 0), 17 << 40, 0); midway()')
+    control(outcome(box.snapshot).partition(":")[0], "Uncapturable")
+    finish(box, command)
+    damage_scratch(cluster)
+    expect("a save", outcome(getattr(box, save)), "done")
+    box.pause()
     assert box.exec("md5sum /root/f").stdout == want

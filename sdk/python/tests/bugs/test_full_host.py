@@ -165,7 +165,6 @@ def test_siblings_page_tables_lose_no_sandbox(cluster):
     expect("of 16 siblings", ends(16) & {"SandboxLost", "no answer"}, set())
 
 
-@pytest.mark.bug("SEC-15", r"with unread data: \d+ of 16 are left")
 def test_a_websocket_ends_with_its_client(cluster):
     box = cluster.start().create("base")
     begin(box, 'server = socket.create_server(("127.0.0.1", 8000), backlog=64); midway()')
@@ -200,7 +199,6 @@ def test_a_websocket_ends_with_its_client(cluster):
     expect("with unread data", left_after(2000), "gone")
 
 
-@pytest.mark.bug("KN-37", "after three minutes: no answer", sometimes=True)
 def test_a_command_that_is_held_for_a_full_store_is_decided(cluster):
     box = cluster.start("--capacity", "1000MiB").create("base")
     script = "for i in $(seq 120); do head -c 10M /dev/urandom >>/out; sleep 0.1; done"
