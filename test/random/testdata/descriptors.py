@@ -93,6 +93,9 @@ class Worker:
         def shutdown(fd):
             if avoids("CHK-11") and kinds[fd] == "tcp" and not accepted(Socket(fileno=fd)): raise IndexError
             return "shutdown", fd, R.randrange(3)
+        def option(fd):
+            if avoids("CHK-15") and kinds[fd] == "listener" and events(fd): raise IndexError
+            return "option", fd, *R.choice(OPTIONS), R.randrange(1, 5)
         streams, sockets = ("pipe", "stream", "packets", "tcp", "udp", "file", "terminal"), ("stream", "packets", "tcp", "udp", "listener")
         new, family = 1 if len(kinds) < 24 else 0.05, R.choice([AF_INET, AF_INET6])
         table = [
@@ -108,7 +111,7 @@ class Worker:
             (16, lambda: write(of(*streams))), (1, lambda: ("fill", of("pipe"))), (1, lambda: ("count", of("eventfd"))),
             (9, lambda: ("read", of(*streams, "eventfd", "timerfd", "signalfd", "inotify"), R.choice([1, 130, 5000, 70000]))),
             (3, lambda: send_fds(of("stream", "packets"))), (2, lambda: shutdown(of("stream", "packets", "tcp"))),
-            (1, lambda: ("option", of(*sockets), *R.choice(OPTIONS), R.randrange(1, 5))), (1, lambda: ("inheritable", any_fd(), R.random() < .5)),
+            (1, lambda: option(of(*sockets))), (1, lambda: ("inheritable", any_fd(), R.random() < .5)),
             (1, lambda: ("seek", of("file"), R.randrange(20000))), (1, lambda: ("flock", of("file"), R.choice([fcntl.LOCK_SH, fcntl.LOCK_EX, fcntl.LOCK_UN]))),
             (3, lambda: ("lock", of("file"), R.choice([fcntl.F_SETLK, fcntl.F_OFD_SETLK]), R.randrange(3), R.randrange(20), R.randrange(10))),
             (4, lambda: ("watch", of("eventpoll"), R.choice([1, 1, 1, 2, 3]), of("pipe", *sockets, "eventfd", "timerfd", "inotify", "pidfd", "eventpoll"),
@@ -146,7 +149,10 @@ class Worker:
 
     def pipe(s, flags): return s.keep(*os.pipe2(flags))
     def pair(s, type): return s.keep(*socket.socketpair(AF_UNIX, type))
-    def open(s, name, flags): return s.keep(os.open("/work/" + name, flags | os.O_NONBLOCK, 0o666))
+    def open(s, name, flags):
+        fd = os.open("/work/" + name, flags | os.O_NONBLOCK, 0o666)
+        if avoids("CHK-16") and name == "fifo": os.close(os.open("/work/fifo", os.O_RDWR)) # so every reader has met a writer
+        return s.keep(fd)
     def unlink(s, name): os.unlink("/work/" + name)
     def memfd(s): return s.keep(os.memfd_create("m"))
     def eventfd(s, count, flags): return s.keep(os.eventfd(count, flags))

@@ -83,13 +83,16 @@ def any_op():
 
 class Files:
     def __init__(s):
-        s.fds, s.maps = {}, {}
+        s.fds, s.maps, s.linked = {}, {}, set()
         for top in TOPS: os.makedirs(top)
     def draw(s):
         while s.left_out(op := any_op()): pass
         return op
     def left_out(s, op):
-        """A mapping that is only for reading can go stale if its file is or becomes empty."""
+        if op[0] == "flink" and op[1] in s.fds:
+            if op[1] in s.linked and not os.fstat(s.fds[op[1]]).st_nlink: return avoids("CHK-17")
+            s.linked.add(op[1])
+        # A mapping that is only for reading can go stale if its file is or becomes empty.
         if op[0] == "write" and op[2] & os.O_TRUNC or op[0] == "trunc" and op[2] == 0:
             read_only = [os.fstat(fd).st_ino for _, fd, write in s.maps.values() if not write]
             return (avoids("KN-16") or avoids("DSK-10")) and os.path.lexists(op[1]) and os.lstat(op[1]).st_ino in read_only

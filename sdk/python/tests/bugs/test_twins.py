@@ -85,3 +85,36 @@ yield
 return attempt(fcntl.flock, open("lock"), fcntl.LOCK_EX | fcntl.LOCK_NB)
 """
     same(yard, body, "'EAGAIN'")
+
+
+@pytest.mark.bug("CHK-15", "after a fork: 1")
+def test_a_waiting_connection_keeps_the_options_that_it_was_made_with(yard):
+    body = """
+l = create_server(("127.0.0.1", 0)); a = create_connection(l.getsockname()); l.setsockopt(SOL_SOCKET, SO_KEEPALIVE, 1)
+yield
+return l.accept()[0].getsockopt(SOL_SOCKET, SO_KEEPALIVE)
+"""
+    same(yard, body, "0")
+
+
+@pytest.mark.bug("CHK-16", r"after a fork: \(1, 1\)")
+def test_a_fifo_that_was_opened_again_waits_for_its_next_writer(yard):
+    body = """
+os.mkfifo("fifo"); old = os.open("fifo", os.O_NONBLOCK); os.close(os.open("fifo", os.O_WRONLY))
+new = os.open("fifo", os.O_NONBLOCK)
+yield
+return tuple(len(select.select([fd], [], [], 0)[0]) for fd in (old, new))
+"""
+    same(yard, body, "(1, 0)")
+
+
+@pytest.mark.bug("CHK-17", "after a fork: None")
+def test_a_temporary_file_is_linked_only_once(yard):
+    body = """
+fd, here = os.open(".", os.O_TMPFILE | os.O_RDWR), os.open(".", 0)
+link = lambda: os.link(f"/proc/self/fd/{fd}", "name", dst_dir_fd=here)
+link(); os.unlink("name")
+yield
+return attempt(link)
+"""
+    same(yard, body, "'ENOENT'")
