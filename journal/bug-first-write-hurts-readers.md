@@ -1,13 +1,20 @@
-# A first write can kill a reader, or fail
+# A first write killed a reader, or failed under a debugger
 
-**Ids:** KN-17. It is open.
+**Ids.** KN-17. It is open where the debugger has the writer, or a process that maps the file.
 
-**How it shows.** The first write to an inherited file kills a reader that has it mapped and open over 256 times. Under a debugger it fails with `ETXTBSY`.
+**How it showed.** The first write to an inherited file killed a process that had it mapped and open over 256 times. While any process was traced, it
+failed with `ETXTBSY` if the file was mapped.
 
-**Cause.** Readers are renewed in one batch, with every process stopped, which a tracer prevents.
+**Cause.** Readers get new descriptions, and the daemon held all of them at once. For that it stopped every process, which it cannot do to one that is
+traced.
 
-**Test.** Expected to fail:
-- `test_a_reader_with_many_descriptors_survives_a_first_write` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
-- `test_a_mapped_file_can_be_written_under_a_debugger` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make known`
+**Fix.** Descriptions are replaced 256 at a time. A reader's soft limit on descriptors is raised meanwhile, as one at its limit was killed too. A
+traced process that does not map the file runs on, and the others are stopped. One that does map it would need calls made in it, which only its tracer
+can do.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [copy-up.md](copy-up.md).
+**Test.** `TestSandbox/AFirstWriteHurtsNoReader`, and two tests in [test_files.py](../sdk/python/tests/bugs/test_files.py) that failed before.
+Expected to fail there, run by `make known`: `test_a_file_can_be_written_while_a_debugger_has_its_reader`.
+
+**Cost.** Two more short runs in each reader.
+
+**Attempts to break it.** Nobody but its author has tried yet.

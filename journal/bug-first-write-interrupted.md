@@ -1,6 +1,6 @@
 # The first write to an inherited file failed with `EINTR` when a signal came
 
-**Ids.** KN-6. It is fixed for the thread that copies, and open for one that waits for another's copy.
+**Ids.** KN-6. It is fixed for the thread that copies and for one that opens the file meanwhile, and open for a traced thread.
 
 **How it showed.** In a fork, a program with a handler for `SIGCHLD` that lacks `SA_RESTART` started short children and opened inherited
 files for writing. About 140 of 200 opens failed, and none in the parent.
@@ -10,17 +10,24 @@ files, by stopping the whole sandbox.
 
 **Fix.** A thread that handles any signal is stopped for a moment when its copy begins. It makes the call again in a stub, with those
 signals blocked, and the stub unblocks them. So it holds for any signal, sender and size of file, and nothing is traced or stopped during
-the copy. Still open: a thread that waits for *another* thread's copy of the same file is never reported to us, and a traced thread cannot
-be stopped. Their signals can still give `EINTR`.
+the copy.
+
+A thread that waits for *another* thread's copy sleeps in overlayfs, and was never reported to us. But it asks for the original's attributes
+first. So while a file is being copied lazyfs lets nobody cache those, hears of that thread, and it gets the stub too (`lazyfs/watch.go`).
+
+Neither attempt reaches a traced thread, which we cannot stop, nor a waiter that came before lazyfs heard of the copy, or that only changes
+the file's name or attributes. The daemon could make a traced thread's copy if its first try could be called off, but overlayfs ignores an
+error of the seek, which is all that it asks before it copies the data.
 
 **Test.** `TestSandbox/SignalsFailNoFirstWrite`: `open` and `truncate` under `SIGUSR1` from another process, for a file of 64 MiB too.
-Without the fix all eleven opens failed. `AMoveDuringAFirstWriteKeepsTheSignalMask` captures a thread that is in the stub. Expected to fail,
-in [test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`:
-`test_a_signal_fails_no_thread_that_waits_for_anothers_first_write`.
+Without the fix all eleven opens failed. `AMoveDuringAFirstWriteKeepsTheSignalMask` captures a thread that is in the stub.
+`test_a_signal_fails_no_thread_that_waits_for_anothers_first_write` failed before the second fix. Expected to fail, in
+[test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make known`: `test_a_signal_fails_no_first_write_of_a_traced_thread`.
 
 **Cost.** Shells and Python handle signals, so each of their first writes to an inherited file takes a second round trip and a short stop of
 that thread. The process gets one more page. On a machine at a load of 110, opening 300 files of 10 KiB took a median of 3.0 to 3.2 ms,
-against 1.7 to 1.8 ms for 300 others in turn with them and with signals blocked (three runs).
+against 1.7 to 1.8 ms for 300 others in turn with them and with signals blocked (three runs). For a second or more after a copy begins, each
+`stat` of that file is a request to lazyfs.
 
 **Attempts to break it.** A reviewer who did not write the fix ran `open`, `truncate`, `rename`, `link`, `chmod` and `setxattr` on 120
 inherited files under 5,000 `SIGCHLD` a second, and snapshotted and paused a thread that was copying 30 files of 20 MB under `SIGUSR1`. No

@@ -1,12 +1,23 @@
-# A shared mapping keeps old bytes
+# A shared mapping kept old bytes if a `chmod` came before the first write
 
-**Ids:** KN-16. It is open.
+**Ids.** KN-16, and the second half of DSK-10. It is open for a descriptor in flight, and after thousands of other changes.
 
-**How it shows.** A shared mapping of an inherited file keeps the old bytes if a `chmod` or a rename comes before the file is rewritten.
+**How it showed.** In a fork, a program mapped an inherited file, and another changed its mode or name and then rewrote it. The mapping showed the old
+bytes. For an empty file it gave `SIGBUS`.
 
-**Cause.** A copy-up of attributes alone is not announced (`lazyfs/copyup.go`), and a write that truncates then reads nothing, so the file's readers are never renewed.
+**Cause.** Once a file's attributes are up, a first write that has no data to copy neither seeks nor lists in the original, so lazyfs never heard of
+it.
 
-**Test.** Expected to fail:
-- `test_a_mapping_shows_a_file_that_is_rewritten_after_a_chmod` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
+**Fix.** Every copy-up asks for the original's attributes. So lazyfs keeps the kernel from caching those of a file whose attributes alone have been
+copied up, and announces the request of a thread that opens it for writing (`lazyfs/watch.go`). That holds for readers who come after the `chmod` too,
+which copying the data at the `chmod` would have missed.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [copy-up.md](copy-up.md).
+Files are shared between sandboxes, and each `stat` of a watched one is a request. So only the latest 4,096 are watched. Watching each until its
+sandbox has gone would be exact, but one `chmod -R /` would slow all of a host.
+
+**Test.** `TestSandbox/ReadersSeeWritesThatCopyNoData`, and two tests in [test_files.py](../sdk/python/tests/bugs/test_files.py) that failed before.
+Expected to fail there, run by `make known`: `test_a_mapping_shows_a_write_in_rarer_cases`.
+
+**Cost.** A `stat` or an `open` of a watched file takes a round trip to lazyfs or two, in every sandbox of the host that has that file.
+
+**Attempts to break it.** Nobody but its author has tried yet.

@@ -1,14 +1,16 @@
-# Two more mappings keep old bytes
+# A shared mapping missed writes through another name
 
-**Ids:** DSK-10. It is open.
+**Ids.** DSK-10. Its empty file is in [bug-mapping-after-chmod.md](bug-mapping-after-chmod.md).
 
-**How it shows.** A shared mapping of an inherited file keeps the old bytes if the file is written by another of its names. It gives `SIGBUS` if the file was empty and
-renamed.
+**How it showed.** A file was open for reading by one name and for writing by another. After a resume, a mapping through the first showed the old
+bytes.
 
-**Cause.** `copyUpWritten` (`fds/mapping.go`) matches readers with writers by path. For an empty file whose attributes are up already, overlayfs asks lazyfs nothing.
+**Cause.** A restore copies a written file up before it opens its readers, and the capture matched those by path.
 
-**Test.** Expected to fail:
-- `test_a_mapping_shows_a_write_through_another_name` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
-- `test_a_mapping_shows_an_empty_file_that_is_renamed_and_written` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
+**Fix.** It matches files with several names by inode.
 
-**Fix.** None has been tried yet.
+**Test.** `test_a_mapping_shows_a_write_through_another_name` in [test_files.py](../sdk/python/tests/bugs/test_files.py), which failed before.
+
+**Cost.** A capture looks each open file up once more if a file with several names is open for writing.
+
+**Attempts to break it.** Nobody but its author has tried yet.

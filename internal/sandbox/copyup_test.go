@@ -45,6 +45,15 @@ var copyUpTests = map[string]func(*testing.T, *yard){
 			b.sh(run + name)
 		}
 	},
+	"ReadersSeeWritesThatCopyNoData": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.sh(run + "bare")
+	},
+	"AFirstWriteHurtsNoReader": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.sh(run + "numerous")
+		b.sh(run + "bystander")
+	},
 	"SignalsFailNoFirstWrite": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)
 		b.sh(run + "signalled")

@@ -14,18 +14,20 @@ import (
 )
 
 // Overlayfs does not announce that it copies a file up. But it asks the original where its data begins, and for its
-// extended attributes, and the kernel caches neither answer.
+// extended attributes, and the kernel caches neither answer. See watch.go for the copies that do neither.
 
-// A CopyUp is a thread that is copying the contents of a file with that inode number. One copy may be reported twice.
+// A CopyUp is a thread that is copying the contents of a file with that inode number. One copy may be reported several times.
 type CopyUp struct {
 	TID  int
 	Ino  uint64
 	Size uint64 // without holes
 	// Sparse says that a Fill will follow, if the copy is allowed to go on.
 	Sparse bool
+	// Early says that the thread has copied nothing yet, and may be about to wait for another that does.
+	Early bool
 }
 
-// A Fill offers the client to copy the data of a sparse file itself, while the thread that is copying it up waits.
+// A Fill offers the client to copy the data of a sparse or bare file itself, while the thread that is copying it up waits.
 type Fill struct {
 	TID  int
 	Ino  uint64
@@ -87,14 +89,18 @@ func (c *controller) Judged(v Verdict, _ *struct{}) error {
 // beginCopy is called for the first seek of a copy-up.
 func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	var fill *Fill
+	var sparse bool
+	bare := fs.watchOf(req.NodeId).bare
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
-		if isWorthFilling(e) {
+		fs.watchCopy(req.NodeId, e.Data.DataBytes())
+		// Overlayfs, unlike the client, changes the mtime of a bare file as it copies the data.
+		if sparse = isWorthFilling(e); sparse || bare && e.Nlink <= 1 {
 			fill = &Fill{TID: int(req.Pid), Ino: e.Ino, Data: e.Data.Marshal()}
 		}
 		return nil
 	})
 	if status.Ok() {
-		status = fs.announceCopyUp(req, CopyUp{Sparse: fill != nil})
+		status = fs.announceCopyUp(req, CopyUp{Sparse: sparse})
 	}
 	// Even a thread that has been killed must wait: its lock keeps other writers away from the client's copy.
 	if status.Ok() && fill != nil {

@@ -40,8 +40,8 @@ func recordKey(e *snapshot.Entry) chunk.Hash {
 	return chunk.Sum(b)
 }
 
-func fillEntry(out *fuse.EntryOut, n *node, e *snapshot.Entry) {
-	out.NodeId, out.EntryValid, out.AttrValid = n.id, forever, forever
+func (fs *filesystem) fillEntryLocked(out *fuse.EntryOut, n *node, e *snapshot.Entry) {
+	out.NodeId, out.EntryValid, out.AttrValid = n.id, forever, fs.watched[n.id].attrValid()
 	fillAttr(&out.Attr, n, e)
 }
 

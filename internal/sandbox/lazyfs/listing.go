@@ -168,7 +168,7 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 					fs.noteChurnLocked()
 					continue
 				}
-				fillEntry(slot, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(page), int32(i)}, e), e)
+				fs.fillEntryLocked(slot, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(page), int32(i)}, e), e)
 			}
 			n.dir.whole = n.dir.whole || page >= len(l.ends)-1
 		})

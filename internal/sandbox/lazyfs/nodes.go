@@ -30,8 +30,10 @@ type filesystem struct {
 	byTarget map[Target]*attachment
 	byName   map[string]*attachment
 	large    map[*node]*usage
-	closed   list.List // of *attachment, oldest first
-	churn    int       // since the last sweep
+	watched  map[uint64]watch // by node id
+	bare     []uint64         // the watched that are bare, oldest first
+	closed   list.List        // of *attachment, oldest first
+	churn    int              // since the last sweep
 	sweeping bool
 }
 
@@ -103,6 +105,7 @@ func newFilesystem(s *server, v volume) *filesystem {
 		shared:        make(map[pack.Ref]*listing),
 		byTarget:      make(map[Target]*attachment),
 		large:         make(map[*node]*usage),
+		watched:       make(map[uint64]watch),
 		byName:        make(map[string]*attachment),
 	}
 }

@@ -59,7 +59,7 @@ func (fs *filesystem) Lookup(_ <-chan struct{}, req *fuse.InHeader, name string,
 				n.dir.noteSearchLocked(name)
 			}
 			if i, ok := findEntry(entries, name); ok {
-				fillEntry(out, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(page), int32(i)}, &entries[i]), &entries[i])
+				fs.fillEntryLocked(out, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(page), int32(i)}, &entries[i]), &entries[i])
 				if n.dir.size == 0 {
 					n.dir.size = len(entries) * c.pageCount()
 				}
@@ -81,7 +81,7 @@ func (fs *filesystem) lookupFile(req fuse.InHeader, id uint64, out *fuse.EntryOu
 		fs.mu.Lock()
 		defer fs.mu.Unlock()
 		n.lookups++
-		fillEntry(out, n, e)
+		fs.fillEntryLocked(out, n, e)
 		return nil
 	})
 }
@@ -106,7 +106,7 @@ func (fs *filesystem) lookupAttachment(name string, out *fuse.EntryOut) fuse.Sta
 		return fuse.ENOENT
 	}
 	top := &a.top.fixed[0]
-	fillEntry(out, fs.showLocked(a, fuse.FUSE_ROOT_ID, source{listing: a.top}, top), top)
+	fs.fillEntryLocked(out, fs.showLocked(a, fuse.FUSE_ROOT_ID, source{listing: a.top}, top), top)
 	return fuse.OK
 }
 
@@ -115,6 +115,11 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if in.NodeId == fuse.FUSE_ROOT_ID {
 		out.Attr = fuse.Attr{Ino: fuse.FUSE_ROOT_ID, Mode: unix.S_IFDIR | 0o700, Nlink: 2}
 		return fuse.OK
+	}
+	if out.AttrValid = fs.watchOf(in.NodeId).attrValid(); out.AttrValid == 0 {
+		if status := fs.announceOpen(&in.InHeader); !status.Ok() {
+			return status
+		}
 	}
 	return fs.serve(&in.InHeader, func(_ context.Context, n *node, e *snapshot.Entry) error {
 		fillAttr(&out.Attr, n, e)
@@ -206,6 +211,9 @@ func (fs *filesystem) ListXAttr(_ <-chan struct{}, req *fuse.InHeader, dest []by
 	call := callOf(req.Pid)
 	if !slices.Contains(listingCalls, call.nr) {
 		fs.noteCopy(req.NodeId)
+		if status := fs.noteBareCopy(req, call); !status.Ok() {
+			return 0, status
+		}
 	}
 	if call.copiesContents() {
 		if status := fs.announceCopyUp(req, CopyUp{}); !status.Ok() {

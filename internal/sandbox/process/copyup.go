@@ -21,14 +21,16 @@ type CopyUp struct {
 	Size uint64 // without holes
 	// Sparse says that ServeFill will be called next, if the copy goes on.
 	Sparse bool
+	// Early says that the thread has copied nothing yet, and may be about to wait for another that does.
+	Early bool
 }
 
 // ServeCopyUp deals with a thread that is copying a file up, and waits for answer.
 //
 // A description that was opened before a copy-up reads the new bytes, but maps the old ones for good. So if anybody
 // has the file open or mapped, we call the copy off, stop the sandbox, make the thread's call for it, and give the
-// readers new descriptions (see reopen). If they cannot be stopped, as under a debugger, and one has a shared
-// mapping, the call fails with ETXTBSY. If nobody has the file, the thread is only kept from its own signals (see shield).
+// readers new descriptions (see reopen). If a debugger has the writer, or a reader with a shared mapping, and the file is
+// mapped, the call fails with ETXTBSY. If nobody has the file, the thread is only kept from its own signals (see shield).
 //
 // This is no security check. A program that outruns it can see only its own old file.
 func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
@@ -49,7 +51,7 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 	}
 	status, _ := tracee.ReadFields(tid, "status") // empty if it was killed
 	signals := handledSignals(status)
-	stopsAll := held != notHeld || unprepared != nil || signals == 0 && s.keepsRetrying(ino) || mayTick(signals, up.Size)
+	stopsAll := held != notHeld || unprepared != nil || signals == 0 && !up.Early && s.keepsRetrying(ino) || mayTick(signals, up.Size)
 	if !stopsAll && signals == 0 {
 		answer(0)
 		return
@@ -59,7 +61,7 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		return
 	}
 	defer done()
-	f := &Frozen{stopper: newStopper(s)}
+	f := &Frozen{stopper: newStopper(s), spares: tracedWithoutMapping(ino)}
 	defer f.Thaw()
 	_ = f.tracer.Do(func() error {
 		t, err := f.interrupt(tid)
@@ -76,6 +78,14 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		}
 		return nil
 	})
+}
+
+// tracedWithoutMapping picks the processes that a debugger has, and that the copy-up of a file leaves no old mapping.
+func tracedWithoutMapping(ino uint64) func(pid int) bool {
+	return func(pid int) bool {
+		tids, _ := tracee.ListNumbers(pid, "task") // it may have gone
+		return slices.ContainsFunc(tids, isTracedByAnother) && len(sharedReadOnly(pid, ".", ino)) == 0
+	}
 }
 
 // keepsRetrying counts the times that we hear of a file. Any stop makes a copy start afresh, so one that
@@ -157,7 +167,7 @@ func (s *Sandbox) CopiedUp(ctx context.Context, ino uint64) error {
 	if held == notHeld {
 		return nil
 	}
-	f, err := s.freeze(ctx, false)
+	f, err := s.freezeSparing(ctx, false, tracedWithoutMapping(ino))
 	switch {
 	case isHostsTrouble(err):
 		return err

@@ -28,6 +28,8 @@ type Frozen struct {
 	end       sync.Once
 	// everyMapping is all the addresses that any process uses, once that has been needed.
 	everyMapping pages
+	// spares, if set, picks processes that run on. It is only for those that a debugger keeps us from stopping.
+	spares func(pid int) bool
 }
 
 type frozenProcess struct {
@@ -43,10 +45,14 @@ type frozenProcess struct {
 func (s *Sandbox) Freeze(ctx context.Context) (*Frozen, error) { return s.freeze(ctx, true) }
 
 func (s *Sandbox) freeze(ctx context.Context, toMove bool) (*Frozen, error) {
+	return s.freezeSparing(ctx, toMove, nil)
+}
+
+func (s *Sandbox) freezeSparing(ctx context.Context, toMove bool, spares func(pid int) bool) (*Frozen, error) {
 	if err := s.enterToFreeze(ctx); err != nil {
 		return nil, err
 	}
-	f := &Frozen{stopper: newStopper(s)}
+	f := &Frozen{stopper: newStopper(s), spares: spares}
 	f.toMove = toMove
 	if err := f.tracer.Do(func() error { return f.stopAll(ctx) }); err != nil {
 		f.Thaw()
@@ -107,6 +113,7 @@ func (f *Frozen) stopAll(ctx context.Context) error {
 // walk stops parents before their children, since the parent of a vfork cannot stop until its child has gone on.
 func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 	found := []*frozenProcess{}
+	var spared []int // threads
 	visit := func(parent *frozenProcess, tid int) error {
 		children, err := childrenOf(tid)
 		if err != nil && parent != nil {
@@ -115,7 +122,11 @@ func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 		for _, pid := range children {
 			one, cancel := context.WithTimeout(ctx, freezeTimeout)
 			threads, err := f.stopProcess(one, pid)
-			if cancel(); err != nil {
+			if cancel(); err != nil && f.spares != nil && f.spares(pid) {
+				tids, _ := tracee.ListNumbers(pid, "task") // it may have gone
+				spared = append(spared, tids...)
+				continue
+			} else if err != nil {
 				return err
 			}
 			if parent != nil || threads != nil { // init reaps its own
@@ -130,12 +141,21 @@ func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 	if err := visit(nil, f.sandbox.init); err != nil {
 		return nil, err
 	}
-	for i := 0; i < len(found); i++ {
+	for i := 0; i < len(found) || len(spared) > 0; {
+		if i == len(found) {
+			tid := spared[0]
+			spared = spared[1:]
+			if err := visit(new(frozenProcess), tid); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		for _, t := range found[i].threads {
 			if err := visit(found[i], t.TID); err != nil {
 				return nil, err
 			}
 		}
+		i++
 	}
 	return found, nil
 }

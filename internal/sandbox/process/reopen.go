@@ -32,15 +32,36 @@ type renewal struct {
 // A replaced is a description of the sandbox's and its successor, both by descriptors of ours.
 type replaced struct{ old, fresh int }
 
-// maxReplaced keeps a sandbox from using up our descriptors.
+// maxReplaced descriptions are replaced at a time, which keeps a sandbox from using up our descriptors.
 const maxReplaced = 256
 
 // reopen replaces the read-only descriptions of a file, and the shared mappings of them. Offsets, flags, locks and
 // sharing are kept. A process whose mappings cannot be replaced is killed, since it would read wrong bytes.
 func (f *Frozen) reopen(ino uint64) error {
-	var known []replaced
+	var errs []error
+	round := &renewals{ino: ino, done: map[heldAt]bool{}, first: true}
+	for more := true; more; round.first = false {
+		errs = append(errs, f.reopenSome(round))
+		more, round.more = round.more, false
+	}
+	return errors.Join(errs...)
+}
+
+// renewals are those of one file.
+type renewals struct {
+	ino   uint64
+	known []replaced // in this round
+	done  map[heldAt]bool
+	// The first round replaces the mappings too. more says that a round has had to leave some descriptors.
+	first, more bool
+}
+
+type heldAt struct{ pid, number int }
+
+func (f *Frozen) reopenSome(round *renewals) error {
+	round.known = nil
 	defer func() {
-		for _, r := range known {
+		for _, r := range round.known {
 			_, _ = unix.Close(r.old), unix.Close(r.fresh)
 		}
 	}()
@@ -51,8 +72,11 @@ func (f *Frozen) reopen(ino uint64) error {
 		if len(p.threads) == 0 {
 			continue
 		}
-		r := &reader{frozenProcess: p, mappings: sharedReadOnly(p.pid, ".", ino)}
-		if err := r.readDescriptors(ino, &known); err != nil {
+		r := &reader{frozenProcess: p}
+		if round.first {
+			r.mappings = sharedReadOnly(p.pid, ".", round.ino)
+		}
+		if err := r.readDescriptors(round); err != nil {
 			errs = append(errs, r.giveUp(err))
 		} else if len(r.descriptors)+len(r.mappings) > 0 {
 			readers = append(readers, r)
@@ -72,8 +96,8 @@ func (r *reader) giveUp(err error) error {
 	return err
 }
 
-func (r *reader) readDescriptors(ino uint64, known *[]replaced) error {
-	for _, number := range descriptorsOf(tracee.Path(r.pid, ""), ino) {
+func (r *reader) readDescriptors(round *renewals) error {
+	for _, number := range descriptorsOf(tracee.Path(r.pid, ""), round.ino) {
 		info, err := tracee.ReadFields(r.pid, "fdinfo/"+strconv.Itoa(number))
 		if err != nil {
 			return err
@@ -84,17 +108,23 @@ func (r *reader) readDescriptors(ino uint64, known *[]replaced) error {
 		}
 		r.locks = append(r.locks, locks...)
 		flags := info.Uint("flags", 8)
-		if flags&(unix.O_ACCMODE|unix.O_PATH) != unix.O_RDONLY {
+		if flags&(unix.O_ACCMODE|unix.O_PATH) != unix.O_RDONLY || round.done[heldAt{r.pid, number}] {
 			continue
 		}
-		fresh, err := successor(r.pid, number, known)
-		if err != nil {
+		fresh, err := successor(r.pid, number, &round.known)
+		if errors.Is(err, errRoundIsFull) {
+			round.more = true
+			continue
+		}
+		if round.done[heldAt{r.pid, number}] = true; err != nil {
 			return err
 		}
 		r.descriptors = append(r.descriptors, renewal{number, fresh, flags & unix.O_CLOEXEC})
 	}
 	return nil
 }
+
+var errRoundIsFull = errors.New("no more descriptions can be replaced in this round")
 
 // successor returns our descriptor of what replaces a process's description, making it if it is not yet known.
 func successor(pid, number int, known *[]replaced) (int, error) {
@@ -109,7 +139,7 @@ func successor(pid, number int, known *[]replaced) (int, error) {
 		}
 	}
 	if len(*known) == maxReplaced {
-		return -1, errors.Join(fmt.Errorf("the file has been opened more than %d times", maxReplaced), unix.Close(old))
+		return -1, errors.Join(errRoundIsFull, unix.Close(old))
 	}
 	fresh, err := tracee.Open(os.Getpid(), "fd/"+strconv.Itoa(old), unix.O_RDONLY|unix.O_NONBLOCK)
 	if err != nil {
@@ -135,7 +165,20 @@ func (r *reader) renew() (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, scratch.Remove(t)) }()
+	// It may have all the descriptors that its soft limit allows.
 	b := new(tracee.Batch)
+	limit := b.Out(16)
+	b.Call(unix.SYS_PRLIMIT64, 0, unix.RLIMIT_NOFILE, nil, limit)
+	if err := scratch.Run(t, b); err != nil {
+		return err
+	}
+	setLimit := func(soft uint64) *tracee.Batch {
+		b := new(tracee.Batch)
+		b.Call(unix.SYS_PRLIMIT64, 0, unix.RLIMIT_NOFILE, b.Words(soft, limit.Word(1)), nil)
+		return b
+	}
+	defer func() { err = errors.Join(err, scratch.Run(t, setLimit(limit.Word(0)))) }()
+	b = setLimit(limit.Word(1))
 	pair := b.Out(8)
 	b.Call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK, 0, pair)
 	if err := scratch.Run(t, b); err != nil {

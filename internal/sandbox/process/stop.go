@@ -86,15 +86,18 @@ func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) 
 // its other threads have been reaped, which a debugger need never do.
 func (st *stopper) refuseTraced(tids []int) error {
 	for _, tid := range tids {
-		if len(tids) == 1 || st.threads[tid] != nil {
-			continue
-		}
-		status, _ := tracee.ReadFields(tid, "status") // empty if it has gone
-		if tracer := int(status.Uint("TracerPid", 10)); tracer != 0 && unix.Tgkill(unix.Getpid(), tracer, 0) != nil && unix.Kill(tracer, 0) == nil {
+		if len(tids) > 1 && st.threads[tid] == nil && isTracedByAnother(tid) {
+			status, _ := tracee.ReadFields(tid, "status") // empty if it has gone
 			return transient(status, "it is being traced with ptrace")
 		}
 	}
 	return nil
+}
+
+func isTracedByAnother(tid int) bool {
+	status, _ := tracee.ReadFields(tid, "status") // empty if it has gone
+	tracer := int(status.Uint("TracerPid", 10))
+	return tracer != 0 && unix.Tgkill(unix.Getpid(), tracer, 0) != nil && unix.Kill(tracer, 0) == nil
 }
 
 func (st *stopper) interrupt(tid int) (*thread, error) {

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import resource
 import signal
 import struct
 import subprocess
@@ -64,6 +65,65 @@ def mappings():
     os.write(fd, b"new")
     os.close(fd)
     same((fd, read(), sorted(os.listdir("/proc/self/fd"))), (3, "new", before))
+
+
+def bare():
+    """Overlayfs copies no data for these writes, and has copied the attributes before."""
+    truncating = struct.pack("3Q", os.O_WRONLY | os.O_TRUNC, 0, 0)
+    for name, early, change, cut in [
+        ("a", True, "chmod 600 a", lambda: sh(": >a")),
+        ("b", False, "touch b", lambda: libc.creat(b"b", 0o600)),
+        ("c", False, "mv c moved; mv moved c", lambda: libc.syscall(437, -100, b"c", truncating, ctypes.c_long(24))),
+        ("z", False, "chown 1 link", lambda: sh(": >link")),
+        ("empty", True, "chmod 600 empty", lambda: os.truncate("empty", 1)),
+    ]:
+        read = early and view(name)
+        sh(change)
+        read = read or view(name)
+        cut()
+        sh(f"echo new 1<>{name}")
+        same((name, read()), (name, "new"))
+
+    os.utime("d", (1, 2))
+    os.close(os.open("d", os.O_WRONLY))
+    same((os.stat("d").st_mtime, open("d").read()), (2, "old\n" * (1 << 19)))
+
+
+def numerous():
+    """A reader has more descriptions than are replaced at a time, shares them with a child, and may open no more."""
+    read, readers = view("u"), [os.open("u", os.O_RDONLY) for _ in range(600)]
+    for fd in readers:
+        os.lseek(fd, fd, os.SEEK_SET)
+    fcntl.flock(readers[-1], fcntl.LOCK_EX)
+    wait, go = os.pipe()
+    if (child := os.fork()) == 0:
+        os.read(wait, 1)
+        sh("echo new 1<>u; ! flock -n u true")
+        for fd in readers:
+            os.read(fd, 1)
+        os._exit(0)
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (go + 1, limits[1]))
+    os.write(go, b".")
+    same((os.waitpid(child, 0)[1], read()), (0, "new"))
+    same(resource.getrlimit(resource.RLIMIT_NOFILE), (go + 1, limits[1]))
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    for fd in readers:
+        same((os.lseek(fd, 0, os.SEEK_CUR), mmap.mmap(fd, 3, prot=mmap.PROT_READ)[:]), (fd + 1, b"new"))
+
+
+def bystander():
+    """A debugger has a process that does not use the file, but whose child does."""
+    reader = "import mmap; v = mmap.mmap(0, 3, prot=1); print(flush=True); open('fifo').read(); print(v[:])"
+    os.mkfifo("fifo")
+    shell = subprocess.Popen(["sh", "-c", 'python3 -c "$0" <v; true', reader], stdout=subprocess.PIPE)
+    shell.stdout.readline()
+    seize = 0x4206
+    same(libc.ptrace(seize, shell.pid, None, None), 0)
+    os.write(os.open("v", os.O_WRONLY), b"new")
+    open("fifo", "w").close()
+    same(shell.stdout.readline(), b"b'new'\n")
+    shell.kill()
 
 
 def descriptors():

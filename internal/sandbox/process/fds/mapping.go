@@ -114,19 +114,28 @@ const cheapCopy = 1 << 20
 
 // copyUpWritten marks the files that are open both for reading and for writing, and the sparse ones that are open for writing.
 func (c *Capture) copyUpWritten() error {
-	written := map[string]bool{}
+	written, linked := map[string]bool{}, map[inode]bool{}
 	for _, file := range c.state.Files {
 		if name := string(file.GetPath().GetName()); file.Flags&unix.O_ACCMODE != unix.O_RDONLY && isOnDisk(name) {
-			if st, err := c.statInside(name); err == nil && !written[name] {
+			if st, err := c.statInside(name); err == nil && st.Nlink > 1 {
+				linked[inode{st.Dev, st.Ino}] = true
+			} else if err == nil && !written[name] {
 				file.GetPath().Sparse = st.Nlink == 1 && snapshot.IsMostlyHoles(st.Size, st.Blocks*512)
 			}
 			written[name] = true
 		}
 	}
+	isWritten := func(name string) bool {
+		if written[name] || len(linked) == 0 || !isOnDisk(name) {
+			return written[name]
+		}
+		st, err := c.statInside(name)
+		return err == nil && linked[inode{st.Dev, st.Ino}]
+	}
 	for _, file := range c.state.Files {
 		// Access mode 3 needs the right to write, and yet copies nothing up.
 		mode := file.Flags & unix.O_ACCMODE
-		if path := file.GetPath(); (mode == unix.O_RDONLY || mode == unix.O_ACCMODE) && written[string(path.GetName())] {
+		if path := file.GetPath(); (mode == unix.O_RDONLY || mode == unix.O_ACCMODE) && isWritten(string(path.GetName())) {
 			path.CopyUp = true
 		}
 	}

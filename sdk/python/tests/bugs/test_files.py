@@ -9,7 +9,6 @@ known = pytest.mark.known
 OLD = 'with open("/data", "w") as f: f.write("old")\n'
 
 
-@pytest.mark.bug("KN-16", "after a fork: old")
 def test_a_mapping_shows_a_file_that_is_rewritten_after_a_chmod(yard):
     program = """midway()
 with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
@@ -18,7 +17,6 @@ print(view[:].decode())"""
     same_after_a_fork(yard, OLD + program, "new")
 
 
-@pytest.mark.bug("DSK-10", "after a fork: old")
 def test_a_mapping_shows_a_write_through_another_name(yard):
     program = """os.link("/data", "/link")
 reader, writer = os.open("/link", os.O_RDONLY), os.open("/data", os.O_RDWR)
@@ -28,7 +26,6 @@ print(mmap.mmap(reader, 0, prot=mmap.PROT_READ)[:].decode())"""
     same_after_a_fork(yard, OLD + program, "new")
 
 
-@pytest.mark.bug("DSK-10", r"after a fork: .*\[exit 135\]")
 def test_a_mapping_shows_an_empty_file_that_is_renamed_and_written(yard):
     program = """open("/a", "w").close(); reader = os.open("/a", os.O_RDONLY)
 midway()
@@ -38,7 +35,27 @@ print(mmap.mmap(reader, 0, prot=mmap.PROT_READ)[:].decode())"""
     same_after_a_fork(yard, program, "new")
 
 
-@pytest.mark.bug("KN-17", r"after a fork: \[exit 137\]")
+@pytest.mark.bug("KN-16", "after a fork: old")
+@pytest.mark.parametrize(
+    "steps",
+    [
+        """ends = socket.socketpair(); socket.send_fds(ends[0], [b"."], [fd]); os.close(fd)
+subprocess.run("printf new 1<>/data", shell=True)
+(fd,) = socket.recv_fds(ends[1], 1, 1)[1]""",
+        """subprocess.run("chmod 600 /data; chmod -R 700 /many; printf new >/data", shell=True)""",
+    ],
+    ids=["a descriptor in flight", "thousands of other changes in between"],
+)
+@known
+def test_a_mapping_shows_a_write_in_rarer_cases(yard, steps):
+    program = f"""os.system("mkdir /many; cd /many; seq 5000 | xargs touch")
+midway()
+fd = os.open("/data", os.O_RDONLY)
+{steps}
+print(mmap.mmap(fd, 0, prot=mmap.PROT_READ)[:].decode())"""
+    same_after_a_fork(yard, OLD + program, "new")
+
+
 def test_a_reader_with_many_descriptors_survives_a_first_write(yard):
     program = """midway()
 readers = [open("/data") for _ in range(300)]
@@ -48,14 +65,36 @@ print(view[:].decode())"""
     same_after_a_fork(yard, OLD + program, "new")
 
 
-@known
-@pytest.mark.bug("KN-17", "after a fork: ETXTBSY")
 def test_a_mapped_file_can_be_written_under_a_debugger(yard):
     program = """midway()
 with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
 traced_child()
 print(error_of(lambda: open("/data", "r+") and "opened"))"""
     same_after_a_fork(yard, OLD + program, "opened")
+
+
+@known
+@pytest.mark.bug("KN-17", "after a fork: ETXTBSY")
+def test_a_file_can_be_written_while_a_debugger_has_its_reader(yard):
+    program = """midway()
+with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
+if (child := os.fork()) == 0: os.closerange(0, 3); signal.pause()
+libc.ptrace(0x4206, child, 0, 0)  # PTRACE_SEIZE
+print(error_of(lambda: open("/data", "r+") and "opened"))"""
+    same_after_a_fork(yard, OLD + program, "opened")
+
+
+@known
+@pytest.mark.bug("KN-6", "after a fork: EINTR", sometimes=True)
+def test_a_signal_fails_no_first_write_of_a_traced_thread(yard):
+    program = """with open("/large", "wb") as f: f.write(os.urandom(200 << 20))
+midway()
+if (child := os.fork()) == 0:
+    libc.ptrace(0, 0, 0, 0); signal.signal(signal.SIGALRM, lambda *_: None); signal.setitimer(0, 0.01)
+    os._exit(libc.open(b"/large", os.O_WRONLY) < 0)
+while os.WIFSTOPPED(status := os.waitpid(child, 0)[1]): libc.ptrace(7, child, 0, os.WSTOPSIG(status))
+print("EINTR" if status else "opened")"""
+    same_after_a_fork(yard, program, "opened")
 
 
 @pytest.mark.bug("KN-18", "after a fork: no such queue")
@@ -129,7 +168,7 @@ print(note, oct(os.stat("/dev/.shm").st_mode & 0o7777))"""
     same_after_a_fork(yard, program, "kept 0o700")
 
 
-@pytest.mark.bug("DSK-12", "after a fork: ctime False, mtime False, copied EXDEV, attributes \\['user.a'\\]")
+@pytest.mark.bug("DSK-12", "after a fork: ctime False, mtime True, copied EXDEV, attributes \\['user.a'\\]")
 def test_times_attributes_and_copy_file_range_are_as_in_the_parent(yard):
     program = """os.utime("/data", (1, 1))
 log = open("/log", "w")

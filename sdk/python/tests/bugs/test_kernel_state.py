@@ -353,7 +353,6 @@ return os.nice(0)
     same(yard, body, "5", rare=True)
 
 
-@pytest.mark.bug("KN-6", "after a fork: False$")
 def test_a_signal_fails_no_thread_that_waits_for_anothers_first_write(yard):
     body = """
 with open("large", "wb") as f:

@@ -1,0 +1,136 @@
+package lazyfs
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// Two kinds of thread make a first write and neither seek nor list: one that copies no data to a file whose attributes
+// are up already, and one that waits for another's copy. But every copy-up begins by asking for the original's
+// attributes. So the kernel may not cache those of a file that is watched, and GetAttr hears of such threads.
+//
+// Every stat of a watched file, in any sandbox, is then a request. Hence the bounds.
+const (
+	// mostWatched is how many files whose attributes alone have been copied up are watched: the latest.
+	mostWatched = 4096
+	// A file whose data is being copied is watched for leastCopyTime, and for as long as slowestCopy would take.
+	leastCopyTime = time.Second
+	slowestCopy   = 16 << 20 // bytes a second
+)
+
+// A watch is a node's reasons to be watched.
+type watch struct {
+	bare        bool // its attributes alone have been copied up
+	copiedUntil time.Time
+}
+
+func (fs *filesystem) watchOf(id uint64) (w watch) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.watched[id]
+}
+
+// attrValid is for how many seconds the kernel may cache the attributes.
+func (w watch) attrValid() uint64 {
+	if w.bare || !w.copiedUntil.IsZero() && time.Now().Before(w.copiedUntil) {
+		return 0
+	}
+	return forever
+}
+
+// noteBareCopy is called as a thread in that call copies a file's attributes up.
+func (fs *filesystem) noteBareCopy(req *fuse.InHeader, c call) fuse.Status {
+	// The client sets a file's times only so that its data can be copied next: see Fill.
+	if slices.Contains(copyingCalls, c.nr) || c.nr == unix.SYS_UTIMENSAT && fs.isClient(req.Pid) {
+		return fuse.OK
+	}
+	return fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
+		if e.Mode&unix.S_IFMT == unix.S_IFREG {
+			fs.watchBare(req.NodeId)
+		}
+		return nil
+	})
+}
+
+func (fs *filesystem) watchBare(id uint64) {
+	fs.changeWatch(id, func(w *watch) {
+		if w.bare {
+			fs.bare = slices.DeleteFunc(fs.bare, func(other uint64) bool { return other == id })
+		}
+		if w.bare, fs.bare = true, append(fs.bare, id); len(fs.bare) > mostWatched {
+			delete(fs.watched, fs.bare[0])
+			fs.bare = fs.bare[1:]
+		}
+	})
+}
+
+// watchCopy is called as a copy of that many bytes begins.
+func (fs *filesystem) watchCopy(id uint64, bytes int64) {
+	takes := leastCopyTime + time.Duration(bytes/slowestCopy)*time.Second
+	fs.changeWatch(id, func(w *watch) { w.copiedUntil = time.Now().Add(takes) })
+	time.AfterFunc(takes, func() {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		if fs.watched[id].attrValid() > 0 {
+			delete(fs.watched, id)
+		}
+	})
+}
+
+func (fs *filesystem) changeWatch(id uint64, changeLocked func(*watch)) {
+	fs.mu.Lock()
+	w := fs.watched[id]
+	changeLocked(&w)
+	fs.watched[id] = w
+	fs.mu.Unlock()
+	// With no offset this takes no lock of the inode, and has the kernel ignore answers that are on their way.
+	fs.kernel.InodeNotify(id, -1, 0)
+}
+
+// announceOpen announces a request for the attributes of a watched file, if that is part of a first write.
+func (fs *filesystem) announceOpen(req *fuse.InHeader) fuse.Status {
+	c := callOf(req.Pid)
+	if !c.copiesContents() {
+		return fuse.OK
+	}
+	flags := c.openFlags(int(req.Pid))
+	if mode := flags & unix.O_ACCMODE; mode != unix.O_WRONLY && mode != unix.O_RDWR && flags&unix.O_TRUNC == 0 {
+		return fuse.OK
+	}
+	up := CopyUp{Early: true}
+	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
+		up.Sparse = flags&unix.O_TRUNC == 0 && isWorthFilling(e)
+		return nil
+	})
+	if !status.Ok() {
+		return status
+	}
+	return fs.announceCopyUp(req, up)
+}
+
+// openFlags returns the flags with which one of copyingCalls opens its file.
+func (c call) openFlags(thread int) uint64 {
+	switch c.nr {
+	case unix.SYS_OPEN:
+		return c.args[1]
+	case unix.SYS_OPENAT:
+		return c.args[2]
+	case unix.SYS_CREAT:
+		return unix.O_WRONLY | unix.O_TRUNC
+	case unix.SYS_OPENAT2:
+		var flags [8]byte // the first field of open_how
+		ours := unix.Iovec{Base: &flags[0], Len: 8}
+		if _, err := unix.ProcessVMReadv(thread, []unix.Iovec{ours}, []unix.RemoteIovec{{Base: uintptr(c.args[2]), Len: 8}}, 0); err != nil {
+			return unix.O_RDONLY
+		}
+		return binary.NativeEndian.Uint64(flags[:])
+	}
+	return unix.O_WRONLY
+}
