@@ -92,7 +92,7 @@ func (t *commands) describe(ctx context.Context, p purpose) (saved *CommandTable
 	}
 	saved = &CommandTable{
 		Owner: t.sandbox.id, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
-		Log: t.log.encoded, LogDropped: t.log.dropped,
+		Log: t.log.encoded, LogDropped: t.log.dropped, Marks: slices.Clone(t.marks),
 	}
 	var unfollowed []savedPart
 	now, staleRoom := t.now(), uint64(keptStaleOutput)
@@ -180,7 +180,7 @@ func (t *commands) connect(j *jail.Jail, streams map[uint64]*os.File) (err error
 		}
 	}
 	t.mu.Lock()
-	t.jail = j
+	t.jail, t.forks = j, t.sandbox.rt.countForks(j)
 	for _, c := range t.list {
 		c.oomKills = 0
 		if c.input = streams[c.Stdin.Stream]; c.input == nil {
