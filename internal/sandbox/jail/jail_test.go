@@ -115,7 +115,9 @@ func TestPolicy(t *testing.T) {
 		{unix.EPERM, []int{unix.SYS_SETSOCKOPT, 0, unix.SOL_SOCKET, unix.SO_MARK}},
 		{unix.ENOPROTOOPT, []int{unix.SYS_SETSOCKOPT, 0, unix.SOL_SOCKET, unix.SO_ZEROCOPY}},
 		{unix.EINVAL, []int{unix.SYS_PRCTL, unix.PR_SET_SECCOMP, 1}},
-		{unix.EINVAL, []int{unix.SYS_FCNTL, -1, unix.F_NOTIFY}},
+		{unix.EINVAL, []int{unix.SYS_FCNTL, -1, unix.F_NOTIFY, 4}},          // DN_CREATE
+		{unix.EINVAL, []int{unix.SYS_FCNTL, -1, unix.F_NOTIFY, 0x80000004}}, // with DN_MULTISHOT
+		{unix.EBADF, []int{unix.SYS_FCNTL, -1, unix.F_NOTIFY, 0x80000000}},  // that alone reaches the kernel
 		{unix.EAFNOSUPPORT, []int{unix.SYS_SOCKET, unix.AF_VSOCK, unix.SOCK_STREAM}},
 		{unix.EAFNOSUPPORT, []int{unix.SYS_SOCKET, unix.AF_ALG, unix.SOCK_SEQPACKET}},
 		{unix.EPROTONOSUPPORT, []int{unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_STREAM, unix.IPPROTO_MPTCP}},

@@ -41,6 +41,7 @@ func policy(key uint64, supervised bool) filter {
 		archRequestAMX   = 0x1023
 		archShadowStack  = 0x5001
 		fileExtents      = 0xc020660b // FS_IOC_FIEMAP
+		notifyAgain      = 0x80000000 // DN_MULTISHOT
 	)
 	sockets := choose(arg(0), fail(unix.EAFNOSUPPORT),
 		is(allow, unix.AF_UNIX),
@@ -62,7 +63,8 @@ func policy(key uint64, supervised bool) filter {
 			is(fail(unix.EPERM), unix.TIOCSTI, unix.TIOCSETD, unix.TIOCLINUX),
 			// Where a file's blocks lie could tell of a disk's earlier users. Inherited files give the same error.
 			is(fail(unix.EOPNOTSUPP), fileExtents)), unix.SYS_IOCTL),
-		is(choose(arg(1), allow, is(fail(unix.EINVAL), unix.F_NOTIFY)), unix.SYS_FCNTL),
+		// No capture can read back what F_NOTIFY watches. A call that names no event only ends a watch.
+		is(choose(arg(1), allow, is(choose(arg(2), fail(unix.EINVAL), is(allow, 0, notifyAgain)), unix.F_NOTIFY)), unix.SYS_FCNTL),
 		is(choose(arg(0), allow, has(fail(unix.EPERM), namespaces)), unix.SYS_CLONE),
 		is(choose(arg(0), allow, has(initOnly(unix.EPERM), namespaces|unix.CLONE_NEWTIME)), unix.SYS_UNSHARE),
 		// Root has init's uid, which is all that the kernel asks of whoever lowers its limits.
