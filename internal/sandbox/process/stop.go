@@ -181,6 +181,9 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 		if st.stoppingAll && round%patience == patience-1 && st.sandbox.frozen() {
 			st.interruptAll(ctx)
 		}
+		if st.stoppingAll && round%patience == patience/2 {
+			st.interruptSplicers()
+		}
 		if err := tracee.Backoff(ctx, round); err != nil || round == patience {
 			status, _ := tracee.ReadFields(slow.TID, "status")
 			switch wchan, _ := tracee.ReadFile(slow.TID, "wchan"); {
@@ -192,6 +195,24 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 				return uncapturable(status, "it did not stop in time, as the child of its vfork is blocked")
 			case err != nil: // for storage, memory or a processor: the host's trouble, which passes
 				return fmt.Errorf("%s did not stop in time, waiting in %s: %w", status.Get("Name"), wchan, err)
+			}
+		}
+	}
+}
+
+// interruptSplicers interrupts, out of their turn, the threads that may be waiting with a pipe's lock held. Whoever
+// reads, writes or closes that pipe cannot stop before they do.
+func (st *stopper) interruptSplicers() {
+	pids, _ := childrenOf(st.sandbox.init)
+	for i := 0; i < len(pids); i++ {
+		tids, _ := tracee.ListNumbers(pids[i], "task")
+		for _, tid := range tids {
+			children, _ := childrenOf(tid)
+			if pids = append(pids, children...); st.threads[tid] != nil {
+				continue
+			}
+			if nr := observe(tid).call.nr; (nr == unix.SYS_SPLICE || nr == unix.SYS_SENDFILE) && st.refuseTraced(tids) == nil {
+				_, _ = st.interrupt(tid) // its turn will say why not
 			}
 		}
 	}
