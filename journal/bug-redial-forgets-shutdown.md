@@ -7,6 +7,10 @@ After a snapshot the parent's `recv` waited, where it had given the end. The chi
 
 **Cause.** A capture takes such a connection from the queue, and then dials it again from the client's socket. `redial` in `fds/tcp_pending.go` repeats only `SHUT_WR`.
 
-**Fix.** Open.
+**Fix.** The capture shuts the client down for reading again, as a restore did already.
 
-**Test.** Expected to fail, in [test_twins.py](../sdk/python/tests/bugs/test_twins.py): `test_a_snapshot_leaves_a_waiting_connection_shut_down`.
+**Test.** `keeps_the_shutdown_of_a_connection_that_waits` in `fds/testdata/waiting.py`, which failed without the fix, and `test_a_snapshot_leaves_a_waiting_connection_shut_down`.
+
+**Cost.** None.
+
+**Attempts to break it.** Nobody has tried yet.

@@ -7,6 +7,13 @@ Every snapshot and pause was then refused, with "a Unix socket with an error to 
 
 **Cause.** Peeking at the queue would clear the error (`captureUnixQueue` in `fds/unix.go`). The second refusal is deliberate too. No document listed either.
 
-**Fix.** Open.
+**Fix.** Messages behind an error are left for the last step of a capture, as the data of a connection that waits to be accepted is. That takes the error, and a restore raises it
+again. So a snapshot parks the sandbox and wakes it. The locks of a file in flight are saved with its description, and init takes them again.
+Still refused by name, as rare: a datagram socket whose peer lives and has connected elsewhere, descriptors among the messages behind an error, a lease on a file in flight,
+and a snapshot, but not a pause, of such a socket beside outside connections.
 
-**Test.** Expected to fail, in [test_twins.py](../sdk/python/tests/bugs/test_twins.py): `test_a_socket_whose_peer_left_a_request_unread_is_saved` and `test_a_locked_file_in_flight_is_saved`.
+**Test.** `keeps_messages_behind_an_error` and `keeps_locks_in_flight` in `fds/testdata/waiting.py`. Both were refused without the fix.
+
+**Cost.** Such a snapshot waits 250 ms, and then costs a park and a wake. `File` has a new field.
+
+**Attempts to break it.** Nobody has tried yet.

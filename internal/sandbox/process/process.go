@@ -69,6 +69,9 @@ type UncapturableError struct {
 }
 
 func (e *UncapturableError) Error() string {
+	if e.PID == 0 { // no one process has it
+		return "the sandbox cannot be captured: " + e.What
+	}
 	return fmt.Sprintf("process %d (%s) cannot be captured: %s", e.PID, e.Command, e.What)
 }
 

@@ -46,6 +46,7 @@ type Capture struct {
 	inotifies  []*inotify
 	idleTimers []*description  // for recountTimers
 	unaccepted []*unixSocket   // listeners, for Consume
+	aborted    []*unixSocket   // with messages behind an error, for Consume
 	locked     map[inode]int   // how many locks belong to descriptions that have a descriptor
 	leased     map[inode]bool  // for writing
 	programs   map[inode]int32 // on the disk, each with a process that runs it

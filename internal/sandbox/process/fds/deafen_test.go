@@ -1,19 +1,15 @@
 package fds
 
 import (
+	"bytes"
 	"net"
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // Whatever reaches a socket while its send queue is read stalls the stream. That moment is too short to aim at.
 func TestASocketWithAFilterHearsNothingDuringAPeek(t *testing.T) {
-	if knownbug.Shows(t, "KN-28", `a segment has reached the socket that has a filter`) {
-		return
-	}
 	if hearsWhileDeafened(t, false) {
 		t.Fatal("a segment has reached a plain socket")
 	}
@@ -45,7 +41,16 @@ func hearsWhileDeafened(t *testing.T, filtered bool) bool {
 	}
 	must(unix.Send(fd, make([]byte, 64<<20), unix.MSG_DONTWAIT)) // more than the peer takes
 
-	defer deafen(fd)()
+	before, err := captureFilter(fd)
+	must(err)
+	undo, err := deafen(fd)
+	must(err)
+	defer func() {
+		must(undo(fd))
+		if after, err := captureFilter(fd); err != nil || len(after) != len(before) || filtered && !bytes.Equal(after[0].Value, before[0].Value) {
+			t.Errorf("the filter was %v, and is %v, %v", before, after, err)
+		}
+	}()
 	_, err = peer.Write([]byte("x"))
 	must(err)
 	for {

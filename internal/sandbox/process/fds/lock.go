@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -53,6 +54,31 @@ func (c *Capture) captureLocks(table *Table, hostPID, number int, info tracee.Fi
 		table.Locks = append(table.Locks, lock)
 	}
 	return nil
+}
+
+// captureLocksInFlight records the locks of a description that no process has a descriptor for.
+func (c *Capture) captureLocksInFlight(d *description, info tracee.Fields) error {
+	var table Table
+	if err := c.captureLocks(&table, d.pid, d.fd, info, true); err != nil {
+		return err
+	}
+	for _, lock := range table.Locks {
+		if lock.Number = 0; lock.Kind == Lock_LEASE {
+			return notNow("a lease on a file in flight")
+		}
+	}
+	d.file.Locks = table.Locks
+	return nil
+}
+
+func (r *Restorer) lockInFlight() {
+	for slot, file := range r.files {
+		for _, lock := range file.Locks {
+			lock = proto.CloneOf(lock)
+			lock.Number = int32(slot)
+			TakeLocks(r.batch, []*Lock{lock})
+		}
+	}
 }
 
 // refuseLeased must come before a mapped or unlinked file is opened, by a link in /proc. That would break a write

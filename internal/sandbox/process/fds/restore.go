@@ -115,7 +115,7 @@ func (r *Restorer) Open(tasks func(pid int) Task) error {
 	r.tasks = tasks
 	for _, step := range []func(){
 		r.openProc, r.openPipes, r.openEvents, r.openPidfds, r.restoreIPC, r.openNetlink, r.openUDP,
-		r.openTCP, r.openUnix, r.setFlags, r.fillEpolls, r.settleTerminals,
+		r.openTCP, r.openUnix, r.setFlags, r.lockInFlight, r.fillEpolls, r.settleTerminals,
 	} {
 		step()
 	}

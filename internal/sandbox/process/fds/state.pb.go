@@ -73,6 +73,56 @@ func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{3, 0}
 }
 
+// Output has been stopped: by ^S, or by tcflow, which ^Q does not undo.
+type Terminal_Flow int32
+
+const (
+	Terminal_RUNNING   Terminal_Flow = 0
+	Terminal_STOPPED   Terminal_Flow = 1
+	Terminal_SUSPENDED Terminal_Flow = 2
+)
+
+// Enum value maps for Terminal_Flow.
+var (
+	Terminal_Flow_name = map[int32]string{
+		0: "RUNNING",
+		1: "STOPPED",
+		2: "SUSPENDED",
+	}
+	Terminal_Flow_value = map[string]int32{
+		"RUNNING":   0,
+		"STOPPED":   1,
+		"SUSPENDED": 2,
+	}
+)
+
+func (x Terminal_Flow) Enum() *Terminal_Flow {
+	p := new(Terminal_Flow)
+	*p = x
+	return p
+}
+
+func (x Terminal_Flow) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Terminal_Flow) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_sandbox_process_fds_state_proto_enumTypes[1].Descriptor()
+}
+
+func (Terminal_Flow) Type() protoreflect.EnumType {
+	return &file_internal_sandbox_process_fds_state_proto_enumTypes[1]
+}
+
+func (x Terminal_Flow) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Terminal_Flow.Descriptor instead.
+func (Terminal_Flow) EnumDescriptor() ([]byte, []int) {
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{12, 0}
+}
+
 type UnixSocket_Phase int32
 
 const (
@@ -109,11 +159,11 @@ func (x UnixSocket_Phase) String() string {
 }
 
 func (UnixSocket_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_sandbox_process_fds_state_proto_enumTypes[1].Descriptor()
+	return file_internal_sandbox_process_fds_state_proto_enumTypes[2].Descriptor()
 }
 
 func (UnixSocket_Phase) Type() protoreflect.EnumType {
-	return &file_internal_sandbox_process_fds_state_proto_enumTypes[1]
+	return &file_internal_sandbox_process_fds_state_proto_enumTypes[2]
 }
 
 func (x UnixSocket_Phase) Number() protoreflect.EnumNumber {
@@ -170,11 +220,11 @@ func (x TCPSocket_Phase) String() string {
 }
 
 func (TCPSocket_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_sandbox_process_fds_state_proto_enumTypes[2].Descriptor()
+	return file_internal_sandbox_process_fds_state_proto_enumTypes[3].Descriptor()
 }
 
 func (TCPSocket_Phase) Type() protoreflect.EnumType {
-	return &file_internal_sandbox_process_fds_state_proto_enumTypes[2]
+	return &file_internal_sandbox_process_fds_state_proto_enumTypes[3]
 }
 
 func (x TCPSocket_Phase) Number() protoreflect.EnumNumber {
@@ -614,6 +664,8 @@ type File struct {
 	// For a socket: who made it. Only the sockets of one user can share a port.
 	Uid uint32 `protobuf:"varint,38,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gid uint32 `protobuf:"varint,39,opt,name=gid,proto3" json:"gid,omitempty"`
+	// Its own locks, if it is only in flight. Those of others are in a Table.
+	Locks []*Lock `protobuf:"bytes,90,rep,name=locks,proto3" json:"locks,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*File_Path
@@ -729,6 +781,13 @@ func (x *File) GetGid() uint32 {
 		return x.Gid
 	}
 	return 0
+}
+
+func (x *File) GetLocks() []*Lock {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
 }
 
 func (x *File) GetKind() isFile_Kind {
@@ -1511,12 +1570,15 @@ type Terminal struct {
 	Session     int32 `protobuf:"varint,8,opt,name=session,proto3" json:"session,omitempty"`
 	Foreground  int32 `protobuf:"varint,9,opt,name=foreground,proto3" json:"foreground,omitempty"`
 	// Typed and not yet read: whole lines in canonical mode, then the rest.
-	Lines         [][]byte    `protobuf:"bytes,10,rep,name=lines,proto3" json:"lines,omitempty"`
-	Input         []byte      `protobuf:"bytes,11,opt,name=input,proto3" json:"input,omitempty"`
-	Output        []byte      `protobuf:"bytes,12,opt,name=output,proto3" json:"output,omitempty"`
-	Attributes    *Attributes `protobuf:"bytes,13,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lines           [][]byte      `protobuf:"bytes,10,rep,name=lines,proto3" json:"lines,omitempty"`
+	Input           []byte        `protobuf:"bytes,11,opt,name=input,proto3" json:"input,omitempty"`
+	Output          []byte        `protobuf:"bytes,12,opt,name=output,proto3" json:"output,omitempty"`
+	Attributes      *Attributes   `protobuf:"bytes,13,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Flow            Terminal_Flow `protobuf:"varint,64,opt,name=flow,proto3,enum=forkyard.fds.Terminal_Flow" json:"flow,omitempty"`
+	Echo            []byte        `protobuf:"bytes,65,opt,name=echo,proto3" json:"echo,omitempty"` // of what has been typed since
+	MasterSuspended bool          `protobuf:"varint,66,opt,name=master_suspended,json=masterSuspended,proto3" json:"master_suspended,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Terminal) Reset() {
@@ -1638,6 +1700,27 @@ func (x *Terminal) GetAttributes() *Attributes {
 		return x.Attributes
 	}
 	return nil
+}
+
+func (x *Terminal) GetFlow() Terminal_Flow {
+	if x != nil {
+		return x.Flow
+	}
+	return Terminal_RUNNING
+}
+
+func (x *Terminal) GetEcho() []byte {
+	if x != nil {
+		return x.Echo
+	}
+	return nil
+}
+
+func (x *Terminal) GetMasterSuspended() bool {
+	if x != nil {
+		return x.MasterSuspended
+	}
+	return false
 }
 
 type TerminalEnd struct {
@@ -3313,7 +3396,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"_broken_by\"-\n" +
 	"\aHostEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04file\x18\x02 \x01(\rR\x04file\"\xc1\a\n" +
+	"\x04file\x18\x02 \x01(\rR\x04file\"\xeb\a\n" +
 	"\x04File\x12\x14\n" +
 	"\x05flags\x18\x01 \x01(\rR\x05flags\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x03R\bposition\x12\x16\n" +
@@ -3324,6 +3407,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x0funrunnable_mode\x18% \x01(\rH\x01R\x0eunrunnableMode\x88\x01\x01\x12\x10\n" +
 	"\x03uid\x18& \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18' \x01(\rR\x03gid\x12(\n" +
+	"\x05locks\x18Z \x03(\v2\x12.forkyard.fds.LockR\x05locks\x12(\n" +
 	"\x04path\x18\n" +
 	" \x01(\v2\x12.forkyard.fds.PathH\x00R\x04path\x12\x16\n" +
 	"\x05ghost\x18\v \x01(\rH\x00R\x05ghost\x12\x14\n" +
@@ -3390,7 +3474,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"attributes\x18\x05 \x01(\v2\x18.forkyard.fds.AttributesR\n" +
 	"attributes\x12\x17\n" +
 	"\ahung_up\x18\x06 \x01(\bR\x06hungUp\x12\x1a\n" +
-	"\bunlinked\x18\x11 \x01(\bR\bunlinked\"\x84\x03\n" +
+	"\bunlinked\x18\x11 \x01(\bR\bunlinked\"\xa5\x04\n" +
 	"\bTerminal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +
 	"\atermios\x18\x02 \x01(\fR\atermios\x12\x16\n" +
@@ -3410,7 +3494,14 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x06output\x18\f \x01(\fR\x06output\x128\n" +
 	"\n" +
 	"attributes\x18\r \x01(\v2\x18.forkyard.fds.AttributesR\n" +
-	"attributes\"Z\n" +
+	"attributes\x12/\n" +
+	"\x04flow\x18@ \x01(\x0e2\x1b.forkyard.fds.Terminal.FlowR\x04flow\x12\x12\n" +
+	"\x04echo\x18A \x01(\fR\x04echo\x12)\n" +
+	"\x10master_suspended\x18B \x01(\bR\x0fmasterSuspended\"/\n" +
+	"\x04Flow\x12\v\n" +
+	"\aRUNNING\x10\x00\x12\v\n" +
+	"\aSTOPPED\x10\x01\x12\r\n" +
+	"\tSUSPENDED\x10\x02\"Z\n" +
 	"\vTerminalEnd\x12\x1a\n" +
 	"\bterminal\x18\x01 \x01(\rR\bterminal\x12\x16\n" +
 	"\x06master\x18\x02 \x01(\bR\x06master\x12\x17\n" +
@@ -3581,102 +3672,105 @@ func file_internal_sandbox_process_fds_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_process_fds_state_proto_rawDescData
 }
 
-var file_internal_sandbox_process_fds_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_sandbox_process_fds_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_internal_sandbox_process_fds_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_sandbox_process_fds_state_proto_goTypes = []any{
 	(Lock_Kind)(0),                // 0: forkyard.fds.Lock.Kind
-	(UnixSocket_Phase)(0),         // 1: forkyard.fds.UnixSocket.Phase
-	(TCPSocket_Phase)(0),          // 2: forkyard.fds.TCPSocket.Phase
-	(*State)(nil),                 // 3: forkyard.fds.State
-	(*Table)(nil),                 // 4: forkyard.fds.Table
-	(*Descriptor)(nil),            // 5: forkyard.fds.Descriptor
-	(*Lock)(nil),                  // 6: forkyard.fds.Lock
-	(*HostEnd)(nil),               // 7: forkyard.fds.HostEnd
-	(*File)(nil),                  // 8: forkyard.fds.File
-	(*SignalOwner)(nil),           // 9: forkyard.fds.SignalOwner
-	(*Path)(nil),                  // 10: forkyard.fds.Path
-	(*Attributes)(nil),            // 11: forkyard.fds.Attributes
-	(*Ghost)(nil),                 // 12: forkyard.fds.Ghost
-	(*MemoryFile)(nil),            // 13: forkyard.fds.MemoryFile
-	(*Pipe)(nil),                  // 14: forkyard.fds.Pipe
-	(*Terminal)(nil),              // 15: forkyard.fds.Terminal
-	(*TerminalEnd)(nil),           // 16: forkyard.fds.TerminalEnd
-	(*Eventfd)(nil),               // 17: forkyard.fds.Eventfd
-	(*Epoll)(nil),                 // 18: forkyard.fds.Epoll
-	(*Timerfd)(nil),               // 19: forkyard.fds.Timerfd
-	(*Inotify)(nil),               // 20: forkyard.fds.Inotify
-	(*Option)(nil),                // 21: forkyard.fds.Option
-	(*Credentials)(nil),           // 22: forkyard.fds.Credentials
-	(*Packet)(nil),                // 23: forkyard.fds.Packet
-	(*UnixSocket)(nil),            // 24: forkyard.fds.UnixSocket
-	(*TCPSocket)(nil),             // 25: forkyard.fds.TCPSocket
-	(*UDPSocket)(nil),             // 26: forkyard.fds.UDPSocket
-	(*NetlinkSocket)(nil),         // 27: forkyard.fds.NetlinkSocket
-	(*IPCObject)(nil),             // 28: forkyard.fds.IPCObject
-	(*Segment)(nil),               // 29: forkyard.fds.Segment
-	(*Semaphores)(nil),            // 30: forkyard.fds.Semaphores
-	(*MessageQueue)(nil),          // 31: forkyard.fds.MessageQueue
-	(*Epoll_Watch)(nil),           // 32: forkyard.fds.Epoll.Watch
-	(*Inotify_Watch)(nil),         // 33: forkyard.fds.Inotify.Watch
-	(*Inotify_Event)(nil),         // 34: forkyard.fds.Inotify.Event
-	(*TCPSocket_Pending)(nil),     // 35: forkyard.fds.TCPSocket.Pending
-	(*Semaphores_Adjustment)(nil), // 36: forkyard.fds.Semaphores.Adjustment
+	(Terminal_Flow)(0),            // 1: forkyard.fds.Terminal.Flow
+	(UnixSocket_Phase)(0),         // 2: forkyard.fds.UnixSocket.Phase
+	(TCPSocket_Phase)(0),          // 3: forkyard.fds.TCPSocket.Phase
+	(*State)(nil),                 // 4: forkyard.fds.State
+	(*Table)(nil),                 // 5: forkyard.fds.Table
+	(*Descriptor)(nil),            // 6: forkyard.fds.Descriptor
+	(*Lock)(nil),                  // 7: forkyard.fds.Lock
+	(*HostEnd)(nil),               // 8: forkyard.fds.HostEnd
+	(*File)(nil),                  // 9: forkyard.fds.File
+	(*SignalOwner)(nil),           // 10: forkyard.fds.SignalOwner
+	(*Path)(nil),                  // 11: forkyard.fds.Path
+	(*Attributes)(nil),            // 12: forkyard.fds.Attributes
+	(*Ghost)(nil),                 // 13: forkyard.fds.Ghost
+	(*MemoryFile)(nil),            // 14: forkyard.fds.MemoryFile
+	(*Pipe)(nil),                  // 15: forkyard.fds.Pipe
+	(*Terminal)(nil),              // 16: forkyard.fds.Terminal
+	(*TerminalEnd)(nil),           // 17: forkyard.fds.TerminalEnd
+	(*Eventfd)(nil),               // 18: forkyard.fds.Eventfd
+	(*Epoll)(nil),                 // 19: forkyard.fds.Epoll
+	(*Timerfd)(nil),               // 20: forkyard.fds.Timerfd
+	(*Inotify)(nil),               // 21: forkyard.fds.Inotify
+	(*Option)(nil),                // 22: forkyard.fds.Option
+	(*Credentials)(nil),           // 23: forkyard.fds.Credentials
+	(*Packet)(nil),                // 24: forkyard.fds.Packet
+	(*UnixSocket)(nil),            // 25: forkyard.fds.UnixSocket
+	(*TCPSocket)(nil),             // 26: forkyard.fds.TCPSocket
+	(*UDPSocket)(nil),             // 27: forkyard.fds.UDPSocket
+	(*NetlinkSocket)(nil),         // 28: forkyard.fds.NetlinkSocket
+	(*IPCObject)(nil),             // 29: forkyard.fds.IPCObject
+	(*Segment)(nil),               // 30: forkyard.fds.Segment
+	(*Semaphores)(nil),            // 31: forkyard.fds.Semaphores
+	(*MessageQueue)(nil),          // 32: forkyard.fds.MessageQueue
+	(*Epoll_Watch)(nil),           // 33: forkyard.fds.Epoll.Watch
+	(*Inotify_Watch)(nil),         // 34: forkyard.fds.Inotify.Watch
+	(*Inotify_Event)(nil),         // 35: forkyard.fds.Inotify.Event
+	(*TCPSocket_Pending)(nil),     // 36: forkyard.fds.TCPSocket.Pending
+	(*Semaphores_Adjustment)(nil), // 37: forkyard.fds.Semaphores.Adjustment
 }
 var file_internal_sandbox_process_fds_state_proto_depIdxs = []int32{
-	8,  // 0: forkyard.fds.State.files:type_name -> forkyard.fds.File
-	4,  // 1: forkyard.fds.State.tables:type_name -> forkyard.fds.Table
-	7,  // 2: forkyard.fds.State.host_ends:type_name -> forkyard.fds.HostEnd
-	14, // 3: forkyard.fds.State.pipes:type_name -> forkyard.fds.Pipe
-	15, // 4: forkyard.fds.State.terminals:type_name -> forkyard.fds.Terminal
-	12, // 5: forkyard.fds.State.ghosts:type_name -> forkyard.fds.Ghost
-	29, // 6: forkyard.fds.State.segments:type_name -> forkyard.fds.Segment
-	30, // 7: forkyard.fds.State.semaphores:type_name -> forkyard.fds.Semaphores
-	31, // 8: forkyard.fds.State.message_queues:type_name -> forkyard.fds.MessageQueue
-	13, // 9: forkyard.fds.State.memory_files:type_name -> forkyard.fds.MemoryFile
-	5,  // 10: forkyard.fds.Table.descriptors:type_name -> forkyard.fds.Descriptor
-	6,  // 11: forkyard.fds.Table.locks:type_name -> forkyard.fds.Lock
+	9,  // 0: forkyard.fds.State.files:type_name -> forkyard.fds.File
+	5,  // 1: forkyard.fds.State.tables:type_name -> forkyard.fds.Table
+	8,  // 2: forkyard.fds.State.host_ends:type_name -> forkyard.fds.HostEnd
+	15, // 3: forkyard.fds.State.pipes:type_name -> forkyard.fds.Pipe
+	16, // 4: forkyard.fds.State.terminals:type_name -> forkyard.fds.Terminal
+	13, // 5: forkyard.fds.State.ghosts:type_name -> forkyard.fds.Ghost
+	30, // 6: forkyard.fds.State.segments:type_name -> forkyard.fds.Segment
+	31, // 7: forkyard.fds.State.semaphores:type_name -> forkyard.fds.Semaphores
+	32, // 8: forkyard.fds.State.message_queues:type_name -> forkyard.fds.MessageQueue
+	14, // 9: forkyard.fds.State.memory_files:type_name -> forkyard.fds.MemoryFile
+	6,  // 10: forkyard.fds.Table.descriptors:type_name -> forkyard.fds.Descriptor
+	7,  // 11: forkyard.fds.Table.locks:type_name -> forkyard.fds.Lock
 	0,  // 12: forkyard.fds.Lock.kind:type_name -> forkyard.fds.Lock.Kind
-	9,  // 13: forkyard.fds.File.owner:type_name -> forkyard.fds.SignalOwner
-	10, // 14: forkyard.fds.File.path:type_name -> forkyard.fds.Path
-	16, // 15: forkyard.fds.File.terminal:type_name -> forkyard.fds.TerminalEnd
-	17, // 16: forkyard.fds.File.eventfd:type_name -> forkyard.fds.Eventfd
-	18, // 17: forkyard.fds.File.epoll:type_name -> forkyard.fds.Epoll
-	19, // 18: forkyard.fds.File.timerfd:type_name -> forkyard.fds.Timerfd
-	20, // 19: forkyard.fds.File.inotify:type_name -> forkyard.fds.Inotify
-	24, // 20: forkyard.fds.File.unix:type_name -> forkyard.fds.UnixSocket
-	25, // 21: forkyard.fds.File.tcp:type_name -> forkyard.fds.TCPSocket
-	26, // 22: forkyard.fds.File.udp:type_name -> forkyard.fds.UDPSocket
-	27, // 23: forkyard.fds.File.netlink:type_name -> forkyard.fds.NetlinkSocket
-	11, // 24: forkyard.fds.Ghost.attributes:type_name -> forkyard.fds.Attributes
-	12, // 25: forkyard.fds.MemoryFile.contents:type_name -> forkyard.fds.Ghost
-	11, // 26: forkyard.fds.Pipe.attributes:type_name -> forkyard.fds.Attributes
-	11, // 27: forkyard.fds.Terminal.attributes:type_name -> forkyard.fds.Attributes
-	32, // 28: forkyard.fds.Epoll.watches:type_name -> forkyard.fds.Epoll.Watch
-	33, // 29: forkyard.fds.Inotify.watches:type_name -> forkyard.fds.Inotify.Watch
-	34, // 30: forkyard.fds.Inotify.events:type_name -> forkyard.fds.Inotify.Event
-	22, // 31: forkyard.fds.Packet.credentials:type_name -> forkyard.fds.Credentials
-	1,  // 32: forkyard.fds.UnixSocket.phase:type_name -> forkyard.fds.UnixSocket.Phase
-	11, // 33: forkyard.fds.UnixSocket.attributes:type_name -> forkyard.fds.Attributes
-	22, // 34: forkyard.fds.UnixSocket.peer_credentials:type_name -> forkyard.fds.Credentials
-	23, // 35: forkyard.fds.UnixSocket.queue:type_name -> forkyard.fds.Packet
-	21, // 36: forkyard.fds.UnixSocket.options:type_name -> forkyard.fds.Option
-	22, // 37: forkyard.fds.UnixSocket.own_credentials:type_name -> forkyard.fds.Credentials
-	24, // 38: forkyard.fds.UnixSocket.unaccepted:type_name -> forkyard.fds.UnixSocket
-	2,  // 39: forkyard.fds.TCPSocket.phase:type_name -> forkyard.fds.TCPSocket.Phase
-	35, // 40: forkyard.fds.TCPSocket.pending:type_name -> forkyard.fds.TCPSocket.Pending
-	21, // 41: forkyard.fds.TCPSocket.options:type_name -> forkyard.fds.Option
-	23, // 42: forkyard.fds.UDPSocket.queue:type_name -> forkyard.fds.Packet
-	21, // 43: forkyard.fds.UDPSocket.options:type_name -> forkyard.fds.Option
-	21, // 44: forkyard.fds.NetlinkSocket.options:type_name -> forkyard.fds.Option
-	28, // 45: forkyard.fds.Segment.object:type_name -> forkyard.fds.IPCObject
-	28, // 46: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
-	36, // 47: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
-	28, // 48: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	10, // 13: forkyard.fds.File.owner:type_name -> forkyard.fds.SignalOwner
+	7,  // 14: forkyard.fds.File.locks:type_name -> forkyard.fds.Lock
+	11, // 15: forkyard.fds.File.path:type_name -> forkyard.fds.Path
+	17, // 16: forkyard.fds.File.terminal:type_name -> forkyard.fds.TerminalEnd
+	18, // 17: forkyard.fds.File.eventfd:type_name -> forkyard.fds.Eventfd
+	19, // 18: forkyard.fds.File.epoll:type_name -> forkyard.fds.Epoll
+	20, // 19: forkyard.fds.File.timerfd:type_name -> forkyard.fds.Timerfd
+	21, // 20: forkyard.fds.File.inotify:type_name -> forkyard.fds.Inotify
+	25, // 21: forkyard.fds.File.unix:type_name -> forkyard.fds.UnixSocket
+	26, // 22: forkyard.fds.File.tcp:type_name -> forkyard.fds.TCPSocket
+	27, // 23: forkyard.fds.File.udp:type_name -> forkyard.fds.UDPSocket
+	28, // 24: forkyard.fds.File.netlink:type_name -> forkyard.fds.NetlinkSocket
+	12, // 25: forkyard.fds.Ghost.attributes:type_name -> forkyard.fds.Attributes
+	13, // 26: forkyard.fds.MemoryFile.contents:type_name -> forkyard.fds.Ghost
+	12, // 27: forkyard.fds.Pipe.attributes:type_name -> forkyard.fds.Attributes
+	12, // 28: forkyard.fds.Terminal.attributes:type_name -> forkyard.fds.Attributes
+	1,  // 29: forkyard.fds.Terminal.flow:type_name -> forkyard.fds.Terminal.Flow
+	33, // 30: forkyard.fds.Epoll.watches:type_name -> forkyard.fds.Epoll.Watch
+	34, // 31: forkyard.fds.Inotify.watches:type_name -> forkyard.fds.Inotify.Watch
+	35, // 32: forkyard.fds.Inotify.events:type_name -> forkyard.fds.Inotify.Event
+	23, // 33: forkyard.fds.Packet.credentials:type_name -> forkyard.fds.Credentials
+	2,  // 34: forkyard.fds.UnixSocket.phase:type_name -> forkyard.fds.UnixSocket.Phase
+	12, // 35: forkyard.fds.UnixSocket.attributes:type_name -> forkyard.fds.Attributes
+	23, // 36: forkyard.fds.UnixSocket.peer_credentials:type_name -> forkyard.fds.Credentials
+	24, // 37: forkyard.fds.UnixSocket.queue:type_name -> forkyard.fds.Packet
+	22, // 38: forkyard.fds.UnixSocket.options:type_name -> forkyard.fds.Option
+	23, // 39: forkyard.fds.UnixSocket.own_credentials:type_name -> forkyard.fds.Credentials
+	25, // 40: forkyard.fds.UnixSocket.unaccepted:type_name -> forkyard.fds.UnixSocket
+	3,  // 41: forkyard.fds.TCPSocket.phase:type_name -> forkyard.fds.TCPSocket.Phase
+	36, // 42: forkyard.fds.TCPSocket.pending:type_name -> forkyard.fds.TCPSocket.Pending
+	22, // 43: forkyard.fds.TCPSocket.options:type_name -> forkyard.fds.Option
+	24, // 44: forkyard.fds.UDPSocket.queue:type_name -> forkyard.fds.Packet
+	22, // 45: forkyard.fds.UDPSocket.options:type_name -> forkyard.fds.Option
+	22, // 46: forkyard.fds.NetlinkSocket.options:type_name -> forkyard.fds.Option
+	29, // 47: forkyard.fds.Segment.object:type_name -> forkyard.fds.IPCObject
+	29, // 48: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
+	37, // 49: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
+	29, // 50: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_fds_state_proto_init() }
@@ -3709,7 +3803,7 @@ func file_internal_sandbox_process_fds_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_process_fds_state_proto_rawDesc), len(file_internal_sandbox_process_fds_state_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,

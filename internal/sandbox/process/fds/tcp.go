@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -144,14 +145,8 @@ func (c *Capture) linkTCP() error {
 			return err
 		}
 	}
-	for _, s := range c.tcp {
-		if s.waiting > 0 {
-			if err := s.borrow(func(fd int) error {
-				return steerTo(fd, func() error { return c.capturePending(s, fd, byRoute) })
-			}); err != nil {
-				return s.blame(err)
-			}
-		}
+	if err := c.captureQueues(byRoute); err != nil {
+		return err
 	}
 	for _, s := range c.tcp {
 		if s.Phase != TCPSocket_CONNECTED && s.Phase != TCPSocket_RESET {
@@ -172,7 +167,7 @@ func (c *Capture) captureUnread(s *tcpSocket, fd int, peer *tcpSocket) (err erro
 	if peer != nil {
 		s.Peer = peer.id
 	} else if s.Phase == TCPSocket_CONNECTED {
-		if err := c.settleLoner(s, fd); err != nil {
+		if err := c.settleLoner(s, fd); err != nil || s.Phase == TCPSocket_PENDING {
 			return err
 		}
 	}
@@ -199,9 +194,16 @@ func (c *Capture) settleLoner(s *tcpSocket, fd int) error {
 		return nil
 	}
 	other, err := c.findTCP(s.route.reverse())
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	// Nothing but its SYN has been acknowledged. With SYN cookies the listener has kept nothing.
+	if (other == nil || other.state == unix.BPF_TCP_SYN_RECV) && tcpInfo(fd).Bytes_acked <= 1 {
+		if listener := c.listenerAt(s.route.remote); listener != nil {
+			return c.captureHalfOpen(listener, s, fd)
+		}
+	}
+	switch {
 	case other == nil || other.held:
 		s.Phase = TCPSocket_RESET
 		return nil
@@ -266,11 +268,7 @@ func unread(fd int, sender *tcpSocket) (data []byte, inTransit int, err error) {
 	var sentTo uint32
 	if sender != nil {
 		err := sender.borrow(func(fd int) (err error) {
-			if size, _ := ioctlInt(fd, unix.SIOCOUTQ); size > 0 {
-				defer deafen(fd)()
-				unsent, sentTo, err = peekQueue(fd, sendQueue, unix.SIOCOUTQ)
-			}
-			if hasSentFin(tcpInfo(fd).State) {
+			if unsent, sentTo, err = peekUnsent(fd); hasSentFin(tcpInfo(fd).State) {
 				sentTo--
 			}
 			return err
@@ -293,17 +291,43 @@ func unread(fd int, sender *tcpSocket) (data []byte, inTransit int, err error) {
 	return append(data, unsent[len(unsent)-inTransit:]...), inTransit, nil
 }
 
-// deafen has a socket with unsent data drop what arrives, until undo. While its send queue is chosen for repair, any
-// acknowledgement makes the kernel count that data as sent, and the stream then waits for a timeout of up to two minutes.
-// A socket with a filter of its own is left alone.
-func deafen(fd int) (undo func()) {
-	drop := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	unsent, _ := ioctlInt(fd, unix.SIOCOUTQNSD)
-	if own, err := captureFilter(fd); unsent == 0 || own != nil || err != nil ||
-		unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, drop) != nil {
-		return func() {}
+// peekUnsent returns a socket's send queue, and the sequence number at its end. While that queue is chosen for repair, any
+// acknowledgement makes the kernel count all of it as sent, and the stream then waits for a timeout of up to two minutes.
+func peekUnsent(fd int) (data []byte, end uint32, err error) {
+	if size, _ := ioctlInt(fd, unix.SIOCOUTQ); size <= 0 {
+		return nil, 0, nil
 	}
-	return func() { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) } // it has just been attached
+	if held, _ := ioctlInt(fd, unix.SIOCOUTQNSD); held > 0 {
+		undo, failed := deafen(fd)
+		if failed != nil {
+			return nil, 0, failed
+		}
+		defer func() { err = errors.Join(err, undo(fd)) }()
+	}
+	return peekQueue(fd, sendQueue, unix.SIOCOUTQ)
+}
+
+// deafen has a socket drop what arrives, until undo gives it back its own filter, or none.
+func deafen(fd int) (undo func(fd int) error, err error) {
+	own, err := captureFilter(fd)
+	if err != nil {
+		return nil, err
+	}
+	drop := []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K}}
+	attach := func(fd int, program []unix.SockFilter) error {
+		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	}
+	if err := attach(fd, drop); err != nil {
+		return nil, notNow("a TCP socket that has more to send, and whose filter cannot be changed: %v", err)
+	}
+	return func(fd int) error {
+		if own == nil {
+			return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+		}
+		program := make([]unix.SockFilter, len(own[0].Value)/unix.SizeofSockFilter)
+		_, _ = binary.Decode(own[0].Value, le, program) // it has that size
+		return attach(fd, program)
+	}, nil
 }
 
 // peekQueue returns one of a socket's queues, and the sequence number at its end.

@@ -3,8 +3,10 @@ package fds
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -13,6 +15,68 @@ import (
 
 // What was sent on a connection that is not yet accepted can be read only by accepting it. So capture accepts, and
 // then has the client connect and send again, as restore does. Clients notice nothing: they keep their ports.
+
+// captureQueues saves the queue of every listener. Clients that found theirs full try again on timers of the kernel's, and
+// must not take the places that are empty meanwhile.
+func (c *Capture) captureQueues(byRoute map[route]*tcpSocket) (err error) {
+	if !slices.ContainsFunc(c.tcp, func(s *tcpSocket) bool { return s.waiting > 0 }) {
+		return nil
+	}
+	for _, s := range c.tcp {
+		if s.Phase != TCPSocket_CONNECTING || !egress.IsLocal(s.route.remote.Addr()) {
+			continue
+		}
+		var undo func(int) error
+		if err := s.borrow(func(fd int) (err error) { undo, err = deafen(fd); return err }); err != nil {
+			return s.blame(err)
+		}
+		defer func() { err = errors.Join(err, s.borrow(undo)) }()
+	}
+	for _, s := range c.tcp {
+		if s.waiting == 0 {
+			continue
+		}
+		if err := s.borrow(func(fd int) error {
+			return steerTo(fd, func() error { return c.capturePending(s, fd, byRoute) })
+		}); err != nil {
+			return s.blame(err)
+		}
+	}
+	return nil
+}
+
+// listenerAt returns a socket that listens on an address, if any does.
+func (c *Capture) listenerAt(address netip.AddrPort) (found *tcpSocket) {
+	for _, s := range c.tcp {
+		switch at := s.route.local; {
+		case s.Phase != TCPSocket_LISTENING || at.Port() != address.Port() || !egress.IsLocal(address.Addr()):
+		case at == address:
+			return s
+		case at.Addr().IsUnspecified() && (at.Addr().Is4() == address.Addr().Is4() || found == nil && at.Addr().Is6()):
+			found = s
+		}
+	}
+	return found
+}
+
+// captureHalfOpen saves a client that is connected, though its listener has put off the end of the handshake: the queue
+// was full, or TCP_DEFER_ACCEPT waits for data. The client still has all that it has sent, and comes back last in the queue.
+func (c *Capture) captureHalfOpen(listener, client *tcpSocket, fd int) error {
+	data, _, err := peekUnsent(fd)
+	if err != nil {
+		return err
+	}
+	if tcpInfo(fd).Bytes_acked > 1 {
+		return notNow("a TCP connection that has only just been made")
+	}
+	p := &TCPSocket_Pending{Client: client.id, Local: client.Remote, Remote: client.Local, Finished: client.SentFin}
+	client.Phase, listener.Pending = TCPSocket_PENDING, append(listener.Pending, p)
+	if len(data) > 0 || client.SentFin {
+		client.lastHeard = time.Now() // it is being sent again and again
+	}
+	p.UnreadBlob, err = c.saveBytes(data)
+	return err
+}
 
 // capturePending saves the queue of a listener. Connections from outside are left alone, and do not come back.
 func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSocket) error {
@@ -51,7 +115,10 @@ func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSoc
 		}
 		t.client.Phase, t.pending.Client = TCPSocket_PENDING, t.client.id
 		err = errors.Join(err, t.client.borrow(func(fd int) error {
-			return nonblocking(fd, func() error { return t.pending.redial(fd, t.client.Family, t.data) })
+			if err := nonblocking(fd, func() error { return t.pending.redial(fd, t.client.Family, t.data) }); err != nil || !t.client.ReadShut {
+				return err
+			}
+			return unix.Shutdown(fd, unix.SHUT_RD)
 		}))
 	}
 	err = errors.Join(err, unix.Listen(fd, int(s.Backlog)))
@@ -97,12 +164,6 @@ func (c *Capture) pendingAreInside(s *tcpSocket, byRoute map[route]*tcpSocket) (
 	}
 	if inside > 0 && outside > 0 {
 		return false, notNow("a TCP listener with connections waiting from both inside and outside")
-	}
-	connectingInside := func(o *tcpSocket) bool {
-		return o.Phase == TCPSocket_CONNECTING && egress.IsLocal(o.route.remote.Addr())
-	}
-	if inside > 0 && slices.ContainsFunc(c.tcp, connectingInside) {
-		return false, notNow("a TCP listener whose queue has overflowed")
 	}
 	return outside == 0, nil
 }

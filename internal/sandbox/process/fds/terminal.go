@@ -86,7 +86,7 @@ func (c *Capture) finishTerminals() error {
 			return notNow("/dev/pts/%d, whose master is outside the sandbox", t.Index)
 		}
 		if err := t.master.borrow(func(master int) error { return c.captureTerminal(t, master) }); err != nil {
-			return fmt.Errorf("/dev/pts/%d: %w", t.Index, err)
+			return fmt.Errorf("/dev/pts/%d: %w", t.Index, blame(t.master.file.Holder, err))
 		}
 	}
 	return nil
@@ -215,7 +215,7 @@ func (r *Restorer) openTerminal(position, master int) {
 	path := "/dev/pts/" + strconv.Itoa(int(t.Index))
 	r.call(unix.SYS_CHOWN, path, t.Attributes.GetUid(), t.Attributes.GetGid())
 	r.call(unix.SYS_CHMOD, path, t.Attributes.GetMode()&0o7777)
-	opened, queued := r.openEnds(position, master) || t.SlaveClosed, len(t.Lines)+len(t.Input)+len(t.Output) > 0
+	opened, queued := r.openEnds(position, master) || t.SlaveClosed, t.needsFilling()
 	if opened || queued || t.Session != 0 {
 		slave := r.hold(r.openSlave(master, unix.O_RDWR))
 		r.slaves[position] = slave

@@ -18,31 +18,35 @@ const (
 	// Offsets in struct termios2.
 	inputFlags, outputFlags, localFlags, controlChars = 0, 4, 12, 17
 
-	endOfFile, literalNext = 4, 22 // ^D and ^V
+	endOfFile, stopOutput, literalNext = 4, 19, 22 // ^D, ^S and ^V
 )
 
 func (t *Terminal) canonical() bool { return le.Uint32(t.Termios[localFlags:])&unix.ICANON != 0 }
 
-// quiet makes the terminal pass bytes as they are. If it is canonical, only newline, ^D and ^V are special.
-func (t *Terminal) quiet(slave int, canonical bool) error {
+// setMode makes the terminal pass bytes as they are, but for what the flags and the special keys ask.
+func (t *Terminal) setMode(slave int, input, local uint32, keys map[int]byte) error {
 	mode := slices.Clone(t.Termios)
-	le.PutUint32(mode[inputFlags:], 0)
+	le.PutUint32(mode[inputFlags:], input)
 	le.PutUint32(mode[outputFlags:], 0)
-	le.PutUint32(mode[localFlags:], 0)
+	le.PutUint32(mode[localFlags:], local)
 	chars := mode[controlChars:][:19]
 	clear(chars)
-	if chars[unix.VMIN] = 1; canonical {
-		le.PutUint32(mode[localFlags:], unix.ICANON|unix.IEXTEN)
-		chars[unix.VEOF], chars[unix.VLNEXT] = endOfFile, literalNext
+	chars[unix.VMIN] = 1
+	for meaning, key := range keys {
+		chars[meaning] = key
 	}
 	return ioctl(slave, unix.TCSETS2, mode)
 }
 
-func (t *Terminal) saveQueues(master, slave int) error {
-	waiting, _ := ioctlInt(master, unix.TIOCINQ)
-	if ready(slave)&unix.POLLOUT == 0 && waiting < lineBuffer {
-		return notNow("a terminal whose output is suspended")
+// quiet sets a mode in which nothing is special, or only newline, ^D and ^V if it is canonical. Without IXON it undoes a ^S.
+func (t *Terminal) quiet(slave int, input uint32, canonical bool) error {
+	if !canonical {
+		return t.setMode(slave, input, 0, nil)
 	}
+	return t.setMode(slave, input, unix.ICANON|unix.IEXTEN, map[int]byte{unix.VEOF: endOfFile, unix.VLNEXT: literalNext})
+}
+
+func (t *Terminal) saveQueues(master, slave int) error {
 	return nonblocking(master, func() error {
 		return nonblocking(slave, func() (err error) {
 			if t.PacketMode {
@@ -57,18 +61,68 @@ func (t *Terminal) saveQueues(master, slave int) error {
 	})
 }
 
-func (t *Terminal) drainQueues(master, slave int) error {
+// drainQueues leaves the terminal empty and running. An empty queue that takes nothing has been stopped.
+func (t *Terminal) drainQueues(master, slave int) (err error) {
+	if t.Output = slices.Concat(drain(master)...); isStopped(slave) {
+		t.Flow = Terminal_STOPPED
+	}
 	if t.canonical() {
-		if err := t.quiet(slave, true); err != nil {
+		if err := t.quiet(slave, 0, true); err != nil {
 			return err
 		}
 		t.Lines = drain(slave)
 	}
-	if err := t.quiet(slave, false); err != nil {
+	if err := t.quiet(slave, 0, false); err != nil {
 		return err
 	}
-	t.Input, t.Output = slices.Concat(drain(slave)...), slices.Concat(drain(master)...)
+	t.Input = slices.Concat(drain(slave)...)
+	if t.MasterSuspended = isStopped(master); t.MasterSuspended {
+		err = setFlow(master, unix.TCOON)
+	}
+	if t.Flow == Terminal_RUNNING {
+		t.Output = append(t.Output, slices.Concat(drain(master)...)...)
+		return err
+	}
+	if isStopped(slave) {
+		t.Flow, err = Terminal_SUSPENDED, errors.Join(err, setFlow(slave, unix.TCOON))
+	}
+	_, failed := unix.Write(slave, nil) // lets out the echo
+	t.Echo = slices.Concat(drain(master)...)
+	return errors.Join(err, failed)
+}
+
+func isStopped(fd int) bool { return ready(fd)&unix.POLLOUT == 0 }
+
+func setFlow(fd, action int) error { return unix.IoctlSetInt(fd, unix.TCXONC, action) }
+
+// press types keys. A write to the master is processed later, perhaps after the mode has changed. TIOCSTI is processed at once.
+func press(slave int, keys ...byte) error {
+	for _, key := range keys {
+		if err := ioctl(slave, unix.TIOCSTI, []byte{key}); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// stop stops the output again, and has the terminal hold back its echo. There must be no input yet.
+func (t *Terminal) stop(slave int) (err error) {
+	switch t.Flow {
+	case Terminal_RUNNING:
+		return nil
+	case Terminal_STOPPED:
+		err = errors.Join(t.setMode(slave, unix.IXON, 0, map[int]byte{unix.VSTOP: stopOutput}), press(slave, stopOutput))
+	default:
+		err = setFlow(slave, unix.TCOOFF)
+	}
+	err = errors.Join(err, t.setMode(slave, unix.IXON, unix.ECHO, nil), press(slave, t.Echo...))
+	drain(slave)
+	return err
+}
+
+// needsFilling reports whether setting a new terminal's mode is not enough.
+func (t *Terminal) needsFilling() bool {
+	return len(t.Lines)+len(t.Input)+len(t.Output) > 0 || t.Flow != Terminal_RUNNING || t.MasterSuspended
 }
 
 // drain reads until it would have to wait. An empty piece is an end of file that was typed.
@@ -88,21 +142,15 @@ func drain(fd int) (pieces [][]byte) {
 
 // fillQueues leaves the terminal in its proper mode. Neither descriptor may block.
 func (t *Terminal) fillQueues(master, slave int) error {
-	if len(t.Lines)+len(t.Input)+len(t.Output) == 0 {
+	if !t.needsFilling() {
 		return ioctl(slave, unix.TCSETS2, t.Termios)
 	}
 	typed := len(t.Input) + len(slices.Concat(t.Lines...))
-	err := errors.Join(t.quiet(slave, false), stockSpares(slave, master, len(t.Output)), stockSpares(master, slave, typed),
-		t.quiet(slave, t.canonical()), fillOutput(master, slave, t.Output))
+	err := errors.Join(t.quiet(slave, 0, false), stockSpares(slave, master, len(t.Output)), stockSpares(master, slave, typed),
+		fillOutput(master, slave, t.Output), t.stop(slave), t.quiet(slave, unix.IXON, t.canonical()))
 
-	// A write to the master is processed later, perhaps after the mode has changed. TIOCSTI is processed at once.
 	var overflow []byte
 	room := lineBuffer
-	press := func(keys ...byte) {
-		for _, key := range keys {
-			err = errors.Join(err, ioctl(slave, unix.TIOCSTI, []byte{key}))
-		}
-	}
 	for i, piece := range append(slices.Clone(t.Lines), t.Input) {
 		isLine := i < len(t.Lines)
 		newline := isLine && len(piece) > 0 && piece[len(piece)-1] == '\n'
@@ -114,13 +162,16 @@ func (t *Terminal) fillQueues(master, slave int) error {
 			case room < 0 || err != nil:
 				overflow = append(overflow, key)
 			case !t.canonical() || isLine && j == len(piece)-1:
-				press(key)
+				err = press(slave, key)
 			default:
-				press(literalNext, key)
+				err = press(slave, literalNext, key)
 			}
 		}
 	}
-	return errors.Join(err, ioctl(slave, unix.TCSETS2, t.Termios), writePacked(master, overflow))
+	if err = errors.Join(err, ioctl(slave, unix.TCSETS2, t.Termios), writePacked(master, overflow)); t.MasterSuspended {
+		err = errors.Join(err, setFlow(master, unix.TCOOFF))
+	}
+	return err
 }
 
 // The kernel limits the size of a terminal's buffers and not their contents, and each holds two writes of its size.

@@ -113,8 +113,10 @@ func (c *Capture) captureUnixQueue(s *unixSocket, fd int) error {
 	switch {
 	case events&unix.POLLPRI != 0:
 		return notNow("urgent data on a Unix socket")
-	case s.Aborted && s.Type != unix.SOCK_STREAM && (size > 0 || s.Type == unix.SOCK_DGRAM):
-		return notNow("a Unix socket with an error to report") // peeking would clear it
+	case s.Aborted && s.Type == unix.SOCK_DGRAM && (s.peerInode != 0 || s.Phase != UnixSocket_CONNECTED):
+		return notNow("a Unix datagram socket whose peer has connected elsewhere")
+	case s.Aborted && s.Type != unix.SOCK_STREAM && (size > 0 || !counted && events&unix.POLLIN != 0):
+		return c.putOffAborted(s, fd)
 	case size > 0 || !counted && events&unix.POLLIN != 0:
 		return withPeekOffset(fd, func(seek func(int) error) error { return c.peekUnix(s, fd, size, counted, seek) })
 	}
@@ -249,8 +251,10 @@ func (c *Capture) savePacket(m message, data []byte) (*Packet, error) {
 		if err != nil {
 			return nil, err
 		}
-		if d.file.Holder == 0 && info.Get("lock") != "" {
-			return nil, notNow("a locked file in flight")
+		if d.file.Holder == 0 && d.fd == fd {
+			if err := c.captureLocksInFlight(d, info); err != nil {
+				return nil, err
+			}
 		}
 		packet.Rights = append(packet.Rights, d.id)
 	}

@@ -12,16 +12,18 @@ import (
 )
 
 // What was sent on a Unix connection can be read only by accepting it, and a Unix socket cannot connect again. So that
-// is the last thing that a capture does, and only to processes that are about to be killed.
+// is the last thing that a capture does, and only to processes that are about to be killed. Likewise a peek at messages
+// takes the error that a peer has left by going, and nothing can raise that again.
+
+// unknownQueue is what a queue is taken to hold if nothing shows its size, as that of a client that has closed.
+const unknownQueue = 1 << 20
 
 func (c *Capture) linkPending(s *unixSocket, byInode map[uint32]*unixSocket) error {
-	// Nothing shows how much a client that has closed had sent.
-	const ofClosedClient = 1 << 20
 	unread := 0
 	for _, inode := range s.pendingInodes {
 		client := byInode[inode]
 		if client == nil {
-			s.Pending, unread = append(s.Pending, 0), unread+ofClosedClient
+			s.Pending, unread = append(s.Pending, 0), unread+unknownQueue
 			continue
 		}
 		client.Phase, s.Pending, unread = UnixSocket_PENDING, append(s.Pending, client.id), unread+client.unsent
@@ -49,8 +51,22 @@ func (c *Capture) linkPending(s *unixSocket, byInode map[uint32]*unixSocket) err
 	return nil
 }
 
+// putOffAborted leaves the queue of a socket that has an error to report for Consume.
+func (c *Capture) putOffAborted(s *unixSocket, fd int) error {
+	const what = "messages behind an error on a Unix socket"
+	size, _ := ioctlInt(fd, unix.SIOCINQ)
+	switch {
+	case s.info.Uint("scm_fds", 10) > 0 || s.file.Holder == 0:
+		return notNow("%s, that is in flight or has descriptors in flight", what)
+	case !c.sandbox.Ends:
+		return &Error{What: what, Transient: true, UnlessEnded: true}
+	}
+	c.aborted = append(c.aborted, s)
+	return c.spend(size + unknownQueue)
+}
+
 // Consumes reports whether the State is incomplete until Consume.
-func (c *Capture) Consumes() bool { return len(c.unaccepted) > 0 }
+func (c *Capture) Consumes() bool { return len(c.unaccepted)+len(c.aborted) > 0 }
 
 // Consume completes the State with what cannot be put back, so the processes must never run again. It may follow Close.
 // taken says whether anything was lost to them, even after a failure.
@@ -85,6 +101,16 @@ func (c *Capture) Consume() (taken bool, err error) {
 				return taken, err
 			}
 			s.Unaccepted = append(s.Unaccepted, early.UnixSocket)
+		}
+	}
+	for _, s := range c.aborted {
+		err := s.borrow(func(fd int) error {
+			_, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+			taken = true
+			return cmp.Or(err, c.captureUnixQueue(s, fd))
+		})
+		if s.Aborted = true; err != nil {
+			return taken, s.blame(err)
 		}
 	}
 	return taken, nil

@@ -263,8 +263,12 @@ func (u *unixRestore) send(sender int, to []byte, packets []*Packet) {
 
 // abort sends a byte for the stand-in to leave unread, if the peer did so.
 func (u *unixRestore) abort(slot int, s *UnixSocket) {
-	if s.Aborted && s.Peer == 0 {
-		u.call(unix.SYS_SENDTO, slot, []byte{0}, 1, unix.MSG_NOSIGNAL, nil, 0).MayFail()
+	if !s.Aborted || s.Peer != 0 {
+		return
+	}
+	u.call(unix.SYS_SENDTO, slot, []byte{0}, 1, unix.MSG_NOSIGNAL, nil, 0).MayFail()
+	if s.Type == unix.SOCK_DGRAM { // only disconnecting raises its error, and not closing
+		u.call(unix.SYS_CONNECT, u.peers[slot], ints(unix.AF_UNSPEC), 4)
 	}
 }
 

@@ -32,8 +32,8 @@ def refused(name, program, why):
     "program",
     [
         refused("a traced child", "traced_child()", "trace"),
-        refused("a stopped terminal", 'master, slave = os.openpty(); os.write(master, b"\\x13")', "terminal"),
-        refused("a full listen queue", CROWDED, "overflowed"),
+        pytest.param('master, slave = os.openpty(); os.write(master, b"\\x13")', id="a stopped terminal"),
+        pytest.param(CROWDED, id="a full listen queue"),
         refused("an unread netlink reply", NETLINK, "netlink"),
         refused("a directory in shm", 'os.mkdir("/dev/.shm/d")', "shm"),
     ],
@@ -42,7 +42,6 @@ def test_an_ordinary_state_can_be_paused(yard, program):
     expect("a pause", saved(yard, program), "done")
 
 
-@pytest.mark.bug("SEC-13", "a pause: Unavailable")
 def test_a_pipeline_that_waits_in_splice_can_be_paused(yard):
     # The child waits in splice with the pipe's lock, and the parent waits for that lock.
     program = """

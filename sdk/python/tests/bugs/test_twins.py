@@ -10,7 +10,6 @@ from .test_kernel_state import GUEST, WAIT, same
 pytestmark = pytest.mark.known  # they wait for the kernel by sleeping
 
 
-@pytest.mark.bug("CHK-11", "after a snapshot: 'EAGAIN'")
 def test_a_snapshot_leaves_a_waiting_connection_shut_down(yard):
     body = """
 l = create_server(("127.0.0.1", 0)); a = create_connection(l.getsockname()); a.shutdown(SHUT_RDWR); a.setblocking(False)
@@ -67,7 +66,6 @@ return a.getsockname()[0]
     same(yard, body, "'::1'")
 
 
-@pytest.mark.bug("CHK-14", "after a fork: refused: .* a Unix socket with an error to report")
 def test_a_socket_whose_peer_left_a_request_unread_is_saved(yard):
     body = """
 a, b = socketpair(type=SOCK_SEQPACKET); b.send(b"goodbye"); a.send(b"request"); b.close()
@@ -77,7 +75,6 @@ return attempt(a.recv, 9), attempt(a.recv, 9), attempt(a.recv, 9)
     same(yard, body, "('ECONNRESET', b'goodbye', b'')")
 
 
-@pytest.mark.bug("CHK-14", "after a fork: refused: .* a locked file in flight")
 def test_a_locked_file_in_flight_is_saved(yard):
     body = """
 a, b = socketpair(); f = open("lock", "w"); fcntl.flock(f, fcntl.LOCK_EX); send_fds(a, [b"x"], [f.fileno()]); f.close()

@@ -16,10 +16,11 @@ import rare
 import reopening
 import sockets
 import terminals
+import waiting
 
 CASES = {
     f"{module.__name__}.{name}": case
-    for module in (files, objects, pipes, procfiles, rare, reopening, sockets, terminals)
+    for module in (files, objects, pipes, procfiles, rare, reopening, sockets, terminals, waiting)
     for name, case in vars(module).items()
     if name.startswith(("keeps_", "refuses_"))
 }

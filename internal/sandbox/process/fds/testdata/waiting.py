@@ -1,0 +1,147 @@
+"""States in which something waits for a program that is in no hurry: a stopped terminal, a full queue, an unread reply."""
+
+import errno
+import fcntl
+import os
+import select
+import socket
+import struct
+import termios
+import time
+import tty
+from socket import AF_INET, AF_INET6, AF_UNIX, SOCK_DGRAM, SOCK_SEQPACKET, SOL_SOCKET
+
+from common import events, fails, same
+from rare import state, until
+from sockets import bound, dial, listener, rest
+from terminals import read
+
+
+def keeps_stopped_terminals():
+    typed, called, backwards, full = (os.openpty() for _ in range(4))
+    for master, slave in typed, called:
+        os.write(slave, b"before\n")
+    os.write(typed[0], b"\x13unseen\n")
+    termios.tcflow(called[1], termios.TCOOFF)
+    os.write(called[0], b"unseen\n")
+    os.write(backwards[0], b"line\n")
+    termios.tcflow(backwards[0], termios.TCOOFF)
+    os.write(full[1], b"x" * 6000)
+    os.write(full[0], b"\x13\n")
+    for _, slave in typed, called, backwards, full:
+        select.select([slave], [], [])
+    yield
+    for master, slave in typed, called:
+        same((read(master, 8), events(master), events(slave)), (b"before\r\n", select.POLLOUT, select.POLLIN))
+        os.write(master, b"\x11.\n")  # which does not undo a tcflow
+        same(read(slave, 9), b"unseen\n.\n")
+    same(events(called[1]), 0)
+    termios.tcflow(called[1], termios.TCOON)
+    for master, slave in typed, called:
+        os.write(slave, b"after")
+        same(read(master, 16), b"unseen\r\n.\r\nafter")
+    same((read(backwards[1], 5), events(backwards[0]) & select.POLLOUT), (b"line\n", 0))
+    same((read(full[0], 6000), events(full[1])), (b"x" * 6000, select.POLLIN))
+
+
+def keeps_a_pipeline_that_waits_in_splice():
+    (a, b), (source, sink), (result, report) = socket.socketpair(), os.pipe(), os.pipe()
+
+    def waits(pid, call):
+        return open(f"/proc/{pid}/syscall").read().startswith(call) and state(pid) in "SD"
+
+    if os.fork() == 0:  # the reader is the parent, so that it is stopped first
+        if (relay := os.fork()) == 0:
+            os._exit(os.splice(b.fileno(), sink, 4096))
+        until(lambda: waits(relay, "275 "))
+        os.write(report, b"%d" % os.getpid())
+        os.write(report, os.read(source, 9))
+        os._exit(0)
+    reader = int(os.read(result, 9))
+    until(lambda: waits(reader, "0 "))
+    yield
+    a.send(b"through")
+    same(os.read(result, 9), b"through")
+
+
+def connecting(server):
+    s = socket.socket()
+    s.setblocking(False)
+    s.connect_ex(server.getsockname())
+    return s
+
+
+def keeps_a_listener_that_has_overflowed():
+    server = listener(backlog=2)
+    clients = [connecting(server) for _ in range(6)]
+    for n, client in enumerate(clients[:3]):
+        select.select([], [client], [])
+        client.send(b"%d" % n)
+    yield
+    same([events(client) for client in clients], [select.POLLOUT] * 3 + [0] * 3)
+    served = [server.accept()[0] for _ in range(3)]
+    same([s.recv(1) for s in served], [b"0", b"1", b"2"])
+    same({server.accept()[1] for _ in range(3)}, {client.getsockname() for client in clients[3:]})
+
+
+def keeps_a_client_whose_handshake_the_listener_has_not_finished():
+    """An overflow does this only in a race. TCP_DEFER_ACCEPT makes sure that the last step comes when the queue is full."""
+    server = listener(backlog=1)
+    server.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 600)
+    silent, late = dial(server), dial(server)
+    server.listen(2)
+    first = dial(server)
+    first.send(b"first")
+    select.select([server], [], [])
+    server.listen(0)
+    late.send(b"late")
+    late.shutdown(socket.SHUT_WR)
+    yield
+    server.listen(9)
+    silent.send(b"silent")
+    served = {address: s for s, address in (server.accept() for _ in range(3))}
+    same([served[c.getsockname()].recv(9) for c in (first, silent)], [b"first", b"silent"])
+    same(rest(served[late.getsockname()]), b"late")
+
+
+def keeps_the_shutdown_of_a_connection_that_waits():
+    server = listener()
+    client = dial(server)
+    client.shutdown(socket.SHUT_RD)
+    yield
+    same(client.recv(9, socket.MSG_DONTWAIT), b"")
+
+
+def keeps_messages_behind_an_error():
+    a, b = socket.socketpair(type=SOCK_SEQPACKET)
+    b.send(b"good")
+    b.send(b"bye")
+    a.send(b"request")
+    b.close()
+    c, d = socket.socketpair(type=SOCK_DGRAM)
+    d.send(b"bye")
+    c.send(b"request")
+    elsewhere = bound(AF_UNIX, b"\0elsewhere", SOCK_DGRAM)
+    d.connect(elsewhere.getsockname())
+    d.close()
+    yield
+    for s, messages in (a, [b"good", b"bye", b""]), (c, [b"bye"]):
+        fails(errno.ECONNRESET, s.recv, 9)
+        same([s.recv(9) for _ in messages], messages)
+
+
+def keeps_locks_in_flight():
+    a, b = socket.socketpair()
+    span = struct.pack("hh4x2qi4x", fcntl.F_WRLCK, 0, 2, 3, 0)
+    with open("lock", "w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        fcntl.fcntl(file, fcntl.F_OFD_SETLK, span)
+        socket.send_fds(a, [b"x"], [file.fileno()] * 2)
+    other = open("lock", "w")
+    attempts = (fcntl.flock, other, fcntl.LOCK_SH | fcntl.LOCK_NB), (fcntl.fcntl, other, fcntl.F_OFD_SETLK, span)
+    yield
+    for call, *args in attempts:
+        fails(errno.EAGAIN, call, *args)
+    b.recv(1)
+    for call, *args in attempts:
+        call(*args)
