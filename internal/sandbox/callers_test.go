@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
@@ -273,6 +276,9 @@ var endingTests = map[string]func(*testing.T, *yard){
 		equal(t, b.sh("exec > >(while read -r line; do sleep 0.1; echo $line; done); "+printNumbers(35)), numbers(35))
 		equal(t, b.sh("mkfifo /p; while read -r line; do sleep 0.1; echo $line; done </p & "+printNumbers(25)+" >/p"), numbers(25))
 	},
+	"AFilterThatHasYetToReadIsWaitedFor": func(t *testing.T, y *yard) {
+		equal(t, y.create(t, nil).sh("exec > >(sleep 3; cat); echo written"), "written\n")
+	},
 	"ALeftoverThatNeverStopsEndsNoLater": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		for _, leftover := range []string{"sleep 1000", "while sleep 0.1; do echo; done", "yes", "while :; do :; done"} {
@@ -321,6 +327,28 @@ var endingTests = map[string]func(*testing.T, *yard){
 		b := y.create(t, nil)
 		r := b.must(&api.ExecRequest{Script: `python3 -c "$RELAY" & until [ -e /sent ]; do sleep 0.05; done`, Env: map[string]string{"RELAY": relay}})
 		equal(t, fmt.Sprint(len(r.out())), b.sh("cat /sent"))
+	},
+	"SplicesTakeFewTurnsAndKeepNoOtherOutputBack": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		for range pipeTurns + 2 {
+			b.must(&api.ExecRequest{Argv: []string{"python3", "-c", relay}, Background: true})
+			equal(t, b.sh("until [ -e /sent ]; do sleep 0.05; done; rm /sent; echo heard"), "heard\n")
+		}
+		waiting := 0
+		tasks, err := filepath.Glob("/proc/self/task/*/syscall")
+		check(t, err)
+		for _, stream := range b.commands.streams() {
+			_ = control(stream, func(fd uintptr) { // nothing waits for one that is closed
+				for _, task := range tasks {
+					if call, _ := os.ReadFile(task); strings.HasPrefix(string(call), fmt.Sprintf("%d %#x ", unix.SYS_READ, fd)) {
+						waiting++
+					}
+				}
+			})
+		}
+		if waiting > pipeTurns {
+			t.Errorf("%d threads wait for its pipes", waiting)
+		}
 	},
 	"ATracerStopsNoTimeout": func(t *testing.T, y *yard) {
 		const tracer = `

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,6 +33,9 @@ const (
 // daemon's end of their pipes, and outlasts any one jail.
 type commands struct {
 	sandbox *Sandbox
+	// turns and loosening are for inTurn.
+	turns     chan struct{}
+	loosening atomic.Bool
 
 	mu      sync.Mutex
 	changed chan struct{} // closed at the next change, if anybody waits
@@ -125,6 +129,7 @@ func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || 
 
 func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
 	t := &commands{sandbox: s, held: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
+	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {
 		t.keys, t.oldKeys, t.agedAt = saved.Keys, min(int(saved.OldKeys), len(saved.Keys)), saved.AgedAtNs

@@ -119,21 +119,30 @@ func (r *run) session(pid uint32) session {
 	return found
 }
 
-// hasFilter reports whether some thread's input is a pipe that nothing writes to any more, and not the command's own.
-func (s session) hasFilter(ownInput uint64) bool {
-	return slices.ContainsFunc(s.threads, func(thread int) bool {
-		var input unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, tracee.Path(thread, "fd/0"), unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_INO, &input)
-		if err != nil || input.Mode&unix.S_IFMT != unix.S_IFIFO || input.Ino == ownInput {
-			return false
+// filters reports whether some thread's input is a pipe that nothing writes to any more, and not the command's own;
+// and whether such a pipe has bytes that have yet to be read.
+func (s session) filters(ownInput uint64) (found, unread bool) {
+	for _, thread := range s.threads {
+		if events := inputEvents(thread, ownInput); events&unix.POLLHUP != 0 {
+			found, unread = true, unread || events&unix.POLLIN != 0
 		}
-		fd, err := tracee.BorrowFD(thread, 0)
-		if err != nil {
-			return false
-		}
-		defer closeAll(fd)
-		return poll(uintptr(fd), unix.POLLIN)&unix.POLLHUP != 0
-	})
+	}
+	return found, unread
+}
+
+// inputEvents polls a thread's input, if that is a pipe other than except.
+func inputEvents(thread int, except uint64) int16 {
+	var input unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, tracee.Path(thread, "fd/0"), unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_INO, &input)
+	if err != nil || input.Mode&unix.S_IFMT != unix.S_IFIFO || input.Ino == except {
+		return 0
+	}
+	fd, err := tracee.BorrowFD(thread, 0)
+	if err != nil {
+		return 0
+	}
+	defer closeAll(fd)
+	return poll(uintptr(fd), unix.POLLIN)
 }
 
 func (t *commands) beginEndingLocked(c *command, status unix.WaitStatus) {
@@ -266,21 +275,26 @@ func (t *commands) lookAtEndingLocked(c *command, stuck bool) (busy, filtered bo
 	t.mu.Unlock()
 	defer t.mu.Lock()
 	if stuck {
-		_, _ = watched(t.sandbox.life, t.sandbox, func(ctx context.Context) (any, error) {
-			t.loosenPipes(ctx, c)
-			return nil, nil
-		}, nil)
+		t.loosenPipes(c.flowing)
 	}
 	r := t.sandbox.current()
 	if r == nil {
 		return false, false
 	}
 	left := r.session(pid)
-	return left.busy, left.hasFilter(input)
+	filtered, unread := left.filters(input)
+	return left.busy || unread, filtered
 }
 
-// loosenPipes stops the sandbox until c's pipes have been read. A process that waits in splice keeps them locked otherwise.
-func (t *commands) loosenPipes(ctx context.Context, c *command) {
+// loosenPipes stops the sandbox for as long as busyLocked is true. A process that waits in splice keeps its pipe locked otherwise.
+func (t *commands) loosenPipes(busyLocked func() bool) {
+	_, _ = watched(t.sandbox.life, t.sandbox, func(ctx context.Context) (any, error) {
+		t.stopWhile(ctx, busyLocked)
+		return nil, nil
+	}, nil)
+}
+
+func (t *commands) stopWhile(ctx context.Context, busyLocked func() bool) {
 	s := t.sandbox
 	ctx, cancel := context.WithTimeout(ctx, longestEnding)
 	defer cancel()
@@ -297,11 +311,11 @@ func (t *commands) loosenPipes(ctx context.Context, c *command) {
 	if err != nil {
 		return
 	}
-	defer s.stalls.Begin(stall.Pause, "its sandbox is stopped while a command's last output is read")()
+	defer s.stalls.Begin(stall.Pause, "its sandbox is stopped while its commands' output is read")()
 	defer frozen.Thaw()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for c.flowing() && t.waitLocked(ctx) == nil {
+	for busyLocked() && t.waitLocked(ctx) == nil {
 	}
 }
 

@@ -31,6 +31,9 @@ const (
 	floodAfter = 8 << 20
 	// streamDisk is how many times its memory the spool may have on disk.
 	streamDisk = 64
+	// A call that waits for a pipe's lock keeps a thread of ours, so a sandbox has only pipeTurns under way.
+	// One that has waited for its turn for turnPatience has the pipes loosened.
+	pipeTurns, turnPatience = 4, 500 * time.Millisecond
 )
 
 var (
@@ -72,11 +75,39 @@ func (t *commands) transferLocked(f func()) {
 	f()
 }
 
+// inTurn runs f, which makes a call on a pipe. The caller does not hold mu.
+func (t *commands) inTurn(f func()) {
+	for !t.awaitTurn() {
+		if !t.loosening.Swap(true) {
+			go func() {
+				defer t.loosening.Store(false)
+				t.loosenPipes(func() bool { return len(t.turns) > 0 })
+			}()
+		}
+	}
+	defer func() { <-t.turns }()
+	f()
+}
+
+func (t *commands) awaitTurn() bool {
+	select {
+	case t.turns <- struct{}{}:
+		return true
+	default: // nearly always there is one, and no timer is needed
+	}
+	select {
+	case t.turns <- struct{}{}:
+		return true
+	case <-time.After(turnPatience):
+		return false
+	}
+}
+
 // closeLocked has f run soon, which closes pipes.
 func (t *commands) closeLocked(f func()) {
 	t.transfers++
 	go func() {
-		f()
+		t.inTurn(f)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.transfers--
@@ -128,7 +159,7 @@ func (t *commands) read(c *command, o *output, file *os.File) (more, flooding bo
 			end()
 		}
 		buf = readBuffers.Get().(*[spool.PieceSize]byte)
-		n, err = tryIO(file, unix.Read, buf[:])
+		t.inTurn(func() { n, err = tryIO(file, unix.Read, buf[:]) })
 	})
 	defer readBuffers.Put(buf)
 	if o.file != file {
@@ -223,7 +254,7 @@ func (t *commands) writeLocked(c *command, file *os.File) {
 	fed := c.fed
 	t.transferLocked(func() {
 		if data := c.pending.Read(fed); data != nil {
-			n, err = tryIO(file, unix.Write, data)
+			t.inTurn(func() { n, err = tryIO(file, unix.Write, data) })
 		}
 	})
 	switch {

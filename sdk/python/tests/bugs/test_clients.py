@@ -155,10 +155,16 @@ def test_a_tiny_timeout_is_not_none(yard):
 
 
 @known
-@pytest.mark.bug("CL-3", "through a filter that is silent at first: $")
 def test_a_slow_filters_output_arrives(yard):
     got = verdict(yard.create("base", memory_mb=256).exec, "exec > >(sleep 3; cat); echo written")
     expect("through a filter that is silent at first", got, "written")
+
+
+@known
+@pytest.mark.bug("CL-3", "through a filter that is idle after reading: $")
+def test_the_output_of_a_filter_that_idles_after_reading_arrives(yard):
+    got = verdict(yard.create("base", memory_mb=256).exec, 'exec > >(all=$(cat); sleep 3; echo "$all"); echo written')
+    expect("through a filter that is idle after reading", got, "written")
 
 
 def built(yard, name, dockerfile, script="cat /seen"):

@@ -36,7 +36,6 @@ int main(int argc, char **argv) {
 SANDBOXES, COMMANDS = 10, 20
 
 
-@pytest.mark.bug("SEC-3", r"behind 200 splices: \d+ more threads$", sometimes=True)
 def test_reads_that_wait_behind_a_splice_do_not_keep_a_thread_each(cluster):
     yard = cluster.start()
     box = yard.create("base", memory_mb=64)
