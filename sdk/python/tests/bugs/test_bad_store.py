@@ -100,7 +100,6 @@ def test_a_slow_store_is_not_scored(cluster):
     expect("under one that is far off", read_cold_file("slow", "timeout 1000"), "read")
 
 
-@pytest.mark.bug("CHK-9", "across an outage: NotFound", sometimes=True)
 def test_children_do_not_expire_before_their_fork_is_answered(cluster):
     store = Endpoint({})
     yard = cluster.start("--store", url(store))
