@@ -41,8 +41,12 @@ type Capture struct {
 	// Needs is what a host must have to start it; see Compatible.
 	Needs        string
 	LogicalBytes uint64
+	// Trial says whether it has been restored once, or else why not.
+	Trial Trial
 
-	release func()
+	// restoring is the memory and the disk that a restore of it takes.
+	restoring struct{ memory, disk uint64 }
+	release   func()
 	// untranslated refuses a snapshot. A pause would otherwise lose the sandbox, so it goes ahead, and the resume warns.
 	untranslated *process.UncapturableError
 }
@@ -69,13 +73,22 @@ func (s *Sandbox) snapshot(ctx context.Context) (*Capture, error) {
 	if err := s.acquire(ctx, wholeGate); err != nil {
 		return nil, err
 	}
-	defer s.gate.Release(wholeGate)
-	c, err := s.capture(ctx, purpose{files: true, runsOn: true})
-	if err == nil && c.untranslated != nil {
+	release := sync.OnceFunc(func() { s.gate.Release(wholeGate) })
+	defer release()
+	p := purpose{files: true, runsOn: true}
+	c, err := s.capture(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	if c.untranslated != nil {
 		c.Release()
 		return nil, c.untranslated
 	}
-	return c, err
+	release() // calls need not wait for the trial
+	if err := s.try(ctx, c, p); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 // Stop captures the sandbox and leaves it parked, so that its memory is free
@@ -93,7 +106,11 @@ func (s *Sandbox) stop(ctx context.Context) (*Capture, error) {
 	if err := s.acquire(ctx, wholeGate); err != nil {
 		return nil, s.explain(err)
 	}
-	c, err := s.capture(ctx, purpose{files: true, leaves: true})
+	p := purpose{files: true, leaves: true}
+	c, err := s.capture(ctx, p)
+	if err == nil {
+		err = s.try(ctx, c, p)
+	}
 	err = s.explain(err)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -301,48 +318,68 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	if p.runsOn || calledOff {
 		thaw()
 	}
-	kill := func() {
-		ending.Do(func() {
-			s.setImage(at.image, r.privateBytes())
-			if resets {
-				s.stalls.Interrupt(connectionsReset)
-			}
-			frozen.Kill()
-			s.retire(r)
-		})
-	}
-	if at.image, err = pending.Finish(); pending.Consumed && err != nil {
-		s.end(api.Errorf(api.SandboxLost, "a capture failed after taking its unaccepted connections: %v", err))
-	} else if pending.Consumed {
-		defer func() {
-			if kill(); err != nil {
-				s.wakeSoon()
-			}
-		}()
+	if at.image, err = pending.Draft(); err == nil {
+		s.replaceHeld(&r.captured, imagePacks(at.image))
+		r.capturedBytes = memoryBytes(at.image)
 	}
 	if err = cmp.Or(s.checkOverrun(), err); err != nil {
 		return nil, err
 	}
-	if err := s.refuseRoom(at.image.Room); err != nil {
-		return nil, err
-	}
-	s.replaceHeld(&r.captured, imagePacks(at.image))
-	r.capturedBytes = memoryBytes(at.image)
 	s.learn(r)
-	if filesErr != nil {
-		return nil, filesErr
+	if err := cmp.Or(s.refuseRoom(at.image.Room), filesErr); err != nil {
+		return nil, err
 	}
 	if p.files {
 		if c, err = s.write(ctx, sink, at); err != nil {
 			return nil, err
 		}
 	}
-	if !p.runsOn && !calledOff {
-		if kill(); c != nil {
-			c.Stopped = time.Since(began)
+	if p.runsOn || calledOff {
+		return c, nil
+	}
+
+	// The processes are about to end, and nothing has been taken from them yet.
+	if c != nil {
+		if err := s.try(ctx, c, p); err != nil {
+			return nil, err
 		}
 	}
-	return c, nil
+	if pending.Consumes() {
+		if c, err = s.consume(ctx, sink, pending, at, c); err != nil && !pending.Consumed {
+			return nil, err
+		} else if err != nil {
+			defer s.wakeSoon()
+		}
+	}
+	ending.Do(func() {
+		s.setImage(at.image, r.privateBytes())
+		if resets {
+			s.stalls.Interrupt(connectionsReset)
+		}
+		frozen.Kill()
+		s.retire(r)
+	})
+	if c != nil {
+		c.Stopped = time.Since(began)
+	}
+	return c, err
+}
+
+// consume completes at with what can be read only by taking it from the processes. It returns what replaces draft, which may be nil.
+func (s *Sandbox) consume(ctx context.Context, sink pack.Sink, pending *process.Pending, at *instant, draft *Capture) (c *Capture, err error) {
+	if draft != nil {
+		defer draft.Release()
+	}
+	if at.image, err = pending.Finish(); pending.Consumed && err != nil {
+		s.end(api.Errorf(api.SandboxLost, "a capture failed after taking its unaccepted connections: %v", err))
+	}
+	if err = cmp.Or(s.checkOverrun(), err); err != nil || draft == nil {
+		return nil, err
+	}
+	if c, err = s.write(ctx, sink, at); err == nil {
+		c.Trial = draft.Trial
+	}
+	return c, err
 }
 
 func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
@@ -370,10 +407,12 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 	}
 	scratch := s.rt.cfg.Scratch
 	scratch.Hold(root.Packs)
-	return &Capture{
+	c := &Capture{
 		Root: root, Stopped: at.stopped, Needs: at.image.Needs, LogicalBytes: uint64(manifest.DataBytes()),
 		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated,
-	}, nil
+	}
+	c.restoring.memory, c.restoring.disk = at.image.RestoreBytes, uint64(withMetadata(at.image.Room.Own+at.image.Room.Inherited))
+	return c, nil
 }
 
 // keepListings gives the directories that programs are in the middle of listing the same order in the snapshot.

@@ -1,51 +1,60 @@
-//go:build known
-
 package sandbox
 
 import (
 	"testing"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/knownbug"
+	"github.com/forkyard/forkyard/api"
 )
 
 // Freezing the jail, unknown to the sandbox, stands in for a deadlock: the restore waits in the kernel for its processes.
 func TestARestoreThatMakesNoProgressIsGivenUp(t *testing.T) {
-	if knownbug.MayShow(t, "KN-48", `the restore has neither moved nor failed`) {
-		return
-	}
 	y := newYard(t)
 	b := y.create(t, nil)
 	b.sh("for i in $(seq 100); do sleep 1000 >/dev/null 2>&1 & done")
 	root := b.snapshot()
 	other := y.another(t, 1<<30, Config{})
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		if s, err := other.Start(t.Context(), root, Options{}); err != nil {
-			t.Log("the restore gave: ", err)
-		} else {
-			s.Destroy()
-		}
-	}()
+	other.silence = 2 * time.Second
+	ended := make(chan error, 1)
 	var restoring *run
-	for restoring == nil || len(restoring.jail.Cgroup().PIDs()) < 10 {
-		select {
-		case <-done:
-			return
-		case <-time.After(100 * time.Microsecond):
+	eventually(t, "a restore is caught halfway", func() bool {
+		go func() {
+			s, err := other.Start(t.Context(), root, Options{})
+			if err == nil {
+				s.Destroy()
+			}
+			ended <- err
+		}()
+		for len(ended) == 0 {
+			for _, s := range other.list() {
+				if restoring = s.current(); restoring != nil && s.booting.Load() && isHalfBuilt(restoring) {
+					return true
+				}
+			}
+			time.Sleep(100 * time.Microsecond)
 		}
-		for _, s := range other.list() {
-			restoring = s.current()
-		}
-	}
-	check(t, restoring.jail.Cgroup().Freeze())
-	const patience = longestSilence + 2*longestSilence/graceShare
+		check(t, <-ended)
+		return false
+	})
 	select {
-	case <-done:
-	case <-time.After(patience):
-		t.Errorf("the restore has neither moved nor failed for %v", patience)
+	case err := <-ended:
+		wantKind(t, err, api.Unavailable)
+	case <-time.After(time.Minute):
+		t.Error("the restore has neither moved nor failed")
 		check(t, restoring.jail.Cgroup().Thaw())
-		<-done
+		<-ended
 	}
+}
+
+// isHalfBuilt freezes a jail that has some of the hundred processes, but far from all.
+func isHalfBuilt(r *run) bool {
+	group := r.jail.Cgroup()
+	if len(group.PIDs()) < 10 || group.Freeze() != nil {
+		return false
+	}
+	if n := len(group.PIDs()); n >= 10 && n < 90 {
+		return true
+	}
+	_ = group.Thaw() // it may be gone
+	return false
 }

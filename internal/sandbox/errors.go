@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"context"
 	"errors"
+	"os"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,6 +14,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -60,7 +63,61 @@ func deniedByKernel(err error) bool {
 	return isAny(err, unix.ENOTDIR, unix.EISDIR, unix.ELOOP)
 }
 
-// insist repeats a start that the kernel denies. If it always does, the caller
+// judgeRestore makes a denial of a failure that lies in the state. troubled says that reads have failed or waited meanwhile.
+func (s *Sandbox) judgeRestore(r *run, occasion process.Occasion, err error, troubled bool) error {
+	if _, typed := errors.AsType[*connect.Error](err); typed {
+		return err
+	}
+	call, inCall := errors.AsType[*tracee.CallError](err)
+	switch killed := r.jail.Cgroup().OOMKills() > 0; {
+	case s.disk.Err() != nil || r.spare.Load() != nil && r.spare.Load().Err() != nil:
+		return api.Errorf(api.Unavailable, "its host has lost a write to the disk: %v", err)
+	case killed && (r.kills.FromOutside() || s.hostIsTooSmall() || r.allowance.fellShort()):
+		return api.Errorf(api.Refused, "its host ran out of memory: %v", err)
+	case killed:
+		return s.outgrewLimit(occasion)
+	case errors.Is(err, process.ErrCorrupt) && occasion != process.Waking && !s.trial: // it was made elsewhere
+		return err
+	case errors.Is(err, fds.ErrNoRoom), inCall && s.isOwnShortage(r, call):
+	case isAny(err, hostTroubles...), errors.As(err, new(*process.IncompatibleError)), troubled && !deniedByKernel(err):
+		return err
+	}
+	return denial{api.Errorf(api.Unavailable, "%v", err)}
+}
+
+// hostTroubles are the failures of a restore that are the host's, or may be.
+var hostTroubles = []error{
+	process.ErrHost, tracee.ErrGone, chunk.ErrCorrupt, blob.ErrNotFound, context.Canceled, context.DeadlineExceeded,
+	unix.ENOMEM, unix.ENOBUFS, unix.ENOSPC, unix.EMFILE, unix.ENFILE, unix.EAGAIN,
+	unix.EIO, unix.EINTR, unix.ESRCH, unix.ETIMEDOUT, unix.ENOTCONN, unix.ECONNABORTED, unix.ESTALE,
+}
+
+// isOwnShortage reports whether a call has run out of what only its own sandbox uses. A lock may be another's.
+func (s *Sandbox) isOwnShortage(r *run, call *tracee.CallError) bool {
+	switch group := r.jail.Cgroup(); call.Nr {
+	case unix.SYS_MMAP, unix.SYS_MREMAP, unix.SYS_MPROTECT, unix.SYS_MUNMAP: // of mappings or addresses
+		const strict = "2\n"
+		mode, err := os.ReadFile("/proc/sys/vm/overcommit_memory")
+		return call.Errno == unix.ENOMEM && err == nil && string(mode) != strict
+	case unix.SYS_CLONE, unix.SYS_CLONE3:
+		return call.Errno == unix.EAGAIN && group.RefusedForks() > 0 && group.MaxProcesses() <= uint64(s.limits.Processes)+1 // with init
+	case unix.SYS_CONNECT, unix.SYS_SENDMSG, unix.SYS_SENDTO, unix.SYS_WRITE, // of room in a queue
+		unix.SYS_RT_SIGQUEUEINFO, unix.SYS_RT_TGSIGQUEUEINFO, unix.SYS_TIMER_CREATE:
+		return call.Errno == unix.EAGAIN
+	}
+	return call.Errno == unix.EMFILE
+}
+
+// outgrewLimit is for a restore that does not fit in the sandbox's memory. A fork may have been given a lower limit.
+func (s *Sandbox) outgrewLimit(occasion process.Occasion) error {
+	const text = "the snapshot's processes need more memory than the limit of %d MiB"
+	if occasion == process.Forking {
+		return api.Errorf(api.LimitExceeded, text, s.memoryLimit()>>20)
+	}
+	return denial{api.Errorf(api.Unavailable, text, s.memoryLimit()>>20)}
+}
+
+// insist repeats a start that is denied. If it always is, the caller
 // gets an error that it will not retry for ever.
 func insist(start func() error) error {
 	const tries, rest = 3, 50 * time.Millisecond

@@ -53,6 +53,7 @@ var failureTests = map[string]func(*testing.T, *yard){
 		equal(t, b.attach("k").out(), "still here")
 	},
 	"AStartThatIsAlwaysDeniedSaysSo": func(t *testing.T, y *yard) {
+		y = y.untried(t)
 		b := y.create(t, nil)
 		// From outside, where nothing is mounted on it.
 		check(t, unix.Renameat(int(b.root.Fd()), "etc/passwd", int(b.root.Fd()), "dev/file"))

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -46,6 +47,13 @@ type run struct {
 // launch makes the sandbox resident, with the processes of image if there is one.
 // On failure it is as it was. The caller holds the whole gate.
 func (s *Sandbox) launch(ctx context.Context, image *process.Image, options process.RestoreOptions) (err error) {
+	ctx, unwatch := s.watchRestore(ctx)
+	defer unwatch()
+	defer func() {
+		if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+			err = api.Errorf(api.Unavailable, "its restore made no progress for %v: %v", s.rt.silence, err)
+		}
+	}()
 	root, err := s.disk.Mount()
 	if err != nil {
 		return err
@@ -59,7 +67,9 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		Root: int(root.Fd()), Owner: s.owner, Offsets: s.offsets, OnExit: s.commands.hearExits(),
 		MemoryBytes: s.memoryLimit(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
-	if err != nil {
+	if err != nil && s.trial && !isAny(err, unix.ENOTDIR, unix.EISDIR, unix.ELOOP) { // only those can come from its files
+		return api.Errorf(api.Unavailable, "%v", err)
+	} else if err != nil {
 		return err
 	}
 	kills, err := j.Cgroup().WatchKills(s.rt.overruns)
@@ -111,6 +121,9 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 			return err
 		}
 	}
+	if s.trial { // of files alone
+		return errRebuilt
+	}
 	s.ran = true
 	if err := s.rt.connect(s.commands, j, streams); err != nil {
 		// The processes have run, so the image is of no use for another try.
@@ -152,7 +165,13 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 	defer closeFile(options.Spare)
 	r.allowance.setHeadroom(headroomFor(min(limit, manyThreads)))
 	options.Unsharing = r.allowance.setUnshared
+	// A restore waits in the kernel, where no context reaches.
+	keepJail := context.AfterFunc(ctx, r.jail.Kill)
+	defer keepJail()
 	options.Rebuilt = func() error {
+		if !keepJail() {
+			return ctx.Err()
+		}
 		if spare := r.spare.Load(); spare != nil {
 			if err := spare.Shrink(0); err != nil {
 				return err
@@ -161,7 +180,7 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 		r.allowance.setUnshared(r.processes.UnsharedBytes())
 		room, over := r.allowance.nearLimit()
 		if over > room && options.Occasion == process.Forking {
-			return api.Errorf(api.LimitExceeded, "the snapshot's processes need more memory than the limit of %d MiB", s.memoryLimit()>>20)
+			return s.outgrewLimit(options.Occasion)
 		}
 		r.allowance.keepHeadroom(room > 0, over)
 		if group.OOMKills() > 0 {
@@ -170,9 +189,17 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 		if threads := group.Threads(); threads > limit && options.Occasion == process.Forking {
 			return api.Errorf(api.LimitExceeded, "the snapshot has %d processes and threads, and the limit is %d", threads-1, s.limits.Processes) // less init
 		}
+		if s.trial {
+			return errRebuilt
+		}
 		return group.SetProcesses(limit)
 	}
-	return r.processes.Restore(ctx, image, options)
+	began, failedReads := time.Now(), s.rt.cfg.Chunks.Stats().StoreFailures
+	streams, err := r.processes.Restore(ctx, image, options)
+	if err != nil && ctx.Err() == nil {
+		err = s.judgeRestore(r, options.Occasion, err, s.rt.outageSince(began) || s.rt.cfg.Chunks.Stats().StoreFailures != failedReads)
+	}
+	return streams, err
 }
 
 // memoryLimit is the sandbox's own, unless the host could never give it that

@@ -11,6 +11,7 @@
 //     table, and a capture sees both at one instant.
 //   - No pipe is read, written or closed under commands.mu: a program that waits
 //     in splice holds the pipe's lock, and those calls wait for it.
+//   - A capture is restored once, on trial, before it is given out and before anything is taken from its processes (trial.go).
 //   - A sandbox is killed before its pipes or its files are taken away.
 //
 // Lock order: Sandbox.waking, Sandbox.gate, Sandbox.holding, commands.mu, Sandbox.mu, Runtime.mu.
@@ -68,6 +69,8 @@ type Config struct {
 	// AdmitCapture, if set, is asked before a snapshot or a park writes up to that much
 	// to Scratch. It may refuse. done is called when the capture is over. Stop does not ask.
 	AdmitCapture func(bytes uint64) (done func(), err error)
+	// AdmitTrial, if set, is asked before a trial restore writes up to that much to Dir. If it refuses, the capture stays untried.
+	AdmitTrial func(bytes uint64) (done func(), ok bool)
 	// CaptureMemory is the size of the budget.Pool for captures. Zero means no limit.
 	CaptureMemory int64
 	// StreamMemory is the size of the spool.Pool for commands' input and output, and the most of them that
@@ -98,6 +101,8 @@ type Runtime struct {
 	results atomic.Int64
 	// waitingBodies is for AwaitWith, in bytes.
 	waitingBodies atomic.Int64
+	// trialBytes is the memory that trials have claimed.
+	trialBytes atomic.Int64
 	// capacity is for LimitMemory, frozen for Frozen in nanoseconds, and slowFloods for SlowFloods.
 	capacity   atomic.Uint64
 	frozen     atomic.Int64

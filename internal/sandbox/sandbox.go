@@ -42,6 +42,9 @@ type Options struct {
 	// Child is set for a state that relatives may start from too. Its idempotency
 	// keys are forgotten, unless they were given to this very sandbox.
 	Child bool
+
+	// trial has the start end in errRebuilt, just before the programs would run.
+	trial bool
 }
 
 // A Sandbox is resident or parked. It is safe for concurrent use.
@@ -57,6 +60,7 @@ type Sandbox struct {
 	commands *commands
 	stalls   *stall.Meter
 	warnings []string
+	trial    bool // see Options
 	// limitKills counts the processes of the present run that watchLimit has killed.
 	limitKills atomic.Uint64
 	// waitingBodies is its part of the Runtime's.
@@ -159,10 +163,13 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	if err != nil {
 		return nil, err
 	}
+	if opts.trial {
+		state.Commands = nil // they are only copied, to a pool that is better left to those that run
+	}
 	spec := cmp.Or(proto.CloneOf(opts.Spec), &api.Spec{})
 	s := &Sandbox{
 		rt: rt, id: opts.ID, spec: spec, limits: withDefaults(spec.Limits), network: spec.Network, origin: root.Packs, tree: manifest.Files,
-		waking: semaphore.NewWeighted(1), gate: semaphore.NewWeighted(wholeGate), idleSince: time.Now(),
+		waking: semaphore.NewWeighted(1), gate: semaphore.NewWeighted(wholeGate), idleSince: time.Now(), trial: opts.trial,
 	}
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
 	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
@@ -210,7 +217,9 @@ func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapsh
 	if child {
 		options.Occasion = process.Forking
 	}
-	options.Fetched, s.hotMemory = s.rt.prefetch(root, manifest, image, options.Occasion).wait, hintedMemory(manifest.WorkingSet)
+	if !s.trial {
+		options.Fetched, s.hotMemory = s.rt.prefetch(root, manifest, image, options.Occasion).wait, hintedMemory(manifest.WorkingSet)
+	}
 	image.Room.Own, image.Room.Inherited, image.Room.Free = state.Room.GetOwn(), state.Room.GetInherited(), state.Room.GetFree()
 	size, free := diskFor(diskBytes(s.limits), image.Room)
 	image.Room.Free = min(image.Room.Free, free) // a fork may have a smaller limit
@@ -218,7 +227,9 @@ func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapsh
 	if err != nil {
 		return err
 	}
-	d.Lower().Expect(manifest.Usual)
+	if !s.trial {
+		d.Lower().Expect(manifest.Usual)
+	}
 	s.mu.Lock()
 	s.disk = d
 	s.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -16,10 +17,12 @@ import (
 // silence, and none on its length. A sandbox whose work has been left behind is stuck until that ends, as killing it makes it.
 
 const (
-	// longestSilence is how long a capture may go without progress.
+	// longestSilence is how long a capture or a restore may go without progress.
 	longestSilence = 2 * time.Minute
 	// Work that has been called off has one part in graceShare of that time to end.
 	graceShare = 24
+	// Progress that nothing reports is looked for lookShare times in that time.
+	lookShare = 64
 	// outageMemory is how long after an outage a sandbox may still be stuck for it.
 	outageMemory = 30 * time.Second
 )
@@ -82,6 +85,48 @@ func (s *Sandbox) awaitWork(done <-chan struct{}, callOff func(error)) bool {
 	}
 }
 
+// watchRestore returns a context that ends with errSilent if the restore that runs under it gets nowhere, and no outage
+// explains that. Its progress is also that of whoever waits for it.
+func (s *Sandbox) watchRestore(outer context.Context) (_ context.Context, stop func()) {
+	var moved atomic.Bool
+	note := func() {
+		moved.Store(true)
+		s.noteProgress()
+		snapshot.NoteProgress(outer)
+	}
+	ctx, callOff := context.WithCancelCause(snapshot.WithProgress(outer, note))
+	limit := s.rt.silence
+	go func() {
+		var used uint64
+		for last, ticks := time.Now(), time.Tick(limit/lookShare); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+			// Most of the work is calls that the jail's threads make for us, and one of them may copy a large file.
+			if r := s.current(); r != nil {
+				if now := r.jail.Cgroup().CPUMicros(); now != used {
+					used = now
+					note()
+				}
+			}
+			if moved.Swap(false) || s.rt.outageSince(last) {
+				last = time.Now()
+			} else if time.Since(last) > limit {
+				callOff(errSilent)
+			}
+		}
+	}()
+	return ctx, func() { callOff(nil) }
+}
+
+// outageSince reports whether the host has been fenced since then, or the store or lazyfs has not answered.
+func (rt *Runtime) outageSince(then time.Time) bool {
+	last := rt.lastOutage.Load()
+	return last != nil && last.After(then)
+}
+
 // leaveBehind makes the sandbox stuck: whatever needs its gate or waits for its programs fails, and its commands' deadlines run on.
 func (s *Sandbox) leaveBehind() (unstuck func()) {
 	slog.Warn("a capture does not end, and is left behind", "sandbox", s.id)
@@ -124,7 +169,7 @@ func (s *Sandbox) whyStuck() error {
 	if s.AwaitsDisk() {
 		return api.Errorf(api.Unavailable, "a capture of the sandbox waits for its host's disk")
 	}
-	if last := s.rt.lastOutage.Load(); last != nil && time.Since(*last) < outageMemory {
+	if s.rt.outageSince(time.Now().Add(-outageMemory)) {
 		return api.Errorf(api.Unavailable, "a capture of the sandbox waits for etcd or the store")
 	}
 	return api.Errorf(api.Uncapturable, "the sandbox's processes have kept a capture from ending for over %v; it can only be destroyed or rolled back meanwhile", s.rt.silence)

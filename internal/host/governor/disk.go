@@ -120,6 +120,11 @@ func (g *Governor) AdmitCapture(bytes uint64) (done func(), err error) {
 	return g.disk.admit(bytes, func() uint64 { return g.disk.largest + g.settings.DiskCritical })
 }
 
+// AdmitTrial suits sandbox.Config. A trial must leave room to pause, too.
+func (g *Governor) AdmitTrial(bytes uint64) (done func(), ok bool) {
+	return g.disk.claim(bytes, func() uint64 { return g.disk.largest + g.settings.DiskCritical })
+}
+
 func (d *diskAccount) admitPause(ctx context.Context, bytes uint64, alone bool) (done func(), err error) {
 	for {
 		done, err = d.admit(bytes, func() uint64 { return lastDisk })

@@ -49,6 +49,7 @@ type Pending struct {
 
 	capture *capture
 	blobs   []snapshot.Blob
+	draft   *Image
 }
 
 type capture struct {
@@ -67,8 +68,8 @@ type capture struct {
 	untranslated *UncapturableError
 }
 
-// Capture copies the sandbox's state out. The caller should Thaw or Kill it, and must then Finish the result
-// before the next capture. ctx must last until then.
+// Capture copies the sandbox's state out. The caller should Thaw or Kill it, and must then Draft or Finish the
+// result before the next capture. ctx must last until then.
 func (f *Frozen) Capture(ctx context.Context, options CaptureOptions) (*Pending, error) {
 	c := &capture{Frozen: f, ctx: ctx, options: options, state: &state.State{Version: stateVersion}}
 	c.store = newStore(ctx, f.sandbox, options)
@@ -86,25 +87,52 @@ func (f *Frozen) Capture(ctx context.Context, options CaptureOptions) (*Pending,
 	return pending, nil
 }
 
-// Finish hashes and stores the memory that was copied out.
-func (p *Pending) Finish() (*Image, error) {
+// Draft hashes and stores the memory that was copied out. It takes nothing from the processes, so if Consumes, its Image
+// lacks what only that can read. The next capture builds on it.
+func (p *Pending) Draft() (*Image, error) {
+	if p.draft != nil {
+		return p.draft, nil
+	}
 	c := p.capture
 	blobs, err := c.store.finish(p.blobs)
-	if err == nil && c.files.Consumes() {
-		err = c.explain(c.tracer.Do(func() (err error) {
-			p.Consumed, err = c.files.Consume()
-			return err
-		}))
-	}
 	if err != nil {
 		return nil, err
 	}
-	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(c.state)
-	if err != nil {
+	image := &Image{Memory: blobs, Needs: c.state.Needs, Untranslated: c.untranslated, Listings: c.files.Listings(), Room: c.files.Room()}
+	if image.State, err = c.encode(); err != nil {
 		return nil, err
 	}
+	image.RestoreBytes = restoreBytes(c.state, blobs)
 	c.store.commit(c.state.Files)
-	return &Image{State: data, Memory: blobs, Needs: c.state.Needs, Untranslated: c.untranslated, Listings: c.files.Listings(), Room: c.files.Room()}, nil
+	p.draft = image
+	return image, nil
+}
+
+// Consumes reports whether Finish will take something from the processes.
+func (p *Pending) Consumes() bool { return p.capture.files.Consumes() }
+
+// Finish returns the whole Image.
+func (p *Pending) Finish() (*Image, error) {
+	c := p.capture
+	draft, err := p.Draft()
+	if err != nil || !p.Consumes() {
+		return draft, err
+	}
+	if err := c.explain(c.tracer.Do(func() (err error) {
+		p.Consumed, err = c.files.Consume()
+		return err
+	})); err != nil {
+		return nil, err
+	}
+	image := *draft
+	if image.State, err = c.encode(); err != nil {
+		return nil, err
+	}
+	return &image, nil
+}
+
+func (c *capture) encode() ([]byte, error) {
+	return proto.MarshalOptions{Deterministic: true}.Marshal(c.state)
 }
 
 func (c *capture) explain(err error) error {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
@@ -140,6 +141,22 @@ func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error
 		layouts[p.Pid], private = l, private.union(l.private)
 	}
 	return layouts, nil
+}
+
+// restoreBytes is for Image.RestoreBytes. It counts the pages that processes may come to share once for each.
+func restoreBytes(saved *state.State, blobs []snapshot.Blob) uint64 {
+	const ofProcess, ofThread, ofArea, ofFile = 128 << 10, 32 << 10, 1 << 10, 4 << 10
+	bytes := uint64(resumeLoadBudget + 2*proto.Size(saved.Files) + ofFile*len(saved.Files.GetFiles()))
+	for _, blob := range blobs[:saved.FileBlobs] {
+		bytes += uint64(blob.DataBytes())
+	}
+	layouts, _ := planMemory(saved, Resuming) // a restore that cannot plan takes nothing
+	for _, p := range saved.Processes {
+		if l := layouts[p.Pid]; l != nil {
+			bytes += l.copied.bytes() + uint64(ofProcess+ofThread*len(p.Threads)+ofArea*len(l.areas))
+		}
+	}
+	return bytes
 }
 
 // shareBlobs returns the descriptors that paged processes need, by their keys in restorer.passed.
@@ -293,7 +310,7 @@ func (r *restorer) startPaging(p *state.Process, t *task, deltas []pager.Delta) 
 	if err := space.Add(areas); err != nil {
 		return err
 	}
-	return space.LoadOwn(r.ctx, l.early)
+	return onHost(space.LoadOwn(r.ctx, l.early))
 }
 
 // pinPages gives a restored process private copies of the pages for which the kernel could not wait.
@@ -367,6 +384,7 @@ func (r *restorer) readPages(blob snapshot.Blob, where pages, use func(part page
 			if _, err := (snapshot.Excerpt{Blob: blob, Selection: snapshot.Select(part.ranges())}).ReadAt(ctx, reader, data, 0); err != nil {
 				return fmt.Errorf("reading memory at %#x: %w", part[0].Start, err)
 			}
+			snapshot.NoteProgress(ctx)
 			return use(part, data)
 		})
 	}

@@ -87,7 +87,8 @@ func (t *task) attach(memory *pager.Group, device int) (*pager.Space, error) {
 	if err != nil {
 		return nil, err
 	}
-	return memory.Attach(fd)
+	space, err := memory.Attach(fd)
+	return space, onHost(err)
 }
 
 // lockPages returns the futex words that a thread is about to give the kernel, or may be. For a mutex that inherits

@@ -48,6 +48,18 @@ type Image struct {
 	Listings map[string][]string
 	// Room is what a restore needs on the disk. The caller keeps it beside State.
 	Room fds.Room
+	// RestoreBytes is about the most private memory that a restore takes before any program runs. It is not stored.
+	RestoreBytes uint64
+}
+
+// ErrHost marks a failure of a restore in a step that does not depend on the Image.
+var ErrHost = errors.New("on this host")
+
+func onHost(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrHost, err)
 }
 
 // ErrCorrupt reports an Image that no capture could have made.

@@ -159,7 +159,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 
 func (r *restorer) killAll() {
 	for _, t := range r.tasks {
-		if t.threads[0].Stopped() {
+		if slices.ContainsFunc(t.threads, (*tracee.Thread).Stopped) { // the first may have exited
 			_ = unix.Kill(t.threads[0].TID, unix.SIGKILL)
 		}
 	}
@@ -267,7 +267,7 @@ const (
 func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 	files, err := r.shareBlobs()
 	if err != nil {
-		return err
+		return onHost(err)
 	}
 	stats := map[uint32]int{}
 	defer func() {
@@ -276,13 +276,13 @@ func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 		}
 	}()
 	if err := r.openStats(stats); err != nil {
-		return err
+		return onHost(err)
 	}
 	maps.Copy(files, stats)
 	// The sandbox's own copy of this file is read-only.
 	lastPID, err := unix.Open(lastPIDFile, unix.O_WRONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return fmt.Errorf("%s: %w", lastPIDFile, err)
+		return onHost(fmt.Errorf("%s: %w", lastPIDFile, err))
 	}
 	defer unix.Close(lastPID)
 	files[lastPIDKey] = lastPID
@@ -294,7 +294,7 @@ func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 	defer cancel()
 	thread, err := tracer.Seize(ctx, r.sandbox.init)
 	if err != nil {
-		return err
+		return onHost(err)
 	}
 	mappings, err := tracee.ReadMaps(thread.TID)
 	if err != nil {

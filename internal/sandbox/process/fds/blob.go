@@ -91,6 +91,7 @@ func (r *Restorer) copyBlob(n uint32, extents []snapshot.Range, write func(p []b
 			if err := write(p, at); err != nil {
 				return err
 			}
+			snapshot.NoteProgress(r.ctx)
 		}
 	}
 	return nil

@@ -37,6 +37,9 @@ var le = binary.LittleEndian
 // ErrInvalid reports a State that no capture can have made.
 var ErrInvalid = errors.New("invalid descriptor state")
 
+// ErrNoRoom reports a restore that has filled the sandbox's own disk, or its devices.MemoryDir.
+var ErrNoRoom = errors.New("its files in use do not fit on its disk")
+
 // An ID names an open file description within one State. Zero is none.
 type ID = uint32
 

@@ -77,10 +77,17 @@ func (r *Restorer) Begin(init Task) error {
 	r.top = r.base + len(r.state.Files) + 1
 	r.growTable()
 	r.openTerminals()
+	// A terminal's ENOSPC is the machine's.
+	if len(r.state.Terminals) > 0 && r.flush() != nil {
+		return r.err
+	}
 	r.fillMemoryDir()
 	r.openPaths()
 	r.openGhosts()
-	return r.flush()
+	if err = r.flush(); errors.Is(err, unix.ENOSPC) {
+		return fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
+	return err
 }
 
 // growTable makes init's table as large as it will need to be. Growing one that is shared waits for an RCU grace

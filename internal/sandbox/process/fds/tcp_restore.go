@@ -268,7 +268,7 @@ func (e *tcpEnd) deliver(peer *tcpEnd) error {
 		return size >= peer.received()
 	})
 	if !arrived {
-		return errors.New("data does not cross a restored TCP connection")
+		return fmt.Errorf("data does not cross a restored TCP connection: %w", unix.ETIMEDOUT)
 	}
 	return nil
 }

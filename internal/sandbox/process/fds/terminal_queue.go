@@ -143,7 +143,7 @@ func stockSpares(writer, reader, size int) error {
 		return left <= 0 || err != nil
 	})
 	if !emptied {
-		return fmt.Errorf("%d bytes have not come through", left)
+		return fmt.Errorf("%d bytes have not come through: %w", left, unix.ETIMEDOUT)
 	}
 	return err
 }

@@ -45,6 +45,14 @@ func (c *Capture) linkPending(s *unixSocket, byInode map[uint32]*unixSocket) err
 	case !c.sandbox.Ends:
 		return &Error{What: "data on a Unix connection that has not been accepted", Transient: true, UnlessEnded: true}
 	}
+	// Until Consume they are empty, so that the State can be restored on trial.
+	for _, inode := range s.pendingInodes {
+		empty := &UnixSocket{Type: s.Type}
+		if client := byInode[inode]; client != nil {
+			empty.PeerCredentials = client.OwnCredentials
+		}
+		s.Unaccepted = append(s.Unaccepted, empty)
+	}
 	c.unaccepted = append(c.unaccepted, s)
 	return nil
 }
@@ -64,7 +72,7 @@ func (c *Capture) Consume() (taken bool, err error) {
 		}
 	}
 	for _, s := range c.unaccepted {
-		for range s.Pending {
+		for i := range s.Pending {
 			var b tracee.Batch
 			accept := b.Call(unix.SYS_ACCEPT4, s.fd, nil, nil, unix.SOCK_NONBLOCK)
 			if err := c.sandbox.Run(s.pid, &b); err != nil {
@@ -84,7 +92,7 @@ func (c *Capture) Consume() (taken bool, err error) {
 			if err := cmp.Or(err, c.sandbox.Run(s.pid, &b)); err != nil {
 				return taken, err
 			}
-			s.Unaccepted = append(s.Unaccepted, early.UnixSocket)
+			s.Unaccepted[i] = early.UnixSocket
 		}
 	}
 	return taken, nil
