@@ -44,8 +44,7 @@ type Capture struct {
 	// Trial says whether it has been restored once, or else why not.
 	Trial Trial
 
-	// restoring is the memory and the disk that a restore of it takes.
-	restoring struct{ memory, disk uint64 }
+	trialRoom trialRoom
 	release   func()
 	// untranslated refuses a snapshot. A pause would otherwise lose the sandbox, so it goes ahead, and the resume warns.
 	untranslated *process.UncapturableError
@@ -157,6 +156,8 @@ type instant struct {
 	tree     snapshot.Tree
 	image    *process.Image
 	stopped  time.Duration
+	// outline says that it is only for a trial, as its tree is an outline.
+	outline bool
 }
 
 // capture returns nil unless p.files. The caller holds the whole gate.
@@ -340,9 +341,12 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 
 	// The processes are about to end, and nothing has been taken from them yet.
 	if c != nil {
-		if err := s.try(ctx, c, p); err != nil {
-			return nil, err
-		}
+		err = s.try(ctx, c, p)
+	} else {
+		err = s.tryPark(ctx, at)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if pending.Consumes() {
 		if c, err = s.consume(ctx, sink, pending, at, c); err != nil && !pending.Consumed {
@@ -400,19 +404,19 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)
 	}
 	manifest := &snapshot.Manifest{Files: at.tree, Memory: at.image.Memory, State: state}
-	manifest.WorkingSet, manifest.Usual = s.workingSet(ctx, at.image.Memory), s.usualFiles(ctx)
+	if !at.outline {
+		manifest.WorkingSet, manifest.Usual = s.workingSet(ctx, at.image.Memory), s.usualFiles(ctx)
+	}
 	root, err := snapshot.Write(ctx, sink, manifest)
 	if err != nil {
 		return nil, err
 	}
 	scratch := s.rt.cfg.Scratch
 	scratch.Hold(root.Packs)
-	c := &Capture{
+	return &Capture{
 		Root: root, Stopped: at.stopped, Needs: at.image.Needs, LogicalBytes: uint64(manifest.DataBytes()),
-		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated,
-	}
-	c.restoring.memory, c.restoring.disk = at.image.RestoreBytes, uint64(withMetadata(at.image.Room.Own+at.image.Room.Inherited))
-	return c, nil
+		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated, trialRoom: trialRoomFor(at.image),
+	}, nil
 }
 
 // keepListings gives the directories that programs are in the middle of listing the same order in the snapshot.

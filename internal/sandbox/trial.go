@@ -12,6 +12,8 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -48,36 +50,73 @@ var (
 )
 
 // try restores c on trial, unless that has been done. After an error c has been released.
-func (s *Sandbox) try(ctx context.Context, c *Capture, p purpose) (refusal error) {
+func (s *Sandbox) try(ctx context.Context, c *Capture, p purpose) (err error) {
 	if c.Trial != "" {
 		return nil
 	}
-	err := s.restoreOnTrial(ctx, c, Options{Spec: &api.Spec{Limits: s.limits}, Child: p.runsOn, trial: true})
+	if c.Trial, err = s.verdict(ctx, s.restoreOnTrial(ctx, c, p)); err != nil {
+		c.Release()
+	}
+	return err
+}
+
+// tryPark is try for a frozen sandbox whose files have not been captured. An outline of them stands in.
+func (s *Sandbox) tryPark(ctx context.Context, at *instant) error {
+	c, err := s.outline(ctx, instant{clocks: at.clocks, image: at.image, outline: true})
+	if err == nil {
+		defer c.Release()
+		err = s.restoreOnTrial(ctx, c, purpose{})
+	}
+	_, err = s.verdict(ctx, err)
+	return err
+}
+
+func (s *Sandbox) outline(ctx context.Context, at instant) (_ *Capture, err error) {
+	// Parks relieve a host that is short of memory, and must not wait for its store.
+	done, ok := s.rt.admitTrial(trialRoomFor(at.image))
+	if !ok {
+		return nil, errNoRoom
+	}
+	if done(); s.rt.outageSince(time.Now().Add(-stall.Tolerated)) {
+		return nil, errors.New("etcd or the store is away")
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.rt.silence/trialShare)
+	defer cancel()
+	ctx, account := s.rt.budget.Open(ctx)
+	defer func() { _ = account.Close() }() // its failure is also that of the spender
+	sink := s.rt.cfg.Scratch.NewWriter()
+	defer sink.Close()
+	if at.tree, err = s.disk.Outline(ctx, sink); err != nil {
+		return nil, err
+	}
+	return s.write(ctx, sink, &at)
+}
+
+// verdict counts a trial that has ended with err, and returns an error if its capture must fail.
+func (s *Sandbox) verdict(ctx context.Context, err error) (outcome Trial, refusal error) {
 	switch kind := api.KindOf(err); {
 	case errors.Is(err, errRebuilt):
-		c.Trial = Restored
+		outcome = Restored
 	case ctx.Err() != nil:
-		c.Release()
-		return ctx.Err()
+		return "", ctx.Err()
 	case errors.Is(err, errNoRoom):
-		c.Trial = NoRoom
+		outcome = NoRoom
 	case kind == api.Incompatible || kind == api.LimitExceeded:
-		c.Release()
-		c.Trial, refusal = refused, api.Errorf(api.Uncapturable, "a restore of it failed on trial: %s", api.FailureOf(err).Message)
+		outcome, refusal = refused, api.Errorf(api.Uncapturable, "a restore of it failed on trial: %s", api.FailureOf(err).Message)
 		slog.Warn("a capture is refused, as it does not restore", "sandbox", s.id, "error", err)
 	default:
-		c.Trial = HostFault
+		outcome = HostFault
 		slog.Warn("a capture goes untried", "sandbox", s.id, "error", err)
 	}
-	trials.WithLabelValues(string(c.Trial)).Inc()
-	return refusal
+	trials.WithLabelValues(string(outcome)).Inc()
+	return outcome, refusal
 }
 
 // restoreOnTrial returns errRebuilt if all went well. It does not wait for a trial that has been called off: a thread that
 // waits for the store outlives its killing.
-func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, opts Options) error {
+func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, p purpose) error {
 	rt := s.rt
-	done, ok := rt.admitTrial(c.restoring.memory, c.restoring.disk)
+	done, ok := rt.admitTrial(c.trialRoom)
 	if !ok {
 		return errNoRoom
 	}
@@ -90,7 +129,7 @@ func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, opts Options
 	s.noteProgress()
 	defer s.noteProgress()
 	ended := make(chan error, 1)
-	root := c.Root
+	root, opts := c.Root, Options{Spec: &api.Spec{Limits: s.limits}, Child: p.runsOn, trial: true}
 	rt.cfg.Scratch.Hold(root.Packs)
 	go func() {
 		err := panics.Catch(func() error {
@@ -120,20 +159,27 @@ func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, opts Options
 	}
 }
 
+// A trialRoom is the bytes that a trial takes of its host.
+type trialRoom struct{ memory, disk int64 }
+
+func trialRoomFor(image *process.Image) trialRoom {
+	return trialRoom{int64(image.RestoreBytes), withMetadata(image.Room.Own + image.Room.Inherited)}
+}
+
 // admitTrial claims room for a trial. Trials may have half the memory that is left, as the programs may fill the other half.
-func (rt *Runtime) admitTrial(memory, disk uint64) (done func(), ok bool) {
+func (rt *Runtime) admitTrial(need trialRoom) (done func(), ok bool) {
 	used, _ := rt.cfg.Ceiling.Memory() // a group that is gone holds nothing
 	room := (int64(releaseBelow*float64(rt.memoryCapacity())) - int64(used.Private)) / 2
 	freeDisk := func() {}
-	if ok = rt.trialBytes.Add(int64(memory)) <= room; ok && rt.cfg.AdmitTrial != nil {
-		freeDisk, ok = rt.cfg.AdmitTrial(disk)
+	if ok = rt.trialBytes.Add(need.memory) <= room; ok && rt.cfg.AdmitTrial != nil {
+		freeDisk, ok = rt.cfg.AdmitTrial(uint64(need.disk))
 	}
 	if !ok {
-		rt.trialBytes.Add(-int64(memory))
+		rt.trialBytes.Add(-need.memory)
 		return nil, false
 	}
 	return func() {
 		freeDisk()
-		rt.trialBytes.Add(-int64(memory))
+		rt.trialBytes.Add(-need.memory)
 	}, true
 }

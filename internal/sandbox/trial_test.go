@@ -89,6 +89,7 @@ var trialTests = map[string]func(*testing.T, *yard){
 		wantRefusal(t, err)
 		_, err = b.Stop(t.Context())
 		wantRefusal(t, err)
+		wantRefusal(t, b.Park(t.Context()))
 		equal(t, b.Parked(), false)
 		equal(t, b.ask("held.read(5)"), "'Linux'")
 
@@ -96,6 +97,14 @@ var trialTests = map[string]func(*testing.T, *yard){
 		undo()
 		b.ask("data.__setitem__(0, 0)")
 		equal(t, b.move(y).ask("data.count(b'x') == len(data) - 1"), "True")
+	},
+	"OfAParkLeavesTheNextSnapshotWhole": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.serve(`written = open("/written", "w"); written.write("old"); written.flush()`)
+		b.snapshot()
+		b.sh("echo new >/written; echo more >/more; sleep 0.1") // the clock that stamps files must move on
+		check(t, b.Park(t.Context()))
+		equal(t, b.move(y).sh("cat /written /more"), "new\nmore\n")
 	},
 	"RefusesThePauseOfAParkedSandbox": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)

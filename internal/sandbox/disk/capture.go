@@ -85,6 +85,8 @@ type capture struct {
 	ctx  context.Context
 	fail context.CancelCauseFunc
 	sink pack.Sink
+	// outline leaves out the contents of files.
+	outline bool
 
 	// relink has the lower directories with a name of an indexed file in or beneath them, and for each
 	// the names of its subdirectories that are such too.
@@ -104,6 +106,16 @@ type capture struct {
 // last Capture. The result reaches into the sink's packs, the attached tree's and
 // the last capture's. Chunks given to sink must be readable through Config.Chunks.
 func (d *Disk) Capture(ctx context.Context, sink pack.Sink) (snapshot.Tree, error) {
+	return d.capture(ctx, sink, false)
+}
+
+// Outline is Capture without the reading: the files written since the last Capture have their sizes, but not their
+// contents. It is for trying a restore, and no later capture builds on it.
+func (d *Disk) Outline(ctx context.Context, sink pack.Sink) (snapshot.Tree, error) {
+	return d.capture(ctx, sink, true)
+}
+
+func (d *Disk) capture(ctx context.Context, sink pack.Sink, outline bool) (snapshot.Tree, error) {
 	d.capturing.Lock()
 	defer d.capturing.Unlock()
 	d.reading.Store(true)
@@ -111,15 +123,17 @@ func (d *Disk) Capture(ctx context.Context, sink pack.Sink) (snapshot.Tree, erro
 	if d.upper == nil {
 		return snapshot.Tree{}, ErrClosed
 	}
-	c := &capture{Disk: d, sink: sink, next: &layer{inodes: make(map[uint64]*inode)}}
+	c := &capture{Disk: d, sink: sink, outline: outline, next: &layer{inodes: make(map[uint64]*inode)}}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.fail(nil)
 	c.check(c.run())
 	if err := cmp.Or(d.Err(), context.Cause(c.ctx)); err != nil {
 		return snapshot.Tree{}, fmt.Errorf("disk: capture: %w", err)
 	}
-	c.next.packs, c.next.bytes = c.next.tree.Packs(), c.metadata.Load()
-	d.remember(c.next)
+	if !outline {
+		c.next.packs, c.next.bytes = c.next.tree.Packs(), c.metadata.Load()
+		d.remember(c.next)
+	}
 	return c.next.tree, nil
 }
 

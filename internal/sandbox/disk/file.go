@@ -130,6 +130,9 @@ func (c *capture) readContents(fd int, size int64, base snapshot.Blob) (snapshot
 	if err := editor.Truncate(c.ctx, size); err != nil {
 		return snapshot.Blob{}, err
 	}
+	if c.outline {
+		return editor.Finish(c.ctx)
+	}
 	// A small file is stored in whole slots, which equal files elsewhere share.
 	// In a large one, only the pages that differ are.
 	write := editor.Update
