@@ -336,7 +336,9 @@ type HostBatch struct {
 	// For Pause: as in BatchRequest.
 	Hold bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
 	// For Park: as in BatchRequest.
-	Offload       bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
+	Offload bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
+	// For Resume: as in BatchRequest.
+	OrFilesOnly   bool `protobuf:"varint,36,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *HostBatch) GetOffload() bool {
 	return false
 }
 
+func (x *HostBatch) GetOrFilesOnly() bool {
+	if x != nil {
+		return x.OrFilesOnly
+	}
+	return false
+}
+
 type HostOutcomes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -487,7 +496,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xdb\x01\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xff\x01\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -495,7 +504,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\x06waited\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
 	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
-	"\aoffload\x18\x19 \x01(\bR\aoffload\"F\n" +
+	"\aoffload\x18\x19 \x01(\bR\aoffload\x12\"\n" +
+	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\"F\n" +
 	"\fHostOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x99\b\n" +
 	"\x04Host\x12D\n" +

@@ -52,7 +52,7 @@ const (
 	Failure_UNAUTHENTICATED Failure_Kind = 10
 	// The sandbox passed another limit of its own: disk, output or processes.
 	Failure_LIMIT_EXCEEDED Failure_Kind = 11
-	// No host's CPU and kernel can run this snapshot.
+	// No host's CPU and kernel can run this snapshot, or its processes cannot be restored. Waiting will not help.
 	Failure_INCOMPATIBLE   Failure_Kind = 12
 	Failure_ALREADY_EXISTS Failure_Kind = 13
 	// Between roles only: the sandbox is not on this host, or the call must be sent again.
@@ -1901,7 +1901,10 @@ type BatchRequest struct {
 	Hold bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
 	// For Park: move only the memory that has been written, and let the processes run on, as a
 	// host does to idle sandboxes when it is short of memory. It is for testing programs under that.
-	Offload       bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
+	Offload bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
+	// For Resume: a sandbox whose processes cannot be restored (INCOMPATIBLE) goes on without them, with its latest
+	// files, a higher generation and a warning. Its last acknowledged state stays as it is.
+	OrFilesOnly   bool `protobuf:"varint,36,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1995,6 +1998,13 @@ func (x *BatchRequest) GetHold() bool {
 func (x *BatchRequest) GetOffload() bool {
 	if x != nil {
 		return x.Offload
+	}
+	return false
+}
+
+func (x *BatchRequest) GetOrFilesOnly() bool {
+	if x != nil {
+		return x.OrFilesOnly
 	}
 	return false
 }
@@ -5730,7 +5740,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rUpdateRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12+\n" +
 	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12.\n" +
-	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\"\xd8\x02\n" +
+	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\"\xfc\x02\n" +
 	"\fBatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12=\n" +
@@ -5740,7 +5750,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\for_elsewhere\x18\x06 \x01(\bR\vorElsewhere\x12\x14\n" +
 	"\x05avoid\x18\a \x03(\tR\x05avoid\x12\x12\n" +
 	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
-	"\aoffload\x18\x19 \x01(\bR\aoffload\x1a9\n" +
+	"\aoffload\x18\x19 \x01(\bR\aoffload\x12\"\n" +
+	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +

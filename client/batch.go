@@ -21,6 +21,8 @@ type Batch struct {
 	// OrElsewhere lets any host but those in Avoid stand in for one that refuses or is gone.
 	OrElsewhere bool
 	Avoid       []string
+	// OrFilesOnly is for Resume: a sandbox whose processes cannot be restored goes on with its files alone, and a warning.
+	OrFilesOnly bool
 	// Hold is for Pause: only Resume then ends it, and calls that would resume a sandbox wait for that.
 	Hold bool
 	// Offload is for Park: only written memory moves, and the processes run on. It is for testing programs under that.
@@ -106,7 +108,7 @@ func (c *Client) batch(ctx context.Context, method batchMethod, b Batch) ([]*api
 
 // follow repeats a batch until each of its outcomes is final.
 func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*api.Outcome, error) {
-	req := &api.BatchRequest{Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue), OrElsewhere: b.OrElsewhere, Avoid: b.Avoid, Hold: b.Hold, Offload: b.Offload}
+	req := &api.BatchRequest{Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue), OrElsewhere: b.OrElsewhere, Avoid: b.Avoid, Hold: b.Hold, Offload: b.Offload, OrFilesOnly: b.OrFilesOnly}
 	for _, s := range b.Sandboxes {
 		req.Ids = append(req.Ids, s.ID)
 	}
@@ -140,7 +142,7 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 			return err
 		}
 		// The stream was whole, so only the undecided need be asked about again.
-		req = &api.BatchRequest{Key: req.Key, Host: req.Host, Queue: req.Queue, OrElsewhere: req.OrElsewhere, Avoid: req.Avoid, Hold: req.Hold}
+		req = &api.BatchRequest{Key: req.Key, Host: req.Host, Queue: req.Queue, OrElsewhere: req.OrElsewhere, Avoid: req.Avoid, Hold: req.Hold, OrFilesOnly: req.OrFilesOnly}
 		for _, o := range undecided.Failed {
 			req.Ids = append(req.Ids, o.Id)
 		}

@@ -60,7 +60,7 @@ var advice = map[api.Failure_Kind]string{
 	api.Uncapturable:    "The sandbox runs on unharmed. End that process, and try again.",
 	api.Corrupt:         "`forkyard fsck` lists what is damaged.",
 	api.Unauthenticated: "Set FORKYARD_API_KEY, and FORKYARD_CA for a private authority; `forkyard up` writes what is needed to its env file.",
-	api.Incompatible:    "Add a host with the CPU and kernel that the snapshot was taken on.",
+	api.Incompatible:    "Add a host with the CPU and kernel that the snapshot was taken on. If a restore has failed, `forkyard resume --or-files-only ID` gives the files.",
 }
 
 // clusterError marks an error of a client command, which may come with advice.

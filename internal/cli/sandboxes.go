@@ -197,8 +197,9 @@ func resumeCommand() *cobra.Command {
 	placementFlags(cmd, o)
 	orElsewhere := cmd.Flags().Bool("or-elsewhere", false, "take another host if --host refuses or is gone")
 	avoid := cmd.Flags().StringSlice("avoid", nil, "hosts that will not do")
+	orFilesOnly := cmd.Flags().Bool("or-files-only", false, "go on without the processes if they cannot be restored")
 	resume := func(c *client.Client, ctx context.Context, b client.Batch) ([]*api.Outcome, error) {
-		b.OrElsewhere, b.Avoid = *orElsewhere, *avoid
+		b.OrElsewhere, b.Avoid, b.OrFilesOnly = *orElsewhere, *avoid, *orFilesOnly
 		return c.Resume(ctx, b)
 	}
 	return define(cmd, func(ctx context.Context, s *session, ids []string) error {

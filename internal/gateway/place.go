@@ -22,6 +22,8 @@ const (
 // wish describes one group of siblings that needs a host.
 type wish struct {
 	count int
+	// orFilesOnly is passed on to the host that resumes them.
+	orFilesOnly bool
 	// parent is their snapshot, if any; needs is what its CPU and kernel must offer.
 	parent, needs string
 	// limits are those of each.

@@ -31,7 +31,11 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 	var all errgroup.Group
 	all.SetLimit(4 * fanOut)
 	all.Go(func() error {
-		callHosts(ctx, s.live, apiconnect.HostClient.Resume, req.Key, func(outcomes ...*api.Outcome) {
+		resume := func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
+			batch.OrFilesOnly = req.OrFilesOnly
+			return host.Resume(ctx, batch)
+		}
+		callHosts(ctx, s.live, resume, req.Key, func(outcomes ...*api.Outcome) {
 			g.sendOnIfPaused(ctx, outcomes)
 			report(outcomes...)
 		})
@@ -40,7 +44,8 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 	deadline := time.Now().Add(req.Queue.AsDuration())
 	for _, siblings := range families(slices.Concat(s.paused, s.lost, givenUp)) {
 		all.Go(func() error {
-			report(g.resumeGroup(ctx, siblings, wish{host: req.Host, orElsewhere: req.OrElsewhere, avoid: req.Avoid}, req.Key, true, deadline)...)
+			w := wish{host: req.Host, orElsewhere: req.OrElsewhere, avoid: req.Avoid, orFilesOnly: req.OrFilesOnly}
+			report(g.resumeGroup(ctx, siblings, w, req.Key, true, deadline)...)
 			return nil
 		})
 	}
@@ -107,6 +112,7 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 		}
 		res, err := p.host.Resume(ctx, &api.HostBatch{
 			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),
+			OrFilesOnly: w.orFilesOnly,
 		})
 		chosen, outcomes = p, res.GetOutcomes()
 		return err

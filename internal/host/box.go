@@ -154,19 +154,56 @@ func (h *Host) ensureLocked(ctx context.Context, b *box) error {
 	if err := h.mayAnswer(ctx); err != nil {
 		return err
 	}
-	began := *b.record
+	// Not the caller's context: a start that was given up half way would be work lost for the next.
+	started, err := h.runtime.Start(phase.Lend(h.life, ctx), b.record.Root, startOptions(b.record))
+	if err == nil {
+		h.installLocked(b, started)
+	}
+	return err
+}
+
+func startOptions(record *ledger.Sandbox) sandbox.Options {
 	// Only a pause saves a sandbox under no name. Any other state is also its
 	// relatives', and the calls made to it are not theirs.
-	options := sandbox.Options{ID: b.id, Spec: began.Spec, Child: began.Saved.GetSnapshot() != ""}
-	// Not the caller's context: a start that was given up half way would be work lost for the next.
-	started, err := h.runtime.Start(phase.Lend(h.life, ctx), began.Root, options)
-	if err != nil {
-		return err
-	}
-	in := &instance{Sandbox: started, began: &began}
+	return sandbox.Options{ID: record.ID, Spec: record.Spec, Child: record.Saved.GetSnapshot() != ""}
+}
+
+// installLocked makes started the sandbox of b's record.
+func (h *Host) installLocked(b *box, started *sandbox.Sandbox) {
+	in := &instance{Sandbox: started, began: new(*b.record)}
 	h.governor.Add(b.id, started)
 	b.live.Store(in)
 	go h.watch(b.id, in)
+}
+
+// salvageLocked has a sandbox of ours whose processes cannot be restored go on without them, in a new generation. Its saved
+// state is left alone, and after an error so is all else.
+func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error) {
+	root, options := b.record.Root, startOptions(b.record)
+	if old := b.live.Load(); old != nil { // it does not wake, and its files are newer
+		capture, err := h.stop(ctx, old, pause{}, old.StopForFiles)
+		if err != nil {
+			return err
+		}
+		defer capture.Release()
+		defer old.Continue() // unless it has been ended
+		root, options.Child = capture.Root, false
+	}
+	options.FilesOnly = true
+	started, err := h.runtime.Start(ctx, root, options)
+	if err != nil {
+		return err
+	}
+	if err := h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
+		next.Generation++
+		return ledger.Commit{}, nil
+	}); err != nil {
+		started.Destroy()
+		return err
+	}
+	slog.Warn("a sandbox goes on without its processes", "sandbox", b.id, "why", why)
+	h.endLocked(b)
+	h.installLocked(b, started)
 	return nil
 }
 

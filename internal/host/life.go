@@ -144,9 +144,12 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			}
 			if err = h.ensureLocked(ctx, b); err == nil {
 				h.governor.NoteResume(b.live.Load().Sandbox, req.Waited.AsDuration())
-				return b.live.Load().Wake(ctx)
+				err = b.live.Load().Wake(ctx)
 			}
-			if tried && api.KindOf(err) != api.Moved {
+			if req.OrFilesOnly && api.KindOf(err) == api.Incompatible {
+				err = h.salvageLocked(ctx, b, err)
+			}
+			if tried && b.live.Load() == nil && api.KindOf(err) != api.Moved {
 				// If this fails it stays ours, and the next call tries to start it.
 				_ = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 					next.Incarnation, next.ResumeKey = "", ""

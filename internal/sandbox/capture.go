@@ -94,20 +94,23 @@ func (s *Sandbox) snapshot(ctx context.Context) (*Capture, error) {
 // while the capture is saved. Calls wait until Continue or Destroy. If Stop
 // fails, the sandbox runs on. If it is refused, it may succeed under Runtime.Alone.
 func (s *Sandbox) Stop(ctx context.Context) (*Capture, error) {
-	c, err := watched(ctx, s, s.stop, func(c *Capture) {
+	return s.stopFor(ctx, purpose{files: true, leaves: true})
+}
+
+func (s *Sandbox) stopFor(ctx context.Context, p purpose) (*Capture, error) {
+	c, err := watched(ctx, s, func(ctx context.Context) (*Capture, error) { return s.stop(ctx, p) }, func(c *Capture) {
 		c.Release()
 		s.Continue()
 	})
 	return c, s.explain(err)
 }
 
-func (s *Sandbox) stop(ctx context.Context) (*Capture, error) {
+func (s *Sandbox) stop(ctx context.Context, p purpose) (*Capture, error) {
 	if err := s.acquire(ctx, wholeGate); err != nil {
 		return nil, s.explain(err)
 	}
-	p := purpose{files: true, leaves: true}
 	c, err := s.capture(ctx, p)
-	if err == nil {
+	if err == nil && !p.filesOnly {
 		err = s.try(ctx, c, p)
 	}
 	err = s.explain(err)
@@ -145,6 +148,8 @@ type purpose struct {
 	runsOn   bool // otherwise the sandbox ends up parked
 	leaves   bool // it is about to leave the host
 	optional bool // nobody asked for it, so calls must not be kept waiting for long
+	// filesOnly leaves out the processes of a sandbox that is parked.
+	filesOnly bool
 	// confirm, if set, is told how long the frozen sandbox would have done nothing, and may call parking off.
 	confirm func(nextTimer time.Duration) bool
 }
@@ -207,13 +212,17 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 		if at.commands, err = s.commands.save(ctx, p); err != nil {
 			return nil, err
 		}
-		if s.processesDropped.Load() {
+		if p.filesOnly || s.processesDropped.Load() {
+			at.image = &process.Image{}
 			at.commands.Commands = nil // but their keys stay, so that none runs twice
 		}
 		if at.tree, err = s.disk.Capture(ctx, sink); err != nil {
 			return nil, err
 		}
 		return s.write(ctx, sink, at)
+	}
+	if p.filesOnly {
+		return nil, api.Errorf(api.Unavailable, "the sandbox has woken meanwhile")
 	}
 	began, ran := time.Now(), time.Duration(0)
 	for delay := time.Millisecond; ; delay = min(2*delay, 100*time.Millisecond) {

@@ -175,6 +175,12 @@ func (t *commands) setDenied(err error) {
 	t.notifyLocked()
 }
 
+func (t *commands) whyDenied() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.denied
+}
+
 // awaitProgramLocked is waitLocked for a change that only the sandbox's programs can make.
 func (t *commands) awaitProgramLocked(ctx context.Context) error {
 	if t.denied != nil {

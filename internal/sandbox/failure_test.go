@@ -60,9 +60,12 @@ var failureTests = map[string]func(*testing.T, *yard){
 		check(t, b.Park(t.Context()))
 		check(t, unix.Renameat(int(b.root.Fd()), "proc", int(b.root.Fd()), "old"))
 		check(t, unix.Renameat(int(b.root.Fd()), "dev/file", int(b.root.Fd()), "proc"))
+		root := b.snapshot()
 		wantKind(t, b.Wake(t.Context()), api.Incompatible)
-		_, err := y.Start(t.Context(), b.snapshot(), Options{Child: true})
+		_, err := y.Start(t.Context(), root, Options{Child: true})
 		wantKind(t, err, api.Incompatible)
+		_, err = b.Stop(t.Context())
+		wantKind(t, err, api.Uncapturable)
 	},
 	"AHostBelowTheLimitLosesTheSandbox": func(t *testing.T, y *yard) {
 		const grow = `python3 -c 'x = b"x" * (400 << 20)'`

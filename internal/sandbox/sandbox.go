@@ -42,6 +42,8 @@ type Options struct {
 	// Child is set for a state that relatives may start from too. Its idempotency
 	// keys are forgotten, unless they were given to this very sandbox.
 	Child bool
+	// FilesOnly leaves out the state's processes and commands, for one that cannot be restored. Warnings says so.
+	FilesOnly bool
 
 	// trial has the start end in errRebuilt, just before the programs would run.
 	trial bool
@@ -160,6 +162,9 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 		return nil, classify(err)
 	}
 	state, err := decodeState(manifest.State)
+	if opts.FilesOnly {
+		state, err = withoutProcesses(state), nil
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -54,7 +54,12 @@ func (s *Sandbox) try(ctx context.Context, c *Capture, p purpose) (err error) {
 	if c.Trial != "" {
 		return nil
 	}
-	if c.Trial, err = s.verdict(ctx, s.restoreOnTrial(ctx, c, p)); err != nil {
+	c.Trial, err = s.verdict(ctx, s.restoreOnTrial(ctx, c, p))
+	// What is known not to wake must not replace a save that may be good.
+	if denied := s.commands.whyDenied(); err == nil && c.Trial != Restored && api.KindOf(denied) == api.Incompatible {
+		err = api.Errorf(api.Uncapturable, "it does not wake: %s", api.FailureOf(denied).Message)
+	}
+	if err != nil {
 		c.Release()
 	}
 	return err

@@ -133,6 +133,7 @@ class AsyncClient:
         host: str | None = None,
         or_elsewhere: bool = False,
         avoid: Iterable[str] = (),
+        or_files_only: bool = False,
         queue: float | None = None,
         on_progress: OnProgress | None = None,
     ) -> list[Outcome]:
@@ -141,9 +142,10 @@ class AsyncClient:
         This client's handles accept that state, and show it by a higher `generation`. By `labels`, one that has
         not yet raised SandboxLost does so once first. Failures are as in `pause`.
         With `or_elsewhere`, any host but those in `avoid` may stand in for a `host` that refuses or is gone.
+        With `or_files_only`, one whose processes cannot be restored goes on with its files alone, and a warning.
         """
         where = present(host=host, orElsewhere=or_elsewhere, avoid=list(avoid), queue=duration(queue))
-        return await self._batch("Resume", ids, labels, on_progress, where)
+        return await self._batch("Resume", ids, labels, on_progress, where | present(orFilesOnly=or_files_only))
 
     async def destroy(
         self, ids: Iterable[str] | None = None, *, labels: Strings | None = None, on_progress: OnProgress | None = None

@@ -85,7 +85,7 @@ class Unauthenticated(ForkyardError):
 
 
 class Incompatible(ForkyardError):
-    """No host's CPU and kernel can run the snapshot."""
+    """No host's CPU and kernel can run the snapshot, or its processes cannot be restored."""
 
 
 class AlreadyExists(ForkyardError):

@@ -216,12 +216,13 @@ class AsyncSandbox:
         """
         await self._client.pause(ids=[self.id], hold=hold)
 
-    async def resume(self, *, host: str | None = None, queue: float | None = None) -> None:
+    async def resume(self, *, host: str | None = None, queue: float | None = None, or_files_only: bool = False) -> None:
         """Starts a paused sandbox, takes a lost one back to its last acknowledged state, and leaves a live one be.
 
-        Whatever the pause could not keep as it was is reported as a `RuntimeWarning`.
+        Whatever the pause could not keep as it was is reported as a `RuntimeWarning`. So is the loss of its
+        processes, which `or_files_only` accepts if they cannot be restored.
         """
-        for outcome in await self._client.resume(ids=[self.id], host=host, queue=queue):
+        for outcome in await self._client.resume(ids=[self.id], host=host, queue=queue, or_files_only=or_files_only):
             for text in outcome.warnings:
                 warnings.warn(f"sandbox {self.id}: {text}", RuntimeWarning, stacklevel=2)
 

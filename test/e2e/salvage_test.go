@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+// spoilParked parks a sandbox that has a file open, and removes that from outside, so that its processes cannot be restored.
+func spoilParked(t *testing.T, c *clustertest.Cluster, box *client.Sandbox) {
+	t.Helper()
+	sh(t, box, "echo latest >/file; touch /held; sleep 10000 3</held >/dev/null 2>&1 & until [ -e /proc/$!/fd/3 ]; do :; done")
+	var root *os.File
+	for _, pid := range c.Processes() {
+		if dir := fmt.Sprintf("/proc/%d/root", pid); root == nil && unix.Access(dir+"/held", unix.F_OK) == nil {
+			root = must(os.Open(dir))(t)
+		}
+	}
+	defer root.Close()
+	must(c.Park(t.Context(), client.Batch{Sandboxes: []*client.Sandbox{box}}))(t)
+	check(t, unix.Unlinkat(int(root.Fd()), "held", 0))
+}
+
+func wantFilesAlone(t *testing.T, c *clustertest.Cluster, box *client.Sandbox) {
+	t.Helper()
+	ctx := t.Context()
+	_, err := box.Run(ctx, "true")
+	wantKind(t, "a call", err, api.Incompatible)
+	wantKind(t, "a resume", box.Resume(ctx), api.Incompatible)
+
+	stale, before := c.SandboxAt(box.ID, box.Generation()), must(box.Get(ctx))(t)
+	outcome := must(c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}, OrFilesOnly: true}))(t)[0]
+	if outcome.Generation != before.Generation+1 || !strings.Contains(fmt.Sprint(outcome.Warnings), "files alone") {
+		t.Errorf("the loss of its processes was reported as %v", outcome)
+	}
+	if saved := must(box.Get(ctx))(t).Saved; saved.Digest != before.Saved.Digest {
+		t.Errorf("its saved state went from %v to %v", before.Saved, saved)
+	}
+	_, err = stale.Run(ctx, "true")
+	wantKind(t, "a call from before", err, api.SandboxLost)
+	wantOutput(t, box, "cat /file; cat /proc/[0-9]*/comm | grep -c sleep || true", "latest\n0")
+	check(t, box.Pause(ctx))
+	wantOutput(t, box, "cat /file", "latest")
+}
+
+func TestProcessesThatCannotBeRestoredLeaveTheFiles(t *testing.T) {
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB")
+	ctx := t.Context()
+
+	t.Run("AWake", func(t *testing.T) {
+		box := must(c.Create(ctx, "base"))(t)
+		sh(t, box, "echo earlier >/file")
+		check(t, box.Pause(ctx))
+		spoilParked(t, c, box)
+		wantKind(t, "a pause", box.Pause(ctx), api.Uncapturable)
+		wantFilesAlone(t, c, box)
+	})
+	t.Run("AResume", func(t *testing.T) {
+		// The host has no room to try so much shared memory.
+		box := must(c.Create(ctx, "base"))(t)
+		sh(t, box, "yes | head -c 350M >/dev/.shm/large")
+		spoilParked(t, c, box)
+		check(t, box.Pause(ctx))
+		wantFilesAlone(t, c, box)
+	})
+	t.Run("OthersKeepTheirProcesses", func(t *testing.T) {
+		box := must(c.Create(ctx, "base"))(t)
+		sh(t, box, "sleep 10000 >/dev/null 2>&1 & echo $! >/pid")
+		check(t, box.Pause(ctx))
+		must(c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}, OrFilesOnly: true}))(t)
+		wantOutput(t, box, "kill -0 $(cat /pid) && echo alive", "alive")
+	})
+	for _, outcome := range []string{"restored", "refused", "no_room"} {
+		if !strings.Contains(hostMetrics(t, c), `forkyard_trial_restores_total{outcome="`+outcome+`"}`) {
+			t.Errorf("no trial was counted as %s", outcome)
+		}
+	}
+}
