@@ -136,6 +136,7 @@ func (s *Sandbox) WriteFile(ctx context.Context, req *api.WriteFileRequest) erro
 		if req.Keep {
 			flags = 0
 		}
+		defer s.watchCopy()()
 		f, err := root.create(name, flags, owner)
 		if err != nil {
 			return err

@@ -121,6 +121,27 @@ func (s *Sandbox) watchRestore(outer context.Context) (_ context.Context, stop f
 	return ctx, func() { callOff(nil) }
 }
 
+// watchCopy is for the copy-up of an inherited file, which captures wait for. Until done, a disk that fills is progress.
+func (s *Sandbox) watchCopy() (done func()) {
+	ctx, done := context.WithCancel(context.Background())
+	interval := s.rt.silence / lookShare
+	first := time.AfterFunc(interval, func() {
+		for most, ticks := s.DiskBytes(), time.Tick(interval); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+			if used := s.DiskBytes(); used > most {
+				most = used
+				s.noteProgress()
+			}
+		}
+	})
+	context.AfterFunc(ctx, func() { first.Stop() })
+	return done
+}
+
 // outageSince reports whether the host has been fenced since then, or the store or lazyfs has not answered.
 func (rt *Runtime) outageSince(then time.Time) bool {
 	last := rt.lastOutage.Load()

@@ -59,6 +59,9 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		return
 	}
 	defer done()
+	if s.disk != nil && s.disk.Copying != nil {
+		defer s.disk.Copying()()
+	}
 	f := &Frozen{stopper: newStopper(s)}
 	defer f.Thaw()
 	_ = f.tracer.Do(func() error {
@@ -120,7 +123,7 @@ func (f *Frozen) copyUp(t *thread, ino uint64, held hold, unprepared *os.File) e
 		return nil // it makes the call again while the others run, and its readers are dealt with then
 	}
 	if c := callIn(&t.Regs); calledOff {
-		if held != notHeld && isHostsTrouble(unstopped) {
+		if held != notHeld && (isHostsTrouble(unstopped) || isExiting(unstopped)) {
 			return nil
 		}
 		var result uint64
@@ -158,6 +161,9 @@ func (s *Sandbox) CopiedUp(ctx context.Context, ino uint64) error {
 		return nil
 	}
 	f, err := s.freeze(ctx, false)
+	for isExiting(err) {
+		f, err = s.freeze(ctx, false)
+	}
 	switch {
 	case isHostsTrouble(err):
 		return err

@@ -28,6 +28,8 @@ type Disk struct {
 	// OpenWritten opens a regular file of the upper layer. Its error is os.ErrNotExist unless the contents are there.
 	OpenWritten func(path string) (*os.File, error)
 	Filler      Filler
+	// Copying, if set, is called before a copy-up that a freeze would have to wait for.
+	Copying func() (done func())
 }
 
 // SetDisk must be called before any program runs. Without it, captures and restores must all be on one mount.

@@ -46,6 +46,13 @@ func newStopper(s *Sandbox) *stopper {
 // errUnsettled says that threads came or went, so that the caller must look again.
 var errUnsettled = errors.New("threads are changing")
 
+// An exitingError is for a leader that has exited as we attached to it. Only the next stopper can pass over it.
+type exitingError struct{ *UncapturableError }
+
+func (e exitingError) Unwrap() error { return e.UncapturableError }
+
+func isExiting(err error) bool { return errors.As(err, new(exitingError)) }
+
 // stopProcess stops the live threads of a process and returns them, leader first.
 func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) {
 	for {
@@ -187,7 +194,11 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 			case errors.Is(err, context.Canceled):
 				return err
 			case isDead(status):
-				return transient(status, "its main thread is exiting")
+				if _, err := slow.Poll(); errors.Is(err, tracee.ErrGone) { // since the last look
+					delete(st.threads, slow.TID)
+					return errUnsettled
+				}
+				return exitingError{transient(status, "its main thread is exiting")}
 			case err != nil && st.waitsForChild(slow.TID):
 				return uncapturable(status, "it did not stop in time, as the child of its vfork is blocked")
 			case err != nil: // for storage, memory or a processor: the host's trouble, which passes
