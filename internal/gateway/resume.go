@@ -112,7 +112,7 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 		}
 		res, err := p.host.Resume(ctx, &api.HostBatch{
 			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),
-			OrFilesOnly: w.orFilesOnly,
+			Elsewhere: on.elsewhere, OrFilesOnly: w.orFilesOnly,
 		})
 		chosen, outcomes = p, res.GetOutcomes()
 		return err

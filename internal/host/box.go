@@ -143,6 +143,12 @@ func (h *Host) ownLocked(b *box) error {
 
 // ensureLocked makes b's sandbox run here, if its record, as read, says that it should.
 func (h *Host) ensureLocked(ctx context.Context, b *box) error {
+	// Not the caller's context: a start that was given up half way would be work lost for the next.
+	return h.ensureWithinLocked(ctx, h.life, b)
+}
+
+// ensureWithinLocked gives up a start that is under way when life ends.
+func (h *Host) ensureWithinLocked(ctx, life context.Context, b *box) error {
 	if err := h.ownLocked(b); err != nil || b.live.Load() != nil {
 		return err
 	}
@@ -154,8 +160,7 @@ func (h *Host) ensureLocked(ctx context.Context, b *box) error {
 	if err := h.mayAnswer(ctx); err != nil {
 		return err
 	}
-	// Not the caller's context: a start that was given up half way would be work lost for the next.
-	started, err := h.runtime.Start(phase.Lend(h.life, ctx), b.record.Root, startOptions(b.record))
+	started, err := h.runtime.Start(phase.Lend(life, ctx), b.record.Root, startOptions(b.record))
 	if err == nil {
 		h.installLocked(b, started)
 	}
