@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -190,6 +191,36 @@ func TestTheTrialRestore(t *testing.T) {
 		}()
 		equal(t, y.start(t, c.Root, Options{Child: true}).ask("2"), "2")
 		eventually(t, "the trial has been freed", func() bool { return len(silent.list()) == 1 })
+	})
+	t.Run("OfAParkGivesWayToACall", func(t *testing.T) {
+		trying := make(chan struct{}, 1)
+		var asked atomic.Int32
+		silent := y.another(t, 1<<30, Config{AdmitTrial: func(uint64) (func(), bool) {
+			if asked.Add(1) == 2 { // once for the outline, and then for the trial
+				_ = unix.Kill(y.env.ServerPID, unix.SIGSTOP) // it is our child
+				trying <- struct{}{}
+			}
+			return func() {}, true
+		}})
+		silent.silence = time.Hour
+		b := silent.create(t, nil)
+		b.must(&api.ExecRequest{Target: key("k"), Script: "read; echo done", KeepStdin: true, Background: true})
+		defer func() { check(t, unix.Kill(y.env.ServerPID, unix.SIGCONT)) }()
+		parked := make(chan bool, 1)
+		go func() {
+			ok, err := false, error(nil)
+			for ; err == nil && !ok && asked.Load() < 2; time.Sleep(time.Millisecond) {
+				ok, err = b.ParkIfIdle(t.Context())
+			}
+			parked <- ok || err != nil
+		}()
+		<-trying
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		check(t, b.Input(ctx, &api.InputRequest{Command: "k", Data: []byte("\n")}))
+		equal(t, <-parked, false)
+		check(t, unix.Kill(y.env.ServerPID, unix.SIGCONT))
+		equal(t, b.attach("k").out(), "done\n")
 	})
 	for name, test := range trialTests {
 		t.Run(name, func(t *testing.T) {

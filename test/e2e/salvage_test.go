@@ -51,7 +51,7 @@ func wantFilesAlone(t *testing.T, c *clustertest.Cluster, box *client.Sandbox) {
 }
 
 func TestProcessesThatCannotBeRestoredLeaveTheFiles(t *testing.T) {
-	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB")
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--monitor")
 	ctx := t.Context()
 
 	t.Run("AWake", func(t *testing.T) {

@@ -163,8 +163,12 @@ func restoreBytes(saved *state.State, blobs []snapshot.Blob) uint64 {
 	}
 	layouts, _ := planMemory(saved, Resuming) // a restore that cannot plan takes nothing
 	for _, p := range saved.Processes {
-		if l := layouts[p.Pid]; l != nil {
-			bytes += l.copied.bytes() + uint64(ofProcess+ofThread*len(p.Threads)+ofArea*len(l.areas))
+		bytes += uint64(ofProcess + ofThread*len(p.Threads))
+		for _, a := range cmp.Or(layouts[p.Pid], new(layout)).areas {
+			if a.File != 0 && a.isPaged() { // see copyShortSegments
+				a = a.allCopied()
+			}
+			bytes += ofArea + a.copied.bytes()
 		}
 	}
 	return bytes
