@@ -10,7 +10,9 @@ host, and said `Refused`.
 **Fix.** Each jail has device nodes on a tmpfs of its own, and sees the other files through a read-only overlay of its own, which has its
 own inodes and copies no data. Both are made while it is in the pool. Each start gets a new name for `/proc/stat`. Still shared, as the
 kernel has one for the machine: the inode behind eventfds, epolls and the like, which can be locked too. Such a lock refuses a capture by
-name, but it still blocks a stranger's. Seccomp cannot tell what a descriptor is, so denying it would mean answering every `flock`.
+name, but it still blocks a stranger's. Seccomp cannot tell what a descriptor is, so denying it would mean answering every `flock` and every `fcntl` that locks.
+That would not close it either: another thread can put an eventfd at the number between our look and the call, and we cannot take a POSIX lock on a program's behalf.
+Only a security module sees the file itself, and one in BPF needs a licence.
 
 **Test.** `TestSandbox/LocksAreTheSandboxesOwn` locks fifteen such files in two sandboxes, and forks the holder twice. Without the fix the
 second sandbox could lock none. `refuses_a_lock_that_all_sandboxes_share` in `fds/testdata/rare.py` failed without the refusal. Expected to

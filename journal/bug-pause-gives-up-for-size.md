@@ -8,12 +8,13 @@
 
 **Fix.** All three now have a limit on silence only (`sandbox/watchdog.go`). Each piece that is stored, offloaded or compacted, and each name or mapping that is scanned, is progress, also for
 whoever waits for the same sandbox. A capture that is called off for silence is `Unavailable`. The bytes are bounded by the sandbox's limits, since holes are not read.
+A wake reports its progress too ([KN-48](bug-unwatched-deadlock.md)). So does a copy-up that a capture has to wait for, by the growth of the disk.
 
-**Test.** `TestCapturesEnd/OneThatMovesHasNoLimit` (sandbox). It fails if editors do not report their progress.
+**Test.** `TestCapturesEnd/OneThatMovesHasNoLimit` (sandbox). It fails if editors do not report their progress. `TestAPauseWaitsForACopyThatMoves` and `TestAPauseWaitsForAWakeThatMoves` fail without the rest.
 
 **Still open.** Neither a wake nor the copy at a first write to an inherited file reports progress. `TestAPauseWaitsForAWakeThatMoves` and `TestAPauseWaitsForAFirstWriteThatMoves`
 in [internal/sandbox/slow_but_moving_test.go](../internal/sandbox/slow_but_moving_test.go), run by `make known`, show both.
 
-**Cost.** A large sandbox on a slow disk keeps its place among the host's pauses for as long as it needs. A wake reports no progress, so a pause that waits two minutes for one is called off.
+**Cost.** A large sandbox on a slow disk keeps its place among the host's pauses for as long as it needs.
 
 **Attempts to break it.** Nobody else has tried.

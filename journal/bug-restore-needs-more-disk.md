@@ -11,11 +11,11 @@ before. Nothing compared the sum with the room.
 **Fix.** The capture adds up what its restore will write. If that would cost over a sixteenth of the free room, a new disk is made larger
 and then shrunk to what was free, and deleted inherited files go to a spare disk that lasts as long as the run. That also serves a wake,
 whose disk cannot grow. Sums beyond four times the limit and 1 GiB are refused by name. The copy of a small file that is only mapped for
-reading may fail, which a wake on a full disk had not survived. Not changed: an `ENOSPC` in a restore is still `Refused`, and saves from
-before have no sum.
+reading may fail, which a wake on a full disk had not survived. Saves from before have no sum. A restore that still fills
+its own disk fails [its trial](trial-restore.md), or else is `Incompatible` and not `Refused`; the files can then be had without the processes.
 
 **Test.** `TestSandbox/RestoresHaveRoomForHoles`, `RestoresHaveRoomForDeleted`, `RestoresNeedNoRoomForMapped` and `RestoresHaveBoundedRoom`.
-The first two also check that the room is what it was. All failed without the fix.
+The first two also check that the room is what it was. All failed without the fix. So did `TestTheTrialRestore/AWakeThatFillsItsOwnDiskSaysSo`.
 
 **Cost.** Such a restore waits for a disk of another size. A sandbox can write into the holes that were filled, and so pass its limit by up
 to that bound. `State` and `Ghost` have new fields.

@@ -21,6 +21,25 @@ func (y *yard) dripFiles(b box, d time.Duration) {
 	}
 }
 
+// pauseMeanwhile stops b during a copy-up that write causes, and that takes longer than the limit on silence.
+func pauseMeanwhile(t *testing.T, y *yard, b box, write func(box) error) {
+	written, dripped := make(chan error, 1), make(chan struct{})
+	go func() { written <- write(b) }()
+	for b.DiskBytes() < 1<<20 && len(written) == 0 {
+		time.Sleep(100 * time.Microsecond)
+	}
+	go func() {
+		defer close(dripped)
+		y.dripFiles(b, y.silence*3/2)
+	}()
+	c, err := b.Stop(t.Context())
+	<-dripped
+	check(t, err)
+	c.Release()
+	b.Continue()
+	check(t, api.Uninterrupted(<-written))
+}
+
 func TestAPauseWaitsForACopyThatMoves(t *testing.T) {
 	y := newYard(t)
 	y.silence = 4 * time.Second
@@ -38,21 +57,20 @@ func TestAPauseWaitsForACopyThatMoves(t *testing.T) {
 			b.sh("yes " + name + " | head -c 300M >/large")
 			b = b.move(y)
 			b.sh("echo warm")
-			written, dripped := make(chan error, 1), make(chan struct{})
-			go func() { written <- write(b) }()
-			for b.DiskBytes() < 1<<20 && len(written) == 0 {
-				time.Sleep(100 * time.Microsecond)
-			}
-			go func() {
-				defer close(dripped)
-				y.dripFiles(b, y.silence*3/2)
-			}()
-			c, err := b.Stop(t.Context())
-			<-dripped
-			check(t, err)
-			c.Release()
-			b.Continue()
-			check(t, api.Uninterrupted(<-written))
+			pauseMeanwhile(t, y, b, write)
 		})
 	}
+}
+
+func TestAPauseWaitsForAWakeThatMoves(t *testing.T) {
+	y := newYard(t)
+	y.silence = 4 * time.Second
+	b := y.create(t, nil)
+	b.sh("yes | head -c 300M >/large")
+	b = b.move(y)
+	// A restore copies up a file that has a writer, which this one gets from outside.
+	b.sh("touch /held; sleep 1000 3>>/held >/dev/null 2>&1 & until [ -e /proc/$!/fd/3 ]; do :; done")
+	b.parkWhenIdle()
+	check(t, unix.Renameat(int(b.root.Fd()), "large", int(b.root.Fd()), "held"))
+	pauseMeanwhile(t, y, b, func(b box) error { return b.Wake(t.Context()) })
 }

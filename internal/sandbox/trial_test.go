@@ -173,6 +173,36 @@ libc.inotify_add_watch(changes, b"/watched", 0x3ce)
 		b.serve("import os\nlarge = os.memfd_create('large')\nfor _ in range(128): os.write(large, b'x' * (1 << 20))")
 		equal(t, y.start(t, wantTrial(t, b.Stop, NoRoom).Root, Options{}).ask("os.fstat(large).st_size >> 20"), "128")
 	},
+	// Clients would retry these two for ever if they were Refused or Unavailable.
+	"AWakeThatFillsItsOwnDiskSaysSo": func(t *testing.T, y *yard) {
+		b := y.create(t, &api.Spec{Limits: &api.Limits{DiskMb: 64}})
+		b.serve(`import os
+deleted = open("/deleted", "wb", 0)
+deleted.write(b"x" * (30 << 20))
+os.unlink("/deleted")`)
+		b.parkWhenIdle()
+		// From outside, since no program is known that can.
+		ballast, err := b.files().create("/ballast", 0, rootUser)
+		check(t, err)
+		check(t, unix.Fallocate(int(ballast.Fd()), 0, 0, 45<<20))
+		wantKind(t, b.Wake(t.Context()), api.Incompatible)
+		check(t, ballast.Truncate(0))
+		check(t, ballast.Close())
+		equal(t, b.ask("deleted.tell() >> 20"), "30")
+	},
+	"AResumeThatPassesItsOwnMemorySaysSo": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.sh("echo kept >/file; yes | head -c 64M >/dev/.shm/large; sleep 1000 >/dev/null 2>&1 &")
+		root := b.snapshot()
+		options := Options{Spec: &api.Spec{Limits: &api.Limits{MemoryMb: 32, Processes: 8}}}
+		_, err := y.Start(t.Context(), root, options)
+		wantKind(t, err, api.Incompatible)
+		_, err = y.Start(t.Context(), root, Options{Spec: options.Spec, Child: true})
+		wantKind(t, err, api.LimitExceeded)
+
+		options.FilesOnly = true
+		equal(t, y.start(t, root, options).sh("cat /file"), "kept\n")
+	},
 }
 
 func TestTheTrialRestore(t *testing.T) {

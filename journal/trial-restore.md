@@ -1,0 +1,41 @@
+# The trial restore
+
+A review found over a dozen states that a capture accepted and no restore could rebuild. A restore makes some hundred kinds of call, and
+nothing ties them to what a capture checks. So each capture is now restored once before anybody relies on it (`sandbox/trial.go`).
+
+## How
+- **It is an ordinary `Start`** from the capture's scratch packs, with the sandbox's limits. So it has its own jail, cgroup, ids, disk and spare disk, and
+  goes through the manifest, `diskFor`, `Unsharing` and `Rebuilt` as a resume does. `Rebuilt` then fails it, and every process is killed while it is still stopped.
+  It has no egress and no commands. A snapshot is tried as a fork, and the others as a resume.
+- **When.** A snapshot is tried after the thaw, and calls do not wait for that. A pause or a park is tried while the sandbox is frozen, between `Draft` and
+  `Finish`, so before unaccepted Unix connections are taken. The trial has those connections, but empty. A parked sandbox is tried again when it is saved.
+- **A park has no tree,** so it gets an outline: the upper layer's names and sizes, with holes for what has been written since the last capture. A whole capture
+  would read every written file at each park, or keep a second copy of it. A wake uses the sandbox's own disk, which no trial can touch.
+- **Room.** Memory that is paged is never read. The rest is estimated, and trials may have half of what is free below the mark at which the guard releases
+  sandboxes. One is called off if the guard begins to freeze. Its disk is claimed as a snapshot's is. Without room the capture goes ahead, as `no_room`.
+- **Whose fault** (`judgeRestore`, which real restores use too). A failure is the state's if it comes three times, and is none of: a failed read, an outage,
+  a damaged disk, a kill from outside, a step that does not depend on the state, a jail that does not start, or a shortage of something that sandboxes share.
+  Then the capture is `Uncapturable`. After any other, or 15 s with no progress, it goes ahead as `host_fault`, and the trial is killed and not waited for.
+- **Locks.** Each jail has its own inodes, but for those of eventfds and the like, and a lock on one of those refuses the capture earlier
+  ([KN-12](bug-locks-on-shared-inodes.md)). A lock that is busy never counts against the state.
+
+## What it cannot see
+A host with another kernel or other sysctls; a restore that succeeds and differs; the bytes that only `Consume` reads; a wake that fails on the
+sandbox's own disk alone; and a state that makes a restore hang, or fail in a way that the host could also cause.
+
+## When a restore fails all the same
+It says `Incompatible` at once, which no client retries. That now covers a restore that fills its own disk or passes its own memory limit, and failures that are
+not a system call's. `resume` with `or_files_only` then starts the sandbox with no processes, in a new generation and with a warning. After a failed wake it
+has the files of the park. Nothing is saved for that, so the last acknowledged state stays as it was; and a sandbox whose wake has failed is saved only if its trial succeeds.
+
+## Tests
+`TestTheTrialRestore` (sandbox) and `TestProcessesThatCannotBeRestoredLeaveTheFiles` (e2e). No program is known that fails a trial, so they
+change a sandbox's files from outside. `AStartThatIsAlwaysDeniedSaysSo` now runs on a host with no room for trials, which would refuse its snapshot.
+
+EXPERIMENT
+
+## Cost
+COST
+
+## Attempts to break it
+Nobody else has tried yet.
