@@ -32,10 +32,11 @@ has the files of the park. Nothing is saved for that, so the last acknowledged s
 `TestTheTrialRestore` (sandbox) and `TestProcessesThatCannotBeRestoredLeaveTheFiles` (e2e). No program is known that fails a trial, so they
 change a sandbox's files from outside. `AStartThatIsAlwaysDeniedSaysSo` now runs on a host with no room for trials, which would refuse its snapshot.
 
-EXPERIMENT
+With the fixes of DSK-1, DSK-3 and ST-3 taken out again, the review's program for each was snapshotted, parked and paused on a real cluster. All nine were
+refused, with `permission denied` from `mmap`, `opening /root/out: not a directory` and `making process 66`, and each time the sandbox answered afterwards.
 
 ## Cost
-COST
+One restore for each capture, and a jail and a disk from the pools.
 
 ## Attempts to break it
 Nobody else has tried yet.
