@@ -82,6 +82,9 @@ func (g *guest) download(w http.ResponseWriter, r *http.Request) error {
 func (g *guest) cat(ctx context.Context, name string, w io.Writer) error {
 	req := &api.ExecRequest{Argv: []string{"cat", name}, User: "0", Workdir: "/", Timeout: durationpb.New(time.Minute)}
 	result, err := g.box.Exec(ctx, req, client.Output{Stdout: w, Stderr: io.Discard})
+	if err == nil {
+		err = api.Verdict(result.Exit, nil) // it may be the one command that is told of a background job's fault
+	}
 	if err == nil && result.Exit.Code != 0 {
 		err = api.Errorf(api.NotFound, "%s cannot be read", name)
 	}
