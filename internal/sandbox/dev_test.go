@@ -59,6 +59,5 @@ print(unlinked[:].decode(), *(open(name).read() for name in sorted(os.listdir())
 	b = b.replaceByChild(y) // with no process left
 	b.sh("cd $(cat /tmp/ready); mkdir directory")
 	equal(t, b.sh("cd $(cat /tmp/ready); stat -c '%n %U %a %h' sem.*"), "sem.closed nobody 640 1\nsem.named nobody 640 2\nsem.twin nobody 640 2\n")
-	_, err := b.Snapshot(t.Context())
-	wantKind(t, err, api.Uncapturable)
+	b.replaceByChild(y).sh("cd $(cat /tmp/ready); test -d directory")
 }
