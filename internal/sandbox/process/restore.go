@@ -166,11 +166,15 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.prepareInit(tracer); err != nil {
 		return nil, fmt.Errorf("init: %w", err)
 	}
+	planned := map[int32]layout{} // copyShortSegments changes them meanwhile
+	for pid, l := range r.layouts {
+		planned[pid] = *l
+	}
 	warmed := make(chan struct{})
 	go func() {
 		defer close(warmed)
 		if r.options.Fetched != nil {
-			r.warm(r.options.Fetched())
+			r.warm(planned, r.options.Fetched())
 		}
 	}()
 	init := r.tasks[initPID]
