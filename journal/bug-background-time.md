@@ -23,7 +23,7 @@ Marking every sandbox would drop all rollouts at each outage of etcd. So each ki
 and `TestShortSilencesOfTheFileServerAddUp` have the other two rows. `test_a_background_job_that_lost_time_is_reported`, under `make known`, was the expected failure.
 
 **Cost.** In doubt a job could notice. So a program that wakes every second, as Redis does, gets its sandbox's next command interrupted by every outage; so does a timer that was due within as long again as the freeze took,
-and any process at all if the daemon stood still until it was fenced. Every fork of a marked snapshot has its first command interrupted. Each capture first reads a few files of `/proc` for each thread, and during
+and any process at all if the daemon stood still until it was fenced. Every fork of a marked snapshot has its first command interrupted, for as long as that snapshot is used. So does every sandbox of an image with running processes, if a fault held one up between the build's last command and its snapshot. Each capture first reads a few files of `/proc` for each thread, and during
 an outage the threads of all sandboxes are looked at. The saved state has two new fields; an older one has no marks. Reading a job's files with a file call reports nothing.
 
 **Attempts to break it.** Nobody else has tried yet.

@@ -6,7 +6,7 @@
 
 **Cause.** `StoreWaits.Outage` is zero whenever the link is full or reads are still answered, since [a sandbox can bring that about](earned-excuses.md). Nothing else was charged.
 
-**Fix.** The least speed is stated: a read ends within 100 ms, or else the host gets 16 MiB/s. Ten times a second, the time beyond that is charged as `store` to the sandboxes that are waiting
+**Fix.** The least speed is stated: a read ends within 250 ms, as those of a distant S3 do, or else the host gets 16 MiB/s. Ten times a second, the time beyond that is charged as `store` to the sandboxes that are waiting
 for data, which stops our deadlines. It goes by the bytes of the whole host, which are at least the sandbox's own, so reading more earns nothing.
 
 That interrupts nothing by itself. Once a sandbox has lost a second so, its timers are watched (`process/timer_watch.go`), and a command is interrupted if one of its own is about to fall due. Timeouts of calls and timerfds show in `/proc`. Alarms and POSIX timers do not, so once a second a

@@ -18,7 +18,7 @@ const (
 	// fullLife some connection may be waiting to send again, while the store does nothing wrong.
 	slowTransfer, fullLife = 500 * time.Millisecond, 3 * time.Second
 	// A store of the least speed ends each read within longestRead, or else sends leastRate bytes a second.
-	longestRead, leastRate = 100 * time.Millisecond, 16 << 20
+	longestRead, leastRate = 250 * time.Millisecond, 16 << 20
 )
 
 // StoreWaits says how long reads wait for the store. Time in the cache's own queues does not count.

@@ -129,7 +129,6 @@ func (t *Timerfd) atOnce(initPID int, f func(now int64) error) (ended int64, err
 	return ended, err
 }
 
-// onWallClock is false for a relative timer of the wall clock, which setting that clock does not move.
 // WallDeadlines yields each time on the wall clock that a timerfd is set for, with each process that has it open.
 func (s *State) WallDeadlines() iter.Seq2[int32, int64] {
 	return func(yield func(int32, int64) bool) {
@@ -143,6 +142,7 @@ func (s *State) WallDeadlines() iter.Seq2[int32, int64] {
 	}
 }
 
+// onWallClock is false for a relative timer of the wall clock, which setting that clock does not move.
 func (t *Timerfd) onWallClock() bool {
 	return t.Clock == unix.CLOCK_REALTIME && t.Flags&unix.TFD_TIMER_ABSTIME != 0
 }

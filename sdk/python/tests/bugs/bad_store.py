@@ -40,6 +40,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         name = urllib.parse.unquote(url.path).lstrip("/").partition("/")[2]
         size = int(self.headers.get("Content-Length", 0))
         body = self.rfile.read(size)
+        if self.server.fault == "distant":
+            time.sleep(0.15)
         if len(body) < size:
             self.close_connection = True
         elif self.server.fault == "away":
