@@ -364,6 +364,8 @@ type HostBatch struct {
 	Hold bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
 	// For Park: as in BatchRequest.
 	Offload bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
+	// For Resume: as in BatchRequest.
+	OrFilesOnly bool `protobuf:"varint,36,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
 	// From Drain: whose sandboxes they are.
 	Incarnation string `protobuf:"bytes,66,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// For Resume: as in StartRequest.
@@ -449,6 +451,13 @@ func (x *HostBatch) GetHold() bool {
 func (x *HostBatch) GetOffload() bool {
 	if x != nil {
 		return x.Offload
+	}
+	return false
+}
+
+func (x *HostBatch) GetOrFilesOnly() bool {
+	if x != nil {
+		return x.OrFilesOnly
 	}
 	return false
 }
@@ -544,7 +553,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xb9\x02\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xdd\x02\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -552,7 +561,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\x06waited\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
 	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
-	"\aoffload\x18\x19 \x01(\bR\aoffload\x12 \n" +
+	"\aoffload\x18\x19 \x01(\bR\aoffload\x12\"\n" +
+	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x12 \n" +
 	"\vincarnation\x18B \x01(\tR\vincarnation\x12\x1c\n" +
 	"\telsewhere\x18C \x01(\bR\telsewhere\x12\x1c\n" +
 	"\tdisplaces\x18D \x01(\bR\tdisplaces\"F\n" +

@@ -48,6 +48,13 @@ func newStopper(s *Sandbox) *stopper {
 // errUnsettled says that threads came or went, so that the caller must look again.
 var errUnsettled = errors.New("threads are changing")
 
+// An exitingError is for a leader that has exited as we attached to it. Only the next stopper can pass over it.
+type exitingError struct{ *UncapturableError }
+
+func (e exitingError) Unwrap() error { return e.UncapturableError }
+
+func isExiting(err error) bool { return errors.As(err, new(exitingError)) }
+
 // stopProcess stops the live threads of a process and returns them, leader first.
 func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) {
 	for {
@@ -88,15 +95,18 @@ func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) 
 // its other threads have been reaped, which a debugger need never do.
 func (st *stopper) refuseTraced(tids []int) error {
 	for _, tid := range tids {
-		if len(tids) == 1 || st.threads[tid] != nil {
-			continue
-		}
-		status, _ := tracee.ReadFields(tid, "status") // empty if it has gone
-		if tracer := int(status.Uint("TracerPid", 10)); tracer != 0 && unix.Tgkill(unix.Getpid(), tracer, 0) != nil && unix.Kill(tracer, 0) == nil {
+		if len(tids) > 1 && st.threads[tid] == nil && isTracedByAnother(tid) {
+			status, _ := tracee.ReadFields(tid, "status") // empty if it has gone
 			return transient(status, "it is being traced with ptrace")
 		}
 	}
 	return nil
+}
+
+func isTracedByAnother(tid int) bool {
+	status, _ := tracee.ReadFields(tid, "status") // empty if it has gone
+	tracer := int(status.Uint("TracerPid", 10))
+	return tracer != 0 && unix.Tgkill(unix.Getpid(), tracer, 0) != nil && unix.Kill(tracer, 0) == nil
 }
 
 func (st *stopper) interrupt(tid int) (*thread, error) {
@@ -183,17 +193,42 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 		if st.stoppingAll && round%patience == patience-1 && st.sandbox.frozen() {
 			st.interruptAll(ctx)
 		}
+		if st.stoppingAll && round%patience == patience/2 {
+			st.interruptSplicers()
+		}
 		if err := tracee.Backoff(ctx, round); err != nil || round == patience {
 			status, _ := tracee.ReadFields(slow.TID, "status")
 			switch wchan, _ := tracee.ReadFile(slow.TID, "wchan"); {
 			case errors.Is(err, context.Canceled):
 				return err
 			case isDead(status):
-				return transient(status, "its main thread is exiting")
+				if _, err := slow.Poll(); errors.Is(err, tracee.ErrGone) { // since the last look
+					delete(st.threads, slow.TID)
+					return errUnsettled
+				}
+				return exitingError{transient(status, "its main thread is exiting")}
 			case err != nil && st.waitsForChild(slow.TID):
 				return uncapturable(status, "it did not stop in time, as the child of its vfork is blocked")
 			case err != nil: // for storage, memory or a processor: the host's trouble, which passes
 				return fmt.Errorf("%s did not stop in time, waiting in %s: %w", status.Get("Name"), wchan, err)
+			}
+		}
+	}
+}
+
+// interruptSplicers interrupts, out of their turn, the threads that may be waiting with a pipe's lock held. Whoever
+// reads, writes or closes that pipe cannot stop before they do.
+func (st *stopper) interruptSplicers() {
+	pids, _ := childrenOf(st.sandbox.init)
+	for i := 0; i < len(pids); i++ {
+		tids, _ := tracee.ListNumbers(pids[i], "task")
+		for _, tid := range tids {
+			children, _ := childrenOf(tid)
+			if pids = append(pids, children...); st.threads[tid] != nil {
+				continue
+			}
+			if nr := observe(tid).call.nr; (nr == unix.SYS_SPLICE || nr == unix.SYS_SENDFILE) && st.refuseTraced(tids) == nil {
+				_, _ = st.interrupt(tid) // its turn will say why not
 			}
 		}
 	}
