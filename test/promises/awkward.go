@@ -114,10 +114,10 @@ func stutter(breaks breaker, seconds float64) breaker {
 // inBackground leaves a download running with no command, and moves it. Either it is whole, or the next command is told.
 func (s *stage) inBackground(host string, move func(*box)) {
 	for _, b := range s.fresh("a download in the background", host, open) {
-		if start := s.run(b.call("start"), "("+fetching.script+" >/part; mv /part /done) >/dev/null 2>&1 &"); start.Err == "" && !start.Interrupted {
-			sleep(2)()
+		const script = "(curl -sNo /part http://" + outside + "/slow; wc -c </part >/done) >/dev/null 2>&1 & until [ -s /part -o -s /done ]; do sleep 0.1; done"
+		if start := s.run(b.call("start"), script); start.Err == "" && !start.Interrupted {
 			move(b)
-			s.grade(b, task{"P52", "until [ -e /done ]; do sleep 0.1; done; cat /done", ample, fetching.want})
+			s.grade(b, task{"P52", "until [ -s /done ]; do sleep 0.1; done; cat /done", ample, fetching.want})
 		}
 		s.destroy(b)
 	}
@@ -126,10 +126,10 @@ func (s *stage) inBackground(host string, move func(*box)) {
 // wallClock holds a pause for longer than a timeout that the program counts on the wall clock.
 func (s *stage) wallClock() {
 	const script = `python3 -c 'import multiprocessing, threading
-lock = multiprocessing.Lock(); lock.acquire(); threading.Timer(5, lock.release).start(); print(lock.acquire(timeout=10), end="")'`
+lock = multiprocessing.Lock(); lock.acquire(); threading.Timer(5, lock.release).start(); open("/ready", "w"); print(lock.acquire(timeout=10), end="")'`
 	for _, b := range s.fresh("a timeout on the wall clock", "", nil) {
 		together(func() { s.grade(b, task{"P52", script, ample, "True"}) }, func() {
-			sleep(2)()
+			s.run(b.call("poll"), "until [ -e /ready ]; do sleep 0.1; done")
 			s.batch(b, b.call("pause"))
 			sleep(11)()
 			s.batch(b, b.call("resume"))

@@ -34,7 +34,7 @@ var titles = map[string]string{
 	"P56": "errors have the right type", "P57": "a non-zero exit is a result", "P58": "a batch covers its labels", "P59": "only resume ends a hold",
 	"P60": "reading the log resumes nothing", "P61": "a pause through a slow link", "P62": "every call is decided in three minutes",
 	"P9": "kernel state is kept", "P10": "files keep their attributes", "P11": "what cannot be saved is refused by name", "P12": "every sandbox can be paused",
-	"P21": "a new sandbox has no leftovers", "P55": "no sandbox earns an excuse", "P71": "neighbours are not harmed", "P72": "the network is closed",
+	"P21": "a new sandbox has no leftovers", "P55": "no sandbox earns an excuse", "P70": "no sandbox reaches another", "P71": "neighbours are not harmed", "P72": "the network is closed",
 	"P75": "the log has no secret", "P80": "diff is exact", "P81": "a capture leaves its sandbox as it was", "P82": "output is exact",
 	"P83": "a started command's result is kept", "P91": "nothing is killed within its limit", "P92": "programs run as in a container",
 	"P63": "clients carry on beside a fault", "P64": "the cluster heals", "P65": "no role crashes", "P66": "status tells the truth",
