@@ -4934,7 +4934,7 @@ type ReadFileRequest struct {
 	// To carry on after a cut: how many bytes the caller has from just before offset, and the checksum that came with the
 	// last of them. If the file now has others there, the call is Interrupted.
 	Received      uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
-	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum      uint32 `protobuf:"varint,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5017,7 +5017,7 @@ type ReadFileResponse struct {
 	Data       []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The CRC-32 of all that the caller has now received.
-	Checksum      uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum      uint32 `protobuf:"varint,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6086,13 +6086,13 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x1a\n" +
 	"\breceived\x18\x05 \x01(\x04R\breceived\x12\x1a\n" +
-	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"b\n" +
+	"\bchecksum\x18\x06 \x01(\rR\bchecksum\"b\n" +
 	"\x10ReadFileResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xc1\x02\n" +
+	"\bchecksum\x18\x03 \x01(\rR\bchecksum\"\xc1\x02\n" +
 	"\x10WriteFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
