@@ -170,7 +170,7 @@ func expandWord(lex *shell.Lex, word string, scope variables, total *int) (strin
 	*total += max(0, len(expanded)-len(word))
 	switch {
 	case metered.size > maxWord || *total > maxExpanded:
-		return "", tooLarge("variables may expand to at most %d MiB in one word, and %d MiB in a build", maxWord>>20, maxExpanded>>20)
+		return "", tooLarge("variables may expand to at most %d MiB in a build, and %d MiB in one word", maxExpanded>>20, maxWord>>20)
 	case err != nil:
 		return "", invalid("%v", err)
 	}
