@@ -9,14 +9,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // Freezing the jail for most of the time, unknown to the sandbox, stands in for a slow host.
 func TestAPauseWaitsForAWakeThatMoves(t *testing.T) {
-	if knownbug.MayShow(t, "PR-1", `the pause gave up on a wake that was moving`) {
-		return
-	}
 	y := newYard(t)
 	y.silence = 4 * time.Second
 	b := y.create(t, nil)
@@ -40,9 +36,6 @@ func TestAPauseWaitsForAWakeThatMoves(t *testing.T) {
 
 // The file's server is stopped for most of the time. As the file has a reader, the copy is made with the sandbox stopped.
 func TestAPauseWaitsForAFirstWriteThatMoves(t *testing.T) {
-	if knownbug.MayShow(t, "PR-1", `the pause gave up on a copy that was moving`) {
-		return
-	}
 	y := newYard(t)
 	y.silence = 4 * time.Second
 	parent := y.create(t, nil)

@@ -62,7 +62,7 @@ func TestAPauseWaitsForACopyThatMoves(t *testing.T) {
 	}
 }
 
-func TestAPauseWaitsForAWakeThatMoves(t *testing.T) {
+func TestAPauseWaitsForAWakeThatCopies(t *testing.T) {
 	y := newYard(t)
 	y.silence = 4 * time.Second
 	b := y.create(t, nil)
