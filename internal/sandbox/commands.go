@@ -1,10 +1,12 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -31,6 +33,9 @@ const (
 // daemon's end of their pipes, and outlasts any one jail.
 type commands struct {
 	sandbox *Sandbox
+	// turns and loosening are for inTurn.
+	turns     chan struct{}
+	loosening atomic.Bool
 
 	mu      sync.Mutex
 	changed chan struct{} // closed at the next change, if anybody waits
@@ -42,7 +47,11 @@ type commands struct {
 	claimed    map[uint64]bool // keys of calls in progress
 	lastStream uint64
 	log        commandLog
+	marks      []*Mark    // none of them ever changes
 	jail       *jail.Jail // nil when parked
+	forks      forkCounts
+	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.
+	hoardedAt time.Time
 	// disconnects counts the jails that it has outlasted.
 	disconnects int
 	// While held, no pipe is read or written, and exits wait in deferred.
@@ -57,6 +66,8 @@ type commands struct {
 	tidying *time.Timer
 	// denied is why the last wake failed, if no other will be tried unasked, or why the sandbox is stuck.
 	denied error
+	// overdue is for FailWaitsAfter.
+	overdue error
 }
 
 type exit struct {
@@ -117,7 +128,8 @@ func (c *command) running() bool { return c.Exit == nil && c.Ending == nil }
 func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || c.Stderr.Stream != 0 }
 
 func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
-	t := &commands{sandbox: s, held: true, lastStream: saved.GetLastStream(), claimed: map[uint64]bool{}}
+	t := &commands{sandbox: s, held: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
+	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {
 		t.keys, t.oldKeys, t.agedAt = saved.Keys, min(int(saved.OldKeys), len(saved.Keys)), saved.AgedAtNs
@@ -183,8 +195,8 @@ func (t *commands) whyDenied() error {
 
 // awaitProgramLocked is waitLocked for a change that only the sandbox's programs can make.
 func (t *commands) awaitProgramLocked(ctx context.Context) error {
-	if t.denied != nil {
-		return t.denied
+	if err := cmp.Or(t.denied, t.overdue); err != nil {
+		return err
 	}
 	return t.waitLocked(ctx)
 }

@@ -42,6 +42,8 @@ type run struct {
 	sparse        atomic.Bool
 	// fenced says that its next thaw ends a fence.
 	fenced atomic.Bool
+	// lastTotal is its memory, page cache included, as Sandbox.Memory last read it.
+	lastTotal atomic.Uint64
 }
 
 // launch makes the sandbox resident, with the processes of image if there is one.
@@ -106,7 +108,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		return err
 	}
 	j.WrapThaws(func(thaw func()) { s.hideFreeze(r, thaw) })
-	j.Network().OnFenceReset(func() { s.faultOfFence("its host could not reach etcd, and reset its outside connections") })
+	j.Network().OnFenceReset(func() { s.harm("its host could not reach etcd, and reset its outside connections") })
 	r.processes.SetFreezer(j)
 	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten, Filler: s.disk, Copying: s.watchCopy})
 	r.processes.ShowMachine(process.Machine{
@@ -125,6 +127,8 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		return errRebuilt
 	}
 	s.ran = true
+	s.reviewAgenda()
+	s.agenda = nil
 	if err := s.rt.connect(s.commands, j, streams); err != nil {
 		// The processes have run, so the image is of no use for another try.
 		s.end(api.Errorf(api.SandboxLost, "cannot take over the sandbox's pipes: %v", err))
@@ -135,15 +139,21 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	}
 	go func() {
 		s.watchLimit(r)
-		if s.current() == r && !s.processesDropped.Load() && s.checkOverrun() == nil {
-			why := "the sandbox's init was killed"
-			if j.Cgroup().OOMKills() > 0 {
-				why += ", and the sandbox had passed its own memory limit"
-			}
-			s.end(api.Errorf(api.SandboxLost, "%s", why))
-		}
+		s.endWithInit(r)
 	}()
 	return nil
+}
+
+// endWithInit follows the death of a run's init. The kernel kills it last of all, when memory that belongs to no process
+// has filled the sandbox's limit. That is the sandbox's own doing.
+func (s *Sandbox) endWithInit(r *run) {
+	switch {
+	case s.current() != r || s.processesDropped.Load() || s.checkOverrun() != nil:
+	case r.kills.AtOwnLimit():
+		s.end(api.Errorf(api.OutOfMemory, "the sandbox was stopped, as it passed its memory limit and killing its processes did not free enough"))
+	default:
+		s.end(api.Errorf(api.SandboxLost, "the sandbox's init was killed"))
+	}
 }
 
 // restore lifts the limit on processes, and gives headroom in memory and room on the spare disk, until the programs are
