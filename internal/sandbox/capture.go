@@ -218,7 +218,7 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 			return nil, err
 		}
 		if p.filesOnly || s.processesDropped.Load() {
-			at.image = &process.Image{}
+			at.image, at.agenda = &process.Image{}, nil
 			at.commands.Commands = nil // but their keys stay, so that none runs twice
 		}
 		if at.tree, err = s.disk.Capture(ctx, sink); err != nil {

@@ -11,9 +11,9 @@ func withoutProcesses(state *State) *State {
 	if state == nil {
 		state, _ = decodeState(nil) // cannot fail
 	}
-	state.Processes, state.Room = nil, nil
+	state.Processes, state.Room, state.Agenda = nil, nil, nil
 	if state.Commands != nil {
-		state.Commands.Commands = nil // but their keys stay, so that none runs twice
+		state.Commands.Commands, state.Commands.Marks = nil, nil // but their keys stay, so that none runs twice
 	}
 	state.Warnings = []string{"its processes could not be restored, so it has its files alone"}
 	return state

@@ -171,7 +171,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 		return nil, err
 	}
 	if opts.trial {
-		state.Commands = nil // they are only copied, to a pool that is better left to those that run
+		state.Commands, state.Agenda = nil, nil // they are only copied, and nobody is to be told of them
 	}
 	spec := cmp.Or(proto.CloneOf(opts.Spec), &api.Spec{})
 	s := &Sandbox{

@@ -66,6 +66,7 @@ func (b box) stopMeanwhile() <-chan error {
 		c, err := b.Stop(b.t.Context())
 		if err == nil {
 			c.Release()
+			b.Continue() // the wake's caller waits for that
 		}
 		stopped <- err
 	}()
