@@ -1,12 +1,15 @@
 # fsck in parts cannot outlast etcd's history
 
-**Ids:** PR-14. It is open.
+**Ids:** PR-14
 
-**How it shows.** `fsck` with several janitors cannot finish once listing the store takes over three minutes.
+**How it showed.** `fsck` with several janitors cannot finish once listing the store takes over three minutes.
 
 **Cause.** `janitor/fsck.go` hands out the revision only after it has read every record and listed the store.
 
-**Test.** Expected to fail:
-- `TestFsckOutlastsEtcdsHistory` in [internal/janitor/fsck_history_test.go](../internal/janitor/fsck_history_test.go), run by `make test`
+**Fix.** The revision is handed out before anything is read at it, so all janitors read it at once. A part that one leaves unfinished is done from the records that the first has read already.
 
-**Fix.** None has been tried yet.
+**Test.** `TestFsckOutlastsEtcdsHistory` in [internal/janitor/fsck_history_test.go](../internal/janitor/fsck_history_test.go), which failed without the fix.
+
+**Cost.** None.
+
+**Attempts to break it.** Nobody but its author has tried yet.

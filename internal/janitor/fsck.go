@@ -57,16 +57,13 @@ func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, err
 	if err != nil {
 		return nil, err
 	}
-	v, err := j.takeView(ctx, 0)
+	// etcd soon forgets a revision, so all begin to read it at once, and nobody reads it again.
+	rev, err := j.ledger.Revision(ctx)
 	if err != nil {
 		return nil, err
 	}
-	res := &api.FsckResponse{Roots: uint64(len(v.records)), StoredBytes: v.after.bytes()}
-	for id, info := range before {
-		if _, still := v.after[id]; still && !v.roots.Reach(id) {
-			res.Leaked = append(res.Leaked, info.Name)
-		}
-	}
+	own := sync.OnceValues(func() (view, error) { return j.takeView(ctx, rev) })
+	res := new(api.FsckResponse)
 	var mu sync.Mutex
 	seen := map[uint64]bool{}
 	found := func(some *api.CheckResponse) error {
@@ -83,13 +80,20 @@ func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, err
 		}
 		return nil
 	}
-	if helpers := j.helpers(res.StoredBytes); helpers != nil {
-		err = j.checkTogether(ctx, helpers, v.roots.Rev, quick, found)
-	} else {
+	helpers := j.helpers(before.bytes())
+	parts := j.dealOut(ctx, helpers, rev, quick, own, found)
+	v, err := own()
+	if err == nil && helpers == nil {
 		err = j.checkView(ctx, v, quick, found)
 	}
-	if err != nil {
+	if err := errors.Join(err, parts.Wait()); err != nil {
 		return nil, err
+	}
+	res.Roots, res.StoredBytes = uint64(len(v.records)), v.after.bytes()
+	for id, info := range before {
+		if _, still := v.after[id]; still && !v.roots.Reach(id) {
+			res.Leaked = append(res.Leaked, info.Name)
+		}
 	}
 	res.Missing, res.Damaged, res.Leaked = shorten(res.Missing), shorten(res.Damaged), shorten(res.Leaked)
 	return res, nil
@@ -111,13 +115,10 @@ func (j *Janitor) takeView(ctx context.Context, rev int64) (v view, err error) {
 }
 
 // checkPart checks one part of the records. All parts read one revision, so between them they miss none.
-func (j *Janitor) checkPart(ctx context.Context, req *api.CheckRequest, found func(*api.CheckResponse) error) error {
-	v, err := j.takeView(ctx, req.Revision)
-	if err != nil {
-		return err
-	}
-	all := v.records
-	if v.records = (part{req.Part, req.Parts}).take(all, v.roots); req.Part == 0 && req.Parts > 1 {
+func (j *Janitor) checkPart(ctx context.Context, v view, req *api.CheckRequest, found func(*api.CheckResponse) error) error {
+	all := slices.Clone(v.records)
+	// Every pack of a record is among the roots' already, so a check needs no pins.
+	if v.records = (part{req.Part, req.Parts}).take(all, &ledger.Roots{Packs: map[pack.ID]bool{}}); req.Part == 0 && req.Parts > 1 {
 		images := slices.DeleteFunc(all, func(r ledger.Record) bool { return kind(r) != 0 })
 		v.records = append(images, v.records...)
 	}

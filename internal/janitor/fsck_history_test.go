@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -27,9 +26,6 @@ func (s *slowListing) List(ctx context.Context, prefix string, fn func(blob.Info
 }
 
 func TestFsckOutlastsEtcdsHistory(t *testing.T) {
-	if knownbug.Shows(t, "PR-14", `dealt out among janitors: etcd does not have that revision`) {
-		return
-	}
 	etcd, store := kvtest.New(), &slowListing{Store: newBucket()}
 	y := newYard(t, etcd, store)
 	y.colleagues(etcd)

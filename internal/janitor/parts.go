@@ -82,12 +82,16 @@ func (j *Janitor) compactTogether(ctx context.Context, packs listing, before tim
 
 // Check implements api.Janitor.
 func (j *Janitor) Check(ctx context.Context, req *api.CheckRequest, out *connect.ServerStream[api.CheckResponse]) error {
-	return j.checkPart(ctx, req, out.Send)
+	v, err := j.takeView(ctx, req.Revision)
+	if err != nil {
+		return err
+	}
+	return j.checkPart(ctx, v, req, out.Send)
 }
 
-// checkTogether deals the records of a revision out among helpers. A part that
-// one of them leaves unfinished is done again here, so found may hear things twice.
-func (j *Janitor) checkTogether(ctx context.Context, helpers []string, rev int64, quick bool, found func(*api.CheckResponse) error) error {
+// dealOut has helpers check the records of a revision. A part that one of them leaves
+// unfinished is done again here, from this janitor's own view, so found may hear things twice.
+func (j *Janitor) dealOut(ctx context.Context, helpers []string, rev int64, quick bool, own func() (view, error), found func(*api.CheckResponse) error) *errgroup.Group {
 	all, ctx := errgroup.WithContext(ctx)
 	for i, address := range helpers {
 		all.Go(func() error {
@@ -102,12 +106,16 @@ func (j *Janitor) checkTogether(ctx context.Context, helpers []string, rev int64
 			}
 			if err != nil && ctx.Err() == nil {
 				slog.Warn("janitor: checking another's part", "janitor", address, "err", err)
-				return j.checkPart(ctx, req, found)
+				v, err := own()
+				if err != nil {
+					return err
+				}
+				return j.checkPart(ctx, v, req, found)
 			}
 			return err
 		})
 	}
-	return all.Wait()
+	return all
 }
 
 // take returns the records of p, and pins the packs that the others hold. Records
