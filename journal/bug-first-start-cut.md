@@ -1,13 +1,18 @@
 # A power cut during the first start
 
-**Ids:** RS-9. It is open.
+**Ids:** RS-9
 
-**How it shows.** A power cut in the first moments of a new `forkyard up` leaves a directory that cannot start.
+**How it showed.** A power cut in the first moments of a new `forkyard up` leaves a directory that cannot start.
 
 **Cause.** The keys' directory is not synced, and keys that are half made are refused. An etcd whose first start was cut short never becomes ready, and the wait for it
 has no deadline.
 
-**Test.** Expected to fail:
-- `test_a_power_cut_during_the_first_start_leaves_a_directory_that_starts` in [sdk/python/tests/bugs/test_bad_disk.py](../sdk/python/tests/bugs/test_bad_disk.py), run by `make known`; it depends on timing
+**Fix.** Key files are synced with their directory, and `up` makes its keys again if the last of them is missing. A new etcd's directory has a marker until it has first
+been ready, and one that still has it is begun again. The wait for etcd has a deadline.
 
-**Fix.** None has been tried yet.
+**Test.** `TestOnlyAFirstStartThatWasCutShortIsBegunAgain` in [internal/ledger/embedded](../internal/ledger/embedded/embedded_test.go), and with real cuts
+`test_a_power_cut_during_the_first_start_leaves_a_directory_that_starts` in `make known`, which failed without the fix.
+
+**Cost.** Some more syncs at the first start.
+
+**Attempts to break it.** Nobody but its author has tried yet.

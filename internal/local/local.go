@@ -98,12 +98,12 @@ func run(ctx context.Context, config Config, out io.Writer, use func(context.Con
 	defer os.Remove(filepath.Join(dir, "env"))
 
 	keyDir := filepath.Join(dir, "keys")
-	keys, err := wire.Load(keyDir)
-	if errors.Is(err, os.ErrNotExist) {
-		if err = wire.Generate(keyDir, nil); err == nil {
-			keys, err = wire.Load(keyDir)
+	if _, err := os.Stat(filepath.Join(keyDir, wire.APIKeyFile)); errors.Is(err, os.ErrNotExist) { // it is written last
+		if err := wire.Generate(keyDir, nil); err != nil {
+			return err
 		}
 	}
+	keys, err := wire.Load(keyDir)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
@@ -36,6 +38,12 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	if config.Listen == "" {
 		config.Listen = "127.0.0.1:0"
 	}
+	ready, err := prepare(config.Dir, !config.NoSync)
+	if err != nil {
+		return nil, fmt.Errorf("starting etcd in %s: %w", config.Dir, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
 	c := embed.NewConfig()
 	c.Dir = config.Dir
 	scheme := "http"
@@ -60,13 +68,52 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	}
 	select {
 	case <-etcd.Server.ReadyNotify():
-		return &Server{etcd, scheme + "://" + etcd.Clients[0].Addr().String()}, nil
+		if err = ready(); err == nil {
+			return &Server{etcd, scheme + "://" + etcd.Clients[0].Addr().String()}, nil
+		}
 	case err = <-etcd.Err():
 	case <-ctx.Done():
 	}
 	etcd.Server.Stop()
 	etcd.Close()
 	return nil, fmt.Errorf("starting etcd in %s: %w", config.Dir, errors.Join(err, ctx.Err()))
+}
+
+// readyTimeout is far longer than a lone member takes to elect itself.
+const readyTimeout = 5 * time.Minute
+
+// An etcd whose first start was cut short may never become ready. It has acknowledged nothing, so it is begun again.
+// This file is in its directory until then.
+const neverReady = "never-ready"
+
+// prepare makes dir fit to start from. Call ready before any client is served.
+func prepare(dir string, durably bool) (ready func() error, err error) {
+	marker, member := filepath.Join(dir, neverReady), filepath.Join(dir, "member")
+	sync := func(dirs ...string) (err error) {
+		for i := 0; durably && i < len(dirs) && err == nil; i++ {
+			var f *os.File
+			if f, err = os.Open(dirs[i]); err == nil {
+				err = errors.Join(f.Sync(), f.Close())
+			}
+		}
+		return err
+	}
+	if _, err := os.Stat(marker); errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Stat(member); !errors.Is(err, os.ErrNotExist) {
+			return func() error { return nil }, err
+		}
+	} else if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(marker, nil, 0o600), sync(dir, filepath.Dir(dir))); err != nil {
+		return nil, err
+	}
+	return func() error {
+		if err := sync(filepath.Join(member, "snap"), filepath.Join(member, "wal"), member); err != nil {
+			return err
+		}
+		return errors.Join(os.Remove(marker), sync(dir))
+	}, os.RemoveAll(member)
 }
 
 // Endpoints is what to give ledger.Config.

@@ -128,7 +128,6 @@ def test_a_small_writer_is_not_held_for_ever(cluster, writer):
         expect("its size", verdict(box.exec, "wc -c </out"), str(40 << 20))
 
 
-@pytest.mark.bug("RS-9", "after a power cut: .*(holds no key|no answer)", sometimes=True)
 def test_a_power_cut_during_the_first_start_leaves_a_directory_that_starts(cluster):
     def first_line(up):
         with up:
