@@ -7,9 +7,10 @@
 **Cause.** `ledger/records.go` drops the expiry of every paused record, displaced or not.
 
 **Fix.** The time to live of a displaced sandbox runs on. A client's pause stops it, even if the sandbox was paused already. A drain now says that a pause is its
-own, where a draining host used to take every pause for one: a client's would have expired. After a cluster has been off, lives count from the janitor's start, as before.
+own, where a draining host used to take every pause for one: a client's would have expired. Nothing displaced expires until the cluster has had a host
+for its time to live, or for an hour, so a night with the hosts off loses nothing. P35 (a paused sandbox never expires) and P36 pull against each other here: a pause that no client asked for is not one in P35's sense.
 
-**Test.** `TestOnlyAPauseThatAClientAsksForStopsATimeToLive` in [internal/gateway/expiry_test.go](../internal/gateway/expiry_test.go), and `TestADrainedSandboxStillExpires` in `make known`, which failed without the fix.
+**Test.** `TestOnlyAPauseThatAClientAsksForStopsATimeToLive` in [internal/gateway/expiry_test.go](../internal/gateway/expiry_test.go), `TestWhatStoppingHostsHaveSavedOutlastsTheirAbsence` in the janitor, and `TestADrainedSandboxStillExpires` in `make known`, which failed without the fix.
 
 **Cost.** `HostBatch` has `displaces`, so upgrade gateways before draining upgraded hosts.
 

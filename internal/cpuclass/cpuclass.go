@@ -39,6 +39,18 @@ var features = []struct {
 	{0x80000001, 0, 3, "rdtscp:27"},
 	{0, 0, 1, "intel" + signalFrames + ":1 amd" + signalFrames + ":12"}, // bits in which the vendors' names differ
 	{7, 0, 1, "mpx:14"},
+	{0, 0, 0, TimerIDs + ":0"},
+}
+
+// TimerIDs is a feature of the kernel, which CPUID does not report: it lets a timer's id be chosen.
+const TimerIDs = "timer_ids"
+
+// With adds a feature of the kernel to a class, or to needs.
+func With(class, name string) string {
+	vdso, hex, _ := strings.Cut(class, "-")
+	var set big.Int
+	set.SetString(hex, 16)
+	return vdso + "-" + set.SetBit(&set, slices.IndexFunc(list(), func(f feature) bool { return f.name == name }), 1).Text(16)
 }
 
 // signalFrames ends the names of the features that stand for a vendor's layout of signal frames.
@@ -72,7 +84,7 @@ var list = sync.OnceValue(func() (all []feature) {
 
 func (f feature) present() bool {
 	const firstExtendedLeaf = 1 << 31
-	if highest, _, _, _ := CPUID(0, 0); f.leaf > highest && f.leaf < firstExtendedLeaf {
+	if highest, _, _, _ := CPUID(0, 0); f.name == TimerIDs || f.leaf > highest && f.leaf < firstExtendedLeaf {
 		return false
 	}
 	a, b, c, d := CPUID(f.leaf, f.subleaf)
@@ -134,6 +146,8 @@ func Compatible(needs, class string) error {
 		missing = append(missing, "features that this version does not know")
 	}
 	switch {
+	case slices.Contains(missing, TimerIDs):
+		return &IncompatibleError{"Linux 6.15, as a process has made very many timers"}
 	case len(missing) > 0:
 		return &IncompatibleError{"a processor with " + strings.Join(missing, " ")}
 	case len(added) > 0:

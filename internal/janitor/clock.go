@@ -2,6 +2,7 @@ package janitor
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -9,13 +10,13 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger"
 )
 
-// A sighting is dropped once that blurs ages by less than one part in blur.
-const blur = 1000
+// A sighting is dropped once that blurs ages by less than one part in blur. Fewer are handed on.
+const blur, handedOnBlur = 1000, 20
 
 // clock is a ledger.Clock that no jump of a wall clock can make early, which would
 // delete what is still wanted. Times to live end by the wall clock of whoever set
 // them, so it also asks etcd's revisions, timed on the monotonic clock, how old they
-// really are. What is older than this janitor counts its age from the janitor's start:
+// really are. Janitors hand those ages on, but the time for which none ran does not count:
 // no clock can tell a cluster that was off from one whose clocks were wrong.
 type clock struct {
 	members *ledger.Members
@@ -24,6 +25,8 @@ type clock struct {
 	mu     sync.Mutex
 	seen   []sighting // oldest first
 	thinAt int
+	// hostedSince is zero while no host takes sandboxes.
+	hostedSince time.Time
 }
 
 // A sighting says that etcd had got no further than rev at that time.
@@ -47,22 +50,84 @@ func (c *clock) note() {
 	if n := len(c.seen); n > 0 && rev < c.seen[n-1].rev { // etcd was restored
 		c.seen = nil
 	}
+	if !slices.ContainsFunc(c.members.List(), func(s ledger.Status) bool {
+		return s.Role == ledger.Host && s.State == ledger.Live && !s.Load.GetDraining()
+	}) {
+		c.hostedSince = time.Time{}
+	} else if c.hostedSince.IsZero() {
+		c.hostedSince = at
+	}
 	if rev != 0 {
 		c.seen = append(c.seen, sighting{rev, at})
 	}
 	if len(c.seen) > c.thinAt {
-		kept := c.seen[:1]
-		for i := 1; i < len(c.seen); i++ {
-			if i+1 == len(c.seen) || c.seen[i+1].at.Sub(kept[len(kept)-1].at) > time.Since(c.seen[i].at)/blur {
-				kept = append(kept, c.seen[i])
-			}
+		c.seen = thinned(c.seen, blur)
+		c.thinAt = 2 * len(c.seen)
+	}
+}
+
+func thinned(seen []sighting, blur time.Duration) (kept []sighting) {
+	for i, s := range seen {
+		if i == 0 || i+1 == len(seen) || seen[i+1].at.Sub(kept[len(kept)-1].at) > time.Since(s.at)/blur {
+			kept = append(kept, s)
 		}
-		c.seen, c.thinAt = kept, 2*len(kept)
+	}
+	return kept
+}
+
+// ages returns what to hand on.
+func (c *clock) ages() (ages []ledger.Age) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range thinned(c.seen, handedOnBlur) {
+		ages = append(ages, ledger.Age{Rev: s.rev, Least: time.Since(s.at)})
+	}
+	return ages
+}
+
+// inherit takes in the ages from before its own first sighting. It reports false if there has been none yet.
+func (c *clock) inherit(ages []ledger.Age) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.seen) == 0 {
+		return false
+	}
+	var earlier []sighting
+	for _, age := range ages {
+		if at := time.Now().Add(-age.Least); age.Rev <= c.seen[0].rev && at.Before(c.seen[0].at) {
+			earlier = append(earlier, sighting{age.Rev, at})
+		}
+	}
+	c.seen = append(earlier, c.seen...)
+	return true
+}
+
+// handOnAges takes over the last janitor's ages, and from then on writes this one's down if it is the first.
+func (j *Janitor) handOnAges() func(context.Context) error {
+	inherited := false
+	write := j.ifFirst(func(ctx context.Context) error { return j.ledger.PutAges(ctx, j.clock.ages()) })
+	return func(ctx context.Context) error {
+		if inherited {
+			return write(ctx)
+		}
+		ages, err := j.ledger.GetAges(ctx)
+		inherited = err == nil && j.clock.inherit(ages)
+		return err
 	}
 }
 
 // Now implements ledger.Clock.
 func (c *clock) Now() time.Time { return c.wall() }
+
+// Hosted implements ledger.Clock.
+func (c *clock) Hosted() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.hostedSince.IsZero() {
+		return 0
+	}
+	return time.Since(c.hostedSince)
+}
 
 // Over implements ledger.Clock.
 func (c *clock) Over(rev int64, life time.Duration, end time.Time) bool {

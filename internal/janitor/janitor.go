@@ -131,6 +131,7 @@ func (j *Janitor) Run(parent context.Context) error {
 		defer j.clock.note()
 		return failover.step(ctx)
 	})
+	every("handing on ages", expiryInterval, 0, j.handOnAges())
 	every("expiry", expiryInterval, 0, j.ifFirst(j.expire))
 	every("tidying", tidyInterval, 0, j.ifFirst((&tidier{ledger: j.ledger, clock: j.clock}).step))
 	every("compacting history", historyInterval, 0, j.ifFirst((&history{ledger: j.ledger}).step))
@@ -189,7 +190,11 @@ func (j *Janitor) probeStore(ctx context.Context) error {
 // ifFirst does a task only if no live janitor comes before this one.
 func (j *Janitor) ifFirst(do func(context.Context) error) func(context.Context) error {
 	return func(ctx context.Context) error {
-		if self, all := j.self.Load(), j.members.Janitors(); self != nil && len(all) > 0 && all[0].ID == self.ID {
+		self, all := j.self.Load(), j.members.Janitors()
+		for len(all) > 1 && all[0].Name == all[1].Name { // one that has crashed still looks live
+			all = all[1:]
+		}
+		if self != nil && len(all) > 0 && all[0].ID == self.ID {
 			return do(ctx)
 		}
 		return nil

@@ -52,6 +52,7 @@ const (
 	rosterKey     = "fy/roster" // put whenever a member record may have changed
 	capacityKey   = "fy/capacity"
 	usageKey      = "fy/usage"
+	agesKey       = "fy/ages"
 	markKey       = "fy/mark"
 	storedMarkKey = "fy/mark-stored"
 	restoredKey   = "fy/restored"

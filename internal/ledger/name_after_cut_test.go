@@ -5,15 +5,11 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 )
 
 func TestAHostThatWasCutOffDoesNotShareItsName(t *testing.T) {
-	if knownbug.Shows(t, "KN-49", `two hosts of one name both renew`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		must := func(err error) {
 			t.Helper()

@@ -13,7 +13,8 @@ import (
 var ErrNameTaken = errors.New("the name is taken")
 
 // nameWatch is how long a member of the same name must stay silent to count as a predecessor that has crashed.
-const nameWatch = 3 * RenewInterval
+// It is then marked dead, so this is as long as a janitor would wait.
+const nameWatch = DefaultTerm + RenewInterval
 
 // rivals lists the live incarnations with m's name. One at m's own address is gone, as m holds the port.
 func rivals(view *Members, m Member) (found []Status) {
@@ -41,9 +42,14 @@ func (l *Ledger) CheckName(ctx context.Context, m Member) (checked int64, err er
 	}
 	view = l.NewMembers()
 	beats := map[IncarnationID]int64{}
-	for began := time.Now(); time.Since(began) < nameWatch; {
+	// Looks are counted, and not time, so that an outage of etcd is nobody's silence.
+	const lookEvery = RenewInterval / 4
+	for watched := time.Duration(0); ; watched += lookEvery {
 		if err := view.Refresh(ctx); err != nil {
 			return 0, err
+		}
+		if len(rivals(view, m)) == 0 {
+			return checked, nil
 		}
 		for _, rival := range rivals(view, m) {
 			if beat, seen := beats[rival.ID]; seen && rival.Beat > beat {
@@ -51,11 +57,15 @@ func (l *Ledger) CheckName(ctx context.Context, m Member) (checked int64, err er
 			}
 			beats[rival.ID] = rival.Beat
 		}
-		if err := sleep(ctx, RenewInterval/4); err != nil {
+		if watched >= nameWatch {
+			err = l.MarkDead(ctx, rivals(view, m)...)
+		} else {
+			err = sleep(ctx, lookEvery)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
-	return checked, nil
 }
 
 // ConfirmName retires inc, which has only just registered, if another took its name first but after CheckName.

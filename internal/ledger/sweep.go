@@ -13,12 +13,17 @@ import (
 // sweepPage is how many index entries a sweep takes at a time.
 const sweepPage = 2000
 
+// displacedGrace is the longest that a displaced sandbox outlives its time once the cluster has hosts again.
+const displacedGrace = time.Hour
+
 // A Clock says which lifetimes are over. Their ends are by the wall clocks of other machines.
 type Clock interface {
 	// Now is the wall clock. Nothing that ends later is over.
 	Now() time.Time
 	// Over judges a lifetime that was written at rev.
 	Over(rev int64, life time.Duration, end time.Time) bool
+	// Hosted is for how long some host has been taking sandboxes, without a break.
+	Hosted() time.Duration
 }
 
 // due reads the entries of a time index that are due at now.
@@ -70,6 +75,9 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, pause func(*Sandbox)) 
 		page := revisions(pairs)
 		_, err := l.destroyIf(ctx, suffixes(pairs, sandboxExpiryPrefix, timeLen), func(s *Sandbox) bool {
 			due := s.mortal() && over(page, sandboxExpiryPrefix, s.ID, s.life(), s.Expires)
+			if s.Paused() && clock.Hosted() < min(s.TTL, displacedGrace) { // its owner has had no chance to use it
+				return false
+			}
 			if due && s.Spec.GetPauseOnExpiry() {
 				pause(s)
 				return false

@@ -1,19 +1,13 @@
-//go:build known
-
 package sandbox
 
 import (
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // Only a kernel that lets a timer's id be chosen can restore a high one. Any other refuses the capture, and shows nothing.
 func TestASnapshotSaysThatItNeedsAHighTimerID(t *testing.T) {
-	if knownbug.MayShow(t, "KN-49", `it needs no more of a host than one with a low id`) {
-		return
-	}
 	y := newYard(t)
 	snapshotWithTimer := func(id string) (*Capture, error) {
 		b := y.create(t, nil)

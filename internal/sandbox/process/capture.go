@@ -99,6 +99,7 @@ func (p *Pending) Finish() (*Image, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.state.Needs = withTimerNeeds(c.state.Needs, c.state.Processes)
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(c.state)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/cpuclass"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"golang.org/x/sys/unix"
@@ -192,6 +193,16 @@ const maxCountedTimerID = 1 << 14
 // restorableHere reports whether this kernel can give a timer its id again.
 func restorableHere(timer *state.Timer) bool {
 	return timer.Id <= maxCountedTimerID || choosesTimerIDs()
+}
+
+// withTimerNeeds adds to needs what the processes' timers ask of a kernel.
+func withTimerNeeds(needs string, processes []*state.Process) string {
+	for _, p := range processes {
+		if slices.ContainsFunc(p.Timers, func(timer *state.Timer) bool { return timer.Id > maxCountedTimerID }) {
+			return cpuclass.With(needs, cpuclass.TimerIDs)
+		}
+	}
+	return needs
 }
 
 // setTimers appends the calls that make a new process's timers.

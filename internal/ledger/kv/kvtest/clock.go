@@ -1,6 +1,9 @@
 package kvtest
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // At is a ledger.Clock that trusts all wall clocks, and stands still.
 type At time.Time
@@ -10,3 +13,6 @@ func (at At) Now() time.Time { return time.Time(at) }
 
 // Over implements ledger.Clock.
 func (at At) Over(_ int64, _ time.Duration, end time.Time) bool { return !end.After(at.Now()) }
+
+// Hosted implements ledger.Clock. There have always been hosts.
+func (At) Hosted() time.Duration { return math.MaxInt64 }

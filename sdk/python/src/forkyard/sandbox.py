@@ -215,7 +215,7 @@ class AsyncSandbox:
         self._adopt(await self._call("Yard/Rollback", snapshot=getattr(snapshot, "id", snapshot)))
 
     async def pause(self, *, hold: bool = False) -> None:
-        """Saves the sandbox and takes it off its host. A paused sandbox does not expire.
+        """Saves the sandbox and takes it off its host. Once paused by this, it does not expire.
 
         With `hold` only `resume` ends the pause. Calls that would resume it wait for that, however long.
         """

@@ -65,7 +65,6 @@ while True: libc.prctl(15, b"beat %d" % (time.monotonic_ns() % 10**9), 0, 0, 0)"
             assert name_of(pid) in (name, None), "the stale copy ran, after its successor had begun"
 
 
-@pytest.mark.bug("KN-49", "after four times its life: done")
 def test_a_sandbox_expires_though_janitors_keep_restarting(cluster):
     box = cluster.start().create("base", ttl=10)
     for _ in range(8):
