@@ -369,7 +369,9 @@ type HostBatch struct {
 	// For Resume: as in StartRequest.
 	Elsewhere bool `protobuf:"varint,67,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	// For Pause: it is a drain's, and no client has asked for it.
-	Displaces     bool `protobuf:"varint,68,opt,name=displaces,proto3" json:"displaces,omitempty"`
+	Displaces bool `protobuf:"varint,68,opt,name=displaces,proto3" json:"displaces,omitempty"`
+	// For Resume: what starting them all writes to the disk.
+	RestoreBytes  uint64 `protobuf:"varint,69,opt,name=restore_bytes,json=restoreBytes,proto3" json:"restore_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +476,13 @@ func (x *HostBatch) GetDisplaces() bool {
 	return false
 }
 
+func (x *HostBatch) GetRestoreBytes() uint64 {
+	if x != nil {
+		return x.RestoreBytes
+	}
+	return 0
+}
+
 type HostOutcomes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -544,7 +553,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xb9\x02\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xde\x02\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -555,7 +564,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\aoffload\x18\x19 \x01(\bR\aoffload\x12 \n" +
 	"\vincarnation\x18B \x01(\tR\vincarnation\x12\x1c\n" +
 	"\telsewhere\x18C \x01(\bR\telsewhere\x12\x1c\n" +
-	"\tdisplaces\x18D \x01(\bR\tdisplaces\"F\n" +
+	"\tdisplaces\x18D \x01(\bR\tdisplaces\x12#\n" +
+	"\rrestore_bytes\x18E \x01(\x04R\frestoreBytes\"F\n" +
 	"\fHostOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x99\b\n" +
 	"\x04Host\x12D\n" +

@@ -8,7 +8,7 @@
 idle host.
 
 **Fix.** A host writes and reads one block a second, past the page cache (`host/unfit.go`). While that fails, or has been silent for 30 s, it refuses
-forks and resumes, says so in its load and in `status`, and hands back what it was given before it knew. It also stops its pulse, so after `--wedged-after` the warden
+forks and resumes, says so in its load and in `status`, and hands back what it was given before it knew. On errors, but not on silence, it also stops its pulse, so after `--wedged-after` the warden
 ends the incarnation, and its sandboxes are lost explicitly. The next daemon does not join until the probe passes. A disk that is only full passes.
 
 **Test.** `TestAHostWhoseDiskFailsTakesNoWorkAndGivesUpItsOwn` in [test/bugs/unfit_test.go](../test/bugs/unfit_test.go), which failed without the fix, and

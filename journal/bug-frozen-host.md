@@ -1,13 +1,18 @@
 # Sandboxes that cannot be captured freeze their host
 
-**Ids:** HO-6, KN-5. It is open.
+**Ids:** HO-6, KN-5
 
-**How it shows.** Sandboxes that cannot be captured, and together fill a host, freeze it for good. No timeout fires.
+**How it showed.** Sandboxes that cannot be captured, and together fill a host, freeze it for good. No timeout fires.
 
 **Cause.** Above 96% the guard lets nobody run (`sandbox/ceiling.go`), and deadlines stop. A failed park is only tried again, and nobody who waits is moved.
 
-**Test.** Expected to fail:
-- `test_debuggers_that_fill_a_host_do_not_freeze_it` in [sdk/python/tests/bugs/test_full_host.py](../sdk/python/tests/bugs/test_full_host.py), run by `make known`; it depends on timing
-- `test_commands_that_cannot_be_captured_and_fill_a_host_still_end` in [sdk/python/tests/bugs/test_full_host.py](../sdk/python/tests/bugs/test_full_host.py), run by `make known`; it depends on timing
+**Fix.** The policy learns which sandboxes refuse to be parked (`policy/frozen.go`). Once memory has been spent for 10 s beside one, a host that is frozen moves
+sandboxes with a waiting call to storage, and so to other hosts; one that still runs lets them wake. After 25 s frozen it tries once more to pause the largest that refuses. If that fails it
+kills its processes and saves its files. That is `OutOfMemory` if the sandbox's own growth spent the memory, and otherwise `SandboxLost`. No pause ever does this, and no fault of the disk or the store leads to it.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [ceiling.md](ceiling.md).
+**Test.** `TestAFrozenHostMovesOthersAndThenEndsTheLargest` and `TestAHostThatIsFullButRunsEndsNobodyAndWakesOthers` in [internal/host/policy/frozen_test.go](../internal/host/policy/frozen_test.go).
+On a real host, `test_debuggers_that_fill_a_host_do_not_freeze_it` and `test_commands_that_cannot_be_captured_and_fill_a_host_still_end` in `make known`, which failed without the fix.
+
+**Cost.** A sandbox can lose its processes, explicitly, where the host used to stand still until somebody destroyed one.
+
+**Attempts to break it.** Nobody but its author has tried yet.

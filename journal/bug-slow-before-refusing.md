@@ -1,13 +1,16 @@
 # A host is very slow before it refuses
 
-**Ids:** HO-8, KN-38. It is open.
+**Ids:** HO-8, KN-38
 
-**How it shows.** A host with too much work becomes very slow before it refuses any.
+**How it showed.** A host with too much work becomes very slow before it refuses any.
 
 **Cause.** `hotSet` (`policy/memory.go`) leaves out all that is offloaded or parked, and a command that waits for a slot does not hold groups back.
 
-**Test.** Expected to fail:
-- `TestAHostThatIsFarBehindRefusesGroups` in [internal/host/policy/backlog_test.go](../internal/host/policy/backlog_test.go), run by `make test`
-- `test_a_host_that_is_far_behind_refuses_groups` in [sdk/python/tests/bugs/test_full_host.py](../sdk/python/tests/bugs/test_full_host.py), run by `make known`; it depends on timing
+**Fix.** Once a command or a wake has waited for 4 s, and for 5 s after that, new groups queue or are refused, with the reason `backlog`. Branches of running rollouts and resumes still go ahead.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [full-host-again.md](full-host-again.md).
+**Test.** `TestAHostThatIsFarBehindRefusesGroups` in [internal/host/policy/backlog_test.go](../internal/host/policy/backlog_test.go), which failed without the fix, and
+`test_a_host_that_is_far_behind_refuses_groups` in `make known`.
+
+**Cost.** A full host refuses sooner. Sandboxes that were admitted while idle, and are then all called, still queue for as long as that takes.
+
+**Attempts to break it.** Nobody but its author has tried yet.

@@ -58,6 +58,16 @@ func (g *Gateway) sendOnIfPaused(ctx context.Context, outcomes []*api.Outcome) {
 	}
 }
 
+// mostRestoreBytes keeps siblings apart whose open files might fit no host together.
+const mostRestoreBytes = 1 << 30
+
+func restoreBytes(records []*ledger.Sandbox) (sum uint64) {
+	for _, record := range records {
+		sum += record.RestoreBytes
+	}
+	return sum
+}
+
 // families cuts records into groups of siblings, which share memory on one host.
 func families(records []*ledger.Sandbox) (groups [][]*ledger.Sandbox) {
 	order := func(a, b *ledger.Sandbox) int {
@@ -66,7 +76,7 @@ func families(records []*ledger.Sandbox) (groups [][]*ledger.Sandbox) {
 	slices.SortStableFunc(records, order)
 	for len(records) > 0 {
 		n := 1
-		for n < min(groupSize, len(records)) && order(records[0], records[n]) == 0 {
+		for n < min(groupSize, len(records)) && order(records[0], records[n]) == 0 && restoreBytes(records[:n+1]) <= mostRestoreBytes {
 			n++
 		}
 		groups, records = append(groups, records[:n]), records[n:]
@@ -107,7 +117,7 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 		}
 		res, err := p.host.Resume(ctx, &api.HostBatch{
 			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),
-			Elsewhere: on.elsewhere,
+			Elsewhere: on.elsewhere, RestoreBytes: restoreBytes(records),
 		})
 		chosen, outcomes = p, res.GetOutcomes()
 		return err

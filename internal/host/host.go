@@ -108,6 +108,8 @@ type Host struct {
 	storeProblem, egressProblem atomic.Pointer[string]
 	// diskProblem says how the host's own disk fails, if it does.
 	diskProblem atomic.Pointer[string]
+	// diskBroken says that it has answered with an error. One that is only silent may come back, and costs no sandbox.
+	diskBroken atomic.Bool
 	// load is the latest report; renewals must not wait to make one.
 	load atomic.Pointer[api.Load]
 
@@ -270,7 +272,7 @@ func (h *Host) pulse() {
 	for last := uint64(0); sleep(h.life, warden.PulseInterval); {
 		h.running("")
 		h.governor.Load()
-		if tries := h.renewals.Load(); tries != last && h.diskProblem.Load() == nil && h.files.Ping(h.life) == nil {
+		if tries := h.renewals.Load(); tries != last && !h.diskBroken.Load() && h.files.Ping(h.life) == nil {
 			last = tries
 			h.given.Fence.Pulse()
 		}

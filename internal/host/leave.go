@@ -91,7 +91,7 @@ func (h *Host) saveAll() error {
 			failed := failures[id]
 			hopeless := failed.hopeless(time.Now(), kind, in != nil && in.unexplained.Swap(false))
 			if failures[id] = failed; hopeless {
-				uncapturable[id] = outcome.Failure
+				uncapturable[id] = &api.Failure{Kind: api.SandboxLost, Message: "its host stopped, and saved its files but not its processes: " + outcome.Failure.Message}
 			} else {
 				slog.Warn("a sandbox is not saved yet; trying again", "sandbox", id, "error", outcome.Failure.Message)
 				delay = leaveRetry
@@ -115,12 +115,12 @@ func (h *Host) retire() {
 	}
 }
 
-// saveFilesOfAll ends the sandboxes that cannot be captured, each for the given reason.
+// saveFilesOfAll ends the sandboxes that cannot be captured, each with the given loss.
 func (h *Host) saveFilesOfAll(uncapturable map[string]*api.Failure) error {
 	var mu sync.Mutex
 	var errs []error
 	var all sync.WaitGroup
-	for id, why := range uncapturable {
+	for id, lost := range uncapturable {
 		all.Go(func() {
 			if take(h.life, h.pausing) != nil {
 				return
@@ -135,8 +135,8 @@ func (h *Host) saveFilesOfAll(uncapturable map[string]*api.Failure) error {
 			if b.live.Load() == nil {
 				return
 			}
-			if err := h.saveFilesLocked(b, why); err != nil && h.life.Err() == nil {
-				h.failLocked(b, api.Errorf(api.SandboxLost, "its host stopped, and could not save it: %s", failureOf(err).Message))
+			if err := h.saveFilesLocked(b, lost); err != nil && h.life.Err() == nil {
+				h.failLocked(b, api.Errorf(api.SandboxLost, "its host had to end it, and could not save it: %s", failureOf(err).Message))
 				mu.Lock()
 				defer mu.Unlock()
 				errs = append(errs, fmt.Errorf("sandbox %s was not saved: %w", id, err))
@@ -149,19 +149,18 @@ func (h *Host) saveFilesOfAll(uncapturable map[string]*api.Failure) error {
 
 // saveFilesLocked kills a sandbox's processes, and records it as lost with its files as its saved state.
 // After an error the caller must end the sandbox, which cannot run on.
-func (h *Host) saveFilesLocked(b *box, why *api.Failure) error {
+func (h *Host) saveFilesLocked(b *box, lost *api.Failure) error {
 	in := b.live.Load()
 	capture, err := h.captureFiles(in)
 	if err != nil {
 		return err
 	}
 	defer capture.Release()
-	lost := &api.Failure{Kind: api.SandboxLost, Message: "its host stopped, and saved its files but not its processes: " + why.Message}
 	for {
 		err := h.publishFilesLocked(b, capture, lost)
 		switch failureOf(err).GetKind() {
 		case 0, api.NotFound:
-			slog.Warn("only the files of a sandbox were saved", "sandbox", b.id, "why", why.Message)
+			slog.Warn("only the files of a sandbox were saved", "sandbox", b.id, "why", lost.Message)
 			h.endLocked(b)
 			return nil
 		case api.Unavailable, api.Refused:

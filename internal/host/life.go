@@ -153,6 +153,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 		}
 		reserved := phase.Enter(ctx, phase.Queue)
 		request := h.governor.ResumeRequest(slices.Collect(maps.Keys(admitted)), req.Waited.AsDuration())
+		request.OpenFiles = req.RestoreBytes
 		reservation, err := h.governor.Reserve(ctx, request, req.Queue.AsDuration())
 		reserved()
 		if err != nil {
@@ -402,7 +403,7 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 			}
 			next.Root, next.Running, next.Needs, next.Line = snap.Root, snap.Root.Packs, snap.Needs, snap.ID
 			next.Saved = &api.Saved{Snapshot: snap.ID, Digest: snap.Root.Digest().String(), At: timestamppb.New(snap.Created)}
-			next.Generation, next.LastKey = next.Generation+1, req.Target.Key
+			next.Generation, next.LastKey, next.RestoreBytes = next.Generation+1, req.Target.Key, 0
 			return ledger.Commit{Holders: []ledger.Record{snap}}, nil
 		})
 	}

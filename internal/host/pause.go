@@ -200,6 +200,7 @@ func (h *Host) commitPauseLocked(s *stopped, up *upload, how pause) {
 	s.err = h.updateLocked(s.box, func(next *ledger.Sandbox) (ledger.Commit, error) {
 		if s.capture != nil { // else it never started, so its saved state is all that it has
 			setSaved(next, "", s.root, s.capture.Needs)
+			next.RestoreBytes = s.capture.RestoreBytes
 		}
 		next.Incarnation = ""
 		next.Displaced = how.displaces

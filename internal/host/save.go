@@ -84,7 +84,7 @@ func (up *upload) close() {
 
 // setSaved makes root the sandbox's last acknowledged state, under the name of a snapshot or none.
 func setSaved(record *ledger.Sandbox, name string, root snapshot.Root, needs string) {
-	record.Root, record.Needs = root, needs
+	record.Root, record.Needs, record.RestoreBytes = root, needs, 0
 	record.Saved = &api.Saved{Snapshot: name, Digest: root.Digest().String(), At: timestamppb.Now()}
 }
 

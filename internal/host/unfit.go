@@ -67,6 +67,7 @@ func (h *Host) checkDisk() bool {
 	if !timer.Stop() {
 		<-silent
 	}
+	h.diskBroken.Store(err != nil)
 	if err != nil {
 		h.diskProblem.Store(new("its disk fails: " + api.FailureOf(err).Message))
 	} else {

@@ -61,6 +61,8 @@ type Sandbox struct {
 	Root  snapshot.Root
 	Saved *api.Saved
 	Needs string
+	// RestoreBytes is what starting from its last pause writes to a host's disk. It is zero for any other Root.
+	RestoreBytes uint64
 	// Running holds the packs that its host may still read. Commit empties it
 	// on a pause, and sets it to Root's packs on a claim that leaves it empty.
 	Running []pack.ID

@@ -41,6 +41,8 @@ type Capture struct {
 	// Needs is what a host must have to start it; see Compatible.
 	Needs        string
 	LogicalBytes uint64
+	// RestoreBytes is about what starting it writes to the host's disk.
+	RestoreBytes uint64
 
 	release func()
 	// untranslated refuses a snapshot. A pause would otherwise lose the sandbox, so it goes ahead, and the resume warns.
@@ -375,7 +377,8 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 	scratch.Hold(root.Packs)
 	return &Capture{
 		Root: root, Stopped: at.stopped, Needs: at.image.Needs, LogicalBytes: uint64(manifest.DataBytes()),
-		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated,
+		RestoreBytes: uint64(at.image.Room.Own + at.image.Room.Inherited),
+		release:      sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated,
 	}, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
@@ -135,10 +136,27 @@ func (g *Governor) do(ctx context.Context, m *member, action policy.Action) (don
 		return m.ParkIfIdle(g.life)
 	case policy.ParkBusy:
 		err = m.Park(g.life)
+		refused := api.KindOf(err) == api.Uncapturable
+		if !m.uncapturable.Swap(refused) {
+			m.blamed.Store(m.CauseOf(sandbox.MemoryShortage) == stall.Growth)
+		}
 	case policy.Displace:
-		err = g.displace(m, action.Why)
+		err = g.displace(m, action.Why, nil)
+		if api.KindOf(err) == api.Uncapturable {
+			m.uncapturable.Store(true)
+		}
+	case policy.End:
+		err = g.displace(m, action.Why, m.ending())
 	}
 	return true, err
+}
+
+// ending is what the callers of a sandbox are told if it is ended for freezing its host. Its own growth is scored (rule 13).
+func (m *member) ending() *api.Failure {
+	if m.blamed.Load() {
+		return &api.Failure{Kind: api.OutOfMemory, Message: "it grew until its host was frozen, and could not be parked"}
+	}
+	return &api.Failure{Kind: api.SandboxLost, Message: "its host was frozen for want of memory, and it could not be parked"}
 }
 
 func (m *member) offload(ctx context.Context) (tried bool, err error) {
@@ -159,7 +177,7 @@ type displaced struct {
 const rememberDisplaced = 10 * time.Minute
 
 // displace has no time limit, as the store may be slow. The pause has its own.
-func (g *Governor) displace(m *member, why policy.Reason) error {
+func (g *Governor) displace(m *member, why policy.Reason, orEnd *api.Failure) error {
 	// First, since its call may ask to resume it before the pause has returned.
 	record := displaced{at: time.Now(), files: m.DiskBytes()}
 	if m.Activity().InCall {
@@ -177,7 +195,7 @@ func (g *Governor) displace(m *member, why policy.Reason) error {
 
 	result := make(chan error, 1)
 	select {
-	case g.displacements <- Displacement{Sandbox: m.name, Done: func(err error) { result <- err }}:
+	case g.displacements <- Displacement{Sandbox: m.name, OrEnd: orEnd, Done: func(err error) { result <- err }}:
 	case <-g.life.Done():
 		return g.life.Err()
 	}

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
@@ -97,7 +98,9 @@ type Governor struct {
 // A Displacement asks that a sandbox be paused to storage. Call Done once it has been, or that has failed.
 type Displacement struct {
 	Sandbox string
-	Done    func(error)
+	// OrEnd, if set, is the loss to record, with its files alone, if it cannot be captured.
+	OrEnd *api.Failure
+	Done  func(error)
 }
 
 // New returns a Governor, which grants nothing until Start.

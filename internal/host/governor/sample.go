@@ -48,6 +48,8 @@ type member struct {
 	// acting is its slow action, as a policy.Verb. changed says that one has ended since it was measured.
 	acting  atomic.Int32
 	changed atomic.Bool
+	// uncapturable is as policy.Sandbox has it. blamed says that its own growth had spent the memory when that became so.
+	uncapturable, blamed atomic.Bool
 	// kept is the written memory that its last offload left.
 	kept atomic.Uint64
 	// files and local are as policy.Sandbox has them, as of the last measurement of the disk.
@@ -195,6 +197,7 @@ func (l *loop) sampleActivity(m *member) {
 	s.Files = m.files.Load()
 	s.Local = m.local.Load()
 	s.WantsCompaction = m.WantsCompaction()
+	s.Uncapturable = m.uncapturable.Load() && !activity.Parked
 	s.Weight = m.CPUWeight()
 	s.Priority = policy.Priority(slices.Index(priorities[:], activity.Priority))
 	s.Held = policy.NoReason

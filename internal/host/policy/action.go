@@ -37,6 +37,8 @@ const (
 	ParkBusy
 	// Displace pauses it to storage. Its next call, or the one under way, resumes it wherever there is room.
 	Displace
+	// End is Displace for a sandbox that cannot be captured. If it still cannot, its processes are killed and its files saved.
+	End
 
 	// These take effect at once.
 
@@ -67,7 +69,7 @@ const (
 
 var verbNames = [verbCount]string{
 	DropCache: "drop_cache", WriteBack: "write_back", DropNames: "drop_names", Offload: "offload",
-	ParkIdle: "park_idle", ParkBusy: "park_busy", Displace: "displace",
+	ParkIdle: "park_idle", ParkBusy: "park_busy", Displace: "displace", End: "end",
 	Hold: "hold", Release: "release", SetPriority: "set_priority",
 	YieldCache: "yield_cache", DropCopies: "drop_copies", DropUnused: "drop_unused", DropFiles: "drop_files",
 	DropIdleFamily: "drop_idle_family", ReclaimNames: "reclaim_names",
@@ -86,6 +88,7 @@ const (
 	WorkingSet   Reason = "working_set"
 	PinnedMemory Reason = "pinned_memory"
 	MemoryStall  Reason = "memory_stall"
+	FrozenHost   Reason = "frozen"
 	Compaction   Reason = "compaction"
 	LongIdle     Reason = "long_idle"
 
@@ -97,6 +100,7 @@ const (
 	ThreadsShort     Reason = "threads"
 	DescriptorsShort Reason = "descriptors"
 	CoresBusy        Reason = "cores"
+	Backlog          Reason = "backlog"
 
 	LongJob  Reason = "long_job"
 	ForkBomb Reason = "fork_bomb"

@@ -43,6 +43,8 @@ type Request struct {
 	// Displaced says that a Resume's sandboxes were moved to storage by this host. Files is then the size that theirs had.
 	Displaced bool
 	Files     uint64
+	// OpenFiles is what starting a Resume's sandboxes is known to write to the disk.
+	OpenFiles uint64
 	// Queues says that the caller will wait, because no other host had room.
 	Queues bool
 	// Waited is how long the caller has waited already, here or at other hosts. It keeps its place by that.
@@ -91,6 +93,8 @@ type queue struct {
 	lastTurn time.Duration
 	// overloadedUntil is when new groups stop being charged a working set in advance.
 	overloadedUntil time.Duration
+	// behindUntil is a Window after a command or a wake had last waited for MaxWait.
+	behindUntil time.Duration
 	// longIdle estimates Settings.LongIdleQuantile of the gaps between commands.
 	longIdle time.Duration
 }
@@ -105,7 +109,7 @@ func (p *Policy) Ask(now time.Duration, asked Request) (ticket Ticket, granted [
 		r.since -= min(p.historyOf(r.Sandbox).spent, p.settings.MaxHeadStart)
 		p.noteGap(r.Gap)
 	case Resume, Branch, Group:
-		r.pledge = pledge{memory: uint64(r.Count) * p.settings.StartCost, disk: r.Files, sandboxes: r.Count}
+		r.pledge = pledge{memory: uint64(r.Count) * p.settings.StartCost, disk: max(r.Files, r.OpenFiles), sandboxes: r.Count}
 	}
 	at, _ := slices.BinarySearchFunc(q.waiting, r, func(a, b *request) int {
 		return cmp.Or(cmp.Compare(a.Kind.rank(), b.Kind.rank()), cmp.Compare(a.since, b.since), cmp.Compare(a.ticket, b.ticket))
@@ -198,6 +202,9 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 	// These are the reasons of the first that wait for a turn, and for room to start.
 	var turns, starts Reason
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *request) bool {
+		if (r.Kind == Command || r.Kind == Wake) && now-r.askedAt > p.settings.MaxWait {
+			q.behindUntil = now + p.settings.Window
+		}
 		var why Reason
 		switch {
 		case r.Kind == Command && len(q.slots) >= slots:
@@ -296,6 +303,8 @@ func (p *Policy) judgeMemory(now time.Duration, r *request, turns Reason) Reason
 		why = WorkingSet
 	case p.stalled():
 		why = MemoryStall
+	case now < p.queue.behindUntil: // no reading shows the memory that the calls in the queue will want back
+		why = Backlog
 	}
 	if why != NoReason {
 		p.queue.overloadedUntil = now + p.settings.Window
@@ -307,5 +316,5 @@ func (p *Policy) judgeMemory(now time.Duration, r *request, turns Reason) Reason
 func (p *Policy) couldEverFit(r *request) bool {
 	return r.Count <= p.sample.MaxSandboxes &&
 		uint64(r.Count)*p.settings.StartThreads <= p.sample.MaxThreads*9/10 &&
-		r.pledge.memory <= p.ofCapacity(High)
+		r.pledge.memory <= p.ofCapacity(High) && p.openFilesCouldFit(r)
 }

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // A host of 10,000 MiB and 4 cores has 400 sandboxes that each need 100 MiB for every call. Offloading keeps that on
@@ -16,9 +14,6 @@ func TestAHostThatIsFarBehindRefusesGroups(t *testing.T) {
 		admitted  bool
 	}{"control": {4, true}, "overloaded": {400, false}} {
 		t.Run(name, func(t *testing.T) {
-			if !c.admitted && knownbug.Shows(t, "HO-8", `a new group is admitted: true`) {
-				return
-			}
 			p, host := New(Defaults()), idleHost(10000*mib)
 			host.Runnable = 1.5
 			host.Memory.Used, host.Memory.Services = 7400*mib, 500*mib

@@ -45,7 +45,24 @@ func (p *Policy) diskShortfall(r *request) uint64 {
 	if r.Displaced {
 		wanted = min(wanted, p.settings.DiskCritical+p.settings.DiskMargin/2+2*r.Files)
 	}
-	return less(wanted+p.queue.pledged.disk, p.sample.DiskFree)
+	return less(max(wanted, p.diskForOpenFiles(r))+p.queue.pledged.disk, p.sample.DiskFree)
+}
+
+// diskForOpenFiles is the free disk below which a Resume's sandboxes would be held as they start, and moved again.
+func (p *Policy) diskForOpenFiles(r *request) uint64 {
+	return p.settings.DiskCritical + r.OpenFiles + r.OpenFiles/uint64(max(r.Count, 1))
+}
+
+// openFilesCouldFit is false if moving every other sandbox away would not make room for a request's open files.
+func (p *Policy) openFilesCouldFit(r *request) bool {
+	wanted, most := p.diskForOpenFiles(r), p.sample.DiskFree
+	if wanted <= p.settings.DiskLow {
+		return true
+	}
+	for i := range p.sample.Sandboxes {
+		most += p.sample.Sandboxes[i].Local
+	}
+	return wanted <= most
 }
 
 // mayDisplace lets several go at once only if they are small: the disk has room kept for pausing one.
@@ -99,7 +116,11 @@ func (st *step) hold(s *Sandbox, why Reason, own, total uint64) {
 // the disk all the same, those that have most of it are moved to storage.
 func (st *step) relieveDisk() {
 	now, free := st.sample.Now, st.sample.DiskFree
-	if yieldBelow := st.settings.DiskLow + 2*st.settings.DiskMargin; free < yieldBelow && now-st.disk.yielded >= st.settings.Interval {
+	wanted := st.settings.DiskLow
+	for _, r := range st.queue.waiting {
+		wanted = max(wanted, st.diskForOpenFiles(r))
+	}
+	if yieldBelow := wanted + 2*st.settings.DiskMargin; free < yieldBelow && now-st.disk.yielded >= st.settings.Interval {
 		st.disk.yielded = now
 		st.plan.Actions = append(st.plan.Actions, Action{Verb: YieldCache, Why: DiskShort, Bytes: yieldBelow + st.settings.DiskMargin/2 - free})
 	}
@@ -137,7 +158,7 @@ func (st *step) relieveDisk() {
 // awaitedDisk is how much disk is missing for a held sandbox, or the first that wants to resume, once it has waited for DisplaceAfter.
 func (p *Policy) awaitedDisk() (shortfall uint64) {
 	before := p.sample.Now - p.settings.DisplaceAfter
-	resume := slices.IndexFunc(p.queue.waiting, func(r *request) bool { return r.Kind == Resume })
+	resume := slices.IndexFunc(p.queue.waiting, func(r *request) bool { return r.Kind == Resume && p.openFilesCouldFit(r) })
 	if resume >= 0 && p.queue.waiting[resume].since <= before {
 		shortfall = p.diskShortfall(p.queue.waiting[resume])
 	}

@@ -1,20 +1,13 @@
-//go:build known
-
 package policy
 
 import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // A restore copies the files that are open for writing. Here that is all of them, and they are more than the disk has free.
 func TestAHostDoesNotTakeBackWhatItMustDisplaceAgain(t *testing.T) {
-	if knownbug.Shows(t, "KN-36", `admitted and displaced again 3 times`) {
-		return
-	}
 	p, host := New(Defaults()), idleHost(10000*mib)
 	free := 2 * p.settings.DiskLow
 	files := free + 1024*mib
@@ -26,7 +19,7 @@ func TestAHostDoesNotTakeBackWhatItMustDisplaceAgain(t *testing.T) {
 	for id := ID(1); id <= 3; id++ {
 		host.Sandboxes, host.DiskFree = nil, free
 		step()
-		ticket, granted := p.Ask(host.Now, Request{Kind: Resume, Count: 1, Displaced: true, Files: files})
+		ticket, granted := p.Ask(host.Now, Request{Kind: Resume, Count: 1, Displaced: true, Files: files, OpenFiles: files})
 		if p.Finish(host.Now, ticket); !slices.Contains(granted, ticket) {
 			break
 		}

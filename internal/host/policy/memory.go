@@ -30,6 +30,8 @@ type memoryState struct {
 	// spentUntil is a Window after pinned memory was last Critical, or a sandbox waited for it. Between two turns a
 	// host can look as if it had room.
 	spentUntil time.Duration
+	// roomAt is when pinned memory was last not Critical, and ranAt when sandboxes were last not mostly frozen for that.
+	roomAt, ranAt time.Duration
 	// evicting says that a park, or a move to storage, is under way.
 	evicting bool
 }
@@ -76,6 +78,11 @@ func (p *Policy) readMemory(previous Sample) {
 	if m.Private > p.ofCapacity(Critical) {
 		state.overfullUntil = now + p.settings.OverfullFor
 		state.spentUntil = now + p.settings.Window
+	} else {
+		state.roomAt = now
+	}
+	if state.roomAt == now || state.stall < 0.5 {
+		state.ranAt = now
 	}
 }
 
@@ -216,9 +223,12 @@ func (st *step) parkBusy(forTurns uint64, waited time.Duration) {
 		turnIsOver
 		small // it has probably only just come back, and waits for its turn
 		inItsTurn
+		refuses
 	)
 	class := func(s *Sandbox) int {
 		switch {
+		case s.Uncapturable:
+			return refuses
 		case st.history[s.ID].protected(st.sample.Now):
 			return inItsTurn
 		case s.Private < st.settings.MinOffload:
@@ -250,7 +260,7 @@ func (st *step) parkBusy(forTurns uint64, waited time.Duration) {
 		}
 		// Unless it is in somebody's way one goes on, whatever it holds.
 		last := i == len(busy)-1 && (class(s) == inItsTurn || forTurns == 0 && st.queue.protected == 0)
-		if st.freeing >= need || last {
+		if st.freeing >= need || last && !st.anyUncapturable(s) {
 			return
 		}
 		if !st.evict(s, ParkBusy) && st.count[ParkBusy]+st.count[Displace] > 0 {

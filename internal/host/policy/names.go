@@ -11,19 +11,14 @@ type namesState struct {
 	// left is the least of Memory.Names since the last reclaim, at lastAt. The next waits for rest, unless they have grown.
 	left         uint64
 	lastAt, rest time.Duration
-	// roomAt is when pinned memory was last not spent.
-	roomAt time.Duration
 }
 
 func (st *step) reclaimNames() {
 	now, m, state, capacity := st.sample.Now, st.sample.Memory, &st.names, st.memory.capacity
 	state.left = min(state.left, m.Names)
 	spent := m.Private > st.ofCapacity(Critical)
-	if !spent {
-		state.roomAt = now
-	}
 	// However few there are, they may be what keeps the last sandboxes from going on.
-	stuck := spent && m.Names > 0 && (now-state.roomAt > st.settings.Turn || st.residents() <= 1)
+	stuck := spent && m.Names > 0 && (now-st.memory.roomAt > st.settings.Turn || st.residents() <= 1)
 	wanted, _, _ := st.wanted()
 	if !stuck && (m.Names < capacity/8 || st.pinned()+wanted <= st.ofCapacity(Low)) {
 		return

@@ -25,6 +25,7 @@
 //     within each of the three by arrival. Only a resume, which takes little, may pass a sandbox that waits for a turn.
 //   - No sandbox keeps its memory for more than a turn while others wait, if it can be parked or moved to storage.
 //     If none can, commands still go on, one at a time.
+//   - A sandbox is ended only if it cannot be captured, and the host has been frozen for Settings.EndAfter.
 //
 // A Policy is not safe for concurrent use, and has no locks.
 package policy
@@ -134,6 +135,7 @@ func (p *Policy) Step(sample Sample) Plan {
 	step.holdGrowers()
 	step.relieveDisk()
 	step.reclaimNames()
+	step.unfreeze()
 	step.park()
 	step.offload()
 	step.dropCaches()
@@ -218,8 +220,10 @@ func (st *step) account(s *Sandbox, verb Verb) {
 	switch verb {
 	case Offload:
 		bytes = s.Offloadable
-	case ParkIdle, ParkBusy, Displace:
-		bytes = s.Private
+	case ParkIdle, ParkBusy, Displace, End:
+		if !s.Uncapturable || verb == End { // or else it will probably fail again
+			bytes = s.Private
+		}
 	}
 	if verb == Displace {
 		st.displacing += s.Private + s.Offloaded + s.Files

@@ -80,6 +80,8 @@ type Sandbox struct {
 	Files, Local uint64
 	// WantsCompaction says that most of its scratch is dead, and that parking would free that.
 	WantsCompaction bool
+	// Uncapturable says that it has refused its last park, for a reason of its own.
+	Uncapturable bool
 	// Held is why it has been stopped from growing, if it has.
 	Held Reason
 

@@ -24,6 +24,8 @@ type Settings struct {
 	Window time.Duration
 	// MaxStall is the share of time stalled for memory above which new groups wait.
 	MaxStall float64
+	// MaxWait is how long a command or a wake may wait for its turn before new groups do.
+	MaxWait time.Duration
 	// PauseReserve is kept from sandboxes, for the host to pause them with. It is never more than an eighth of the host.
 	PauseReserve uint64
 	// PauseCost is about what the host's own processes need to capture and upload one sandbox.
@@ -35,6 +37,8 @@ type Settings struct {
 	// TurnRate bytes a second. The host stays overfull until nothing has been parked for OverfullFor.
 	Turn, OverfullFor time.Duration
 	TurnRate          uint64
+	// EndAfter is how long sandboxes that cannot be captured may keep the host frozen.
+	EndAfter time.Duration
 	// Interval is the time between two rounds of the host's cheap actions, and between two commands on a host that is
 	// out of memory and has nothing that it can park.
 	Interval time.Duration
@@ -85,6 +89,7 @@ func Defaults() Settings {
 		Hysteresis:   0.05,
 		Window:       5 * time.Second,
 		MaxStall:     0.25,
+		MaxWait:      4 * time.Second,
 		PauseReserve: 384 << 20,
 		PauseCost:    48 << 20,
 
@@ -92,6 +97,7 @@ func Defaults() Settings {
 		StartThreads: 4,
 		Turn:         5 * time.Second,
 		OverfullFor:  15 * time.Second,
+		EndAfter:     25 * time.Second,
 		TurnRate:     64 << 20,
 		Interval:     250 * time.Millisecond,
 

@@ -78,6 +78,7 @@ func (p *Policy) judgeTurn(now time.Duration, r *request, ahead Reason) Reason {
 	overdue := now >= max(p.queue.lastTurn, r.askedAt)+patience
 	switch {
 	case spent && r.Kind == Command && overdue: // it may be the one that frees memory
+	case spent && overdue && p.stuck() && p.memory.ranAt == p.sample.Now: // waiting will bring no room
 	case spent || ahead != NoReason:
 		return PinnedMemory
 	case p.pinned()+p.need(r) > p.ofCapacity(Critical) && !overdue:

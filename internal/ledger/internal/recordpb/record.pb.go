@@ -139,6 +139,7 @@ type Sandbox struct {
 	OnHold        bool     `protobuf:"varint,30,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
 	IdleKeys      []string `protobuf:"bytes,71,rep,name=idle_keys,json=idleKeys,proto3" json:"idle_keys,omitempty"`
 	Starting      bool     `protobuf:"varint,72,opt,name=starting,proto3" json:"starting,omitempty"`
+	RestoreBytes  uint64   `protobuf:"varint,73,opt,name=restore_bytes,json=restoreBytes,proto3" json:"restore_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +340,13 @@ func (x *Sandbox) GetStarting() bool {
 		return x.Starting
 	}
 	return false
+}
+
+func (x *Sandbox) GetRestoreBytes() uint64 {
+	if x != nil {
+		return x.RestoreBytes
+	}
+	return 0
 }
 
 // Snapshot is a snapshot or an image.
@@ -937,7 +945,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x14\n" +
 	"\x05packs\x18\x05 \x01(\fR\x05packs\x12\x12\n" +
-	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xb8\x06\n" +
+	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xdd\x06\n" +
 	"\aSandbox\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -967,7 +975,8 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"resume_key\x18\x15 \x01(\tR\tresumeKey\x12\x17\n" +
 	"\aon_hold\x18\x1e \x01(\bR\x06onHold\x12\x1b\n" +
 	"\tidle_keys\x18G \x03(\tR\bidleKeys\x12\x1a\n" +
-	"\bstarting\x18H \x01(\bR\bstarting\x1a9\n" +
+	"\bstarting\x18H \x01(\bR\bstarting\x12#\n" +
+	"\rrestore_bytes\x18I \x01(\x04R\frestoreBytes\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x03\n" +

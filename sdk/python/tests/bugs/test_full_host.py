@@ -32,7 +32,6 @@ def bystander_and_siblings(yard):
     return bystander, yard.create("base", memory_mb=256).snapshot().fork(3)
 
 
-@pytest.mark.bug("HO-6", "beside three debuggers: no answer", sometimes=True)
 def test_debuggers_that_fill_a_host_do_not_freeze_it(cluster):
     program = "import ctypes, os, time\nif child := os.fork(): os.waitpid(child, 0)\n"
     program += "ctypes.CDLL(None).ptrace(0, 0, 0, 0)" + GROW % 165 + "time.sleep(1000)"
@@ -44,7 +43,6 @@ def test_debuggers_that_fill_a_host_do_not_freeze_it(cluster):
     expect("beside three debuggers", got, "fine", "excused")
 
 
-@pytest.mark.bug("HO-6", "with a timeout of 20 s: no answer", sometimes=True)
 def test_commands_that_cannot_be_captured_and_fill_a_host_still_end(cluster):
     program = """import ctypes, threading, time
 def own_descriptors(): ctypes.CDLL(None).unshare(0x400); time.sleep(1000)  # CLONE_FILES
@@ -55,7 +53,6 @@ threading.Thread(target=own_descriptors, daemon=True).start()"""
         assert answer(call, 90) != "no answer", "with a timeout of 20 s: no answer"
 
 
-@pytest.mark.bug("HO-8", "commands wait .* and a new group is admitted", sometimes=True)
 def test_a_host_that_is_far_behind_refuses_groups(cluster):
     server = """mkfifo /in /out; python3 -c '
 import hashlib, os, time
