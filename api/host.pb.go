@@ -364,6 +364,8 @@ type HostBatch struct {
 	Hold bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
 	// For Park: as in BatchRequest.
 	Offload bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
+	// For Resume: as in BatchRequest.
+	OrFilesOnly bool `protobuf:"varint,36,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
 	// From Drain: whose sandboxes they are.
 	Incarnation string `protobuf:"bytes,66,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// For Resume: as in StartRequest.
@@ -371,7 +373,7 @@ type HostBatch struct {
 	// For Pause: it is a drain's, and no client has asked for it.
 	Displaces bool `protobuf:"varint,68,opt,name=displaces,proto3" json:"displaces,omitempty"`
 	// For Resume: what starting them all writes to the disk.
-	RestoreBytes  uint64 `protobuf:"varint,69,opt,name=restore_bytes,json=restoreBytes,proto3" json:"restore_bytes,omitempty"`
+	OpenFileBytes uint64 `protobuf:"varint,69,opt,name=open_file_bytes,json=openFileBytes,proto3" json:"open_file_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +457,13 @@ func (x *HostBatch) GetOffload() bool {
 	return false
 }
 
+func (x *HostBatch) GetOrFilesOnly() bool {
+	if x != nil {
+		return x.OrFilesOnly
+	}
+	return false
+}
+
 func (x *HostBatch) GetIncarnation() string {
 	if x != nil {
 		return x.Incarnation
@@ -476,9 +485,9 @@ func (x *HostBatch) GetDisplaces() bool {
 	return false
 }
 
-func (x *HostBatch) GetRestoreBytes() uint64 {
+func (x *HostBatch) GetOpenFileBytes() uint64 {
 	if x != nil {
-		return x.RestoreBytes
+		return x.OpenFileBytes
 	}
 	return 0
 }
@@ -553,7 +562,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xde\x02\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\x85\x03\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -561,11 +570,12 @@ const file_api_host_proto_rawDesc = "" +
 	"\x06waited\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
 	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
-	"\aoffload\x18\x19 \x01(\bR\aoffload\x12 \n" +
+	"\aoffload\x18\x19 \x01(\bR\aoffload\x12\"\n" +
+	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x12 \n" +
 	"\vincarnation\x18B \x01(\tR\vincarnation\x12\x1c\n" +
 	"\telsewhere\x18C \x01(\bR\telsewhere\x12\x1c\n" +
-	"\tdisplaces\x18D \x01(\bR\tdisplaces\x12#\n" +
-	"\rrestore_bytes\x18E \x01(\x04R\frestoreBytes\"F\n" +
+	"\tdisplaces\x18D \x01(\bR\tdisplaces\x12&\n" +
+	"\x0fopen_file_bytes\x18E \x01(\x04R\ropenFileBytes\"F\n" +
 	"\fHostOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x99\b\n" +
 	"\x04Host\x12D\n" +

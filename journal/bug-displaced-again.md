@@ -11,6 +11,6 @@ resume in smaller groups. The chunk cache gives way to such a resume, and nobody
 
 **Test.** `TestAHostDoesNotTakeBackWhatItMustDisplaceAgain` (internal/host/policy), which failed without the fix, and on a real host `TestAResumeIsRefusedWhereItsOpenFilesDoNotFit` in [test/bugs/open_files_test.go](../test/bugs/open_files_test.go).
 
-**Cost.** Records and `HostBatch` have `restore_bytes`. A fork does not know the size, so a child can still be moved once.
+**Cost.** Records and `HostBatch` have `open_file_bytes`. A fork does not know the size, so a child can still be moved once.
 
 **Attempts to break it.** Nobody but its author has tried yet.

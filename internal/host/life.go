@@ -153,7 +153,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 		}
 		reserved := phase.Enter(ctx, phase.Queue)
 		request := h.governor.ResumeRequest(slices.Collect(maps.Keys(admitted)), req.Waited.AsDuration())
-		request.OpenFiles = req.RestoreBytes
+		request.OpenFiles = req.OpenFileBytes
 		reservation, err := h.governor.Reserve(ctx, request, req.Queue.AsDuration())
 		reserved()
 		if err != nil {
@@ -181,9 +181,12 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			}
 			if err == nil {
 				h.governor.NoteResume(b.live.Load().Sandbox, req.Waited.AsDuration())
-				return b.live.Load().Wake(ctx)
+				err = b.live.Load().Wake(ctx)
 			}
-			if tried && api.KindOf(err) != api.Moved {
+			if req.OrFilesOnly && api.KindOf(err) == api.Incompatible {
+				err = h.salvageLocked(ctx, b, err)
+			}
+			if tried && b.live.Load() == nil && api.KindOf(err) != api.Moved {
 				// If this fails it stays ours, and the next call tries to start it.
 				_ = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 					next.Incarnation, next.ResumeKey = "", ""
@@ -403,7 +406,7 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 			}
 			next.Root, next.Running, next.Needs, next.Line = snap.Root, snap.Root.Packs, snap.Needs, snap.ID
 			next.Saved = &api.Saved{Snapshot: snap.ID, Digest: snap.Root.Digest().String(), At: timestamppb.New(snap.Created)}
-			next.Generation, next.LastKey, next.RestoreBytes = next.Generation+1, req.Target.Key, 0
+			next.Generation, next.LastKey, next.OpenFileBytes = next.Generation+1, req.Target.Key, 0
 			return ledger.Commit{Holders: []ledger.Record{snap}}, nil
 		})
 	}

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -41,11 +42,20 @@ type run struct {
 	sparse        atomic.Bool
 	// fenced says that its next thaw ends a fence.
 	fenced atomic.Bool
+	// lastTotal is its memory, page cache included, as Sandbox.Memory last read it.
+	lastTotal atomic.Uint64
 }
 
 // launch makes the sandbox resident, with the processes of image if there is one.
 // On failure it is as it was. The caller holds the whole gate.
 func (s *Sandbox) launch(ctx context.Context, image *process.Image, options process.RestoreOptions) (err error) {
+	ctx, unwatch := s.watchRestore(ctx)
+	defer unwatch()
+	defer func() {
+		if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+			err = api.Errorf(api.Unavailable, "its restore made no progress for %v: %v", s.rt.silence, err)
+		}
+	}()
 	root, err := s.disk.Mount()
 	if err != nil {
 		return err
@@ -59,7 +69,9 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		Root: int(root.Fd()), Owner: s.owner, Offsets: s.offsets, OnExit: s.commands.hearExits(),
 		MemoryBytes: s.memoryLimit(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
-	if err != nil {
+	if err != nil && s.trial && !isAny(err, unix.ENOTDIR, unix.EISDIR, unix.ELOOP) { // only those can come from its files
+		return api.Errorf(api.Unavailable, "%v", err)
+	} else if err != nil {
 		return err
 	}
 	kills, err := j.Cgroup().WatchKills(s.rt.overruns)
@@ -96,9 +108,9 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		return err
 	}
 	j.WrapThaws(func(thaw func()) { s.hideFreeze(r, thaw) })
-	j.Network().OnFenceReset(func() { s.faultOfFence("its host could not reach etcd, and reset its outside connections") })
+	j.Network().OnFenceReset(func() { s.harm("its host could not reach etcd, and reset its outside connections") })
 	r.processes.SetFreezer(j)
-	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten, Filler: s.disk})
+	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten, Filler: s.disk, Copying: s.watchCopy})
 	r.processes.ShowMachine(process.Machine{
 		CPUs: shown.CPUs, MemoryBytes: shown.MemoryBytes, FreeBytes: shown.FreeBytes(), UptimeOffset: s.offsets.Boottime,
 	})
@@ -111,7 +123,12 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 			return err
 		}
 	}
+	if s.trial { // of files alone
+		return errRebuilt
+	}
 	s.ran = true
+	s.reviewAgenda()
+	s.agenda = nil
 	if err := s.rt.connect(s.commands, j, streams); err != nil {
 		// The processes have run, so the image is of no use for another try.
 		s.end(api.Errorf(api.SandboxLost, "cannot take over the sandbox's pipes: %v", err))
@@ -122,15 +139,21 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	}
 	go func() {
 		s.watchLimit(r)
-		if s.current() == r && !s.processesDropped.Load() && s.checkOverrun() == nil {
-			why := "the sandbox's init was killed"
-			if j.Cgroup().OOMKills() > 0 {
-				why += ", and the sandbox had passed its own memory limit"
-			}
-			s.end(api.Errorf(api.SandboxLost, "%s", why))
-		}
+		s.endWithInit(r)
 	}()
 	return nil
+}
+
+// endWithInit follows the death of a run's init. The kernel kills it last of all, when memory that belongs to no process
+// has filled the sandbox's limit. That is the sandbox's own doing.
+func (s *Sandbox) endWithInit(r *run) {
+	switch {
+	case s.current() != r || s.processesDropped.Load() || s.checkOverrun() != nil:
+	case r.kills.AtOwnLimit():
+		s.end(api.Errorf(api.OutOfMemory, "the sandbox was stopped, as it passed its memory limit and killing its processes did not free enough"))
+	default:
+		s.end(api.Errorf(api.SandboxLost, "the sandbox's init was killed"))
+	}
 }
 
 // restore lifts the limit on processes, and gives headroom in memory and room on the spare disk, until the programs are
@@ -152,7 +175,13 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 	defer closeFile(options.Spare)
 	r.allowance.setHeadroom(headroomFor(min(limit, manyThreads)))
 	options.Unsharing = r.allowance.setUnshared
+	// A restore waits in the kernel, where no context reaches.
+	keepJail := context.AfterFunc(ctx, r.jail.Kill)
+	defer keepJail()
 	options.Rebuilt = func() error {
+		if !keepJail() {
+			return ctx.Err()
+		}
 		if spare := r.spare.Load(); spare != nil {
 			if err := spare.Shrink(0); err != nil {
 				return err
@@ -161,7 +190,7 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 		r.allowance.setUnshared(r.processes.UnsharedBytes())
 		room, over := r.allowance.nearLimit()
 		if over > room && options.Occasion == process.Forking {
-			return api.Errorf(api.LimitExceeded, "the snapshot's processes need more memory than the limit of %d MiB", s.memoryLimit()>>20)
+			return s.outgrewLimit(options.Occasion)
 		}
 		r.allowance.keepHeadroom(room > 0, over)
 		if group.OOMKills() > 0 {
@@ -170,9 +199,17 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 		if threads := group.Threads(); threads > limit && options.Occasion == process.Forking {
 			return api.Errorf(api.LimitExceeded, "the snapshot has %d processes and threads, and the limit is %d", threads-1, s.limits.Processes) // less init
 		}
+		if s.trial {
+			return errRebuilt
+		}
 		return group.SetProcesses(limit)
 	}
-	return r.processes.Restore(ctx, image, options)
+	began, failedReads := time.Now(), s.rt.cfg.Chunks.Stats().StoreFailures
+	streams, err := r.processes.Restore(ctx, image, options)
+	if err != nil && ctx.Err() == nil {
+		err = s.judgeRestore(r, options.Occasion, err, s.rt.outageSince(began) || s.rt.cfg.Chunks.Stats().StoreFailures != failedReads)
+	}
+	return streams, err
 }
 
 // memoryLimit is the sandbox's own, unless the host could never give it that

@@ -10,6 +10,8 @@ import (
 // A stall freezes one jail until memory is freed, except while something needs it to answer.
 type stall struct {
 	wanted atomic.Bool
+	// frozenAt is when it was last frozen.
+	frozenAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	wrap    func(thaw func())
@@ -56,6 +58,12 @@ func (j *Jail) Fence() (release func()) {
 // Excuse lifts any stall, and any low priority, until done is called. A frozen thread cannot be stopped by ptrace, nor die.
 func (j *Jail) Excuse() (done func()) { return j.excuse(1) }
 
+// Spare lifts any low priority until done is called.
+func (j *Jail) Spare() (done func()) {
+	j.changeStall(func(s *stall) { s.spared++ })
+	return func() { j.changeStall(func(s *stall) { s.spared-- }) }
+}
+
 func (j *Jail) excuse(spare int) (done func()) {
 	j.changeStall(func(s *stall) { s.excused, s.spared = s.excused+1, s.spared+spare })
 	return func() { j.changeStall(func(s *stall) { s.excused, s.spared = s.excused-1, s.spared-spare }) }
@@ -88,6 +96,9 @@ func (j *Jail) PutOffStall() (done func(), ok bool) {
 // Frozen reports whether the jail has been told to freeze. It never waits.
 func (j *Jail) Frozen() bool { return j.group.Frozen() }
 
+// FrozenAt returns when the freeze began that a wrapped thaw is to end.
+func (j *Jail) FrozenAt() time.Time { return *j.stall.frozenAt.Load() }
+
 func (j *Jail) changeStall(change func(*stall)) {
 	s := &j.stall
 	s.mu.Lock()
@@ -106,6 +117,7 @@ func (j *Jail) applyStallLocked() {
 	switch freeze := fenced || (s.wanted.Load() || s.held) && s.excused == 0; {
 	case freeze == s.frozen:
 	case freeze:
+		s.frozenAt.Store(new(time.Now()))
 		s.frozen = j.group.Freeze() == nil
 	case s.wrap != nil:
 		s.wrap(thaw)

@@ -353,7 +353,6 @@ return os.nice(0)
     same(yard, body, "5", rare=True)
 
 
-@pytest.mark.bug("KN-6", "after a fork: False$")
 def test_a_signal_fails_no_thread_that_waits_for_anothers_first_write(yard):
     body = """
 with open("large", "wb") as f:
@@ -414,9 +413,8 @@ return os.stat("server").st_ctime_ns == before
 
 
 @pytest.mark.timeout(400)
-@pytest.mark.bug("MEM-8", "after a park: (died|False)", sometimes=True)
 def test_twenty_generations_of_workers_survive_parks(yard):
-    """The pool is close to its limit. It has died in another rig, once with no park, but not yet in this test."""
+    """The pool is close to its limit, so a restore must share every generation's pages again."""
     body = """
 import hashlib, random
 def h(*pieces):
