@@ -63,6 +63,16 @@ func (g *Gateway) sendOnIfPaused(ctx context.Context, outcomes []*api.Outcome) {
 	}
 }
 
+// mostOpenFileBytes keeps siblings apart whose open files might fit no host together.
+const mostOpenFileBytes = 1 << 30
+
+func openFileBytes(records []*ledger.Sandbox) (sum uint64) {
+	for _, record := range records {
+		sum += record.OpenFileBytes
+	}
+	return sum
+}
+
 // families cuts records into groups of siblings, which share memory on one host.
 func families(records []*ledger.Sandbox) (groups [][]*ledger.Sandbox) {
 	order := func(a, b *ledger.Sandbox) int {
@@ -71,7 +81,7 @@ func families(records []*ledger.Sandbox) (groups [][]*ledger.Sandbox) {
 	slices.SortStableFunc(records, order)
 	for len(records) > 0 {
 		n := 1
-		for n < min(groupSize, len(records)) && order(records[0], records[n]) == 0 {
+		for n < min(groupSize, len(records)) && order(records[0], records[n]) == 0 && openFileBytes(records[:n+1]) <= mostOpenFileBytes {
 			n++
 		}
 		groups, records = append(groups, records[:n]), records[n:]
@@ -112,7 +122,7 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 		}
 		res, err := p.host.Resume(ctx, &api.HostBatch{
 			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),
-			Elsewhere: on.elsewhere, OrFilesOnly: w.orFilesOnly,
+			Elsewhere: on.elsewhere, OpenFileBytes: openFileBytes(records), OrFilesOnly: w.orFilesOnly,
 		})
 		chosen, outcomes = p, res.GetOutcomes()
 		return err

@@ -41,6 +41,8 @@ type Capture struct {
 	// Needs is what a host must have to start it; see Compatible.
 	Needs        string
 	LogicalBytes uint64
+	// OpenFileBytes is about what starting it writes to the host's disk.
+	OpenFileBytes uint64
 	// Trial says whether it has been restored once, or else why not.
 	Trial Trial
 
@@ -441,7 +443,8 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 	scratch.Hold(root.Packs)
 	return &Capture{
 		Root: root, Stopped: at.stopped, Needs: at.image.Needs, LogicalBytes: uint64(manifest.DataBytes()),
-		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated, trialRoom: trialRoomFor(at.image),
+		OpenFileBytes: uint64(at.image.Room.Own + at.image.Room.Inherited),
+		release:       sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated, trialRoom: trialRoomFor(at.image),
 	}, nil
 }
 
