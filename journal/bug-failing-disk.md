@@ -1,15 +1,26 @@
-# A host's failing disk is scored
+# A host's failing disk was scored
 
-**Ids:** RS-3. It is open.
+**Ids.** RS-3, and the part of KN-35 about `O_DIRECT`.
 
-**How it shows.** A host's disk that fails a read or stalls gives the program an I/O error or a timeout.
+**How it showed.** A disk that failed for a second gave `sha1sum` an I/O error, and its command exit code 1. One that stalled, or failed while a
+sandbox's memory was on it, gave `CommandTimeout`.
 
-**Cause.** `Disk.Err` sees only failed writes. The pager takes `EIO` for an outage of the store and retries, but a wait is excused only while the store or lazyfs is
+**Cause.** The kernel keeps no count of failed reads of data, so `Disk.Err` could not see them. A wait was excused only while the store or lazyfs was
 silent.
 
-**Test.** Expected to fail:
-- `test_a_failed_read_of_the_hosts_disk_is_not_scored` in [sdk/python/tests/bugs/test_bad_disk.py](../sdk/python/tests/bugs/test_bad_disk.py), run by `make known`; it depends on timing
-- `test_waiting_for_memory_on_a_failing_disk_is_not_scored` in [sdk/python/tests/bugs/test_bad_disk.py](../sdk/python/tests/bugs/test_bad_disk.py), run by `make known`; it depends on timing
-- `test_a_stalled_disk_is_not_scored` in [sdk/python/tests/bugs/test_bad_disk.py](../sdk/python/tests/bugs/test_bad_disk.py), run by `make known`
+**Fix.** - The daemon samples the tracepoint `block_rq_error` for loop devices, which a request passes before its program hears of the failure. That
+is looked at before a command gets its result and before a capture, and interrupts the sandbox's commands and its next one
+(`disk/failures_unsafe.go`). On a machine without tracefs or perf events the host warns, and so does `forkyard doctor`; such errors are still scored
+there.
+- The host's disk is a third kind of outage (`outage.go`). It has one while reads of scratch or of offloaded memory keep failing, or while its probe
+  has waited for a second and its device has ended no write. A sandbox that only keeps the disk busy brings about neither. A shorter stall, or a disk
+  that is only slow, is not reported.
+- A page that gives `EIO` for 30 s ends its sandbox as `SandboxLost`.
 
-**Fix.** None has been tried yet.
+**Test.** The tests of [test_failing_disk.py](../sdk/python/tests/bugs/test_failing_disk.py), all four of which failed before;
+`TestAFailedRequestIsReportedOnceToItsOwnDisk`; `TestABusyDiskIsNotSilent`.
+
+**Cost.** 20 KiB of locked memory for each processor. The disk is probed four times a second. A sandbox whose memory cannot be read is given up after
+30 s, and not three minutes.
+
+**Attempts to break it.** Nobody but its author has tried yet.

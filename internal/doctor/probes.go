@@ -9,6 +9,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/disk"
 )
 
 const newerKernel = "install Linux 6.12 or later"
@@ -30,6 +32,10 @@ var optionalProbes = []probe{
 	{
 		name: "choosing timers' ids", try: tryTimerIDs, optional: true,
 		remedy: "a process that has made over 16,384 POSIX timers then cannot be captured; Linux 6.15 can",
+	},
+	{
+		name: "failed disk requests", try: disk.CanSeeFailures, optional: true,
+		remedy: "a read that this disk fails then passes for its program's own failure; the host needs tracefs and perf events",
 	},
 	{
 		name: "udev rule", try: tryUdevRule, optional: true,

@@ -108,6 +108,7 @@ type Host struct {
 	storeProblem, egressProblem atomic.Pointer[string]
 	// diskProblem says how the host's own disk fails, if it does.
 	diskProblem atomic.Pointer[string]
+	diskWatch   diskWatch
 	// load is the latest report; renewals must not wait to make one.
 	load atomic.Pointer[api.Load]
 
@@ -198,7 +199,8 @@ func (h *Host) open() (err error) {
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
 	config.StreamMemory = min(config.CaptureMemory, mostStreamMemory)
 	config.AdmitWake, config.AdmitCapture = h.governor.AdmitWake, h.governor.AdmitCapture
-	config.Keeper = h.given.Keeper
+	config.Keeper, config.DiskSilence = h.given.Keeper, h.diskWatch.silence
+	h.diskWatch.stats = statsOf(h.config.Dir)
 	config.Fenced = func() bool { return !h.given.Fence.Open() }
 	if h.runtime, err = sandbox.NewRuntime(h.life, config); err != nil {
 		return err

@@ -18,7 +18,7 @@ import (
 // sandboxes, and hands back those that it was given before it knew. Where no host has the store, warm starts go on.
 
 const (
-	diskProbeInterval = time.Second
+	diskProbeInterval = 250 * time.Millisecond
 	// diskSilence is far longer than a disk that is only busy takes over one block.
 	diskSilence = 30 * time.Second
 	// strandedAfter is how long reads may go unanswered before other hosts are preferred.
@@ -63,7 +63,9 @@ func (h *Host) checkDisk() bool {
 		h.diskProblem.Store(new("its disk does not answer"))
 		close(silent)
 	})
+	h.diskWatch.probing.Store(new(time.Now()))
 	err := probeDisk(h.config.Dir)
+	h.diskWatch.probing.Store(nil)
 	if !timer.Stop() {
 		<-silent
 	}

@@ -320,6 +320,7 @@ func (t *commands) endLocked(c *command) {
 		c.Exit.Code = 128 + c.Exit.Signal
 	}
 	t.reviewForksLocked(c.StartedNs)
+	t.reviewDiskLocked()
 	c.Exit.Stalled = c.stalled()
 	if len(t.marks) > 0 {
 		interrupt(c.Exit.Stalled, "a background job may have been harmed: "+t.marks[0].Reason)

@@ -90,6 +90,7 @@ func (t *commands) describe(ctx context.Context, p purpose) (saved *CommandTable
 	if !p.files {
 		return nil, nil, nil
 	}
+	t.reviewDiskLocked()
 	saved = &CommandTable{
 		Owner: t.sandbox.id, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
 		Log: t.log.encoded, LogDropped: t.log.dropped, Marks: slices.Clone(t.marks),

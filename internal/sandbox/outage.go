@@ -9,9 +9,10 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/cache"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
-// When the store or lazyfs does not answer, only the sandboxes that need them are held up. Their requests
+// When the store, lazyfs or the host's disk does not answer, only the sandboxes that need them are held up. Their requests
 // do not say which those are: siblings that want the same page send one request, and the others wait
 // for it inside the kernel. So for as long as an outage lasts, and only then, we look at their threads.
 //
@@ -48,6 +49,9 @@ func (rt *Runtime) watchOutages(ctx context.Context) {
 		case <-ticker.C:
 		}
 		current, excess := probe.look(ctx)
+		if current.since.IsZero() {
+			current = rt.diskOutage()
+		}
 		if !current.since.IsZero() && time.Since(current.since) > stall.Tolerated || rt.cfg.Fenced != nil && rt.cfg.Fenced() {
 			rt.lastOutage.Store(new(time.Now()))
 		}
@@ -85,6 +89,18 @@ func (rt *Runtime) watchOutages(ctx context.Context) {
 		}
 		waits = waiting
 	}
+}
+
+// diskOutage returns the outage of the host's own disk, if it has one. No sandbox can bring that about either.
+func (rt *Runtime) diskOutage() outage {
+	lasted, reason := pagecache.FailingFor(), "its host's disk failed"
+	if lasted == 0 && rt.cfg.DiskSilence != nil {
+		lasted, reason = rt.cfg.DiskSilence(), "its host's disk did not answer"
+	}
+	if lasted == 0 {
+		return outage{}
+	}
+	return outage{time.Now().Add(-lasted), stall.Silence, reason}
 }
 
 func later(a, b time.Time) time.Time {

@@ -68,6 +68,8 @@ type Config struct {
 	// AdmitCapture, if set, is asked before a snapshot or a park writes up to that much
 	// to Scratch. It may refuse. done is called when the capture is over. Stop does not ask.
 	AdmitCapture func(bytes uint64) (done func(), err error)
+	// DiskSilence, if set, says for how long the disk of Dir has not answered, or zero. Calls do not overlap.
+	DiskSilence func() time.Duration
 	// CaptureMemory is the size of the budget.Pool for captures. Zero means no limit.
 	CaptureMemory int64
 	// StreamMemory is the size of the spool.Pool for commands' input and output, and the most of them that

@@ -48,6 +48,7 @@ type Disk struct {
 	// Lock order: capturing, then mu.
 	capturing sync.Mutex
 	reading   atomic.Bool // see Capturing
+	failed    atomic.Bool // see TakeFailure
 	last      *layer      // as of the last Capture
 
 	mu       sync.RWMutex // write-locked only to close
@@ -78,6 +79,7 @@ func (p *Pool) AttachMapped(ctx context.Context, tree snapshot.Tree, size int64,
 	if d.upper, err = p.take(shapeFor(size, tree.MaxIno())); err != nil {
 		return nil, errors.Join(fmt.Errorf("disk: make upper layer: %w", err), lower.Close())
 	}
+	failures().watch(d.upper.number, &d.failed)
 	if err := d.mount(users); err != nil {
 		return nil, errors.Join(fmt.Errorf("disk: mount overlay: %w", err), d.Close())
 	}
@@ -244,6 +246,7 @@ func (d *Disk) Close() error {
 	if d.upper == nil {
 		return nil
 	}
+	failures().watch(d.upper.number, nil)
 	d.pool.discard(d.upper, d.overlay)
 	d.remember(new(layer))
 	d.upper = nil

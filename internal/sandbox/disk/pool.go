@@ -79,6 +79,7 @@ func NewPool(config Config) (*Pool, error) {
 		return nil, fmt.Errorf("disk: %w", err)
 	}
 	raiseRedirectLimit()
+	failures()
 	mounts, err := newMountPoints(config.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("disk: %w", err)

@@ -26,6 +26,7 @@ type upper struct {
 	mounts    mountPoints
 	image     *os.File
 	device    string // such as loop7
+	number    uint32 // the device's, as the kernel has it
 	inodes    uint64
 	template  *template
 	bare      free   // before it has its directories
@@ -50,6 +51,10 @@ func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error)
 		return nil, fmt.Errorf("loop device: %w", err)
 	}
 	defer closeFD(loop)
+	var node unix.Stat_t
+	if err := unix.Fstat(loop, &node); err != nil {
+		return nil, fmt.Errorf("loop device: %w", err)
+	}
 	mount, err := mountDetached("ext4", "source="+fdPath(loop),
 		// Nothing here outlives a crash, and most of it is never read or written.
 		"nobarrier", "noauto_da_alloc", "noinit_itable", "no_prefetch_block_bitmaps", "noblock_validity", "nombcache",
@@ -58,6 +63,7 @@ func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error)
 		return nil, err
 	}
 	u := &upper{mount: mount, mounts: mounts, image: image, device: device, template: t}
+	u.number = unix.Major(node.Rdev)<<minorBits | unix.Minor(node.Rdev)
 	// Keeping to one group's bitmaps saves memory, and no more than that if it fails.
 	_ = u.tune("mb_prefetch", 1)
 	var st unix.Statfs_t

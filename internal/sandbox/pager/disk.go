@@ -162,6 +162,7 @@ func (d *disk) read(reads []slotRead) error {
 			rest = rest[1:]
 		}
 		if _, err := unix.Preadv(fd, buffers, int64(first)*pageSize); err != nil {
+			pagecache.NoteRead(err)
 			return fmt.Errorf("reading offloaded memory: %w", err)
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	patience = 3 * time.Minute
 	// A damaged or missing page is not waited for, beyond a few tries.
 	permanentPatience = 300 * time.Millisecond
+	// diskPatience is for the host's own disk. A range whose write it has failed gives EIO for good.
+	diskPatience = 30 * time.Second
 	// throttledFault is how long a fault waits under Throttle.
 	throttledFault = 5 * time.Millisecond
 	// maxTouched bounds the record of a process's first faults.
@@ -96,7 +98,7 @@ func (s *Space) answer(addr uint64) {
 			failingSince = time.Now()
 		}
 		permanent := errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, blob.ErrNotFound) || errors.Is(err, ErrDamaged)
-		if waited := time.Since(failingSince); waited > patience || permanent && waited > permanentPatience {
+		if waited := time.Since(failingSince); waited > patience || permanent && waited > permanentPatience || errors.Is(err, unix.EIO) && waited > diskPatience {
 			g.fail(err)
 		}
 		select {

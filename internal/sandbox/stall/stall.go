@@ -36,7 +36,7 @@ const (
 	Growth
 	// Host: the host holds the sandbox for what others did, or cannot reach a command's caller.
 	Host
-	// Silence: the daemon stands still, or the sandbox waits for a lazyfs that does. It is charged as Host.
+	// Silence: the daemon stands still, or the sandbox waits for a lazyfs or a disk that does. It is charged as Host.
 	Silence
 	// Pause: the sandbox is being captured, or is paused.
 	Pause

@@ -29,6 +29,7 @@ import (
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
 // Config describes a cache. Zero limits get defaults.
@@ -241,7 +242,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 
 func (c *Cache) readScratch(ref pack.Ref) ([]byte, error) {
 	data, err := readFile(c.scratch(ref.Pack), recordOf(ref))
-	switch {
+	switch pagecache.NoteRead(err); {
 	case errors.Is(err, fs.ErrNotExist):
 		err = blob.ErrNotFound
 	case errors.Is(err, io.ErrUnexpectedEOF):
