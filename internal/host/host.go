@@ -198,7 +198,7 @@ func (h *Host) open() (err error) {
 	config.Files, config.Chunks, config.Scratch = h.files, h.chunks, h.scratch
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
 	config.StreamMemory = min(config.CaptureMemory, mostStreamMemory)
-	config.AdmitWake, config.AdmitCapture = h.governor.AdmitWake, h.governor.AdmitCapture
+	config.AdmitWake, config.AdmitCapture, config.AdmitTrial = h.governor.AdmitWake, h.governor.AdmitCapture, h.governor.AdmitTrial
 	config.Keeper, config.DiskSilence = h.given.Keeper, h.diskWatch.silence
 	h.diskWatch.stats = statsOf(h.config.Dir)
 	config.Fenced = func() bool { return !h.given.Fence.Open() }
