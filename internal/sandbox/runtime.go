@@ -71,6 +71,8 @@ type Config struct {
 	AdmitCapture func(bytes uint64) (done func(), err error)
 	// AdmitTrial, if set, is asked before a trial restore writes up to that much to Dir. If it refuses, the capture stays untried.
 	AdmitTrial func(bytes uint64) (done func(), ok bool)
+	// DiskSilence, if set, says for how long the disk of Dir has not answered, or zero. Calls do not overlap.
+	DiskSilence func() time.Duration
 	// CaptureMemory is the size of the budget.Pool for captures. Zero means no limit.
 	CaptureMemory int64
 	// StreamMemory is the size of the spool.Pool for commands' input and output, and the most of them that
