@@ -1,13 +1,20 @@
-# Calls that the host answers can be interrupted
+# Calls that the host answers could be interrupted
 
-**Ids:** KN-15. It is open.
+**Ids.** KN-15. Part of it is open.
 
-**How it shows.** Under a fast timer, `sched_getaffinity`, `mremap` and `sysinfo` can fail with `EINTR`, and `sysconf` then returns garbage. This needs no fork.
+**How it showed.** Under a fast timer, some in 1,000 of `sched_getaffinity`, `mremap` and `sysinfo` failed with `EINTR`, and `sysconf` then returned garbage. This needed no fork.
 
-**Cause.** These calls wait for the daemon's answer through seccomp, and a signal ends that wait. The stubs that repeat them are installed only at a process's first
-capture.
+**Cause.** These calls wait for the daemon's answer through seccomp, and a signal ends that wait. The stubs that repeat them were installed only at a process's first capture.
 
-**Test.** Expected to fail:
-- `test_calls_that_the_host_answers_are_not_interrupted` in [sdk/python/tests/bugs/test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py), run by `make known`; it depends on timing
+**Fix.** A process that handles any signal gets those stubs at its first such call, in the file that the call came from (`process/answered.go`). Its children inherit them.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [pager.md](pager.md).
+**Still open.** That first call is exposed, as the host has not heard of the process until then. So are the calls of a traced process, of generated code, and of a file with over 8 MiB of code, until a capture.
+Only stubs at every `exec` would close that, and the filter would have to report `execve`, which could then fail in the same way. [pager.md](pager.md) has three other tries.
+`test_a_processs_first_answered_call_is_not_interrupted` shows it, under `make known`.
+
+**Test.** `TestStateSurvives/captured.c/answered_calls_with_no_capture`, which got `EINTR` without the fix.
+
+**Cost.** That first call takes 2.5 ms, or 40 ms if the host has yet to search the C library, and stops the process's other threads meanwhile. The process has a page of ours and a few changed
+pages of code. A shell makes its call before it has a handler, and so gets none. Each call of a process with no handler costs a reading of its status.
+
+**Attempts to break it.** None yet.

@@ -31,7 +31,11 @@ type Disk struct {
 }
 
 // SetDisk must be called before any program runs. Without it, captures and restores must all be on one mount.
-func (s *Sandbox) SetDisk(disk Disk) { s.disk = &disk }
+func (s *Sandbox) SetDisk(disk Disk) {
+	s.mu.Lock() // a notice takes it before it reads the disk
+	defer s.mu.Unlock()
+	s.disk = &disk
+}
 
 func (s *Sandbox) mountedDisk() (stubs.Disk, error) {
 	var root unix.Stat_t

@@ -70,26 +70,39 @@ func receiveNotices(listener int, serving *sync.WaitGroup, answering *sync.Mutex
 			continue
 		}
 		s := found.(*Sandbox)
-		later := func(answer func()) { serving.Go(func() { s.attend(n, answer) }) }
-		switch {
-		case n.asksOfMachine() && answering.TryLock():
-			s.contain(func() { s.answerForMachine(n) })
-			answering.Unlock()
-		case n.asksOfMachine():
-			later(func() { s.describing.take(n, func() { s.answerForMachine(n) }) })
-		case n.nr == unix.SYS_PTRACE:
-			later(func() { s.answerDebugger(n) })
-		case n.nr == unix.SYS_MREMAP && !s.mayHaveRegistered():
-			n.proceed()
-		case n.nr == unix.SYS_MREMAP:
-			later(func() { s.intervene(n, s.planRemap) })
-		case int32(n.args[2]) == unix.MADV_WIPEONFORK:
-			later(func() { s.intervene(n, s.planWipe) })
-		case !s.hasBases():
-			n.proceed()
-		default:
-			later(func() { s.intervene(n, s.planFree) })
+		if !s.mayNeedStubs(n) {
+			s.dispatch(n, serving, answering)
+			continue
 		}
+		serving.Go(func() {
+			restarted, again := false, *n
+			if s.attend(n, func() { restarted = s.giveStubs(n) }); !restarted {
+				s.dispatch(&again, serving, answering)
+			}
+		})
+	}
+}
+
+func (s *Sandbox) dispatch(n *notice, serving *sync.WaitGroup, answering *sync.Mutex) {
+	later := func(answer func()) { serving.Go(func() { s.attend(n, answer) }) }
+	switch {
+	case n.asksOfMachine() && answering.TryLock():
+		s.contain(func() { s.answerForMachine(n) })
+		answering.Unlock()
+	case n.asksOfMachine():
+		later(func() { s.describing.take(n, func() { s.answerForMachine(n) }) })
+	case n.nr == unix.SYS_PTRACE:
+		later(func() { s.answerDebugger(n) })
+	case n.nr == unix.SYS_MREMAP && !s.mayHaveRegistered():
+		n.proceed()
+	case n.nr == unix.SYS_MREMAP:
+		later(func() { s.intervene(n, s.planRemap) })
+	case int32(n.args[2]) == unix.MADV_WIPEONFORK:
+		later(func() { s.intervene(n, s.planWipe) })
+	case !s.hasBases():
+		n.proceed()
+	default:
+		later(func() { s.intervene(n, s.planFree) })
 	}
 }
 

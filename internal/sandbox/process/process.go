@@ -99,7 +99,7 @@ type Sandbox struct {
 	searched searchedFiles
 	// A notice can cost the daemon as much as its process has mappings, and every thread can send one.
 	// So a sandbox's calls are planned one at a time, and it is prepared for one debugger at a time.
-	planning, preparing turn
+	planning, preparing, stubbing turn
 	// offering is for PTRACE_TRACEME, and describing for answers about the machine, each of which may block a thread of ours.
 	offering, describing turn
 	// seizing keeps a thread from making a PTRACE_TRACEME between our attaching to it and our interrupting it.
@@ -120,6 +120,7 @@ type Sandbox struct {
 	lastFiles  *fds.State
 	empties    map[uint64]bool      // for fds, under the gate
 	readings   map[int]clockReading // by thread, under the gate
+	callers    map[caller]bool      // see mayNeedStubs
 	closed     bool
 	// notices are those being attended to, with what calls each off. fewestNotices is their least number since the last sweep.
 	notices       map[*notice]func()
@@ -148,7 +149,8 @@ func Open(initPID int, memory *pager.Group) (*Sandbox, error) {
 	}
 	s := &Sandbox{init: initPID, namespace: namespace, memory: memory, empties: map[uint64]bool{},
 		trackers: map[int]*tracker{}, sleeps: map[int]sleep{}, notices: map[*notice]func(){},
-		planning: make(turn, 1), preparing: make(turn, 1), offering: make(turn, 1), describing: make(turn, 4)}
+		planning: make(turn, 1), preparing: make(turn, 1), stubbing: make(turn, 1),
+		offering: make(turn, 1), describing: make(turn, 4)}
 	s.gate.changed.L = &s.gate.mu
 	sandboxes.Store(namespace, s)
 	return s, nil

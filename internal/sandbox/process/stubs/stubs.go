@@ -83,6 +83,23 @@ func (set callSet) namesFiles() bool {
 	return false
 }
 
+// OnlyAnswered returns the sites that may make a call which the host answers.
+func (f *Findings) OnlyAnswered() *Findings {
+	var answered callSet
+	for i, call := range translated {
+		if call.answer == neverInterrupted {
+			answered |= 1 << i
+		}
+	}
+	only := new(Findings)
+	for _, site := range f.Sites {
+		if callSet(site.Calls)&answered != 0 {
+			only.Sites = append(only.Sites, site)
+		}
+	}
+	return only
+}
+
 // Translates reports whether stubs translate the system call with that number.
 func Translates(number int) bool { return callsNumbered(uint32(number)) != 0 }
 

@@ -7,7 +7,7 @@ import pytest
 
 import forkyard
 
-from .rig import PYTHON, begin, control, expect, outcome, same_after_a_fork, verdict
+from .rig import PYTHON, begin, compile_c, control, expect, outcome, same_after_a_fork, verdict
 
 pytestmark = pytest.mark.known
 
@@ -59,7 +59,25 @@ print(errno.errorcode[ctypes.get_errno()] if failed else "woken")"""
     same_after_a_fork(yard, HEAP + program, "woken")
 
 
-@pytest.mark.bug("KN-15", r"wrong, of 30,000: getaffinity \d+, mremap \d+, sysconf \d+$", sometimes=True)
+FIRST_CALLS = r"""
+#include <signal.h>
+#include <stdio.h>
+#include <sys/sysinfo.h>
+#include <sys/wait.h>
+#include <unistd.h>
+void tick(int signal) {}
+int main() {
+    int failed = 0, status;
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, 0);
+    for (int i = 0; i < 1000; i++) {
+        if (!fork()) ualarm(1 + i % 100, 0), _exit(sysinfo(&(struct sysinfo){0}) != 0);
+        wait(&status), failed += status != 0;
+    }
+    printf("%d", failed);
+}
+"""
+
+
 def test_calls_that_the_host_answers_are_not_interrupted(yard):
     program = """
 area, pages, wrong = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE), os.sysconf("SC_PHYS_PAGES"), [0, 0, 0]
@@ -77,6 +95,13 @@ print("getaffinity %d, mremap %d, sysconf %d" % tuple(wrong))"""
     right = "getaffinity 0, mremap 0, sysconf 0"
     control(subprocess.check_output([sys.executable, "-c", PYTHON + program], text=True).strip(), right)
     expect("wrong, of 30,000", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), right)
+
+
+@pytest.mark.bug("KN-15", r"first calls that failed: \d+$", sometimes=True)
+def test_a_processs_first_answered_call_is_not_interrupted(yard):
+    box = yard.create("base")
+    compile_c(box, "first", FIRST_CALLS)
+    expect("first calls that failed", verdict(box.exec, "/first"), "0")
 
 
 @pytest.mark.bug("KN-19", "after a fork: thread False wait4 False")
