@@ -1,12 +1,16 @@
-# Discards starve a page fault
+# Discards starved a page fault
 
-**Ids:** MEM-11. It is open.
+**Ids.** MEM-11
 
-**How it shows.** Threads that keep discarding offloaded memory can starve another thread's page fault.
+**How it showed.** With four threads in a loop of `MADV_DONTNEED`, another read only a few of 1,000 offloaded pages in 20 s.
 
-**Cause.** The kernel takes no page while an event waits. `resolve` (`pager/fault.go`) then drops what it has read, and reading the event lets its thread send the next.
+**Cause.** The kernel takes no page while an event waits, and reading one lets its thread send the next.
 
-**Test.** Expected to fail:
-- `TestDiscardsDoNotStarveAFault` in [internal/sandbox/process/rare_memory_test.go](../internal/sandbox/process/rare_memory_test.go), run by `make known`; it depends on timing
+**Fix.** When a process's faults have been refused for 20 ms on end, the sandbox is stopped for a moment and the 2 MiB around the fault are brought in (`pager/starved.go`).
+They are fetched first, so that nobody stands still for the store.
 
-**Fix.** None has been tried yet.
+**Test.** `TestDiscardsDoNotStarveAFault`, which now takes a second.
+
+**Cost.** Such a program gets 2 MiB every 20 ms or so, and all its sandbox's threads are stopped as often.
+
+**Attempts to break it.** None yet.

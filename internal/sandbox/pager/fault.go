@@ -85,6 +85,11 @@ func (s *Space) answer(addr uint64) {
 	var failingSince time.Time
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		err := s.resolve(addr)
+		if err == nil {
+			s.staleSince = time.Time{}
+		} else if errors.Is(err, errStale) {
+			s.noteStale(addr)
+		}
 		if err == nil || errors.Is(err, errStale) {
 			s.uffd.wake(around(addr, windowSize))
 			return

@@ -39,6 +39,8 @@ type Group struct {
 	// sources is replaced, never changed.
 	sources         atomic.Pointer[[]*Source]
 	beforeDuplicate func(bytes uint64) (done func())
+	stop            func(context.Context, func())
+	feeding         atomic.Bool
 
 	// offloading is held while slots are being written, or freed.
 	offloading sync.Mutex
@@ -51,6 +53,7 @@ type Group struct {
 	reapAt   int
 	tidying  *time.Timer
 	debugged []*base
+	prepared bool
 }
 
 // A Source is a blob of memory, by the locations that one sandbox has for it.

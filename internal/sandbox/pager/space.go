@@ -45,7 +45,9 @@ type Space struct {
 	stopSweep context.CancelFunc
 	losses    []loss // oldest first
 
-	burst burst // only serve uses it
+	// Only serve uses these.
+	burst                 burst
+	staleSince, lastStale time.Time
 }
 
 // An Area is a mapping of a base, which a restore has made and no program has touched.

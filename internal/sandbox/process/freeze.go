@@ -58,6 +58,20 @@ func (s *Sandbox) freeze(ctx context.Context, toMove bool) (*Frozen, error) {
 	return f, nil
 }
 
+// standStill calls work while the threads that can be stopped are. Init may go on starting commands.
+func (s *Sandbox) standStill(ctx context.Context, work func()) {
+	defer context.AfterFunc(ctx, s.gate.wake)()
+	done, ok := s.enterUnstalled(ctx, 0, nil)
+	if !ok {
+		return
+	}
+	defer done()
+	f := &Frozen{stopper: newStopper(s)}
+	defer f.Thaw()
+	_ = f.tracer.Do(func() error { return f.stopAll(ctx) }) // some may be enough
+	work()
+}
+
 // enterToFreeze takes the gate. It waits out a copy-up, whose pace is the store's and the disk's.
 func (s *Sandbox) enterToFreeze(ctx context.Context) error {
 	for {

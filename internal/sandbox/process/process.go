@@ -152,6 +152,7 @@ func Open(initPID int, memory *pager.Group) (*Sandbox, error) {
 		planning: make(turn, 1), preparing: make(turn, 1), stubbing: make(turn, 1),
 		offering: make(turn, 1), describing: make(turn, 4)}
 	s.gate.changed.L = &s.gate.mu
+	memory.StopWith(s.standStill)
 	sandboxes.Store(namespace, s)
 	return s, nil
 }
