@@ -70,6 +70,7 @@ func (rt *Runtime) guardCeiling(ctx context.Context) {
 		}
 		copied := rt.pager.CopiedBytes()
 		memory, _ := rt.cfg.Ceiling.Memory() // a group that is gone holds nothing
+		memory.Private += rt.PagingBytes()
 		capacity := rt.memoryCapacity()
 		rt.private.Store(memory.Private)
 		rt.allowReadAhead(memory.Private, copied)

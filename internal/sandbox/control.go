@@ -36,6 +36,8 @@ func (s *Sandbox) Memory() cgroup.Memory {
 		return cgroup.Memory{}
 	}
 	memory, _ := r.jail.Cgroup().Memory() // a group that is gone holds nothing
+	paging := r.memory.OverheadBytes()
+	memory.Total, memory.Private, memory.Kernel = memory.Total+paging, memory.Private+paging, memory.Kernel+paging
 	s.noteMemory(memory.Private)
 	return memory
 }

@@ -36,3 +36,17 @@ func TestASandboxEarnsNoFaultWithItsMemory(t *testing.T) {
 		}
 	})
 }
+
+// The kernel charges the daemon for those page tables, so no ceiling would bound their sum.
+func TestThePagersPageTablesCountForTheHost(t *testing.T) {
+	y := newYard(t)
+	b := y.startObeying(t, 512)
+	b.have("import mmap; area = mmap.mmap(-1, 8 << 20, mmap.MAP_PRIVATE | 0x4000); area.write(os.urandom(8 << 20))") // MAP_NORESERVE
+	b = b.move(y)
+	b.have("area.resize(24 << 30); area[::2 << 20]")
+	const tables = 48 << 20
+	eventually(t, "the guard counts them", func() bool { return b.rt.private.Load() > tables })
+	equal(t, b.Memory().Kernel > tables, true)
+	check(t, b.Park(t.Context()))
+	equal(t, b.rt.PagingBytes(), 0)
+}

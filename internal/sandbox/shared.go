@@ -12,6 +12,10 @@ const (
 // SharedBytes returns the memory that families share. It is charged to this process, and only DropShared frees it.
 func (rt *Runtime) SharedBytes() uint64 { return rt.pager.SharedBytes() }
 
+// PagingBytes returns the page tables that the pager has made for sandboxes. They are charged to this process, but count
+// as the sandboxes' private memory.
+func (rt *Runtime) PagingBytes() uint64 { return rt.pager.OverheadBytes() }
+
 // DropUnusedShared frees the shared memory that no sandbox has any more, which would otherwise stay for a moment.
 func (rt *Runtime) DropUnusedShared() { rt.pager.DropUnused() }
 

@@ -84,7 +84,7 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	sandboxes, _ := l.config.Sandboxes.Memory()
 	services, _ := l.config.Services.Memory()
 	sample.Memory.Used = l.config.Whole.MemoryTotal()
-	sample.Memory.Private = sandboxes.Private
+	sample.Memory.Private = sandboxes.Private + l.runtime.PagingBytes()
 	sample.Memory.Names = l.config.Sandboxes.Names()
 	sample.Memory.Services = services.Anonymous
 	sample.Memory.SharedInUse = l.measureShared()

@@ -6,7 +6,7 @@ import "testing"
 func TestAChildHasWhatWasUnmappedBeforeItsForkWasHeardOf(t *testing.T) {
 	all, part := Range{Start: windowSize, End: 3 * windowSize}, Range{Start: windowSize + pageSize, End: 2*windowSize + pageSize}
 	own := new(Source)
-	s := &Space{group: new(Group), table: table{[]region{{all, backing{own: own}}}, map[uint64]*leaf{}}}
+	s := &Space{group: &Group{pager: new(Pager)}, table: table{[]region{{all, backing{own: own}}}, map[uint64]*leaf{}}}
 	e := editor{table: &s.table}
 	e.fill(all, inOwnBlob)
 	e.finish()

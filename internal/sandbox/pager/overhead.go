@@ -8,7 +8,8 @@ import (
 )
 
 // Serving a sandbox takes memory that the kernel charges to the daemon: the tables of its spaces, and the page tables
-// into which pages are installed. A program chooses how much, so each Group has a limit.
+// into which pages are installed. A program chooses how much, so each Group has a limit,
+// and the host counts the sum as its sandboxes' memory.
 const (
 	// These are about the bytes that one entry of a table takes.
 	regionCost, leafCost, windowCost = 48, 32, 192
@@ -32,6 +33,12 @@ type overhead struct {
 // LimitOverhead fails the Group if serving it takes more than that many bytes of the daemon's memory.
 func (g *Group) LimitOverhead(bytes uint64) { g.overhead.limit.Store(int64(bytes)) }
 
+// OverheadBytes returns how much it takes now. That is freed only when the processes unmap it, or end.
+func (g *Group) OverheadBytes() uint64 { return uint64(max(g.overhead.used.Load(), 0)) }
+
+// OverheadBytes returns the sum for all groups.
+func (p *Pager) OverheadBytes() uint64 { return uint64(max(p.overheadBytes.Load(), 0)) }
+
 // hasRoomForDeltas lets them take half of the limit, beside it. That suffices for all the memory of one process.
 // Processes that have shared a page since a fork would each get a delta of their own. Further pages are kept whole.
 func (g *Group) hasRoomForDeltas() bool {
@@ -52,6 +59,7 @@ func (g *Group) hasRoomForDeltas() bool {
 func (s *Space) charge(bytes int64) {
 	o := &s.group.overhead
 	s.charged.Add(bytes)
+	s.group.pager.overheadBytes.Add(bytes)
 	if used, limit := o.used.Add(bytes), o.limit.Load(); limit > 0 && used > limit {
 		o.exceeded.Do(func() { go s.group.fail(ErrOverhead) })
 	}

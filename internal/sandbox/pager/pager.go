@@ -86,6 +86,7 @@ type Pager struct {
 	loaders       *semaphore.Weighted
 	sharedBytes   atomic.Int64
 	relievedBytes atomic.Uint64
+	overheadBytes atomic.Int64
 	// aheadBytes is the private pages that are being read ahead, and copiedBytes all that have ever been installed.
 	aheadBytes  atomic.Int64
 	copiedBytes atomic.Uint64

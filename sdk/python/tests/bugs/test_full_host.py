@@ -147,7 +147,6 @@ int main() {
 """
 
 
-@pytest.mark.bug("SEC-14", "of 16 siblings: .*(SandboxLost|no answer)", sometimes=True)
 def test_siblings_page_tables_lose_no_sandbox(cluster):
     with cluster.start().create("base", memory_mb=1300) as parent:
         compile_c(parent, "tables", TABLES)
