@@ -1,12 +1,19 @@
-# /proc/PID/mem gives EIO
+# /proc/PID/mem gave EIO
 
-**Ids:** KN-21. It is open.
+**Ids.** KN-21. Part of it is open.
 
-**How it shows.** `/proc/PID/mem` gives `EIO` for restored memory, and core files lack those pages.
+**How it showed.** `/proc/PID/mem` gave `EIO` for restored or offloaded memory, unless the reader had attached with `ptrace`.
 
-**Cause.** Such a read cannot wait for the pager.
+**Cause.** Such a read cannot wait for the pager, and nothing reports the `open` in time ([pager.md](pager.md) has the tries with fanotify and inotify).
 
-**Test.** Expected to fail:
-- `test_restored_memory_can_be_read_through_proc` in [sdk/python/tests/bugs/test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py), run by `make known`
+**Fix.** The filter reports `lseek`, `pread`, `pwrite` and their forms when the offset is from 512 GiB to 128 TiB. If the file is that one, every page is brought in, as for a debugger.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [pager.md](pager.md).
+**Still open.** A reader that begins at a lower address, as in the heap of a program that is not position-independent, still gets `EIO`: there the filter cannot tell it from a reader of any file, and
+every reported call can fail with `EINTR`. So does a page that is discarded afterwards, and core files lack absent pages.
+`test_restored_memory_at_a_low_address_can_be_read_through_proc` shows it, under `make known`.
+
+**Test.** `TestMemorySurvivesSteps/read_through_proc`, which got `EIO` without the fix. `TestIdentity/ARestoreChangesOnlyTheStubsHeader` no longer attaches before it reads.
+
+**Cost.** The filter now runs for each `lseek` and `pread`, where the kernel had cached its verdict. Not timed. At those offsets a signal can fail the call with `EINTR`.
+
+**Attempts to break it.** None yet.

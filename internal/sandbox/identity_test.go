@@ -67,11 +67,11 @@ for line in open("/in", "rb+", 0):
 }
 
 // hashPages prints a line for each page of the process that is named in /pid, among the mappings in /maps.
+// It begins at the top, as a first read at a low address can fail (KN-21).
 const hashPages = `python3 -c '
-import ctypes, hashlib
-ctypes.CDLL(None).ptrace(0x4206, int(open("/pid").read()), 0, 0) # PTRACE_SEIZE, as a debugger would
+import hashlib
 memory = open("/proc/%d/mem" % int(open("/pid").read()), "rb", 0)
-for line in open("/maps"):
+for line in reversed(list(open("/maps"))):
     start, end = (int(n, 16) for n in line.split()[0].split("-"))
     for at in range(start, end, 4096) if line.split()[1][0] == "r" and "[v" not in line else ():
         memory.seek(at)

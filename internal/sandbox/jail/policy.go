@@ -34,6 +34,10 @@ func policy(key uint64, supervised bool) filter {
 	if supervised {
 		report = notify
 	}
+	// An offset from 512 GiB to 128 TiB is hardly in any file but /proc/PID/mem.
+	atAnAddress := func(offset uint32) filter {
+		return choose(arg(offset)+4, allow, has(allow, ^uint32(0x7fff)), has(report, 0x7f80))
+	}
 	const (
 		namespaces = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |
 			unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP
@@ -57,6 +61,8 @@ func policy(key uint64, supervised bool) filter {
 		// These would tell of the host's size, and are answered with the sandbox's.
 		is(report, unix.SYS_SYSINFO, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SCHED_SETAFFINITY),
 		is(report, unix.SYS_MREMAP),
+		is(atAnAddress(1), unix.SYS_LSEEK),
+		is(atAnAddress(3), unix.SYS_PREAD64, unix.SYS_PWRITE64, unix.SYS_PREADV, unix.SYS_PWRITEV, unix.SYS_PREADV2, unix.SYS_PWRITEV2),
 		is(choose(arg(0), allow, is(report, unix.PTRACE_TRACEME, unix.PTRACE_ATTACH, unix.PTRACE_SEIZE)), unix.SYS_PTRACE),
 		is(choose(arg(1), allow,
 			is(fail(unix.EPERM), unix.TIOCSTI, unix.TIOCSETD, unix.TIOCLINUX),

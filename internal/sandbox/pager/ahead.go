@@ -336,7 +336,17 @@ func (g *Group) PrepareForDebugger(ctx context.Context) error {
 			return err
 		}
 	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.prepared = true
 	return nil
+}
+
+// IsPrepared reports whether PrepareForDebugger has succeeded since the last offload.
+func (g *Group) IsPrepared() bool {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.prepared
 }
 
 func (s *Space) piecesForDebugger() (pieces []piece) {
@@ -407,5 +417,5 @@ func (g *Group) endDebugging() {
 	for _, b := range g.debugged {
 		b.debugged.Add(-1)
 	}
-	g.debugged = nil
+	g.debugged, g.prepared = nil, false
 }

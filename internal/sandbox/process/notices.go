@@ -3,8 +3,11 @@ package process
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
+	"os"
+	"path"
 	"sync"
 	"time"
 
@@ -16,11 +19,12 @@ import (
 
 // ServeNotices answers a seccomp listener until its filter has no users, and then closes it.
 //
-// Four calls could tell paged memory from the anonymous memory that it stands for, and the filter must report them:
+// These calls could tell paged memory from the anonymous memory that it stands for, and the filter must report them:
 //   - madvise with MADV_FREE, which fails on a mapping of a base. We have the thread discard the pages at once.
 //   - madvise with MADV_WIPEONFORK, which would fail or leave a child its parent's pages. We first make the memory plain.
 //   - mremap. The pager can follow it only while no other thread runs, so we stop the others and make the call.
 //   - ptrace, when it starts to trace. A debugger cannot wait for the pager, so we first bring every page in.
+//   - lseek, pread and their like at a high offset, which may be in /proc/PID/mem. We do the same.
 //
 // It also answers the calls that report the size of the machine; see Machine.
 //
@@ -93,6 +97,8 @@ func (s *Sandbox) dispatch(n *notice, serving *sync.WaitGroup, answering *sync.M
 		later(func() { s.describing.take(n, func() { s.answerForMachine(n) }) })
 	case n.nr == unix.SYS_PTRACE:
 		later(func() { s.answerDebugger(n) })
+	case n.nr != unix.SYS_MREMAP && n.nr != unix.SYS_MADVISE:
+		later(func() { s.answerReader(n) })
 	case n.nr == unix.SYS_MREMAP && !s.mayHaveRegistered():
 		n.proceed()
 	case n.nr == unix.SYS_MREMAP:
@@ -255,6 +261,19 @@ func (s *Sandbox) answerDebugger(n *notice) {
 	})
 }
 
+// answerReader lets a call go ahead whose offset may be an address.
+func (s *Sandbox) answerReader(n *notice) {
+	if s.memory.InUse() && !s.memory.IsPrepared() {
+		s.preparing.take(n, func() {
+			name, _ := os.Readlink(tracee.Path(int(n.tid), fmt.Sprint("fd/", int32(n.args[0])))) // or else the call fails
+			if path.Base(name) == "mem" && !s.memory.IsPrepared() {
+				s.prepareForDebugger(n)
+			}
+		})
+	}
+	n.proceed()
+}
+
 // proceedToTrace returns once the call has been made, as far as /proc shows that.
 func (n *notice) proceedToTrace(target int) {
 	const patience = 100 * time.Millisecond
@@ -276,7 +295,7 @@ func (s *Sandbox) prepareForDebugger(n *notice) {
 	if n.check() != nil { // it was killed while it waited
 		return
 	}
-	if n.args[0] == unix.PTRACE_TRACEME {
+	if n.nr == unix.SYS_PTRACE && n.args[0] == unix.PTRACE_TRACEME {
 		// It is usually a debugger's own child, about to run another program.
 		if maps, _ := tracee.ReadSmaps(int(n.tid)); pagedRanges(maps) == nil {
 			return

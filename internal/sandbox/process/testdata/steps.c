@@ -136,6 +136,21 @@ static void lazily_freed_case(void) {
 	CHECK(holds(a + 5 * PAGE, 1, 4) && holds(a + 2000 * PAGE, 1000, 2));
 }
 
+static void read_through_proc_case(void) {
+	char *a = area(2000, 5), c;
+	host("fork");
+	int fd = open("/proc/self/mem", O_RDWR);
+	CHECK(pread(fd, &c, 1, (long)a + 1000 * PAGE) == 1 && c == 5);
+	filled(a, 2000, 6);
+	host("offload");
+	CHECK(lseek(fd, (long)a + 900 * PAGE, SEEK_SET) > 0 && read(fd, &c, 1) == 1 && c == 6);
+	filled(a, 2000, 7);
+	host("offload");
+	CHECK(pwrite(fd, "x", 1, (long)a + 800 * PAGE) == 1 && !close(fd));
+	host("pause");
+	CHECK(a[800 * PAGE] == 'x' && a[800 * PAGE + 1] == 7);
+}
+
 MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of_site), TEST(blocked_at_start_of_site),
 	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
-	TEST(paged_mappings_move), TEST(lazily_freed))
+	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc))

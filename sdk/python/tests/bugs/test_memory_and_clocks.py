@@ -45,10 +45,16 @@ midway()
 """
 
 
-@pytest.mark.bug("KN-21", "after a fork: EIO")
 def test_restored_memory_can_be_read_through_proc(yard):
     program = 'print(error_of(lambda: os.pread(os.open("/proc/self/mem", 0), 6, address + 4).decode()))'
     same_after_a_fork(yard, HEAP + program, "needle")
+
+
+@pytest.mark.bug("KN-21", "after a fork: EIO")
+def test_restored_memory_at_a_low_address_can_be_read_through_proc(yard):
+    low = HEAP.replace("mmap.MAP_PRIVATE", "mmap.MAP_PRIVATE | 0x40")  # MAP_32BIT
+    program = 'print(error_of(lambda: os.pread(os.open("/proc/self/mem", 0), 6, address + 4).decode()))'
+    same_after_a_fork(yard, low + program, "needle")
 
 
 @pytest.mark.bug("KN-22", "after a fork: EFAULT")
