@@ -11,9 +11,10 @@
 //     table, and a capture sees both at one instant.
 //   - No pipe is read, written or closed under commands.mu: a program that waits
 //     in splice holds the pipe's lock, and those calls wait for it.
+//   - A capture is restored once, on trial, before it is given out and before anything is taken from its processes (trial.go).
 //   - A sandbox is killed before its pipes or its files are taken away.
 //
-// Lock order: Sandbox.waking, Sandbox.gate, Sandbox.holding, commands.mu, Sandbox.mu, Runtime.mu.
+// Lock order: Sandbox.waking, Sandbox.gate, Sandbox.holding, Sandbox.reviewing, commands.mu, Sandbox.mu, Runtime.mu.
 // Sandbox.mu is never held across a call that a sandbox could make wait.
 package sandbox
 
@@ -68,6 +69,8 @@ type Config struct {
 	// AdmitCapture, if set, is asked before a snapshot or a park writes up to that much
 	// to Scratch. It may refuse. done is called when the capture is over. Stop does not ask.
 	AdmitCapture func(bytes uint64) (done func(), err error)
+	// AdmitTrial, if set, is asked before a trial restore writes up to that much to Dir. If it refuses, the capture stays untried.
+	AdmitTrial func(bytes uint64) (done func(), ok bool)
 	// CaptureMemory is the size of the budget.Pool for captures. Zero means no limit.
 	CaptureMemory int64
 	// StreamMemory is the size of the spool.Pool for commands' input and output, and the most of them that
@@ -98,6 +101,8 @@ type Runtime struct {
 	results atomic.Int64
 	// waitingBodies is for AwaitWith, in bytes.
 	waitingBodies atomic.Int64
+	// trialBytes is the memory that trials have claimed.
+	trialBytes atomic.Int64
 	// capacity is for LimitMemory, frozen for Frozen in nanoseconds, and slowFloods for SlowFloods.
 	capacity   atomic.Uint64
 	frozen     atomic.Int64
@@ -112,6 +117,9 @@ type Runtime struct {
 	copyUpTo atomic.Uint64 // see allowReadAhead
 	// mostMemory is what one sandbox can have when all the others are parked.
 	mostMemory uint64
+	// mostThreads is the limit on all sandboxes' threads, and crowdedAt when they were last seen near it.
+	mostThreads uint64
+	crowdedAt   atomic.Pointer[time.Time]
 	// connect is a variable so that tests can fail the step that follows a restore.
 	connect func(*commands, *jail.Jail, map[uint64]*os.File) error
 	stop    context.CancelFunc
@@ -173,7 +181,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.spool = spool.NewPool(spool.Config{Memory: cfg.StreamMemory, Disk: streamDisk * cfg.StreamMemory, Dir: cfg.Dir, AdmitDisk: cfg.AdmitCapture})
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect
-	rt.ceiling = limit
+	rt.ceiling, rt.mostThreads = limit, cfg.Ceiling.MaxProcesses()
 	rt.silence, rt.began = longestSilence, time.Now()
 	rt.pager, err = pager.New(pager.Config{
 		Dir: cfg.Dir, Chunks: cfg.Chunks, Keeper: cfg.Keeper, Shortage: rt.sharedShortage, Room: rt.readAheadRoom,
@@ -190,6 +198,8 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.work.Go(func() { rt.watchFailures(background) })
 	rt.work.Go(func() { rt.watchKills(background) })
 	rt.work.Go(func() { rt.watchOutages(background) })
+	rt.work.Go(func() { rt.watchLongJobs(background) })
+	rt.work.Go(func() { rt.watchThreads(background) })
 	rt.work.Go(func() { rt.guardCeiling(background) })
 	return rt, nil
 }

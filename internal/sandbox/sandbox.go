@@ -41,6 +41,11 @@ type Options struct {
 	// Child is set for a state that relatives may start from too. Its idempotency
 	// keys are forgotten, unless they were given to this very sandbox.
 	Child bool
+	// FilesOnly leaves out the state's processes and commands, for one that cannot be restored. Warnings says so.
+	FilesOnly bool
+
+	// trial has the start end in errRebuilt, just before the programs would run.
+	trial bool
 }
 
 // A Sandbox is resident or parked. It is safe for concurrent use.
@@ -56,14 +61,16 @@ type Sandbox struct {
 	commands *commands
 	stalls   *stall.Meter
 	warnings []string
+	trial    bool // see Options
 	// limitKills counts the processes of the present run that watchLimit has killed.
 	limitKills atomic.Uint64
 	// waitingBodies is its part of the Runtime's.
 	waitingBodies atomic.Int64
 
-	// mayAwaitOutage is set while it is too early to say whether a thread waits for an outage (outage.go).
-	mayAwaitOutage atomic.Bool
-	grown          ownGrowth
+	grown  ownGrowth
+	slowed slowSpell
+	// reviewing is held throughout reviewStandstill.
+	reviewing sync.Mutex
 	// booting is set while Start restores it.
 	booting atomic.Bool
 
@@ -92,6 +99,8 @@ type Sandbox struct {
 	root  *os.File       // a mount of it for file calls
 	image *process.Image // what to wake from; its packs are held
 	ran   bool           // its programs have been let go
+	// agenda is that of the processes that it starts or wakes with.
+	agenda *Agenda
 	// hotMemory is the addresses that its processes read first after a start.
 	hotMemory []snapshot.Range
 	// keptFiles and keptImage are the daemon's memory in the disk's last capture, and in image.
@@ -155,22 +164,29 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 		return nil, classify(err)
 	}
 	state, err := decodeState(manifest.State)
+	if opts.FilesOnly {
+		state, err = withoutProcesses(state), nil
+	}
 	if err != nil {
 		return nil, err
+	}
+	if opts.trial {
+		state.Commands = nil // they are only copied, to a pool that is better left to those that run
 	}
 	spec := cmp.Or(proto.CloneOf(opts.Spec), &api.Spec{})
 	s := &Sandbox{
 		rt: rt, id: opts.ID, spec: spec, limits: withDefaults(spec.Limits), network: spec.Network, origin: root.Packs, tree: manifest.Files,
-		waking: semaphore.NewWeighted(1), gate: semaphore.NewWeighted(wholeGate), idleSince: time.Now(),
+		waking: semaphore.NewWeighted(1), gate: semaphore.NewWeighted(wholeGate), idleSince: time.Now(), trial: opts.trial,
 	}
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
 	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
 	s.warnings = state.Warnings
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stuck, s.getStuck = context.WithCancel(context.Background())
-	s.stalls = rt.stalls.NewMeter()
+	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda
 	if !opts.Child {
 		chargePause(state.Commands)
+		interruptForWallClock(state.Commands, state.Agenda, time.Now())
 	}
 	own := opts.ID != "" && opts.ID == state.Commands.GetOwner()
 	s.commands = newCommands(s, state.Commands, opts.Child && !own)
@@ -179,6 +195,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	rt.cfg.Scratch.Hold(s.origin)
 	if err := rt.add(s); err != nil {
 		rt.cfg.Scratch.Release(s.origin)
+		s.stalls.Close()
 		return nil, err
 	}
 	ctx, cancel := s.bind(ctx)
@@ -209,7 +226,9 @@ func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapsh
 	if child {
 		options.Occasion = process.Forking
 	}
-	options.Fetched, s.hotMemory = s.rt.prefetch(root, manifest, image, options.Occasion).wait, hintedMemory(manifest.WorkingSet)
+	if !s.trial {
+		options.Fetched, s.hotMemory = s.rt.prefetch(root, manifest, image, options.Occasion).wait, hintedMemory(manifest.WorkingSet)
+	}
 	image.Room.Own, image.Room.Inherited, image.Room.Free = state.Room.GetOwn(), state.Room.GetInherited(), state.Room.GetFree()
 	size, free := diskFor(diskBytes(s.limits), image.Room)
 	image.Room.Free = min(image.Room.Free, free) // a fork may have a smaller limit
@@ -217,7 +236,9 @@ func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapsh
 	if err != nil {
 		return err
 	}
-	d.Lower().Expect(manifest.Usual)
+	if !s.trial {
+		d.Lower().Expect(manifest.Usual)
+	}
 	s.mu.Lock()
 	s.disk = d
 	s.mu.Unlock()
@@ -519,6 +540,7 @@ func (s *Sandbox) free() {
 		r.close()
 	}
 	s.commands.close()
+	s.stalls.Close()
 	closeFile(s.root)
 	closeFile(s.users)
 	if d != nil {

@@ -3,6 +3,7 @@ package governor
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,6 +26,8 @@ const (
 type diskAccount struct {
 	governor  *Governor
 	measuring sync.Mutex
+	// used is what anybody had of it at the last measurement, or was owed.
+	used atomic.Uint64
 
 	mu sync.Mutex
 	// As last measured: what is not owed to sandboxes' files, and the most that pausing one would write.
@@ -60,6 +63,7 @@ func (d *diskAccount) measure(memory uint64) {
 	var fs unix.Statfs_t
 	_ = unix.Statfs(g.config.Dir, &fs) // a disk that cannot be asked counts as full
 	free := less(fs.Bavail*uint64(fs.Bsize), owed)
+	d.used.Store((fs.Blocks-fs.Bfree)*uint64(fs.Bsize) + owed)
 	// Each sandbox's memory is costly to read, and matters only on a disk that might be short.
 	largest += memory
 	if free < largest+2*g.settings.DiskLow {
@@ -118,6 +122,11 @@ func (d *diskAccount) admit(bytes uint64, keepLocked func() uint64) (done func()
 // AdmitCapture suits sandbox.Config. A snapshot or a park must leave room to pause.
 func (g *Governor) AdmitCapture(bytes uint64) (done func(), err error) {
 	return g.disk.admit(bytes, func() uint64 { return g.disk.largest + g.settings.DiskCritical })
+}
+
+// AdmitTrial suits sandbox.Config. A trial must leave room to pause, too.
+func (g *Governor) AdmitTrial(bytes uint64) (done func(), ok bool) {
+	return g.disk.claim(bytes, func() uint64 { return g.disk.largest + g.settings.DiskCritical })
 }
 
 func (d *diskAccount) admitPause(ctx context.Context, bytes uint64, alone bool) (done func(), err error) {

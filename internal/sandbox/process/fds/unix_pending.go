@@ -12,16 +12,18 @@ import (
 )
 
 // What was sent on a Unix connection can be read only by accepting it, and a Unix socket cannot connect again. So that
-// is the last thing that a capture does, and only to processes that are about to be killed.
+// is the last thing that a capture does, and only to processes that are about to be killed. Likewise a peek at messages
+// takes the error that a peer has left by going, and nothing can raise that again.
+
+// unknownQueue is what a queue is taken to hold if nothing shows its size, as that of a client that has closed.
+const unknownQueue = 1 << 20
 
 func (c *Capture) linkPending(s *unixSocket, byInode map[uint32]*unixSocket) error {
-	// Nothing shows how much a client that has closed had sent.
-	const ofClosedClient = 1 << 20
 	unread := 0
 	for _, inode := range s.pendingInodes {
 		client := byInode[inode]
 		if client == nil {
-			s.Pending, unread = append(s.Pending, 0), unread+ofClosedClient
+			s.Pending, unread = append(s.Pending, 0), unread+unknownQueue
 			continue
 		}
 		client.Phase, s.Pending, unread = UnixSocket_PENDING, append(s.Pending, client.id), unread+client.unsent
@@ -45,12 +47,34 @@ func (c *Capture) linkPending(s *unixSocket, byInode map[uint32]*unixSocket) err
 	case !c.sandbox.Ends:
 		return &Error{What: "data on a Unix connection that has not been accepted", Transient: true, UnlessEnded: true}
 	}
+	// Until Consume they are empty, so that the State can be restored on trial.
+	for _, inode := range s.pendingInodes {
+		empty := &UnixSocket{Type: s.Type}
+		if client := byInode[inode]; client != nil {
+			empty.PeerCredentials = client.OwnCredentials
+		}
+		s.Unaccepted = append(s.Unaccepted, empty)
+	}
 	c.unaccepted = append(c.unaccepted, s)
 	return nil
 }
 
+// putOffAborted leaves the queue of a socket that has an error to report for Consume.
+func (c *Capture) putOffAborted(s *unixSocket, fd int) error {
+	const what = "messages behind an error on a Unix socket"
+	size, _ := ioctlInt(fd, unix.SIOCINQ)
+	switch {
+	case s.info.Uint("scm_fds", 10) > 0 || s.file.Holder == 0:
+		return notNow("%s, that is in flight or has descriptors in flight", what)
+	case !c.sandbox.Ends:
+		return &Error{What: what, Transient: true, UnlessEnded: true}
+	}
+	c.aborted = append(c.aborted, s)
+	return c.spend(size + unknownQueue)
+}
+
 // Consumes reports whether the State is incomplete until Consume.
-func (c *Capture) Consumes() bool { return len(c.unaccepted) > 0 }
+func (c *Capture) Consumes() bool { return len(c.unaccepted)+len(c.aborted) > 0 }
 
 // Consume completes the State with what cannot be put back, so the processes must never run again. It may follow Close.
 // taken says whether anything was lost to them, even after a failure.
@@ -64,7 +88,7 @@ func (c *Capture) Consume() (taken bool, err error) {
 		}
 	}
 	for _, s := range c.unaccepted {
-		for range s.Pending {
+		for i := range s.Pending {
 			var b tracee.Batch
 			accept := b.Call(unix.SYS_ACCEPT4, s.fd, nil, nil, unix.SOCK_NONBLOCK)
 			if err := c.sandbox.Run(s.pid, &b); err != nil {
@@ -84,7 +108,17 @@ func (c *Capture) Consume() (taken bool, err error) {
 			if err := cmp.Or(err, c.sandbox.Run(s.pid, &b)); err != nil {
 				return taken, err
 			}
-			s.Unaccepted = append(s.Unaccepted, early.UnixSocket)
+			s.Unaccepted[i] = early.UnixSocket
+		}
+	}
+	for _, s := range c.aborted {
+		err := s.borrow(func(fd int) error {
+			_, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+			taken = true
+			return cmp.Or(err, c.captureUnixQueue(s, fd))
+		})
+		if s.Aborted = true; err != nil {
+			return taken, s.blame(err)
 		}
 	}
 	return taken, nil

@@ -32,17 +32,16 @@ def refused(name, program, why):
     "program",
     [
         refused("a traced child", "traced_child()", "trace"),
-        refused("a stopped terminal", 'master, slave = os.openpty(); os.write(master, b"\\x13")', "terminal"),
-        refused("a full listen queue", CROWDED, "overflowed"),
+        pytest.param('master, slave = os.openpty(); os.write(master, b"\\x13")', id="a stopped terminal"),
+        pytest.param(CROWDED, id="a full listen queue"),
         refused("an unread netlink reply", NETLINK, "netlink"),
-        refused("a directory in shm", 'os.mkdir("/dev/.shm/d")', "shm"),
+        pytest.param('os.mkdir("/dev/.shm/d")', id="a directory in shm"),
     ],
 )
 def test_an_ordinary_state_can_be_paused(yard, program):
     expect("a pause", saved(yard, program), "done")
 
 
-@pytest.mark.bug("SEC-13", "a pause: Unavailable")
 def test_a_pipeline_that_waits_in_splice_can_be_paused(yard):
     # The child waits in splice with the pipe's lock, and the parent waits for that lock.
     program = """
@@ -89,7 +88,6 @@ def test_a_sandbox_cannot_earn_a_loss(yard):
         assert not got.startswith("SandboxLost"), f"past its own limit: {got}"
 
 
-@pytest.mark.bug("KN-23", "while rollouts finish: NotFound", sometimes=True)
 def test_a_pause_by_label_passes_over_the_destroyed(cluster):
     yard = cluster.start(hosts=2)
     snapshot = yard.create("base").snapshot()
