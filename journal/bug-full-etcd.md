@@ -8,10 +8,11 @@
 that as an outage.
 
 **Fix.** Each gateway asks etcd for its size and quota twice a second (`ledger/space.go`). A fork is refused if its records, with those that the gateway has just
-admitted, would take etcd above a third of the quota, and snapshots are refused above that. The rest is for the history of a pause and a resume. `status` names the shortage, and `NOSPACE` if something else has caused that.
+admitted, would take etcd above a third of the quota, and snapshots are refused above that. Updates and resumes are refused above two thirds, which leaves room to pause everything. `status` names the shortage, and `NOSPACE` if something else has caused that.
 
 **Test.** `TestAFullEtcdRefusesForksAndStopsNothingElse` in [test/bugs/full_etcd_test.go](../test/bugs/full_etcd_test.go), which failed without the fix.
 
-**Cost.** A third of the quota is usable: 300,000 records of up to 9 KiB in the advised 8 GiB. Pauses and resumes are never refused, so repeating them many times within the four minutes of history could still fill an etcd that is near that third.
+**Cost.** A third of the quota is usable: 300,000 records of up to 9 KiB in the advised 8 GiB. Near that, a resume soon after a pause is refused until the history has been compacted.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix filled etcd all the same, with 124 resumes of one live sandbox, each of which now writes its key. That is why rewrites are
+counted too (`TestChangesToOneSandboxDoNotFillEtcd`).

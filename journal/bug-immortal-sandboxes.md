@@ -12,6 +12,6 @@ for its time to live, or for an hour, so a night with the hosts off loses nothin
 
 **Test.** `TestOnlyAPauseThatAClientAsksForStopsATimeToLive` in [internal/gateway/expiry_test.go](../internal/gateway/expiry_test.go), `TestWhatStoppingHostsHaveSavedOutlastsTheirAbsence` in the janitor, and `TestADrainedSandboxStillExpires` in `make known`, which failed without the fix.
 
-**Cost.** `HostBatch` has `displaces`, so upgrade gateways before draining upgraded hosts.
+**Cost.** What a stopped cluster has saved now expires if it is not used for its time to live after the start. `HostBatch` has `displaces`, so upgrade gateways before draining upgraded hosts.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried a pause by label that raced a drain, extending, holding and pausing a displaced sandbox, and a cluster stopped for longer than the time to live. It held.

@@ -13,4 +13,5 @@ nothing, and that of a deleted snapshot is `NotFound`. A resume that finds its s
 
 **Cost.** Two small keys for each update and snapshot, in the same transaction. One write for a pause or a resume that has nothing to do. Records have `idle_keys`.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried late repeats of an idle resume and of an idle pause with a hold, which held. As yard.proto says, the repeat of a resume before the last still ends a hold.
+The new write could [fill etcd](bug-full-etcd.md), which is fixed; when etcd is two thirds full such keys are not written.

@@ -347,7 +347,8 @@ func (g *Gateway) pauseRound(ctx context.Context, req *api.BatchRequest, records
 	var others []*ledger.Sandbox
 	for _, record := range records {
 		// If this key has paused it before, whatever has happened since stands.
-		if !record.Paused() || record.PausedBy(req.Key) {
+		changes := record.Displaced || req.Hold && !record.OnHold
+		if !record.Paused() || record.PausedBy(req.Key) || !changes && g.ledger.AdmitRewrite(record) != nil {
 			others = append(others, record)
 			continue
 		}

@@ -95,6 +95,9 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 		if err == nil {
 			err = record.Check(req.Target.Generation)
 		}
+		if err == nil {
+			err = g.admitUpdate(ctx, record, req)
+		}
 		switch {
 		case err != nil:
 		case p == nil:
@@ -113,6 +116,19 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 			return nil, err
 		}
 	}
+}
+
+// admitUpdate fails with ErrRepeated, and not with ErrFull, if an earlier try had room.
+func (g *Gateway) admitUpdate(ctx context.Context, record *ledger.Sandbox, req *api.UpdateRequest) error {
+	full := g.ledger.AdmitRewrite(record)
+	if full == nil {
+		return nil
+	}
+	spent, err := g.ledger.Spent(ctx, ledger.OnceFor("update", req.Target))
+	if spent {
+		return ledger.ErrRepeated
+	}
+	return cmp.Or(err, full)
 }
 
 // TakeSnapshot implements Yard.

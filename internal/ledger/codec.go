@@ -170,7 +170,7 @@ func decodeSandbox(p kv.Pair) (*Sandbox, error) {
 		Created: decodeTime(m.Created), Expires: decodeTime(m.Expires), TTL: time.Duration(m.TtlNs),
 		Parent: m.Parent, Line: m.Line, Incarnation: IncarnationID(m.Incarnation), Epoch: m.Epoch, Generation: m.Generation,
 		Failed: m.Failed, Destroyed: m.Destroyed, Displaced: m.Displaced, Saved: m.Saved, LastKey: m.LastKey, Running: running,
-		PauseKey: m.PauseKey, ResumeKey: m.ResumeKey, OnHold: m.OnHold, idleKeys: m.IdleKeys, Starting: m.Starting, OpenFileBytes: m.OpenFileBytes,
+		PauseKey: m.PauseKey, ResumeKey: m.ResumeKey, OnHold: m.OnHold, idleKeys: m.IdleKeys, bytes: int64(len(p.Value)), Starting: m.Starting, OpenFileBytes: m.OpenFileBytes,
 	}
 	s.landed(p.Rev)
 	return s, nil

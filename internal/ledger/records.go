@@ -82,6 +82,8 @@ type Sandbox struct {
 	// Rev is the etcd revision at which the record was last written.
 	Rev int64
 	was *Sandbox
+	// bytes is its size when it was read.
+	bytes int64
 }
 
 // Paused reports whether the sandbox is on no host.

@@ -10,12 +10,13 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
 
-// At its quota etcd refuses every write, renewals and our deletions too, so all hosts freeze. New records are therefore
-// refused far short of that: a pause and a resume of everything keep two more versions of each in etcd's history.
+// At its quota etcd refuses every write, renewals and our deletions too, so all hosts freeze. And each change to a record
+// keeps another version of it in etcd's history, for minutes. So new records are refused above a third of the quota,
+// and updates and resumes above two thirds. The last third is for pausing everything.
 
 const (
-	// spaceShare is the part of the quota up to which records are made.
-	spaceShare = 3
+	// These are in thirds of the quota.
+	newRecords, rewrites = 1, 2
 	// advisedQuota stands in for that of an etcd before 3.6, which does not say.
 	advisedQuota  = 8 << 30
 	spaceInterval = 500 * time.Millisecond
@@ -56,7 +57,20 @@ func (l *Ledger) measureSpace(ctx context.Context) {
 
 // CheckSpace fails with ErrFull while etcd has no room for new records. It never waits.
 func (l *Ledger) CheckSpace() error {
-	done, err := l.space.claim(0)
+	return l.space.spend(0, newRecords)
+}
+
+// AdmitRewrite fails with ErrFull unless etcd has room for one more version of each record, and for a pause after that.
+func (l *Ledger) AdmitRewrite(records ...*Sandbox) error {
+	var bytes int64
+	for _, s := range records {
+		bytes += s.bytes
+	}
+	return l.space.spend(bytes, rewrites)
+}
+
+func (s *space) spend(bytes, thirds int64) error {
+	done, err := s.claim(bytes, thirds)
 	if err == nil {
 		done()
 	}
@@ -64,15 +78,15 @@ func (l *Ledger) CheckSpace() error {
 }
 
 // claim holds room for new records. Call done once they have been written, or have not.
-func (s *space) claim(bytes int64) (done func(), err error) {
+func (s *space) claim(bytes, thirds int64) (done func(), err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	wanted := s.seen.Used + s.writing + s.written[0] + s.written[1] + bytes
 	switch {
 	case s.seen.Spent:
 		return nil, fmt.Errorf("%w: etcd has reached its quota (NOSPACE), and writes nothing until it is compacted, defragmented and its alarm disarmed", ErrFull)
-	case s.seen.Quota > 0 && wanted > s.seen.Quota/spaceShare:
-		return nil, fmt.Errorf("%w: etcd would hold %d MiB, and must keep two thirds of its %d MiB for pauses; delete sandboxes or snapshots, or give them smaller labels and variables",
+	case s.seen.Quota > 0 && wanted > s.seen.Quota/3*thirds:
+		return nil, fmt.Errorf("%w: etcd would hold %d of its %d MiB, and must keep room for pauses; delete sandboxes or snapshots, give them smaller labels and variables, or wait some minutes for its history to be compacted",
 			ErrFull, wanted>>20, s.seen.Quota>>20)
 	}
 	s.writing += bytes

@@ -69,3 +69,21 @@ func TestAFullEtcdRefusesForksAndStopsNothingElse(t *testing.T) {
 		t.Errorf("the last fork gave %v", err)
 	}
 }
+
+// Each of these calls leaves another version of one large record in etcd's history.
+func TestChangesToOneSandboxDoNotFillEtcd(t *testing.T) {
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB", "--etcd", etcdWithQuota(t, 8<<20))
+	t.Cleanup(func() { _ = syscall.Kill(c.PID("host0"), syscall.SIGQUIT) }) // or it would wait for an etcd that is full
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	box := must(c.Create(ctx, "base", client.Options{Spec: &api.Spec{Env: map[string]string{"TASK": strings.Repeat("x", 30<<10)}}}))(t)
+	for range 300 {
+		check(t, box.Resume(ctx))
+		if _, err := c.Yard.Update(ctx, &api.UpdateRequest{Target: box.Target(), Network: &api.Network{}}); api.KindOf(err) != api.Refused {
+			check(t, err)
+		}
+	}
+	for range 300 {
+		check(t, box.Pause(ctx))
+	}
+}
