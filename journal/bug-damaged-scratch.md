@@ -15,4 +15,4 @@ Both failed with `Corrupt` without the fix.
 
 **Cost.** A save that meets damage which is not in its last capture fails only at its second try.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and found nothing. They ran nothing against it.

@@ -23,4 +23,5 @@ there.
 **Cost.** 20 KiB of locked memory for each processor. The disk is probed four times a second. A sandbox whose memory cannot be read is given up after
 30 s, and not three minutes.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried to earn the excuse with misaligned `O_DIRECT` buffers, a flood of `RWF_NOWAIT`,
+`RWF_ATOMIC`, `RWF_HIPRI` and zeroed ranges, and could not. They injected no faults.

@@ -1,6 +1,6 @@
 # A first write killed a reader, or failed under a debugger
 
-**Ids.** KN-17. It is open where the debugger has the writer, or a process that maps the file.
+**Ids.** KN-17. It is open where the debugger has the writer, or a process that maps the file, and for a reader at its hard limit on descriptors.
 
 **How it showed.** The first write to an inherited file killed a process that had it mapped and open over 256 times. While any process was traced, it
 failed with `ETXTBSY` if the file was mapped.
@@ -13,8 +13,10 @@ traced process that does not map the file runs on, and the others are stopped. O
 can do.
 
 **Test.** `TestSandbox/AFirstWriteHurtsNoReader`, and two tests in [test_files.py](../sdk/python/tests/bugs/test_files.py) that failed before.
-Expected to fail there, run by `make known`: `test_a_file_can_be_written_while_a_debugger_has_its_reader`.
+Expected to fail there, run by `make known`: `test_a_file_can_be_written_while_a_debugger_has_its_reader` and
+`test_a_reader_at_its_hard_limit_survives_a_first_write`.
 
 **Cost.** Two more short runs in each reader.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried 700 locked descriptors at the soft limit, which held. A reader that has used up
+its hard limit too is still killed, and now has an expected failure.

@@ -23,4 +23,5 @@ blocks. It was not built.
 **Cost.** `df` shows a size that is a quarter larger; what is free is as before. A sandbox that keeps writing and deleting can take that much more of
 its host's disk.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix filled disks of 16 and 48 MiB under random `O_DIRECT` pages in an allocated file,
+random and descending pages with `sync_file_range`, and files of five extents. None gave an error, and the hashes held after a pause.

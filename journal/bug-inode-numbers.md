@@ -10,4 +10,7 @@
 - `test_old_and_new_processes_agree_on_ftok` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
 - `test_an_inode_number_that_was_recorded_still_holds` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
 
-**Fix.** None has been tried since it was listed. Earlier work is in [device-numbers.md](device-numbers.md), [stubs.md](stubs.md).
+**Fix.** One try, at the numbers above 2^63, on a bare overlay. With an empty tmpfs as one more layer at the bottom, overlayfs sets bit 62 in place of
+bit 63; at the top it does not. But a name in the root then moves to the front of its listing when it is copied up, which breaks a listing that a
+restore continues. The stubs of existing saves also look for bit 63, so those would have to be refused. It was not built. Earlier work is in
+[device-numbers.md](device-numbers.md), [stubs.md](stubs.md).

@@ -18,6 +18,9 @@ sandbox has gone would be exact, but one `chmod -R /` would slow all of a host.
 **Test.** `TestSandbox/ReadersSeeWritesThatCopyNoData`, and two tests in [test_files.py](../sdk/python/tests/bugs/test_files.py) that failed before.
 Expected to fail there, run by `make known`: `test_a_mapping_shows_a_write_in_rarer_cases`.
 
-**Cost.** A `stat` or an `open` of a watched file takes a round trip to lazyfs or two, in every sandbox of the host that has that file.
+**Cost.** A `stat` or an `open` of a watched file takes a round trip to lazyfs or two, in every sandbox of the host that has that file. On a machine
+at a load of 350, `os.stat` took 61 to 104 us against 4 to 6, and opening and reading a small file 290 to 760 us against 16 to 23.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix ran 144 combinations of a change (mode, owner, times, attribute, rename, link, rename
+of the directory) before or after the mapping, a kind of write, and one name or two, in a fork and with a park or a pause between. All showed the new
+bytes.

@@ -19,4 +19,4 @@ MiB of shared memory; both were `Refused` without the fix. It empties the host's
 
 **Cost.** None while the disk has room.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and found nothing. They ran nothing against it.

@@ -98,7 +98,9 @@ def test_a_slow_store_is_not_scored(cluster):
     expect("at 20 Mbit/s", read_cold_file("slow", timeout=8), "read", "excused")
     expect("under its own timeout", read_cold_file("slow", "timeout 8"), "read", "excused")
     expect("under one that is far off", read_cold_file("slow", "timeout 1000"), "read")
-    expect("beside a poll, from afar", read_cold_file("distant", "(while sleep 0.1; do :; done &>/dev/null &);"), "read")
+    expect(
+        "beside a poll, from afar", read_cold_file("distant", "(while sleep 0.1; do :; done &>/dev/null &);"), "read"
+    )
 
 
 def test_children_do_not_expire_before_their_fork_is_answered(cluster):

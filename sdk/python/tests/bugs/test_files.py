@@ -85,6 +85,18 @@ print(error_of(lambda: open("/data", "r+") and "opened"))"""
 
 
 @known
+@pytest.mark.bug("KN-17", r"after a fork: \[exit 137\]")
+def test_a_reader_at_its_hard_limit_survives_a_first_write(yard):
+    program = """midway()
+with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
+writer = subprocess.Popen("read x; printf new 1<>/data", shell=True, stdin=subprocess.PIPE, bufsize=0)
+resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+writer.stdin.write(b"\\n"); writer.wait()
+print(view[:].decode())"""
+    same_after_a_fork(yard, OLD + program, "new")
+
+
+@known
 @pytest.mark.bug("KN-6", "after a fork: EINTR", sometimes=True)
 def test_a_signal_fails_no_first_write_of_a_traced_thread(yard):
     program = """with open("/large", "wb") as f: f.write(os.urandom(200 << 20))
