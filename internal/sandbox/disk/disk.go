@@ -79,7 +79,7 @@ func (p *Pool) AttachMapped(ctx context.Context, tree snapshot.Tree, size int64,
 	if d.upper, err = p.take(shapeFor(size, tree.MaxIno())); err != nil {
 		return nil, errors.Join(fmt.Errorf("disk: make upper layer: %w", err), lower.Close())
 	}
-	failures().watch(d.upper.number, &d.failed)
+	failures().watch(d.upper.number, d)
 	if err := d.mount(users); err != nil {
 		return nil, errors.Join(fmt.Errorf("disk: mount overlay: %w", err), d.Close())
 	}

@@ -20,7 +20,7 @@ import (
 // no count. But each failed request of a block device passes a tracepoint before it ends, and so before the program
 // knows. One log for the whole process has those of loop devices sampled, into a ring for each processor.
 var failures = sync.OnceValue(func() *failureLog {
-	l := &failureLog{layers: map[uint32]*atomic.Bool{}}
+	l := &failureLog{disks: map[uint32]*Disk{}}
 	if l.err = l.open(); l.err != nil {
 		slog.Warn("disk: a read that the host's disk fails will pass for its program's own failure", "err", l.err)
 		return l
@@ -43,8 +43,8 @@ type failureLog struct {
 	err   error
 	rings [][]byte
 
-	mu     sync.Mutex
-	layers map[uint32]*atomic.Bool // by device number
+	mu    sync.Mutex
+	disks map[uint32]*Disk // by device number
 }
 
 func (l *failureLog) open() error {
@@ -84,13 +84,13 @@ func (l *failureLog) open() error {
 	}
 }
 
-// watch has the failures of a device set failed from now on, or nothing if that is nil.
-func (l *failureLog) watch(device uint32, failed *atomic.Bool) {
+// watch has the failures of a device noted in d from now on, or nowhere if d is nil.
+func (l *failureLog) watch(device uint32, d *Disk) {
 	l.drain()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.layers[device] = failed; failed == nil {
-		delete(l.layers, device)
+	if l.disks[device] = d; d == nil {
+		delete(l.disks, device)
 	}
 }
 
@@ -104,16 +104,18 @@ func (l *failureLog) drain() {
 	for _, ring := range l.rings {
 		page, data := (*unix.PerfEventMmapPage)(unsafe.Pointer(&ring[0])), ring[os.Getpagesize():]
 		head, size := atomic.LoadUint64(&page.Data_head), uint64(len(data))
-		var ours bool
+		var last *Disk
 		for at := page.Data_tail; at < head; at += uint64(order.Uint16(data[(at+sizeAt)%size:])) {
-			if failed := l.layers[order.Uint32(data[(at+deviceAt)%size:])]; failed != nil && order.Uint32(data[at%size:]) == unix.PERF_RECORD_SAMPLE {
-				failed.Store(true)
-				ours = true
+			if d := l.disks[order.Uint32(data[(at+deviceAt)%size:])]; d != nil && order.Uint32(data[at%size:]) == unix.PERF_RECORD_SAMPLE {
+				d.failed.Store(true)
+				last = d
 			}
 		}
-		if full := head-page.Data_tail > size-largest; full && ours { // what was dropped may be any layer's
-			for _, failed := range l.layers {
-				failed.Store(true)
+		if full := head-page.Data_tail > size-largest; full && last != nil {
+			for _, d := range l.disks {
+				if d.pool == last.pool { // what was dropped may be of any disk in that directory
+					d.failed.Store(true)
+				}
 			}
 		}
 		atomic.StoreUint64(&page.Data_tail, head)

@@ -66,9 +66,13 @@ func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error)
 	u.number = unix.Major(node.Rdev)<<minorBits | unix.Minor(node.Rdev)
 	// Keeping to one group's bitmaps saves memory, and no more than that if it fails.
 	_ = u.tune("mb_prefetch", 1)
+	if err := u.tune("reserved_clusters", uint64(t.shape.extentReserve()/blockSize)); err != nil { // as where /sys is read-only
+		warnUnreserved.Do(func() {
+			slog.Warn("disk: sandboxes get a quarter more room, and can lose writes by filling it", "err", err)
+		})
+	}
 	var st unix.Statfs_t
-	reserve := u.tune("reserved_clusters", uint64(t.shape.extentReserve()/blockSize))
-	if err := errors.Join(reserve, mounts.attach(mount), unix.Fstatfs(mount, &st), u.makeDirectories()); err != nil {
+	if err := errors.Join(mounts.attach(mount), unix.Fstatfs(mount, &st), u.makeDirectories()); err != nil {
 		return nil, errors.Join(err, u.close())
 	}
 	u.inodes, u.bare = st.Files, freeIn(&st)
@@ -165,7 +169,7 @@ func (n numbering) of(ino uint64) uint64 {
 	return ino + n.shift
 }
 
-var warnUnsteered sync.Once
+var warnUnsteered, warnUnreserved sync.Once
 
 // steer makes ext4 number new files from just above taken, for as long as it has such numbers.
 func (u *upper) steer(taken uint64) numbering {
