@@ -1920,7 +1920,7 @@ type BatchRequest struct {
 	// For Park: move only the memory that has been written, and let the processes run on, as a
 	// host does to idle sandboxes when it is short of memory. It is for testing programs under that.
 	Offload bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
-	// For Resume: a sandbox whose processes cannot be restored (INCOMPATIBLE) goes on without them, with its latest
+	// For Resume: a sandbox whose processes cannot be restored, and never will be, goes on without them, with its latest
 	// files, a higher generation and a warning. Its last acknowledged state stays as it is.
 	OrFilesOnly   bool `protobuf:"varint,36,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
 	unknownFields protoimpl.UnknownFields

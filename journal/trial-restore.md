@@ -9,7 +9,7 @@ nothing ties them to what a capture checks. So each capture is now restored once
   It has no egress and no commands. A snapshot is tried as a fork, and the others as a resume.
 - **When.** A snapshot is tried after the thaw, and calls do not wait for that. A pause or a park is tried while the sandbox is frozen, between `Draft` and
   `Finish`, so before unaccepted Unix connections are taken. The trial has those connections, but empty. A parked sandbox is tried again when it is saved.
-- **A park has no tree,** so it gets an outline: the upper layer's names and sizes, with holes for what has been written since the last capture. A whole capture
+- **A park has no tree,** so it gets an outline: the upper layer's names and sizes, with holes for what has been written. A whole capture
   would read every written file at each park, or keep a second copy of it. A wake uses the sandbox's own disk, which no trial can touch.
 - **Room.** Memory that is paged is never read. The rest is estimated, and trials may have half of what is free below the mark at which the guard releases
   sandboxes. One is called off if the guard begins to freeze. Its disk is claimed as a snapshot's is. Without room the capture goes ahead, as `no_room`.

@@ -182,7 +182,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 				h.governor.NoteResume(b.live.Load().Sandbox, req.Waited.AsDuration())
 				err = b.live.Load().Wake(ctx)
 			}
-			if req.OrFilesOnly && api.KindOf(err) == api.Incompatible {
+			if req.OrFilesOnly && slices.Contains([]api.Failure_Kind{api.Incompatible, api.LimitExceeded, api.Corrupt}, api.KindOf(err)) {
 				err = h.salvageLocked(ctx, b, err)
 			}
 			if tried && b.live.Load() == nil && api.KindOf(err) != api.Moved {

@@ -89,7 +89,7 @@ func (s *Sandbox) judgeRestore(r *run, occasion process.Occasion, err error, tro
 var hostTroubles = []error{
 	process.ErrHost, tracee.ErrGone, chunk.ErrCorrupt, blob.ErrNotFound, context.Canceled, context.DeadlineExceeded,
 	unix.ENOMEM, unix.ENOBUFS, unix.ENOSPC, unix.EMFILE, unix.ENFILE, unix.EAGAIN,
-	unix.EIO, unix.EINTR, unix.ESRCH, unix.ETIMEDOUT, unix.ENOTCONN, unix.ECONNABORTED, unix.ESTALE,
+	unix.EIO, unix.EINTR, unix.ESRCH, unix.ETIMEDOUT, unix.EINPROGRESS, unix.ENOTCONN, unix.ECONNABORTED, unix.ESTALE,
 }
 
 // isOwnShortage reports whether a call has run out of what only its own sandbox uses. A lock may be another's.

@@ -70,6 +70,14 @@ func TestProcessesThatCannotBeRestoredLeaveTheFiles(t *testing.T) {
 		check(t, box.Pause(ctx))
 		wantFilesAlone(t, c, box)
 	})
+	t.Run("ASnapshotBeyondItsLimits", func(t *testing.T) {
+		crowded := must(c.Create(ctx, "base"))(t)
+		sh(t, crowded, "echo crowded >/file; for i in $(seq 20); do sleep 10000 >/dev/null 2>&1 & done")
+		box := must(c.Create(ctx, "base", client.Options{Spec: &api.Spec{Limits: &api.Limits{Processes: 16}}}))(t)
+		wantKind(t, "a rollback", box.Rollback(ctx, must(crowded.Snapshot(ctx))(t)), api.LimitExceeded)
+		must(c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}, OrFilesOnly: true}))(t)
+		wantOutput(t, box, "cat /file", "crowded")
+	})
 	t.Run("OthersKeepTheirProcesses", func(t *testing.T) {
 		box := must(c.Create(ctx, "base"))(t)
 		sh(t, box, "sleep 10000 >/dev/null 2>&1 & echo $! >/pid")

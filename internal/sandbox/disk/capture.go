@@ -109,7 +109,7 @@ func (d *Disk) Capture(ctx context.Context, sink pack.Sink) (snapshot.Tree, erro
 	return d.capture(ctx, sink, false)
 }
 
-// Outline is Capture without the reading: the files written since the last Capture have their sizes, but not their
+// Outline is Capture without the reading: the files that have been written have their sizes, but mostly not their
 // contents. It is for trying a restore, and no later capture builds on it.
 func (d *Disk) Outline(ctx context.Context, sink pack.Sink) (snapshot.Tree, error) {
 	return d.capture(ctx, sink, true)

@@ -254,7 +254,7 @@ func (c *capture) scanChildren(f *frame, old []child) ([]child, error) {
 		kind := st.Mode & unix.S_IFMT
 		switch {
 		case kind == unix.S_IFCHR && st.Rdev == 0:
-		case kind != unix.S_IFDIR && !trackedByInode(&st) && was.file != nil && was.file.stamp.matches(&st):
+		case kind != unix.S_IFDIR && !trackedByInode(&st) && c.reuses(was.file, &st):
 			now.file = was.file
 			c.check(c.spendOnAttributes(now.entry()))
 		default:

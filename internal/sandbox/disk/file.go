@@ -23,6 +23,12 @@ type fileState struct {
 	handle handle         // of a regular file
 }
 
+// reuses reports whether old, which may be nil, still stands for a file. An outline leaves out large contents even
+// if they are known, since a restore would copy them if the file is open for writing.
+func (c *capture) reuses(old *fileState, st *unix.Stat_t) bool {
+	return old != nil && old.stamp.matches(st) && (!c.outline || st.Size <= pieceSize)
+}
+
 // origin finds what a file's marks refer to. It sets e's Ino and Nlink as the
 // sandbox sees them, and returns the contents of the file beneath, if any.
 type origin func(e *snapshot.Entry, m marks) (snapshot.Blob, error)
@@ -96,7 +102,9 @@ func (c *capture) readFile(dir int, name string, st *unix.Stat_t, old *fileState
 		}
 		return &fileState{stamp: stampOf(st), entry: e}, nil
 	}
-	if old != nil {
+	if c.outline {
+		e.Data = snapshot.Blob{}
+	} else if old != nil {
 		e.Data = old.entry.Data
 	}
 	if e.Data, err = c.readContents(fd, st.Size, e.Data); err != nil {

@@ -49,7 +49,7 @@ func trackedByInode(st *unix.Stat_t) bool { return st.Nlink > 1 || st.Size > pie
 // once calls read for an inode unless it is unchanged, or has been read under another name.
 func (c *capture) once(st *unix.Stat_t, old *fileState, read func(old *fileState) (*fileState, error)) (*fileState, error) {
 	scan := func() (*fileState, error) {
-		if old != nil && old.stamp.matches(st) {
+		if c.reuses(old, st) {
 			return old, nil
 		}
 		return read(old)
