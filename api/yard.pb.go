@@ -10,7 +10,7 @@
 // Every call that changes something takes a key chosen by the client. Repeating
 // a call with its key never does the work twice. A key is remembered for at least
 // ten minutes, not counting pauses; but of its pauses, resumes and rollbacks a
-// sandbox remembers only the last of each.
+// sandbox remembers only the last of each, and the last four that had nothing to do.
 
 package api
 
@@ -1441,10 +1441,11 @@ type ForkRequest struct {
 	Source isForkRequest_Source `protobuf_oneof:"source"`
 	Count  uint32               `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// Set fields replace the source's; env and labels are merged.
-	Spec   *Spec                `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
-	Labels map[string]string    `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Ttl    *durationpb.Duration `protobuf:"bytes,7,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	Host   string               `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
+	Spec   *Spec             `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
+	Labels map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// It counts from the answer, or if it is ten minutes or more, from when the children are recorded.
+	Ttl  *durationpb.Duration `protobuf:"bytes,7,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Host string               `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
 	// How long to wait for room before the call is refused.
 	Queue         *durationpb.Duration `protobuf:"bytes,9,opt,name=queue,proto3" json:"queue,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4382,7 +4383,7 @@ type Stalled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its host could not reach etcd, and froze its sandboxes.
 	FenceUs int64 `protobuf:"varint,1,opt,name=fence_us,json=fenceUs,proto3" json:"fence_us,omitempty"`
-	// Its sandbox waited for a store that did not answer.
+	// Its sandbox waited for a store that did not answer, or was slow.
 	StoreUs int64 `protobuf:"varint,2,opt,name=store_us,json=storeUs,proto3" json:"store_us,omitempty"`
 	// Its host stood still, or held its sandbox for what others did.
 	HostUs int64 `protobuf:"varint,3,opt,name=host_us,json=hostUs,proto3" json:"host_us,omitempty"`
@@ -4392,7 +4393,7 @@ type Stalled struct {
 	PauseUs int64 `protobuf:"varint,5,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
 	// Its sandbox was held for what it did itself.
 	OwnUs int64 `protobuf:"varint,6,opt,name=own_us,json=ownUs,proto3" json:"own_us,omitempty"`
-	// The first three held it up for over a second at a stretch, and why.
+	// A fault may have changed its result, or that of a background job which it reports, and why. See docs/promises.md.
 	Interrupted   bool   `protobuf:"varint,7,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	Reason        string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -12,6 +12,8 @@ type Sample struct {
 	// DiskFree leaves out what has been written but is not on the disk yet, and what pausing the largest sandbox needs.
 	DiskFree uint64
 	Store    Store
+	// DiskUsed is what anybody has of the host's disk, and StoreUsed what the cluster had of the store when that was last short.
+	DiskUsed, StoreUsed uint64
 
 	Cores int
 	// Runnable is the threads that want to run, for each core, averaged over a moment.
@@ -32,7 +34,7 @@ type Memory struct {
 	Private, Ceiling uint64
 	// Names is the most of Private that may be the kernel's records of files, which parking does not free.
 	Names uint64
-	// Services is the anonymous memory of the host's own processes.
+	// Services is the anonymous memory of the host's own processes, and their scratch packs in memory.
 	Services uint64
 	// SharedInUse is the memory that families share, for those that have been called lately. Each counts with the
 	// most that it has had loaded, whether or not that has since been dropped.

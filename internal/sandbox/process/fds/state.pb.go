@@ -120,7 +120,7 @@ func (x Terminal_Flow) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Terminal_Flow.Descriptor instead.
 func (Terminal_Flow) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type UnixSocket_Phase int32
@@ -172,7 +172,7 @@ func (x UnixSocket_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UnixSocket_Phase.Descriptor instead.
 func (UnixSocket_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type TCPSocket_Phase int32
@@ -233,7 +233,7 @@ func (x TCPSocket_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TCPSocket_Phase.Descriptor instead.
 func (TCPSocket_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // State is every descriptor and shared object of a sandbox. Messages refer to
@@ -253,8 +253,10 @@ type State struct {
 	MessageQueues []*MessageQueue        `protobuf:"bytes,10,rep,name=message_queues,json=messageQueues,proto3" json:"message_queues,omitempty"`
 	MemoryFiles   []*MemoryFile          `protobuf:"bytes,11,rep,name=memory_files,json=memoryFiles,proto3" json:"memory_files,omitempty"`
 	Zombies       []int32                `protobuf:"varint,22,rep,packed,name=zombies,proto3" json:"zombies,omitempty"` // their pids
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The attributes of the directory that holds memory_files, unless it is as a new sandbox has it.
+	MemoryDirectory *Attributes `protobuf:"bytes,43,opt,name=memory_directory,json=memoryDirectory,proto3" json:"memory_directory,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -367,6 +369,13 @@ func (x *State) GetMemoryFiles() []*MemoryFile {
 func (x *State) GetZombies() []int32 {
 	if x != nil {
 		return x.Zombies
+	}
+	return nil
+}
+
+func (x *State) GetMemoryDirectory() *Attributes {
+	if x != nil {
+		return x.MemoryDirectory
 	}
 	return nil
 }
@@ -1221,6 +1230,7 @@ type Attributes struct {
 	Gid           uint32                 `protobuf:"varint,3,opt,name=gid,proto3" json:"gid,omitempty"`
 	AtimeNs       int64                  `protobuf:"varint,4,opt,name=atime_ns,json=atimeNs,proto3" json:"atime_ns,omitempty"`
 	MtimeNs       int64                  `protobuf:"varint,5,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`
+	Extended      []*ExtendedAttribute   `protobuf:"bytes,26,rep,name=extended,proto3" json:"extended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1290,6 +1300,66 @@ func (x *Attributes) GetMtimeNs() int64 {
 	return 0
 }
 
+func (x *Attributes) GetExtended() []*ExtendedAttribute {
+	if x != nil {
+		return x.Extended
+	}
+	return nil
+}
+
+// ExtendedAttribute has the sandbox's own ids in its value.
+type ExtendedAttribute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendedAttribute) Reset() {
+	*x = ExtendedAttribute{}
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendedAttribute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendedAttribute) ProtoMessage() {}
+
+func (x *ExtendedAttribute) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendedAttribute.ProtoReflect.Descriptor instead.
+func (*ExtendedAttribute) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ExtendedAttribute) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *ExtendedAttribute) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 // Ghost is a file that no path leads to.
 type Ghost struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1312,7 +1382,7 @@ type Ghost struct {
 
 func (x *Ghost) Reset() {
 	*x = Ghost{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[9]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1394,7 @@ func (x *Ghost) String() string {
 func (*Ghost) ProtoMessage() {}
 
 func (x *Ghost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[9]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1407,7 @@ func (x *Ghost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ghost.ProtoReflect.Descriptor instead.
 func (*Ghost) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ghost) GetAttributes() *Attributes {
@@ -1410,10 +1480,10 @@ func (x *Ghost) GetInherited() bool {
 	return false
 }
 
-// MemoryFile is a file of the sandbox's one tmpfs, which has no directories.
+// MemoryFile is a file of the sandbox's one tmpfs, of any kind. A directory comes before what is in it.
 type MemoryFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         [][]byte               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Names         [][]byte               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // paths within that tmpfs
 	Contents      *Ghost                 `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1421,7 +1491,7 @@ type MemoryFile struct {
 
 func (x *MemoryFile) Reset() {
 	*x = MemoryFile{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1503,7 @@ func (x *MemoryFile) String() string {
 func (*MemoryFile) ProtoMessage() {}
 
 func (x *MemoryFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1516,7 @@ func (x *MemoryFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemoryFile.ProtoReflect.Descriptor instead.
 func (*MemoryFile) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MemoryFile) GetNames() [][]byte {
@@ -1480,7 +1550,7 @@ type Pipe struct {
 
 func (x *Pipe) Reset() {
 	*x = Pipe{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1562,7 @@ func (x *Pipe) String() string {
 func (*Pipe) ProtoMessage() {}
 
 func (x *Pipe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1575,7 @@ func (x *Pipe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipe.ProtoReflect.Descriptor instead.
 func (*Pipe) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pipe) GetFifo() []byte {
@@ -1583,7 +1653,7 @@ type Terminal struct {
 
 func (x *Terminal) Reset() {
 	*x = Terminal{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1665,7 @@ func (x *Terminal) String() string {
 func (*Terminal) ProtoMessage() {}
 
 func (x *Terminal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1678,7 @@ func (x *Terminal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
 func (*Terminal) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Terminal) GetIndex() uint32 {
@@ -1734,7 +1804,7 @@ type TerminalEnd struct {
 
 func (x *TerminalEnd) Reset() {
 	*x = TerminalEnd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1816,7 @@ func (x *TerminalEnd) String() string {
 func (*TerminalEnd) ProtoMessage() {}
 
 func (x *TerminalEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1829,7 @@ func (x *TerminalEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminalEnd.ProtoReflect.Descriptor instead.
 func (*TerminalEnd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TerminalEnd) GetTerminal() uint32 {
@@ -1793,7 +1863,7 @@ type Eventfd struct {
 
 func (x *Eventfd) Reset() {
 	*x = Eventfd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1875,7 @@ func (x *Eventfd) String() string {
 func (*Eventfd) ProtoMessage() {}
 
 func (x *Eventfd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1888,7 @@ func (x *Eventfd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eventfd.ProtoReflect.Descriptor instead.
 func (*Eventfd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Eventfd) GetCount() uint64 {
@@ -1844,7 +1914,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1926,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1939,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Epoll) GetWatches() []*Epoll_Watch {
@@ -1892,7 +1962,7 @@ type Timerfd struct {
 
 func (x *Timerfd) Reset() {
 	*x = Timerfd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1974,7 @@ func (x *Timerfd) String() string {
 func (*Timerfd) ProtoMessage() {}
 
 func (x *Timerfd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1987,7 @@ func (x *Timerfd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timerfd.ProtoReflect.Descriptor instead.
 func (*Timerfd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Timerfd) GetClock() int32 {
@@ -1965,7 +2035,7 @@ type Inotify struct {
 
 func (x *Inotify) Reset() {
 	*x = Inotify{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2047,7 @@ func (x *Inotify) String() string {
 func (*Inotify) ProtoMessage() {}
 
 func (x *Inotify) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2060,7 @@ func (x *Inotify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inotify.ProtoReflect.Descriptor instead.
 func (*Inotify) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Inotify) GetWatches() []*Inotify_Watch {
@@ -2018,7 +2088,7 @@ type Option struct {
 
 func (x *Option) Reset() {
 	*x = Option{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2100,7 @@ func (x *Option) String() string {
 func (*Option) ProtoMessage() {}
 
 func (x *Option) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2113,7 @@ func (x *Option) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Option.ProtoReflect.Descriptor instead.
 func (*Option) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Option) GetLevel() int32 {
@@ -2079,7 +2149,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2161,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2174,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Credentials) GetPid() int32 {
@@ -2149,7 +2219,7 @@ type Packet struct {
 
 func (x *Packet) Reset() {
 	*x = Packet{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2231,7 @@ func (x *Packet) String() string {
 func (*Packet) ProtoMessage() {}
 
 func (x *Packet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2244,7 @@ func (x *Packet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Packet.ProtoReflect.Descriptor instead.
 func (*Packet) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Packet) GetData() []byte {
@@ -2242,7 +2312,7 @@ type UnixSocket struct {
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2324,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2337,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -2422,7 +2492,7 @@ type TCPSocket struct {
 
 func (x *TCPSocket) Reset() {
 	*x = TCPSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2504,7 @@ func (x *TCPSocket) String() string {
 func (*TCPSocket) ProtoMessage() {}
 
 func (x *TCPSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2517,7 @@ func (x *TCPSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TCPSocket.ProtoReflect.Descriptor instead.
 func (*TCPSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TCPSocket) GetFamily() int32 {
@@ -2573,7 +2643,7 @@ type UDPSocket struct {
 
 func (x *UDPSocket) Reset() {
 	*x = UDPSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2655,7 @@ func (x *UDPSocket) String() string {
 func (*UDPSocket) ProtoMessage() {}
 
 func (x *UDPSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2668,7 @@ func (x *UDPSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UDPSocket.ProtoReflect.Descriptor instead.
 func (*UDPSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UDPSocket) GetFamily() int32 {
@@ -2670,7 +2740,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2752,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2765,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -2747,7 +2817,7 @@ type IPCObject struct {
 
 func (x *IPCObject) Reset() {
 	*x = IPCObject{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2829,7 @@ func (x *IPCObject) String() string {
 func (*IPCObject) ProtoMessage() {}
 
 func (x *IPCObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2842,7 @@ func (x *IPCObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IPCObject.ProtoReflect.Descriptor instead.
 func (*IPCObject) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IPCObject) GetId() int32 {
@@ -2822,7 +2892,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2904,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2917,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Segment) GetObject() *IPCObject {
@@ -2890,7 +2960,7 @@ type Semaphores struct {
 
 func (x *Semaphores) Reset() {
 	*x = Semaphores{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2972,7 @@ func (x *Semaphores) String() string {
 func (*Semaphores) ProtoMessage() {}
 
 func (x *Semaphores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +2985,7 @@ func (x *Semaphores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Semaphores.ProtoReflect.Descriptor instead.
 func (*Semaphores) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Semaphores) GetObject() *IPCObject {
@@ -2957,7 +3027,7 @@ type MessageQueue struct {
 
 func (x *MessageQueue) Reset() {
 	*x = MessageQueue{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3039,7 @@ func (x *MessageQueue) String() string {
 func (*MessageQueue) ProtoMessage() {}
 
 func (x *MessageQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3052,7 @@ func (x *MessageQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageQueue.ProtoReflect.Descriptor instead.
 func (*MessageQueue) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MessageQueue) GetObject() *IPCObject {
@@ -3018,7 +3088,7 @@ type Epoll_Watch struct {
 
 func (x *Epoll_Watch) Reset() {
 	*x = Epoll_Watch{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3100,7 @@ func (x *Epoll_Watch) String() string {
 func (*Epoll_Watch) ProtoMessage() {}
 
 func (x *Epoll_Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3113,7 @@ func (x *Epoll_Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll_Watch.ProtoReflect.Descriptor instead.
 func (*Epoll_Watch) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Epoll_Watch) GetFile() uint32 {
@@ -3086,7 +3156,7 @@ type Inotify_Watch struct {
 
 func (x *Inotify_Watch) Reset() {
 	*x = Inotify_Watch{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3168,7 @@ func (x *Inotify_Watch) String() string {
 func (*Inotify_Watch) ProtoMessage() {}
 
 func (x *Inotify_Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3181,7 @@ func (x *Inotify_Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inotify_Watch.ProtoReflect.Descriptor instead.
 func (*Inotify_Watch) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Inotify_Watch) GetNumber() int32 {
@@ -3154,7 +3224,7 @@ type Inotify_Event struct {
 
 func (x *Inotify_Event) Reset() {
 	*x = Inotify_Event{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3236,7 @@ func (x *Inotify_Event) String() string {
 func (*Inotify_Event) ProtoMessage() {}
 
 func (x *Inotify_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3249,7 @@ func (x *Inotify_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inotify_Event.ProtoReflect.Descriptor instead.
 func (*Inotify_Event) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17, 1}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *Inotify_Event) GetWatch() int32 {
@@ -3223,7 +3293,7 @@ type TCPSocket_Pending struct {
 
 func (x *TCPSocket_Pending) Reset() {
 	*x = TCPSocket_Pending{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3305,7 @@ func (x *TCPSocket_Pending) String() string {
 func (*TCPSocket_Pending) ProtoMessage() {}
 
 func (x *TCPSocket_Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3318,7 @@ func (x *TCPSocket_Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TCPSocket_Pending.ProtoReflect.Descriptor instead.
 func (*TCPSocket_Pending) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *TCPSocket_Pending) GetClient() uint32 {
@@ -3298,7 +3368,7 @@ type Semaphores_Adjustment struct {
 
 func (x *Semaphores_Adjustment) Reset() {
 	*x = Semaphores_Adjustment{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3380,7 @@ func (x *Semaphores_Adjustment) String() string {
 func (*Semaphores_Adjustment) ProtoMessage() {}
 
 func (x *Semaphores_Adjustment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3393,7 @@ func (x *Semaphores_Adjustment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Semaphores_Adjustment.ProtoReflect.Descriptor instead.
 func (*Semaphores_Adjustment) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *Semaphores_Adjustment) GetPid() int32 {
@@ -3351,7 +3421,7 @@ var File_internal_sandbox_process_fds_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xc0\x04\n" +
+	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\x85\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.forkyard.fds.FileR\x05files\x12+\n" +
@@ -3367,7 +3437,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x0emessage_queues\x18\n" +
 	" \x03(\v2\x1a.forkyard.fds.MessageQueueR\rmessageQueues\x12;\n" +
 	"\fmemory_files\x18\v \x03(\v2\x18.forkyard.fds.MemoryFileR\vmemoryFiles\x12\x18\n" +
-	"\azombies\x18\x16 \x03(\x05R\azombies\"\x9b\x01\n" +
+	"\azombies\x18\x16 \x03(\x05R\azombies\x12C\n" +
+	"\x10memory_directory\x18+ \x01(\v2\x18.forkyard.fds.AttributesR\x0fmemoryDirectory\"\x9b\x01\n" +
 	"\x05Table\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12:\n" +
 	"\vdescriptors\x18\x02 \x03(\v2\x18.forkyard.fds.DescriptorR\vdescriptors\x12(\n" +
@@ -3440,14 +3511,18 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"next_entry\x18\x02 \x01(\fR\tnextEntry\x12\x1c\n" +
 	"\texhausted\x18\x03 \x01(\bR\texhausted\x12\x17\n" +
 	"\acopy_up\x18\x04 \x01(\bR\x06copyUp\x12\x16\n" +
-	"\x06sparse\x18\x05 \x01(\bR\x06sparse\"z\n" +
+	"\x06sparse\x18\x05 \x01(\bR\x06sparse\"\xb7\x01\n" +
 	"\n" +
 	"Attributes\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x19\n" +
 	"\batime_ns\x18\x04 \x01(\x03R\aatimeNs\x12\x19\n" +
-	"\bmtime_ns\x18\x05 \x01(\x03R\amtimeNs\"\x99\x02\n" +
+	"\bmtime_ns\x18\x05 \x01(\x03R\amtimeNs\x12;\n" +
+	"\bextended\x18\x1a \x03(\v2\x1f.forkyard.fds.ExtendedAttributeR\bextended\"=\n" +
+	"\x11ExtendedAttribute\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x99\x02\n" +
 	"\x05Ghost\x128\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x18.forkyard.fds.AttributesR\n" +
@@ -3673,7 +3748,7 @@ func file_internal_sandbox_process_fds_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_sandbox_process_fds_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_sandbox_process_fds_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_sandbox_process_fds_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_sandbox_process_fds_state_proto_goTypes = []any{
 	(Lock_Kind)(0),                // 0: forkyard.fds.Lock.Kind
 	(Terminal_Flow)(0),            // 1: forkyard.fds.Terminal.Flow
@@ -3688,89 +3763,92 @@ var file_internal_sandbox_process_fds_state_proto_goTypes = []any{
 	(*SignalOwner)(nil),           // 10: forkyard.fds.SignalOwner
 	(*Path)(nil),                  // 11: forkyard.fds.Path
 	(*Attributes)(nil),            // 12: forkyard.fds.Attributes
-	(*Ghost)(nil),                 // 13: forkyard.fds.Ghost
-	(*MemoryFile)(nil),            // 14: forkyard.fds.MemoryFile
-	(*Pipe)(nil),                  // 15: forkyard.fds.Pipe
-	(*Terminal)(nil),              // 16: forkyard.fds.Terminal
-	(*TerminalEnd)(nil),           // 17: forkyard.fds.TerminalEnd
-	(*Eventfd)(nil),               // 18: forkyard.fds.Eventfd
-	(*Epoll)(nil),                 // 19: forkyard.fds.Epoll
-	(*Timerfd)(nil),               // 20: forkyard.fds.Timerfd
-	(*Inotify)(nil),               // 21: forkyard.fds.Inotify
-	(*Option)(nil),                // 22: forkyard.fds.Option
-	(*Credentials)(nil),           // 23: forkyard.fds.Credentials
-	(*Packet)(nil),                // 24: forkyard.fds.Packet
-	(*UnixSocket)(nil),            // 25: forkyard.fds.UnixSocket
-	(*TCPSocket)(nil),             // 26: forkyard.fds.TCPSocket
-	(*UDPSocket)(nil),             // 27: forkyard.fds.UDPSocket
-	(*NetlinkSocket)(nil),         // 28: forkyard.fds.NetlinkSocket
-	(*IPCObject)(nil),             // 29: forkyard.fds.IPCObject
-	(*Segment)(nil),               // 30: forkyard.fds.Segment
-	(*Semaphores)(nil),            // 31: forkyard.fds.Semaphores
-	(*MessageQueue)(nil),          // 32: forkyard.fds.MessageQueue
-	(*Epoll_Watch)(nil),           // 33: forkyard.fds.Epoll.Watch
-	(*Inotify_Watch)(nil),         // 34: forkyard.fds.Inotify.Watch
-	(*Inotify_Event)(nil),         // 35: forkyard.fds.Inotify.Event
-	(*TCPSocket_Pending)(nil),     // 36: forkyard.fds.TCPSocket.Pending
-	(*Semaphores_Adjustment)(nil), // 37: forkyard.fds.Semaphores.Adjustment
+	(*ExtendedAttribute)(nil),     // 13: forkyard.fds.ExtendedAttribute
+	(*Ghost)(nil),                 // 14: forkyard.fds.Ghost
+	(*MemoryFile)(nil),            // 15: forkyard.fds.MemoryFile
+	(*Pipe)(nil),                  // 16: forkyard.fds.Pipe
+	(*Terminal)(nil),              // 17: forkyard.fds.Terminal
+	(*TerminalEnd)(nil),           // 18: forkyard.fds.TerminalEnd
+	(*Eventfd)(nil),               // 19: forkyard.fds.Eventfd
+	(*Epoll)(nil),                 // 20: forkyard.fds.Epoll
+	(*Timerfd)(nil),               // 21: forkyard.fds.Timerfd
+	(*Inotify)(nil),               // 22: forkyard.fds.Inotify
+	(*Option)(nil),                // 23: forkyard.fds.Option
+	(*Credentials)(nil),           // 24: forkyard.fds.Credentials
+	(*Packet)(nil),                // 25: forkyard.fds.Packet
+	(*UnixSocket)(nil),            // 26: forkyard.fds.UnixSocket
+	(*TCPSocket)(nil),             // 27: forkyard.fds.TCPSocket
+	(*UDPSocket)(nil),             // 28: forkyard.fds.UDPSocket
+	(*NetlinkSocket)(nil),         // 29: forkyard.fds.NetlinkSocket
+	(*IPCObject)(nil),             // 30: forkyard.fds.IPCObject
+	(*Segment)(nil),               // 31: forkyard.fds.Segment
+	(*Semaphores)(nil),            // 32: forkyard.fds.Semaphores
+	(*MessageQueue)(nil),          // 33: forkyard.fds.MessageQueue
+	(*Epoll_Watch)(nil),           // 34: forkyard.fds.Epoll.Watch
+	(*Inotify_Watch)(nil),         // 35: forkyard.fds.Inotify.Watch
+	(*Inotify_Event)(nil),         // 36: forkyard.fds.Inotify.Event
+	(*TCPSocket_Pending)(nil),     // 37: forkyard.fds.TCPSocket.Pending
+	(*Semaphores_Adjustment)(nil), // 38: forkyard.fds.Semaphores.Adjustment
 }
 var file_internal_sandbox_process_fds_state_proto_depIdxs = []int32{
 	9,  // 0: forkyard.fds.State.files:type_name -> forkyard.fds.File
 	5,  // 1: forkyard.fds.State.tables:type_name -> forkyard.fds.Table
 	8,  // 2: forkyard.fds.State.host_ends:type_name -> forkyard.fds.HostEnd
-	15, // 3: forkyard.fds.State.pipes:type_name -> forkyard.fds.Pipe
-	16, // 4: forkyard.fds.State.terminals:type_name -> forkyard.fds.Terminal
-	13, // 5: forkyard.fds.State.ghosts:type_name -> forkyard.fds.Ghost
-	30, // 6: forkyard.fds.State.segments:type_name -> forkyard.fds.Segment
-	31, // 7: forkyard.fds.State.semaphores:type_name -> forkyard.fds.Semaphores
-	32, // 8: forkyard.fds.State.message_queues:type_name -> forkyard.fds.MessageQueue
-	14, // 9: forkyard.fds.State.memory_files:type_name -> forkyard.fds.MemoryFile
-	6,  // 10: forkyard.fds.Table.descriptors:type_name -> forkyard.fds.Descriptor
-	7,  // 11: forkyard.fds.Table.locks:type_name -> forkyard.fds.Lock
-	0,  // 12: forkyard.fds.Lock.kind:type_name -> forkyard.fds.Lock.Kind
-	10, // 13: forkyard.fds.File.owner:type_name -> forkyard.fds.SignalOwner
-	7,  // 14: forkyard.fds.File.locks:type_name -> forkyard.fds.Lock
-	11, // 15: forkyard.fds.File.path:type_name -> forkyard.fds.Path
-	17, // 16: forkyard.fds.File.terminal:type_name -> forkyard.fds.TerminalEnd
-	18, // 17: forkyard.fds.File.eventfd:type_name -> forkyard.fds.Eventfd
-	19, // 18: forkyard.fds.File.epoll:type_name -> forkyard.fds.Epoll
-	20, // 19: forkyard.fds.File.timerfd:type_name -> forkyard.fds.Timerfd
-	21, // 20: forkyard.fds.File.inotify:type_name -> forkyard.fds.Inotify
-	25, // 21: forkyard.fds.File.unix:type_name -> forkyard.fds.UnixSocket
-	26, // 22: forkyard.fds.File.tcp:type_name -> forkyard.fds.TCPSocket
-	27, // 23: forkyard.fds.File.udp:type_name -> forkyard.fds.UDPSocket
-	28, // 24: forkyard.fds.File.netlink:type_name -> forkyard.fds.NetlinkSocket
-	12, // 25: forkyard.fds.Ghost.attributes:type_name -> forkyard.fds.Attributes
-	13, // 26: forkyard.fds.MemoryFile.contents:type_name -> forkyard.fds.Ghost
-	12, // 27: forkyard.fds.Pipe.attributes:type_name -> forkyard.fds.Attributes
-	12, // 28: forkyard.fds.Terminal.attributes:type_name -> forkyard.fds.Attributes
-	1,  // 29: forkyard.fds.Terminal.flow:type_name -> forkyard.fds.Terminal.Flow
-	33, // 30: forkyard.fds.Epoll.watches:type_name -> forkyard.fds.Epoll.Watch
-	34, // 31: forkyard.fds.Inotify.watches:type_name -> forkyard.fds.Inotify.Watch
-	35, // 32: forkyard.fds.Inotify.events:type_name -> forkyard.fds.Inotify.Event
-	23, // 33: forkyard.fds.Packet.credentials:type_name -> forkyard.fds.Credentials
-	2,  // 34: forkyard.fds.UnixSocket.phase:type_name -> forkyard.fds.UnixSocket.Phase
-	12, // 35: forkyard.fds.UnixSocket.attributes:type_name -> forkyard.fds.Attributes
-	23, // 36: forkyard.fds.UnixSocket.peer_credentials:type_name -> forkyard.fds.Credentials
-	24, // 37: forkyard.fds.UnixSocket.queue:type_name -> forkyard.fds.Packet
-	22, // 38: forkyard.fds.UnixSocket.options:type_name -> forkyard.fds.Option
-	23, // 39: forkyard.fds.UnixSocket.own_credentials:type_name -> forkyard.fds.Credentials
-	25, // 40: forkyard.fds.UnixSocket.unaccepted:type_name -> forkyard.fds.UnixSocket
-	3,  // 41: forkyard.fds.TCPSocket.phase:type_name -> forkyard.fds.TCPSocket.Phase
-	36, // 42: forkyard.fds.TCPSocket.pending:type_name -> forkyard.fds.TCPSocket.Pending
-	22, // 43: forkyard.fds.TCPSocket.options:type_name -> forkyard.fds.Option
-	24, // 44: forkyard.fds.UDPSocket.queue:type_name -> forkyard.fds.Packet
-	22, // 45: forkyard.fds.UDPSocket.options:type_name -> forkyard.fds.Option
-	22, // 46: forkyard.fds.NetlinkSocket.options:type_name -> forkyard.fds.Option
-	29, // 47: forkyard.fds.Segment.object:type_name -> forkyard.fds.IPCObject
-	29, // 48: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
-	37, // 49: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
-	29, // 50: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	16, // 3: forkyard.fds.State.pipes:type_name -> forkyard.fds.Pipe
+	17, // 4: forkyard.fds.State.terminals:type_name -> forkyard.fds.Terminal
+	14, // 5: forkyard.fds.State.ghosts:type_name -> forkyard.fds.Ghost
+	31, // 6: forkyard.fds.State.segments:type_name -> forkyard.fds.Segment
+	32, // 7: forkyard.fds.State.semaphores:type_name -> forkyard.fds.Semaphores
+	33, // 8: forkyard.fds.State.message_queues:type_name -> forkyard.fds.MessageQueue
+	15, // 9: forkyard.fds.State.memory_files:type_name -> forkyard.fds.MemoryFile
+	12, // 10: forkyard.fds.State.memory_directory:type_name -> forkyard.fds.Attributes
+	6,  // 11: forkyard.fds.Table.descriptors:type_name -> forkyard.fds.Descriptor
+	7,  // 12: forkyard.fds.Table.locks:type_name -> forkyard.fds.Lock
+	0,  // 13: forkyard.fds.Lock.kind:type_name -> forkyard.fds.Lock.Kind
+	10, // 14: forkyard.fds.File.owner:type_name -> forkyard.fds.SignalOwner
+	7,  // 15: forkyard.fds.File.locks:type_name -> forkyard.fds.Lock
+	11, // 16: forkyard.fds.File.path:type_name -> forkyard.fds.Path
+	18, // 17: forkyard.fds.File.terminal:type_name -> forkyard.fds.TerminalEnd
+	19, // 18: forkyard.fds.File.eventfd:type_name -> forkyard.fds.Eventfd
+	20, // 19: forkyard.fds.File.epoll:type_name -> forkyard.fds.Epoll
+	21, // 20: forkyard.fds.File.timerfd:type_name -> forkyard.fds.Timerfd
+	22, // 21: forkyard.fds.File.inotify:type_name -> forkyard.fds.Inotify
+	26, // 22: forkyard.fds.File.unix:type_name -> forkyard.fds.UnixSocket
+	27, // 23: forkyard.fds.File.tcp:type_name -> forkyard.fds.TCPSocket
+	28, // 24: forkyard.fds.File.udp:type_name -> forkyard.fds.UDPSocket
+	29, // 25: forkyard.fds.File.netlink:type_name -> forkyard.fds.NetlinkSocket
+	13, // 26: forkyard.fds.Attributes.extended:type_name -> forkyard.fds.ExtendedAttribute
+	12, // 27: forkyard.fds.Ghost.attributes:type_name -> forkyard.fds.Attributes
+	14, // 28: forkyard.fds.MemoryFile.contents:type_name -> forkyard.fds.Ghost
+	12, // 29: forkyard.fds.Pipe.attributes:type_name -> forkyard.fds.Attributes
+	12, // 30: forkyard.fds.Terminal.attributes:type_name -> forkyard.fds.Attributes
+	1,  // 31: forkyard.fds.Terminal.flow:type_name -> forkyard.fds.Terminal.Flow
+	34, // 32: forkyard.fds.Epoll.watches:type_name -> forkyard.fds.Epoll.Watch
+	35, // 33: forkyard.fds.Inotify.watches:type_name -> forkyard.fds.Inotify.Watch
+	36, // 34: forkyard.fds.Inotify.events:type_name -> forkyard.fds.Inotify.Event
+	24, // 35: forkyard.fds.Packet.credentials:type_name -> forkyard.fds.Credentials
+	2,  // 36: forkyard.fds.UnixSocket.phase:type_name -> forkyard.fds.UnixSocket.Phase
+	12, // 37: forkyard.fds.UnixSocket.attributes:type_name -> forkyard.fds.Attributes
+	24, // 38: forkyard.fds.UnixSocket.peer_credentials:type_name -> forkyard.fds.Credentials
+	25, // 39: forkyard.fds.UnixSocket.queue:type_name -> forkyard.fds.Packet
+	23, // 40: forkyard.fds.UnixSocket.options:type_name -> forkyard.fds.Option
+	24, // 41: forkyard.fds.UnixSocket.own_credentials:type_name -> forkyard.fds.Credentials
+	26, // 42: forkyard.fds.UnixSocket.unaccepted:type_name -> forkyard.fds.UnixSocket
+	3,  // 43: forkyard.fds.TCPSocket.phase:type_name -> forkyard.fds.TCPSocket.Phase
+	37, // 44: forkyard.fds.TCPSocket.pending:type_name -> forkyard.fds.TCPSocket.Pending
+	23, // 45: forkyard.fds.TCPSocket.options:type_name -> forkyard.fds.Option
+	25, // 46: forkyard.fds.UDPSocket.queue:type_name -> forkyard.fds.Packet
+	23, // 47: forkyard.fds.UDPSocket.options:type_name -> forkyard.fds.Option
+	23, // 48: forkyard.fds.NetlinkSocket.options:type_name -> forkyard.fds.Option
+	30, // 49: forkyard.fds.Segment.object:type_name -> forkyard.fds.IPCObject
+	30, // 50: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
+	38, // 51: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
+	30, // 52: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_fds_state_proto_init() }
@@ -3804,7 +3882,7 @@ func file_internal_sandbox_process_fds_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_process_fds_state_proto_rawDesc), len(file_internal_sandbox_process_fds_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

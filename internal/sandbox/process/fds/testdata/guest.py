@@ -9,6 +9,7 @@ import sys
 import time
 
 import files
+import memorydir
 import objects
 import pipes
 import procfiles
@@ -20,7 +21,7 @@ import waiting
 
 CASES = {
     f"{module.__name__}.{name}": case
-    for module in (files, objects, pipes, procfiles, rare, reopening, sockets, terminals, waiting)
+    for module in (files, memorydir, objects, pipes, procfiles, rare, reopening, sockets, terminals, waiting)
     for name, case in vars(module).items()
     if name.startswith(("keeps_", "refuses_"))
 }
