@@ -41,8 +41,11 @@ type Capture struct {
 	// Needs is what a host must have to start it; see Compatible.
 	Needs        string
 	LogicalBytes uint64
+	// Trial says whether it has been restored once, or else why not.
+	Trial Trial
 
-	release func()
+	trialRoom trialRoom
+	release   func()
 	// untranslated refuses a snapshot. A pause would otherwise lose the sandbox, so it goes ahead, and the resume warns.
 	untranslated *process.UncapturableError
 }
@@ -69,31 +72,47 @@ func (s *Sandbox) snapshot(ctx context.Context) (*Capture, error) {
 	if err := s.acquire(ctx, wholeGate); err != nil {
 		return nil, err
 	}
-	defer s.gate.Release(wholeGate)
-	c, err := s.capture(ctx, purpose{files: true, runsOn: true})
-	if err == nil && c.untranslated != nil {
+	release := sync.OnceFunc(func() { s.gate.Release(wholeGate) })
+	defer release()
+	p := purpose{files: true, runsOn: true}
+	c, err := s.capture(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	if c.untranslated != nil {
 		c.Release()
 		return nil, c.untranslated
 	}
-	return c, err
+	release() // calls need not wait for the trial
+	if err := s.try(ctx, c, p); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 // Stop captures the sandbox and leaves it parked, so that its memory is free
 // while the capture is saved. Calls wait until Continue or Destroy. If Stop
 // fails, the sandbox runs on. If it is refused, it may succeed under Runtime.Alone.
 func (s *Sandbox) Stop(ctx context.Context) (*Capture, error) {
-	c, err := watched(ctx, s, s.stop, func(c *Capture) {
+	return s.stopFor(ctx, purpose{files: true, leaves: true})
+}
+
+func (s *Sandbox) stopFor(ctx context.Context, p purpose) (*Capture, error) {
+	c, err := watched(ctx, s, func(ctx context.Context) (*Capture, error) { return s.stop(ctx, p) }, func(c *Capture) {
 		c.Release()
 		s.Continue()
 	})
 	return c, s.explain(err)
 }
 
-func (s *Sandbox) stop(ctx context.Context) (*Capture, error) {
+func (s *Sandbox) stop(ctx context.Context, p purpose) (*Capture, error) {
 	if err := s.acquire(ctx, wholeGate); err != nil {
 		return nil, s.explain(err)
 	}
-	c, err := s.capture(ctx, purpose{files: true, leaves: true})
+	c, err := s.capture(ctx, p)
+	if err == nil && !p.filesOnly {
+		err = s.try(ctx, c, p)
+	}
 	err = s.explain(err)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -129,6 +148,8 @@ type purpose struct {
 	runsOn   bool // otherwise the sandbox ends up parked
 	leaves   bool // it is about to leave the host
 	optional bool // nobody asked for it, so calls must not be kept waiting for long
+	// filesOnly leaves out the processes of a sandbox that is parked.
+	filesOnly bool
 	// confirm, if set, is told how long the frozen sandbox would have done nothing, and may call parking off.
 	confirm func(nextTimer time.Duration) bool
 }
@@ -141,6 +162,8 @@ type instant struct {
 	image    *process.Image
 	agenda   *Agenda
 	stopped  time.Duration
+	// outline says that it is only for a trial, as its tree is an outline.
+	outline bool
 }
 
 // capture returns nil unless p.files. The caller holds the whole gate.
@@ -194,13 +217,17 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 		if at.commands, err = s.commands.save(ctx, p); err != nil {
 			return nil, err
 		}
-		if s.processesDropped.Load() {
+		if p.filesOnly || s.processesDropped.Load() {
+			at.image = &process.Image{}
 			at.commands.Commands = nil // but their keys stay, so that none runs twice
 		}
 		if at.tree, err = s.disk.Capture(ctx, sink); err != nil {
 			return nil, err
 		}
 		return s.write(ctx, sink, at)
+	}
+	if p.filesOnly {
+		return nil, api.Errorf(api.Unavailable, "the sandbox has woken meanwhile")
 	}
 	began, ran := time.Now(), time.Duration(0)
 	for delay := time.Millisecond; ; delay = min(2*delay, 100*time.Millisecond) {
@@ -317,49 +344,72 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	if p.runsOn || calledOff {
 		thaw()
 	}
-	kill := func() {
-		ending.Do(func() {
-			s.setImage(at.image, r.privateBytes())
-			if s.agenda = agenda; resets {
-				s.stalls.Interrupt(connectionsReset)
-				s.commands.mark(resetMarks)
-			}
-			frozen.Kill()
-			s.retire(r)
-		})
-	}
-	if at.image, err = pending.Finish(); pending.Consumed && err != nil {
-		s.end(api.Errorf(api.SandboxLost, "a capture failed after taking its unaccepted connections: %v", err))
-	} else if pending.Consumed {
-		defer func() {
-			if kill(); err != nil {
-				s.wakeSoon()
-			}
-		}()
+	if at.image, err = pending.Draft(); err == nil {
+		s.replaceHeld(&r.captured, imagePacks(at.image))
+		r.capturedBytes = memoryBytes(at.image)
 	}
 	if err = cmp.Or(s.checkOverrun(), err); err != nil {
 		return nil, err
 	}
-	if err := s.refuseRoom(at.image.Room); err != nil {
-		return nil, err
-	}
-	s.replaceHeld(&r.captured, imagePacks(at.image))
-	r.capturedBytes = memoryBytes(at.image)
 	s.learn(r)
-	if filesErr != nil {
-		return nil, filesErr
+	if err := cmp.Or(s.refuseRoom(at.image.Room), filesErr); err != nil {
+		return nil, err
 	}
 	if p.files {
 		if c, err = s.write(ctx, sink, at); err != nil {
 			return nil, err
 		}
 	}
-	if !p.runsOn && !calledOff {
-		if kill(); c != nil {
-			c.Stopped = time.Since(began)
+	if p.runsOn || calledOff {
+		return c, nil
+	}
+
+	// The processes are about to end, and nothing has been taken from them yet.
+	if c != nil {
+		err = s.try(ctx, c, p)
+	} else {
+		err = s.tryPark(ctx, at)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if pending.Consumes() {
+		if c, err = s.consume(ctx, sink, pending, at, c); err != nil && !pending.Consumed {
+			return nil, err
+		} else if err != nil {
+			defer s.wakeSoon()
 		}
 	}
-	return c, nil
+	ending.Do(func() {
+		s.setImage(at.image, r.privateBytes())
+		if s.agenda = agenda; resets {
+			s.stalls.Interrupt(connectionsReset)
+			s.commands.mark(resetMarks)
+		}
+		frozen.Kill()
+		s.retire(r)
+	})
+	if c != nil {
+		c.Stopped = time.Since(began)
+	}
+	return c, err
+}
+
+// consume completes at with what can be read only by taking it from the processes. It returns what replaces draft, which may be nil.
+func (s *Sandbox) consume(ctx context.Context, sink pack.Sink, pending *process.Pending, at *instant, draft *Capture) (c *Capture, err error) {
+	if draft != nil {
+		defer draft.Release()
+	}
+	if at.image, err = pending.Finish(); pending.Consumed && err != nil {
+		s.end(api.Errorf(api.SandboxLost, "a capture failed after taking its unaccepted connections: %v", err))
+	}
+	if err = cmp.Or(s.checkOverrun(), err); err != nil || draft == nil {
+		return nil, err
+	}
+	if c, err = s.write(ctx, sink, at); err == nil {
+		c.Trial = draft.Trial
+	}
+	return c, err
 }
 
 func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
@@ -380,7 +430,9 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)
 	}
 	manifest := &snapshot.Manifest{Files: at.tree, Memory: at.image.Memory, State: state}
-	manifest.WorkingSet, manifest.Usual = s.workingSet(ctx, at.image.Memory), s.usualFiles(ctx)
+	if !at.outline {
+		manifest.WorkingSet, manifest.Usual = s.workingSet(ctx, at.image.Memory), s.usualFiles(ctx)
+	}
 	root, err := snapshot.Write(ctx, sink, manifest)
 	if err != nil {
 		return nil, err
@@ -389,7 +441,7 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 	scratch.Hold(root.Packs)
 	return &Capture{
 		Root: root, Stopped: at.stopped, Needs: at.image.Needs, LogicalBytes: uint64(manifest.DataBytes()),
-		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated,
+		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated, trialRoom: trialRoomFor(at.image),
 	}, nil
 }
 
