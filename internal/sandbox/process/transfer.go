@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"golang.org/x/sys/unix"
@@ -43,8 +44,10 @@ const (
 	redZone       = 128
 	transferFrame = 88
 	// stubAddr lies below anywhere that executables are linked, and above mmap_min_addr.
-	stubAddr  = 0xe0000
-	iovecSize = 16
+	stubAddr    = 0xe0000
+	iovecSize   = 16
+	mmsghdrSize = 64
+	mostIovecs  = 1024 // and the most messages in one sendmmsg
 )
 
 // A remainder is what is left of a transfer: a call, which is made again for each of the iovecs.
@@ -70,8 +73,12 @@ func cutShort(t *thread) (rest remainder, ok bool) {
 	}
 	// Most calls take a descriptor, a buffer and its length. Those without a buffer keep their place themselves.
 	a := &rest.args
-	fd, buffer, length := a[0], &a[1], &a[2]
+	fd, buffer, length, unit := a[0], &a[1], &a[2], uint64(1)
 	switch rest.nr {
+	case unix.SYS_SENDMMSG:
+		unit, *length = mmsghdrSize, min(uint64(uint32(*length)), mostIovecs)
+	case unix.SYS_RECVMMSG:
+		unit, *length = mmsghdrSize, uint64(uint32(*length))
 	case unix.SYS_GETRANDOM:
 		buffer, length = &a[0], &a[1]
 	case unix.SYS_SENDFILE:
@@ -82,7 +89,7 @@ func cutShort(t *thread) (rest remainder, ok bool) {
 	if done >= *length || !goesOn(t.TID, rest.call, int(int32(fd))) {
 		return rest, false
 	}
-	if *buffer, *length = *buffer+done, *length-done; rest.nr == unix.SYS_SPLICE {
+	if *buffer, *length = *buffer+done*unit, *length-done; rest.nr == unix.SYS_SPLICE {
 		a[5] |= unix.SPLICE_F_NONBLOCK // once it has moved something, it does not wait for the pipe
 	}
 	return rest, true
@@ -92,6 +99,12 @@ func cutShort(t *thread) (rest remainder, ok bool) {
 func unvector(tid int, c call, done uint64) (rest remainder, doneOfFirst uint64, ok bool) {
 	at, count := c.args[1], c.args[2]
 	switch c.nr {
+	case unix.SYS_PWRITEV2:
+		const harmless = unix.RWF_HIPRI | unix.RWF_DSYNC | unix.RWF_SYNC | unix.RWF_APPEND // to all but a regular file
+		if int64(c.args[3]) != -1 || uint32(c.args[5])&^harmless != 0 {
+			return rest, 0, false
+		}
+		fallthrough
 	case unix.SYS_WRITEV:
 		rest.call = call{nr: unix.SYS_WRITE}
 	case unix.SYS_READV:
@@ -109,7 +122,6 @@ func unvector(tid int, c call, done uint64) (rest remainder, doneOfFirst uint64,
 	default:
 		return remainder{call: c}, done, true
 	}
-	const mostIovecs = 1024
 	iovecs := make([]byte, min(count, mostIovecs)*iovecSize)
 	if tracee.ReadMemory(tid, at, iovecs) != nil {
 		return rest, 0, false
@@ -131,7 +143,8 @@ func goesOn(tid int, c call, number int) bool {
 	case c.nr == unix.SYS_GETRANDOM:
 		return true
 	case c.nr == unix.SYS_WRITE, c.nr == unix.SYS_READ, c.nr == unix.SYS_SENDFILE, c.nr == unix.SYS_SPLICE, c.nr == unix.SYS_COPY_FILE_RANGE:
-	case c.nr == unix.SYS_SENDTO && flags&unix.MSG_DONTWAIT == 0:
+	case (c.nr == unix.SYS_SENDTO || c.nr == unix.SYS_SENDMMSG) && flags&unix.MSG_DONTWAIT == 0:
+	case c.nr == unix.SYS_RECVMMSG && flags&(unix.MSG_DONTWAIT|unix.MSG_WAITFORONE) == 0:
 	case c.nr == unix.SYS_RECVFROM && flags == unix.MSG_WAITALL:
 	default:
 		return false
@@ -145,7 +158,13 @@ func goesOn(tid int, c call, number int) bool {
 	case unix.SYS_READ:
 		return format == unix.S_IFCHR && unix.Major(stat.Rdev) == 1 // /dev/zero and /dev/urandom
 	case unix.SYS_RECVFROM:
-		return isStream(tid, number)
+		return socketOption(tid, number, unix.SO_TYPE) == unix.SOCK_STREAM
+	case unix.SYS_SENDMMSG: // on a stream the last that it counts may be half sent
+		return socketOption(tid, number, unix.SO_TYPE) != unix.SOCK_STREAM
+	case unix.SYS_RECVMMSG: // older kernels leave the interruption as the socket's error, which the program must not get
+		why := uint64(-socketOption(tid, number, unix.SO_ERROR))
+		left, timed := readTime(tid, c.args[4], time.Nanosecond)
+		return (why == 0 || why == restartSys || why == interrupted) && (!timed || left > 0)
 	case unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
 		return format != unix.S_IFIFO // that takes what fits
 	default:
@@ -153,14 +172,15 @@ func goesOn(tid int, c call, number int) bool {
 	}
 }
 
-func isStream(tid, number int) bool {
+// socketOption gives zero if the descriptor is no socket.
+func socketOption(tid, number, name int) int {
 	fd, err := tracee.BorrowFD(tid, number)
 	if err != nil {
-		return false
+		return 0
 	}
 	defer unix.Close(fd)
-	kind, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
-	return kind == unix.SOCK_STREAM
+	value, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, name)
+	return value
 }
 
 // resumeTransfers sends the threads whose transfers were cut short through the stub. One that has no room for it

@@ -44,12 +44,12 @@ type Capture struct {
 	unix       []*unixSocket
 	tcp        []*tcpSocket
 	inotifies  []*inotify
-	idleTimers []*description  // for recountTimers
-	unaccepted []*unixSocket   // listeners, for Consume
-	aborted    []*unixSocket   // with messages behind an error, for Consume
-	locked     map[inode]int   // how many locks belong to descriptions that have a descriptor
-	leased     map[inode]bool  // for writing
-	programs   map[inode]int32 // on the disk, each with a process that runs it
+	idleTimers []*description       // for recountTimers
+	unaccepted []*unixSocket        // listeners, for Consume
+	aborted    []*unixSocket        // with messages behind an error, for Consume
+	locked     map[inode][]heldLock // through descriptors, and leases aside
+	leased     map[inode]bool       // for writing
+	programs   map[inode]int32      // on the disk, each with a process that runs it
 	room       Room
 	listings   map[string][]string
 	// lastStale says, by process and file, whether the last mapping that could tell was from before a copy-up.
@@ -85,7 +85,7 @@ func NewCapture(ctx context.Context, sandbox Sandbox, reader snapshot.Reader, si
 		current:  map[placement]bool{},
 		ghosts:   map[inode]uint32{},
 		pipes:    map[inode]uint32{},
-		locked:   map[inode]int{},
+		locked:   map[inode][]heldLock{},
 		leased:   map[inode]bool{},
 		programs: map[inode]int32{},
 		diagFD:   -1,

@@ -2,10 +2,14 @@ package fds
 
 import (
 	"fmt"
+	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 const epollEventSize = 12
@@ -64,8 +68,10 @@ func (r *Restorer) fillEpolls() {
 		}
 		// The only way to spend a one-shot is to let it fire, so those go first.
 		spent := 0
+		var undo []func()
 		for _, w := range watches {
 			if w.spent() {
+				undo = append(undo, r.makeReady(w.File))
 				r.control(slot, unix.EPOLL_CTL_ADD, w, w.Events|unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLPRI)
 				spent++
 			}
@@ -73,12 +79,38 @@ func (r *Restorer) fillEpolls() {
 		if spent > 0 {
 			r.disarm(slot, watches, spent)
 		}
+		for _, f := range undo {
+			f()
+		}
 		for _, w := range watches {
 			if !w.spent() {
 				r.control(slot, unix.EPOLL_CTL_ADD, w, w.Events)
 			}
 		}
 	}
+}
+
+// makeReady gives an empty pipe a byte, and a full pipe or socket more room, until undo.
+func (r *Restorer) makeReady(id ID) (undo func()) {
+	file, back := r.file(id), func(int) error { return nil }
+	pipe, isPipe := file.Kind.(*File_Pipe)
+	r.borrow(r.FD(id), func(fd int) error {
+		switch {
+		case ready(fd) != 0:
+		case file.GetUnix() != nil || file.GetTcp() != nil:
+			old := widen(fd)
+			back = func(fd int) error { old.set(fd); return nil }
+		case isPipe && file.Flags&unix.O_ACCMODE == unix.O_WRONLY:
+			size, _ := unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0)
+			back = func(fd int) error { return shrinkPipe(fd, size) }
+			return growPipe(fd, size, 2*size)
+		case isPipe && r.state.Pipes[pipe.Pipe].Fifo == nil && !r.state.Pipes[pipe.Pipe].Unlinked: // a FIFO would remember the writer
+			back = func(fd int) error { _, err := unix.Read(fd, []byte{0}); return err }
+			return os.WriteFile(tracee.Path(os.Getpid(), "fd/"+strconv.Itoa(fd)), []byte{0}, 0)
+		}
+		return nil
+	})
+	return func() { r.borrow(r.FD(id), back) }
 }
 
 // disarm fires the spent one-shots. Those that are not ready are left to wait for nothing but an error.

@@ -1,7 +1,6 @@
 package fds
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"os"
@@ -34,13 +33,13 @@ func (c *Capture) captureLocks(table *Table, hostPID, number int, info tracee.Fi
 			continue
 		}
 		var st unix.Stat_t
-		if lock.Kind != Lock_POSIX {
-			if err := unix.Stat(tracee.Path(hostPID, "fd/"+strconv.Itoa(number)), &st); err != nil {
-				return err
-			}
-			if c.locked[inode{st.Dev, st.Ino}]++; lock.Kind == Lock_LEASE {
-				lock.FileOwner, _ = c.ids.inner(st.Uid, st.Gid)
-			}
+		if err := unix.Stat(tracee.Path(hostPID, "fd/"+strconv.Itoa(number)), &st); err != nil {
+			return err
+		}
+		if file := (inode{st.Dev, st.Ino}); lock.Kind == Lock_LEASE {
+			lock.FileOwner, _ = c.ids.inner(st.Uid, st.Gid)
+		} else if hostPID != os.Getpid() {
+			c.locked[file] = append(c.locked[file], heldLock{hostPID, lock})
 		}
 		// These show only what is to be left of them. A descriptor that can write cannot have had a read lease.
 		if words[2] == "BREAKING" && words[3] == "READ" {
@@ -96,45 +95,57 @@ func (c *Capture) refuseLeased(via, name string) error {
 func (c *Capture) refuseHiddenLocks() error {
 	for key, file := range c.mapped {
 		var fs unix.Statfs_t
-		if unix.Statfs(file.via, &fs) != nil || fs.Type != unix.TMPFS_MAGIC || c.locked[key.inode] == 0 && !isLocked(file.via) {
+		if unix.Statfs(file.via, &fs) != nil || fs.Type != unix.TMPFS_MAGIC || !isLocked(file.via) {
 			continue
 		}
-		count, err := countLocks(key.inode)
-		if err != nil {
+		// The machine's list of locks skips entries while others change it. So the locks that we know of are lifted for a
+		// moment, in which nothing runs that could take them.
+		known := c.locked[key.inode]
+		err := c.runForLocks(known, dropLocks)
+		hidden := isLocked(file.via)
+		if err := errors.Join(err, c.runForLocks(known, TakeLocks)); err != nil {
 			return err
 		}
-		if count > c.locked[key.inode] {
+		if hidden {
 			return notNow("a lock on %s that only a mapping holds", key.path)
 		}
 	}
 	return nil
 }
 
-// countLocks counts the locks that descriptions hold on a file. The machine's list comes a page at a time, and skips
-// an entry when anybody unlocks between two pages. So this is the most that several readings show.
-func countLocks(file inode) (most int, err error) {
-	const readings = 3
-	name := fmt.Sprintf(" %02x:%02x:%d ", unix.Major(file.dev), unix.Minor(file.dev), file.ino)
-	for range readings {
-		list, err := os.Open("/proc/locks")
-		if err != nil {
-			return 0, err
-		}
-		count, lines := 0, bufio.NewScanner(list)
-		for lines.Buffer(make([]byte, 64<<10), 0); lines.Scan(); {
-			if line := lines.Text(); strings.Contains(line, name) && !strings.Contains(line, "POSIX") && !strings.Contains(line, "->") {
-				count++
-			}
-		}
-		if err := errors.Join(lines.Err(), list.Close()); err != nil {
-			return 0, err
-		}
-		most = max(most, count)
-	}
-	return most, nil
+type heldLock struct {
+	hostPID int
+	*Lock
 }
 
-// isLocked saves reading the machine's list of locks, which is slow.
+// runForLocks has the holder of each lock make the calls that add appends.
+func (c *Capture) runForLocks(locks []heldLock, add func(*tracee.Batch, []*Lock)) (err error) {
+	batches := map[int]*tracee.Batch{}
+	for _, held := range locks {
+		if batches[held.hostPID] == nil {
+			batches[held.hostPID] = new(tracee.Batch)
+		}
+		add(batches[held.hostPID], []*Lock{held.Lock})
+	}
+	for pid, b := range batches {
+		err = errors.Join(err, c.sandbox.Run(pid, b))
+	}
+	return err
+}
+
+func dropLocks(b *tracee.Batch, locks []*Lock) {
+	for _, lock := range locks {
+		switch span := b.Words(unix.F_UNLCK, uint64(lock.Start), uint64(lock.Length), 0); lock.Kind {
+		case Lock_POSIX:
+			b.Call(unix.SYS_FCNTL, lock.Number, unix.F_SETLK, span)
+		case Lock_OFD:
+			b.Call(unix.SYS_FCNTL, lock.Number, unix.F_OFD_SETLK, span)
+		default:
+			b.Call(unix.SYS_FLOCK, lock.Number, unix.LOCK_UN)
+		}
+	}
+}
+
 func isLocked(path string) bool {
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {

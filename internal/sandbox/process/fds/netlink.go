@@ -2,9 +2,10 @@ package fds
 
 import "golang.org/x/sys/unix"
 
-func captureNetlink(d *description, fd int, k socketKind) (err error) {
-	if ready(fd)&(unix.POLLIN|unix.POLLERR) != 0 {
-		return notNow("a netlink socket with messages that have not been read")
+func (c *Capture) captureNetlink(d *description, fd int, k socketKind) (err error) {
+	events := ready(fd)
+	if events&unix.POLLERR != 0 {
+		return notNow("a netlink socket that has overflowed")
 	}
 	name := sockname(unix.SYS_GETSOCKNAME, fd)
 	s := &NetlinkSocket{Type: int32(k.kind), Protocol: int32(k.protocol), Port: le.Uint32(name[4:]), Groups: le.Uint32(name[8:])}
@@ -22,7 +23,10 @@ func captureNetlink(d *description, fd int, k socketKind) (err error) {
 			s.Options = append(s.Options, &Option{Level: unix.SOL_NETLINK, Name: unix.NETLINK_ADD_MEMBERSHIP, Value: ints(bit + 1)})
 		}
 	}
-	return nil
+	if events&unix.POLLIN == 0 {
+		return nil
+	}
+	return c.captureReplies(s, fd)
 }
 
 func (r *Restorer) openNetlink() {
@@ -36,6 +40,8 @@ func (r *Restorer) openNetlink() {
 		if s.Port != 0 {
 			r.call(unix.SYS_BIND, slot, ints(unix.AF_NETLINK, s.Port, s.Groups), unix.SizeofSockaddrNetlink)
 		}
-		r.setOptions(slot, s.Options)
+		if r.setOptions(slot, s.Options); len(s.Unread) > 0 {
+			r.borrow(slot, func(fd int) error { return s.refill(fd, r.initPID) })
+		}
 	}
 }

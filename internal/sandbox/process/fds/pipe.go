@@ -34,7 +34,8 @@ func (c *Capture) capturePipe(d *description, link string) error {
 		if d.file.Flags&unix.O_ACCMODE != unix.O_RDONLY {
 			pipe.Packets = pipe.Packets || d.file.Flags&unix.O_DIRECT != 0
 		} else if pipe.Fifo != nil || pipe.Unlinked {
-			pipe.HungUp = pipe.HungUp || ready(fd)&unix.POLLHUP != 0
+			d.file.AwaitsWriter = ready(fd)&unix.POLLHUP == 0
+			pipe.HungUp = pipe.HungUp || !d.file.AwaitsWriter
 		}
 		return nil
 	})
@@ -152,15 +153,16 @@ func (r *Restorer) openFIFO(pipe *Pipe, dir int, path string, ends []ID) {
 		r.setAttributes(reader, pipe.Attributes)
 	}
 	// A reader reports a hangup only for a writer that it has seen.
-	if !pipe.HungUp {
-		r.release(writer)
+	open := func(seesWriter bool) {
+		for _, id := range ends {
+			if file := r.file(id); seesWriter == (pipe.HungUp && !file.AwaitsWriter) {
+				r.keep(r.openAt(dir, path, file.Flags), r.FD(id))
+			}
+		}
 	}
-	for _, id := range ends {
-		r.keep(r.openAt(dir, path, r.file(id).Flags), r.FD(id))
-	}
-	if pipe.HungUp {
-		r.release(writer)
-	}
+	open(true)
+	r.release(writer)
+	open(false)
 	r.release(reader)
 }
 

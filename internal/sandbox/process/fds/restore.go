@@ -50,13 +50,14 @@ type Restorer struct {
 	slaves []int          // by terminal
 	last   []func()       // for Finish
 
-	originals map[originalKey]*Original
+	originals        map[originalKey]*Original
+	sharingListeners map[uint16]int // slots of those with SO_REUSEPORT, by port
 }
 
 // NewRestorer prepares to restore a State under an init that has no children.
 func NewRestorer(ctx context.Context, state *State, blobs []snapshot.Blob, reader snapshot.Reader, initPID int) *Restorer {
 	r := &Restorer{ctx: ctx, state: state, blobs: blobs, reader: reader, initPID: initPID, ids: idMap{pid: initPID},
-		batch: new(tracee.Batch), tables: map[int32]*Table{}, originals: map[originalKey]*Original{}}
+		batch: new(tracee.Batch), tables: map[int32]*Table{}, originals: map[originalKey]*Original{}, sharingListeners: map[uint16]int{}}
 	for _, table := range state.GetTables() {
 		r.tables[table.Pid] = table
 	}

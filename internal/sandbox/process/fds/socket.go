@@ -44,7 +44,7 @@ func (c *Capture) captureSocket(d *description, fd int) error {
 	case k.family == unix.AF_UNIX:
 		return c.captureUnix(d, fd, k)
 	case k.family == unix.AF_NETLINK:
-		return captureNetlink(d, fd, k)
+		return c.captureNetlink(d, fd, k)
 	case inet && k.kind == unix.SOCK_STREAM && k.protocol == unix.IPPROTO_TCP:
 		return c.captureTCP(d, fd, k)
 	case inet && k.kind == unix.SOCK_DGRAM && k.protocol == unix.IPPROTO_UDP, k.isPing():

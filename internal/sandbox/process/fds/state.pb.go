@@ -675,6 +675,8 @@ type File struct {
 	Gid uint32 `protobuf:"varint,39,opt,name=gid,proto3" json:"gid,omitempty"`
 	// Its own locks, if it is only in flight. Those of others are in a Table.
 	Locks []*Lock `protobuf:"bytes,90,rep,name=locks,proto3" json:"locks,omitempty"`
+	// It reads a FIFO, and has seen no writer go, whatever the other readers have.
+	AwaitsWriter bool `protobuf:"varint,91,opt,name=awaits_writer,json=awaitsWriter,proto3" json:"awaits_writer,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*File_Path
@@ -797,6 +799,13 @@ func (x *File) GetLocks() []*Lock {
 		return x.Locks
 	}
 	return nil
+}
+
+func (x *File) GetAwaitsWriter() bool {
+	if x != nil {
+		return x.AwaitsWriter
+	}
+	return false
 }
 
 func (x *File) GetKind() isFile_Kind {
@@ -1647,8 +1656,10 @@ type Terminal struct {
 	Flow            Terminal_Flow `protobuf:"varint,64,opt,name=flow,proto3,enum=forkyard.fds.Terminal_Flow" json:"flow,omitempty"`
 	Echo            []byte        `protobuf:"bytes,65,opt,name=echo,proto3" json:"echo,omitempty"` // of what has been typed since
 	MasterSuspended bool          `protobuf:"varint,66,opt,name=master_suspended,json=masterSuspended,proto3" json:"master_suspended,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Its master has been closed. It keeps its number until its slaves are.
+	HungUp        bool `protobuf:"varint,67,opt,name=hung_up,json=hungUp,proto3" json:"hung_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Terminal) Reset() {
@@ -1789,6 +1800,13 @@ func (x *Terminal) GetEcho() []byte {
 func (x *Terminal) GetMasterSuspended() bool {
 	if x != nil {
 		return x.MasterSuspended
+	}
+	return false
+}
+
+func (x *Terminal) GetHungUp() bool {
+	if x != nil {
+		return x.HungUp
 	}
 	return false
 }
@@ -2734,6 +2752,7 @@ type NetlinkSocket struct {
 	Port          uint32                 `protobuf:"varint,3,opt,name=port,proto3" json:"port,omitempty"`
 	Groups        uint32                 `protobuf:"varint,4,opt,name=groups,proto3" json:"groups,omitempty"`
 	Options       []*Option              `protobuf:"bytes,5,rep,name=options,proto3" json:"options,omitempty"`
+	Unread        []*NetlinkSocket_Reply `protobuf:"bytes,56,rep,name=unread,proto3" json:"unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2799,6 +2818,13 @@ func (x *NetlinkSocket) GetGroups() uint32 {
 func (x *NetlinkSocket) GetOptions() []*Option {
 	if x != nil {
 		return x.Options
+	}
+	return nil
+}
+
+func (x *NetlinkSocket) GetUnread() []*NetlinkSocket_Reply {
+	if x != nil {
+		return x.Unread
 	}
 	return nil
 }
@@ -3356,6 +3382,59 @@ func (x *TCPSocket_Pending) GetFinished() bool {
 	return false
 }
 
+// Reply has not been read. The request, if one is known, makes the kernel send it again.
+type NetlinkSocket_Reply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Datagrams     [][]byte               `protobuf:"bytes,2,rep,name=datagrams,proto3" json:"datagrams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetlinkSocket_Reply) Reset() {
+	*x = NetlinkSocket_Reply{}
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetlinkSocket_Reply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetlinkSocket_Reply) ProtoMessage() {}
+
+func (x *NetlinkSocket_Reply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetlinkSocket_Reply.ProtoReflect.Descriptor instead.
+func (*NetlinkSocket_Reply) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{25, 0}
+}
+
+func (x *NetlinkSocket_Reply) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *NetlinkSocket_Reply) GetDatagrams() [][]byte {
+	if x != nil {
+		return x.Datagrams
+	}
+	return nil
+}
+
 // What SEM_UNDO will add when a process ends.
 type Semaphores_Adjustment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3368,7 +3447,7 @@ type Semaphores_Adjustment struct {
 
 func (x *Semaphores_Adjustment) Reset() {
 	*x = Semaphores_Adjustment{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[34]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3459,7 @@ func (x *Semaphores_Adjustment) String() string {
 func (*Semaphores_Adjustment) ProtoMessage() {}
 
 func (x *Semaphores_Adjustment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[34]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3546,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"_broken_by\"-\n" +
 	"\aHostEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04file\x18\x02 \x01(\rR\x04file\"\xeb\a\n" +
+	"\x04file\x18\x02 \x01(\rR\x04file\"\x90\b\n" +
 	"\x04File\x12\x14\n" +
 	"\x05flags\x18\x01 \x01(\rR\x05flags\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x03R\bposition\x12\x16\n" +
@@ -3478,7 +3557,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x0funrunnable_mode\x18% \x01(\rH\x01R\x0eunrunnableMode\x88\x01\x01\x12\x10\n" +
 	"\x03uid\x18& \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18' \x01(\rR\x03gid\x12(\n" +
-	"\x05locks\x18Z \x03(\v2\x12.forkyard.fds.LockR\x05locks\x12(\n" +
+	"\x05locks\x18Z \x03(\v2\x12.forkyard.fds.LockR\x05locks\x12#\n" +
+	"\rawaits_writer\x18[ \x01(\bR\fawaitsWriter\x12(\n" +
 	"\x04path\x18\n" +
 	" \x01(\v2\x12.forkyard.fds.PathH\x00R\x04path\x12\x16\n" +
 	"\x05ghost\x18\v \x01(\rH\x00R\x05ghost\x12\x14\n" +
@@ -3549,7 +3629,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"attributes\x18\x05 \x01(\v2\x18.forkyard.fds.AttributesR\n" +
 	"attributes\x12\x17\n" +
 	"\ahung_up\x18\x06 \x01(\bR\x06hungUp\x12\x1a\n" +
-	"\bunlinked\x18\x11 \x01(\bR\bunlinked\"\xa5\x04\n" +
+	"\bunlinked\x18\x11 \x01(\bR\bunlinked\"\xbe\x04\n" +
 	"\bTerminal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +
 	"\atermios\x18\x02 \x01(\fR\atermios\x12\x16\n" +
@@ -3572,7 +3652,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"attributes\x12/\n" +
 	"\x04flow\x18@ \x01(\x0e2\x1b.forkyard.fds.Terminal.FlowR\x04flow\x12\x12\n" +
 	"\x04echo\x18A \x01(\fR\x04echo\x12)\n" +
-	"\x10master_suspended\x18B \x01(\bR\x0fmasterSuspended\"/\n" +
+	"\x10master_suspended\x18B \x01(\bR\x0fmasterSuspended\x12\x17\n" +
+	"\ahung_up\x18C \x01(\bR\x06hungUp\"/\n" +
 	"\x04Flow\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\v\n" +
 	"\aSTOPPED\x10\x01\x12\r\n" +
@@ -3701,13 +3782,17 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\aoptions\x18\x05 \x03(\v2\x14.forkyard.fds.OptionR\aoptions\x12\x1a\n" +
 	"\bshutdown\x18\x06 \x01(\rR\bshutdown\x12\x18\n" +
 	"\arefused\x18\a \x01(\bR\arefused\x12\x1a\n" +
-	"\bprotocol\x18\b \x01(\x05R\bprotocol\"\x9b\x01\n" +
+	"\bprotocol\x18\b \x01(\x05R\bprotocol\"\x97\x02\n" +
 	"\rNetlinkSocket\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x1a\n" +
 	"\bprotocol\x18\x02 \x01(\x05R\bprotocol\x12\x12\n" +
 	"\x04port\x18\x03 \x01(\rR\x04port\x12\x16\n" +
 	"\x06groups\x18\x04 \x01(\rR\x06groups\x12.\n" +
-	"\aoptions\x18\x05 \x03(\v2\x14.forkyard.fds.OptionR\aoptions\"e\n" +
+	"\aoptions\x18\x05 \x03(\v2\x14.forkyard.fds.OptionR\aoptions\x129\n" +
+	"\x06unread\x188 \x03(\v2!.forkyard.fds.NetlinkSocket.ReplyR\x06unread\x1a?\n" +
+	"\x05Reply\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12\x1c\n" +
+	"\tdatagrams\x18\x02 \x03(\fR\tdatagrams\"e\n" +
 	"\tIPCObject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x05R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x05R\x03key\x12\x12\n" +
@@ -3748,7 +3833,7 @@ func file_internal_sandbox_process_fds_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_sandbox_process_fds_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_sandbox_process_fds_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_sandbox_process_fds_state_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_sandbox_process_fds_state_proto_goTypes = []any{
 	(Lock_Kind)(0),                // 0: forkyard.fds.Lock.Kind
 	(Terminal_Flow)(0),            // 1: forkyard.fds.Terminal.Flow
@@ -3788,7 +3873,8 @@ var file_internal_sandbox_process_fds_state_proto_goTypes = []any{
 	(*Inotify_Watch)(nil),         // 35: forkyard.fds.Inotify.Watch
 	(*Inotify_Event)(nil),         // 36: forkyard.fds.Inotify.Event
 	(*TCPSocket_Pending)(nil),     // 37: forkyard.fds.TCPSocket.Pending
-	(*Semaphores_Adjustment)(nil), // 38: forkyard.fds.Semaphores.Adjustment
+	(*NetlinkSocket_Reply)(nil),   // 38: forkyard.fds.NetlinkSocket.Reply
+	(*Semaphores_Adjustment)(nil), // 39: forkyard.fds.Semaphores.Adjustment
 }
 var file_internal_sandbox_process_fds_state_proto_depIdxs = []int32{
 	9,  // 0: forkyard.fds.State.files:type_name -> forkyard.fds.File
@@ -3840,15 +3926,16 @@ var file_internal_sandbox_process_fds_state_proto_depIdxs = []int32{
 	25, // 46: forkyard.fds.UDPSocket.queue:type_name -> forkyard.fds.Packet
 	23, // 47: forkyard.fds.UDPSocket.options:type_name -> forkyard.fds.Option
 	23, // 48: forkyard.fds.NetlinkSocket.options:type_name -> forkyard.fds.Option
-	30, // 49: forkyard.fds.Segment.object:type_name -> forkyard.fds.IPCObject
-	30, // 50: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
-	38, // 51: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
-	30, // 52: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	38, // 49: forkyard.fds.NetlinkSocket.unread:type_name -> forkyard.fds.NetlinkSocket.Reply
+	30, // 50: forkyard.fds.Segment.object:type_name -> forkyard.fds.IPCObject
+	30, // 51: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
+	39, // 52: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
+	30, // 53: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_fds_state_proto_init() }
@@ -3882,7 +3969,7 @@ func file_internal_sandbox_process_fds_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_process_fds_state_proto_rawDesc), len(file_internal_sandbox_process_fds_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

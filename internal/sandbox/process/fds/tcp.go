@@ -110,11 +110,29 @@ func hidesDataBehindMark(fd int) bool {
 	return all > shown+1
 }
 
-// readsAsEnded reports whether a FIN came before the reset, without taking the error as a read would. The kernel tells
-// only while nothing is unread.
-func readsAsEnded(fd int) bool {
-	_, err := getsockopt(fd, unix.SOL_TCP, unix.TCP_ZEROCOPY_RECEIVE, make([]byte, 16))
-	return errors.Is(err, unix.EIO)
+// readsAsEnded reports whether a FIN came before the reset, without taking the error as a read would.
+func readsAsEnded(fd int) (ended bool) {
+	size, _ := ioctlInt(fd, unix.SIOCINQ)
+	if size == 0 {
+		_, err := getsockopt(fd, unix.SOL_TCP, unix.TCP_ZEROCOPY_RECEIVE, make([]byte, 16))
+		return errors.Is(err, unix.EIO)
+	}
+	// The count that comes with a peek takes in the FIN, and that of the ioctl does not.
+	before, _ := unix.GetsockoptInt(fd, unix.SOL_TCP, unix.TCP_INQ)
+	_ = unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_INQ, 1) // any socket takes either value
+	defer func() { _ = unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_INQ, before) }()
+	_ = withPeekOffset(fd, func(seek func(int) error) error {
+		if err := seek(-1); err != nil {
+			return err
+		}
+		_, _, control, _, err := recvmsg(fd, make([]byte, 1), make([]byte, 256), unix.MSG_PEEK)
+		parts, _ := unix.ParseSocketControlMessage(control) // it comes from the kernel
+		ended = slices.ContainsFunc(parts, func(p unix.SocketControlMessage) bool {
+			return p.Header.Level == unix.SOL_TCP && p.Header.Type == unix.TCP_CM_INQ && int(le.Uint32(p.Data)) > size
+		})
+		return err
+	})
+	return ended
 }
 
 // holdsPort tells a bound socket from one that still shows the port of a connect that failed.

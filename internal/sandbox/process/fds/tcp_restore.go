@@ -35,7 +35,11 @@ func (r *Restorer) openTCP() {
 	}
 	// Nothing listens yet.
 	each(func(slot int, s *TCPSocket) {
-		nowhere := rawAddress(s.Family, netip.AddrPortFrom(loopback4, 1))
+		host := parseAddress(s.Remote).Addr()
+		if !egress.IsLocal(host) {
+			host = loopback4
+		}
+		nowhere := rawAddress(s.Family, netip.AddrPortFrom(host, 1))
 		r.call(unix.SYS_CONNECT, slot, nowhere, len(nowhere)).MayFail()
 		if s.Reported {
 			r.borrow(slot, takeError)
@@ -48,6 +52,9 @@ func (r *Restorer) openTCP() {
 	}, TCPSocket_IDLE, TCPSocket_LISTENING)
 	each(func(slot int, s *TCPSocket) {
 		r.call(unix.SYS_LISTEN, slot, int(s.Backlog)+len(s.Pending)).Label("listening on " + parseAddress(s.Local).String())
+		if slices.ContainsFunc(s.Options, func(o *Option) bool { return o.Level == unix.SOL_SOCKET && o.Name == unix.SO_REUSEPORT }) {
+			r.sharingListeners[parseAddress(s.Local).Port()] = slot
+		}
 	}, TCPSocket_LISTENING)
 	each(func(slot int, s *TCPSocket) {
 		if len(s.Pending) > 0 {
@@ -92,6 +99,20 @@ func (r *Restorer) openTCP() {
 			}
 		}
 	}, TCPSocket_CONNECTED, TCPSocket_RESET, TCPSocket_REFUSED)
+}
+
+// asListener runs f, which binds a socket, while that belongs to the user who listens on the port. The kernel lets a
+// user share a port whoever has accepted connections on it, but not once another has bound to it.
+func (r *Restorer) asListener(fd int, port uint16, f func() error) error {
+	listener, shared := r.sharingListeners[port]
+	if !shared {
+		return f()
+	}
+	var own, theirs unix.Stat_t
+	if err := errors.Join(unix.Fstat(fd, &own), borrow(r.initPID, listener, func(fd int) error { return unix.Fstat(fd, &theirs) })); err != nil {
+		return err
+	}
+	return errors.Join(unix.Fchown(fd, int(theirs.Uid), -1), f(), unix.Fchown(fd, int(own.Uid), -1))
 }
 
 // sharesPort are the options that let a server start again while its old connections linger. A stand-in has them, as it may
@@ -196,7 +217,7 @@ func (r *Restorer) join(a, b *tcpEnd, way route) (err error) {
 	}
 	other := map[*tcpEnd]*tcpEnd{a: b, b: a}
 	for _, end := range ends {
-		if err := end.establish(way, other[end]); err != nil {
+		if err := r.asListener(end.fd, way.local.Port(), func() error { return end.establish(way, other[end]) }); err != nil {
 			return fmt.Errorf("connecting %v to %v: %w", way.local, way.remote, err)
 		}
 		way = way.reverse()

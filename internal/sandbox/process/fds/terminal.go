@@ -39,9 +39,13 @@ func (c *Capture) captureTerminalEnd(d *description, st *unix.Stat_t) error {
 		// Either side gives the slave's number, even through /dev/tty.
 		device, err := unix.IoctlGetUint32(fd, unix.TIOCGDEV)
 		if err == unix.EIO {
-			// All that is left of a terminal that hung up is errors, so any will do.
-			end.HungUp, end.Master = true, false
-			end.Terminal = c.terminal(hungUpIndex).position
+			// All that is left of a terminal that hung up is errors, and its number, which /dev/tty does not show.
+			index := uint32(hungUpIndex)
+			if unix.Major(st.Rdev) == ptySlaveMajor {
+				index = unix.Minor(st.Rdev)
+			}
+			t := c.terminal(index)
+			t.HungUp, end.HungUp, end.Master, end.Terminal = true, true, false, t.position
 			return nil
 		} else if err != nil {
 			return err
@@ -56,7 +60,7 @@ func (c *Capture) captureTerminalEnd(d *description, st *unix.Stat_t) error {
 	})
 }
 
-// hungUpIndex stands for the terminal of every slave that has lost its master.
+// hungUpIndex stands for the terminal of every slave that has lost its master, and whose number is not known.
 const hungUpIndex = maxTerminal - 1
 
 func (c *Capture) terminal(index uint32) *terminal {
@@ -79,10 +83,10 @@ func (c *Capture) finishTerminals() error {
 		return err
 	}
 	for _, t := range c.terminals {
-		if t.Index == hungUpIndex {
+		if t.HungUp && t.master == nil && !t.hasSlave {
 			continue
 		}
-		if t.master == nil {
+		if t.master == nil || t.HungUp {
 			return notNow("/dev/pts/%d, whose master is outside the sandbox", t.Index)
 		}
 		if err := t.master.borrow(func(master int) error { return c.captureTerminal(t, master) }); err != nil {
@@ -167,18 +171,21 @@ func (r *Restorer) openTerminals() {
 		r.slaves[i] = -1
 	}
 	for i, t := range r.state.Terminals {
-		if t.Index != hungUpIndex {
+		if t.Index != hungUpIndex && !t.HungUp {
 			r.openTerminal(i, masters[t.Index])
 			continue
 		}
-		gap := 0 // the number after the last may be past the limit
-		for slices.ContainsFunc(r.state.Terminals, func(t *Terminal) bool { return int(t.Index) == gap }) {
-			gap++
+		index := int(t.Index)
+		if index == hungUpIndex {
+			index = 0 // the number after the last may be past the limit
+			for slices.ContainsFunc(r.state.Terminals, func(t *Terminal) bool { return int(t.Index) == index && !t.HungUp }) {
+				index++
+			}
 		}
-		if gap == len(masters) {
+		if index == len(masters) {
 			masters = append(masters, r.openMaster())
 		}
-		r.openEnds(i, masters[gap])
+		r.openEnds(i, masters[index])
 	}
 	r.release(masters...)
 }

@@ -174,35 +174,40 @@ func (t *Terminal) fillQueues(master, slave int) error {
 	return err
 }
 
-// The kernel limits the size of a terminal's buffers and not their contents, and each holds two writes of its size.
-// It reuses spare buffers of the smallest size whatever the limit, so a terminal that has been used holds more than a new one.
-const smallestBuffer = 256
+// The kernel limits the size of a terminal's buffers and not their contents, and each holds two writes of its size. It
+// makes one of any size until the limit has been passed, and reuses spare ones of the smallest size even then. So how much
+// a terminal holds depends on the order of the writes, and we use the one that gives the most.
+const smallestBuffer, largestBuffer, bufferLimit = 256, 1792, 8192
 
-// stockSpares gives an empty, raw queue spare buffers, if it needs them for size bytes.
+// stockSpares gives an empty, raw queue as many spare buffers as it can have, if it needs any for size bytes.
 func stockSpares(writer, reader, size int) error {
-	const plenty, filler = 12 << 10, 20 << 10 // any terminal holds these, in large writes and in small ones
+	const plenty = 12 << 10 // any terminal holds this
 	if size <= plenty {
 		return nil
 	}
-	var err error
-	left := 0
-	for ; left < filler && err == nil; left += smallestBuffer {
-		err = writeAll(writer, make([]byte, smallestBuffer))
+	// The first round gets rid of the buffer that was in use, which may be large. The second makes all the small ones.
+	for range 2 {
+		left := 0
+		for {
+			n, err := unix.Write(writer, make([]byte, smallestBuffer))
+			if err == unix.EAGAIN {
+				break
+			} else if err != nil && err != unix.EINTR {
+				return err
+			}
+			left += max(n, 0)
+		}
+		if !await(func() bool { left -= len(slices.Concat(drain(reader)...)); return left <= 0 }) {
+			return fmt.Errorf("%d bytes have not come through: %w", left, unix.ETIMEDOUT)
+		}
 	}
-	emptied := await(func() bool {
-		left -= len(slices.Concat(drain(reader)...))
-		return left <= 0 || err != nil
-	})
-	if !emptied {
-		return fmt.Errorf("%d bytes have not come through: %w", left, unix.ETIMEDOUT)
-	}
-	return err
+	return nil
 }
 
 // fillOutput lets the line discipline take its share first. The kernel hands that over in the background, and the
 // buffers that it frees would be lost to us once spare ones have taken the queue past its limit.
 func fillOutput(master, slave int, data []byte) error {
-	first := min(lineBuffer+1, len(data))
+	first := min(lineBuffer, len(data))
 	if err := writePacked(slave, data[:first]); err != nil || first == len(data) {
 		return err
 	}
@@ -213,17 +218,20 @@ func fillOutput(master, slave int, data []byte) error {
 	return writePacked(slave, data[first:])
 }
 
-// writePacked fills buffers up to the limit, and only then the spare ones.
+// writePacked fills buffers exactly to the limit, then the largest, and only then the spare ones.
 func writePacked(fd int, data []byte) error {
-	for len(data) > 0 {
-		n, err := unix.Write(fd, data[:min(2*smallestBuffer, len(data))])
-		if err != nil {
-			n = min(smallestBuffer, len(data))
-			if err := writeAll(fd, data[:n]); err != nil {
-				return err
-			}
+	for done := 0; done < len(data); {
+		size := smallestBuffer
+		if done < 2*bufferLimit {
+			size = 2 * smallestBuffer
+		} else if done < 2*(bufferLimit+largestBuffer) {
+			size = largestBuffer
 		}
-		data = data[n:]
+		piece := data[done:min(done+size, len(data))]
+		if err := writeAll(fd, piece); err != nil {
+			return err
+		}
+		done += len(piece)
 	}
 	return nil
 }

@@ -27,8 +27,7 @@ func (c *Capture) captureUDP(d *description, fd int, k socketKind) (err error) {
 		if _, err := unix.GetsockoptInt(fd, unix.SOL_IP, unix.IP_MTU); err == nil && s.Remote == nil {
 			return refuse("a ping socket that is connected without a port, which hides its peer")
 		}
-		// A ping socket cannot be peeked at past its first reply, so its replies are lost, as they may be on any network.
-		return nil
+		return c.captureEchoes(s, fd, events)
 	}
 	if s.Shutdown, err = c.udpShutdown(d, s); err != nil {
 		return err
@@ -57,6 +56,23 @@ func (c *Capture) captureUDP(d *description, fd int, k socketKind) (err error) {
 		}
 		return refuse("a UDP queue, on a kernel that cannot peek at one")
 	})
+}
+
+// captureEchoes empties a ping socket and fills it again, since it cannot be peeked at past its first reply.
+func (c *Capture) captureEchoes(s *UDPSocket, fd int, events int16) error {
+	if events&unix.POLLIN == 0 {
+		return nil
+	} else if events&unix.POLLERR != 0 {
+		return notNow("a ping socket with both replies and an error to report")
+	}
+	for buf := make([]byte, 64<<10); ; {
+		n, from, _, _, err := recvmsg(fd, buf, nil, 0)
+		if err != nil || len(from) == 0 {
+			break
+		}
+		s.Queue = append(s.Queue, &Packet{Data: slices.Clone(buf[:n]), From: from})
+	}
+	return s.fill(fd, c.sandbox.InitPID, false)
 }
 
 // udpShutdown asks sock_diag, since polling does not show a socket that is shut only for sending.
@@ -107,7 +123,8 @@ func (r *Restorer) openUDPSocket(slot int, s *UDPSocket) (undo func()) {
 	}
 	undo = r.bindInet(slot, unix.SOCK_DGRAM, local, s.Options)
 	if len(s.Queue) > 0 {
-		r.borrow(slot, func(fd int) error { return r.fillUDP(fd, s) })
+		shared := s.Protocol == unix.IPPROTO_UDP && r.udpSocketsOn(parseAddress(s.Local).Port()) > 1
+		r.borrow(slot, func(fd int) error { return s.fill(fd, r.initPID, shared) })
 	}
 	return undo
 }
@@ -131,17 +148,17 @@ func (r *Restorer) udpSocketsOn(port uint16) int {
 	return r.sharedPorts()[binding{unix.AF_INET, unix.SOCK_DGRAM, port}] + r.sharedPorts()[binding{unix.AF_INET6, unix.SOCK_DGRAM, port}]
 }
 
-func (r *Restorer) fillUDP(fd int, s *UDPSocket) (err error) {
+func (s *UDPSocket) fill(fd, initPID int, sharesPort bool) (err error) {
 	defer widen(fd).set(fd)
 	local := parseAddress(s.Local)
 	for _, packet := range s.Queue {
 		// Among those that share a port, the kernel prefers the one that is connected to the sender.
-		steers := r.udpSocketsOn(local.Port()) > 1 && egress.IsLocal(parseAddress(packet.From).Addr()) && sockcall(unix.SYS_CONNECT, fd, packet.From) == nil
+		steers := sharesPort && egress.IsLocal(parseAddress(packet.From).Addr()) && sockcall(unix.SYS_CONNECT, fd, packet.From) == nil
 		to := local
 		if steers {
 			to = parseAddress(sockname(unix.SYS_GETSOCKNAME, fd))
 		}
-		if err = r.inject(packet, to); steers {
+		if err = inject(initPID, int(s.Protocol), packet, to); steers {
 			err = errors.Join(err, sockcall(unix.SYS_CONNECT, fd, make([]byte, len(packet.From)))) // AF_UNSPEC disconnects
 		}
 		if err != nil {
@@ -167,11 +184,11 @@ func (r *Restorer) connectUDP(slot int, s *UDPSocket) {
 }
 
 // inject delivers a datagram from its old sender, which may be gone or outside, through a raw socket.
-func (r *Restorer) inject(packet *Packet, to netip.AddrPort) error {
+func inject(initPID, protocol int, packet *Packet, to netip.AddrPort) error {
 	const headerSize, checksumOffset = 8, 6
 	from := parseAddress(packet.From)
 	family := familyOf(from)
-	fd, err := socketIn(r.initPID, int(family), unix.SOCK_RAW, unix.IPPROTO_UDP)
+	fd, err := socketIn(initPID, int(family), unix.SOCK_RAW, protocol)
 	if err != nil {
 		return err
 	}
@@ -183,8 +200,9 @@ func (r *Restorer) inject(packet *Packet, to netip.AddrPort) error {
 			target = loopback4
 		}
 	} else {
-		err = errors.Join(unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_CHECKSUM, checksumOffset),
-			unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_TRANSPARENT, 1))
+		if err = unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_TRANSPARENT, 1); protocol == unix.IPPROTO_UDP {
+			err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_CHECKSUM, checksumOffset))
+		}
 		if target.IsUnspecified() {
 			target = netip.IPv6Loopback()
 		}
@@ -192,9 +210,9 @@ func (r *Restorer) inject(packet *Packet, to netip.AddrPort) error {
 	if err != nil || !egress.IsLocal(target) {
 		return err // what came by the way out is lost, as any datagram may be
 	}
-	var header []byte
-	for _, field := range []uint16{from.Port(), to.Port(), uint16(headerSize + len(packet.Data)), 0} {
-		header = binary.BigEndian.AppendUint16(header, field)
+	var header []byte // the reply to a ping is read with its own
+	if protocol == unix.IPPROTO_UDP {
+		header, _ = binary.Append(nil, binary.BigEndian, []uint16{from.Port(), to.Port(), uint16(headerSize + len(packet.Data)), 0}) // fixed sizes always encode
 	}
 	return errors.Join(
 		sockcall(unix.SYS_BIND, fd, rawAddress(family, netip.AddrPortFrom(from.Addr(), 0))),

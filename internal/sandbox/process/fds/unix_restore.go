@@ -15,6 +15,7 @@ type unixRestore struct {
 	named    map[string]int // datagram sockets by name
 	closed   []int          // the stand-ins
 	orphaned map[int]bool   // the sockets whose stand-ins have been closed already
+	bound    map[int]bool   // the sockets that have their own names already
 	hideout  int            // a slot with a directory in memory, or zero
 }
 
@@ -22,10 +23,11 @@ func (r *Restorer) openUnix() {
 	if !slices.ContainsFunc(r.state.Files, func(f *File) bool { return f.GetUnix() != nil }) {
 		return
 	}
-	u := &unixRestore{Restorer: r, peers: map[int]int{}, nodes: map[int]int{}, named: map[string]int{}, orphaned: map[int]bool{}}
+	u := &unixRestore{Restorer: r, peers: map[int]int{}, nodes: map[int]int{}, named: map[string]int{}, orphaned: map[int]bool{}, bound: map[int]bool{}}
 	// Connections come before binding, since the listeners that stand in for the real ones need the same names.
+	// Clients are bound last, since one that has closed and still waits to be accepted may have had the same name.
 	// Queues come after every socket exists, since any may be in flight.
-	for _, step := range []func(int, *UnixSocket){u.create, u.join, u.bind, u.connect, u.fill, u.settle} {
+	for _, step := range []func(int, *UnixSocket){u.create, u.join, u.bindServer, u.connect, u.bind, u.fill, u.settle} {
 		for slot, file := range r.files {
 			if s := file.GetUnix(); s != nil {
 				step(slot, s)
@@ -80,20 +82,18 @@ func (u *unixRestore) join(slot int, s *UnixSocket) {
 	}
 	other, peer := u.peers[slot], &UnixSocket{Type: s.Type, Name: s.PeerName}
 	if s.Peer != 0 {
-		if peer = u.file(s.Peer).GetUnix(); other <= slot || u.FD(peer.Peer) != slot {
+		if peer = u.file(s.Peer).GetUnix(); other <= slot || !u.isPair(slot, s) {
 			return
 		}
 	} else {
 		other = u.hold(u.socket(unix.AF_UNIX, s.Type, 0))
 		u.peers[slot], u.closed = other, append(u.closed, other)
 	}
+	if s.Type == unix.SOCK_DGRAM && s.Peer == 0 && s.PeerName != nil && u.joinClosedPeer(slot, s) {
+		return
+	}
 	if s.Type == unix.SOCK_DGRAM || s.Name == nil && peer.Name == nil {
-		u.as(s.PeerCredentials, func() {
-			pair := u.batch.Out(8)
-			u.call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, s.Type|unix.SOCK_NONBLOCK, 0, pair)
-			u.keep(pair.Load32(0), slot)
-			u.keep(pair.Load32(4), other)
-		})
+		u.pair(slot, other, s)
 		return
 	}
 	client, server, clientSlot, serverSlot := s, peer, slot, other
@@ -111,18 +111,67 @@ func (u *unixRestore) join(slot int, s *UnixSocket) {
 	}
 }
 
+func (u *unixRestore) pair(slot, other int, s *UnixSocket) {
+	u.as(s.PeerCredentials, func() {
+		pair := u.batch.Out(8)
+		u.call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, s.Type|unix.SOCK_NONBLOCK, 0, pair)
+		u.keep(pair.Load32(0), slot)
+		u.keep(pair.Load32(4), other)
+	})
+}
+
+// isPair reports whether a socket and its peer were connected in one step. Datagram sockets that have each connected
+// to the other know no credentials.
+func (u *unixRestore) isPair(slot int, s *UnixSocket) bool {
+	peer := u.file(s.Peer).GetUnix()
+	apart := s.Type == unix.SOCK_DGRAM && s.PeerCredentials == nil && peer.PeerCredentials == nil && s.Bound && peer.Bound
+	return u.FD(peer.Peer) == slot && peer != s && !apart
+}
+
+// joinClosedPeer connects a datagram socket to a stand-in that has its peer's name, and closes that at once, as the name
+// may have been taken again. It reports false if the stand-in cannot do its work so soon.
+func (u *unixRestore) joinClosedPeer(slot int, s *UnixSocket) bool {
+	other, answers := u.peers[slot], len(s.Queue) > 0 || s.Aborted
+	wantsItsName := func(f *File) bool {
+		return f.GetUnix().GetPeer() == 0 && bytes.Equal(f.GetUnix().GetPeerName(), s.Name)
+	}
+	if s.hasRights() || s.PeerCredentials == nil && answers && (!s.Bound || !isPathName(s.Name) && slices.ContainsFunc(u.state.Files, wantsItsName)) {
+		return false
+	}
+	if s.PeerCredentials != nil {
+		u.pair(slot, other, s)
+	}
+	if u.bindStandIn(other, s.PeerName); s.PeerCredentials == nil {
+		if u.dial(slot, other, s.PeerName, nil); answers {
+			u.bind(slot, s)
+			u.dial(other, slot, s.Name, nil)
+		}
+	}
+	u.closeStandIn(slot, s)
+	return true
+}
+
+func (s *UnixSocket) hasRights() bool {
+	return slices.ContainsFunc(s.Queue, func(p *Packet) bool { return len(p.Rights) > 0 })
+}
+
 // nameClosedClient binds the stand-in for a socket's peer. An abstract name may have been taken again since, and only
 // closing frees it. So the stand-in does its work at once, unless that needs descriptors which may not exist yet.
 func (u *unixRestore) nameClosedClient(slot int, s *UnixSocket) {
 	other := u.peers[slot]
-	if isPathName(s.PeerName) || slices.ContainsFunc(s.Queue, func(p *Packet) bool { return len(p.Rights) > 0 }) {
+	if isPathName(s.PeerName) || s.hasRights() {
 		u.lendName(other, s.PeerName)
 		return
 	}
 	u.bindStandIn(other, s.PeerName)
+	u.closeStandIn(slot, s)
+}
+
+// closeStandIn has the newest stand-in, which is for a socket's peer, do its work and go.
+func (u *unixRestore) closeStandIn(slot int, s *UnixSocket) {
 	u.fill(slot, s)
 	u.abort(slot, s)
-	u.discard(other)
+	u.discard(u.peers[slot])
 	u.closed, u.orphaned[slot] = u.closed[:len(u.closed)-1], true
 }
 
@@ -171,7 +220,8 @@ func (u *unixRestore) dial(slot, to int, name []byte, cred *Credentials) {
 }
 
 func (u *unixRestore) bind(slot int, s *UnixSocket) {
-	if s.Bound {
+	if s.Bound && !u.bound[slot] {
+		u.bound[slot] = true
 		u.bindName(slot, s.Name, s.Path)
 		for _, link := range s.Links {
 			u.relink(string(s.Path), string(link))
@@ -179,6 +229,13 @@ func (u *unixRestore) bind(slot int, s *UnixSocket) {
 		if s.Type == unix.SOCK_DGRAM {
 			u.named[string(s.Name)] = slot
 		}
+	}
+}
+
+// bindServer binds the sockets that others can connect to.
+func (u *unixRestore) bindServer(slot int, s *UnixSocket) {
+	if s.Type == unix.SOCK_DGRAM || s.Phase == UnixSocket_LISTENING {
+		u.bind(slot, s)
 	}
 	if s.Phase == UnixSocket_LISTENING {
 		u.as(s.PeerCredentials, func() { u.call(unix.SYS_LISTEN, slot, int(s.Backlog)+len(s.Pending)) })
@@ -190,10 +247,8 @@ func (u *unixRestore) connect(slot int, s *UnixSocket) {
 	if u.dialPending(slot, s); len(s.Pending) > 0 {
 		u.as(s.PeerCredentials, func() { u.call(unix.SYS_LISTEN, slot, s.Backlog) })
 	}
-	if s.Type == unix.SOCK_DGRAM && s.Peer != 0 {
-		if peer := u.file(s.Peer).GetUnix(); u.FD(peer.Peer) != slot || u.FD(s.Peer) == slot {
-			u.dial(slot, u.FD(s.Peer), peer.Name, nil)
-		}
+	if s.Type == unix.SOCK_DGRAM && s.Peer != 0 && !u.isPair(slot, s) {
+		u.dial(slot, u.FD(s.Peer), u.file(s.Peer).GetUnix().Name, nil)
 	}
 }
 

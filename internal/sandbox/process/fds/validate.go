@@ -1,6 +1,10 @@
 package fds
 
-import "fmt"
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
 
 const (
 	maxDescriptor = 1 << 20
@@ -101,6 +105,10 @@ func validate(s *State, blobs int) (err error) {
 						file(id)
 					}
 				}
+			}
+		case *File_Netlink:
+			for _, reply := range kind.Netlink.Unread {
+				check(len(reply.Request) == 0 || kind.Netlink.Protocol == unix.NETLINK_ROUTE && onlyReads(reply.Request), "netlink request")
 			}
 		case *File_Tcp:
 			t := kind.Tcp

@@ -9,6 +9,7 @@ import sys
 import time
 
 import files
+import leftovers
 import memorydir
 import objects
 import pipes
@@ -21,7 +22,7 @@ import waiting
 
 CASES = {
     f"{module.__name__}.{name}": case
-    for module in (files, memorydir, objects, pipes, procfiles, rare, reopening, sockets, terminals, waiting)
+    for module in (files, leftovers, memorydir, objects, pipes, procfiles, rare, reopening, sockets, terminals, waiting)
     for name, case in vars(module).items()
     if name.startswith(("keeps_", "refuses_"))
 }

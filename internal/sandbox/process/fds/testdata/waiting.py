@@ -1,5 +1,6 @@
 """States in which something waits for a program that is in no hurry: a stopped terminal, a full queue, an unread reply."""
 
+import ctypes
 import errno
 import fcntl
 import os
@@ -7,11 +8,10 @@ import select
 import socket
 import struct
 import termios
-import time
-import tty
-from socket import AF_INET, AF_INET6, AF_UNIX, SOCK_DGRAM, SOCK_SEQPACKET, SOL_SOCKET
+import threading
+from socket import AF_INET, AF_INET6, AF_UNIX, SOCK_DGRAM, SOCK_SEQPACKET
 
-from common import events, fails, same
+from common import events, fails, libc, same
 from rare import state, until
 from sockets import bound, dial, listener, rest
 from terminals import read
@@ -145,3 +145,96 @@ def keeps_locks_in_flight():
     b.recv(1)
     for call, *args in attempts:
         call(*args)
+
+
+def netlink(kind, flags, body, sequence=7):
+    s = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)
+    s.send(netlink_request(kind, flags, body, sequence))
+    return s
+
+
+def netlink_request(kind, flags, body, sequence):
+    return struct.pack("IHHII", 16 + len(body), kind, flags, sequence, 0) + body
+
+
+def netlink_replies(s):
+    """The sender, type, flags, number and first bytes of each message."""
+    found = []
+    while events(s) & select.POLLIN:
+        data, sender = s.recvfrom(1 << 16)
+        while data:
+            size, kind, flags, sequence, port = struct.unpack_from("IHHII", data)
+            found.append((sender, kind, flags, sequence, port == s.getsockname()[0], data[16 : min(size, 24)]))
+            data = data[size + 3 & ~3 :]
+    return found
+
+
+def keeps_unread_netlink_replies():
+    links, addresses, routes, one, dump = 18, 22, 26, 1, 0x301
+
+    def ask():
+        sockets = [
+            netlink(links, dump, bytes(4)),
+            netlink(addresses, dump, bytes(8)),
+            netlink(addresses, dump, bytes([AF_INET6]) + bytes(7)),
+            netlink(routes, dump, bytes([AF_INET]) + bytes(11)),
+            netlink(routes, one, bytes([AF_INET, 32]) + bytes(10) + struct.pack("HH4B", 8, 1, 127, 0, 0, 1)),
+            netlink(links, one, struct.pack("4xi8x", 999)),  # an error
+            netlink(links, one | 4, struct.pack("4xi8x", 1)),  # and an acknowledgement
+            netlink(links, one, struct.pack("4xi8x", 1)),
+            netlink(addresses, dump, bytes([AF_INET]) + bytes(7)),
+        ]
+        sockets[-2].send(netlink_request(addresses, dump, bytes(8), 8))
+        sockets[-1].recv(1 << 16)  # all but its end
+        return sockets
+
+    unread, want = ask(), [netlink_replies(s) for s in ask()]
+    yield
+    for s, replies in zip(unread, want, strict=True):
+        same(netlink_replies(s), replies)
+
+
+def refuses_a_netlink_reply_that_cannot_be_asked_for_again():
+    s = netlink(16, 1, struct.pack("4xi8x", 1))  # the sandbox may not change a link
+    yield
+    same(struct.unpack_from("16xi", s.recv(99)), (-errno.EPERM,))
+
+
+def keeps_unread_replies_to_pings():
+    cases = []
+    for family, protocol, address, request in (AF_INET, socket.IPPROTO_ICMP, "127.0.0.2", 8), (AF_INET6, socket.IPPROTO_ICMPV6, "::1", 128):
+        s = socket.socket(family, SOCK_DGRAM, protocol)
+        for n in range(3):
+            s.sendto(bytes([request, 0, 0, 0, 0, 0, 0, n]) + b"data", (address, 0))
+        cases.append((s, s.recvfrom(99), s.recvfrom(99, socket.MSG_PEEK)))
+    yield
+    for s, (first, sender), second in cases:
+        same(s.recvfrom(99, socket.MSG_DONTWAIT), second)
+        data, address = s.recvfrom(99, socket.MSG_DONTWAIT)
+        same((data[4:], address, events(s)), (first[4:7] + b"\2data", sender, select.POLLOUT))
+
+
+def blocked(call, number):
+    """Starts a call in a thread, and returns a function that gives its result."""
+    result = []
+    thread = threading.Thread(target=lambda: result.append(call()), daemon=True)
+    thread.start()
+    until(lambda: open(f"/proc/self/task/{thread.native_id}/syscall").read().startswith(f"{number} "))
+    return lambda: thread.join(20) or result[0]
+
+
+def keeps_calls_that_are_half_done():
+    (a, b), (c, d), (source, sink) = socket.socketpair(type=SOCK_DGRAM), socket.socketpair(type=SOCK_DGRAM), os.pipe()
+    b.send(b"")
+    received = blocked(lambda: libc.recvmmsg(a.fileno(), ctypes.create_string_buffer(64 * 3), 3, 0, None), 299)
+    sent = blocked(lambda: libc.sendmmsg(c.fileno(), ctypes.create_string_buffer(64 * 1000), 1000, 0), 307)
+    written = blocked(lambda: os.pwritev(sink, [bytes(1 << 19)] * 2, -1, os.RWF_DSYNC), 328)
+    yield
+    b.send(b"")
+    b.send(b"")
+    same((received(), events(a)), (3, select.POLLOUT))
+    d.settimeout(20)
+    for _ in range(1000):
+        d.recv(1)
+    same((sent(), events(d)), (1000, select.POLLOUT))
+    same((len(read(source, 1 << 20)), written()), (1 << 20, 1 << 20))
