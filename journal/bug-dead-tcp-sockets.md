@@ -1,6 +1,6 @@
 # Dead TCP sockets came back as something else
 
-**Ids.** ST-5. It is fixed, but for one form with unread data.
+**Ids.** ST-5.
 
 **How it showed.** A probe that had been refused kept a server from the port that it had tried. A reset connection gave `ECONNREFUSED` after
 two captures. A read after a write to a closed peer gave `ECONNRESET` in place of the end.
@@ -11,11 +11,10 @@ remote port. A restored reset looked like a refusal. `RESET` did not record that
 **Fix.** A socket that never agreed on SACK was never connected; it is refused again, and its error is taken if it had been. The stand-in of
 a finished connection ends it with a FIN and a reset, whose error is cleared, so nothing is left in `TIME_WAIT`. A first form gave it port
 1; ZDTM's `socket-tcp-closed` saw that through `SO_PEERNAME`. `TCP_ZEROCOPY_RECEIVE` tells, without taking the error, that a FIN came first.
-It does so only while nothing is unread, so with unread data the last difference remains.
+With unread data a peek tells: the count of `TCP_INQ` takes in the FIN, and that of `SIOCINQ` does not.
 
 **Test.** `keeps_the_errors_of_dead_connections` and `keeps_the_ports_of_dead_connections_free` in `fds/testdata/rare.py`. Both failed
-without the fix. Expected to fail, in [test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py), run by `make known`:
-`test_a_closed_peer_still_reads_as_the_end_after_its_data`.
+without the fix. So did `keeps_the_end_behind_the_data_of_a_closed_peer` in `fds/testdata/leftovers.py`, which came later.
 
 **Cost.** `TCPSocket` has a new field.
 

@@ -6,6 +6,10 @@
 
 **Cause.** The kernel keeps, for each reader, whether it has met a writer. Probably a restore keeps that once for the FIFO.
 
-**Fix.** Open.
+**Fix.** Each reader records whether it has seen a writer go. Those that have not are opened after the restore's own writer has closed.
 
-**Test.** Expected to fail, in [test_twins.py](../sdk/python/tests/bugs/test_twins.py): `test_a_fifo_that_was_opened_again_waits_for_its_next_writer`.
+**Test.** `keeps_a_hangup_to_the_reader_that_saw_the_writer` in `fds/testdata/leftovers.py`, which failed without the fix.
+
+**Cost.** `File` has a new field.
+
+**Attempts to break it.** Nobody has tried yet.

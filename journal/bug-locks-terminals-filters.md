@@ -1,15 +1,18 @@
 # Three races of a capture
 
-**Ids:** KN-28. It is open.
+**Ids.** KN-28
 
-**How it shows.** A capture can miss a lock that only a mapping holds, lose bytes of a very full terminal, or stall a TCP socket that has a filter.
+**How it showed.** A capture could miss a lock that only a mapping holds, lose bytes of a very full terminal, or stall a TCP socket that has a filter.
 
-**Cause.** `/proc/locks` changes while it is read. A terminal's buffers cannot always be filled as full again. The socket's own filter stands where the capture would put
-one.
+**Cause.** `/proc/locks` changes while it is read. How much a terminal holds depends on the order of the writes, and ours was not the best. The socket's own filter stood where the capture would put one.
 
-**Test.** `test_a_lock_that_only_a_mapping_holds_is_kept_or_refused` in `test_mappings.py`, under `make known`: while 48 other processes take and drop locks, a snapshot succeeds and
-its fork has lost the lock.
-`test_a_very_full_terminal_keeps_its_bytes` in `test_caught_midway.py`, also under `make known`: after a snapshot is tried, the sandbox itself has lost bytes of its terminal.
-`TestASocketWithAFilterHearsNothingDuringAPeek` (`fds`) shows that such a socket is left open to the race, and not the stall itself.
+**Fix.** The list is no longer read. If a mapped file in memory is locked, the stopped holders of the known locks lift them for a moment, and any that remains is a mapping's, which is refused by name as before.
+A terminal is filled in the order that gives the most: all spare buffers, small ones exactly to the limit, and then the largest. The socket's filter is taken off for the moment, and put back.
+One that is locked refuses the capture by name while the socket has more to send.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [flaky-tests.md](flaky-tests.md), [descriptors.md](descriptors.md), [programs.md](programs.md).
+**Test.** `keeps_the_fullest_terminal` in `fds/testdata/leftovers.py`, which lost bytes without the fix. `TestASocketWithAFilterHearsNothingDuringAPeek`, which was expected to fail until then.
+`test_a_lock_that_only_a_mapping_holds_is_kept_or_refused` in `make known`, which showed the race at times. `keeps_shared_locks_on_a_mapped_file` and `refuses_a_mappings_lock_behind_another` guard the new way in CI, and passed before it too.
+
+**Cost.** One `stat` for each POSIX lock. Two batches of calls in each process that has locked a mapped file in memory.
+
+**Attempts to break it.** Nobody has tried yet.

@@ -47,7 +47,7 @@ def address(family, n):
 
 def shown(name):
     """Leaves out the ports that the kernel chooses."""
-    return [avoids("CHK-13") and name[0] == "::ffff:127.0.0.1" and "::1" or name[0], name[1] * (name[1] < 32768)] if isinstance(name, tuple) else ascii(name)
+    return [name[0], name[1] * (name[1] < 32768)] if isinstance(name, tuple) else ascii(name)
 
 def accepted(sock):
     """Says whether the other end of a TCP connection has a descriptor."""
@@ -91,7 +91,6 @@ class Worker:
             if attempt(Socket(fileno=fd).getpeername) != "": raise IndexError
             return "send_fds", write(fd)[1], [of("pipe", "file", "tcp", "udp", "eventfd", "timerfd", "terminal") for _ in range(R.randrange(3))]
         def shutdown(fd):
-            if avoids("CHK-11") and kinds[fd] == "tcp" and not accepted(Socket(fileno=fd)): raise IndexError
             return "shutdown", fd, R.randrange(3)
         def option(fd):
             if avoids("CHK-15") and kinds[fd] == "listener" and events(fd): raise IndexError
@@ -135,7 +134,7 @@ class Worker:
             out[fd] = e = [k, fcntl.fcntl(fd, fcntl.F_GETFL), os.get_inheritable(fd), events(fd)]
             if k in ("pipe", "stream", "packets", "tcp", "udp", "inotify"): e.append(number(fd, termios.FIONREAD))
             if k == "file": e += [os.lseek(fd, 0, os.SEEK_CUR), digest(os.pread(fd, 1 << 20, 0)), "".join(str(s.lock(fd, fcntl.F_GETLK, fcntl.F_WRLCK, at, 1)[0]) for at in range(30))]
-            if k == "terminal": e += [avoids("ST-11") or attempt(number, fd, TIOCGPTN), attempt(termios_of, fd), attempt(lambda: s.name(os.tcgetpgrp(fd)))]
+            if k == "terminal": e += [attempt(number, fd, TIOCGPTN), attempt(termios_of, fd), attempt(lambda: s.name(os.tcgetpgrp(fd)))]
             if k == "timerfd":
                 ck(libc.timerfd_gettime(fd, left := (ctypes.c_long * 4)()))
                 e.append(round(left[2], -5))
@@ -143,15 +142,13 @@ class Worker:
                 sock = Socket(fileno=fd)
                 pid, *ids = struct.unpack("3i", sock.getsockopt(SOL_SOCKET, socket.SO_PEERCRED, 12))
                 e += [shown(sock.getsockname()), [attempt(sock.getsockopt, *o) for o in OPTIONS]]
-                if not (avoids("CHK-13") and sock.family == AF_UNIX and sock.type == SOCK_DGRAM):
-                    e += [shown(attempt(sock.getpeername)), ids, avoids("CHK-13") or s.name(pid)]
+                e += [shown(attempt(sock.getpeername)), ids, avoids("CHK-13") or s.name(pid)]
         return out
 
     def pipe(s, flags): return s.keep(*os.pipe2(flags))
     def pair(s, type): return s.keep(*socket.socketpair(AF_UNIX, type))
     def open(s, name, flags):
         fd = os.open("/work/" + name, flags | os.O_NONBLOCK, 0o666)
-        if avoids("CHK-16") and name == "fifo": os.close(os.open("/work/fifo", os.O_RDWR)) # so every reader has met a writer
         return s.keep(fd)
     def unlink(s, name): os.unlink("/work/" + name)
     def memfd(s): return s.keep(os.memfd_create("m"))

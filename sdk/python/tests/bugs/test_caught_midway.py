@@ -9,7 +9,6 @@ from .rig import begin, compile_c, control, expect, finish, outcome, same_after_
 pytestmark = pytest.mark.known
 
 
-@pytest.mark.bug("KN-33", "after a fork: EAGAIN")
 def test_an_unread_reply_to_a_ping_is_kept(yard):
     program = """
 ping = socket.socket(socket.AF_INET, socket.SOCK_DGRAM, socket.IPPROTO_ICMP)
@@ -18,6 +17,17 @@ ping.recv(99, socket.MSG_PEEK)
 midway()
 print(error_of(lambda: ping.recv(99, socket.MSG_DONTWAIT)[8:].decode()))"""
     same_after_a_fork(yard, program, "echo")
+
+
+@pytest.mark.bug("KN-4", "after a fork: another port")
+def test_a_netlink_error_behind_a_reply_still_comes_from_the_kernel(yard):
+    program = """
+link = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)
+for kind in 18, 16: link.send(struct.pack("IHHII4xi8x", 32, kind, 1, kind, 0, 1))  # ask about a link, then change it
+midway()
+link.recv(9999)
+print("another port" if link.recvfrom(9999)[1][0] else "the kernel")"""
+    same_after_a_fork(yard, program, "the kernel")
 
 
 #: Each has done a part of its work when it blocks. other_side() lets it do the rest.
@@ -34,6 +44,12 @@ other_side = lambda: b.send(b"")""",
 a, b = socket.socketpair(type=socket.SOCK_DGRAM)
 call = lambda: libc.sendmmsg(a.fileno(), ctypes.create_string_buffer(64 * 1000), 1000, 0) == 1000
 other_side = lambda: [b.recv(1) for _ in range(1000)]""",
+    "stream": """
+a, b = socket.socketpair(); data = ctypes.create_string_buffer(1 << 20)
+vector = ctypes.create_string_buffer(struct.pack("2Q", ctypes.addressof(data), len(data)))
+headers = ctypes.create_string_buffer(struct.pack("16x2Q32x", ctypes.addressof(vector), 1) * 2)
+call = lambda: libc.sendmmsg(a.fileno(), headers, 2, 0) == 2
+other_side = lambda: b.recv(2 << 20, socket.MSG_WAITALL)""",
     "pwritev2": """
 r, w = os.pipe()
 call = lambda: os.pwritev(w, [bytes(1 << 20)], -1, os.RWF_DSYNC) == 1 << 20
@@ -41,8 +57,12 @@ other_side = lambda: open(r, "rb").read(1 << 20)""",
 }
 
 
-@pytest.mark.bug("KN-33", "after a fork: short")
-@pytest.mark.parametrize("name", HALF_DONE)
+STILL_SHORT = pytest.mark.bug("KN-33", "after a fork: short")
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=STILL_SHORT) if name in ("recvmsg", "stream") else name for name in HALF_DONE]
+)
 def test_a_call_that_is_half_done_finishes_whole(yard, name):
     program = """
 threading.Thread(target=lambda: (time.sleep(0.5), midway(), other_side()), daemon=True).start()
@@ -114,7 +134,6 @@ print("all fired" if len(fired.poll(0)) == len(timers) else "a timer never fired
         same_after_a_fork(yard, program, "all fired")
 
 
-@pytest.mark.bug("KN-28", "after a capture: bytes are missing")
 def test_a_very_full_terminal_keeps_its_bytes(yard):
     """Small writes leave spare buffers, which the kernel hands out even after large ones have passed its limit."""
     program = """

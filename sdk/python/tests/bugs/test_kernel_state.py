@@ -109,7 +109,6 @@ return attempt(a.recv, 10)
     same(yard, body, "b''", forks=1)
 
 
-@pytest.mark.bug("ST-5", r"after a fork: \(b'last', 'ECONNRESET'\)$")
 def test_a_closed_peer_still_reads_as_the_end_after_its_data(yard):
     body = """
 a, b = tcp_pair(); b.send(b"last"); b.close(); time.sleep(.05); a.send(b"x"); time.sleep(.05)
@@ -128,7 +127,6 @@ return attempt(lambda: create_server(("127.0.0.1", 8000), reuse_port=True) and "
     same(yard, body, "('listening', 65534)", user="nobody")
 
 
-@pytest.mark.bug("ST-6", "after a fork: 'EADDRINUSE'$")
 def test_a_port_is_shared_after_another_user_has_accepted_on_it(yard):
     body = """
 def listen():
@@ -174,7 +172,6 @@ yield
     same(yard, body, "None", rare=True)
 
 
-@pytest.mark.bug("ST-11", "after a fork: ''$")
 def test_a_waiting_connection_keeps_the_name_of_its_closed_client(yard):
     body = r"""
 l = socket(AF_UNIX); l.bind("\0server"); l.listen()
@@ -281,10 +278,21 @@ return bool(select.select([b], [], [], 0)[0])
     same(yard, body, "False", rare=True)
 
 
-@pytest.mark.bug("ST-12", r"after a fork: \[\(3, 16\)\]$")
 def test_a_spent_one_shot_watch_stays_quiet(yard):
     body = """
 r, w = os.pipe(); e = select.epoll(); e.register(r, select.EPOLLIN | select.EPOLLONESHOT)
+os.write(w, b"x"); e.poll(); os.read(r, 1)
+yield
+os.close(w); return e.poll(0)
+"""
+    same(yard, body, "[]", rare=True)
+
+
+@pytest.mark.bug("ST-12", r"after a fork: \[\(3, 16\)\]$")
+def test_a_spent_one_shot_watch_on_a_fifo_stays_quiet(yard):
+    body = """
+os.mkfifo("f"); r = os.open("f", os.O_NONBLOCK); w = os.open("f", os.O_WRONLY)
+e = select.epoll(); e.register(r, select.EPOLLIN | select.EPOLLONESHOT)
 os.write(w, b"x"); e.poll(); os.read(r, 1)
 yield
 os.close(w); return e.poll(0)

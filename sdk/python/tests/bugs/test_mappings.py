@@ -65,7 +65,6 @@ def other_locks_coming_and_going():
         control({locker.poll() for locker in lockers}, {None})
 
 
-@pytest.mark.bug("KN-28", "after a fork: the lock is gone$", sometimes=True)
 def test_a_lock_that_only_a_mapping_holds_is_kept_or_refused(yard):
     box = yard.create("base")
     command = begin(box, HIDDEN_LOCK)

@@ -34,7 +34,7 @@ def refused(name, program, why):
         refused("a traced child", "traced_child()", "trace"),
         pytest.param('master, slave = os.openpty(); os.write(master, b"\\x13")', id="a stopped terminal"),
         pytest.param(CROWDED, id="a full listen queue"),
-        refused("an unread netlink reply", NETLINK, "netlink"),
+        pytest.param(NETLINK, id="an unread netlink reply"),
         pytest.param('os.mkdir("/dev/.shm/d")', id="a directory in shm"),
     ],
 )

@@ -46,7 +46,6 @@ return struct.unpack("3i", l.accept()[0].getsockopt(SOL_SOCKET, SO_PEERCRED, 12)
     same(yard, body, "True")
 
 
-@pytest.mark.bug("CHK-13", r"after a fork: \('', ")
 def test_a_datagram_socket_names_its_peer_that_has_closed(yard):
     body = """
 a, b = socket(AF_UNIX, SOCK_DGRAM), socket(AF_UNIX, SOCK_DGRAM); b.bind("\\0log"); a.connect("\\0log"); b.close()
@@ -56,7 +55,6 @@ return a.getpeername(), attempt(a.send, b"line")
     same(yard, body, r"(b'\x00log', 'ECONNREFUSED')")
 
 
-@pytest.mark.bug("CHK-13", "after a fork: '::ffff:127.0.0.1'")
 def test_a_refused_connection_keeps_its_ipv6_address(yard):
     body = """
 a = socket(AF_INET6); a.setblocking(False); attempt(a.connect, ("::1", 9)); time.sleep(.05); attempt(a.send, b"x")
@@ -94,7 +92,6 @@ return l.accept()[0].getsockopt(SOL_SOCKET, SO_KEEPALIVE)
     same(yard, body, "0")
 
 
-@pytest.mark.bug("CHK-16", r"after a fork: \(1, 1\)")
 def test_a_fifo_that_was_opened_again_waits_for_its_next_writer(yard):
     body = """
 os.mkfifo("fifo"); old = os.open("fifo", os.O_NONBLOCK); os.close(os.open("fifo", os.O_WRONLY))
