@@ -13,6 +13,7 @@ Still refused by name, as rare: a datagram socket whose peer lives and has conne
 and a snapshot, but not a pause, of such a socket beside outside connections.
 
 **Test.** `keeps_messages_behind_an_error` and `keeps_locks_in_flight` in `fds/testdata/waiting.py`. Both were refused without the fix.
+Expected to fail, in [test_twins.py](../sdk/python/tests/bugs/test_twins.py): `test_a_descriptor_behind_an_error_is_saved`.
 
 **Cost.** Such a snapshot waits 250 ms, and then costs a park and a wake. `File` has a new field.
 

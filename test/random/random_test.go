@@ -36,7 +36,7 @@ var (
 )
 
 // refusals are those of open bugs. A twin that meets one makes no more moves, and must run on unharmed.
-var refusals = map[string]string{"a Unix socket with an error to report": "CHK-14", "a locked file in flight": "CHK-14"}
+var refusals = map[string]string{"behind an error on a Unix socket, that is in flight or has descriptors": "CHK-14"}
 
 func check(t *testing.T, err error) {
 	t.Helper()

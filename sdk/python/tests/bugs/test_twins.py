@@ -73,6 +73,16 @@ return attempt(a.recv, 9), attempt(a.recv, 9), attempt(a.recv, 9)
     same(yard, body, "('ECONNRESET', b'goodbye', b'')")
 
 
+@pytest.mark.bug("CHK-14", "after a fork: refused: .* has descriptors in flight")
+def test_a_descriptor_behind_an_error_is_saved(yard):
+    body = """
+a, b = socketpair(type=SOCK_SEQPACKET); send_fds(b, [b"goodbye"], [1]); a.send(b"request"); b.close()
+yield
+return attempt(a.recv, 9), len(recv_fds(a, 9, 9)[1])
+"""
+    same(yard, body, "('ECONNRESET', 1)")
+
+
 def test_a_locked_file_in_flight_is_saved(yard):
     body = """
 a, b = socketpair(); f = open("lock", "w"); fcntl.flock(f, fcntl.LOCK_EX); send_fds(a, [b"x"], [f.fileno()]); f.close()
