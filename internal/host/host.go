@@ -108,6 +108,9 @@ type Host struct {
 	storeProblem, egressProblem atomic.Pointer[string]
 	// diskProblem says how the host's own disk fails, if it does.
 	diskProblem atomic.Pointer[string]
+	diskWatch   diskWatch
+	// diskBroken says that it has answered with an error. One that is only silent may come back, and costs no sandbox.
+	diskBroken atomic.Bool
 	// load is the latest report; renewals must not wait to make one.
 	load atomic.Pointer[api.Load]
 
@@ -198,7 +201,8 @@ func (h *Host) open() (err error) {
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
 	config.StreamMemory = min(config.CaptureMemory, mostStreamMemory)
 	config.AdmitWake, config.AdmitCapture, config.AdmitTrial = h.governor.AdmitWake, h.governor.AdmitCapture, h.governor.AdmitTrial
-	config.Keeper = h.given.Keeper
+	config.Keeper, config.DiskSilence = h.given.Keeper, h.diskWatch.silence
+	h.diskWatch.stats = statsOf(h.config.Dir)
 	config.Fenced = func() bool { return !h.given.Fence.Open() }
 	if h.runtime, err = sandbox.NewRuntime(h.life, config); err != nil {
 		return err
@@ -270,7 +274,7 @@ func (h *Host) pulse() {
 	for last := uint64(0); sleep(h.life, warden.PulseInterval); {
 		h.running("")
 		h.governor.Load()
-		if tries := h.renewals.Load(); tries != last && h.diskProblem.Load() == nil && h.files.Ping(h.life) == nil {
+		if tries := h.renewals.Load(); tries != last && !h.diskBroken.Load() && h.files.Ping(h.life) == nil {
 			last = tries
 			h.given.Fence.Pulse()
 		}

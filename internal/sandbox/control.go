@@ -37,6 +37,8 @@ func (s *Sandbox) Memory() cgroup.Memory {
 	}
 	memory, _ := r.jail.Cgroup().Memory() // a group that is gone holds nothing
 	r.lastTotal.Store(memory.Total)
+	paging := r.memory.OverheadBytes()
+	memory.Total, memory.Private, memory.Kernel = memory.Total+paging, memory.Private+paging, memory.Kernel+paging
 	s.noteMemory(memory.Private)
 	return memory
 }

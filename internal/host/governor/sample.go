@@ -48,6 +48,8 @@ type member struct {
 	// acting is its slow action, as a policy.Verb. changed says that one has ended since it was measured.
 	acting  atomic.Int32
 	changed atomic.Bool
+	// uncapturable is as policy.Sandbox has it. blamed says that its own growth had spent the memory when that became so.
+	uncapturable, blamed atomic.Bool
 	// kept is the written memory that its last offload left.
 	kept atomic.Uint64
 	// files and local are as policy.Sandbox has them, as of the last measurement of the disk.
@@ -84,7 +86,7 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	sandboxes, _ := l.config.Sandboxes.Memory()
 	services, _ := l.config.Services.Memory()
 	sample.Memory.Used = l.config.Whole.MemoryTotal()
-	sample.Memory.Private = sandboxes.Private
+	sample.Memory.Private = sandboxes.Private + l.runtime.PagingBytes()
 	sample.Memory.Names = l.config.Sandboxes.Names()
 	sample.Memory.SharedInUse = l.measureShared()
 	sample.Memory.Services = services.Anonymous + l.config.Scratch.MemoryBytes()
@@ -198,6 +200,7 @@ func (l *loop) sampleActivity(m *member) {
 	s.Files = m.files.Load()
 	s.Local = m.local.Load()
 	s.WantsCompaction = m.WantsCompaction()
+	s.Uncapturable = m.uncapturable.Load() && !activity.Parked
 	s.Weight = m.CPUWeight()
 	s.Priority = policy.Priority(slices.Index(priorities[:], activity.Priority))
 	s.Held = policy.NoReason

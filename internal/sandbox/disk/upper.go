@@ -26,6 +26,7 @@ type upper struct {
 	mounts    mountPoints
 	image     *os.File
 	device    string // such as loop7
+	number    uint32 // the device's, as the kernel has it
 	inodes    uint64
 	template  *template
 	bare      free   // before it has its directories
@@ -50,6 +51,10 @@ func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error)
 		return nil, fmt.Errorf("loop device: %w", err)
 	}
 	defer closeFD(loop)
+	var node unix.Stat_t
+	if err := unix.Fstat(loop, &node); err != nil {
+		return nil, fmt.Errorf("loop device: %w", err)
+	}
 	mount, err := mountDetached("ext4", "source="+fdPath(loop),
 		// Nothing here outlives a crash, and most of it is never read or written.
 		"nobarrier", "noauto_da_alloc", "noinit_itable", "no_prefetch_block_bitmaps", "noblock_validity", "nombcache",
@@ -58,11 +63,16 @@ func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error)
 		return nil, err
 	}
 	u := &upper{mount: mount, mounts: mounts, image: image, device: device, template: t}
+	u.number = unix.Major(node.Rdev)<<minorBits | unix.Minor(node.Rdev)
 	// Keeping to one group's bitmaps saves memory, and no more than that if it fails.
 	_ = u.tune("mb_prefetch", 1)
+	if err := u.tune("reserved_clusters", uint64(t.shape.extentReserve()/blockSize)); err != nil { // as where /sys is read-only
+		warnUnreserved.Do(func() {
+			slog.Warn("disk: sandboxes get a quarter more room, and can lose writes by filling it", "err", err)
+		})
+	}
 	var st unix.Statfs_t
-	reserve := u.tune("reserved_clusters", uint64(t.shape.extentReserve()/blockSize))
-	if err := errors.Join(reserve, mounts.attach(mount), unix.Fstatfs(mount, &st), u.makeDirectories()); err != nil {
+	if err := errors.Join(mounts.attach(mount), unix.Fstatfs(mount, &st), u.makeDirectories()); err != nil {
 		return nil, errors.Join(err, u.close())
 	}
 	u.inodes, u.bare = st.Files, freeIn(&st)
@@ -159,7 +169,7 @@ func (n numbering) of(ino uint64) uint64 {
 	return ino + n.shift
 }
 
-var warnUnsteered sync.Once
+var warnUnsteered, warnUnreserved sync.Once
 
 // steer makes ext4 number new files from just above taken, for as long as it has such numbers.
 func (u *upper) steer(taken uint64) numbering {
