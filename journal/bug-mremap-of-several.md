@@ -12,4 +12,5 @@
 
 **Cost.** The next capture reads the moved pages again.
 
-**Attempts to break it.** A reviewer who did not write the fix read it and found nothing, but ran no variant.
+**Attempts to break it.** A reviewer who did not write the fix moved 16 ranges that mix a private file, shared memory, sparse and full anonymous memory and two protections. After a snapshot all moved. After a pause or a park 14 failed, as described, and
+moved nothing. No page was wrong after a further pause. `TestRandomMemory` makes this call too.

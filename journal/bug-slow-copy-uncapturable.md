@@ -12,4 +12,4 @@
 
 **Cost.** A copy reports no progress, so a stopping host still gives up on one that lasts over four minutes while every read of the store succeeds.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** A reviewer who did not write the fix stopped lazyfs for 0.7 s at a time, for 25 s, under the first write to a mapped file of 150 MiB. A pause, a park and a snapshot each waited and succeeded, and the file and its mapping were right.
