@@ -347,10 +347,9 @@ def many_names(count):
 
 
 def stopped_job():
-    """A shell's job is stopped in a group of its own, below a parent that has been orphaned."""
-    script = "set -m; sleep 100000 & kill -STOP $!; echo $!; exec sleep 100000 >/dev/null"
-    shell = subprocess.Popen(["bash", "-c", script], stdout=subprocess.PIPE, start_new_session=True)
-    pid = int(shell.stdout.readline())
+    """A job is stopped in a group of its own, as by a shell. The job's parent has another group in its session."""
+    pid = subprocess.Popen(["sleep", "100000"], process_group=0).pid
+    os.kill(pid, signal.SIGSTOP), os.waitpid(pid, os.WUNTRACED)
     while True:
         yield
         with open(f"/proc/{pid}/stat") as f:
