@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import functools
+import math
 import re
 from datetime import datetime, timezone
 from types import UnionType
@@ -48,7 +49,9 @@ def encode(data: bytes | str) -> str:
 def duration(seconds: float | None) -> str | None:
     if seconds is None:
         return None
-    return f"{max(seconds, 1e-6) if seconds > 0 else seconds:.6f}s"  # zero would mean for ever
+    if 0 < abs(seconds) < 1e-6:  # zero would mean for ever
+        seconds = math.copysign(1e-6, seconds)
+    return f"{seconds:.6f}s"
 
 
 def present(**fields: Any) -> Message:

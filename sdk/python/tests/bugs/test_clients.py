@@ -150,8 +150,11 @@ def test_a_mode_of_zero_is_not_replaced(yard, tmp_path):
 
 
 def test_a_tiny_timeout_is_not_none(yard):
+    box = yard.create("base", memory_mb=256)
     with pytest.raises(CommandTimeout):
-        yard.create("base", memory_mb=256).exec("sleep 20", timeout=1e-9)
+        box.exec("sleep 20", timeout=1e-9)
+    with pytest.raises(Invalid):
+        box.update(ttl=-1e-9)
 
 
 @known
