@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
@@ -88,4 +89,19 @@ func TestASlowEtcdDelaysFailoverOnlyALittle(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Nothing tells them from a rack that is slow to return, until that has had its time.
+func TestFailoverOfSeveralHostsFollowsSoonAfterAnOutageOfEtcd(t *testing.T) {
+	if knownbug.Shows(t, "PR-10", `fenced 3[\d.]+s after etcd was back`) {
+		return
+	}
+	runFleet(t, 5, func(t *testing.T, f *fleet) {
+		f.cut(true, 0, 1, 2, 3, 4, 5)
+		time.Sleep(40 * time.Second)
+		f.cut(false, 2, 3, 4, 5)
+		if took := f.until(0, ledger.Fenced); took > 20*time.Second {
+			t.Errorf("fenced %v after etcd was back", took)
+		}
+	})
 }

@@ -135,11 +135,7 @@ func (g *Governor) do(ctx context.Context, m *member, action policy.Action) (don
 	case policy.ParkIdle:
 		return m.ParkIfIdle(g.life)
 	case policy.ParkBusy:
-		err = m.Park(g.life)
-		refused := api.KindOf(err) == api.Uncapturable
-		if !m.uncapturable.Swap(refused) {
-			m.blamed.Store(m.CauseOf(sandbox.MemoryShortage) == stall.Growth)
-		}
+		err = g.parkBusy(m)
 	case policy.Displace:
 		err = g.displace(m, action.Why, nil)
 		if api.KindOf(err) == api.Uncapturable {
@@ -149,6 +145,24 @@ func (g *Governor) do(ctx context.Context, m *member, action policy.Action) (don
 		err = g.displace(m, action.Why, m.ending())
 	}
 	return true, err
+}
+
+// parkBusy also notes a refusal. Whoever stood still meanwhile did so for that, whatever its own growth (rule 13).
+func (g *Governor) parkBusy(m *member) error {
+	blamed, frozen := m.CauseOf(sandbox.MemoryShortage) == stall.Growth, g.runtime.Frozen()
+	err := m.Park(g.life)
+	refused := api.KindOf(err) == api.Uncapturable
+	if !m.uncapturable.Swap(refused) {
+		m.blamed.Store(blamed)
+	}
+	if refused && g.runtime.Frozen()-frozen > stall.Tolerated {
+		for _, other := range g.list() {
+			if !other.uncapturable.Load() {
+				other.Stalls().Interrupt("its host was short of memory, and could not park another sandbox")
+			}
+		}
+	}
+	return err
 }
 
 // ending is what the callers of a sandbox are told if it is ended for freezing its host. Its own growth is scored (rule 13).

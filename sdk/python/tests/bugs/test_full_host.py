@@ -230,3 +230,15 @@ def test_writes_that_wait_do_not_fill_the_daemon(cluster):
         time.sleep(0.1)
         most = max(most, held() - before)
     assert most < 500, f"the daemon holds {most} MiB more"
+
+
+def test_waiting_for_neighbours_that_refuse_to_be_parked_is_not_scored(cluster):
+    yard = cluster.start(hosts=2)
+    box, *neighbours = [yard.create("base", memory_mb=1024, host="host0") for _ in range(4)]
+    for neighbour in neighbours:
+        begin(neighbour, 'x = b"x" * (330 << 20); libc.ptrace(0, 0, 0, 0); midway()')
+    time.sleep(5)
+    grow = ["timeout", "4", "python3", "-c", "x = b'x' * (600 << 20); print('done')"]
+    expect(
+        "beside three that are traced", answer(background(verdict, box.exec, grow, timeout=10), 75), "done", "excused"
+    )
