@@ -49,11 +49,6 @@ def shown(name):
     """Leaves out the ports that the kernel chooses."""
     return [name[0], name[1] * (name[1] < 32768)] if isinstance(name, tuple) else ascii(name)
 
-def accepted(sock):
-    """Says whether the other end of a TCP connection has a descriptor."""
-    lines = [line.split() for name in ("tcp", "tcp6") for line in open("/proc/net/" + name)]
-    return any(line[2].endswith(f":{sock.getsockname()[1]:04X}") and line[9] != "0" for line in lines)
-
 class Worker:
     """One process of the tree. It blocks every signal, so that they stay pending."""
     def __init__(s):
@@ -90,8 +85,6 @@ class Worker:
             # Descriptors are refused on a connection that may not be accepted yet. Unix sockets could form cycles, which the kernel collects at any time.
             if attempt(Socket(fileno=fd).getpeername) != "": raise IndexError
             return "send_fds", write(fd)[1], [of("pipe", "file", "tcp", "udp", "eventfd", "timerfd", "terminal") for _ in range(R.randrange(3))]
-        def shutdown(fd):
-            return "shutdown", fd, R.randrange(3)
         def option(fd):
             if avoids("CHK-15") and kinds[fd] == "listener" and events(fd): raise IndexError
             return "option", fd, *R.choice(OPTIONS), R.randrange(1, 5)
@@ -109,7 +102,7 @@ class Worker:
             (new, lambda: ("pidfd", R.choice(others))), (new, lambda: ("dup", any_fd(), R.choice([0, 0, 200]))), (8, lambda: ("close", any_fd())),
             (16, lambda: write(of(*streams))), (1, lambda: ("fill", of("pipe"))), (1, lambda: ("count", of("eventfd"))),
             (9, lambda: ("read", of(*streams, "eventfd", "timerfd", "signalfd", "inotify"), R.choice([1, 130, 5000, 70000]))),
-            (3, lambda: send_fds(of("stream", "packets"))), (2, lambda: shutdown(of("stream", "packets", "tcp"))),
+            (3, lambda: send_fds(of("stream", "packets"))), (2, lambda: ("shutdown", of("stream", "packets", "tcp"), R.randrange(3))),
             (1, lambda: option(of(*sockets))), (1, lambda: ("inheritable", any_fd(), R.random() < .5)),
             (1, lambda: ("seek", of("file"), R.randrange(20000))), (1, lambda: ("flock", of("file"), R.choice([fcntl.LOCK_SH, fcntl.LOCK_EX, fcntl.LOCK_UN]))),
             (3, lambda: ("lock", of("file"), R.choice([fcntl.F_SETLK, fcntl.F_OFD_SETLK]), R.randrange(3), R.randrange(20), R.randrange(10))),
@@ -142,14 +135,13 @@ class Worker:
                 sock = Socket(fileno=fd)
                 pid, *ids = struct.unpack("3i", sock.getsockopt(SOL_SOCKET, socket.SO_PEERCRED, 12))
                 e += [shown(sock.getsockname()), [attempt(sock.getsockopt, *o) for o in OPTIONS]]
-                e += [shown(attempt(sock.getpeername)), ids, avoids("CHK-13") or s.name(pid)]
+                e.append(shown(peer := attempt(sock.getpeername)))
+                e += [peer == "ENOTCONN" or ids] if avoids("CHK-13") else [ids, s.name(pid)]
         return out
 
     def pipe(s, flags): return s.keep(*os.pipe2(flags))
     def pair(s, type): return s.keep(*socket.socketpair(AF_UNIX, type))
-    def open(s, name, flags):
-        fd = os.open("/work/" + name, flags | os.O_NONBLOCK, 0o666)
-        return s.keep(fd)
+    def open(s, name, flags): return s.keep(os.open("/work/" + name, flags | os.O_NONBLOCK, 0o666))
     def unlink(s, name): os.unlink("/work/" + name)
     def memfd(s): return s.keep(os.memfd_create("m"))
     def eventfd(s, count, flags): return s.keep(os.eventfd(count, flags))
