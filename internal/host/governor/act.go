@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -156,13 +157,33 @@ func (g *Governor) parkBusy(m *member) error {
 		m.blamed.Store(blamed)
 	}
 	if refused && g.runtime.Frozen()-frozen > stall.Tolerated {
-		for _, other := range g.list() {
-			if !other.uncapturable.Load() {
-				other.Stalls().Interrupt("its host was short of memory, and could not park another sandbox")
-			}
-		}
+		g.interruptOthers()
 	}
 	return err
+}
+
+// interruptOthers is for a freeze that a sandbox which refuses to be parked has prolonged.
+func (g *Governor) interruptOthers() {
+	for _, m := range g.list() {
+		if !m.uncapturable.Load() {
+			m.Stalls().Interrupt("its host was short of memory, and could not park another sandbox")
+		}
+	}
+}
+
+// anyUncapturable reports whether a sandbox has refused its last park.
+func (g *Governor) anyUncapturable() bool {
+	return slices.ContainsFunc(g.list(), func(m *member) bool { return m.uncapturable.Load() })
+}
+
+// watchFreeze calls interruptOthers for a freeze beside a sandbox that had refused before it began.
+func (l *loop) watchFreeze() {
+	before := l.frozen
+	if l.frozen = l.runtime.Frozen(); l.frozen == before || !l.anyUncapturable() {
+		l.freezeBegan = l.frozen
+	} else if l.frozen-l.freezeBegan > stall.Tolerated {
+		l.interruptOthers()
+	}
 }
 
 // ending is what the callers of a sandbox are told if it is ended for freezing its host. Its own growth is scored (rule 13).

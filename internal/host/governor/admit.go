@@ -173,6 +173,8 @@ func (g *Governor) AdmitWake(ctx context.Context, s *sandbox.Sandbox) (done func
 		cause := s.CauseOf(sandbox.MemoryShortage)
 		if w.Bytes > g.limits.Memory.Ceiling/2 {
 			cause = stall.Own
+		} else if g.anyUncapturable() { // or else it would have had its turn
+			cause = stall.Host
 		}
 		defer s.Stalls().Begin(cause, "its host is short of memory, and it waits for its turn")()
 	}

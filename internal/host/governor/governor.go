@@ -237,6 +237,8 @@ type loop struct {
 	stepped, measuredShared, measuredCPU, warned time.Time
 	// nextDisk is when to measure the disk again.
 	nextDisk time.Time
+	// frozen is Runtime.Frozen at the last step, and freezeBegan what that was before the present freeze.
+	frozen, freezeBegan time.Duration
 	// cpuTotal is the sandboxes' CPU time when they were last all measured.
 	cpuTotal time.Duration
 }
@@ -285,6 +287,7 @@ func (l *loop) step() {
 	l.recorder.record(sample)
 	l.watch = plan.Watch
 	l.carryOut(plan, members)
+	l.watchFreeze()
 	observe(sample, plan, waiting)
 	if stalled && plan.Readings.Stall > l.settings.MaxStall && time.Since(l.warned) > warnEvery {
 		l.warned = time.Now()
