@@ -1,13 +1,17 @@
 # On forkyard up, a full host fences itself
 
-**Ids:** CHK-10. It is open.
+**Ids:** CHK-10
 
-**How it shows.** On `forkyard up`, a full host can fence itself with no fault.
+**How it showed.** On `forkyard up`, a full host can fence itself with no fault.
 
-**Cause.** Inferred: offloads and parks fill the queue of the disk to which the embedded etcd syncs.
+**Cause.** Parks left all that they wrote in the page cache, and the kernel then sent it to the disk at once. The embedded etcd syncs each renewal to that disk.
 
-**Test.** `test_a_host_that_parks_to_a_slow_disk_keeps_its_lease` in [sdk/python/tests/bugs/test_shared_machine.py](../sdk/python/tests/bugs/test_shared_machine.py), run by `make known`.
-The cluster's disk takes writes for a moment, ten times a second. The idle host keeps its lease, and fences itself once it parks eight sandboxes of 160 MiB.
-That fits the inferred cause; etcd's syncs were not timed.
+**Fix.** A park waits for each MiB that it writes to scratch (`ScratchWriter.KeepPace`), so the disk's queue stays short. Waiting only for every fourth MiB, and not when a pack is closed,
+was tried first: the tails of many packs still came in bursts, syncs took 2 s, and the host was fenced. Snapshots, pauses and sandboxes' own files are not paced, so on a disk that slow they may still do this; no test has shown it.
 
-**Fix.** None has been tried yet.
+**Test.** `TestAWriterThatKeepsPaceLeavesTheKernelLittleToWrite` in [internal/store/pack](../internal/store/pack/pace_test.go), and on a real host with a slow disk
+`test_a_host_that_parks_to_a_slow_disk_keeps_its_lease` in `make known`. Both failed without the fix.
+
+**Cost.** A park is no faster than the disk. On a busy machine one of 256 MiB took 0.47 to 0.72 s, against 0.48 to 0.55 s.
+
+**Attempts to break it.** Nobody but its author has tried yet.

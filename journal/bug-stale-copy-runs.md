@@ -9,4 +9,6 @@
 **Test.** Expected to fail:
 - `test_a_stale_copy_does_not_run_when_its_host_wakes` in [sdk/python/tests/bugs/test_roles.py](../sdk/python/tests/bugs/test_roles.py), run by `make known`; it depends on timing
 
-**Fix.** None has been tried since it was listed. Earlier work is in [stale-copies.md](stale-copies.md).
+**Fix.** No whole one is possible without the kernel's help: whatever stops the copy must be scheduled first ([stale-copies.md](stale-copies.md)). That entry's second try, a real-time thread
+spinning on each core, was weighed again and not built. As goroutines those threads could spin on the runtime's locks above the ordinary threads that hold them, and so keep the warden from
+freezing at all. Threads outside the runtime need cgo or assembly in the one process that must not fail. And it would still leave 6 wakings in 30.

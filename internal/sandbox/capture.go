@@ -206,6 +206,9 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 	if p.optional {    // then memory is short, and so it will not stay there
 		sink.Compress()
 	}
+	if !p.files { // a park
+		sink.KeepPace()
+	}
 	s.sink.Store(sink)
 	defer s.sink.Store(nil)
 	if p.leaves && budget.IsAlone(ctx) {

@@ -88,6 +88,7 @@ func (s *Sandbox) compactImage() error {
 	sink := scratch.NewWriter()
 	defer sink.Close() // Flush reports its failures
 	sink.Compress()
+	sink.KeepPace()
 	s.sink.Store(sink)
 	defer s.sink.Store(nil)
 	compacted := *s.image

@@ -27,6 +27,8 @@ const (
 	laneBytes    = 2 << 20
 	// checkBytes is how much a writer writes between looks at the disk.
 	checkBytes = 1 << 20
+	// flushBytes is how far each file of a writer that keeps pace may be ahead of the disk.
+	flushBytes = 1 << 20
 )
 
 // Scratch is a directory of scratch packs. It counts each pack's users, and removes the file when none is left.
@@ -180,6 +182,7 @@ type ScratchWriter struct {
 	lanes   [scratchLanes]lane
 	bytes   atomic.Int64
 
+	keepsPace   bool
 	usesReserve bool
 	diskIsFull  atomic.Bool // only if usesReserve
 	adding      atomic.Int32
@@ -201,6 +204,10 @@ type lane struct {
 
 // Compress has the writer compress, which suits chunks that will go to disk. Call it before any Add.
 func (w *ScratchWriter) Compress() { w.effort = chunk.Quick }
+
+// KeepPace has the writer wait for the disk, which suits chunks that will stay. The kernel would otherwise write them
+// out all at once, and whatever else is on that disk would wait for seconds: on one machine, etcd. Call it before any Add.
+func (w *ScratchWriter) KeepPace() { w.keepsPace = true }
 
 // UseReserve lets the writer take the reserve that Spare has set, and then what AllowMemory has. Call it before any Add.
 func (w *ScratchWriter) UseReserve() { w.usesReserve = true }
@@ -260,6 +267,9 @@ func (w *ScratchWriter) write(l *lane, data []byte) error {
 		}
 	}
 	_, err := l.file.Write(data)
+	if at := int(l.size); w.keepsPace && at/flushBytes != (at+len(data))/flushBytes {
+		pagecache.Flush(int(l.file.Fd()))
+	}
 	return err
 }
 
@@ -307,6 +317,9 @@ func (w *ScratchWriter) nextPack(l *lane, inMemory bool) error {
 func (w *ScratchWriter) closePack(l *lane) error {
 	if l.file == nil {
 		return nil
+	}
+	if w.keepsPace {
+		pagecache.Flush(int(l.file.Fd()))
 	}
 	err := l.file.Close()
 	l.file = nil

@@ -130,7 +130,6 @@ def slowed(volume):
         os.close(fd)
 
 
-@pytest.mark.bug("CHK-10", "while it parks its sandboxes: the host has fenced itself", sometimes=True)
 def test_a_host_that_parks_to_a_slow_disk_keeps_its_lease(cluster):
     beneath = cluster.volume("../beneath", 4200)
     cluster.cleanup.enter_context(contextlib.closing(Volume(beneath.at / "image", cluster.dir, 4000, "discard")))
