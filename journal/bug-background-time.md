@@ -1,6 +1,6 @@
 # A background job lost time, and nobody was told
 
-**Ids:** KN-2.
+**Ids:** KN-2. It is open for a caller that only reads files.
 
 **How it showed.** A job of 8 s under `timeout 16` was started with `&`, and a fence lasted 15 s. The next command read "failed", with no error and no lost time.
 
@@ -22,8 +22,13 @@ Marking every sandbox would drop all rollouts at each outage of etcd. So each ki
 **Test.** `TestFaultsThatJobsMeet` has seven jobs that notice and five that cannot, and follows marks through forks, pauses and late wakes. `TestADaemonThatStoodStillMarksWhatRanMeanwhile`
 and `TestShortSilencesOfTheFileServerAddUp` have the other two rows. `test_a_background_job_that_lost_time_is_reported`, under `make known`, was the expected failure.
 
+**Still open.** A caller that collects a job's result with a file call, and runs no command, is not told: `test_a_background_jobs_lost_time_is_reported_to_one_who_only_reads_its_file` is expected to fail, under `make known`.
+A read has no way to give both its bytes and an interruption, so it would have to fail, also for one who only wants the logs. That was not tried.
+
 **Cost.** In doubt a job could notice. So a program that wakes every second, as Redis does, gets its sandbox's next command interrupted by every outage; so does a timer that was due within as long again as the freeze took,
 and any process at all if the daemon stood still until it was fenced. Every fork of a marked snapshot has its first command interrupted, for as long as that snapshot is used. So does every sandbox of an image with running processes, if a fault held one up between the build's last command and its snapshot. Each capture first reads a few files of `/proc` for each thread, and during
-an outage the threads of all sandboxes are looked at. The saved state has two new fields; an older one has no marks. Reading a job's files with a file call reports nothing.
+an outage the threads of all sandboxes are looked at. The saved state has two new fields; an older one has no marks.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried a shell job under `timeout`, a `select` loop and a busy loop across a fence of 6 s. Each interrupted the next command, also in two forks of a later snapshot, after a pause, and after an upload and a download.
+A job in `pause()` or `sleep 1000` left no mark, after that fence or after the daemon had stood still for 2.5 s. Reading the result as a file got past it. They also read the two end-to-end tests
+whose last command may now be interrupted, for the one reason that their job was held, and found them as strict.

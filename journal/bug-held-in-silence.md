@@ -10,9 +10,10 @@
 It is not `Refused`, which tells a client that nothing has started. The command is not killed, and can be attached to again.
 
 **Still open.** A fast writer can pass `--capacity`, by what it writes in the half second between two measurements and until it is held. Closing that means reserving each sandbox's whole limit, or shrinking its disk as the reservation runs out. Neither was tried.
+`test_a_fast_writer_is_held_within_the_capacity` is expected to fail for it, under `make known`; it depends on timing.
 
 **Test.** `TestACallDoesNotWaitForEverForASandboxThatIsHeld`. `test_a_command_that_is_held_for_a_full_store_is_decided` was the expected failure.
 
 **Cost.** A caller that would have waited for longer gets an error.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.

@@ -13,8 +13,8 @@ A long job is charged, as `queue`, for the cores that it wanted, up to its `cpus
 keep an endless loop from ever meeting its deadline on a full host, and would not help a program's own timer. So one that is starved also has its weight back for 10 s.
 
 **Test.** `TestShortSilencesOfTheFileServerAddUp`, `TestAStarvedLongJobIsChargedAndGetsATurn` and `TestCharges`. The expected failures were `test_short_stalls_add_up_to_an_excuse` and `test_a_long_job_is_not_starved_into_its_timeout`.
-`TestCharges` had required that a gap of 0.9 s in the daemon's beats go uncharged, which was this bug; it now requires that of 0.3 s.
+`TestCharges` had required that a gap of 0.9 s in the daemon's beats go uncharged, which was this bug; it now requires that of 0.3 s, which a reviewer has checked.
 
 **Cost.** Where short jobs want every core, a long one now gets nearly an equal share, and they get less. On a host with idle cores nothing changes. A silence of under 0.3 s is still not seen.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.

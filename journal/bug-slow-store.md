@@ -17,4 +17,4 @@ sleeping thread of such a process is stopped and asks for us. A background job t
 **Cost.** While the store is slow, a program can earn the excuse with a short timer, and one that handles `SIGALRM` but never sleeps gets it in doubt. Not covered: a timer that falls due
 only after the store has done, an alarm with no handler, and a sandbox whose neighbours take nearly all of a store that is fast enough.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.

@@ -1,6 +1,6 @@
 # A pause fired timeouts on the wall clock
 
-**Ids:** KN-13. It is open for programs that poll the clock.
+**Ids:** KN-13. It is open for programs that poll the clock, and for background jobs.
 
 **How it showed.** A `multiprocessing` lock with a timeout of 8 s, to be released after 3, timed out across a pause of 10 s, and that was scored.
 
@@ -10,10 +10,12 @@
 or with a POSIX timer or a timerfd. A pause saves that. If it lasted over a second and that time has passed, the resume interrupts that session's command. A park, a snapshot and a fork never do.
 
 **Still open.** A program that compares `time.time()` with a deadline makes no call that shows it, and the wall clock stays real.
-`test_a_timeout_that_polls_the_wall_clock_is_not_scored_across_a_pause` is expected to fail for that, under `make known`. A background job that belongs to no command is not reported either.
+`test_a_timeout_that_polls_the_wall_clock_is_not_scored_across_a_pause` is expected to fail for that, under `make known`.
+Nor is a background job reported that belongs to no command (`test_a_background_jobs_wall_clock_timeout_is_not_scored_across_a_pause`). Its deadline is saved, so a [mark](bug-background-time.md) would do it. That was left out on purpose: any idle
+daemon that sleeps until a time of day would then spoil its sandbox at every preemption.
 
 **Test.** `TestFaultsThatJobsMeet/APauseInterruptsOnlyAWaitOnTheWallClockThatItEnded`. `test_a_wall_clock_timeout_that_a_pause_fires_is_not_scored` was the expected failure.
 
 **Cost.** A command can earn `Interrupted` by always waiting for a near time on the wall clock, as some thread pools do, if its trainer pauses it in mid-command. It cannot bring that pause about, except by making its host move it to storage.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix ran the lock as a background job, which is not reported.

@@ -18,6 +18,7 @@ from .rig import (
     outcome,
     repeating,
     stopped,
+    until,
     verdict,
 )
 
@@ -42,6 +43,17 @@ def test_a_background_job_that_lost_time_is_reported(cluster):
 
     control(run(lambda host: None), "passed")
     expect("after a fence", run(lambda host: cluster.fence(host, 15)), "passed", "excused")
+
+
+@pytest.mark.bug("KN-2", "read as a file after a fence: failed")
+def test_a_background_jobs_lost_time_is_reported_to_one_who_only_reads_its_file(cluster):
+    box = cluster.start().create("base")
+    job = "timeout 16 bash -c 'for i in $(seq 80); do sleep 0.1; done' && echo passed || echo failed"
+    box.exec(f"({job}) &>/job </dev/null &")
+    cluster.fence(box.host, 15)
+    with contextlib.suppress(*EXCUSES):
+        until(lambda: box.read("/job"), "the job", every=0.1)
+        expect("read as a file after a fence", box.read("/job").decode().strip(), "passed")
 
 
 class SlowDownload(http.server.BaseHTTPRequestHandler):
@@ -183,6 +195,25 @@ print("passed" if done.is_set() else "timed out")"""
     time.sleep(10)
     box.resume()
     expect("across a pause of 10 s", finish(box, command), "passed", "excused")
+
+
+@pytest.mark.bug("KN-13", "in the background, across a pause of 10 s: timed out")
+def test_a_background_jobs_wall_clock_timeout_is_not_scored_across_a_pause(cluster):
+    program = """
+import multiprocessing, threading
+lock = multiprocessing.Lock()
+lock.acquire()
+threading.Timer(3, lock.release).start()
+threading.Timer(0.2, lambda: open("/ready", "w")).start()
+print("passed" if lock.acquire(timeout=8) else "timed out")"""
+    box = cluster.start().create("base")
+    box.write("/job.py", program)
+    box.exec("python3 /job.py &>/job </dev/null & until [ -e /ready ]; do sleep 0.02; done")
+    box.pause(hold=True)
+    time.sleep(10)
+    box.resume()
+    got = verdict(box.exec, "until [ -s /job ]; do sleep 0.05; done; cat /job")
+    expect("in the background, across a pause of 10 s", got, "passed", "excused")
 
 
 def test_a_slow_copy_is_not_called_uncapturable(cluster):

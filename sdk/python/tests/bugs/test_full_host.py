@@ -16,7 +16,7 @@ import pytest
 
 from forkyard import Interrupted
 
-from .rig import PYTHON, answer, background, begin, compile_c, control, expect, outcome, verdict
+from .rig import PYTHON, answer, background, begin, compile_c, control, expect, outcome, until, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(600)]
 
@@ -193,6 +193,15 @@ def test_a_websocket_ends_with_its_client(cluster):
 
     control(left_after(1), "gone")
     expect("with unread data", left_after(2000), "gone")
+
+
+@pytest.mark.bug("KN-37", r"it has written \d+ MiB, for a store of 400", sometimes=True)
+def test_a_fast_writer_is_held_within_the_capacity(cluster):
+    box = cluster.start("--capacity", "400MiB").create("base")
+    box.exec("(for i in 1 2 3 4; do dd if=/dev/zero of=/out$i bs=1M count=150 & done; wait; >/done) &>/dev/null &")
+    until(lambda: box.info().usage.held or outcome(box.stat, "/done") == "done", "the writer to stop", every=0.2)
+    written = box.info().usage.disk_bytes >> 20
+    assert written <= 400, f"it has written {written} MiB, for a store of 400"
 
 
 def test_a_command_that_is_held_for_a_full_store_is_decided(cluster):
