@@ -10,7 +10,7 @@
 whoever waits for the same sandbox. A capture that is called off for silence is `Unavailable`. The bytes are bounded by the sandbox's limits, since holes are not read.
 A wake reports its progress too ([KN-48](bug-unwatched-deadlock.md)). So does a copy-up that a capture has to wait for, by the growth of the disk.
 
-**Test.** `TestCapturesEnd/OneThatMovesHasNoLimit` (sandbox). It fails if editors do not report their progress. `TestAPauseWaitsForACopyThatMoves` and `TestAPauseWaitsForAWakeThatCopies` fail without the rest.
+**Test.** `TestCapturesEnd/OneThatMovesHasNoLimit` (sandbox). It fails if editors do not report their progress. `TestAPauseWaitsForACopyThatMoves`, for a program, a file call and a wake, fails without the rest.
 The two in [slow_but_moving_test.go](../internal/sandbox/slow_but_moving_test.go), which were expected to fail, stay in `make known`.
 
 **Cost.** A large sandbox on a slow disk keeps its place among the host's pauses for as long as it needs.

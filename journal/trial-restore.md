@@ -27,6 +27,7 @@ sandbox's own disk alone; and a state that makes a restore hang, or fail in a wa
 It says `Incompatible` at once, which no client retries. That now covers a restore that fills its own disk or passes its own memory limit, and failures that are
 not a system call's. `resume` with `or_files_only` then starts the sandbox with no processes, in a new generation and with a warning. After a failed wake it
 has the files of the park. Nothing is saved for that, so the last acknowledged state stays as it was; and a sandbox whose wake has failed is saved only if its trial succeeds.
+The same request covers a start that says `LimitExceeded` or `Corrupt`. A wake that finds its memory damaged still ends the sandbox, files and all.
 
 ## Tests
 `TestTheTrialRestore` (sandbox) and `TestProcessesThatCannotBeRestoredLeaveTheFiles` (e2e). No program is known that fails a trial, so they
@@ -36,7 +37,20 @@ With the fixes of DSK-1, DSK-3 and ST-3 taken out again, the review's program fo
 refused, with `permission denied` from `mmap`, `opening /root/out: not a directory` and `making process 66`, and each time the sandbox answered afterwards.
 
 ## Cost
-One restore for each capture, and a jail and a disk from the pools.
+One restore for each capture, and a jail and a disk from the pools. These are medians of nine alternating captures each way, in milliseconds, without the
+upload. Each followed an earlier capture. They ran on four cores of a machine that was heavily loaded, so only the sizes of the differences mean much.
+
+| Untried, and tried | Snapshot | Pause | Park |
+|---|---|---|---|
+| Python | 10, 25 | 15, 30 | 11, 26 |
+| Python with 200 MiB | 19, 43 | 20, 29 | 14, 29 |
+| 50 processes | 107, 232 | 134, 296 | 149, 271 |
+| 500 connections | 109, 170 | 140, 193 | 145, 201 |
+| A file of 256 MiB open for writing | 54, 276 | 57, 264 | 12, 36 |
+
+So a save copies each file that is open for writing once more, and shared memory too. A pause or a park stays frozen for its trial; a snapshot does not.
+`BatchRequest` and `HostBatch` have a new field, and nothing stored has changed.
 
 ## Attempts to break it
-Nobody else has tried yet.
+A reviewer who did not write it looked for false refusals. Thirteen programs under tight limits each went twice through a park, a snapshot, a park and a pause: among them
+SQLite, deleted programs, a full disk, a pool at its limit on processes, a mapped sparse file of 1 TiB and 3,000 locks. None was refused or went untried. They did not try `or_files_only`.

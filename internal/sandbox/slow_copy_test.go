@@ -60,17 +60,14 @@ func TestAPauseWaitsForACopyThatMoves(t *testing.T) {
 			pauseMeanwhile(t, y, b, write)
 		})
 	}
-}
-
-func TestAPauseWaitsForAWakeThatCopies(t *testing.T) {
-	y := newYard(t)
-	y.silence = 4 * time.Second
-	b := y.create(t, nil)
-	b.sh("yes | head -c 300M >/large")
-	b = b.move(y)
-	// A restore copies up a file that has a writer, which this one gets from outside.
-	b.sh("touch /held; sleep 1000 3>>/held >/dev/null 2>&1 & until [ -e /proc/$!/fd/3 ]; do :; done")
-	b.parkWhenIdle()
-	check(t, unix.Renameat(int(b.root.Fd()), "large", int(b.root.Fd()), "held"))
-	pauseMeanwhile(t, y, b, func(b box) error { return b.Wake(t.Context()) })
+	t.Run("OfAWake", func(t *testing.T) {
+		b := y.create(t, nil)
+		b.sh("yes | head -c 300M >/large")
+		b = b.move(y)
+		// A restore copies up a file that has a writer, which this one gets from outside.
+		b.sh("touch /held; sleep 1000 3>>/held >/dev/null 2>&1 & until [ -e /proc/$!/fd/3 ]; do :; done")
+		b.parkWhenIdle()
+		check(t, unix.Renameat(int(b.root.Fd()), "large", int(b.root.Fd()), "held"))
+		pauseMeanwhile(t, y, b, func(b box) error { return b.Wake(t.Context()) })
+	})
 }
