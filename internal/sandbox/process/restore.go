@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
@@ -134,7 +135,10 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	s.ownCalls.Store(true)
 	defer s.ownCalls.Store(false)
 	err = tracer.Do(func() error {
-		external, err = r.run(tracer, steps)
+		err := panics.Catch(func() (err error) {
+			external, err = r.run(tracer, steps)
+			return err
+		})
 		if err != nil {
 			// Some may still be privileged, or known only to the kernel. All die with init.
 			_ = unix.Kill(s.init, unix.SIGKILL)
