@@ -1,12 +1,18 @@
-# Some futex calls give EFAULT
+# Some futex calls gave EFAULT
 
-**Ids:** KN-22. It is open.
+**Ids.** KN-22. Part of it is open.
 
-**How it shows.** `FUTEX_WAKE_OP` and priority futexes give `EFAULT` on restored memory.
+**How it showed.** The private forms of `FUTEX_WAKE_OP` and of the priority futexes gave `EFAULT` on restored memory that the program had not touched.
 
 **Cause.** The kernel's fault for them cannot wait for the pager.
 
-**Test.** Expected to fail:
-- `test_futex_wake_op_works_on_restored_memory` in [sdk/python/tests/bugs/test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py), run by `make known`
+**Fix.** Such calls are made by hand through `syscall()`, which has a stub. For those operations the stub first makes a shared `FUTEX_WAKE` on the word, which does wait, and wakes nobody.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [pager.md](pager.md).
+**Still open.** Inline assembly has no stub, nor has a process that was offloaded and never captured. Stubs for every `futex` would change hundreds of places in each C library, and
+having the filter report those calls would let them fail with `EINTR`. `test_futex_wake_op_works_from_inline_assembly` shows it, under `make known`.
+
+**Test.** `TestMemorySurvivesSteps/futex_words`, which got `EFAULT` without the fix.
+
+**Cost.** One more system call for each such operation through `syscall()`.
+
+**Attempts to break it.** None yet.

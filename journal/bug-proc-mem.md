@@ -14,6 +14,7 @@ every reported call can fail with `EINTR`. So does a page that is discarded afte
 
 **Test.** `TestMemorySurvivesSteps/read_through_proc`, which got `EIO` without the fix. `TestIdentity/ARestoreChangesOnlyTheStubsHeader` no longer attaches before it reads.
 
-**Cost.** The filter now runs for each `lseek` and `pread`, where the kernel had cached its verdict. Not timed. At those offsets a signal can fail the call with `EINTR`.
+**Cost.** The filter now runs for each `lseek` and `pread`, where the kernel had cached its verdict. Not timed. At those offsets, in a sparse file of over 512 GiB too, a signal can now fail the call
+with `EINTR`, which it never does on Linux. About one in 65,000 of ext4's cookies for `seekdir` lies there.
 
 **Attempts to break it.** None yet.

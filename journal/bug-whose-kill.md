@@ -9,4 +9,6 @@
 **Test.** Expected to fail:
 - `test_a_programs_own_kill_is_not_called_out_of_memory` in [sdk/python/tests/bugs/test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py), run by `make known`; it depends on timing
 
-**Fix.** None has been tried since it was listed. Earlier work is in [cgroup-v2.md](cgroup-v2.md), [lost-time.md](lost-time.md).
+**Fix.** None was built. The kernel's log could name the victim, so that a command whose first process had killed itself would not be called `OutOfMemory`. But `timeout` does just that when its child
+has been killed: it ends with signal 9 of its own, as we checked. To the kernel that is the same as this test's script, and such a command is rightly `OutOfMemory`. Either verdict is scored.
+For a kill by the machine within 10 s of the sandbox's own overrun, the log would help, and that was not tried. Earlier work is in [cgroup-v2.md](cgroup-v2.md), [lost-time.md](lost-time.md).

@@ -48,4 +48,3 @@ real memory beyond the limit, which the host's policy offloads like any other. I
 - A sandbox that is near its limit at a capture, an offload or a restore may pass it by what we took, and 1 MiB ([why](bug-capture-unshares-workers.md)).
 - A restore raises the limit by what it could not share again, for as long as other processes than the largest hold that much ([why](bug-restore-unshares-workers.md)).
 - A sandbox under a debugger cannot be stopped. It is counted as it runs, and may pass its limit by 16 MiB, by what it has moved, and by the pager's copies ([why](bug-memory-limit-not-kept.md)).
-- Under a debugger, pages that `MADV_FREE` would have freed in restored memory still count ([bug-freed-memory-counts.md](bug-freed-memory-counts.md)).

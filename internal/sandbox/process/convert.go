@@ -1,6 +1,7 @@
 package process
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -172,6 +174,10 @@ func (s *Sandbox) intervene(n *notice, planFor callPlanner) {
 		n.fail(plan.refusal)
 		return
 	}
+	if err == nil && plan.discards && n.isFromStub() { // this needs no ptrace, so it works under a debugger too
+		n.fail(stubs.DiscardInstead)
+		return
+	}
 	if err == nil && !plan.needed {
 		n.proceed()
 		return
@@ -211,6 +217,11 @@ func (s *Sandbox) intervene(n *notice, planFor callPlanner) {
 		}
 		return nil
 	})
+}
+
+func (n *notice) isFromStub() bool {
+	code := make([]byte, len(stubs.AfterMadvise))
+	return tracee.ReadMemory(int(n.tid), n.ip, code) == nil && bytes.Equal(code, stubs.AfterMadvise)
 }
 
 // callFor stops the process of a thread that is on its way back from the notice, converts what must be, and makes the

@@ -30,7 +30,7 @@ import (
 )
 
 const (
-	stateVersion = 3
+	stateVersion = 4
 	pageSize     = tracee.PageSize
 )
 
@@ -136,6 +136,7 @@ type Sandbox struct {
 	empties    map[uint64]bool      // for fds, under the gate
 	readings   map[int]clockReading // by thread, under the gate
 	callers    map[caller]bool      // see mayNeedStubs
+	endWatch   func()               // see watchCPULimits
 	closed     bool
 	// notices are those being attended to, with what calls each off. fewestNotices is their least number since the last sweep.
 	notices       map[*notice]func()
@@ -178,6 +179,9 @@ func (s *Sandbox) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
+	if s.endWatch != nil {
+		s.endWatch()
+	}
 	for _, t := range s.trackers {
 		t.close()
 	}

@@ -151,6 +151,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 		}
 		return nil, fmt.Errorf("restoring processes: %w", err)
 	}
+	r.watchCPULimits()
 	return external, nil
 }
 

@@ -97,6 +97,7 @@ func (c *capture) askThread(q *question, t *thread, out *state.Thread) {
 			return nil
 		})
 	}
+	askThreadCPU(q, out)
 	out.Credentials = askCredentials(q, t.status)
 	out.Settings = askSettings(q, threadSettings)
 }

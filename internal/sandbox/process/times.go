@@ -47,6 +47,9 @@ func (c *capture) saveTimes(pid int, out *state.Process) error {
 	}
 	before := c.coveringOf(pid, stat)
 	out.StartTicks = before.start
+	for _, t := range out.Threads {
+		t.CpuNs = int64(before.used.Threads[t.Tid])
+	}
 	for i, used := range before.used.Times {
 		if out.Zombie {
 			used += time.Duration(stat.Field(procstat.FirstCPUField+i)) * ClockTick
@@ -70,8 +73,21 @@ func askCPU(q *question, out *state.Process) {
 	}
 }
 
+// askThreadCPU adds a thread's time since its restore.
+func askThreadCPU(q *question, out *state.Thread) {
+	clock := q.Out(16)
+	q.Call(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, clock)
+	q.then(func() error {
+		out.CpuNs += decodeTime(clock.Word(0), clock.Word(1), time.Nanosecond)
+		return nil
+	})
+}
+
 func usedBy(p *state.Process) stubs.Used {
-	used := stubs.Used{PID: p.Pid}
+	used := stubs.Used{PID: p.Pid, Threads: map[int32]time.Duration{}}
+	for _, t := range p.Threads {
+		used.Threads[t.Tid] = time.Duration(max(t.CpuNs, 0))
+	}
 	for i, ns := range p.CpuNs[:min(len(p.CpuNs), len(used.Times))] {
 		used.Times[i] = time.Duration(max(ns, 0))
 	}

@@ -472,7 +472,9 @@ type Thread struct {
 	Affinity      []byte                 `protobuf:"bytes,15,opt,name=affinity,proto3" json:"affinity,omitempty"`     // empty unless the program chose one
 	Settings      map[string]uint64      `protobuf:"bytes,16,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// When the interrupted call's relative timeout ends, on CLOCK_MONOTONIC.
-	DeadlineNs    int64 `protobuf:"varint,17,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
+	DeadlineNs int64 `protobuf:"varint,17,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
+	// Its own CPU clock.
+	CpuNs         int64 `protobuf:"varint,48,opt,name=cpu_ns,json=cpuNs,proto3" json:"cpu_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +624,13 @@ func (x *Thread) GetSettings() map[string]uint64 {
 func (x *Thread) GetDeadlineNs() int64 {
 	if x != nil {
 		return x.DeadlineNs
+	}
+	return 0
+}
+
+func (x *Thread) GetCpuNs() int64 {
+	if x != nil {
+		return x.CpuNs
 	}
 	return 0
 }
@@ -1322,7 +1331,7 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
 	"\x0e_oom_score_adjB\f\n" +
 	"\n" +
-	"_login_uid\"\x8d\x05\n" +
+	"_login_uid\"\xa4\x05\n" +
 	"\x06Thread\x12\x10\n" +
 	"\x03tid\x18\x01 \x01(\x05R\x03tid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1c\n" +
@@ -1345,7 +1354,8 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\baffinity\x18\x0f \x01(\fR\baffinity\x12B\n" +
 	"\bsettings\x18\x10 \x03(\v2&.forkyard.process.Thread.SettingsEntryR\bsettings\x12\x1f\n" +
 	"\vdeadline_ns\x18\x11 \x01(\x03R\n" +
-	"deadlineNs\x1a;\n" +
+	"deadlineNs\x12\x15\n" +
+	"\x06cpu_ns\x180 \x01(\x03R\x05cpuNs\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xab\x01\n" +

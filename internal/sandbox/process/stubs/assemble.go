@@ -82,6 +82,10 @@ const (
 	loadOpcode      = 0xb8
 	farIfNotEqual   = 0x85
 	farIfNegative   = 0x88
+	farIfPositive   = 0x89
+	shortIfNegative = 0x78
+	shortIfAbove    = 0x77
+	shortIfNotBelow = 0x73
 	shortJump       = 0xeb
 	shortIfBelow    = 0x72
 	shortIfEqual    = 0x74
@@ -144,7 +148,8 @@ func (a *assembler) emitCopy(code []byte, from uint64) error {
 //	again: mov eax, NUMBER; syscall
 //	       translate the answer, or after EINTR jump to again
 //	       jmp to the instruction after the call
-//	next:  jmp to the call, for any other; or, if the jump to here has replaced it,
+//	next:  touch a futex's word, if the site may make any call
+//	       jmp to the call, for any other; or, if the jump to here has replaced it,
 //	       the call and the site's instructions after it
 type stub struct {
 	code []byte
@@ -182,6 +187,9 @@ func assemble(site *Site, original, address uint64) (*stub, error) {
 		returns = append(returns, len(a.code))
 		next()
 	}
+	if callSet(site.Calls) == anyCall {
+		a.touchFutex()
+	}
 	afterCall := original + uint64(site.Call) + syscallLength
 	if site.Replaced > site.Call {
 		s.movedCall = a.here()
@@ -212,10 +220,71 @@ func (a *assembler) callAndTranslate(call translatedCall, header uint64) {
 	case neverInterrupted:
 		a.emit(0x48, 0x83, 0xf8, 0xfc) // cmp rax, -EINTR
 		a.emit(shortIfEqual, byte(again-a.here()-2))
+		if call.number == unix.SYS_MADVISE {
+			a.discardIfAsked()
+		}
 	case entriesInRSI:
 		a.translateEntries(header)
 	default:
 		a.translateStat(header, call.answer)
+	}
+}
+
+// DiscardInstead is the error with which the host has a stub make its MADV_FREE as MADV_DONTNEED.
+const DiscardInstead = unix.ENOTRECOVERABLE
+
+func (a *assembler) discardIfAsked() {
+	swapAdvice := []byte{0x48, 0x83, 0xf2, unix.MADV_FREE ^ unix.MADV_DONTNEED} // xor rdx, ...
+	a.emit(le.AppendUint32([]byte{0x48, 0x3d}, ^uint32(DiscardInstead)+1)...)   // cmp rax, -DiscardInstead
+	other := a.skip(shortIfNotEqual)
+	a.emit(swapAdvice...)
+	a.loadNumber(unix.SYS_MADVISE)
+	a.emit(syscallOpcode...)
+	a.emit(swapAdvice...)
+	other()
+}
+
+// AfterMadvise is the code that follows a stub's madvise. A caller that has it understands DiscardInstead.
+var AfterMadvise = func() []byte {
+	a := new(assembler)
+	a.callAndTranslate(translatedCall{unix.SYS_MADVISE, neverInterrupted}, 0)
+	return a.code[jumpLength+syscallLength:]
+}()
+
+// touchFutex brings in the word that a private futex call is about to change, for which the kernel cannot wait for the
+// pager. It can for a shared one, so this wakes the word's shared waiters, of which there are none. C libraries touch the
+// word themselves, so only a site that may make any call needs it.
+func (a *assembler) touchFutex() {
+	const private, lastOperation, wake = 128, 13, 1
+	const (
+		changesFirst  = 1<<6 | 1<<7 | 1<<8 | 1<<13 // LOCK_PI, UNLOCK_PI, TRYLOCK_PI, LOCK_PI2
+		changesSecond = 1<<5 | 1<<11 | 1<<12       // WAKE_OP, WAIT_REQUEUE_PI, CMP_REQUEUE_PI
+	)
+	a.emit(le.AppendUint32([]byte{0x3d}, unix.SYS_FUTEX)...) // cmp eax, SYS_FUTEX
+	ends := []func(){a.skipFar(0x0f, farIfNotEqual)}
+	a.emit(0x48, 0x8d, 0x4e, private)       // lea rcx, [rsi-private]
+	a.emit(0x48, 0x0f, 0xba, 0xf1, 8)       // btr rcx, 8; FUTEX_CLOCK_REALTIME
+	a.emit(0x48, 0x83, 0xf9, lastOperation) // cmp rcx, lastOperation
+	ends = append(ends, a.skip(shortIfAbove))
+	for _, operations := range []uint32{changesFirst, changesSecond} {
+		var swapWords []byte
+		if operations == changesSecond {
+			swapWords = []byte{0x4c, 0x87, 0xc7} // xchg rdi, r8
+		}
+		a.emit(le.AppendUint32([]byte{0x41, 0xbb}, operations)...) // mov r11d, operations
+		a.emit(0x41, 0x0f, 0xa3, 0xcb)                             // bt r11d, ecx
+		other := a.skip(shortIfNotBelow)
+		a.emit(swapWords...)
+		a.emit(0x48, 0xc1, 0xe6, 32, 0x48, 0x83, 0xce, wake) // shl rsi, 32; or rsi, wake
+		a.emit(syscallOpcode...)
+		a.emit(0x48, 0xc1, 0xee, 32) // shr rsi, 32
+		a.emit(swapWords...)
+		a.loadNumber(unix.SYS_FUTEX)
+		ends = append(ends, a.skip(shortJump))
+		other()
+	}
+	for _, land := range ends {
+		land()
 	}
 }
 

@@ -2,8 +2,11 @@ package stubs
 
 import (
 	"bytes"
+	"cmp"
 	"debug/elf"
 	"encoding/binary"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +20,12 @@ type Used struct {
 	PID int32
 	// Times are the user and system time of the process, and then those of the children that it has waited for.
 	Times [4]time.Duration
+	// Threads has each thread's own, by its id.
+	Threads map[int32]time.Duration
 }
+
+// Own returns the process's time, without its children's.
+func (u Used) Own() time.Duration { return u.Times[0] + u.Times[1] }
 
 // Where the parts of a Used lie in its encoding.
 const (
@@ -42,7 +50,7 @@ func (u Used) encode() []byte {
 	for _, d := range u.Times {
 		b = le.AppendUint64(b, uint64(d/tick))
 	}
-	appendTime(u.Times[0]+u.Times[1], time.Nanosecond)
+	appendTime(u.Own(), time.Nanosecond)
 	return b
 }
 
@@ -95,9 +103,14 @@ func (a *assembler) pointR11(address uint64) { a.emitRelative(address, 0x4c, 0x8
 
 // addTime adds the seconds and their fraction at r11+at to those at rsi+at.
 func (a *assembler) addTime(at byte, perSecond uint32) {
-	a.emit(0x49, 0x8b, 0x4b, at)                                    // mov rcx, [r11+at]
-	a.emit(0x48, 0x01, 0x4e, at)                                    // add [rsi+at], rcx
-	a.emit(0x49, 0x8b, 0x4b, at+8)                                  // mov rcx, [r11+at+8]
+	a.emit(0x49, 0x8b, 0x4b, at)   // mov rcx, [r11+at]
+	a.emit(0x48, 0x01, 0x4e, at)   // add [rsi+at], rcx
+	a.emit(0x49, 0x8b, 0x4b, at+8) // mov rcx, [r11+at+8]
+	a.addFraction(at, perSecond)
+}
+
+// addFraction adds rcx to the fraction of the time at rsi+at.
+func (a *assembler) addFraction(at byte, perSecond uint32) {
 	a.emit(0x48, 0x03, 0x4e, at+8)                                  // add rcx, [rsi+at+8]
 	a.emit(le.AppendUint32([]byte{0x48, 0x81, 0xf9}, perSecond)...) // cmp rcx, perSecond
 	noCarry := a.skip(shortIfBelow)
@@ -108,12 +121,14 @@ func (a *assembler) addTime(at byte, perSecond uint32) {
 }
 
 // A ClockSite is the system call with which a vDSO reads the clocks that it cannot work out itself. Programs read
-// CLOCK_PROCESS_CPUTIME_ID through it. Every restore gives a process a new vDSO, and so redirects it again, to a stub in
+// their CPU clocks through it. Every restore gives a process a new vDSO, and so redirects it again, to a stub in
 // the padding at the vDSO's end. Only one instruction is replaced, so no thread can be in the middle of the jump.
 type ClockSite struct {
 	// These are offsets in the vDSO: of the instruction that loads the call's number, and of the stub's data.
 	load, used uint64
 	end        uint64
+	// clocks is how many entries the stub's table has room for.
+	clocks int
 }
 
 // FindClockSite returns nil if a vDSO does not make the call in the usual way, or has no room for a stub.
@@ -125,6 +140,12 @@ func FindClockSite(vdso []byte) *ClockSite {
 	}
 	// The section headers come last.
 	site := &ClockSite{load: uint64(bytes.Index(vdso, call)), used: header.Shoff + uint64(header.Shnum)*uint64(header.Shentsize)}
+	site.clocks = 1
+	if spare := len(vdso) - int(site.used) - len(site.stub(Used{})); spare >= 0 {
+		site.clocks += spare / clockEntrySize
+	} else {
+		site.clocks = 0
+	}
 	site.end = site.used + uint64(len(site.stub(Used{})))
 	if site.end > uint64(len(vdso)) || len(bytes.TrimRight(vdso, "\x00")) > int(site.used) {
 		return nil
@@ -135,14 +156,76 @@ func FindClockSite(vdso []byte) *ClockSite {
 // stub returns the data and then the code. Both refer to the vDSO only by distance.
 func (s *ClockSite) stub(used Used) []byte {
 	a := &assembler{address: s.used, code: used.encode()}
+	done := s.load + jumpLength + syscallLength
 	a.emit(0x83, 0xff, unix.CLOCK_PROCESS_CPUTIME_ID) // cmp edi, CLOCK_PROCESS_CPUTIME_ID
-	process := a.skip(shortIfEqual)
-	a.loadNumber(unix.SYS_CLOCK_GETTIME)
-	a.emitRelative(s.load+jumpLength, jumpOpcode)
-	process()
+	other := a.skipFar(0x0f, farIfNotEqual)
 	a.callForCPU(translatedCall{unix.SYS_CLOCK_GETTIME, timespecInRSI}, s.used)
-	a.emitRelative(s.load+jumpLength+syscallLength, jumpOpcode)
-	return a.code
+	a.emitRelative(done, jumpOpcode)
+	other()
+	a.loadNumber(unix.SYS_CLOCK_GETTIME)
+	if s.clocks == 0 {
+		a.emitRelative(s.load+jumpLength, jumpOpcode)
+		return a.code
+	}
+	a.emit(0x83, 0xff, unix.CLOCK_THREAD_CPUTIME_ID) // cmp edi, CLOCK_THREAD_CPUTIME_ID
+	own := a.skip(shortIfEqual)
+	a.emit(0x85, 0xff) // test edi, edi
+	a.emitRelative(s.load+jumpLength, 0x0f, farIfPositive)
+	own()
+	a.callForClock(done)
+	return append(a.code, used.clockTable(s.clocks)...)
+}
+
+// The id of a CPU clock is the complement of a process's or a thread's id, times eight, plus one of these.
+const processClock, threadClock = 2, 6
+
+// An entry of the table is a clock's id, seconds and nanoseconds. An id of zero ends it.
+const clockEntrySize = 12
+
+// clockTable has room for that many. The threads that have used least are left out.
+func (u Used) clockTable(room int) (table []byte) {
+	add := func(id, kind int32, d time.Duration) {
+		for _, word := range []uint32{uint32(^id<<3 | kind), uint32(d / time.Second), uint32(d % time.Second)} {
+			table = le.AppendUint32(table, word)
+		}
+	}
+	add(u.PID, processClock, u.Own())
+	busiest := func(a, b int32) int { return cmp.Or(cmp.Compare(u.Threads[b], u.Threads[a]), cmp.Compare(a, b)) }
+	for _, tid := range slices.SortedFunc(maps.Keys(u.Threads), busiest) {
+		add(tid, threadClock, u.Threads[tid])
+	}
+	table = table[:min(len(table), room*clockEntrySize)]
+	return append(table, make([]byte, room*clockEntrySize+4-len(table))...)
+}
+
+// callForClock emits a clock_gettime that adds the clock's entry, if it has one, in the table that follows the code.
+func (a *assembler) callForClock(done uint64) {
+	a.emit(syscallOpcode...)
+	a.emit(0x85, 0xc0) // test eax, eax
+	a.emitRelative(done, 0x0f, farIfNotEqual)
+	a.emit(0x89, 0xf8) // mov eax, edi
+	a.emit(0x85, 0xff) // test edi, edi
+	named := a.skip(shortIfNegative)
+	a.loadNumber(unix.SYS_GETTID)
+	a.emit(syscallOpcode...)
+	a.emit(0xf7, 0xd0, 0xc1, 0xe0, 3, 0x83, 0xc8, threadClock) // not eax; shl eax, 3; or eax, threadClock
+	named()
+	table := a.skipFar(0x4c, 0x8d, 0x1d) // lea r11, [table]
+	loop := len(a.code)
+	a.emit(0x41, 0x8b, 0x0b)                 // mov ecx, [r11]
+	a.emit(0x49, 0x83, 0xc3, clockEntrySize) // add r11, clockEntrySize
+	a.emit(0x85, 0xc9)                       // test ecx, ecx
+	missing := a.skip(shortIfEqual)
+	a.emit(0x39, 0xc1) // cmp ecx, eax
+	a.emit(shortIfNotEqual, byte(loop-len(a.code)-2))
+	a.emit(0x41, 0x8b, 0x4b, 0xf8) // mov ecx, [r11-8]
+	a.emit(0x48, 0x01, 0x0e)       // add [rsi], rcx
+	a.emit(0x41, 0x8b, 0x4b, 0xfc) // mov ecx, [r11-4]
+	a.addFraction(0, 1e9)
+	missing()
+	a.emit(0x31, 0xc0) // xor eax, eax
+	a.emitRelative(done, jumpOpcode)
+	table()
 }
 
 // Redirect writes to the vDSO at an address, in a process that is stopped.

@@ -1,6 +1,9 @@
 // Memory and threads, across one step of the host after another.
 #include "steps.h"
+#include <linux/futex.h>
 #include <locale.h>
+#include <sys/ptrace.h>
+#include <sys/resource.h>
 
 // All the paged memory of a process is unmapped, and then it is offloaded again.
 static void paged_again(void) {
@@ -137,6 +140,8 @@ static void lazily_freed_case(void) {
 }
 
 static void read_through_proc_case(void) {
+	int far = memfd_create("far", 0); // a restore seeks there too
+	CHECK(lseek(far, 1L << 41, SEEK_SET) == 1L << 41);
 	char *a = area(2000, 5), c;
 	host("fork");
 	int fd = open("/proc/self/mem", O_RDWR);
@@ -149,8 +154,84 @@ static void read_through_proc_case(void) {
 	CHECK(pwrite(fd, "x", 1, (long)a + 800 * PAGE) == 1 && !close(fd));
 	host("pause");
 	CHECK(a[800 * PAGE] == 'x' && a[800 * PAGE + 1] == 7);
+	CHECK(lseek(far, 0, SEEK_CUR) == 1L << 41);
+}
+
+static void lazily_freed_under_a_debugger_case(void) {
+	int status;
+	if (fork())
+		_exit(wait(&status) < 0 || status);
+	char *a = area(3000, 1);
+	host("fork");
+	CHECK(!ptrace(PTRACE_TRACEME, 0, 0, 0));
+	CHECK(!madvise(a, 1000 * PAGE, MADV_FREE) && !syscall(SYS_madvise, a + 1000 * PAGE, 1000 * PAGE, MADV_FREE));
+	CHECK(holds(a, 2000, 0) && holds(a + 2000 * PAGE, 1000, 1));
+}
+
+// Each word lies in a window that the process has not touched.
+static void futex_words_case(void) {
+	const long apart = 1024 * PAGE;
+	char *a = area(6 * 1024, 1);
+	int first = 0, *added = (int *)(a + apart), *lock = (int *)(a + 3 * apart), *timed = (int *)(a + 5 * apart);
+	*added = 5, *lock = *timed = 0;
+	host("fork");
+	CHECK(!syscall(SYS_futex, &first, FUTEX_WAKE_OP_PRIVATE, 1, 1L, added, FUTEX_OP(FUTEX_OP_ADD, 2, 0, 0)) && *added == 7 && !first);
+	CHECK(!syscall(SYS_futex, lock, FUTEX_TRYLOCK_PI_PRIVATE, 0, 0, 0, 0) && *lock == gettid());
+	CHECK(!syscall(SYS_futex, timed, FUTEX_LOCK_PI2_PRIVATE | FUTEX_CLOCK_REALTIME, 0, 0, 0, 0) && *timed == gettid());
+	CHECK(syscall(SYS_futex, PAGE, FUTEX_TRYLOCK_PI_PRIVATE, 0, 0, 0, 0) && errno == EFAULT);
+}
+
+static double clock_of(clockid_t clock) {
+	struct timespec t;
+	CHECK(!clock_gettime(clock, &t) && t.tv_nsec < 1000000000);
+	return t.tv_sec + t.tv_nsec / 1e9;
+}
+
+static volatile int has_worked;
+static void *work_and_wait(void *unused) {
+	while (clock_of(CLOCK_THREAD_CPUTIME_ID) < 0.1) {}
+	has_worked = 1;
+	pause();
+}
+
+static void thread_clocks_case(void) {
+	pthread_t thread;
+	clockid_t clocks[3] = {CLOCK_THREAD_CPUTIME_ID};
+	CHECK(!pthread_create(&thread, 0, work_and_wait, 0) && !pthread_getcpuclockid(thread, clocks + 1) && !clock_getcpuclockid(getpid(), clocks + 2));
+	while (!has_worked || clock_of(clocks[0]) < 0.3) {}
+	for (int round = 0; round < 3; round++) {
+		double before[3] = {clock_of(clocks[0]), clock_of(clocks[1]), clock_of(clocks[2])};
+		host(round % 2 ? "fork" : "pause");
+		for (int i = 0; i < 3; i++)
+			CHECK(clock_of(clocks[i]) >= before[i] && clock_of(clocks[i]) < 1.9 * before[i]);
+	}
+	int status;
+	if (!fork())
+		_exit(clock_of(CLOCK_THREAD_CPUTIME_ID) > 0.25);
+	CHECK(wait(&status) > 0 && !status);
+}
+
+static volatile int warnings;
+static void warn(int signal) { warnings++; }
+
+// The soft limit warns, and the hard one kills.
+static void cpu_limit_case(void) {
+	int status, ends[2];
+	char c;
+	CHECK(!pipe(ends));
+	if (!fork()) {
+		CHECK(signal(SIGXCPU, warn) != SIG_ERR && !setrlimit(RLIMIT_CPU, &(struct rlimit){2, 3}));
+		while (clock_of(CLOCK_PROCESS_CPUTIME_ID) < 1.4) {}
+		host("pause");
+		while (!warnings && clock_of(CLOCK_PROCESS_CPUTIME_ID) < 2.9) {}
+		CHECK(warnings == 1 && clock_of(CLOCK_PROCESS_CPUTIME_ID) > 1.9 && write(ends[1], "", 1) == 1);
+		while (clock_of(CLOCK_PROCESS_CPUTIME_ID) < 4) {}
+		_exit(0);
+	}
+	CHECK(!close(ends[1]) && wait(&status) > 0 && status == SIGKILL && read(ends[0], &c, 1) == 1);
 }
 
 MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of_site), TEST(blocked_at_start_of_site),
 	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
-	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc))
+	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
+	TEST(thread_clocks), TEST(cpu_limit))

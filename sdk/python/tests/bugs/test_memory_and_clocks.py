@@ -7,7 +7,7 @@ import pytest
 
 import forkyard
 
-from .rig import PYTHON, begin, compile_c, control, expect, outcome, same_after_a_fork, verdict
+from .rig import PYTHON, begin, compile_c, control, expect, finish, outcome, same_after_a_fork, verdict
 
 pytestmark = pytest.mark.known
 
@@ -57,12 +57,38 @@ def test_restored_memory_at_a_low_address_can_be_read_through_proc(yard):
     same_after_a_fork(yard, low + program, "needle")
 
 
-@pytest.mark.bug("KN-22", "after a fork: EFAULT")
 def test_futex_wake_op_works_on_restored_memory(yard):
     program = """word = ctypes.c_void_p(address)
 failed = libc.syscall(202, word, 5 | 128, 1, ctypes.c_long(1), word, 0) < 0
 print(errno.errorcode[ctypes.get_errno()] if failed else "woken")"""
     same_after_a_fork(yard, HEAP + program, "woken")
+
+
+INLINE_FUTEX = r"""
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+char heap[16 << 20];
+int main() {
+    long result = 202;
+    memset(heap, 1, sizeof heap);
+    fclose(fopen("/ready", "w"));
+    while (access("/go", F_OK)) usleep(20000);
+    asm volatile("mov %%rdi, %%r8; xor %%r9d, %%r9d; xor %%r10d, %%r10d; mov $202, %%eax; syscall"
+        : "=a"(result) : "D"(heap + (8 << 20)), "S"(5 | 128), "d"(1) : "rcx", "r8", "r9", "r10", "r11", "memory");
+    printf("%ld", result);
+}
+"""
+
+
+@pytest.mark.bug("KN-22", "after a fork: -14")
+def test_futex_wake_op_works_from_inline_assembly(yard):
+    box = yard.create("base")
+    compile_c(box, "wake", INLINE_FUTEX)
+    command = begin(box, 'os.execv("/wake", ["wake"])')
+    child = box.snapshot().fork()[0]
+    control(finish(box, command), "0")
+    expect("after a fork", finish(child, command), "0")
 
 
 FIRST_CALLS = r"""
@@ -110,7 +136,7 @@ def test_a_processs_first_answered_call_is_not_interrupted(yard):
     expect("first calls that failed", verdict(box.exec, "/first"), "0")
 
 
-@pytest.mark.bug("KN-19", "after a fork: thread False wait4 False")
+@pytest.mark.bug("KN-19", "after a fork: thread True wait4 False")
 def test_a_threads_clock_and_a_childs_usage_carry_on(yard):
     program = """
 r, w = os.pipe()
@@ -125,7 +151,6 @@ print("thread", time.thread_time() >= before, "wait4", usage.ru_utime + usage.ru
     same_after_a_fork(yard, program, "thread True wait4 True")
 
 
-@pytest.mark.bug("KN-19", "after a fork: passed")
 def test_the_cpu_limit_does_not_begin_again(yard):
     program = """
 resource.setrlimit(resource.RLIMIT_CPU, (3, 3))
@@ -148,7 +173,6 @@ print("late" if time.monotonic() - began > 8.5 else "on time")"""
     same_after_a_fork(yard, program, "on time")
 
 
-@pytest.mark.bug("KN-11", "after a fork: still there")
 def test_a_traced_process_can_free_memory_lazily(yard):
     program = """
 if child := os.fork(): os._exit(os.waitpid(child, 0)[1])
