@@ -28,6 +28,11 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 		}
 	}
 	s := g.sort(ctx, others, report)
+	// Live ones need only remember the key, which they do without if etcd has no room for that.
+	liveKey := req.Key
+	if live := slices.DeleteFunc(others, (*ledger.Sandbox).Paused); g.ledger.AdmitRewrite(live...) != nil {
+		liveKey = ""
+	}
 	var all errgroup.Group
 	all.SetLimit(4 * fanOut)
 	all.Go(func() error {
@@ -35,7 +40,7 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 			batch.OrFilesOnly = req.OrFilesOnly
 			return host.Resume(ctx, batch)
 		}
-		callHosts(ctx, s.live, resume, req.Key, func(outcomes ...*api.Outcome) {
+		callHosts(ctx, s.live, resume, liveKey, func(outcomes ...*api.Outcome) {
 			g.sendOnIfPaused(ctx, outcomes)
 			report(outcomes...)
 		})
@@ -63,6 +68,16 @@ func (g *Gateway) sendOnIfPaused(ctx context.Context, outcomes []*api.Outcome) {
 	}
 }
 
+// mostOpenFileBytes keeps siblings apart whose open files might fit no host together.
+const mostOpenFileBytes = 1 << 30
+
+func openFileBytes(records []*ledger.Sandbox) (sum uint64) {
+	for _, record := range records {
+		sum += record.OpenFileBytes
+	}
+	return sum
+}
+
 // families cuts records into groups of siblings, which share memory on one host.
 func families(records []*ledger.Sandbox) (groups [][]*ledger.Sandbox) {
 	order := func(a, b *ledger.Sandbox) int {
@@ -71,7 +86,7 @@ func families(records []*ledger.Sandbox) (groups [][]*ledger.Sandbox) {
 	slices.SortStableFunc(records, order)
 	for len(records) > 0 {
 		n := 1
-		for n < min(groupSize, len(records)) && order(records[0], records[n]) == 0 {
+		for n < min(groupSize, len(records)) && order(records[0], records[n]) == 0 && openFileBytes(records[:n+1]) <= mostOpenFileBytes {
 			n++
 		}
 		groups, records = append(groups, records[:n]), records[n:]
@@ -91,6 +106,9 @@ func (g *Gateway) resumeOne(ctx context.Context, record *ledger.Sandbox) *api.Ou
 // resumeGroup may ask several hosts in turn. The ledger lets only one claim each sandbox.
 func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w wish, key string, recoverLost bool, deadline time.Time) (outcomes []*api.Outcome) {
 	ids := idsOf(records)
+	if err := g.ledger.AdmitRewrite(records...); err != nil {
+		return allFailed(ids, err)
+	}
 	w.count, w.parent, w.needs, w.packs = len(ids), records[0].Parent, records[0].Needs, ownPacks(records[0].Root)
 	w.limits = records[0].Spec.GetLimits()
 	w.returning = len(ids) > 1
@@ -112,7 +130,7 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 		}
 		res, err := p.host.Resume(ctx, &api.HostBatch{
 			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),
-			Elsewhere: on.elsewhere, OrFilesOnly: w.orFilesOnly,
+			Elsewhere: on.elsewhere, OpenFileBytes: openFileBytes(records), OrFilesOnly: w.orFilesOnly,
 		})
 		chosen, outcomes = p, res.GetOutcomes()
 		return err

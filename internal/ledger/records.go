@@ -61,6 +61,8 @@ type Sandbox struct {
 	Root  snapshot.Root
 	Saved *api.Saved
 	Needs string
+	// OpenFileBytes is what starting from its last pause writes to a host's disk. It is zero for any other Root.
+	OpenFileBytes uint64
 	// Running holds the packs that its host may still read. Commit empties it
 	// on a pause, and sets it to Root's packs on a claim that leaves it empty.
 	Running []pack.ID
@@ -80,6 +82,8 @@ type Sandbox struct {
 	// Rev is the etcd revision at which the record was last written.
 	Rev int64
 	was *Sandbox
+	// bytes is its size when it was read.
+	bytes int64
 }
 
 // Paused reports whether the sandbox is on no host.

@@ -41,6 +41,8 @@ type Capture struct {
 	// Needs is what a host must have to start it; see Compatible.
 	Needs        string
 	LogicalBytes uint64
+	// OpenFileBytes is about what starting it writes to the host's disk.
+	OpenFileBytes uint64
 	// Trial says whether it has been restored once, or else why not.
 	Trial Trial
 
@@ -218,7 +220,7 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 			return nil, err
 		}
 		if p.filesOnly || s.processesDropped.Load() {
-			at.image = &process.Image{}
+			at.image, at.agenda = &process.Image{}, nil
 			at.commands.Commands = nil // but their keys stay, so that none runs twice
 		}
 		if at.tree, err = s.disk.Capture(ctx, sink); err != nil {
@@ -441,7 +443,8 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 	scratch.Hold(root.Packs)
 	return &Capture{
 		Root: root, Stopped: at.stopped, Needs: at.image.Needs, LogicalBytes: uint64(manifest.DataBytes()),
-		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated, trialRoom: trialRoomFor(at.image),
+		OpenFileBytes: uint64(at.image.Room.Own + at.image.Room.Inherited),
+		release:       sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated, trialRoom: trialRoomFor(at.image),
 	}, nil
 }
 

@@ -46,7 +46,6 @@ return struct.unpack("3i", l.accept()[0].getsockopt(SOL_SOCKET, SO_PEERCRED, 12)
     same(yard, body, "True")
 
 
-@pytest.mark.bug("CHK-13", r"after a fork: \('', ")
 def test_a_datagram_socket_names_its_peer_that_has_closed(yard):
     body = """
 a, b = socket(AF_UNIX, SOCK_DGRAM), socket(AF_UNIX, SOCK_DGRAM); b.bind("\\0log"); a.connect("\\0log"); b.close()
@@ -56,7 +55,6 @@ return a.getpeername(), attempt(a.send, b"line")
     same(yard, body, r"(b'\x00log', 'ECONNREFUSED')")
 
 
-@pytest.mark.bug("CHK-13", "after a fork: '::ffff:127.0.0.1'")
 def test_a_refused_connection_keeps_its_ipv6_address(yard):
     body = """
 a = socket(AF_INET6); a.setblocking(False); attempt(a.connect, ("::1", 9)); time.sleep(.05); attempt(a.send, b"x")
@@ -75,6 +73,16 @@ return attempt(a.recv, 9), attempt(a.recv, 9), attempt(a.recv, 9)
     same(yard, body, "('ECONNRESET', b'goodbye', b'')")
 
 
+@pytest.mark.bug("CHK-14", "after a fork: refused: .* has descriptors in flight")
+def test_a_descriptor_behind_an_error_is_saved(yard):
+    body = """
+a, b = socketpair(type=SOCK_SEQPACKET); send_fds(b, [b"goodbye"], [1]); a.send(b"request"); b.close()
+yield
+return attempt(a.recv, 9), len(recv_fds(a, 9, 9)[1])
+"""
+    same(yard, body, "('ECONNRESET', 1)")
+
+
 def test_a_locked_file_in_flight_is_saved(yard):
     body = """
 a, b = socketpair(); f = open("lock", "w"); fcntl.flock(f, fcntl.LOCK_EX); send_fds(a, [b"x"], [f.fileno()]); f.close()
@@ -82,3 +90,35 @@ yield
 return attempt(fcntl.flock, open("lock"), fcntl.LOCK_EX | fcntl.LOCK_NB)
 """
     same(yard, body, "'EAGAIN'")
+
+
+@pytest.mark.bug("CHK-15", "after a fork: 1")
+def test_a_waiting_connection_keeps_the_options_that_it_was_made_with(yard):
+    body = """
+l = create_server(("127.0.0.1", 0)); a = create_connection(l.getsockname()); l.setsockopt(SOL_SOCKET, SO_KEEPALIVE, 1)
+yield
+return l.accept()[0].getsockopt(SOL_SOCKET, SO_KEEPALIVE)
+"""
+    same(yard, body, "0")
+
+
+def test_a_fifo_that_was_opened_again_waits_for_its_next_writer(yard):
+    body = """
+os.mkfifo("fifo"); old = os.open("fifo", os.O_NONBLOCK); os.close(os.open("fifo", os.O_WRONLY))
+new = os.open("fifo", os.O_NONBLOCK)
+yield
+return tuple(len(select.select([fd], [], [], 0)[0]) for fd in (old, new))
+"""
+    same(yard, body, "(1, 0)")
+
+
+@pytest.mark.bug("CHK-17", "after a fork: None")
+def test_a_temporary_file_is_linked_only_once(yard):
+    body = """
+fd, here = os.open(".", os.O_TMPFILE | os.O_RDWR), os.open(".", 0)
+link = lambda: os.link(f"/proc/self/fd/{fd}", "name", dst_dir_fd=here)
+link(); os.unlink("name")
+yield
+return attempt(link)
+"""
+    same(yard, body, "'ENOENT'")
