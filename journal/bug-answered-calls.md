@@ -14,7 +14,8 @@ Only stubs at every `exec` would close that, and the filter would have to report
 
 **Test.** `TestStateSurvives/captured.c/answered_calls_with_no_capture`, which got `EINTR` without the fix.
 
-**Cost.** That first call takes 2.5 ms, or 40 ms if the host has yet to search the C library, and stops the process's other threads meanwhile. The process has a page of ours and a few changed
+**Cost.** That first call takes 2.5 ms (2,000 such programs took 20 s at a load of 400, and as many `true` 2.3 s), or 40 ms if the host has yet to search the C library, and stops the process's other threads meanwhile. The process has one or two pages of ours and a few changed
 pages of code. A shell makes its call before it has a handler, and so gets none. Each call of a process with no handler costs a reading of its status.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** Nobody else has tried. The author ran 1,800 short programs that made their first call under a 3 kHz timer, while other threads came and went, waited in `epoll_wait` or called `exec`, or
+while they were killed, and a `make -j8`. None failed. `strace` and `gdb` still attach, and start programs. Parity's Commons IO, fastify, pexpect and Tornado gave the container's counts.

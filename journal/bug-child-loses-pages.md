@@ -18,6 +18,7 @@ is not probed either. Having the filter report `fork` or `MADV_DONTNEED` would c
 **Test.** `TestFreeingMemoryHarmsNoOtherThread`: both `discarded_` cases lost 13 to 69 children in each of six runs without the fix. `freed_before_a_fork` checks that nothing comes back which should not.
 `TestAChildHasWhatWasUnmappedBeforeItsForkWasHeardOf` gives the pager the order that no program could force.
 
-**Cost.** A request or two for each unmap or discard, and for each recent discard at a fork. A fork copies 200 bytes for each 2 MiB that its parent has touched. Slots on disk are freed a second later. Not timed.
+**Cost.** A request or two for each unmap or discard, and for each recent discard at a fork. A fork copies 256 bytes for each 2 MiB that its parent has touched. Slots on disk are freed a second later. Not timed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix freed or replaced memory in 12 ways just before forks, across offloads and moves, and raced about 15,000 forks with discards of touched and untouched pages and with unmaps. All held.
+Our own test lost one child in 12 runs on a very busy machine. A request that a fork had cut short left no note of the pages that it had installed; with that mended, 48 runs lost none.

@@ -18,4 +18,5 @@ cannot be made again; the second needs a stub that writes. Neither was built. Th
 **Cost.** A thread's clock takes a second system call in a restored process. One with a limit is looked at every 10 ms as it nears that, and its soft limit does not rise with each signal as on Linux.
 The state has one more field for each thread.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix checked threads' clocks, a new thread's and a child's, and a child's limit, over one and two moves. They held. But an absolute timer on a thread's clock
+is now late by what the thread had used, as one on the process's was already. That is the lesser harm, and is open.

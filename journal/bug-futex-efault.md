@@ -15,4 +15,4 @@ having the filter report those calls would let them fail with `EINTR`. `test_fut
 
 **Cost.** One more system call for each such operation through `syscall()`.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix tried `WAKE_OP` on untouched, bad and misaligned words. Each gave Linux's answer.

@@ -22,3 +22,4 @@ A wake copies the written data of libraries that were installed since the sandbo
 
 **Attempts to break it.** A reviewer who did not write the fix overwrote, cut, removed, renamed, appended to and touched a library that a process and its child had loaded, with and without a restore before, and
 then parked, paused and forked. All held.
+Another cut a mapped file after a park, an offload and both, and got the same bytes and `SIGBUS` as when it was left alone.

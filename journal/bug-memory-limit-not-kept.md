@@ -15,4 +15,4 @@ uses a processor. Page tables count in the choice of the victim.
 
 **Cost.** A pool of workers whose copies pass its limit is stopped for a count every two seconds, for at most a fifth of its time.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix held 180 MiB absent and took 120 more under a limit of 256: plainly, through a memfd, and with one or two processes traced. It was always killed within 6 s.

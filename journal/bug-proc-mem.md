@@ -6,15 +6,16 @@
 
 **Cause.** Such a read cannot wait for the pager, and nothing reports the `open` in time ([pager.md](pager.md) has the tries with fanotify and inotify).
 
-**Fix.** The filter reports `lseek`, `pread`, `pwrite` and their forms when the offset is from 512 GiB to 128 TiB. If the file is that one, every page is brought in, as for a debugger.
+**Fix.** The filter reports `lseek`, `pread`, `pwrite` and their forms when the offset is from 16 TiB, where files on the disk end, to 128 TiB. If the file is that one, every page is brought in, as for a debugger.
 
-**Still open.** A reader that begins at a lower address, as in the heap of a program that is not position-independent, still gets `EIO`: there the filter cannot tell it from a reader of any file, and
+**Still open.** A reader that begins at a lower address, as in Go's heap or that of a program which is not position-independent, still gets `EIO`: there the filter cannot tell it from a reader of any file, and
 every reported call can fail with `EINTR`. So does a page that is discarded afterwards, and core files lack absent pages.
 `test_restored_memory_at_a_low_address_can_be_read_through_proc` shows it, under `make known`.
 
 **Test.** `TestMemorySurvivesSteps/read_through_proc`, which got `EIO` without the fix. `TestIdentity/ARestoreChangesOnlyTheStubsHeader` no longer attaches before it reads.
 
-**Cost.** The filter now runs for each `lseek` and `pread`, where the kernel had cached its verdict. Not timed. At those offsets, in a sparse file of over 512 GiB too, a signal can now fail the call
+**Cost.** The filter now runs for each `lseek` and `pread`, where the kernel had cached its verdict. Not timed. At those offsets, in a memfd of over 16 TiB too, a signal can now fail the call
 with `EINTR`, which it never does on Linux. About one in 65,000 of ext4's cookies for `seekdir` lies there.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A reviewer who did not write the fix read and wrote `/proc/self/mem`, and `thread-self/mem` in a forked child, which held. But the first form reported offsets from 512 GiB,
+and `pread` and `lseek` in a sparse file of 1 TiB then failed 2,200 times in 40,000 under a timer. Hence 16 TiB, and `TestMemorySurvivesSteps/far_into_a_file`.

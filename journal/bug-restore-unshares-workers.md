@@ -31,3 +31,4 @@ Counting walks the page tables once more, at the capture and at the restore. The
 **Attempts to break it.** A reviewer who did not write the fix tried 14 kinds of pool through forks, pauses, parks and offloads. Eleven held. Memory that the parent moved between forks, 20 generations and a chain of 20 versions
 lost processes or saves. The raised limit came of that. With it the moved ones and the chain came back in the runs that were made.
 Another reviewer ran the moved ones and the chain again, which held, and found that the limit is kept after a restore until the workers exit.
+The second form has only been read by another.

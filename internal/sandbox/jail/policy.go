@@ -34,9 +34,9 @@ func policy(key uint64, supervised bool) filter {
 	if supervised {
 		report = notify
 	}
-	// An offset from 512 GiB to 128 TiB is hardly in any file but /proc/PID/mem.
+	// No file on a disk is longer than 16 TiB. An offset from there to 128 TiB is likely to be in /proc/PID/mem.
 	atAnAddress := func(offset uint32) filter {
-		return choose(arg(offset)+4, allow, has(allow, ^uint32(0x7fff)), has(report, 0x7f80))
+		return choose(arg(offset)+4, allow, has(allow, ^uint32(0x7fff)), has(report, 0x7000))
 	}
 	const (
 		namespaces = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |

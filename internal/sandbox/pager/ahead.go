@@ -403,7 +403,7 @@ func (s *Space) loadEmpty(ctx context.Context, p piece) error {
 		}
 		for _, run := range runsOf(empty) {
 			_ = s.uffd.unprotect(run) // see mapZeros
-			if err := installAll(run, s.uffd.mapZeros); err != nil {
+			if err := s.installAll(run, s.uffd.mapZeros); err != nil {
 				return err
 			}
 		}

@@ -35,12 +35,14 @@ var errStale = errors.New("the address space has changed")
 
 // A windowState says what has been done in a window. It is only advice, which saves work.
 type windowState struct {
-	// copied are the pages that have been given to the process as private ones, or as zeros.
+	// copied are the pages that have been given to the process as private ones.
 	copied bitmap
 	// mapped are the pages of a base that it has been given, since Pager.evictions was mappedAt. The kernel would
 	// refuse them one request at a time.
 	mapped   bitmap
 	mappedAt uint64
+	// present are those that it has been given in any way, and has not discarded. A base's may have been evicted.
+	present bitmap
 	// fetched says that a sweep has asked the store for the pages in the process's own blob.
 	fetched bool
 	// loading is set while the window is being read ahead, and closed afterwards.
@@ -67,8 +69,9 @@ func (s *Space) forget(ranges ...Range) {
 			for addr := part.Start; addr < part.End; addr += pageSize {
 				state.copied.unset(addr)
 				state.mapped.unset(addr)
+				state.present.unset(addr)
 			}
-			if state.copied == (bitmap{}) && state.mapped == (bitmap{}) && state.loading == nil {
+			if state.present == (bitmap{}) && state.copied == (bitmap{}) && state.mapped == (bitmap{}) && state.loading == nil {
 				delete(s.seen, start)
 			}
 		}
@@ -242,7 +245,7 @@ func (s *Space) mapBase(p piece) error {
 		var given bitmap
 		var filled filledPages
 		var run Range
-		flush := func() error { return installAll(run, s.uffd.mapFile) }
+		flush := func() error { return s.installAll(run, s.uffd.mapFile) }
 		for addr, e := range p.pages() {
 			if e.kind() != inBase || mapped.has(addr) || !filled.has(p, addr) {
 				continue
@@ -283,26 +286,34 @@ func (s *Space) copyPages(ctx context.Context, p piece, addrs []uint64) error {
 			defer g.beforeDuplicate(uint64(len(data)))()
 		}
 		for _, run := range runsOf(addrs) {
-			err := installAll(run, func(r Range) (uint64, error) {
+			err := s.installAll(run, func(r Range) (uint64, error) {
 				return s.uffd.copyIn(r.Start, data[r.Start-run.Start:][:r.Size()])
 			})
 			if err != nil {
 				return err
 			}
-			s.noteCopied(run)
 			data = data[run.Size():]
+		}
+		s.seenMu.Lock()
+		defer s.seenMu.Unlock()
+		state := s.stateAt(p.Start)
+		for _, addr := range addrs {
+			state.copied.set(addr)
 		}
 		return nil
 	})
 }
 
-// noteCopied takes pages of one window.
-func (s *Space) noteCopied(r Range) {
+// notePresent takes pages of one window.
+func (s *Space) notePresent(r Range) {
+	if r.Size() == 0 {
+		return
+	}
 	s.seenMu.Lock()
 	defer s.seenMu.Unlock()
 	state := s.stateAt(r.Start)
 	for addr := r.Start; addr < r.End; addr += pageSize {
-		state.copied.set(addr)
+		state.present.set(addr)
 	}
 }
 
@@ -322,7 +333,7 @@ func (s *Space) mapZeros(p piece, addr uint64) error {
 			_ = s.uffd.unprotect(r) // whatever makes this fail does the same to the next
 			done, err := s.uffd.mapZeros(r)
 			if !errors.Is(err, unix.ENOENT) || r.Size() == pageSize {
-				s.noteCopied(Range{Start: r.Start, End: r.Start + done})
+				s.notePresent(Range{Start: r.Start, End: r.Start + done})
 				return installError(err)
 			}
 			r.End = r.Start + r.Size()/pageSize/2*pageSize
@@ -331,7 +342,7 @@ func (s *Space) mapZeros(p piece, addr uint64) error {
 }
 
 // installAll calls install for the pages of r, and passes over those that are present or no longer registered.
-func installAll(r Range, install func(Range) (done uint64, err error)) error {
+func (s *Space) installAll(r Range, install func(Range) (done uint64, err error)) error {
 	for size := r.Size(); r.Start < r.End; {
 		done, err := install(Range{Start: r.Start, End: min(r.Start+size, r.End)})
 		switch {
@@ -342,6 +353,7 @@ func installAll(r Range, install func(Range) (done uint64, err error)) error {
 		case err != nil:
 			return installError(err)
 		default:
+			s.notePresent(Range{Start: r.Start, End: r.Start + done}) // the next request may be refused
 			r.Start += done
 			size *= 2
 			size = min(size, windowSize)

@@ -62,7 +62,7 @@ func (s *Space) presentPage(pieces []piece) (addr uint64, found bool) {
 	for _, p := range pieces {
 		state := s.seen[around(p.Start, windowSize).Start]
 		for addr, e := range p.pages() {
-			if p.segment == nil && (e.kind() == resident || state != nil && (state.copied.has(addr) || state.mapped.has(addr))) {
+			if p.segment == nil && (e.kind() == resident || state != nil && state.present.has(addr)) {
 				return addr, true
 			}
 		}
@@ -133,7 +133,7 @@ func (s *Space) fork(fd int) {
 	child.inherited = true
 	s.seenMu.Lock()
 	for start, state := range s.seen {
-		child.seen[start] = &windowState{copied: state.copied, mapped: state.mapped, mappedAt: state.mappedAt}
+		child.seen[start] = &windowState{present: state.present}
 	}
 	s.seenMu.Unlock()
 	child.charge(int64(len(child.seen)) * windowCost)

@@ -12,7 +12,7 @@ import (
 // and the host counts the sum as its sandboxes' memory.
 const (
 	// These are about the bytes that one entry of a table takes.
-	regionCost, leafCost, windowCost = 48, 32, 192
+	regionCost, leafCost, windowCost = 48, 32, 256
 	// pageTableCost is what the kernel needs to map one window.
 	pageTableCost = pageSize
 )

@@ -17,7 +17,7 @@ import (
 
 const (
 	// stubbingPatience bounds how long that call is held up. After a failure the process is as it was.
-	stubbingPatience = 2 * time.Second
+	stubbingPatience = 5 * time.Second
 	// maxStubbedCode spares large static programs a search. The calls of others are in their C library.
 	maxStubbedCode = 8 << 20
 	maxCallers     = 4096

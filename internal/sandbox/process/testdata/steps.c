@@ -141,7 +141,7 @@ static void lazily_freed_case(void) {
 
 static void read_through_proc_case(void) {
 	int far = memfd_create("far", 0); // a restore seeks there too
-	CHECK(lseek(far, 1L << 41, SEEK_SET) == 1L << 41);
+	CHECK(lseek(far, 1L << 45, SEEK_SET) == 1L << 45);
 	char *a = area(2000, 5), c;
 	host("fork");
 	int fd = open("/proc/self/mem", O_RDWR);
@@ -154,7 +154,7 @@ static void read_through_proc_case(void) {
 	CHECK(pwrite(fd, "x", 1, (long)a + 800 * PAGE) == 1 && !close(fd));
 	host("pause");
 	CHECK(a[800 * PAGE] == 'x' && a[800 * PAGE + 1] == 7);
-	CHECK(lseek(far, 0, SEEK_CUR) == 1L << 41);
+	CHECK(lseek(far, 0, SEEK_CUR) == 1L << 45);
 }
 
 static void lazily_freed_under_a_debugger_case(void) {
@@ -214,6 +214,17 @@ static void thread_clocks_case(void) {
 static volatile int warnings;
 static void warn(int signal) { warnings++; }
 
+static void far_into_a_file_case(void) {
+	int fd = memfd_create("sparse", 0);
+	const long far = (16L << 40) - PAGE;
+	char c;
+	CHECK(pwrite(fd, "x", 1, far) == 1 && !sigaction(SIGALRM, &(struct sigaction){.sa_handler = warn}, 0));
+	ualarm(100, 100);
+	for (int i = 0; i < 20000; i++)
+		CHECK(pread(fd, &c, 1, far) == 1 && lseek(fd, far, SEEK_SET) == far);
+	ualarm(0, 0);
+}
+
 // The soft limit warns, and the hard one kills.
 static void cpu_limit_case(void) {
 	int status, ends[2];
@@ -234,4 +245,4 @@ static void cpu_limit_case(void) {
 MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of_site), TEST(blocked_at_start_of_site),
 	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
 	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
-	TEST(thread_clocks), TEST(cpu_limit))
+	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file))
