@@ -17,4 +17,4 @@ Still open, and not tried: a socket's timeout, the vDSO, `sendmmsg` on a stream,
 **Cost.** An unread reply to a ping gets a new timestamp, in the original too. Older kernels leave an interrupted `recvmmsg` as the socket's error, so that is taken;
 a real error is lost if it ends a blocking call in the very moment of the stop.
 
-**Attempts to break it.** Nobody has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: nine replies to pings, in both families and on `eth0`, which held. Nobody has tried the calls.

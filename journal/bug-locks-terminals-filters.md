@@ -15,4 +15,4 @@ One that is locked refuses the capture by name while the socket has more to send
 
 **Cost.** One `stat` for each POSIX lock. Two batches of calls in each process that has locked a mapped file in memory.
 
-**Attempts to break it.** Nobody has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: waiters for POSIX locks and `flock` on a mapped memfd, which held. Nobody has tried the other two.

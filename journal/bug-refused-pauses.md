@@ -1,12 +1,23 @@
 # A debugger keeps its sandbox from being paused
 
-**Ids:** KN-4. It is open for debuggers. A [stopped terminal, a full listen queue](bug-stopped-terminal-full-queue.md), an [unread netlink reply](bug-unread-netlink-reply.md)
-and a directory in `/dev/.shm` are now captured.
+**Ids.** KN-4. gdb at a breakpoint is now captured; **a program that runs under a debugger is open.** So are captured a [stopped terminal, a full listen queue](bug-stopped-terminal-full-queue.md),
+an [unread netlink reply](bug-unread-netlink-reply.md) and a directory in `/dev/.shm`.
 
-**How it shows.** A sandbox cannot be paused while gdb or strace is attached. The refusal names the traced process, and the sandbox runs on.
+**How it showed.** A sandbox could not be paused while gdb or strace was attached.
 
-**Cause.** A capture traces every thread, and a thread can have one tracer (`process/stop.go`).
+**Cause.** A capture traces every thread, and a thread can have one tracer. [Two earlier tries](refused-pauses.md) failed.
 
-**Test.** Expected to fail: the traced child of `test_an_ordinary_state_can_be_paused` in [sdk/python/tests/bugs/test_pauses.py](../sdk/python/tests/bugs/test_pauses.py), run by `make known`.
+**Fix.** The debugger lends us the thread (`tracee/debugger.go`, `process/debugger.go`). We stop the debugger, and its own thread makes the calls: it reads the registers, the mask and the signal,
+points the thread at a `pause` with every signal blocked, and detaches. We attach, and put back what it read. At a thaw or a restore that is done backwards, and the debugger is told nothing.
+Options cannot be read, so the filter reports `PTRACE_SETOPTIONS`.
 
-**Fix.** None. Earlier work is in [refused-pauses.md](refused-pauses.md).
+That works only for a thread that is stopped for a signal, which its debugger has heard of. Still refused, naming the traced process, and with nothing changed: a thread that runs, or is stopped in a system call or for an event;
+a debugger that used `PTRACE_SEIZE`, as strace does, or has set no options; a hardware watchpoint. A stop inside a call cannot be made again by attaching. The others have not been tried.
+
+**Test.** `TestADebuggerAtABreakpointCarriesOn` takes gdb, with a program that it ran and one that it attached to, through a snapshot, a fork, a park and a resume. `TestADebuggerDoesNotNoticeLendingItsThread`
+checks the signal, the options and that no `SIGCHLD` comes. Both were refused without the fix.
+Expected to fail: the traced child of `test_an_ordinary_state_can_be_paused` in [test_pauses.py](../sdk/python/tests/bugs/test_pauses.py), run by `make known`.
+
+**Cost.** `PTRACE_SETOPTIONS` takes a round trip to the host. A restore with a debugger brings in all memory, as attaching does. `Thread` has a new field, which an older host would pass over.
+
+**Attempts to break it.** Nobody has tried yet.

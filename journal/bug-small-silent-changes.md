@@ -25,6 +25,6 @@ chosen, and chosen is the usual case.
 
 **Attempts to break it.** A reviewer who did not write the fix tried four UDP sockets and four listeners on one port, nice under three
 policies in threads, continues that had and had not been heard, a socket whose first link was removed, and three kinds of unlinked FIFO,
-through forks and parks. All held.
+through forks and parks. All held. Another tried spent one-shot watches: on a pipe with `O_ASYNC` and on a terminal they held, and on a FIFO and a listener they fired.
 
 The author ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.

@@ -9,7 +9,7 @@ Every snapshot and pause was then refused, with "a Unix socket with an error to 
 
 **Fix.** Messages behind an error are left for the last step of a capture, as the data of a connection that waits to be accepted is. That takes the error, and a restore raises it
 again. So a snapshot parks the sandbox and wakes it. The locks of a file in flight are saved with its description, and init takes them again.
-Still refused by name, as rare: a datagram socket whose peer lives and has connected elsewhere, descriptors among the messages behind an error, a lease on a file in flight,
+Still refused by name, as rare: a datagram socket whose peer lives and has disconnected, descriptors among the messages behind an error, a lease on a file in flight,
 and a snapshot, but not a pause, of such a socket beside outside connections.
 
 **Test.** `keeps_messages_behind_an_error` and `keeps_locks_in_flight` in `fds/testdata/waiting.py`. Both were refused without the fix.
@@ -17,4 +17,4 @@ Expected to fail, in [test_twins.py](../sdk/python/tests/bugs/test_twins.py): `t
 
 **Cost.** Such a snapshot waits 250 ms, and then costs a park and a wake. `File` has a new field.
 
-**Attempts to break it.** Nobody has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: four messages behind an error, with epoll, and two kinds of lock on a file twice in flight. Both held. The refusals above were met, by name.

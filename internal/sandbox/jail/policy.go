@@ -64,7 +64,7 @@ func policy(key uint64, supervised bool) filter {
 		is(report, unix.SYS_MREMAP),
 		is(atAnAddress(1), unix.SYS_LSEEK),
 		is(atAnAddress(3), unix.SYS_PREAD64, unix.SYS_PWRITE64, unix.SYS_PREADV, unix.SYS_PWRITEV, unix.SYS_PREADV2, unix.SYS_PWRITEV2),
-		is(choose(arg(0), allow, is(report, unix.PTRACE_TRACEME, unix.PTRACE_ATTACH, unix.PTRACE_SEIZE)), unix.SYS_PTRACE),
+		is(choose(arg(0), allow, is(report, unix.PTRACE_TRACEME, unix.PTRACE_ATTACH, unix.PTRACE_SEIZE, unix.PTRACE_SETOPTIONS)), unix.SYS_PTRACE),
 		is(choose(arg(1), allow,
 			is(fail(unix.EPERM), unix.TIOCSTI, unix.TIOCSETD, unix.TIOCLINUX),
 			// Where a file's blocks lie could tell of a disk's earlier users. Inherited files give the same error.

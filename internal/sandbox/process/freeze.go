@@ -135,7 +135,11 @@ func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 		}
 		for _, pid := range children {
 			one, cancel := context.WithTimeout(ctx, freezeTimeout)
-			threads, err := f.stopProcess(one, pid)
+			var threads []*thread
+			err := f.borrowFromDebugger(one, pid)
+			if err == nil {
+				threads, err = f.stopProcess(one, pid)
+			}
 			if cancel(); err != nil && f.spares != nil && f.spares(pid) {
 				tids, _ := tracee.ListNumbers(pid, "task") // it may have gone
 				spared = append(spared, tids...)
@@ -177,12 +181,12 @@ func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 // Thaw lets the sandbox run on. After Thaw or Kill, both do nothing.
 func (f *Frozen) Thaw() {
 	f.end.Do(func() {
-		if f.stoppingAll { // that has failed, but it has cut calls short
-			_ = f.tracer.Do(func() error {
+		_ = f.tracer.Do(func() error {
+			if f.repayDebuggers(); f.stoppingAll { // that has failed, but it has cut calls short
 				f.restartCalls(func() {})
-				return nil
-			})
-		}
+			}
+			return nil
+		})
 		f.resume()
 	})
 }

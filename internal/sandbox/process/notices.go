@@ -26,7 +26,7 @@ import (
 //   - ptrace, when it starts to trace. A debugger cannot wait for the pager, so we first bring every page in.
 //   - lseek, pread and their like at a high offset, which may be in /proc/PID/mem. We do the same.
 //
-// It also answers the calls that report the size of the machine; see Machine.
+// It notes the options that a debugger sets, for captures. It also answers the calls that report the size of the machine; see Machine.
 //
 // All sandboxes share the listener, so a receiver does no work whose size one of them chooses.
 //
@@ -95,7 +95,11 @@ func (s *Sandbox) dispatch(n *notice, serving *sync.WaitGroup, answering *sync.M
 		answering.Unlock()
 	case n.asksOfMachine():
 		later(func() { s.describing.take(n, func() { s.answerForMachine(n) }) })
+	case n.nr == unix.SYS_PTRACE && n.args[0] == unix.PTRACE_SETOPTIONS:
+		s.noteTracing(n)
+		n.proceed()
 	case n.nr == unix.SYS_PTRACE:
+		s.noteTracing(n)
 		later(func() { s.answerDebugger(n) })
 	case n.nr != unix.SYS_MREMAP && n.nr != unix.SYS_MADVISE:
 		later(func() { s.answerReader(n) })
@@ -301,9 +305,13 @@ func (s *Sandbox) prepareForDebugger(n *notice) {
 			return
 		}
 	}
+	s.bringInForDebugger()
+}
+
+func (s *Sandbox) bringInForDebugger() {
 	ctx, cancel := context.WithTimeout(context.Background(), debuggerPatience)
 	defer cancel()
 	if err := s.memory.PrepareForDebugger(ctx); err != nil && !errors.Is(err, context.Canceled) {
-		slog.Warn("cannot bring in all memory for a debugger", "thread", n.tid, "error", err)
+		slog.Warn("cannot bring in all memory for a debugger", "init", s.init, "error", err)
 	}
 }

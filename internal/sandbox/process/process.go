@@ -132,6 +132,7 @@ type Sandbox struct {
 	quiet      map[int]uint64   // by thread: how often it had blocked when Idle last said yes
 	quietSince time.Time        // when that Idle began
 	copies     map[uint64]int   // by inode number: see keepsRetrying
+	tracings   map[int]tracing  // by thread
 	lastFiles  *fds.State
 	empties    map[uint64]bool      // for fds, under the gate
 	readings   map[int]clockReading // by thread, under the gate
@@ -163,7 +164,7 @@ func Open(initPID int, memory *pager.Group) (*Sandbox, error) {
 		return nil, err
 	}
 	s := &Sandbox{init: initPID, namespace: namespace, memory: memory, empties: map[uint64]bool{},
-		trackers: map[int]*tracker{}, sleeps: map[int]sleep{}, notices: map[*notice]func(){},
+		trackers: map[int]*tracker{}, sleeps: map[int]sleep{}, tracings: map[int]tracing{}, notices: map[*notice]func(){},
 		planning: make(turn, 1), preparing: make(turn, 1), stubbing: make(turn, 1),
 		offering: make(turn, 1), describing: make(turn, 4)}
 	s.gate.changed.L = &s.gate.mu

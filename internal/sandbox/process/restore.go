@@ -128,6 +128,11 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	if err := s.gate.enter(ctx); err != nil {
 		return nil, err
 	}
+	defer func() {
+		if err == nil && s.hasDebuggers() {
+			s.bringInForDebugger()
+		}
+	}()
 	s.gate.noteCaughtAll(true)
 	tracer := tracee.NewTracer()
 	defer s.gate.leave(tracer.Close) // which starts the programs
@@ -231,6 +236,9 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 		return nil, err
 	}
 	if err := r.each(r.finishProcess); err != nil {
+		return external, err
+	}
+	if err := r.each(r.giveToDebuggers); err != nil {
 		return external, err
 	}
 	r.dropTemplates(init.batch)

@@ -25,6 +25,7 @@ type thread struct {
 	frames []signalFrame // see tieOf
 	// starved counts the nudges that have not moved it in the vDSO, as when it got no processor.
 	starved int
+	loan    *loan // unless we stopped it ourselves
 }
 
 // A stopper stops threads so that they cannot tell afterwards. Its user holds the gate.
@@ -263,7 +264,7 @@ func (st *stopper) nudge(t *thread) bool {
 		return false
 	}
 	was := t.inVDSO
-	if t.tie, t.inVDSO = tieOf(t); t.tie == (tie{}) || t.sleep.interrupted || t.StopSignal != 0 || t.nudges >= maxNudges {
+	if t.tie, t.inVDSO = tieOf(t); t.tie == (tie{}) || t.sleep.interrupted || t.StopSignal != 0 || t.loan != nil || t.nudges >= maxNudges {
 		return false
 	}
 	if t.inVDSO != "" && t.inVDSO == was {

@@ -42,6 +42,7 @@ func (c *capture) saveThread(t *thread, out *state.Thread) error {
 		return err
 	}
 	out.Rseq, out.RseqSize, out.RseqSignature = rseq.Addr, rseq.Size, rseq.Signature
+	out.Debugged = t.loan.save()
 	abortSequence(t.Thread, rseq)
 	regs := t.Regs
 	if t.sleep.interrupted {

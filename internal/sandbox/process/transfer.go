@@ -60,7 +60,7 @@ type remainder struct {
 func cutShort(t *thread) (rest remainder, ok bool) {
 	const mostAtOnce = 0x7ffff000
 	done := t.Regs.Rax
-	if int64(done) <= 0 || done >= mostAtOnce || t.StopSignal != 0 || t.Regs.Cs != longMode {
+	if int64(done) <= 0 || done >= mostAtOnce || t.StopSignal != 0 || t.loan != nil || t.Regs.Cs != longMode {
 		return rest, false
 	}
 	// A thread that the kernel has just set to restart its call has the call's number in rax, and no count.

@@ -87,8 +87,11 @@ func replyLength(queue [][]byte) int {
 
 // alike compares what messages are about. Their counters and times move on, and their port is that of who asked.
 func alike(a, b [][]byte) bool {
-	const subject = 8 // the family, and a link's index or a route's kind
 	return slices.EqualFunc(netlinkMessages(a...), netlinkMessages(b...), func(m, n syscall.NetlinkMessage) bool {
+		subject := 8 // the family, and a link's index or a route's kind
+		if m.Header.Type == unix.NLMSG_ERROR {
+			subject = 4 // the error, and not the size of the request
+		}
 		m.Header.Pid = n.Header.Pid
 		return m.Header == n.Header && bytes.HasPrefix(m.Data, n.Data[:min(subject, len(n.Data))])
 	})
@@ -130,7 +133,7 @@ var dumpHeaders = map[uint16]int{
 	unix.RTM_NEWROUTE: unix.SizeofRtMsg, unix.RTM_NEWRULE: unix.SizeofRtMsg, unix.RTM_NEWNEIGH: unix.SizeofNdMsg,
 }
 
-func guessRequests(reply []syscall.NetlinkMessage) [][]byte {
+func guessRequests(reply []syscall.NetlinkMessage) (guesses [][]byte) {
 	m := reply[0]
 	request := func(kind uint16, flags int, body ...[]byte) []byte {
 		rest := slices.Concat(body...)
@@ -147,10 +150,21 @@ func guessRequests(reply []syscall.NetlinkMessage) [][]byte {
 		return [][]byte{request(unix.RTM_GETLINK, unix.NLM_F_DUMP, make([]byte, unix.SizeofIfInfomsg), ints(8|unix.IFLA_MASTER<<16, 1<<30))}
 	case size == 0 || len(m.Data) < size:
 		return nil
-	case m.Header.Flags&unix.NLM_F_MULTI != 0: // of every family, or of one
-		return [][]byte{request(get, unix.NLM_F_DUMP, make([]byte, size)), request(get, unix.NLM_F_DUMP, m.Data[:1], make([]byte, size-1))}
-	case get == unix.RTM_GETLINK:
-		return [][]byte{request(get, ack, ints(0), m.Data[4:8], ints(0, 0))}
+	case get == unix.RTM_GETLINK: // ip asks for more details, and for no counters
+		flags, index := ack, m.Data[4:8]
+		if m.Header.Flags&unix.NLM_F_MULTI != 0 {
+			flags, index = unix.NLM_F_DUMP, ints(0)
+		}
+		guesses = append(guesses, request(get, flags, ints(0), index, ints(0, 0)))
+		for _, details := range []int{1, 9, 8} {
+			guesses = append(guesses, request(get, flags, ints(0), index, ints(0, 0, 8|unix.IFLA_EXT_MASK<<16, details)))
+		}
+	case m.Header.Flags&unix.NLM_F_MULTI != 0: // of every family or of one, and then of one link
+		for _, link := range [][]byte{ints(0), m.Data[4:8]} {
+			for _, family := range []int{unix.AF_UNSPEC, int(m.Data[0])} {
+				guesses = append(guesses, request(get, unix.NLM_F_DUMP, ints(family), link, make([]byte, size-8)))
+			}
+		}
 	case get == unix.RTM_GETROUTE:
 		attributes, _ := syscall.ParseNetlinkRouteAttr(&m) // none, if they are malformed
 		for _, a := range attributes {
@@ -159,7 +173,7 @@ func guessRequests(reply []syscall.NetlinkMessage) [][]byte {
 			}
 		}
 	}
-	return nil
+	return guesses
 }
 
 // onlyReads reports whether a request is one message that changes nothing. The daemon, which sends it, may do anything.

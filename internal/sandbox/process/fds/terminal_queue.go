@@ -47,6 +47,9 @@ func (t *Terminal) quiet(slave int, input uint32, canonical bool) error {
 }
 
 func (t *Terminal) saveQueues(master, slave int) error {
+	if t.PacketMode && ready(master)&unix.POLLPRI != 0 {
+		return notNow("a terminal in packet mode whose status has not been read")
+	}
 	return nonblocking(master, func() error {
 		return nonblocking(slave, func() (err error) {
 			if t.PacketMode {

@@ -114,7 +114,7 @@ func (c *Capture) captureUnixQueue(s *unixSocket, fd int) error {
 	case events&unix.POLLPRI != 0:
 		return notNow("urgent data on a Unix socket")
 	case s.Aborted && s.Type == unix.SOCK_DGRAM && (s.peerInode != 0 || s.Phase != UnixSocket_CONNECTED):
-		return notNow("a Unix datagram socket whose peer has connected elsewhere")
+		return notNow("a Unix datagram socket whose peer has disconnected")
 	case s.Aborted && s.Type != unix.SOCK_STREAM && (size > 0 || !counted && events&unix.POLLIN != 0):
 		return c.putOffAborted(s, fd)
 	case size > 0 || !counted && events&unix.POLLIN != 0:

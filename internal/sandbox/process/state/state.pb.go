@@ -472,7 +472,8 @@ type Thread struct {
 	Affinity      []byte                 `protobuf:"bytes,15,opt,name=affinity,proto3" json:"affinity,omitempty"`     // empty unless the program chose one
 	Settings      map[string]uint64      `protobuf:"bytes,16,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// When the interrupted call's relative timeout ends, on CLOCK_MONOTONIC.
-	DeadlineNs    int64 `protobuf:"varint,17,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
+	DeadlineNs    int64     `protobuf:"varint,17,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
+	Debugged      *Debugged `protobuf:"bytes,68,opt,name=debugged,proto3" json:"debugged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +627,74 @@ func (x *Thread) GetDeadlineNs() int64 {
 	return 0
 }
 
+func (x *Thread) GetDebugged() *Debugged {
+	if x != nil {
+		return x.Debugged
+	}
+	return nil
+}
+
+// Debugged is how a debugger holds a thread that has stopped for a signal.
+type Debugged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Debugger      int32                  `protobuf:"varint,1,opt,name=debugger,proto3" json:"debugger,omitempty"` // the id of its thread
+	Options       uint32                 `protobuf:"varint,2,opt,name=options,proto3" json:"options,omitempty"`
+	Siginfo       []byte                 `protobuf:"bytes,3,opt,name=siginfo,proto3" json:"siginfo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Debugged) Reset() {
+	*x = Debugged{}
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Debugged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Debugged) ProtoMessage() {}
+
+func (x *Debugged) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Debugged.ProtoReflect.Descriptor instead.
+func (*Debugged) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Debugged) GetDebugger() int32 {
+	if x != nil {
+		return x.Debugger
+	}
+	return 0
+}
+
+func (x *Debugged) GetOptions() uint32 {
+	if x != nil {
+		return x.Options
+	}
+	return 0
+}
+
+func (x *Debugged) GetSiginfo() []byte {
+	if x != nil {
+		return x.Siginfo
+	}
+	return nil
+}
+
 // Vectors is an XSAVE area without its layout, which differs among processors.
 type Vectors struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -637,7 +706,7 @@ type Vectors struct {
 
 func (x *Vectors) Reset() {
 	*x = Vectors{}
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +718,7 @@ func (x *Vectors) String() string {
 func (*Vectors) ProtoMessage() {}
 
 func (x *Vectors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +731,7 @@ func (x *Vectors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vectors.ProtoReflect.Descriptor instead.
 func (*Vectors) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Vectors) GetLegacy() []byte {
@@ -697,7 +766,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +778,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +791,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Credentials) GetUids() []uint32 {
@@ -798,7 +867,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[6]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +879,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[6]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +892,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Action) GetSignal() uint32 {
@@ -861,7 +930,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[7]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +942,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[7]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +955,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Timer) GetPosix() bool {
@@ -980,7 +1049,7 @@ type Memory struct {
 
 func (x *Memory) Reset() {
 	*x = Memory{}
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[8]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1061,7 @@ func (x *Memory) String() string {
 func (*Memory) ProtoMessage() {}
 
 func (x *Memory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[8]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1074,7 @@ func (x *Memory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memory.ProtoReflect.Descriptor instead.
 func (*Memory) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Memory) GetAreas() []*Area {
@@ -1070,7 +1139,7 @@ type SearchedFile struct {
 
 func (x *SearchedFile) Reset() {
 	*x = SearchedFile{}
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[9]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1151,7 @@ func (x *SearchedFile) String() string {
 func (*SearchedFile) ProtoMessage() {}
 
 func (x *SearchedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[9]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1164,7 @@ func (x *SearchedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchedFile.ProtoReflect.Descriptor instead.
 func (*SearchedFile) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SearchedFile) GetInode() uint32 {
@@ -1150,7 +1219,7 @@ type Area struct {
 
 func (x *Area) Reset() {
 	*x = Area{}
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[10]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1231,7 @@ func (x *Area) String() string {
 func (*Area) ProtoMessage() {}
 
 func (x *Area) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[10]
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1244,7 @@ func (x *Area) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Area.ProtoReflect.Descriptor instead.
 func (*Area) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Area) GetStart() uint64 {
@@ -1322,7 +1391,7 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
 	"\x0e_oom_score_adjB\f\n" +
 	"\n" +
-	"_login_uid\"\x8d\x05\n" +
+	"_login_uid\"\xc5\x05\n" +
 	"\x06Thread\x12\x10\n" +
 	"\x03tid\x18\x01 \x01(\x05R\x03tid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1c\n" +
@@ -1345,10 +1414,15 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\baffinity\x18\x0f \x01(\fR\baffinity\x12B\n" +
 	"\bsettings\x18\x10 \x03(\v2&.forkyard.process.Thread.SettingsEntryR\bsettings\x12\x1f\n" +
 	"\vdeadline_ns\x18\x11 \x01(\x03R\n" +
-	"deadlineNs\x1a;\n" +
+	"deadlineNs\x126\n" +
+	"\bdebugged\x18D \x01(\v2\x1a.forkyard.process.DebuggedR\bdebugged\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xab\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Z\n" +
+	"\bDebugged\x12\x1a\n" +
+	"\bdebugger\x18\x01 \x01(\x05R\bdebugger\x12\x18\n" +
+	"\aoptions\x18\x02 \x01(\rR\aoptions\x12\x18\n" +
+	"\asiginfo\x18\x03 \x01(\fR\asiginfo\"\xab\x01\n" +
 	"\aVectors\x12\x16\n" +
 	"\x06legacy\x18\x01 \x01(\fR\x06legacy\x12I\n" +
 	"\n" +
@@ -1428,50 +1502,52 @@ func file_internal_sandbox_process_state_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_process_state_state_proto_rawDescData
 }
 
-var file_internal_sandbox_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_sandbox_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_sandbox_process_state_state_proto_goTypes = []any{
 	(*State)(nil),          // 0: forkyard.process.State
 	(*VDSO)(nil),           // 1: forkyard.process.VDSO
 	(*Process)(nil),        // 2: forkyard.process.Process
 	(*Thread)(nil),         // 3: forkyard.process.Thread
-	(*Vectors)(nil),        // 4: forkyard.process.Vectors
-	(*Credentials)(nil),    // 5: forkyard.process.Credentials
-	(*Action)(nil),         // 6: forkyard.process.Action
-	(*Timer)(nil),          // 7: forkyard.process.Timer
-	(*Memory)(nil),         // 8: forkyard.process.Memory
-	(*SearchedFile)(nil),   // 9: forkyard.process.SearchedFile
-	(*Area)(nil),           // 10: forkyard.process.Area
-	nil,                    // 11: forkyard.process.VDSO.FunctionsEntry
-	nil,                    // 12: forkyard.process.Process.SettingsEntry
-	nil,                    // 13: forkyard.process.Thread.SettingsEntry
-	nil,                    // 14: forkyard.process.Vectors.ComponentsEntry
-	(*fds.State)(nil),      // 15: forkyard.fds.State
-	(*stubs.Page)(nil),     // 16: forkyard.stubs.Page
-	(*stubs.Findings)(nil), // 17: forkyard.stubs.Findings
+	(*Debugged)(nil),       // 4: forkyard.process.Debugged
+	(*Vectors)(nil),        // 5: forkyard.process.Vectors
+	(*Credentials)(nil),    // 6: forkyard.process.Credentials
+	(*Action)(nil),         // 7: forkyard.process.Action
+	(*Timer)(nil),          // 8: forkyard.process.Timer
+	(*Memory)(nil),         // 9: forkyard.process.Memory
+	(*SearchedFile)(nil),   // 10: forkyard.process.SearchedFile
+	(*Area)(nil),           // 11: forkyard.process.Area
+	nil,                    // 12: forkyard.process.VDSO.FunctionsEntry
+	nil,                    // 13: forkyard.process.Process.SettingsEntry
+	nil,                    // 14: forkyard.process.Thread.SettingsEntry
+	nil,                    // 15: forkyard.process.Vectors.ComponentsEntry
+	(*fds.State)(nil),      // 16: forkyard.fds.State
+	(*stubs.Page)(nil),     // 17: forkyard.stubs.Page
+	(*stubs.Findings)(nil), // 18: forkyard.stubs.Findings
 }
 var file_internal_sandbox_process_state_state_proto_depIdxs = []int32{
 	2,  // 0: forkyard.process.State.processes:type_name -> forkyard.process.Process
-	15, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
+	16, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
 	1,  // 2: forkyard.process.State.vdso:type_name -> forkyard.process.VDSO
-	9,  // 3: forkyard.process.State.searched:type_name -> forkyard.process.SearchedFile
-	11, // 4: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
+	10, // 3: forkyard.process.State.searched:type_name -> forkyard.process.SearchedFile
+	12, // 4: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
 	3,  // 5: forkyard.process.Process.threads:type_name -> forkyard.process.Thread
-	8,  // 6: forkyard.process.Process.memory:type_name -> forkyard.process.Memory
-	12, // 7: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
-	6,  // 8: forkyard.process.Process.actions:type_name -> forkyard.process.Action
-	7,  // 9: forkyard.process.Process.timers:type_name -> forkyard.process.Timer
-	4,  // 10: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
-	5,  // 11: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
-	13, // 12: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
-	14, // 13: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
-	10, // 14: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
-	16, // 15: forkyard.process.Memory.stubs:type_name -> forkyard.stubs.Page
-	17, // 16: forkyard.process.SearchedFile.findings:type_name -> forkyard.stubs.Findings
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 6: forkyard.process.Process.memory:type_name -> forkyard.process.Memory
+	13, // 7: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
+	7,  // 8: forkyard.process.Process.actions:type_name -> forkyard.process.Action
+	8,  // 9: forkyard.process.Process.timers:type_name -> forkyard.process.Timer
+	5,  // 10: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
+	6,  // 11: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
+	14, // 12: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
+	4,  // 13: forkyard.process.Thread.debugged:type_name -> forkyard.process.Debugged
+	15, // 14: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
+	11, // 15: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
+	17, // 16: forkyard.process.Memory.stubs:type_name -> forkyard.stubs.Page
+	18, // 17: forkyard.process.SearchedFile.findings:type_name -> forkyard.stubs.Findings
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_state_state_proto_init() }
@@ -1486,7 +1562,7 @@ func file_internal_sandbox_process_state_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_process_state_state_proto_rawDesc), len(file_internal_sandbox_process_state_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

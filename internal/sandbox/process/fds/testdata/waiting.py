@@ -44,6 +44,14 @@ def keeps_stopped_terminals():
     same((read(full[0], 6000), events(full[1])), (b"x" * 6000, select.POLLIN))
 
 
+def refuses_a_terminal_with_an_unread_status():
+    master, slave = os.openpty()
+    fcntl.ioctl(master, termios.TIOCPKT, struct.pack("i", 1))
+    termios.tcflow(slave, termios.TCOOFF)
+    yield
+    same(os.read(master, 9), bytes([termios.TIOCPKT_STOP]))
+
+
 def keeps_a_pipeline_that_waits_in_splice():
     (a, b), (source, sink), (result, report) = socket.socketpair(), os.pipe(), os.pipe()
 
@@ -164,7 +172,7 @@ def netlink_replies(s):
         data, sender = s.recvfrom(1 << 16)
         while data:
             size, kind, flags, sequence, port = struct.unpack_from("IHHII", data)
-            found.append((sender, kind, flags, sequence, port == s.getsockname()[0], data[16 : min(size, 24)]))
+            found.append((sender, kind, flags, sequence, port == s.getsockname()[0], data[16 : 20 if kind <= 3 else 24]))
             data = data[size + 3 & ~3 :]
     return found
 
@@ -181,6 +189,8 @@ def keeps_unread_netlink_replies():
             netlink(routes, one, bytes([AF_INET, 32]) + bytes(10) + struct.pack("HH4B", 8, 1, 127, 0, 0, 1)),
             netlink(links, one, struct.pack("4xi8x", 999)),  # an error
             netlink(links, one | 4, struct.pack("4xi8x", 1)),  # and an acknowledgement
+            netlink(links, one | 4, bytes(16) + struct.pack("HH4s", 7, 3, b"lo")),  # by its name
+            netlink(links, dump, bytes(16) + struct.pack("HHI", 8, 29, 9)),  # as ip asks
             netlink(links, one, struct.pack("4xi8x", 1)),
             netlink(addresses, dump, bytes([AF_INET]) + bytes(7)),
         ]
