@@ -1,11 +1,15 @@
 # A full loopback connection's backlog crosses to the receiver at a restore
 
-**Ids:** ST-13. It is open.
+**Ids:** ST-13.
 
-**How it shows.** A sender whose peer does not read has 3.8 MB unsent. After a park it has none, so a blocked `send` goes on with no reader, and `TCP_USER_TIMEOUT` never fires. No byte is wrong.
+**How it showed.** A sender whose peer does not read has 3.8 MB unsent. After a park it has none, so a blocked `send` goes on with no reader, and `TCP_USER_TIMEOUT` never fires. No byte is wrong.
 
-**Cause.** The restored receiver takes more than the old one did, although `send` in `fds/tcp_restore.go` gives it its old buffer first. Why has not been traced. Seen on Linux 7.3.
+**Cause.** While the receiver was given back what it had received, its buffer had no limit, and its acknowledgements offered a window to match. TCP never takes an offer back, so the smaller buffer came too late.
 
-**Test.** Expected to fail: `TestAFullConnectionTimesOutAfterAPark` in [internal/sandbox/user_timeout_test.go](../internal/sandbox/user_timeout_test.go), run by `make known`.
+**Fix.** Once the buffer has its old size, the window is shut on both sides in repair mode, and a peek has the receiver offer the room that it really has (`withdrawWindow`).
 
-**Fix.** None has been tried yet.
+**Test.** `keeps_a_backlog_with_its_sender` in `fds/testdata/leftovers.py`: without the fix none of 2,850,000 bytes was left with the sender. `TestAFullConnectionTimesOutAfterAPark`, in `make known`, is now a plain test.
+
+**Cost.** About fifteen more calls in the restore of each connection that has a backlog.
+
+**Attempts to break it.** Nobody has tried yet.

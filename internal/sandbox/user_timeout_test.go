@@ -7,13 +7,9 @@ import (
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 func TestAFullConnectionTimesOutAfterAPark(t *testing.T) {
-	if knownbug.Shows(t, "ST-13", `it has not timed out; unsent were \d+ bytes, and are 0`) {
-		return
-	}
 	b := newYard(t).create(t, nil)
 	b.must(&api.ExecRequest{Target: key("k"), Background: true, Script: `python3 -c '
 import fcntl, select, socket, struct, termios, time

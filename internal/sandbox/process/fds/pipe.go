@@ -69,37 +69,45 @@ func (c *Capture) describePipe(d *description, fd int, link string, st *unix.Sta
 		}
 		defer unix.Close(fd)
 	}
-	if pipe.Data, err = peekPipe(fd, capacity, size); err != nil {
+	if pipe.Data, pipe.Packets, err = peekPipe(fd, capacity, size); err != nil {
 		return nil, fmt.Errorf("copying a pipe's contents: %w", err)
 	}
-	pipe.Packets = len(pipe.Data) > 1
 	return pipe, nil
 }
 
 // peekPipe returns the contents of a pipe, cut where a read would stop.
-func peekPipe(fd, capacity, size int) (pieces [][]byte, err error) {
+func peekPipe(fd, capacity, size int) (pieces [][]byte, packets bool, err error) {
 	var ours [2]int
 	if err := unix.Pipe2(ours[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer closeAll(ours[:])
 	// A restore needs that many slots.
 	if _, err := unix.FcntlInt(uintptr(ours[1]), unix.F_SETPIPE_SZ, max(capacity, (size+splicedSlot-1)/splicedSlot*tracee.PageSize)); errors.Is(err, unix.EPERM) {
-		return nil, notNow("a pipe that holds %d bytes, more than this host could put back", size)
+		return nil, false, notNow("a pipe that holds %d bytes, more than this host could put back", size)
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if _, err := unix.Tee(fd, ours[1], size, unix.SPLICE_F_NONBLOCK); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	for buf := make([]byte, size); len(buf) > 0; {
 		n, err := unix.Read(ours[0], buf)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		pieces, buf = append(pieces, buf[:n]), buf[n:]
 	}
-	return pieces, nil
+	if len(pieces) > 1 || size > tracee.PageSize {
+		return pieces, len(pieces) > 1, nil
+	}
+	// A lone packet shows only in that a short read discards its rest.
+	if _, err := unix.Tee(fd, ours[1], size, unix.SPLICE_F_NONBLOCK); err != nil {
+		return nil, false, err
+	}
+	_, err = unix.Read(ours[0], []byte{0})
+	left, _ := ioctlInt(ours[0], unix.TIOCINQ)
+	return pieces, left < size-1, err
 }
 
 func (r *Restorer) openPipes() {

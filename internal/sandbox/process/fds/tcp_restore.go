@@ -248,10 +248,11 @@ func (e *tcpEnd) window() int {
 	return e.received() + 32<<10
 }
 
+const firstSequence = 1 << 20 // either way
+
 func (e *tcpEnd) establish(way route, peer *tcpEnd) error {
 	const (
-		start   = 1 << 20 // the first sequence number, either way
-		segment = 65476   // what fits in a packet on loopback
+		segment = 65476 // what fits in a packet on loopback
 		scale   = 10
 	)
 	set := func(name int, value []byte) error {
@@ -266,13 +267,13 @@ func (e *tcpEnd) establish(way route, peer *tcpEnd) error {
 	}
 	return inRepair(e.fd, func() error {
 		return errors.Join(
-			set(unix.TCP_REPAIR_QUEUE, ints(sendQueue)), set(unix.TCP_QUEUE_SEQ, ints(start)),
-			set(unix.TCP_REPAIR_QUEUE, ints(receiveQueue)), set(unix.TCP_QUEUE_SEQ, ints(start)),
+			set(unix.TCP_REPAIR_QUEUE, ints(sendQueue)), set(unix.TCP_QUEUE_SEQ, ints(firstSequence)),
+			set(unix.TCP_REPAIR_QUEUE, ints(receiveQueue)), set(unix.TCP_QUEUE_SEQ, ints(firstSequence)),
 			set(unix.TCP_REPAIR_QUEUE, ints(noQueue)),
 			sockcall(unix.SYS_BIND, e.fd, rawAddress(e.Family, way.local)),
 			sockcall(unix.SYS_CONNECT, e.fd, rawAddress(e.Family, way.remote)),
 			set(unix.TCP_REPAIR_OPTIONS, ints(unix.TCPOPT_MAXSEG, segment, unix.TCPOPT_WINDOW, scale|scale<<16, unix.TCPOPT_SACK_PERMITTED, 0)),
-			set(unix.TCP_REPAIR_WINDOW, ints(start, peer.window(), max(peer.window(), 2*segment), e.window(), start)))
+			set(unix.TCP_REPAIR_WINDOW, ints(firstSequence, peer.window(), max(peer.window(), 2*segment), e.window(), firstSequence)))
 	})
 }
 
@@ -294,6 +295,32 @@ func (e *tcpEnd) deliver(peer *tcpEnd) error {
 	return nil
 }
 
+// withdrawWindow takes back the room that the peer offered while its buffer had no limit, and has it offer what it has now.
+func (e *tcpEnd) withdrawWindow(peer *tcpEnd) error {
+	const sendWindow, receiveWindow, receiveFrom = 4, 12, 16 // in struct tcp_repair_window
+	if peer.received() == 0 {
+		return nil // nothing has been acknowledged, so nothing offered
+	}
+	change := func(fd int, f func(window []byte)) error {
+		return inRepair(fd, func() error {
+			window := make([]byte, 20)
+			if _, err := getsockopt(fd, unix.SOL_TCP, unix.TCP_REPAIR_WINDOW, window); err != nil {
+				return err
+			}
+			f(window)
+			return unix.SetsockoptString(fd, unix.SOL_TCP, unix.TCP_REPAIR_WINDOW, string(window))
+		})
+	}
+	err := errors.Join(
+		change(peer.fd, func(w []byte) {
+			copy(w[receiveWindow:], ints(0))
+			copy(w[receiveFrom:], ints(firstSequence+peer.received()))
+		}),
+		change(e.fd, func(w []byte) { copy(w[sendWindow:], ints(0)) }))
+	_, _, _, _, _ = recvmsg(peer.fd, make([]byte, 1), nil, unix.MSG_PEEK) // announces the window
+	return err
+}
+
 // send queues the rest. The peer's buffer is first given its old size, so that a backlog stays with the sender and
 // does not grow with every restore.
 func (e *tcpEnd) send(peer *tcpEnd) error {
@@ -301,6 +328,9 @@ func (e *tcpEnd) send(peer *tcpEnd) error {
 		b := readBuffers(peer.fd)
 		b.receive = int(peer.ReceiveBuffer)
 		b.set(peer.fd)
+		if err := e.withdrawWindow(peer); err != nil {
+			return err
+		}
 	}
 	if err := writeAll(e.fd, peer.unread[peer.received():]); err != nil || !e.SentFin {
 		return err

@@ -8,12 +8,13 @@ import os
 import select
 import socket
 import struct
+import termios
 import tty
 from socket import AF_INET6, AF_UNIX, SOCK_DGRAM, SOL_SOCKET
 
 from common import events, fails, libc, same
 from rare import until
-from sockets import bound, connection, listener, peer, stuff
+from sockets import bound, connection, listener, peer, rest, stuff
 from terminals import read
 
 
@@ -127,6 +128,24 @@ def keeps_a_hangup_to_the_reader_that_saw_the_writer():
     new = os.open("fifo", os.O_NONBLOCK)
     yield
     same((events(old), events(new)), (select.POLLHUP, 0))
+
+
+def keeps_the_last_packet_of_a_pipe():
+    source, sink = os.pipe2(os.O_DIRECT)
+    os.write(sink, b"packet")
+    os.close(sink)
+    yield
+    same((os.read(source, 1), os.read(source, 9)), (b"p", b""))
+
+
+def keeps_a_backlog_with_its_sender():
+    a, b = connection(listener())
+    data = stuff(a)
+    a.shutdown(socket.SHUT_WR)
+    yield
+    unsent = struct.unpack("i", fcntl.ioctl(a, termios.TIOCOUTQ, bytes(4)))[0]
+    assert unsent > len(data) // 2, (unsent, len(data))
+    same(rest(b), data)
 
 
 def keeps_the_fullest_terminal():
