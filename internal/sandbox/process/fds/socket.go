@@ -91,6 +91,10 @@ func defaultOptions(k socketKind) ([]*Option, error) {
 	return options, nil
 }
 
+func isKept(o *Option) bool {
+	return slices.ContainsFunc(sockopt.Levels, func(l sockopt.Level) bool { return l.Level == int(o.Level) && slices.Contains(l.Kept, int(o.Name)) })
+}
+
 // captureOptions returns the options that differ from a new socket's.
 func captureOptions(fd int, k socketKind) (changed []*Option, err error) {
 	fresh, err := defaultOptions(k)

@@ -3312,7 +3312,8 @@ type TCPSocket_Pending struct {
 	Local         []byte                 `protobuf:"bytes,2,opt,name=local,proto3" json:"local,omitempty"`
 	Remote        []byte                 `protobuf:"bytes,3,opt,name=remote,proto3" json:"remote,omitempty"`
 	UnreadBlob    uint32                 `protobuf:"varint,4,opt,name=unread_blob,json=unreadBlob,proto3" json:"unread_blob,omitempty"`
-	Finished      bool                   `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"` // the client has sent its FIN
+	Finished      bool                   `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`   // the client has sent its FIN
+	Inherited     []*Option              `protobuf:"bytes,56,rep,name=inherited,proto3" json:"inherited,omitempty"` // the listener's options when it came, where they have changed since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3380,6 +3381,13 @@ func (x *TCPSocket_Pending) GetFinished() bool {
 		return x.Finished
 	}
 	return false
+}
+
+func (x *TCPSocket_Pending) GetInherited() []*Option {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
 }
 
 // Reply has not been read. The request, if one is known, makes the kernel send it again.
@@ -3737,7 +3745,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x04IDLE\x10\x00\x12\r\n" +
 	"\tLISTENING\x10\x01\x12\r\n" +
 	"\tCONNECTED\x10\x02\x12\v\n" +
-	"\aPENDING\x10\x03\"\xf0\x05\n" +
+	"\aPENDING\x10\x03\"\xa4\x06\n" +
 	"\tTCPSocket\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x05R\x06family\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.forkyard.fds.TCPSocket.PhaseR\x05phase\x12\x14\n" +
@@ -3757,14 +3765,15 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\apending\x18\t \x03(\v2\x1f.forkyard.fds.TCPSocket.PendingR\apending\x12.\n" +
 	"\aoptions\x18\n" +
 	" \x03(\v2\x14.forkyard.fds.OptionR\aoptions\x12\x1a\n" +
-	"\breported\x18\x19 \x01(\bR\breported\x1a\x8c\x01\n" +
+	"\breported\x18\x19 \x01(\bR\breported\x1a\xc0\x01\n" +
 	"\aPending\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\rR\x06client\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\fR\x05local\x12\x16\n" +
 	"\x06remote\x18\x03 \x01(\fR\x06remote\x12\x1f\n" +
 	"\vunread_blob\x18\x04 \x01(\rR\n" +
 	"unreadBlob\x12\x1a\n" +
-	"\bfinished\x18\x05 \x01(\bR\bfinished\"d\n" +
+	"\bfinished\x18\x05 \x01(\bR\bfinished\x122\n" +
+	"\tinherited\x188 \x03(\v2\x14.forkyard.fds.OptionR\tinherited\"d\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\r\n" +
 	"\tLISTENING\x10\x01\x12\r\n" +
@@ -3931,11 +3940,12 @@ var file_internal_sandbox_process_fds_state_proto_depIdxs = []int32{
 	30, // 51: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
 	39, // 52: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
 	30, // 53: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	23, // 54: forkyard.fds.TCPSocket.Pending.inherited:type_name -> forkyard.fds.Option
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_fds_state_proto_init() }

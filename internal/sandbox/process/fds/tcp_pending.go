@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -99,6 +100,7 @@ func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSoc
 			p := &TCPSocket_Pending{Local: sockname(unix.SYS_GETSOCKNAME, accepted), Remote: sockname(unix.SYS_GETPEERNAME, accepted)}
 			if p.Remote != nil { // else it was reset, and there is nothing to serve
 				t := taken{pending: p, client: byRoute[p.route()]}
+				p.Inherited = inheritedOptions(accepted, fd, s.Family)
 				t.data, err = takePending(p, accepted, t.client)
 				queue, failed = append(queue, t), errors.Join(failed, err)
 			}
@@ -109,17 +111,19 @@ func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSoc
 	// Whatever was taken out goes back, even after a failure. Outsiders may have taken the places meanwhile.
 	err = errors.Join(err, unix.Listen(fd, int(s.Backlog)+len(queue)))
 	for _, t := range queue {
+		undo := lendOptions(fd, t.pending.Inherited)
 		if t.client == nil {
 			err = errors.Join(err, t.pending.redialClosed(c.sandbox.InitPID, t.data))
-			continue
+		} else {
+			t.client.Phase, t.pending.Client = TCPSocket_PENDING, t.client.id
+			err = errors.Join(err, t.client.borrow(func(fd int) error {
+				if err := nonblocking(fd, func() error { return t.pending.redial(fd, t.client.Family, t.data) }); err != nil || !t.client.ReadShut {
+					return err
+				}
+				return unix.Shutdown(fd, unix.SHUT_RD)
+			}))
 		}
-		t.client.Phase, t.pending.Client = TCPSocket_PENDING, t.client.id
-		err = errors.Join(err, t.client.borrow(func(fd int) error {
-			if err := nonblocking(fd, func() error { return t.pending.redial(fd, t.client.Family, t.data) }); err != nil || !t.client.ReadShut {
-				return err
-			}
-			return unix.Shutdown(fd, unix.SHUT_RD)
-		}))
+		undo()
 	}
 	err = errors.Join(err, unix.Listen(fd, int(s.Backlog)))
 	for _, t := range queue {
@@ -129,6 +133,44 @@ func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSoc
 		}
 	}
 	return err
+}
+
+// staysWithListener reports whether an option decides who can connect, or cannot be taken back.
+func (o *Option) staysWithListener() bool {
+	return o.Level == unix.SOL_SOCKET && slices.Contains([]int32{unix.SO_REUSEPORT, unix.SO_BINDTODEVICE, unix.SO_LOCK_FILTER}, o.Name) ||
+		o.Level == unix.SOL_TCP && o.Name == unix.TCP_FASTOPEN
+}
+
+func (o *Option) of(fd int) *Option {
+	value := make([]byte, 16)
+	n, _ := getsockopt(fd, int(o.Level), int(o.Name), value) // then it is zero on both sides
+	return &Option{Level: o.Level, Name: o.Name, Value: value[:min(n, len(value))]}
+}
+
+// inheritedOptions returns the options of a connection that its listener no longer has.
+func inheritedOptions(accepted, listener int, family int32) (differ []*Option) {
+	all, _ := defaultOptions(socketKind{int(family), unix.SOCK_STREAM, unix.IPPROTO_TCP}) // known since the listener was captured
+	for _, o := range all {
+		if own := o.of(accepted); !o.staysWithListener() && !bytes.Equal(own.Value, o.of(listener).Value) {
+			differ = append(differ, own)
+		}
+	}
+	return differ
+}
+
+// lendOptions sets options on a listener, for the connections that come before undo.
+func lendOptions(listener int, options []*Option) (undo func()) {
+	set := func(options []*Option) {
+		for _, o := range options {
+			_ = unix.SetsockoptString(listener, int(o.Level), int(o.Name), string(o.Value)) // one that it cannot have was not inherited
+		}
+	}
+	var own []*Option
+	for _, o := range options {
+		own = append(own, o.of(listener))
+	}
+	set(options)
+	return func() { set(own) }
 }
 
 // route is the client's.

@@ -61,7 +61,9 @@ func (r *Restorer) openTCP() {
 			r.borrow(slot, func(fd int) error {
 				return steerTo(fd, func() error {
 					for _, pending := range s.Pending {
+						undo := lendOptions(fd, pending.Inherited)
 						r.restorePending(pending)
+						undo()
 					}
 					return nil
 				})

@@ -116,6 +116,9 @@ func validate(s *State, blobs int) (err error) {
 			check(t.Peer == 0 || file(t.Peer).GetTcp() != nil, "TCP peer")
 			for _, pending := range t.Pending {
 				blob(pending.UnreadBlob)
+				for _, o := range pending.Inherited { // the daemon sets these
+					check(isKept(o), "inherited socket option")
+				}
 				check(pending.Client == 0 || file(pending.Client).GetTcp() != nil, "TCP client")
 			}
 		}

@@ -9,7 +9,7 @@ import socket
 import struct
 import termios
 import threading
-from socket import AF_INET, AF_INET6, AF_UNIX, SOCK_DGRAM, SOCK_SEQPACKET
+from socket import AF_INET, AF_INET6, AF_UNIX, SOCK_DGRAM, SOCK_SEQPACKET, SOL_SOCKET
 
 from common import events, fails, libc, same
 from rare import state, until
@@ -118,6 +118,23 @@ def keeps_the_shutdown_of_a_connection_that_waits():
     client.shutdown(socket.SHUT_RD)
     yield
     same(client.recv(9, socket.MSG_DONTWAIT), b"")
+
+
+def keeps_the_options_that_a_waiting_connection_came_with():
+    options = (SOL_SOCKET, socket.SO_KEEPALIVE), (socket.IPPROTO_TCP, socket.TCP_NODELAY)
+    cases = []
+    for server in listener(), listener(AF_INET6, ("::", 0)):
+        cases.append((server, []))
+        for option in options:
+            cases[-1][1].append(dial(server))
+            until(lambda: server.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)[24] == len(cases[-1][1]))  # the queue
+            server.setsockopt(*option, 1)
+        server.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 600)
+    yield
+    for server, _ in cases:
+        server.settimeout(5)
+        same([[s.getsockopt(*o) for o in options] for s in (server.accept()[0], server.accept()[0], server)], [[0, 0], [1, 0], [1, 1]])
+        assert server.getsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT) >= 600
 
 
 def keeps_messages_behind_an_error():
