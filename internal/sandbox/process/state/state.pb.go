@@ -472,7 +472,9 @@ type Thread struct {
 	Affinity      []byte                 `protobuf:"bytes,15,opt,name=affinity,proto3" json:"affinity,omitempty"`     // empty unless the program chose one
 	Settings      map[string]uint64      `protobuf:"bytes,16,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// When the interrupted call's relative timeout ends, on CLOCK_MONOTONIC.
-	DeadlineNs    int64     `protobuf:"varint,17,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
+	DeadlineNs int64 `protobuf:"varint,17,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
+	// Its own CPU clock.
+	CpuNs         int64     `protobuf:"varint,48,opt,name=cpu_ns,json=cpuNs,proto3" json:"cpu_ns,omitempty"`
 	Debugged      *Debugged `protobuf:"bytes,68,opt,name=debugged,proto3" json:"debugged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -627,6 +629,13 @@ func (x *Thread) GetDeadlineNs() int64 {
 	return 0
 }
 
+func (x *Thread) GetCpuNs() int64 {
+	if x != nil {
+		return x.CpuNs
+	}
+	return 0
+}
+
 func (x *Thread) GetDebugged() *Debugged {
 	if x != nil {
 		return x.Debugged
@@ -636,12 +645,10 @@ func (x *Thread) GetDebugged() *Debugged {
 
 // Debugged is how a debugger holds a thread that has stopped for a signal.
 type Debugged struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Debugger int32                  `protobuf:"varint,1,opt,name=debugger,proto3" json:"debugger,omitempty"` // the id of its thread
-	Options  uint32                 `protobuf:"varint,2,opt,name=options,proto3" json:"options,omitempty"`
-	Siginfo  []byte                 `protobuf:"bytes,3,opt,name=siginfo,proto3" json:"siginfo,omitempty"`
-	// Its own CPU clock.
-	CpuNs         int64 `protobuf:"varint,48,opt,name=cpu_ns,json=cpuNs,proto3" json:"cpu_ns,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Debugger      int32                  `protobuf:"varint,1,opt,name=debugger,proto3" json:"debugger,omitempty"` // the id of its thread
+	Options       uint32                 `protobuf:"varint,2,opt,name=options,proto3" json:"options,omitempty"`
+	Siginfo       []byte                 `protobuf:"bytes,3,opt,name=siginfo,proto3" json:"siginfo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,13 +702,6 @@ func (x *Debugged) GetSiginfo() []byte {
 		return x.Siginfo
 	}
 	return nil
-}
-
-func (x *Debugged) GetCpuNs() int64 {
-	if x != nil {
-		return x.CpuNs
-	}
-	return 0
 }
 
 // Vectors is an XSAVE area without its layout, which differs among processors.
@@ -1400,7 +1400,7 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
 	"\x0e_oom_score_adjB\f\n" +
 	"\n" +
-	"_login_uid\"\xc5\x05\n" +
+	"_login_uid\"\xdc\x05\n" +
 	"\x06Thread\x12\x10\n" +
 	"\x03tid\x18\x01 \x01(\x05R\x03tid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1c\n" +
@@ -1423,16 +1423,16 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\baffinity\x18\x0f \x01(\fR\baffinity\x12B\n" +
 	"\bsettings\x18\x10 \x03(\v2&.forkyard.process.Thread.SettingsEntryR\bsettings\x12\x1f\n" +
 	"\vdeadline_ns\x18\x11 \x01(\x03R\n" +
-	"deadlineNs\x126\n" +
+	"deadlineNs\x12\x15\n" +
+	"\x06cpu_ns\x180 \x01(\x03R\x05cpuNs\x126\n" +
 	"\bdebugged\x18D \x01(\v2\x1a.forkyard.process.DebuggedR\bdebugged\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"q\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Z\n" +
 	"\bDebugged\x12\x1a\n" +
 	"\bdebugger\x18\x01 \x01(\x05R\bdebugger\x12\x18\n" +
 	"\aoptions\x18\x02 \x01(\rR\aoptions\x12\x18\n" +
-	"\asiginfo\x18\x03 \x01(\fR\asiginfo\x12\x15\n" +
-	"\x06cpu_ns\x180 \x01(\x03R\x05cpuNs\"\xab\x01\n" +
+	"\asiginfo\x18\x03 \x01(\fR\asiginfo\"\xab\x01\n" +
 	"\aVectors\x12\x16\n" +
 	"\x06legacy\x18\x01 \x01(\fR\x06legacy\x12I\n" +
 	"\n" +
