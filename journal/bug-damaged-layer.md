@@ -19,3 +19,6 @@ The fix had refused sound layers with sha512 digests; that is mended (`TestALaye
 That reviewer also found that a docker archive's configuration was not compared with the digest in its file's name, and that most damage read as `Unavailable`. Both are mended.
 The test for them, `TestADamagedArchiveIsInvalid`, found one more: a host stored a compressed root file system as soon as its tar ended, before the sender had come to gzip's checksum.
 It now reads to the end of the stream. Four of that test's five cases failed before.
+
+A second reviewer tried cut and flipped archives, which held, and found two more. A tar with a zeroed header lost its later files with no error, and reading to the end had made a gzip file that is padded with zeros fail.
+`TestOnlyZerosMayFollowAnArchive` failed for both, and both are mended.

@@ -10,7 +10,7 @@
 
 **Test.** `test_a_host_that_stands_still_is_not_scored` through E2B without `strict.yaml`, and `test_a_fault_is_not_scored_through_e2b`, which was an expected failure until the fix.
 
-**Cost.** A trial that might have got over a fault is lost, with its sandbox.
+**Cost.** A trial that might have got over a fault is lost, with its sandbox. That includes a refusal, and a pause that reset a job's outside connection.
 
 **Still open.** Both have expected failures in [test_rewards.py](../sdk/python/tests/frameworks/test_rewards.py).
 - **Several containers cannot be told apart.** Harbor sends the steps of the main Dockerfile, the files that those copy, and a hash of the task's directory. Nothing in them says that it has a compose file. The only

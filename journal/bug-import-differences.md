@@ -14,4 +14,6 @@ a second name for one image are not several. Over 3,500 bytes of attributes on a
 
 **Cost.** Such layouts and attributes are now `Invalid`. Each layer is fetched once more.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** One reviewer who did not write the fix tried hard links to devices, and devices over directories, links and mount points; those held. Another tried an ACL through a write, a rename and a pause, which held too, and found four things.
+`user.*` on a link or a FIFO, and the name `user.` alone, made a file unchangeable; they are now left out (`TestAttributesThatLinuxCannotHaveAreLeftOut`). ACLs in the text form of `tar --acls` are dropped, as Docker drops them.
+And `mv` copied a file that had 3,470 bytes of attributes and a path of 800, probably for `EXDEV`, as overlayfs had no room to record that path. That is not mended.

@@ -37,7 +37,11 @@ func attributes(h *tar.Header) (snapshot.Entry, error) {
 			if !isACL([]byte(value)) || key == defaultACL && h.Typeflag != tar.TypeDir || h.Typeflag == tar.TypeSymlink {
 				return e, invalid("gives %.200q an ACL that Linux would refuse", h.Name)
 			}
-		case key == "security.capability", strings.HasPrefix(key, "user.") && !strings.HasPrefix(key, "user.overlay."):
+		case key == "security.capability":
+		case strings.HasPrefix(key, "user.") && !strings.HasPrefix(key, "user.overlay."):
+			if key == "user." || h.Typeflag == tar.TypeSymlink || h.Typeflag == tar.TypeFifo { // Linux has no such attribute
+				continue
+			}
 		default:
 			continue
 		}

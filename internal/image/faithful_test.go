@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -136,6 +138,44 @@ func TestAttributesAreKeptOrRefused(t *testing.T) {
 		img, err := tryImport(t, t.Context(), bytes.NewReader(archive(t, e)))
 		if kept := string(img.entries["f"].Xattrs[c.key]) == c.value; kept != c.kept || !kept && api.KindOf(err) != api.Invalid {
 			t.Errorf("%s: kept is %t, and the error %v", what, kept, err)
+		}
+	}
+}
+
+func TestOnlyZerosMayFollowAnArchive(t *testing.T) {
+	data := archive(t, file("etc", "1"), file("lost", ""), file("lost too", ""), file("last", "2"))
+	var zipped bytes.Buffer
+	for _, member := range [][]byte{data[:700], data[700:]} {
+		w := gzip.NewWriter(&zipped)
+		_, err := w.Write(member)
+		must(t, errors.Join(err, w.Close()))
+	}
+	padding := make([]byte, 10<<10)
+	for what, c := range map[string]struct {
+		bytes []byte
+		sound bool
+	}{
+		"a padded tar":    {slices.Concat(data, padding), true},
+		"a padded gzip":   {slices.Concat(zipped.Bytes(), padding), true},
+		"a zeroed header": {slices.Concat(data[:1024], padding[:1024], data[2048:]), false},
+		"more after gzip": {slices.Concat(zipped.Bytes(), padding, []byte("more")), false},
+	} {
+		path := filepath.Join(t.TempDir(), "it.tar")
+		must(t, os.WriteFile(path, c.bytes, 0o600))
+		if _, err := importFrom(t, path); (err == nil) != c.sound || err != nil && api.KindOf(err) != api.Invalid {
+			t.Errorf("%s gives %v", what, err)
+		}
+	}
+}
+
+func TestAttributesThatLinuxCannotHaveAreLeftOut(t *testing.T) {
+	entries := []entry{file("nameless", ""), special(tar.TypeSymlink, "link", "to"), special(tar.TypeFifo, "fifo", "")}
+	for i, key := range []string{"user.", "user.a", "user.a"} {
+		entries[i].PAXRecords = map[string]string{xattrRecord + key: "x"}
+	}
+	for name, e := range mustImport(t, bytes.NewReader(archive(t, entries...))).entries {
+		if len(e.Xattrs) > 0 {
+			t.Errorf("%s has %q, and so could not be changed", name, e.Xattrs)
 		}
 	}
 }

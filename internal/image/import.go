@@ -136,8 +136,8 @@ func (in *importer) read(ctx context.Context, src *source) error {
 		case err == io.EOF && len(in.tree.root.children) == 0:
 			return invalid("holds no files")
 		case err == io.EOF:
-			// A sender that decompresses learns of damage only at its stream's end.
-			if _, err := io.Copy(io.Discard, src); err != nil {
+			// A sender that decompresses learns of damage only at its stream's end. And a zeroed header looks like the tar's.
+			if _, err := io.Copy(padding{}, src); err != nil {
 				return err
 			}
 			in.tree.root.dropDevices()
@@ -146,6 +146,16 @@ func (in *importer) read(ctx context.Context, src *source) error {
 			return err
 		}
 	}
+}
+
+// padding takes what follows a tar.
+type padding struct{}
+
+func (padding) Write(p []byte) (int, error) {
+	if len(bytes.TrimLeft(p, "\x00")) > 0 {
+		return 0, invalid("is damaged, or has more after its end")
+	}
+	return len(p), nil
 }
 
 func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) error {

@@ -205,7 +205,7 @@ func openCompressed(file string) (io.ReadCloser, error) {
 	var r io.ReadCloser
 	switch {
 	case bytes.HasPrefix(magic, gzipMagic):
-		r, err = gzip.NewReader(f)
+		r, err = openGzip(f)
 	case bytes.Equal(magic, zstdMagic):
 		var d *zstd.Decoder
 		if d, err = zstd.NewReader(f); err == nil {
@@ -219,6 +219,34 @@ func openCompressed(file string) (io.ReadCloser, error) {
 		return nil, err
 	}
 	return decompressed{r, f}, nil
+}
+
+// paddedGzip allows for zeros after a member, which tar leaves when it writes to a pipe or a tape.
+type paddedGzip struct {
+	*gzip.Reader
+	file *bufio.Reader
+}
+
+func openGzip(f io.Reader) (io.ReadCloser, error) {
+	file := bufio.NewReader(f)
+	r, err := gzip.NewReader(file)
+	return paddedGzip{r, file}, err
+}
+
+func (g paddedGzip) Read(p []byte) (int, error) {
+	g.Multistream(false)
+	n, err := g.Reader.Read(p)
+	if err != io.EOF {
+		return n, err
+	}
+	for {
+		if next, err := g.file.Peek(1); err != nil {
+			return n, err
+		} else if next[0] != 0 {
+			return n, g.Reset(g.file)
+		}
+		_, _ = g.file.Discard(1) // it has been peeked at
+	}
 }
 
 type decompressed struct {
