@@ -11,7 +11,7 @@ on an older kernel.
 A host that finds its name with a silent one waits as long as a janitor would, and then marks that one dead. A snapshot with a high timer id needs the feature `timer_ids`, which hosts offer from Linux 6.15.
 
 **Test.** `TestALifeEndsOnTimeThoughJanitorsKeepRestarting` in the janitor, `TestAHostThatWasCutOffDoesNotShareItsName` in the ledger, `TestASnapshotSaysThatItNeedsAHighTimerID` in package sandbox, and
-`test_a_sandbox_expires_though_janitors_keep_restarting` in `make known`. The last three failed without the fix.
+`test_a_sandbox_expires_though_janitors_keep_restarting` in `make known`. All four failed without the fix.
 
 **Cost.** A write of about 1 KiB a second. A host that crashes and comes back at another address waits 6 s, not 3. A class has one more bit.
 

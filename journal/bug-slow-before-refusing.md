@@ -12,5 +12,6 @@
 `test_a_host_that_is_far_behind_refuses_groups` in `make known`.
 
 **Cost.** A full host refuses sooner. Sandboxes that were admitted while idle, and are then all called, still queue for as long as that takes.
+The overfull host of test/e2e has not been run again with 144 sandboxes, for want of disk.
 
 **Attempts to break it.** Nobody but its author has tried yet.
