@@ -108,7 +108,7 @@ func TestNoCaptureSplitsAReadingOfTheClock(t *testing.T) {
 		}
 	}
 	// One that stays there must not make its sandbox uncapturable.
-	if needs := b.capture(true).Needs; needs != Class() {
+	if needs := b.capture(true).Needs; needs != (tie{vdso: true, vendor: true}).needs() {
 		t.Errorf("it needs %s", needs)
 	}
 	b = b.move(Waking)
