@@ -9,7 +9,7 @@ import socket
 import struct
 import termios
 import threading
-from socket import AF_INET, AF_INET6, AF_UNIX, SOCK_DGRAM, SOCK_SEQPACKET
+from socket import AF_INET, AF_INET6, AF_UNIX, SOCK_DGRAM, SOCK_SEQPACKET, SOL_SOCKET
 
 from common import events, fails, libc, same
 from rare import state, until
@@ -42,6 +42,14 @@ def keeps_stopped_terminals():
         same(read(master, 16), b"unseen\r\n.\r\nafter")
     same((read(backwards[1], 5), events(backwards[0]) & select.POLLOUT), (b"line\n", 0))
     same((read(full[0], 6000), events(full[1])), (b"x" * 6000, select.POLLIN))
+
+
+def refuses_a_terminal_with_an_unread_status():
+    master, slave = os.openpty()
+    fcntl.ioctl(master, termios.TIOCPKT, struct.pack("i", 1))
+    termios.tcflow(slave, termios.TCOOFF)
+    yield
+    same(os.read(master, 9), bytes([termios.TIOCPKT_STOP]))
 
 
 def keeps_a_pipeline_that_waits_in_splice():
@@ -112,6 +120,23 @@ def keeps_the_shutdown_of_a_connection_that_waits():
     same(client.recv(9, socket.MSG_DONTWAIT), b"")
 
 
+def keeps_the_options_that_a_waiting_connection_came_with():
+    options = (SOL_SOCKET, socket.SO_KEEPALIVE), (socket.IPPROTO_TCP, socket.TCP_NODELAY)
+    cases = []
+    for server in listener(), listener(AF_INET6, ("::", 0)):
+        cases.append((server, []))
+        for option in options:
+            cases[-1][1].append(dial(server))
+            until(lambda: server.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)[24] == len(cases[-1][1]))  # the queue
+            server.setsockopt(*option, 1)
+        server.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 600)
+    yield
+    for server, _ in cases:
+        server.settimeout(5)
+        same([[s.getsockopt(*o) for o in options] for s in (server.accept()[0], server.accept()[0], server)], [[0, 0], [1, 0], [1, 1]])
+        assert server.getsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT) >= 600
+
+
 def keeps_messages_behind_an_error():
     a, b = socket.socketpair(type=SOCK_SEQPACKET)
     b.send(b"good")
@@ -164,7 +189,7 @@ def netlink_replies(s):
         data, sender = s.recvfrom(1 << 16)
         while data:
             size, kind, flags, sequence, port = struct.unpack_from("IHHII", data)
-            found.append((sender, kind, flags, sequence, port == s.getsockname()[0], data[16 : min(size, 24)]))
+            found.append((sender, kind, flags, sequence, port == s.getsockname()[0], data[16 : 20 if kind <= 3 else 24]))
             data = data[size + 3 & ~3 :]
     return found
 
@@ -181,6 +206,8 @@ def keeps_unread_netlink_replies():
             netlink(routes, one, bytes([AF_INET, 32]) + bytes(10) + struct.pack("HH4B", 8, 1, 127, 0, 0, 1)),
             netlink(links, one, struct.pack("4xi8x", 999)),  # an error
             netlink(links, one | 4, struct.pack("4xi8x", 1)),  # and an acknowledgement
+            netlink(links, one | 4, bytes(16) + struct.pack("HH4s", 7, 3, b"lo")),  # by its name
+            netlink(links, dump, bytes(16) + struct.pack("HHI", 8, 29, 9)),  # as ip asks
             netlink(links, one, struct.pack("4xi8x", 1)),
             netlink(addresses, dump, bytes([AF_INET]) + bytes(7)),
         ]
