@@ -15,6 +15,10 @@ the copy.
 A thread that waits for *another* thread's copy sleeps in overlayfs, and was never reported to us. But it asks for the original's attributes
 first. So while a file is being copied lazyfs lets nobody cache those, hears of that thread, and it gets the stub too (`lazyfs/watch.go`).
 
+A first write that gave way to another stop, such as a capture or the thaw of a hold, still failed if a signal came meanwhile: the check of
+the promises saw that once. The aborted copy returns `ERESTARTSYS`, which a handler turns into `EINTR`. Such a thread is now noted, and its
+call always restarts. `TestSandbox/ASignalDuringAStopFailsNoFirstWrite` failed 4 times of 4 without that.
+
 Neither attempt reaches a traced thread, which we cannot stop, nor a waiter that came before lazyfs heard of the copy, or that only changes
 the file's name or attributes. The daemon could make a traced thread's copy if its first try could be called off, but overlayfs ignores an
 error of the seek, which is all that it asks before it copies the data.

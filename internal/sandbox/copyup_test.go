@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -148,6 +149,19 @@ input()'`})
 		}
 		r := b.attach("many")
 		equal(t, r.out()+r.stderr.String(), "60\n")
+	},
+	"ASignalDuringAStopFailsNoFirstWrite": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		r, done := b.inFlight(&api.ExecRequest{Target: key("k"), Script: run + "stopped", KeepStdin: true})
+		for i := 0; i < 200 && !strings.Contains(r.out(), "]"); i++ {
+			if frozen, err := b.current().processes.Freeze(t.Context()); err == nil { // a process may be exiting
+				frozen.Thaw()
+			}
+			time.Sleep(time.Millisecond)
+		}
+		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+		check(t, <-done)
+		equal(t, r.out()+r.stderr.String(), "copying\n[]\n")
 	},
 	"StopsDoNotInterruptCopyUps": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)

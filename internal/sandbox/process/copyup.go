@@ -56,7 +56,10 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		answer(0)
 		return
 	}
-	done, ok := s.enterUnstalled(context.Background(), tid, func() { answer(unix.EINTR) }) // the call restarts; see copiesUp
+	done, ok := s.enterUnstalled(context.Background(), tid, func() {
+		s.calledOff.Store(tid, nil)
+		answer(unix.EINTR)
+	})
 	if !ok {
 		return
 	}

@@ -109,9 +109,11 @@ type Sandbox struct {
 	ownCalls atomic.Bool
 	freezer  atomic.Pointer[Freezer]
 	machine  atomic.Pointer[Machine]
-	scanning sync.Mutex // keeps holdOn to one processor, however many threads copy
-	disk     *Disk
-	searched searchedFiles
+	// calledOff has the threads whose copy-up has given way to a stop, until they have stopped.
+	calledOff sync.Map
+	scanning  sync.Mutex // keeps holdOn to one processor, however many threads copy
+	disk      *Disk
+	searched  searchedFiles
 	// A notice can cost the daemon as much as its process has mappings, and every thread can send one.
 	// So a sandbox's calls are planned one at a time, and it is prepared for one debugger at a time.
 	planning, preparing, stubbing turn

@@ -253,6 +253,10 @@ func (st *stopper) settle(t *thread) {
 	st.sandbox.mu.Lock()
 	known := st.sandbox.sleeps[t.TID]
 	st.sandbox.mu.Unlock()
+	// The copy ends as an open of a FIFO would, which a handler may interrupt.
+	if _, ok := st.sandbox.calledOff.LoadAndDelete(t.TID); ok && wasCalledOff(t) {
+		t.Regs.Rax = restartAlways
+	}
 	t.sleep = prepareRestart(t, known, &st.clock)
 }
 

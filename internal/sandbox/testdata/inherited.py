@@ -207,6 +207,20 @@ def signalled():
     sender.kill()
 
 
+def stopped():
+    """Its sandbox is stopped again and again, and a signal is nearly always pending by the time that it goes on."""
+    heard = []
+    signal.signal(signal.SIGUSR1, lambda *_: heard.append(1))
+    code = f"import os, time\nwhile True: os.kill({os.getpid()}, {signal.SIGUSR1:d}); time.sleep(0.0002)"
+    sender = subprocess.Popen(["python3", "-c", code])
+    while not heard:
+        time.sleep(0.001)
+    print("copying", flush=True)
+    print([n for n in range(60) if libc.open(b"many/%d" % n, os.O_WRONLY) < 0], flush=True)
+    sender.kill()
+    input()
+
+
 def shielded():
     """Its captures come while it copies, with its signals blocked."""
     signal.signal(signal.SIGUSR1, lambda *_: None)
