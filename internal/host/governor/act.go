@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -135,11 +136,7 @@ func (g *Governor) do(ctx context.Context, m *member, action policy.Action) (don
 	case policy.ParkIdle:
 		return m.ParkIfIdle(g.life)
 	case policy.ParkBusy:
-		err = m.Park(g.life)
-		refused := api.KindOf(err) == api.Uncapturable
-		if !m.uncapturable.Swap(refused) {
-			m.blamed.Store(m.CauseOf(sandbox.MemoryShortage) == stall.Growth)
-		}
+		err = g.parkBusy(m)
 	case policy.Displace:
 		err = g.displace(m, action.Why, nil)
 		if api.KindOf(err) == api.Uncapturable {
@@ -149,6 +146,44 @@ func (g *Governor) do(ctx context.Context, m *member, action policy.Action) (don
 		err = g.displace(m, action.Why, m.ending())
 	}
 	return true, err
+}
+
+// parkBusy also notes a refusal. Whoever stood still meanwhile did so for that, whatever its own growth (rule 13).
+func (g *Governor) parkBusy(m *member) error {
+	blamed, frozen := m.CauseOf(sandbox.MemoryShortage) == stall.Growth, g.runtime.Frozen()
+	err := m.Park(g.life)
+	refused := api.KindOf(err) == api.Uncapturable
+	if !m.uncapturable.Swap(refused) {
+		m.blamed.Store(blamed)
+	}
+	if refused && g.runtime.Frozen()-frozen > stall.Tolerated {
+		g.interruptOthers()
+	}
+	return err
+}
+
+// interruptOthers is for a freeze that a sandbox which refuses to be parked has prolonged.
+func (g *Governor) interruptOthers() {
+	for _, m := range g.list() {
+		if !m.uncapturable.Load() {
+			m.Stalls().Interrupt("its host was short of memory, and could not park another sandbox")
+		}
+	}
+}
+
+// anyUncapturable reports whether a sandbox has refused its last park.
+func (g *Governor) anyUncapturable() bool {
+	return slices.ContainsFunc(g.list(), func(m *member) bool { return m.uncapturable.Load() })
+}
+
+// watchFreeze calls interruptOthers for a freeze beside a sandbox that had refused before it began.
+func (l *loop) watchFreeze() {
+	before := l.frozen
+	if l.frozen = l.runtime.Frozen(); l.frozen == before || !l.anyUncapturable() {
+		l.freezeBegan = l.frozen
+	} else if l.frozen-l.freezeBegan > stall.Tolerated {
+		l.interruptOthers()
+	}
 }
 
 // ending is what the callers of a sandbox are told if it is ended for freezing its host. Its own growth is scored (rule 13).

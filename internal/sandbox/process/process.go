@@ -30,7 +30,7 @@ import (
 )
 
 const (
-	stateVersion = 3
+	stateVersion = 4
 	pageSize     = tracee.PageSize
 )
 
@@ -134,10 +134,12 @@ type Sandbox struct {
 	quiet      map[int]uint64   // by thread: how often it had blocked when Idle last said yes
 	quietSince time.Time        // when that Idle began
 	copies     map[uint64]int   // by inode number: see keepsRetrying
+	tracings   map[int]tracing  // by thread
 	lastFiles  *fds.State
 	empties    map[uint64]bool      // for fds, under the gate
 	readings   map[int]clockReading // by thread, under the gate
 	callers    map[caller]bool      // see mayNeedStubs
+	endWatch   func()               // see watchCPULimits
 	closed     bool
 	// notices are those being attended to, with what calls each off. fewestNotices is their least number since the last sweep.
 	notices       map[*notice]func()
@@ -165,7 +167,7 @@ func Open(initPID int, memory *pager.Group) (*Sandbox, error) {
 		return nil, err
 	}
 	s := &Sandbox{init: initPID, namespace: namespace, memory: memory, empties: map[uint64]bool{},
-		trackers: map[int]*tracker{}, sleeps: map[int]sleep{}, notices: map[*notice]func(){},
+		trackers: map[int]*tracker{}, sleeps: map[int]sleep{}, tracings: map[int]tracing{}, notices: map[*notice]func(){},
 		planning: make(turn, 1), preparing: make(turn, 1), stubbing: make(turn, 1),
 		offering: make(turn, 1), describing: make(turn, 4)}
 	s.gate.changed.L = &s.gate.mu
@@ -180,6 +182,9 @@ func (s *Sandbox) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
+	if s.endWatch != nil {
+		s.endWatch()
+	}
 	for _, t := range s.trackers {
 		t.close()
 	}

@@ -42,6 +42,7 @@ func (c *capture) saveThread(t *thread, out *state.Thread) error {
 		return err
 	}
 	out.Rseq, out.RseqSize, out.RseqSignature = rseq.Addr, rseq.Size, rseq.Signature
+	out.Debugged = t.loan.save()
 	abortSequence(t.Thread, rseq)
 	regs := t.Regs
 	if t.sleep.interrupted {
@@ -97,6 +98,7 @@ func (c *capture) askThread(q *question, t *thread, out *state.Thread) {
 			return nil
 		})
 	}
+	askThreadCPU(q, out)
 	out.Credentials = askCredentials(q, t.status)
 	out.Settings = askSettings(q, threadSettings)
 }

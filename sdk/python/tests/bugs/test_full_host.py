@@ -16,7 +16,7 @@ import pytest
 
 from forkyard import Interrupted
 
-from .rig import PYTHON, answer, background, begin, compile_c, control, expect, outcome, verdict
+from .rig import PYTHON, answer, background, begin, compile_c, control, expect, outcome, until, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(600)]
 
@@ -195,6 +195,15 @@ def test_a_websocket_ends_with_its_client(cluster):
     expect("with unread data", left_after(2000), "gone")
 
 
+@pytest.mark.bug("KN-37", r"it has written \d+ MiB, for a store of 400", sometimes=True)
+def test_a_fast_writer_is_held_within_the_capacity(cluster):
+    box = cluster.start("--capacity", "400MiB").create("base")
+    box.exec("(for i in 1 2 3 4; do dd if=/dev/zero of=/out$i bs=1M count=150 & done; wait; >/done) &>/dev/null &")
+    until(lambda: box.info().usage.held or outcome(box.stat, "/done") == "done", "the writer to stop", every=0.2)
+    written = box.info().usage.disk_bytes >> 20
+    assert written <= 400, f"it has written {written} MiB, for a store of 400"
+
+
 def test_a_command_that_is_held_for_a_full_store_is_decided(cluster):
     box = cluster.start("--capacity", "1000MiB").create("base")
     script = "for i in $(seq 120); do head -c 10M /dev/urandom >>/out; sleep 0.1; done"
@@ -230,3 +239,15 @@ def test_writes_that_wait_do_not_fill_the_daemon(cluster):
         time.sleep(0.1)
         most = max(most, held() - before)
     assert most < 500, f"the daemon holds {most} MiB more"
+
+
+def test_waiting_for_neighbours_that_refuse_to_be_parked_is_not_scored(cluster):
+    yard = cluster.start(hosts=2)
+    box, *neighbours = [yard.create("base", memory_mb=1024, host="host0") for _ in range(4)]
+    for neighbour in neighbours:
+        begin(neighbour, 'x = b"x" * (330 << 20); libc.ptrace(0, 0, 0, 0); midway()')
+    time.sleep(5)
+    grow = ["timeout", "4", "python3", "-c", "x = b'x' * (600 << 20); print('done')"]
+    expect(
+        "beside three that are traced", answer(background(verdict, box.exec, grow, timeout=10), 75), "done", "excused"
+    )
