@@ -18,4 +18,4 @@ Only stubs at every `exec` would close that, and the filter would have to report
 pages of code. A shell makes its call before it has a handler, and so gets none. Each call of a process with no handler costs a reading of its status.
 
 **Attempts to break it.** Nobody else has tried. The author ran 1,800 short programs that made their first call under a 3 kHz timer, while other threads came and went, waited in `epoll_wait` or called `exec`, or
-while they were killed, and a `make -j8`. None failed. `strace` and `gdb` still attach, and start programs. Parity's Commons IO, fastify, pexpect and Tornado gave the container's counts.
+while they were killed, and a `make -j8`. None failed. `strace` and `gdb` still attach, and start programs. Parity's CPython, Commons IO, fastify, pexpect and Tornado passed, left alone.
