@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
@@ -128,13 +129,21 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	if err := s.gate.enter(ctx); err != nil {
 		return nil, err
 	}
+	defer func() {
+		if err == nil && s.hasDebuggers() {
+			s.bringInForDebugger()
+		}
+	}()
 	s.gate.noteCaughtAll(true)
 	tracer := tracee.NewTracer()
 	defer s.gate.leave(tracer.Close) // which starts the programs
 	s.ownCalls.Store(true)
 	defer s.ownCalls.Store(false)
 	err = tracer.Do(func() error {
-		external, err = r.run(tracer, steps)
+		err := panics.Catch(func() (err error) {
+			external, err = r.run(tracer, steps)
+			return err
+		})
 		if err != nil {
 			// Some may still be privileged, or known only to the kernel. All die with init.
 			_ = unix.Kill(s.init, unix.SIGKILL)
@@ -232,6 +241,9 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 		return nil, err
 	}
 	if err := r.each(r.finishProcess); err != nil {
+		return external, err
+	}
+	if err := r.each(r.giveToDebuggers); err != nil {
 		return external, err
 	}
 	r.dropTemplates(init.batch)
