@@ -18,4 +18,5 @@ Expected to fail, in [test_twins.py](../sdk/python/tests/bugs/test_twins.py): `t
 
 **Cost.** None.
 
-**Attempts to break it.** Nobody has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix ran the random test with these comparisons put back. In 2 of 8 long seeds, half of a datagram pair that had been disconnected lost its credentials.
+It is now made as a pair and disconnected (`keeps_the_credentials_of_a_pair_that_has_parted`, which failed without that).

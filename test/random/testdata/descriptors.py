@@ -135,8 +135,7 @@ class Worker:
                 sock = Socket(fileno=fd)
                 pid, *ids = struct.unpack("3i", sock.getsockopt(SOL_SOCKET, socket.SO_PEERCRED, 12))
                 e += [shown(sock.getsockname()), [attempt(sock.getsockopt, *o) for o in OPTIONS]]
-                e.append(shown(peer := attempt(sock.getpeername)))
-                e += [peer == "ENOTCONN" or ids] if avoids("CHK-13") else [ids, s.name(pid)]
+                e += [shown(attempt(sock.getpeername)), ids, avoids("CHK-13") or s.name(pid)]
         return out
 
     def pipe(s, flags): return s.keep(*os.pipe2(flags))

@@ -47,6 +47,13 @@ func (u *unixRestore) create(slot int, s *UnixSocket) {
 	if s.Peer != 0 {
 		u.peers[slot] = u.FD(s.Peer)
 	}
+	// Half of a pair keeps its credentials when it is disconnected, or connected elsewhere.
+	if s.Type == unix.SOCK_DGRAM && s.PeerCredentials != nil && (s.Phase == UnixSocket_IDLE || s.Peer != 0 && !u.isPair(slot, s)) {
+		other := u.spare()
+		u.pair(slot, other, s)
+		u.call(unix.SYS_CONNECT, slot, ints(unix.AF_UNSPEC), 4)
+		u.release(other)
+	}
 }
 
 // as makes calls from the process, and with the ids, that a peer is to see.

@@ -133,7 +133,6 @@ return attempt(link)
     same(yard, body, "'ENOENT'")
 
 
-@pytest.mark.bug("CHK-13", r"after a fork: \(-1, -1\)")
 def test_half_of_a_pair_keeps_its_credentials_once_it_is_disconnected(yard):
     body = """
 a, b = socketpair(type=SOCK_DGRAM); b.close(); attempt(a.send, b"x")

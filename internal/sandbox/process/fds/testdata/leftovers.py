@@ -93,6 +93,19 @@ def keeps_the_peers_of_datagram_sockets():
         same((s.getpeername(), peer(s), s.recvfrom(9)), (name, nobody, (b"hello", name)))
 
 
+def keeps_the_credentials_of_a_pair_that_has_parted():
+    server = bound(AF_UNIX, b"\0server", SOCK_DGRAM)
+    (alone, gone), (moved, left) = socket.socketpair(type=SOCK_DGRAM), socket.socketpair(type=SOCK_DGRAM)
+    gone.close()
+    fails(errno.ECONNREFUSED, alone.send, b"x")
+    moved.connect(server.getsockname())
+    left.close()
+    yield
+    fails(errno.ENOTCONN, alone.getpeername)
+    moved.send(b"x")
+    same((peer(alone), peer(moved), server.recv(9)), ((os.getpid(), 0, 0), (os.getpid(), 0, 0), b"x"))
+
+
 def keeps_the_address_of_a_refused_connection():
     s = socket.socket(AF_INET6)
     s.setblocking(False)
