@@ -12,4 +12,4 @@
 
 **Cost.** About fifteen more calls in the restore of each connection that has a backlog.
 
-**Attempts to break it.** Nobody has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: 12 MiB of backlog with a FIN behind it, and senders blocked in both directions. Both held.

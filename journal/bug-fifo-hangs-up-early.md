@@ -12,4 +12,4 @@
 
 **Cost.** `File` has a new field.
 
-**Attempts to break it.** Nobody has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix ran the random test with such steps put back, for 6 seeds of 40 rounds, with no difference.

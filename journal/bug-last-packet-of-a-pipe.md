@@ -12,4 +12,4 @@
 
 **Cost.** Three more calls for each pipe that holds up to a page.
 
-**Attempts to break it.** Nobody has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix took a lone packet through a snapshot, a fork, a pause and a park. It held.

@@ -13,4 +13,4 @@ After a snapshot the parent's `recv` waited, where it had given the end. The chi
 
 **Cost.** None.
 
-**Attempts to break it.** Nobody has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix ran the random test with such steps put back, for 6 seeds of 40 rounds, with no difference.

@@ -20,4 +20,6 @@ Expected to fail: the traced child of `test_an_ordinary_state_can_be_paused` in 
 
 **Cost.** `PTRACE_SETOPTIONS` takes a round trip to the host. A restore with a debugger brings in all memory, as attaching does. `Thread` has a new field, which an older host would pass over.
 
-**Attempts to break it.** Nobody else has tried yet. The author had gdb step 240 times through a program with two threads, under 64 captures and moves and 153 refusals, and its sums were right.
+**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: a stop for a signal, with its registers and its injection; a stop after `exec`, with single steps and events afterwards;
+attaching in `usleep` and in `read`; a debugger that is not a first thread; `PTRACE_O_EXITKILL`; pending signals and a changed read-only page. All held. The same debuggers were refused by name while they set no options.
+The author had gdb step 240 times through a program with two threads, under 64 captures and moves and 153 refusals, and its sums were right.

@@ -16,4 +16,4 @@ Expected to fail, in [test_caught_midway.py](../sdk/python/tests/bugs/test_caugh
 **Cost.** The counters in such a reply are those of the capture or the restore. `NetlinkSocket` has a new field.
 
 **Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: half-read dumps, glibc's dump of addresses, and three replies of one number, which held. A link asked for by name, with an acknowledgement,
-came from another port, and what `ip` asks was still refused; more requests are guessed since. The reviewer also found the open part above, and that a reply of `sock_diag` and a denial are still refused.
+came from another port, and what `ip` asks was still refused; more requests are guessed since, and those held at a second try. The reviewer also found the open part above, and that a reply of `sock_diag` and a denial are still refused.
