@@ -20,6 +20,9 @@ there.
 **Test.** The tests of [test_failing_disk.py](../sdk/python/tests/bugs/test_failing_disk.py), all four of which failed before;
 `TestAFailedRequestIsReportedOnceToItsOwnDisk`; `TestABusyDiskIsNotSilent`.
 
+**Still open.** The program still gets its `EIO`, against P7, though that command is `Interrupted`. `make promises` saw it three times (seed 23716).
+Expected to fail, in [test_read_errors.py](../sdk/python/tests/bugs/test_read_errors.py): `test_a_read_waits_for_the_hosts_disk`.
+
 **Cost.** 20 KiB of locked memory for each processor. The disk is probed four times a second. A sandbox whose memory cannot be read is given up after
 30 s, and not three minutes.
 
