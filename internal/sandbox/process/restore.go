@@ -165,6 +165,14 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 }
 
 func (r *restorer) killAll() {
+	// First those that a debugger holds, as its death lets them go.
+	r.sandbox.mu.Lock()
+	for tid := range r.sandbox.tracings {
+		if namespace, _ := namespaceOf(tid); namespace == r.sandbox.namespace { // the jail may have been killed, and the id freed
+			_ = unix.Kill(tid, unix.SIGKILL)
+		}
+	}
+	r.sandbox.mu.Unlock()
 	for _, t := range r.tasks {
 		if slices.ContainsFunc(t.threads, (*tracee.Thread).Stopped) { // the first may have exited
 			_ = unix.Kill(t.threads[0].TID, unix.SIGKILL)

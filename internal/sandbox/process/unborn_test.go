@@ -12,15 +12,26 @@ import (
 func TestARestoreThatFailsLastRunsNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	// Its main thread has exited, and the other leaves a mark whenever it runs.
+	// Its main thread has exited, and the other leaves a mark whenever it runs. So does a process that a debugger holds.
 	b := w.start(`exec python3 -c '
-import ctypes, os, threading
+import ctypes, os, signal, threading
+libc, (held, holds) = ctypes.CDLL(None), os.pipe()
+if (debugger := os.fork()) == 0:
+    if os.fork() == 0:
+        libc.ptrace(0, 0, 0, 0)
+        signal.raise_signal(signal.SIGWINCH)
+        while True: os.makedirs("/tmp/ran", exist_ok=True)
+    libc.ptrace(0x4200, os.wait()[0], 0, 0) # PTRACE_SETOPTIONS
+    os.write(holds, b"x")
+    signal.pause()
+os.read(held, 1)
 def mark():
+    while open(f"/proc/{debugger}/stat").read().split()[2] != "S": pass
     while open("/proc/self/stat").read().split()[2] != "Z": pass
     print("ready", flush=True)
     while True: os.makedirs("/tmp/ran", exist_ok=True)
 threading.Thread(target=mark).start()
-ctypes.CDLL(None).syscall(60, 0)'`)
+libc.syscall(60, 0)'`)
 	b.expect("ready")
 	s := b.capture(false)
 	w.empty(noOffsets).hold(s)
