@@ -24,4 +24,5 @@ there.
 30 s, and not three minutes.
 
 **Attempts to break it.** A reviewer who did not write the fix tried to earn the excuse with misaligned `O_DIRECT` buffers, a flood of `RWF_NOWAIT`,
-`RWF_ATOMIC`, `RWF_HIPRI` and zeroed ranges, and could not. They injected no faults.
+`RWF_ATOMIC`, `RWF_HIPRI` and zeroed ranges, and could not. They injected no faults. The check of the promises froze a disk for 8 s and shut
+one down. Every command that was touched ended as `Interrupted`, but programs still read `EIO` three times.

@@ -35,4 +35,4 @@ against 1.7 to 1.8 ms for 300 others in turn with them and with signals blocked 
 
 **Attempts to break it.** A reviewer who did not write the fix ran `open`, `truncate`, `rename`, `link`, `chmod` and `setxattr` on 120
 inherited files under 5,000 `SIGCHLD` a second, and snapshotted and paused a thread that was copying 30 files of 20 MB under `SIGUSR1`. No
-call failed, and its mask stayed empty.
+call failed, and its mask stayed empty. Nobody but their author has tried the two later fixes.
