@@ -9,10 +9,12 @@
 **Fix.** A silence of the store, lazyfs or the daemon is charged from 0.3 s on. Those and fences add up: they interrupt once they have taken a second more than they have left.
 A plain sum would in the end interrupt any long command. Holds for memory do not add up, since a healthy host that is busy has those.
 
+A silence is charged only once it is known to be one, so a deadline that finds a thread waiting for its host waits half a second more. The first form of this fix had no such grace, and the check of the promises saw a command with 9 s killed after it had had 8.65.
+
 A long job is charged, as `queue`, for the cores that it wanted, up to its `cpus`, and that sandboxes of the usual priority had (`sandbox/long_jobs.go`). That alone would
 keep an endless loop from ever meeting its deadline on a full host, and would not help a program's own timer. So one that is starved also has its weight back for 10 s.
 
-**Test.** `TestShortSilencesOfTheFileServerAddUp`, `TestAStarvedLongJobIsChargedAndGetsATurn` and `TestCharges`. The expected failures were `test_short_stalls_add_up_to_an_excuse` and `test_a_long_job_is_not_starved_into_its_timeout`.
+**Test.** `TestShortSilencesOfTheFileServerAddUp`, `TestADeadlineWaitsForASilenceThatHasJustBegun`, `TestAStarvedLongJobIsChargedAndGetsATurn` and `TestCharges`. The expected failures were `test_short_stalls_add_up_to_an_excuse` and `test_a_long_job_is_not_starved_into_its_timeout`.
 `TestCharges` had required that a gap of 0.9 s in the daemon's beats go uncharged, which was this bug; it now requires that of 0.3 s, which a reviewer has checked.
 
 **Cost.** Where short jobs want every core, a long one now gets nearly an equal share, and they get less. On a host with idle cores nothing changes. A silence of under 0.3 s is still not seen.

@@ -14,6 +14,9 @@ import (
 // deadlineRecheck is the least time between two looks at a deadline that is standing still.
 const deadlineRecheck = 20 * time.Millisecond
 
+// silenceGrace is how long a deadline waits while a thread waits for its host. By then any silence that it began in has been charged.
+const silenceGrace = stall.LeastSilence + 2*outageInterval
+
 // Stalls is where to report that the sandbox is held up.
 func (s *Sandbox) Stalls() *stall.Meter { return s.stalls }
 
@@ -44,7 +47,13 @@ func (t *commands) usedLocked(c *command) time.Duration {
 func (t *commands) watchDeadlineLocked(c *command) {
 	timeout := time.Duration(c.DeadlineNs - c.StartedNs)
 	left := timeout - t.usedLocked(c)
+	if left <= 0 && left > -silenceGrace {
+		if _, awaits := t.sandbox.awaitsHost(); awaits {
+			left += silenceGrace
+		}
+	}
 	if left <= 0 {
+		c.account.Settle()
 		t.condemnLocked(c, api.CommandTimeout, "the command was killed after "+timeout.String())
 		return
 	}

@@ -42,6 +42,9 @@ func equal[T comparable](t testing.TB, got, want T) {
 
 func wantKind(t testing.TB, err error, kind api.Failure_Kind) {
 	t.Helper()
+	if kind != api.Interrupted && machineStalled(api.FailureOf(err).GetExit()) {
+		err = api.Uninterrupted(err)
+	}
 	if api.KindOf(err) != kind {
 		t.Fatalf("got error %v, want one of kind %v", err, kind)
 	}
@@ -65,6 +68,7 @@ type yard struct {
 
 func newYard(t testing.TB) *yard {
 	y := &yard{env: lazyfstest.Start(t)}
+	go watchForStalls(t.Context(), y.env)
 	path, _, err := image.Base(t.Context())
 	check(t, err)
 	archive, err := os.Open(path)

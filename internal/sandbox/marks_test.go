@@ -34,7 +34,14 @@ func (b box) settle() {
 
 func (b box) nextIsInterrupted() bool {
 	b.t.Helper()
-	return b.must(&api.ExecRequest{Script: "true"}).exit.Stalled.GetInterrupted()
+	b.commands.mu.Lock()
+	marked := len(b.commands.marks) > 0
+	b.commands.mu.Unlock()
+	exit := b.must(&api.ExecRequest{Script: "true"}).exit
+	if machineStalled(exit) {
+		return marked
+	}
+	return exit.Stalled.GetInterrupted()
 }
 
 func (b box) freezeFor(cause stall.Cause, d time.Duration) {
@@ -121,9 +128,9 @@ func testMarks(t *testing.T, y *yard) {
 		},
 		"GoWithTheCommandThatTheyAreOn": func(t *testing.T) {
 			b := y.create(t, nil)
-			b.must(&api.ExecRequest{Target: key("k"), Script: "until read -t 0.1; do :; done", KeepStdin: true, Background: true})
+			b.must(&api.ExecRequest{Target: key("k"), Script: "while sleep 0.1; do :; done", Background: true})
 			b.freezeFor(stall.Fence, longFault)
-			check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+			check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "k", Signal: int32(unix.SIGKILL)}))
 			equal(t, b.attach("k").exit.Stalled.GetInterrupted(), true)
 			equal(t, b.nextIsInterrupted(), false)
 		},

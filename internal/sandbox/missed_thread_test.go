@@ -28,5 +28,5 @@ func testDebuggerEarnsNothing(t *testing.T, y *yard) {
 	b.Hold(true)
 	b.Hold(false)
 	end()
-	equal(t, finish().exit.Stalled.GetReason(), "")
+	b.wantInterrupted(finish().exit, false)
 }

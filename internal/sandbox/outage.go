@@ -21,6 +21,8 @@ import (
 
 const outageInterval = 100 * time.Millisecond
 
+const filesSilent = "its host's file server did not answer"
+
 // An outage is a request that has had no answer so far. The zero value is none.
 type outage struct {
 	since  time.Time
@@ -139,7 +141,7 @@ func (p *filesProbe) look(ctx context.Context) (_ outage, excess time.Duration) 
 		waits = theirs.Join(p.rt.cfg.Chunks.StoreWaits())
 	case <-time.After(max(time.Until(p.asked.Add(stall.LeastSilence)), time.Millisecond)): // an answer that has come must win
 		p.lastAt = time.Now()
-		return outage{p.asked, stall.Silence, "its host's file server did not answer"}, 0
+		return outage{p.asked, stall.Silence, filesSilent}, 0
 	}
 	excess = waits.Excess(p.last, time.Since(p.lastAt))
 	p.last, p.lastAt = waits, time.Now()

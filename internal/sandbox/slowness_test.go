@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
 func (b box) stalledSoFar(id string) *api.Stalled {
@@ -52,7 +54,7 @@ func TestASlowStoreInterruptsOnlyForATimerThatFallsDue(t *testing.T) {
 			check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
 			exit := b.attach("k").exit
 			equal(t, exit.Code, 0)
-			equal(t, exit.Stalled.Interrupted, test.interrupted)
+			b.wantInterrupted(exit, test.interrupted)
 		})
 	}
 }
@@ -81,6 +83,26 @@ for i in itertools.count(): os.path.exists(f"/usr/lib/{os.getpid()}-{i}")'`
 	}
 	equal(t, job.nextIsInterrupted(), true)
 	equal(t, idle.nextIsInterrupted(), false)
+}
+
+func TestADeadlineWaitsForASilenceThatHasJustBegun(t *testing.T) {
+	y := newYard(t)
+	b := y.create(t, nil)
+	const timeout = 2 * time.Second
+	resume := b.Stalls().Begin(stall.Queue, "a test stops its clock")
+	b.must(&api.ExecRequest{Target: key("k"), Background: true, Timeout: durationpb.New(timeout), Script: `python3 -c 'import itertools, os
+open("/ready", "w")
+for i in itertools.count(): os.path.exists(f"/usr/lib/{i}")'`})
+	b.sh("until [ -e /ready ]; do sleep 0.02; done")
+	resume()
+	time.Sleep(timeout - stall.LeastSilence/2)
+	check(t, unix.Kill(y.env.ServerPID, unix.SIGSTOP))
+	time.Sleep(800 * time.Millisecond)
+	check(t, unix.Kill(y.env.ServerPID, unix.SIGCONT))
+	exit := api.FailureOf(b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, (&result{}).take)).GetExit()
+	if had := time.Duration(exit.GetTiming().GetRunUs())*time.Microsecond - exit.GetStalled().Total(); had < timeout-20*time.Millisecond {
+		t.Errorf("it was killed when it had had %v: %v", had, exit)
+	}
 }
 
 func TestAStarvedLongJobIsChargedAndGetsATurn(t *testing.T) {

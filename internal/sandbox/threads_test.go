@@ -34,7 +34,7 @@ sys.stdin.read()`}})
 		t.Helper()
 		r := finish(b)
 		equal(t, strings.TrimSpace(r.out()), "refused")
-		equal(t, r.exit.Stalled.GetInterrupted(), interrupted)
+		b.wantInterrupted(r.exit, interrupted)
 	}
 
 	small := y.create(t, &api.Spec{Limits: &api.Limits{Processes: 20}})
@@ -46,8 +46,8 @@ sys.stdin.read()`}})
 	hoard(second, "140")
 	hoard(victim, "150")
 	wantRefused(victim, true)
-	equal(t, finish(first).exit.Stalled.GetInterrupted(), false)
-	equal(t, finish(second).exit.Stalled.GetInterrupted(), false)
+	first.wantInterrupted(finish(first).exit, false)
+	second.wantInterrupted(finish(second).exit, false)
 }
 
 func TestACallDoesNotWaitForEverForASandboxThatIsHeld(t *testing.T) {

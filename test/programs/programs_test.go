@@ -262,7 +262,12 @@ func (r *run) finish() string {
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
 	var output strings.Builder
-	if _, err := r.Box.Attach(ctx, r.command, client.Output{Stdout: &output, Stderr: &output}); err != nil {
+	res, err := r.Box.Attach(ctx, r.command, client.Output{Stdout: &output, Stderr: &output})
+	// jemalloc, for one, keeps a thread waiting for a time on the wall clock. The output must be right all the same.
+	if stalled := res.Exit.GetStalled(); strings.HasPrefix(stalled.GetReason(), "a time on the wall clock") && stalled.PauseUs > 1e6 {
+		err = api.Uninterrupted(err)
+	}
+	if err != nil {
 		r.Fatalf("%v, after:\n%s\n%s", err, &output, sh(r, r.Box, "ps -eLo pid,ppid,stat,wchan:20,args"))
 	}
 	return output.String()

@@ -344,6 +344,12 @@ func (a *Account) Interrupt(reason string) {
 	a.lost.Interruption = cmp.Or(a.lost.Interruption, reason)
 }
 
+// Settle keeps BeginAt from reaching back before now, for a command that has been judged on what it had lost.
+func (a *Account) Settle() {
+	a.chargeLocked(a.meter.tracker.lock())
+	a.meter.tracker.mu.Unlock()
+}
+
 // Lost returns what the command has lost so far.
 func (a *Account) Lost() Lost { return a.preview().lost }
 
