@@ -1,13 +1,15 @@
-# A sandbox can have its own doing called a fault
+# A pipeline that waited in `splice` could not be paused
 
-**Ids:** SEC-13, KN-7. It is open.
+**Ids.** A part of SEC-13 and KN-7. The rest is in [bug-earned-memory-faults.md](bug-earned-memory-faults.md).
 
-**How it shows.** An ordinary pipeline that waits in `splice` cannot be paused, and gets `Unavailable`. The ways with memory are [fixed](bug-earned-memory-faults.md).
+**How it showed.** `relay | consumer`, with the relay waiting on a quiet socket. Every snapshot and pause ended as `Unavailable`.
 
-**Cause.** A pipe's reader
-waits for the lock that the splicing writer holds, and cannot stop (`process/stop.go`).
+**Cause.** `splice` waits with the pipe's lock held, and the reader's wait for that lock cannot be interrupted. Processes are stopped one after another, so a reader that came first never stopped.
 
-**Test.** Expected to fail:
-- `test_a_pipeline_that_waits_in_splice_can_be_paused` in [sdk/python/tests/bugs/test_pauses.py](../sdk/python/tests/bugs/test_pauses.py), run by `make known`
+**Fix.** When a thread is slow to stop, all threads that are in `splice` or `sendfile` are interrupted out of their turn (`interruptSplicers`). Their calls restart as any other.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [earned-excuses.md](earned-excuses.md).
+**Test.** `keeps_a_pipeline_that_waits_in_splice` in `fds/testdata/waiting.py`, which gave `Unavailable` without the fix, and `test_a_pipeline_that_waits_in_splice_can_be_paused`.
+
+**Cost.** Such a freeze takes about 10 ms longer. Any freeze with a slow thread reads one file for each thread, every 30 ms.
+
+**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: three stages with a writer and a poller behind the lock, and 8 MiB spliced into a full socket. Both held.
