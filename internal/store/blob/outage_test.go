@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // Every try fails after a second. Then the endpoint that is asked first says nothing, and the others answer.
@@ -31,6 +33,28 @@ func TestAHedgeIsLeftAfterAnOutage(t *testing.T) {
 				t.Errorf("the call ended %v after the outage, with %v", took, err)
 			}
 			time.Sleep(time.Minute) // for a try that is still asleep
+		})
+	}
+}
+
+// Every try hangs during the outage. After it all endpoints but one say nothing.
+func TestTwoSilentEndpointsDoNotHoldACall(t *testing.T) {
+	if knownbug.Shows(t, "PR-11", `the call ended \S+ after the outage`) {
+		return
+	}
+	for range 40 { // endpoints are picked at random
+		synctest.Test(t, func(t *testing.T) {
+			es := &endpoints{all: []*endpoint{{client: &minio.Core{}}, {client: &minio.Core{}}, {client: &minio.Core{}}}}
+			back := time.Now().Add(time.Minute)
+			_, err := call(t.Context(), es, newPace(200*time.Millisecond), 4<<20, func(ctx context.Context, c *minio.Core) (bool, error) {
+				if time.Now().Before(back) || c != es.all[0].client {
+					<-ctx.Done()
+				}
+				return true, ctx.Err()
+			})
+			if took := time.Since(back); err != nil || took > 20*time.Second {
+				t.Errorf("the call ended %v after the outage, with %v", took, err)
+			}
 		})
 	}
 }

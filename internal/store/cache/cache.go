@@ -208,7 +208,6 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 		}
 		f = c.start(recordOf(ref), withLead(ref), nil)
 	}
-	var badSince time.Time
 	for bad := 0; ; f = c.start(recordOf(ref), recordOf(ref), &ref) {
 		f.promote()
 		if err := f.wait(ctx); errors.Is(err, blob.ErrNotFound) && f.doubted == nil {
@@ -225,10 +224,8 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 		if f.doubted == nil || *f.doubted != ref {
 			continue
 		}
-		if bad++; bad == 1 {
-			badSince = time.Now()
-		}
-		if blob.Replicated(c.store) && !c.damage.believes(ref, badSince) {
+		bad++
+		if blob.Replicated(c.store) && !c.damage.believes(ref, bad) {
 			select {
 			case <-time.After(doubtPause):
 			case <-ctx.Done():

@@ -22,12 +22,13 @@ type damage struct {
 	found map[pack.Ref]time.Time
 }
 
-// believes reports whether a chunk is damaged, of which every endpoint has given one read nothing but bad bytes since then.
-func (d *damage) believes(ref pack.Ref, since time.Time) bool {
+// believes reports whether a chunk is damaged, of which every endpoint has given one read bad bytes for that many rounds.
+// Rounds are counted, and not time, so that an outage between two of them counts for nothing.
+func (d *damage) believes(ref pack.Ref, rounds int) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	maps.DeleteFunc(d.found, func(_ pack.Ref, at time.Time) bool { return time.Since(at) > damageLife })
-	if time.Since(since) >= doubtFor {
+	if rounds > int(doubtFor/doubtPause) {
 		if d.found == nil {
 			d.found = map[pack.Ref]time.Time{}
 		}

@@ -99,3 +99,21 @@ func TestAProxysOwnPageIsNotDamage(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutageBetweenBadRepliesIsNoTimeOfDoubt(t *testing.T) {
+	s := newMoodyStore(t)
+	var replies atomic.Int32
+	back := time.Now().Add(doubtFor + time.Second)
+	s.instead.Store(new(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if replies.Load() >= 3 && time.Now().Before(back) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else if replies.Add(1) <= 5 {
+			s.flip(w, r)
+		} else {
+			http.ServeContent(w, r, "", time.Now(), bytes.NewReader(s.stored))
+		}
+	})))
+	if _, err := s.Get(t.Context(), s.intact); err != nil {
+		t.Error(err)
+	}
+}

@@ -49,11 +49,13 @@ async def test_a_very_slow_call_lasts_as_long_as_its_gateway_answers_others(monk
         enough.set()
 
 
-async def test_calls_that_wait_for_a_resume_do_not_keep_it_from_being_sent():
+@pytest.mark.parametrize("way_out", ["resume", "destroy"])
+@pytest.mark.parametrize("method", ["MakeDir", "Signal", "Input"])
+async def test_calls_that_wait_for_a_resume_do_not_keep_it_from_being_sent(method, way_out):
     waiting, resumed = asyncio.Event(), asyncio.Event()
 
     async def gateway(request):
-        if request.path.endswith("/Resume"):
+        if "Yard/" in request.path:
             resumed.set()
             return web.Response(body=b"\x02\0\0\0\x02{}")
         waiting.set()
@@ -61,6 +63,6 @@ async def test_calls_that_wait_for_a_resume_do_not_keep_it_from_being_sent():
         return web.json_response({})
 
     async with client_of(gateway, max_connections=1) as yard:
-        held = asyncio.create_task(yard.sandbox("sb-1").mkdir("/dir"))
+        held = asyncio.gather(*(yard.sandbox("sb-1")._call(f"Guest/{method}") for _ in range(8)))
         await waiting.wait()
-        await asyncio.wait_for(asyncio.gather(held, yard.resume(["sb-1"])), 30)
+        await asyncio.wait_for(asyncio.gather(held, getattr(yard, way_out)(["sb-1"])), 30)

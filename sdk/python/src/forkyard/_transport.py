@@ -37,7 +37,9 @@ _CHANGES = {
 _POOLS = {
     "Yard/Resume": "resume",
     "Guest/Input": "input",
-    **dict.fromkeys(("Yard/Pause", "Yard/Destroy", "Guest/Signal"), "stop"),
+    "Guest/Signal": "signal",
+    "Yard/Pause": "stop",
+    "Yard/Destroy": "stop",
 }
 #: For a call whose length depends on the size of the cluster or of an image.
 VERY_SLOW = 24 * 3600.0
