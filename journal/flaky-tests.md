@@ -130,3 +130,7 @@ Our first change to that test only measured the file. An independent reader poin
 `TestForksShareAndDiverge` then stored 14 MiB for a change of 1 MiB, once in about six runs. Its parent had been offloaded between two snapshots, so the second read
 the whole heap again, in batches of 1 MiB that began at other addresses than the first's. One chunk at each boundary differed, and was stored again. Forcing an offload
 showed it in one try of two. Batches are now cut between chunks (9213c0a), and four such tries stored 1.6 to 1.7 MiB.
+
+## A held writer's disk shrank by a block
+`TestWritersAreHeldWhileStorageIsSpent` failed once more, on a very busy machine. It synced the writer's file so that ext4 would have settled its extents before the first measure. But a sandbox's overlay is
+volatile, so that did nothing, and the kernel's own write-back could fall between the two measures. That it did so is inferred. The test now waits until the file has been written back; what it requires is unchanged.

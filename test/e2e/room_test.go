@@ -2,13 +2,14 @@ package e2e
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -85,6 +86,21 @@ func TestHostDisk(t *testing.T) {
 	})
 }
 
+// writeBack returns once a sandbox's file is all on its disk. On a volatile overlay fsync does nothing, but advice
+// to drop pages starts their writing, and drops them once that is over.
+func writeBack(t *testing.T, file *os.File) {
+	t.Helper()
+	size := int(must(file.Stat())(t).Size())
+	mapped := must(unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED))(t)
+	defer func() { check(t, unix.Munmap(mapped)) }()
+	cached := make([]byte, (size+os.Getpagesize()-1)/os.Getpagesize())
+	eventually(t, "the file is written back", func() bool {
+		check(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), uintptr(size), uintptr(unsafe.Pointer(&cached[0])))
+		return errno == 0 && !slices.Contains(cached, 1)
+	})
+}
+
 func TestWritersAreHeldWhileStorageIsSpent(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--capacity", "600MiB")
@@ -108,7 +124,8 @@ func TestWritersAreHeldWhileStorageIsSpent(t *testing.T) {
 	// Writing the file back may take blocks for its extents, whenever the kernel does that. So that is done first.
 	for _, pid := range c.Processes() {
 		if file, err := os.Open(fmt.Sprintf("/proc/%d/root/data", pid)); err == nil {
-			check(t, errors.Join(file.Sync(), file.Close()))
+			writeBack(t, file)
+			check(t, file.Close())
 		}
 	}
 	blocks := usage().DiskBytes
