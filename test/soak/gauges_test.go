@@ -47,8 +47,14 @@ func (g gauges) beyond(before gauges) (names []string) {
 				allowed += more
 			}
 		}
-		// A fork's key is remembered for an hour.
-		if now > allowed && name != "etcd fy/f" && name != "etcd fy/r" {
+		// The keys of forks and of other calls are remembered for longer than this waits. Each of the latter must have its expiry.
+		switch name {
+		case "etcd fy/f", "etcd fy/r", "etcd fy/z":
+			continue
+		case "etcd fy/y":
+			allowed = g["etcd fy/z"]
+		}
+		if now > allowed {
 			names = append(names, name)
 		}
 	}
