@@ -7,6 +7,13 @@
 
 **Cause.** Each call is planned in the sandbox's one turn, and `planWipe` reads all of `smaps`. A thread whose call waits for that turn cannot be stopped, and such a wait counts as the host's.
 
-**Fix.** Open.
+**Fix.** A thread that waits for that turn now gives way when it is to be stopped, and makes its call again afterwards.
 
-**Test.** Expected to fail, in [test_floods.py](../sdk/python/tests/bugs/test_floods.py): `test_a_flood_of_advice_is_paused_or_blamed`.
+**Still open.** With `MADV_FREE` one pause in four was still refused for "process 1 (init)": the freeze waited 10 s for the gate. What held that has not been found.
+The `FREE` row of `test_a_flood_of_advice_is_paused_or_blamed` in [test_floods.py](../sdk/python/tests/bugs/test_floods.py) is expected to fail.
+
+**Test.** `TestMemorySurvivesSteps/flood_of_advice`, whose program did not stop in time without the fix.
+
+**Cost.** A call that waits for its turn looks every 50 ms whether it must give way.
+
+**Attempts to break it.** Nobody else has tried.

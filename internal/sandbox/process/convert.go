@@ -167,7 +167,7 @@ func (s *Sandbox) asOneMapping(tid int, limits span) ([]tracee.Mapping, error) {
 func (s *Sandbox) intervene(n *notice, planFor callPlanner) {
 	var plan intervention
 	var err error
-	if !s.planning.take(n, func() { plan, err = planFor(n) }) {
+	if !s.plan(n, func() { plan, err = planFor(n) }) {
 		return
 	}
 	if plan.refusal != 0 {

@@ -62,6 +62,17 @@ func (g *gate) enterFor(ctx context.Context, tid int, giveWay func()) bool {
 	return true
 }
 
+// giveWayFor calls giveWay, as enterFor would, if the holder has interrupted a thread. It reports whether it did.
+func (g *gate) giveWayFor(tid int, giveWay func()) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.held || !g.interrupted[tid] {
+		return false
+	}
+	giveWay()
+	return true
+}
+
 // wake has all who wait look at their contexts.
 func (g *gate) wake() {
 	g.mu.Lock()

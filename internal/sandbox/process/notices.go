@@ -171,6 +171,23 @@ func (t turn) take(n *notice, work func()) bool {
 	return true
 }
 
+// plan is take for the turn at planning, whose queue may be long. A caller that is to stop need not wait for that.
+func (s *Sandbox) plan(n *notice, work func()) bool {
+	const interval = 50 * time.Millisecond
+	for !s.gate.giveWayFor(int(n.tid), n.restart) {
+		select {
+		case s.planning <- struct{}{}:
+			defer func() { <-s.planning }()
+			work()
+			return true
+		case <-n.ctx.Done():
+			return false
+		case <-time.After(interval):
+		}
+	}
+	return false
+}
+
 func (n *notice) reply(value uint64, errno unix.Errno, flags uint32) {
 	response := struct {
 		id, value uint64

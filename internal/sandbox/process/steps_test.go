@@ -20,6 +20,10 @@ func followSteps(t *testing.T, b *box) {
 			b.offload()
 		case "snapshot":
 			b.capture(true)
+		case "stop":
+			frozen, err := b.Freeze(t.Context())
+			check(t, err)
+			frozen.Thaw()
 		case "fork":
 			b = b.move(Forking)
 		case "pause":

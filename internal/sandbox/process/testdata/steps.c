@@ -225,6 +225,24 @@ static void far_into_a_file_case(void) {
 	ualarm(0, 0);
 }
 
+enum { FLOODED_PAGES = 20000 };
+static void *advise_for_ever(void *a) {
+	for (;;)
+		CHECK(!madvise(a, FLOODED_PAGES * PAGE, MADV_WIPEONFORK) || errno == EINTR);
+}
+
+// Each of these calls takes the host a while, and they wait for their turns.
+static void flood_of_advice_case(void) {
+	area(1000, 1);
+	host("fork");
+	char *a = mmap(0, FLOODED_PAGES * PAGE, RW, FRESH, -1, 0);
+	for (int i = 0; i < FLOODED_PAGES; i += 2)
+		CHECK(!mprotect(a + i * PAGE, PAGE, PROT_READ));
+	for (int i = 0; i < 400; i++)
+		CHECK(!pthread_create(&(pthread_t){0}, 0, advise_for_ever, a));
+	host("stop");
+}
+
 // The soft limit warns, and the hard one kills.
 static void cpu_limit_case(void) {
 	int status, ends[2];
@@ -245,4 +263,4 @@ static void cpu_limit_case(void) {
 MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of_site), TEST(blocked_at_start_of_site),
 	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
 	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
-	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file))
+	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice))

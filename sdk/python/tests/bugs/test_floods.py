@@ -34,7 +34,7 @@ int main(int argc, char **argv) {
 @pytest.mark.parametrize(
     "advice",
     [
-        pytest.param(18, id="WIPEONFORK", marks=pytest.mark.bug("CHK-18", "a pause: Unavailable", sometimes=True)),
+        pytest.param(18, id="WIPEONFORK"),
         pytest.param(8, id="FREE", marks=pytest.mark.bug("CHK-18", r"a pause: .* 1 \(init\)", sometimes=True)),
     ],
 )
