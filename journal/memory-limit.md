@@ -46,5 +46,6 @@ real memory beyond the limit, which the host's policy offloads like any other. I
 - The exact count leaves out the kernel's memory, but for page tables. The rest is bounded by the cgroup's limit. Cgroup v1 refuses to lower that below what the group
   holds, so pipe buffers that were filled in the moment after copies were freed stay until they are closed.
 - A sandbox that is near its limit at a capture, an offload or a restore may pass it by what we took, and 1 MiB ([why](bug-capture-unshares-workers.md)).
+- The exact count allows 96 KiB for each process, for what we take in it ([why](bug-counted-our-pages.md)).
 - A restore raises the limit by what it could not share again, for as long as other processes than the largest hold that much ([why](bug-restore-unshares-workers.md)).
 - A sandbox under a debugger cannot be stopped. It is counted as it runs, and may pass its limit by 16 MiB, by what it has moved, and by the pager's copies ([why](bug-memory-limit-not-kept.md)).

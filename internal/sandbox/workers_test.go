@@ -136,8 +136,17 @@ func testASandboxAtItsLimitIsSaved(t *testing.T, y *yard) {
 	for range 3 {
 		b.snapshot()
 	}
+	// The limiter may count it at any time from now on.
+	count := func() {
+		t.Helper()
+		_, err := (&limiter{sandbox: b.Sandbox, run: b.current()}).count(b.memoryLimit())
+		check(t, err)
+		equal(t, b.limitKills.Load(), 0)
+	}
 	check(t, b.OffloadNow(t.Context()))
+	count()
 	b = b.move(y)
+	count()
 	check(t, b.Input(t.Context(), &api.InputRequest{Command: "fill", Data: []byte("\n")}))
 	awaitOutput("True\n")
 }

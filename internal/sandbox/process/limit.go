@@ -14,6 +14,9 @@ import (
 // shared with relatives or has been offloaded. Only EnforceLimit lowers it.
 func (s *Sandbox) AbsentBytes() uint64 { return s.absent.Load() }
 
+// oursInEach is about the most that we take in a process: its stubs, the code that jumps to them, and a scratch.
+const oursInEach = 96 << 10
+
 // EnforceLimit does what the kernel would if it knew of the absent memory: it kills the largest process if all of them
 // together have more than limit and UnsharedBytes. It calls killing first. The processes stand still meanwhile, and init must not
 // start commands. It returns how much of their memory is copies that the pager has made, and they have not written.
@@ -49,7 +52,7 @@ func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing func()
 	s.absent.Store(less(count.held.bytes(), count.copied))
 	total := count.total() + pageTables
 	s.unshared.Store(min(s.unshared.Load(), less(total, largest))) // no process shares anything with itself
-	if total <= limit+s.unshared.Load() {
+	if total <= limit+s.unshared.Load()+oursInEach*uint64(len(f.processes)) {
 		return count.copied, nil
 	}
 	killing()
