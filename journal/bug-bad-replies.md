@@ -22,3 +22,7 @@ bad replies for any intact pack were believed at once. They are now counted for 
 which failed before and passes now; a third reviewer found that other packs then held, and two cases that did not: a second of bad replies was believed at once
 for an intact chunk if another chunk of its pack was truly damaged, or if a read of that pack had been cancelled during bad replies. Each read now counts for itself.
 `TestDamageToOneChunkIsNotHeldAgainstAnother`, `TestTwoSpellsOfBadRepliesAreNotOne` and `TestAProxysOwnPageIsNotDamage` failed before that. They replace a test of the count for each pack.
+A reviewer who did not write the fix tried two seconds of 204, 302, 416, a proxy's 404, a shorter object, zeros, shifted bytes and a false encoding, and four of flipped bits,
+against the cache alone. Those held. A 403 fails the read at once, as denied. **One broke it, and is open:** two seconds of `NoSuchKey` from the only endpoint are believed at once,
+and the pager takes a missing pack for permanent. That is `TestAMomentOfNoSuchKeyIsNotALostPack` in [passing_not_found_test.go](../internal/store/cache/passing_not_found_test.go),
+in `make known`, marked as expected to fail.

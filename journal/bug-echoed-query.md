@@ -12,4 +12,5 @@
 
 **Cost.** A query for a listed name loses its EDNS options and its DNSSEC flags.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried an address in the authority or the additional section, two questions in either order, none, upper case, the
+response bit, an update, a wildcard name and truncated queries, against a resolver that echoes with success. It held: the address was never allowed.

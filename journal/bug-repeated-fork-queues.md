@@ -12,4 +12,5 @@
 
 **Cost.** One read for each round of a fork that queues.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried four forks with one key at once, against fake hosts that grant room only once. It held: all four returned the
+same two children at once.

@@ -15,4 +15,7 @@ mark before it registers, so that it cannot serve an old state before a janitor 
 
 **Cost.** One write for each sandbox after a restore, and one listing when a host starts. Sandboxes that had not changed since the backup report a loss too.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried three variants on a real cluster. A snapshot and a command by an old handle after a noticed restore were
+refused; its pause of the paused sandbox succeeded. **Two broke it, and are open:** an old handle reads the earlier state with no error if no collection ran between the backup and
+the restore, as the store's mark is then not ahead; and if the backup was taken while an earlier restore was still declared, as `NoticeRestore` then does nothing. Both are in
+[unnoticed_restore_test.go](../test/bugs/unnoticed_restore_test.go), in `make known`, marked as expected to fail.

@@ -12,4 +12,6 @@
 
 **Cost.** During an outage a call keeps two tries going. `TestASlowDiskIsNotSentMuchTwice` still holds.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried two silent endpoints of four. With no outage it held. **After an outage of 20 s it broke, and that is open:** a
+get took 32 s, and a put and a listing had not ended after 40 s. That is `TestAfterAnOutageEveryCallPassesTwoSilentEndpoints` in
+[two_silent_endpoints_test.go](../internal/store/blob/two_silent_endpoints_test.go), in `make known`, marked as expected to fail.
