@@ -1,6 +1,7 @@
 # The first write to an inherited file failed with `EINTR` when a signal came
 
-**Ids.** KN-6. It is fixed for the thread that copies and for one that opens the file meanwhile, and open for a traced thread.
+**Ids.** KN-6. It is fixed for the thread that copies and for one that opens the file later in that copy. It is open for a traced thread,
+and for threads that begin to open one file at the same moment.
 
 **How it showed.** In a fork, a program with a handler for `SIGCHLD` that lacks `SA_RESTART` started short children and opened inherited
 files for writing. About 140 of 200 opens failed, and none in the parent.
@@ -26,7 +27,8 @@ error of the seek, which is all that it asks before it copies the data.
 **Test.** `TestSandbox/SignalsFailNoFirstWrite`: `open` and `truncate` under `SIGUSR1` from another process, for a file of 64 MiB too.
 Without the fix all eleven opens failed. `AMoveDuringAFirstWriteKeepsTheSignalMask` captures a thread that is in the stub.
 `test_a_signal_fails_no_thread_that_waits_for_anothers_first_write` failed before the second fix. Expected to fail, in
-[test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make known`: `test_a_signal_fails_no_first_write_of_a_traced_thread`.
+[test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make known`: `test_a_signal_fails_no_first_write_of_a_traced_thread` and
+`test_a_signal_fails_no_thread_that_begins_a_first_write_with_another`.
 
 **Cost.** Shells and Python handle signals, so each of their first writes to an inherited file takes a second round trip and a short stop of
 that thread. The process gets one more page. On a machine at a load of 110, opening 300 files of 10 KiB took a median of 3.0 to 3.2 ms,
@@ -35,4 +37,6 @@ against 1.7 to 1.8 ms for 300 others in turn with them and with signals blocked 
 
 **Attempts to break it.** A reviewer who did not write the fix ran `open`, `truncate`, `rename`, `link`, `chmod` and `setxattr` on 120
 inherited files under 5,000 `SIGCHLD` a second, and snapshotted and paused a thread that was copying 30 files of 20 MB under `SIGUSR1`. No
-call failed, and its mask stayed empty. Nobody but their author has tried the two later fixes.
+call failed, and its mask stayed empty. After the two later fixes another had one thread open 300 files under a signal every
+0.3 ms, through eight snapshots and parks, which held. With three threads that opened the same files at the same moment, over 30 of the
+first 170 opens failed.

@@ -98,6 +98,26 @@ print(view[:].decode())"""
 
 @known
 @pytest.mark.bug("KN-6", "after a fork: EINTR", sometimes=True)
+def test_a_signal_fails_no_thread_that_begins_a_first_write_with_another(yard):
+    program = """for i in range(100):
+    with open(f"/tmp/{i}", "wb") as f: f.write(os.urandom(256 << 10))
+midway()
+signal.signal(signal.SIGUSR1, lambda *_: None); failed, together = [], threading.Barrier(3)
+def write():
+    for i in range(100):
+        together.wait()
+        if libc.open(b"/tmp/%d" % i, os.O_WRONLY) < 0: failed.append(i)
+threads = [threading.Thread(target=write) for _ in range(3)]
+for thread in threads: thread.start()
+while alive := [thread for thread in threads if thread.is_alive()]:
+    for thread in alive: libc.tgkill(os.getpid(), thread.native_id, signal.SIGUSR1)
+    time.sleep(0.0003)
+print("EINTR" if failed else "opened")"""
+    same_after_a_fork(yard, program, "opened")
+
+
+@known
+@pytest.mark.bug("KN-6", "after a fork: EINTR", sometimes=True)
 def test_a_signal_fails_no_first_write_of_a_traced_thread(yard):
     program = """with open("/large", "wb") as f: f.write(os.urandom(200 << 20))
 midway()
