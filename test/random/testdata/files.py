@@ -92,11 +92,7 @@ class Files:
         if op[0] == "flink" and op[1] in s.fds:
             if op[1] in s.linked and not os.fstat(s.fds[op[1]]).st_nlink: return avoids("CHK-17")
             s.linked.add(op[1])
-        # A mapping that is only for reading can go stale if its file is or becomes empty.
-        if op[0] == "write" and op[2] & os.O_TRUNC or op[0] == "trunc" and op[2] == 0:
-            read_only = [os.fstat(fd).st_ino for _, fd, write in s.maps.values() if not write]
-            return (avoids("KN-16") or avoids("DSK-10")) and os.path.lexists(op[1]) and os.lstat(op[1]).st_ino in read_only
-        return avoids("DSK-10") and op[0] == "map" and not op[3] and os.path.isfile(op[2]) and not os.path.getsize(op[2])
+        return False
     def do(s, op): return attempt(getattr(s, "op_" + op[0]), *op[1:])
     def spoil(s):
         for j in s.maps: s.op_store(j, 0, 99), s.op_store(j, 5000, 99)
