@@ -25,6 +25,8 @@ and `TestShortSilencesOfTheFileServerAddUp` have the other two rows. `test_a_bac
 **Still open.** A caller that collects a job's result with a file call, and runs no command, is not told: `test_a_background_jobs_lost_time_is_reported_to_one_who_only_reads_its_file` is expected to fail, under `make known`.
 A read has no way to give both its bytes and an interruption, so it would have to fail, also for one who only wants the logs. That was not tried.
 
+With marks ignored, every case in those tests that must notice failed.
+
 **Cost.** In doubt a job could notice. So a program that wakes every second, as Redis does, gets its sandbox's next command interrupted by every outage; so does a timer that was due within as long again as the freeze took,
 and any process at all if the daemon stood still until it was fenced. Every fork of a marked snapshot has its first command interrupted, for as long as that snapshot is used. So does every sandbox of an image with running processes, if a fault held one up between the build's last command and its snapshot. Each capture first reads a few files of `/proc` for each thread, and during
 an outage the threads of all sandboxes are looked at. The saved state has two new fields; an older one has no marks.

@@ -19,3 +19,4 @@ excuse by holding a connection through a preemption, though it cannot bring one 
 
 **Attempts to break it.** A reviewer who did not write the fix tried a running `curl` across a park and a pause, which interrupted it, and across a snapshot, which left it
 alone. In a fork of that snapshot it ends with 56 and is not interrupted. That is as meant and [documented](../docs/process-state.md): two children cannot have one connection.
+A background download across a park, a pause and a drain held in the check of the promises.

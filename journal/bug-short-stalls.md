@@ -19,4 +19,4 @@ keep an endless loop from ever meeting its deadline on a full host, and would no
 
 **Cost.** Where short jobs want every core, a long one now gets nearly an equal share, and they get less. On a host with idle cores nothing changes. A silence of under 0.3 s is still not seen.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.
+**Attempts to break it.** A reviewer who did not write the fix stopped lazyfs for 0.8 s at a time in the check of the promises, which held, and found the missing grace. Nobody else has run anything against the long jobs' part.
