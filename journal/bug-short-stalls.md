@@ -17,6 +17,9 @@ keep an endless loop from ever meeting its deadline on a full host, and would no
 **Test.** `TestShortSilencesOfTheFileServerAddUp`, `TestADeadlineWaitsForASilenceThatHasJustBegun`, `TestAStarvedLongJobIsChargedAndGetsATurn` and `TestCharges`. The expected failures were `test_short_stalls_add_up_to_an_excuse` and `test_a_long_job_is_not_starved_into_its_timeout`.
 `TestCharges` had required that a gap of 0.9 s in the daemon's beats go uncharged, which was this bug; it now requires that of 0.3 s, which a reviewer has checked.
 
+`wantKind` in package `sandbox` had looked past every interruption. It now lets one pass only for a silent lazyfs, which an overloaded machine really has, and only if a sentinel in the test saw a slow answer too.
+The sentinel asks the same lazyfs, so it excuses any true silence of it, whoever caused that. `TestOffendersEarnNoExcuse` is what guards against a sandbox earning one.
+
 **Cost.** Where short jobs want every core, a long one now gets nearly an equal share, and they get less. On a host with idle cores nothing changes. A silence of under 0.3 s is still not seen.
 
 **Attempts to break it.** A reviewer who did not write the fix stopped lazyfs for 0.8 s at a time in the check of the promises, which held, and found the missing grace. Nobody else has run anything against the long jobs' part.
