@@ -134,3 +134,7 @@ showed it in one try of two. Batches are now cut between chunks (9213c0a), and f
 ## A held writer's disk shrank by a block
 `TestWritersAreHeldWhileStorageIsSpent` failed once more, on a very busy machine. It synced the writer's file so that ext4 would have settled its extents before the first measure. But a sandbox's overlay is
 volatile, so that did nothing, and the kernel's own write-back could fall between the two measures. That it did so is inferred. The test now waits until the file has been written back; what it requires is unchanged.
+
+## The soak counted remembered keys as a leak
+Since [late repeats](bug-late-repeats.md) were fixed, etcd keeps the key of a call for 15 minutes, and `TestEverythingIsGivenBack` waits for three. It now allows those keys, as it does a fork's, if each has its entry
+in the index of expiries. `TestTheKeyOfACallIsRememberedAndThenForgotten` shows that both go.

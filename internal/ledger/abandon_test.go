@@ -33,3 +33,17 @@ func TestAnAbandonedForkLeavesNothingWhoeverComesFirst(t *testing.T) {
 		t.Errorf("%d keys are remembered for ever", left)
 	}
 }
+
+func TestTheKeyOfACallIsRememberedAndThenForgotten(t *testing.T) {
+	f := setUp(t)
+	commit := func(name string) error {
+		return f.Commit(f.ctx, Commit{Once: "once", Holders: []Record{f.image}, Put: []Record{&Image{Name: name, Root: f.image.Root}}})
+	}
+	wantErr(t, "the first", commit("first"), nil)
+	wantErr(t, "tidying", f.Tidy(f.ctx, kvtest.At(time.Now().Add(KeyMemory/2))), nil)
+	wantErr(t, "the repeat", commit("second"), ErrRepeated)
+	wantErr(t, "tidying later", f.Tidy(f.ctx, kvtest.At(time.Now().Add(2*KeyMemory))), nil)
+	if left := f.count(spentPrefix) + f.count(spentExpiryPrefix); left > 0 {
+		t.Errorf("%d keys are remembered for ever", left)
+	}
+}
