@@ -42,6 +42,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [The same tests in a container and in a sandbox](parity.md)
 - [Start times: a file mounted over `/proc/PID/stat`](start-times.md)
 - [Pauses that were refused: half-read listings, and debuggers](refused-pauses.md)
+- [The trial restore](trial-restore.md)
 - [A Python between its two looks](comparing-python.md) (replaced by [stubs.md](stubs.md))
 
 **Isolation**

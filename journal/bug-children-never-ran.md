@@ -14,4 +14,4 @@ A host that dies after it has granted the room can still lose the children, as i
 
 **Cost.** A field in `ReserveRequest`.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.

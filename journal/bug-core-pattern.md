@@ -12,4 +12,4 @@
 
 **Cost.** On such a host a program reads 1 after it has set 0. The pattern is read when the host starts. One that names a socket (Linux 6.16) obeys no limit, so this does not help there.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried `setrlimit` and `prlimit` with high bits set in the resource and the pid, and with the caller's own pid. All held.

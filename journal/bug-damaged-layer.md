@@ -22,3 +22,4 @@ It now reads to the end of the stream. Four of that test's five cases failed bef
 
 A second reviewer tried cut and flipped archives, which held, and found two more. A tar with a zeroed header lost its later files with no error, and reading to the end had made a gzip file that is padded with zeros fail.
 `TestOnlyZerosMayFollowAnArchive` failed for both, and both are mended.
+A third flipped or cut a docker archive, an OCI archive and a gzip and a zstd root 400 times each. All 1,600 were `Invalid` or gave the same image.

@@ -13,3 +13,5 @@
 tried. To charge a fork for what it inherits, deleting an inherited file would have to give room back before the next write, and overlayfs tells
 neither lazyfs nor the daemon of that in time. Without it `rm big; make big` would meet `ENOSPC` within its limit, which is worse. Earlier work is in
 [soak-and-review.md](soak-and-review.md).
+
+**Attempts to break it.** Nobody else has tried a write with `O_DIRECT` on a full host.

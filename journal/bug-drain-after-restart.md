@@ -14,4 +14,4 @@ failed without the fix, and `TestDrainOfARestartedHost` in `make known`.
 
 **Cost.** A field in the answer to `Drain`.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.

@@ -1,13 +1,9 @@
 # A sandbox can have its own doing called a fault
 
-**Ids:** SEC-13, KN-7. It is open.
+**Ids:** SEC-13, KN-7. All its parts are fixed. [CHK-18](bug-flood-earns-unavailable.md), of the same kind, is open.
 
-**How it shows.** An ordinary pipeline that waits in `splice` cannot be paused, and gets `Unavailable`. The ways with memory are [fixed](bug-earned-memory-faults.md).
+Each part has a file with its cause, fix, test and cost, and who tried to break it:
+- [A pipeline that waits in `splice`](bug-pipeline-in-splice.md) could not be paused, and got `Unavailable`.
+- [What a sandbox did with its own memory](bug-earned-memory-faults.md) was called `SandboxLost` or `Unavailable`.
 
-**Cause.** A pipe's reader
-waits for the lock that the splicing writer holds, and cannot stop (`process/stop.go`).
-
-**Test.** Expected to fail:
-- `test_a_pipeline_that_waits_in_splice_can_be_paused` in [sdk/python/tests/bugs/test_pauses.py](../sdk/python/tests/bugs/test_pauses.py), run by `make known`
-
-**Fix.** None has been tried since it was listed. Earlier work is in [earned-excuses.md](earned-excuses.md).
+Earlier work is in [earned-excuses.md](earned-excuses.md).

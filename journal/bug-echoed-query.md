@@ -12,4 +12,5 @@
 
 **Cost.** A query for a listed name loses its EDNS options and its DNSSEC flags.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix sent 4,500 mutated queries, with records in every section or with two questions, to a resolver that echoes them as a success.
+None taught an address.

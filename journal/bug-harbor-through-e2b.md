@@ -18,4 +18,4 @@
 - **Harbor's own timeout after a pause.** It passes in the trainer, between calls, and the next calls are the verifier's, as after an agent that has finished. We would have to end every trial that is ever paused.
   A command's timeout of under 2.5 s is not guarded either, and a fault that keeps a call from every gateway is not seen.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.

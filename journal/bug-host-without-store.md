@@ -16,4 +16,4 @@ that it has begun: it pauses each sandbox in the state that it came with. The fo
 **Cost.** Host calls have `elsewhere`. When the whole store fails, a cold start may be given up once for each host that does not know yet.
 A sandbox that has started by the time that its host is cut off stays there, and waits as in any outage.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.

@@ -13,4 +13,4 @@
 
 **Cost.** A queued fork asks again every 15 s, and a later one can pass it at that moment.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.

@@ -12,4 +12,4 @@
 
 **Cost.** One read for each round of a fork that queues.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.

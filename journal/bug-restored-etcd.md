@@ -15,4 +15,4 @@ mark before it registers, so that it cannot serve an old state before a janitor 
 
 **Cost.** One write for each sandbox after a restore, and one listing when a host starts. Sandboxes that had not changed since the backup report a loss too.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.

@@ -12,4 +12,5 @@
 
 **Cost.** A client may open three eighths more connections than `max_connections`. By default 1,024 such calls of a kind are in flight at once, where 8,192 could be; one call may name any number of sandboxes.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix **broke its sibling, which is open, with no test.** With `max_connections=16`, eight signals that wait, as on a
+held sandbox, fill the third pool, and a destroy or a pause is never sent.

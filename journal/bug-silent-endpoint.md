@@ -12,4 +12,6 @@
 
 **Cost.** During an outage a call keeps two tries going. `TestASlowDiskIsNotSentMuchTwice` still holds.
 
-**Attempts to break it.** Nobody else has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix tried one silent endpoint of two, which was passed in 3.6 s. **Two variants broke it, and are open, with no test.**
+With two silent of three or four, a call fails at its limit of two minutes, as only two tries run at once. And if tries hang during the outage instead of failing, one silent endpoint
+took as long in the worst of 30 runs.

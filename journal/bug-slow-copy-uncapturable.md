@@ -10,6 +10,6 @@
 
 **Test.** `TestAFreezeWaitsOutASlowCopy` (process), which failed without the fix, and `test_a_slow_copy_is_not_called_uncapturable` (`make known`).
 
-**Cost.** A copy reports no progress, so a stopping host still gives up on one that lasts over four minutes while every read of the store succeeds.
+**Cost.** A capture waits for the copy, which now [reports its progress](bug-pause-gives-up-for-size.md).
 
 **Attempts to break it.** A reviewer who did not write the fix stopped lazyfs for 0.7 s at a time, for 25 s, under the first write to a mapped file of 150 MiB. A pause, a park and a snapshot each waited and succeeded, and the file and its mapping were right.

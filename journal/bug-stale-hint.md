@@ -14,4 +14,4 @@ the call goes on as after `Moved`, and the new route is remembered.
 
 **Cost.** One read after such a failure.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.

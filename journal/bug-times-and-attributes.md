@@ -14,3 +14,5 @@ a file whose attributes are up already, as it does for a sparse one, and gives i
 watching ([bug-mapping-after-chmod.md](bug-mapping-after-chmod.md)), and `TestSandbox/ReadersSeeWritesThatCopyNoData` checks it. No call sets a
 `ctime`; [bug-cannot-reopen.md](bug-cannot-reopen.md) has two tries. The kernel refuses `copy_file_range` between two kinds of file system. Answering
 it from the host would let it fail with `EINTR`, and was not tried.
+
+**Attempts to break it.** Nobody else has tried the parts that are fixed.
