@@ -22,5 +22,5 @@ bad replies for any intact pack were believed at once. They are now counted for 
 which failed before and passes now; a third reviewer found that other packs then held, and two cases that did not: a second of bad replies was believed at once
 for an intact chunk if another chunk of its pack was truly damaged, or if a read of that pack had been cancelled during bad replies. Each read now counts for itself.
 `TestDamageToOneChunkIsNotHeldAgainstAnother`, `TestTwoSpellsOfBadRepliesAreNotOne` and `TestAProxysOwnPageIsNotDamage` failed before that. They replace a test of the count for each pack.
-A fourth tried replies of 204, 302 and 304 for 7 s, which held. **One variant broke it, and is open, with no test:** bad bytes for 0.7 s, 503 for 5.3 s and one more bad reply
-call an intact chunk `Corrupt`, as the outage counts towards the five seconds. Five seconds of a 206 that gives the object a shorter length are `Corrupt` too, as a truncated object would be.
+A fourth tried replies of 204, 302 and 304 for 7 s, which held. One variant broke it: bad bytes for 0.7 s, 503 for 5.3 s and one more bad reply
+called an intact chunk `Corrupt`, as the outage counted towards the five seconds. Rounds are now counted, and not time (`TestAnOutageBetweenBadRepliesIsNoTimeOfDoubt`, which failed before; nobody else has tried that form). Five seconds of a 206 that gives the object a shorter length are `Corrupt` too, as a truncated object would be.

@@ -1,6 +1,6 @@
 # Damaged scratch failed every later save
 
-**Ids.** DSK-11.
+**Ids.** DSK-11. It is open, with no test, for a parked sandbox's memory: its files are lost with it ([trial-restore.md](trial-restore.md#when-a-restore-fails-all-the-same)).
 
 **How it showed.** One byte of a scratch pack was damaged. Every snapshot and pause then said `Corrupt`, though the data was on the sandbox's disk
 too.

@@ -1,6 +1,6 @@
 # The first write to an inherited file failed with `EINTR` when a signal came
 
-**Ids.** KN-6. It is fixed for the thread that copies and for one that opens the file meanwhile, and open for a traced thread.
+**Ids.** KN-6. It is fixed for the thread that copies and for one that opens the file once the copy is under way. It is open for threads that open one file at the same moment, and for a traced thread.
 
 **How it showed.** In a fork, a program with a handler for `SIGCHLD` that lacks `SA_RESTART` started short children and opened inherited
 files for writing. About 140 of 200 opens failed, and none in the parent.
@@ -35,4 +35,6 @@ against 1.7 to 1.8 ms for 300 others in turn with them and with signals blocked 
 
 **Attempts to break it.** A reviewer who did not write the fix ran `open`, `truncate`, `rename`, `link`, `chmod` and `setxattr` on 120
 inherited files under 5,000 `SIGCHLD` a second, and snapshotted and paused a thread that was copying 30 files of 20 MB under `SIGUSR1`. No
-call failed, and its mask stayed empty. Nobody but their author has tried the two later fixes.
+call failed, and its mask stayed empty.
+After the later fixes, one thread opened 300 files under a signal every 0.3 ms, through eight snapshots and parks, which held. **Three threads that open the same files together broke it:**
+over 30 of the first 170 opens gave `EINTR`. They are probably waiters that came before lazyfs heard of the copy. That is open, and has no test.

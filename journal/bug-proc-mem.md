@@ -18,4 +18,4 @@ every reported call can fail with `EINTR`. So does a page that is discarded afte
 with `EINTR`, which it never does on Linux. About one in 65,000 of ext4's cookies for `seekdir` lies there.
 
 **Attempts to break it.** A reviewer who did not write the fix read and wrote `/proc/self/mem`, and `thread-self/mem` in a forked child, which held. But the first form reported offsets from 512 GiB,
-and `pread` and `lseek` in a sparse file of 1 TiB then failed 2,200 times in 40,000 under a timer. Hence 16 TiB, and `TestMemorySurvivesSteps/far_into_a_file`.
+and `pread` and `lseek` in a sparse file of 1 TiB then failed 2,200 times in 40,000 under a timer. Hence 16 TiB, and `TestMemorySurvivesSteps/far_into_a_file`. The reviewer's cases then held.

@@ -6,11 +6,11 @@
 
 **Cause.** All calls shared one pool, and the wait for it has no limit.
 
-**Fix.** Resumes have a pool of their own, input has another, and pauses, destroys and signals a third.
+**Fix.** Resumes have a pool of their own, and so have input, signals, and pauses with destroys.
 
 **Test.** `test_a_resume_gets_a_connection`, which was an expected failure until the fix, and `test_calls_that_wait_for_a_resume_do_not_keep_it_from_being_sent`.
 
-**Cost.** A client may open three eighths more connections than `max_connections`. By default 1,024 such calls of a kind are in flight at once, where 8,192 could be; one call may name any number of sandboxes.
+**Cost.** A client may open half as many connections again as `max_connections`. By default 1,024 such calls of a kind are in flight at once, where 8,192 could be; one call may name any number of sandboxes.
 
-**Attempts to break it.** A reviewer who did not write the fix **broke its sibling, which is open, with no test.** With `max_connections=16`, eight signals that wait, as on a
-held sandbox, fill the third pool, and a destroy or a pause is never sent.
+**Attempts to break it.** A reviewer who did not write the fix broke its first form, in which signals shared the pool of pauses and destroys. With `max_connections=16`, eight signals
+that waited, as on a held sandbox, kept a destroy from being sent. The second test now has that case. Nobody else has tried the present form.

@@ -1,6 +1,6 @@
 # A silent endpoint held a call for a minute
 
-**Ids:** PR-11, KN-40.
+**Ids:** PR-11, KN-40. It is open for two silent endpoints, and for tries that hang.
 
 **How it showed.** After an outage of the store, one silent endpoint held a listing or an upload for a minute.
 
@@ -12,6 +12,6 @@
 
 **Cost.** During an outage a call keeps two tries going. `TestASlowDiskIsNotSentMuchTwice` still holds.
 
-**Attempts to break it.** A reviewer who did not write the fix tried one silent endpoint of two, which was passed in 3.6 s. **Two variants broke it, and are open, with no test.**
+**Attempts to break it.** A reviewer who did not write the fix tried one silent endpoint of two, which was passed in 3.6 s. **Two variants broke it, and are open.**
 With two silent of three or four, a call fails at its limit of two minutes, as only two tries run at once. And if tries hang during the outage instead of failing, one silent endpoint
-took as long in the worst of 30 runs.
+took as long in the worst of 30 runs. `TestTwoSilentEndpointsDoNotHoldACall` in [outage_test.go](../internal/store/blob/outage_test.go) is expected to fail.
