@@ -34,7 +34,7 @@ func TestTheLimitIsKeptUnderADebugger(t *testing.T) {
 	b = b.move(y)
 	b.have(`subprocess.Popen(["sleep", "999"], preexec_fn=lambda: ctypes.CDLL(None).ptrace(0, 0, 0, 0))`)
 	// Pages that it writes, or that a worker shares, still count once.
-	b.have("heap[::4096] = bytes(90 << 8); os.fork() or (hashlib.sha1(heap), time.sleep(1), os._exit(0)); assert not os.wait()[1] & 0x7f; time.sleep(1)")
+	b.have("heap[::4096] = bytes(90 << 8); worker = os.fork() or (hashlib.sha1(heap), time.sleep(1), os._exit(0)); assert not os.waitpid(worker, 0)[1]; time.sleep(1)")
 	equal(t, b.limitKills.Load(), 0)
 
 	b = y.startObeying(t, 128)
