@@ -7,10 +7,11 @@ the likely cause of that run. Given time to count after the offload, the limiter
 
 **Cause.** A capture leaves stubs and changed code in each process. The cgroup's limit is raised for those, but the exact count held them against the program: 3 MiB for 100 processes.
 
-**Fix.** The exact count allows 96 KiB for each process.
+**Fix.** The exact count allows 96 KiB for each living process.
 
 **Test.** `TestSandbox/ASandboxAtItsLimitIsSaved` now has the sandbox counted after the offload and after the move, and allows no kill. It failed in two of three runs without the fix.
 
 **Cost.** A sandbox with absent memory may pass its limit by that much.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** A reviewer who did not write the fix read it, and found that zombies earned the allowance too. That is mended: `TestZombiesEarnNoMemory` fails without.
+A living process that was never captured still earns it.

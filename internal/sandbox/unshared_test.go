@@ -44,3 +44,12 @@ func TestTheLimitIsKeptUnderADebugger(t *testing.T) {
 	b.tell("more = os.urandom(90 << 20); time.sleep(20); os._exit(0)")
 	wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
 }
+
+func TestZombiesEarnNoMemory(t *testing.T) {
+	y := newYard(t)
+	b := y.startObeying(t, 128)
+	b.have(`zombies = [os.posix_spawn("/bin/true", ["true"], {}) for _ in range(600)]; heap = os.urandom(90 << 20)`)
+	b = b.move(y)
+	b.tell("more = os.urandom(60 << 20); time.sleep(20); os._exit(0)")
+	wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
+}

@@ -29,7 +29,7 @@ func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing func()
 	}
 	defer f.Thaw()
 	var count memoryCount
-	var pageTables, largest uint64
+	var pageTables, largest, ours uint64
 	var victim *frozenProcess
 	err = f.visitEach(ctx, 0, func(v *visit) (err error) {
 		var stopped *pager.Stopped
@@ -40,6 +40,7 @@ func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing func()
 		}
 		tables := v.process.threads[0].status.Uint("VmPTE", 10) << 10
 		pageTables += tables
+		ours += oursInEach // a zombie is not visited, and earns nothing
 		size, err := count.add(v.process.pid, stopped)
 		if size += tables; size > largest {
 			victim, largest = v.process, size
@@ -52,7 +53,7 @@ func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing func()
 	s.absent.Store(less(count.held.bytes(), count.copied))
 	total := count.total() + pageTables
 	s.unshared.Store(min(s.unshared.Load(), less(total, largest))) // no process shares anything with itself
-	if total <= limit+s.unshared.Load()+oursInEach*uint64(len(f.processes)) {
+	if total <= limit+s.unshared.Load()+ours {
 		return count.copied, nil
 	}
 	killing()
