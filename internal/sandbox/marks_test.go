@@ -128,9 +128,9 @@ func testMarks(t *testing.T, y *yard) {
 		},
 		"GoWithTheCommandThatTheyAreOn": func(t *testing.T) {
 			b := y.create(t, nil)
-			b.must(&api.ExecRequest{Target: key("k"), Script: "while sleep 0.1; do :; done", Background: true})
+			b.must(&api.ExecRequest{Target: key("k"), Script: "trap 'exit 0' TERM; while sleep 0.1; do :; done", Background: true})
 			b.freezeFor(stall.Fence, longFault)
-			check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "k", Signal: int32(unix.SIGKILL)}))
+			check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "k", Signal: int32(unix.SIGTERM)}))
 			equal(t, b.attach("k").exit.Stalled.GetInterrupted(), true)
 			equal(t, b.nextIsInterrupted(), false)
 		},

@@ -1,7 +1,10 @@
 package sandbox
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -17,10 +20,16 @@ var lastStall atomic.Pointer[time.Time]
 
 func watchForStalls(ctx context.Context, env *lazyfstest.Env) {
 	for ctx.Err() == nil {
-		overdue := time.AfterFunc(stall.LeastSilence*2/3, func() { lastStall.Store(new(time.Now())) })
+		var staged atomic.Bool // a test has stopped it, which excuses nothing
+		overdue := time.AfterFunc(stall.LeastSilence*2/3, func() {
+			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", env.ServerPID))
+			if staged.Store(bytes.Contains(status, []byte("State:\tT"))); !staged.Load() {
+				lastStall.Store(new(time.Now()))
+			}
+		})
 		time.Sleep(20 * time.Millisecond)
 		_, _ = env.Files.StoreWaits(ctx) // it fails at once when the test is over
-		if !overdue.Stop() {
+		if !overdue.Stop() && !staged.Load() {
 			lastStall.Store(new(time.Now()))
 		}
 	}

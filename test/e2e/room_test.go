@@ -122,11 +122,16 @@ func TestWritersAreHeldWhileStorageIsSpent(t *testing.T) {
 	written := func() uint64 { return must(writer.Stat(ctx, "/data"))(t).Size }
 	size := written()
 	// Writing the file back may take blocks for its extents, whenever the kernel does that. So that is done first.
+	found := false
 	for _, pid := range c.Processes() {
 		if file, err := os.Open(fmt.Sprintf("/proc/%d/root/data", pid)); err == nil {
+			found = found || uint64(must(file.Stat())(t).Size()) == size
 			writeBack(t, file)
 			check(t, file.Close())
 		}
+	}
+	if !found {
+		t.Error("no process has the writer's file, at the size that it had when it was held")
 	}
 	blocks := usage().DiskBytes
 

@@ -49,8 +49,10 @@ func (g gauges) beyond(before gauges) (names []string) {
 		}
 		// The keys of forks and of other calls are remembered for longer than this waits. Each of the latter must have its expiry.
 		switch name {
-		case "etcd fy/f", "etcd fy/r", "etcd fy/z":
+		case "etcd fy/f", "etcd fy/r":
 			continue
+		case "etcd fy/z":
+			allowed = g["etcd fy/y"]
 		case "etcd fy/y":
 			allowed = g["etcd fy/z"]
 		}
