@@ -1,6 +1,6 @@
 # Bad replies were taken for damage in the store
 
-**Ids:** RS-6.
+**Ids:** RS-6. It is open for a passing `NoSuchKey`.
 
 **How it showed.** Three seconds of short replies from an intact store ended sandboxes as `Corrupt`. One endpoint of two that flipped bits failed most cold forks.
 
@@ -26,5 +26,5 @@ A reviewer who did not write the fix tried two seconds of 204, 302, 416, a proxy
 against the cache alone. Those held. A 403 fails the read at once, as denied. **One broke it, and is open:** two seconds of `NoSuchKey` from the only endpoint are believed at once,
 and the pager takes a missing pack for permanent. That is `TestAMomentOfNoSuchKeyIsNotALostPack` in [passing_not_found_test.go](../internal/store/cache/passing_not_found_test.go),
 in `make known`, marked as expected to fail.
-A fourth tried replies of 204, 302 and 304 for 7 s, which held. One variant broke it: bad bytes for 0.7 s, 503 for 5.3 s and one more bad reply
+Another tried replies of 204, 302 and 304 for 7 s, which held. One variant broke it: bad bytes for 0.7 s, 503 for 5.3 s and one more bad reply
 called an intact chunk `Corrupt`, as the outage counted towards the five seconds. Rounds are now counted, and not time (`TestAnOutageBetweenBadRepliesIsNoTimeOfDoubt`, which failed before; nobody else has tried that form). Five seconds of a 206 that gives the object a shorter length are `Corrupt` too, as a truncated object would be.

@@ -1,6 +1,6 @@
 # A restored etcd rolls paused sandboxes back in silence
 
-**Ids:** PR-8
+**Ids:** PR-8. It is open for a restore that is not noticed.
 
 **How it showed.** After etcd is restored from a backup, paused sandboxes go back to an earlier state with no error.
 
