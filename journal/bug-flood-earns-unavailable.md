@@ -16,4 +16,5 @@ The `FREE` row of `test_a_flood_of_advice_is_paused_or_blamed` in [test_floods.p
 
 **Cost.** A call that waits for its turn looks every 50 ms whether it must give way.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** A reviewer who did not write the fix read it, and found no lost or doubled call. Calls that wait for over 50 ms are no longer served in order, so under its own
+flood a sandbox's call has no bound on its wait. The test checks the pause, and not what each call did.
