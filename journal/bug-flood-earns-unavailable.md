@@ -18,3 +18,6 @@ The `FREE` row of `test_a_flood_of_advice_is_paused_or_blamed` in [test_floods.p
 
 **Attempts to break it.** A reviewer who did not write the fix read it, and found no lost or doubled call. Calls that wait for over 50 ms are no longer served in order, so under its own
 flood a sandbox's call has no bound on its wait. The test checks the pause, and not what each call did.
+
+**The fix does not hold on a busy machine.** In `make known` on c2fb212, at a load of 90, the flood of `MADV_WIPEONFORK` had init blamed, and that of `MADV_FREE` earned `Unavailable`.
+The first has no mark, and the second's names the other error, so `make known` fails when that happens.

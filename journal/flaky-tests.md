@@ -150,3 +150,7 @@ They read the changes, and ran nothing. What was then mended has not been read a
 | Tests of `internal/sandbox` excuse an interruption if they saw the file server stall | **Less strict.** A test's own `SIGSTOP` counted as such a stall. | It no longer does. A real stall of 200 ms still excuses that one reason in every test of the package for 10 s. **That is still wider than it need be.** |
 | `GoWithTheCommandThatTheyAreOn` killed its command | It no longer covered a normal exit. | The command exits by itself, on `SIGTERM`. |
 | `test/programs` accepts KN-13's interruption | **Less strict:** it does so for every program, and so would miss a false one. Output is still compared. | Nothing yet. Programs should opt in. |
+
+## A command ran after its host was killed
+In `make known` on c2fb212, the control of `test_a_resume_by_label_reports_what_it_rolls_back` failed: `true` succeeded right after `SIGKILL` was sent to the host's warden. Probably the daemon outlived its warden
+by a moment, and the test does not wait for it. That is not shown, and nothing has been done.
