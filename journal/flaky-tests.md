@@ -154,3 +154,7 @@ They read the changes, and ran nothing. What was then mended has not been read a
 ## A command ran after its host was killed
 In `make known` on c2fb212, the control of `test_a_resume_by_label_reports_what_it_rolls_back` failed: `true` succeeded right after `SIGKILL` was sent to the host's warden. Probably the daemon outlived its warden
 by a moment, and the test does not wait for it. That is not shown, and nothing has been done.
+
+A third reader then read those repairs, and all of `room_test.go` since 20b9ba7. The repairs are at least as strict, though no case of `GoWithTheCommandThatTheyAreOn` has `SIGKILL` any more.
+**`TestWritersAreHeldWhileStorageIsSpent` is less strict than it was,** in two ways that are not mended. Its last command may be `Interrupted` for the hold, which [KN-2's fix](bug-background-time.md) reports; the test should require that, and not
+just allow it. And growth of the disk is not seen while it waits for the write-back, though growth of the file is.
