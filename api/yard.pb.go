@@ -623,7 +623,9 @@ func (x *Limits) GetCpus() uint32 {
 // Network is closed but for loopback unless opened here.
 type Network struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Open  bool                   `protobuf:"varint,1,opt,name=open,proto3" json:"open,omitempty"`
+	// Off, as untrusted code could then reach the internet, and a fork cannot keep an outside connection. Turn it on for tasks that install
+	// packages or call services. It gains access and no speed, so nothing was measured. See journal/egress.md.
+	Open bool `protobuf:"varint,1,opt,name=open,proto3" json:"open,omitempty"`
 	// Addresses, CIDR ranges and host names that may be reached. "*.example.org" stands for all names beneath it.
 	// Open leaves out private addresses, unless the operator allows them or they are listed here.
 	Allow         []string `protobuf:"bytes,2,rep,name=allow,proto3" json:"allow,omitempty"`
@@ -684,9 +686,14 @@ type Spec struct {
 	User    string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
 	Workdir string                 `protobuf:"bytes,5,opt,name=workdir,proto3" json:"workdir,omitempty"`
 	// The sandbox may stand still between calls, so that it can always be parked.
+	// Off, as its background jobs then make no progress between calls, which can change a result. It frees a full host's memory; the gain was
+	// not measured. Turn it on for tasks whose processes matter only during a call. It has no journal entry of its own; journal/policy.md has
+	// when a host parks.
 	StillBetweenCalls *bool  `protobuf:"varint,6,opt,name=still_between_calls,json=stillBetweenCalls,proto3,oneof" json:"still_between_calls,omitempty"`
 	Image             string `protobuf:"bytes,7,opt,name=image,proto3" json:"image,omitempty"`
 	// When its time to live is over the sandbox is paused, not destroyed.
+	// Off, as forgotten sandboxes would then fill the store for ever. It keeps their state, and nothing was measured. Turn it on for
+	// sandboxes that a person may come back to, as E2B's auto-pause does. See journal/e2b-layer.md.
 	PauseOnExpiry *bool    `protobuf:"varint,8,opt,name=pause_on_expiry,json=pauseOnExpiry,proto3,oneof" json:"pause_on_expiry,omitempty"`
 	Startup       *Startup `protobuf:"bytes,60,opt,name=startup,proto3" json:"startup,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1912,16 +1919,24 @@ type BatchRequest struct {
 	Host  string               `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	Queue *durationpb.Duration `protobuf:"bytes,5,opt,name=queue,proto3" json:"queue,omitempty"`
 	// For Resume: if `host` refuses or is gone, any other will do.
+	// Off, as a caller who names a host is told if it cannot be had. Turn it on to spread a large resume, so that one full host fails
+	// nothing. The gain was not measured. See journal/preemption.md.
 	OrElsewhere bool `protobuf:"varint,6,opt,name=or_elsewhere,json=orElsewhere,proto3" json:"or_elsewhere,omitempty"`
 	// For Resume: hosts that will not do, unless named by `host`.
 	Avoid []string `protobuf:"bytes,7,rep,name=avoid,proto3" json:"avoid,omitempty"`
 	// For Pause: only Resume ends the pause. Calls that would resume a sandbox wait for that.
+	// Off, as every call then waits without end if nobody resumes. Turn it on at a preemption, so that a rollout's stray call cannot undo the
+	// pause. It gains no speed, so nothing was measured. See journal/slow-pauses.md.
 	Hold bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
 	// For Park: move only the memory that has been written, and let the processes run on, as a
 	// host does to idle sandboxes when it is short of memory. It is for testing programs under that.
+	// Off, as it frees less than a park, and hosts do it by themselves. Turn it on only for such a test; as a switch it has no measured gain.
+	// See journal/pager.md.
 	Offload bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
 	// For Resume: a sandbox whose processes cannot be restored, and never will be, goes on without them, with its latest
 	// files, a higher generation and a warning. Its last acknowledged state stays as it is.
+	// Off, as losing processes must be the caller's choice. Turn it on after a resume has said Incompatible, to rescue the files. It gains no
+	// speed, so nothing was measured. See journal/trial-restore.md.
 	OrFilesOnly   bool `protobuf:"varint,36,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2175,6 +2190,8 @@ type TakeSnapshotRequest struct {
 	Labels map[string]string    `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Ttl    *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// Capture nothing, and resume nothing: the snapshot is the sandbox's last acknowledged state.
+	// Off, as a running sandbox has moved on since. It saves a resume and a capture, which was not measured. Turn it on to read a paused
+	// sandbox and leave it paused. It has no journal entry.
 	LastSaved     bool `protobuf:"varint,60,opt,name=last_saved,json=lastSaved,proto3" json:"last_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2454,6 +2471,9 @@ type ImportImageRequest struct {
 	Tar  []byte `protobuf:"bytes,3,opt,name=tar,proto3" json:"tar,omitempty"`
 	// The caller has stacked and checked the layers itself, so the tar may name chains of them. Other images
 	// will start from those, so this must never be set for a tar that came from elsewhere.
+	// Off, as one hostile tar could then replace the files of later images. Our clients turn it on for layers that they have checked. Three
+	// images on 16 MiB of common layers then added under 18 MiB; without it, five that differed by one file added 97 MiB each. See
+	// journal/image-import.md.
 	Stacked       bool `protobuf:"varint,60,opt,name=stacked,proto3" json:"stacked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2525,8 +2545,10 @@ type BuildImageRequest struct {
 	Dockerfile string            `protobuf:"bytes,2,opt,name=dockerfile,proto3" json:"dockerfile,omitempty"`
 	Args       map[string]string `protobuf:"bytes,3,rep,name=args,proto3" json:"args,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The stage to build; by default the last.
-	Target  string `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
-	NoCache bool   `protobuf:"varint,5,opt,name=no_cache,json=noCache,proto3" json:"no_cache,omitempty"`
+	Target string `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
+	// Run every step again. Off, as a cached step costs nothing to repeat. Turn it on when what a step downloads has changed. It gains
+	// freshness, and its cost was not measured. See journal/image-builds.md.
+	NoCache bool `protobuf:"varint,5,opt,name=no_cache,json=noCache,proto3" json:"no_cache,omitempty"`
 	// What RUN may reach; open by default. The image's own network is closed.
 	Network *Network `protobuf:"bytes,6,opt,name=network,proto3" json:"network,omitempty"`
 	// The next piece of an uncompressed tar of the build context.
@@ -2767,10 +2789,16 @@ func (x *ListImagesResponse) GetImages() []*Image {
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ask neither hosts nor a janitor; use what they last reported.
+	// Off, as those figures are older. It waits for no silent host; the gain was not measured. Turn it on for polling. It has no journal
+	// entry.
 	Quick bool `protobuf:"varint,1,opt,name=quick,proto3" json:"quick,omitempty"`
 	// List the store, however large. Otherwise one of over 4 GiB is given as the collector last saw it.
+	// Off, as listing a large store is slow. It gives the present size, and as a switch it was not measured. Turn it on to see what a
+	// deletion has freed. See journal/collection-and-compaction.md.
 	Measure bool `protobuf:"varint,2,opt,name=measure,proto3" json:"measure,omitempty"`
 	// While etcd is away, answer with what the gateway knows instead of failing. The counts are then zero.
+	// Off, as a program could take those zeros for true. Turn it on to show a person what is left in an outage, as `forkyard status` does.
+	// Nothing was measured. It has no journal entry.
 	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3488,6 +3516,8 @@ func (x *CollectResponse) GetStoredBytes() uint64 {
 type FsckRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Check trees and that packs exist, without reading data chunks.
+	// Off, as it misses damaged data. It saves reading the whole store; the two were not timed side by side. Turn it on for frequent checks
+	// of a large cluster. See journal/collection-and-compaction.md.
 	Quick         bool `protobuf:"varint,1,opt,name=quick,proto3" json:"quick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3670,14 +3700,21 @@ type ExecRequest struct {
 	User    string            `protobuf:"bytes,6,opt,name=user,proto3" json:"user,omitempty"`
 	Stdin   []byte            `protobuf:"bytes,7,opt,name=stdin,proto3" json:"stdin,omitempty"`
 	// Leave stdin open for Input.
+	// Off, as a program that reads its input to the end would wait for ever. Turn it on to talk to a running command. Nothing was measured.
+	// It has no journal entry.
 	KeepStdin bool `protobuf:"varint,8,opt,name=keep_stdin,json=keepStdin,proto3" json:"keep_stdin,omitempty"`
 	// The command's session is killed after this long, not counting the time
 	// that it loses through no fault of its own (see Stalled). Zero means never.
 	Timeout *durationpb.Duration `protobuf:"bytes,9,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// End the stream after Started. The command can be attached to.
+	// Off, as most callers want the result. Turn it on for a server or a long job, which then holds no connection. Nothing was measured. It
+	// has no journal entry.
 	Background bool    `protobuf:"varint,10,opt,name=background,proto3" json:"background,omitempty"`
 	Pty        *Window `protobuf:"bytes,11,opt,name=pty,proto3" json:"pty,omitempty"`
 	// Take a snapshot when the command has ended, and return it in Exit.
+	// Off, as most rollouts are never paused, and their uploads are wasted. Turn it on if a preemption may leave no time for a pause. Its
+	// gain was not measured. A like scheme made the pause three to six times shorter, for 36 to 57% more group wait at p99 and over twice the
+	// bytes. See journal/think-time-upload.md.
 	Snapshot bool `protobuf:"varint,12,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// For a retry: the output bytes that the client already has.
 	StdoutOffset uint64 `protobuf:"varint,13,opt,name=stdout_offset,json=stdoutOffset,proto3" json:"stdout_offset,omitempty"`
@@ -3688,6 +3725,8 @@ type ExecRequest struct {
 	// For a retry: the client has seen Started. It then waits for a paused sandbox, and does not resume it.
 	Begun bool `protobuf:"varint,17,opt,name=begun,proto3" json:"begun,omitempty"`
 	// Leave it out of the command log, which descendants inherit.
+	// Off, as the log is how a rollout is explained afterwards. Turn it on for a command that shows a secret, as builds do. Nothing was
+	// measured. See journal/command-log.md.
 	Unlogged      bool `protobuf:"varint,60,opt,name=unlogged,proto3" json:"unlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4503,6 +4542,8 @@ type AttachRequest struct {
 	StdoutOffset uint64                 `protobuf:"varint,3,opt,name=stdout_offset,json=stdoutOffset,proto3" json:"stdout_offset,omitempty"`
 	StderrOffset uint64                 `protobuf:"varint,4,opt,name=stderr_offset,json=stderrOffset,proto3" json:"stderr_offset,omitempty"`
 	// Skip the output so far.
+	// Off, as skipped output could hold the result. Turn it on to watch a long command without reading its past. The gain was not measured.
+	// It has no journal entry.
 	FromNow bool `protobuf:"varint,5,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	// As in ExecRequest.
 	Begun bool `protobuf:"varint,6,opt,name=begun,proto3" json:"begun,omitempty"`
@@ -5081,6 +5122,8 @@ type WriteFileRequest struct {
 	Data   []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	Offset uint64                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Keep the file's other bytes, rather than truncating it first.
+	// Off, as a write replaces the file, like cp. Turn it on to change a part of a large file without sending the rest. The gain was not
+	// measured. It has no journal entry.
 	Keep bool   `protobuf:"varint,5,opt,name=keep,proto3" json:"keep,omitempty"`
 	Mode uint32 `protobuf:"varint,6,opt,name=mode,proto3" json:"mode,omitempty"` // 0644
 	// Owner of what is created.

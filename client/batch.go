@@ -12,6 +12,7 @@ import (
 )
 
 // Batch names sandboxes by handle, or by labels that must all match.
+// Its switches are off by default: BatchRequest in api/yard.proto says why.
 type Batch struct {
 	Sandboxes []*Sandbox
 	Labels    map[string]string

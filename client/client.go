@@ -62,6 +62,8 @@ func WithRetryHook(f func(error)) Option { return func(c *Client) { c.onRetry = 
 
 // AcceptInterrupted is for callers that score nothing. A command that was interrupted
 // then ends as any other, and only its Exit.Stalled says so.
+// It is off, as a trainer would then score our faults as the program's. It saves the caller running such commands again, which was not
+// measured. Turn it on for interactive use and for tools. See journal/lost-time.md.
 func AcceptInterrupted() Option { return func(c *Client) { c.acceptsInterrupted = true } }
 
 // WithInterceptor passes every try of every call through i, say to trace or record it.

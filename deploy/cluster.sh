@@ -90,6 +90,8 @@ bench() {
 
 (($# >= 3)) || die "usage: $0 MACHINES DIR up|start|stop|wait [ROLE...] | keys OUT | env | ready [IMAGE] | bench PROFILE --seed N [FLAG...]"
 mkdir -p "$2/log"
+# CLUSTER_KEYS, like KEYS in the other scripts, is off so that a trial needs no keys. It gains mutual TLS, whose cost was not measured. Set
+# it wherever anybody else can reach the machines. See journal/keys.md.
 dir=$(cd "$2" && pwd -P) keys=${CLUSTER_KEYS:+$(realpath -m "$CLUSTER_KEYS")} verb=$3
 write_layout "$1"
 shift 3

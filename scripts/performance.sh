@@ -119,6 +119,8 @@ run() {
 	. "$dir/yard/env"
 	while df -BG --output=avail "$dir" | tail -1; do sleep 2; done >"$name.disk" 2>/dev/null &
 	rm -f "$name.log" "$name.admission"
+	# Off, as its sandboxes add to the load; that cost was not measured. It shows when a host begins to refuse, so `density` turns it on.
+	# See journal/full-host.md.
 	if [[ -n ${TRY_ADMISSION:-} ]]; then try_admission "$name.log" >"$name.admission" & fi
 	timeout -k 45 "${LIMIT:-480}" "$driver" bench "$profile" --tasks "$tasks" --seed "$seed" --json "$@" >"$name.json" 2>"$name.log" &
 	local bench=$!

@@ -26,8 +26,11 @@ func doctorCommand() *cobra.Command {
 		Long: "Try each thing that a host needs, and then create, snapshot and fork one real sandbox. Nothing is left behind.",
 	}
 	flags := cmd.Flags()
+	// Off, as people read the output by default. Turn it on for scripts, which then need not parse text. Nothing was measured. It has no
+	// journal entry.
 	asJSON := flags.Bool("json", false, "print JSON")
 	dir := flags.String("dir", "/var/tmp", "where the trial keeps its files; best on the disk that the host will use")
+	// No setting, and always off for users: doctor passes it to the copy of itself that it runs in a sandbox.
 	inSandbox := flags.Bool(doctor.GuestFlag, false, "")
 	_ = flags.MarkHidden(doctor.GuestFlag) // it was just added
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (lacking error) {
@@ -63,6 +66,7 @@ func doctorCommand() *cobra.Command {
 
 func versionCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "version", Short: "Print this program's version; `status` has those of a cluster's roles", Args: cobra.NoArgs}
+	// Off by default, as doctor's is.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *asJSON {

@@ -15,6 +15,8 @@ type egressFlags struct{ deny, allow []string }
 
 func (f *egressFlags) add(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.deny, "deny", nil, "CIDR ranges that sandboxes never reach, beside the roles, --etcd and --store")
+	// Off, so that untrusted code reaches nothing of the operator's network. It gains access and no speed, so nothing was measured. Set it
+	// for a model server or a package mirror at a private address. See journal/egress.md.
 	flags.StringSliceVar(&f.allow, "allow", nil,
 		"private CIDR ranges that open egress may reach; or ADDRESS:PORT of a service, such as the model, even on a machine of the cluster")
 }

@@ -87,10 +87,18 @@ func (f *roleFlags) add(flags *pflag.FlagSet, listen string) {
 	flags.StringVar(&f.listen, "listen", listen, "the address to listen on")
 	flags.StringVar(&f.advertise, "advertise", "", "the address at which others reach it (default: from --listen and the machine's name)")
 	flags.StringSliceVar(&f.etcd, "etcd", []string{"127.0.0.1:2379"}, "etcd's URLs; with --keys they use TLS unless they start with http://")
+	// Off, so that one machine needs no setup; a role then listens on loopback only. It gains mutual TLS and API keys, whose cost was not
+	// measured. Set it for any cluster of several machines. See journal/keys.md.
 	flags.StringVar(&f.keyDir, "keys", "", "this machine's directory from 'forkyard keygen issue'")
+	// Off, as anybody who reaches the port could then do anything. It saves making keys, and the cost of TLS, which was not measured. Turn
+	// it on only for a trial on a network that nobody else can reach. journal/keys.md has the keys that it does without.
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without --keys, letting anybody do anything")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
+	// Off, as people read the log by default. Turn it on for a log collector, which then need not parse text. Nothing was measured. It has
+	// no journal entry.
 	flags.BoolVar(&f.logJSON, "log-json", false, "log one JSON object a line")
+	// Off, as its port asks for no key. It gives metrics, health and profiles; their cost was not measured. Turn it on, at a private
+	// address, wherever the cluster is watched. journal/bug-gateway-strangers.md has what bounds that port.
 	flags.StringVar(&f.monitor, "monitor", "", "an address for /metrics, /healthz and /debug/pprof, which ask for no key")
 }
 

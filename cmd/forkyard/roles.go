@@ -75,9 +75,12 @@ func gatewayCommand() *cobra.Command {
 		return wire.ServePublic(ctx, listener, public, g.Handler())
 	})
 	f.add(cmd.Flags(), local.DefaultListen)
+	// Off, as API keys and sandboxes' data would cross the network in the clear. It saves the gateway its TLS, which was not measured. Turn
+	// it on behind a proxy that ends TLS. It has no journal entry.
 	cmd.Flags().BoolVar(&plain, "plain-http", false, "serve clients without TLS beyond loopback too, as behind a proxy that has it")
 	cmd.Flags().DurationVar(&forE2B.TokenLife, "e2b-token-life", e2b.DefaultTokenLife, "how long the tokens that E2B's clients get for a sandbox are valid")
 	cmd.Flags().StringVar(&forE2B.Domain, "e2b-domain", "", "the domain, with a wildcard record for the gateways, of the addresses of sandboxes' ports (default: the name that the client called)")
+	// Off by default: e2b.Options.PublicPorts says why.
 	cmd.Flags().BoolVar(&forE2B.PublicPorts, "e2b-public-ports", false, "let anybody who knows a sandbox's id reach its ports, unless its creator says otherwise")
 	return cmd
 }
@@ -117,6 +120,8 @@ func janitorCommand() *cobra.Command {
 		return all.Wait()
 	})
 	f.addMember(cmd.Flags(), "127.0.0.1:7782")
+	// Off, as only the operator knows the store's size. With it, writers are held and new sandboxes refused before the store is full; the
+	// gain was not measured. Set it for any store that can fill. See journal/host-disk.md.
 	cmd.Flags().Var(&capacity, "capacity", capacityUsage)
 	return cmd
 }

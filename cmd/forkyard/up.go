@@ -58,9 +58,12 @@ storage; start again with the same DIR to have them back.`,
 	flags.Var(&cache, "host-cache", "the most that each host's cached chunks may take of the disk (default 16GiB)")
 	flags.DurationVar(&wedgedAfter, "wedged-after", warden.DefaultWedgedAfter, wedgedUsage)
 	egress.add(flags)
+	// Off by default: janitorCommand says why.
 	flags.Var(&capacity, "capacity", capacityUsage)
 	flags.StringVar(&config.Store, "store", "", storeUsage+" (default DIR/store)")
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "etcd's URLs (default: an embedded one)")
+	// Off, as any user of the machine could read those ports. It gives each role's metrics and profiles; their cost was not measured. Turn
+	// it on to find out why a cluster is slow. journal/bug-gateway-strangers.md has what bounds those ports.
 	flags.BoolVar(&config.Monitor, "monitor", false, "give each role a loopback port for /metrics and /debug/pprof, which its log names")
 	return cmd
 }

@@ -48,6 +48,8 @@ type common struct {
 func (c *common) register(cmd *cobra.Command) {
 	cmd.Flags().Uint64Var(&c.seed, "seed", 0, "decides all data and calls (default a fresh one)")
 	cmd.Flags().UintVar(&c.tasks, "tasks", 0, "run fewer tasks than the profile has")
+	// Both are off, as people read the report by default, and a log of every call would bury it. Turn on the first for scripts, and the
+	// second to follow a rollout that fails. Neither's cost was measured, and neither has a journal entry.
 	cmd.Flags().BoolVar(&c.json, "json", false, "print one JSON object")
 	cmd.Flags().BoolVar(&c.verbose, "verbose", false, "log every rollout's calls")
 	cmd.Args, cmd.SilenceUsage = cobra.NoArgs, true
@@ -73,7 +75,11 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 	switch name {
 	case "smoke", "weight":
 		cmd.Flags().UintVar(&runs, "runs", 1, "pool this many runs, on consecutive seeds")
+		// Off, as it runs the whole workload once more, with no sandboxes. It gives the least that this machine could take, and no speed.
+		// Turn it on to hold a run against its bars. See journal/benchmark.md.
 		cmd.Flags().BoolVar(&withFloor, "floor", false, "measure the floor first, on this machine, unless it is saved")
+		// Off, as it is slower by design: group wait was 34.1 s at p50 against 2.3 s, and a core-hour gave 273 rollouts against 1,359. Turn
+		// it on to see what forking gains. See journal/performance-before-the-pager.md.
 		cmd.Flags().BoolVar(&config.FromScratch, "from-scratch", false, "prepare every rollout anew in place of forking, for comparison")
 	case "breadth":
 		cmd.Flags().StringVar(&shard, "shard", "", "as `i/n`: be driver i of n, from 0; all need the same --seed")
@@ -173,6 +179,7 @@ func mergeCommand() *cobra.Command {
 		Short: "Pool the reports of several drivers or seeds, and add saved floors",
 		Args:  cobra.MinimumNArgs(1), SilenceUsage: true,
 	}
+	// Off by default, as a run's is.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	cmd.Flags().StringSliceVar(&hosts, "cut", nil, "the `hosts` that were cut off in the hold")
 	cmd.Flags().StringVar(&calm, "calm", "", "the merged `report` of the same run with nothing cut off")

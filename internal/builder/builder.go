@@ -100,6 +100,7 @@ type Step struct {
 	// Run does the work. It may be nil.
 	Run func(context.Context, *client.Sandbox) error
 	// NoCache runs the step even if its result is cached. The new result is then the cached one.
+	// It is off by default: BuildImageRequest.no_cache in api/yard.proto says why.
 	NoCache bool
 	// KeepProcesses lets what Run leaves running be part of the layer.
 	KeepProcesses bool

@@ -28,6 +28,7 @@ func buildCommand() *cobra.Command {
 	file := flags.StringP("file", "f", "", "the Dockerfile (DIR/Dockerfile by default)")
 	flags.Var((*pairsFlag)(&req.Args), "build-arg", "the value of an ARG (repeatable)")
 	flags.StringVar(&req.Target, "target", "", "the stage to build (the last by default)")
+	// Off by default: BuildImageRequest.no_cache in api/yard.proto says why.
 	flags.BoolVar(&req.NoCache, "no-cache", false, "run every step again")
 	flags.Var(networkFlag{&req.Network}, "network", `what RUN may reach ("open" by default): `+networkUsage)
 

@@ -114,6 +114,8 @@ func define(cmd *cobra.Command, run func(ctx context.Context, s *session, args [
 	s, status := &session{}, 125
 	if cmd.Annotations[runsPrograms] == "" {
 		status = 1
+		// Off, as people read the output by default. Turn it on for scripts, which then need not parse text. Nothing was measured. It has
+		// no journal entry.
 		cmd.Flags().BoolVar(&s.json, "json", false, "print JSON")
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

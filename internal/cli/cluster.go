@@ -15,6 +15,7 @@ import (
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show the hosts, their headroom, and what is stored", Args: cobra.NoArgs}
+	// Both are off by default: StatusRequest in api/yard.proto says why.
 	quick := cmd.Flags().Bool("quick", false, "use what hosts last reported, and do not measure the store")
 	measure := cmd.Flags().Bool("measure", false, "list the store, however large; otherwise one of over 4 GiB is as last seen")
 	cmd.MarkFlagsMutuallyExclusive("quick", "measure")
@@ -96,6 +97,7 @@ func gcCommand() *cobra.Command {
 func fsckCommand() *cobra.Command {
 	req := &api.FsckRequest{}
 	cmd := &cobra.Command{Use: "fsck", Short: "Check that everything acknowledged is in storage, and intact", Args: cobra.NoArgs}
+	// Off by default: FsckRequest.quick in api/yard.proto says why.
 	cmd.Flags().BoolVar(&req.Quick, "quick", false, "check trees and that packs exist, without reading data")
 	return define(cmd, func(ctx context.Context, s *session, _ []string) error {
 		bar := s.progress("Checking", nil)

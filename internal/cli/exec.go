@@ -43,6 +43,9 @@ func execCommand() *cobra.Command {
 		return fmt.Errorf("%w; if that is meant for the command, put -- before the command: forkyard exec ID -- ls -l", err)
 	})
 	commandFlags(cmd, req)
+	// These four are off, so that exec behaves as a local command in a pipe does. Turn on --detach for a server, --tty for an interactive
+	// program, --no-stdin in a loop that reads stdin itself, and --json for scripts. They gain no speed, so nothing was measured, and they
+	// have no journal entry.
 	cmd.Flags().BoolVarP(&req.Background, "detach", "d", false, "leave it running, and print an id to attach to")
 	timeout := cmd.Flags().Duration("timeout", 0, "kill it after this long")
 	tty := cmd.Flags().BoolP("tty", "t", false, "give it a terminal")
@@ -128,6 +131,7 @@ func debugCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1), ValidArgsFunction: complete(sandboxIDs, snapshotIDs), Annotations: passesStatus,
 	}
 	options := startFlags(cmd)
+	// Off, as forks would pile up. Turn it on to look at what the command left. Nothing was measured. It has no journal entry.
 	keep := cmd.Flags().Bool("keep", false, "keep the fork afterwards")
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
 		o := options()

@@ -86,6 +86,7 @@ func startFlags(cmd *cobra.Command) func() client.Options {
 	flags.VarP((*pairsFlag)(&spec.Env), "env", "e", "a variable for its commands (repeatable)")
 	flags.StringVarP(&spec.User, "user", "u", "", "the user that its commands run as")
 	flags.StringVarP(&spec.Workdir, "workdir", "w", "", "the directory that its commands start in")
+	// Off by default: Spec.still_between_calls in api/yard.proto says why.
 	still := flags.Bool("still", false, "let it stand still between calls, so that it can always be parked")
 	placementFlags(cmd, &o)
 	return func() client.Options {

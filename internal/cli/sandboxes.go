@@ -27,6 +27,8 @@ func createCommand() *cobra.Command {
 		Args:    cobra.MaximumNArgs(1), ValidArgsFunction: complete(imageNames),
 	}
 	options := startFlags(cmd)
+	// Off, as most images' CMD is a shell, or the task itself. Turn it on for an image whose services must run before the first command.
+	// Nothing was measured. journal/image-builds.md has how a wrong guess here changes a reward.
 	start := cmd.Flags().Bool("start", false, "run the image's ENTRYPOINT and CMD in the background, as docker run -d does")
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
 		box, err := s.Create(ctx, append(args, image.BaseName)[0], options())
@@ -65,6 +67,8 @@ func lsCommand() *cobra.Command {
 	var labels map[string]string
 	cmd := &cobra.Command{Use: "ls", Aliases: []string{"list"}, Short: "List sandboxes, or snapshots", Args: cobra.NoArgs}
 	labelFlag(cmd, &labels, "only those with this label")
+	// Both are off, as people mostly want a table of sandboxes. Turn on the first to list snapshots, and the second to pipe ids to another
+	// command. They only choose the output: nothing was measured, and they have no journal entry.
 	snapshots := cmd.Flags().BoolP("snapshots", "s", false, "list snapshots")
 	quiet := cmd.Flags().BoolP("quiet", "q", false, "print only ids")
 	return define(cmd, func(ctx context.Context, s *session, _ []string) error {
@@ -182,6 +186,7 @@ func plural(n int, one, many string) string {
 
 func pauseCommand() *cobra.Command {
 	cmd, o := batchCommand("pause", "Save sandboxes to storage, and take them off their hosts")
+	// Off by default: BatchRequest.hold in api/yard.proto says why.
 	hold := cmd.Flags().Bool("hold", false, "let only resume end the pause; other calls wait for it")
 	pause := func(c *client.Client, ctx context.Context, b client.Batch) ([]*api.Outcome, error) {
 		b.Hold = *hold
@@ -195,8 +200,10 @@ func pauseCommand() *cobra.Command {
 func resumeCommand() *cobra.Command {
 	cmd, o := batchCommand("resume", "Start paused sandboxes, and take lost ones back to their last acknowledged state")
 	placementFlags(cmd, o)
+	// Off by default: BatchRequest.or_elsewhere in api/yard.proto says why.
 	orElsewhere := cmd.Flags().Bool("or-elsewhere", false, "take another host if --host refuses or is gone")
 	avoid := cmd.Flags().StringSlice("avoid", nil, "hosts that will not do")
+	// Off by default: BatchRequest.or_files_only in api/yard.proto says why.
 	orFilesOnly := cmd.Flags().Bool("or-files-only", false, "go on without the processes if they cannot be restored")
 	resume := func(c *client.Client, ctx context.Context, b client.Batch) ([]*api.Outcome, error) {
 		b.OrElsewhere, b.Avoid, b.OrFilesOnly = *orElsewhere, *avoid, *orFilesOnly
@@ -217,6 +224,8 @@ func parkCommand() *cobra.Command {
 func rmCommand() *cobra.Command {
 	cmd, o := batchCommand("rm", "Destroy sandboxes or delete snapshots; descendants are never harmed")
 	cmd.ValidArgsFunction = complete(sandboxIDs, snapshotIDs)
+	// Both are off, as a deleted snapshot is gone for good, and a mistyped id should be an error. Turn them on to clear up after a whole
+	// job in one call that can be repeated. Nothing was measured, and they have no journal entry.
 	withSnapshots := cmd.Flags().BoolP("snapshots", "s", false, "with --label, delete the snapshots that have it too")
 	force := cmd.Flags().BoolP("force", "f", false, "ignore ids that name nothing")
 	return define(cmd, func(ctx context.Context, s *session, ids []string) error {

@@ -29,6 +29,8 @@ func treeCommand() *cobra.Command {
 		Args: cobra.MaximumNArgs(1), ValidArgsFunction: complete(snapshotIDs),
 	}
 	labelFlag(cmd, &labels, "only those with this label")
+	// Off, as a large group would fill the screen. Turn it on to find one sandbox in such a group. Nothing was measured. It has no journal
+	// entry.
 	all := cmd.Flags().BoolP("all", "a", false, "show every sandbox of a large group")
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
 		snapshots, err := s.ListSnapshots(ctx, labels)

@@ -191,6 +191,8 @@ func (h *Host) open() (err error) {
 		Dir: h.config.Dir, Whole: h.given.Whole, Services: h.given.Services, Sandboxes: h.given.Ceiling,
 		Files: h.files, Chunks: h.chunks, Scratch: h.scratch,
 	}
+	// Off, as it writes to the host's disk without end; that cost was not measured. It keeps the governor's samples, which show why a host
+	// decided as it did. Turn it on for a benchmark of a full host. See journal/first-full-size-run.md.
 	if dir := os.Getenv("FORKYARD_RECORD_SAMPLES"); dir != "" {
 		governing.Record = filepath.Join(dir, h.config.Name+".jsonl")
 	}

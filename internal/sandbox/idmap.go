@@ -11,6 +11,8 @@ import (
 )
 
 // mapLayersVariable makes a newer kernel behave as an older one, for tests.
+// It is off, as a host finds out by itself what its kernel needs, and mapped layers cost a user namespace for each start; the two ways were
+// not timed. Turn it on to test the older kernels' way on a new one. See journal/older-kernels.md.
 const mapLayersVariable = "FORKYARD_MAP_LAYERS"
 
 // mustMapLayers starts an empty jail, to see whether the kernel can idmap its disk.

@@ -21,6 +21,8 @@ var tracing []connect.Interceptor
 // collector that the standard OTEL_* variables name, if they name one. It must
 // come before any handler or client is made.
 func StartTracing(ctx context.Context, service string) (flush func(), err error) {
+	// Off, as it needs a collector and adds work to every call; that cost was not measured. Turn it on to see in which role a slow call
+	// spends its time. It has no journal entry.
 	if os.Getenv("OTEL_EXPORTER_OTLP_ENDPOINT")+os.Getenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT") == "" {
 		return func() {}, nil
 	}

@@ -63,6 +63,7 @@ func TestConsole(t *testing.T) {
 	}
 	picture := func(name string) {
 		png := must(chromedp.Run(ctx, chromedp.CaptureScreenshot()))(t)
+		// Off, so that tests leave no files. Turn it on to renew docs/console.png. Nothing was measured. It has no journal entry.
 		if dir := os.Getenv("FORKYARD_SCREENSHOTS"); dir != "" {
 			check(t, os.WriteFile(filepath.Join(dir, name), png, 0o644))
 		}

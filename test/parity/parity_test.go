@@ -27,6 +27,8 @@ import (
 )
 
 var (
+	// Off, as it takes too long for CI. It finds differences that the short form misses; `make parity` turns it on after a change to
+	// capture or restore. journal/parity.md has what it found.
 	long   = flag.Bool("long", false, "run every project, and all of its tests")
 	every  = flag.Duration("every", time.Second, "how long a suite runs between two moves")
 	packed = flag.String("packed", "", "what pack.sh wrote on another machine")

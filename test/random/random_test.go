@@ -27,6 +27,8 @@ import (
 //go:embed testdata/*.py
 var agents embed.FS
 
+// -still is off, as the test then checks nothing of ours. Turn it on to rule out the test itself after a failure. Nothing was measured. It
+// has no journal entry.
 var (
 	firstSeed = flag.Uint64("seed", rand.Uint64N(1e9), "the first seed; it decides the steps and the moves")
 	long      = flag.Duration("long", 0, "go on with one seed after another for this long")

@@ -53,6 +53,9 @@ type Options struct {
 	// Domain is what clients put after "PORT-ID." to name a sandbox's port. By default it is the name by which they called us.
 	Domain string
 	// PublicPorts lets ports be reached without a token, unless the sandbox's creator says otherwise.
+	// It is off, as a sandbox's id would then be all that guards its servers. Turn it on for a framework that hands the address to a
+	// program with no token, as verifiers does for a tool server. It gains no speed, so nothing was measured. It has no journal entry of
+	// its own; journal/e2b-layer.md has the tokens.
 	PublicPorts bool
 }
 

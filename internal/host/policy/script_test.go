@@ -14,6 +14,8 @@ import (
 const mib = 1 << 20
 
 // TestScripts runs the files in testdata/scripts. Run it with -rewrite to see what a change does to them.
+// That is off, as a test that rewrites its own answers checks nothing. It saves editing them by hand, which was not measured. See
+// journal/policy.md.
 //
 // Sizes are in MiB. A script starts with an idle host of 10,000 MiB, all of which sandboxes may have but for the
 // reserve, with 4 cores and plenty of disk. The commands are:

@@ -24,6 +24,8 @@ type Config struct {
 	// Cert, Key and CA are PEM files. With them, clients need a certificate too.
 	Cert, Key, CA string
 	// NoSync skips fsync, and is only for tests.
+	// It is off, as a crash of the machine would lose acknowledged records. Turn it on where the data is thrown away and commits should not
+	// wait for the disk; the gain was not measured. It has no journal entry.
 	NoSync bool
 }
 

@@ -19,6 +19,8 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot/snapshottest"
 )
 
+// Off, as a test that rewrites its own answer checks nothing. Turn it on once for each new version of the format. Nothing was measured. See
+// journal/snapshot-format.md.
 var update = flag.Bool("update", false, "write the golden snapshot of a NEW format version; old ones must stay readable")
 
 var golden = fmt.Sprintf("testdata/v%d", formatVersion)

@@ -23,6 +23,8 @@ import (
 var Env = []string{"PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin", "HOME=/root"}
 
 // Emulated reports whether this is a guest of `make stock`, which is many times slower than a real machine.
+// It is off elsewhere, as the patience that it gives would hide hangs. Only `make stock` should turn it on. It gains no speed, so nothing
+// was measured. See journal/stock-machines.md.
 func Emulated() bool { return os.Getenv("FORKYARD_EMULATED") != "" }
 
 // Patience returns how long to wait for what takes at most d on a real machine.

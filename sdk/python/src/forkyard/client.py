@@ -80,6 +80,7 @@ class AsyncClient:
         user: str | None = None,
         cwd: str | None = None,
         network: Egress | None = None,
+        # Off by default: Spec.still_between_calls in api/yard.proto says why.
         still_between_calls: bool | None = None,
         host: str | None = None,
         queue: float | None = None,
@@ -115,6 +116,7 @@ class AsyncClient:
         ids: Iterable[str] | None = None,
         *,
         labels: Strings | None = None,
+        # Off by default: BatchRequest.hold in api/yard.proto says why.
         hold: bool = False,
         on_progress: OnProgress | None = None,
     ) -> list[Outcome]:
@@ -131,8 +133,10 @@ class AsyncClient:
         *,
         labels: Strings | None = None,
         host: str | None = None,
+        # Off by default: BatchRequest.or_elsewhere in api/yard.proto says why.
         or_elsewhere: bool = False,
         avoid: Iterable[str] = (),
+        # Off by default: BatchRequest.or_files_only in api/yard.proto says why.
         or_files_only: bool = False,
         queue: float | None = None,
         on_progress: OnProgress | None = None,
@@ -178,6 +182,7 @@ class AsyncClient:
         dockerfile: str | None = None,
         args: Strings | None = None,
         target: str | None = None,
+        # Off by default: BuildImageRequest.no_cache in api/yard.proto says why.
         no_cache: bool = False,
         network: Egress | None = None,
     ) -> Image:
@@ -213,6 +218,7 @@ class AsyncClient:
         """Removes an image. Sandboxes and snapshots that came from it are unharmed."""
         await self._transport.call("Yard/DeleteImage", {"id": name})
 
+    # Off by default: StatusRequest.quick in api/yard.proto says why.
     async def status(self, *, quick: bool = False) -> Status:
         """Describes the cluster. A quick one uses what hosts last reported, and does not measure the store."""
         return decode(

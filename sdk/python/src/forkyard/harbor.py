@@ -35,6 +35,8 @@ class RuntimeRequestError(RuntimeError):
 
 
 class ForkyardOptions(EnvironmentOptions):
+    # Off, as only the user knows what a task needs. Set it when every trial repeats the same setup, which is then
+    # done once. This option's own gain was not measured; journal/providers.md has that of forking.
     prepare: str | None = Field(
         default=None, description="A script that root runs once for each task, before its trials are forked."
     )

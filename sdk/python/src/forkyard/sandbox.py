@@ -70,6 +70,7 @@ class AsyncSandbox:
         on_stdout: OnText | None = None,
         on_stderr: OnText | None = None,
         max_output: int | None = None,
+        # Off by default: ExecRequest.snapshot in api/yard.proto says why.
         snapshot: bool = False,
         logged: bool = True,
     ) -> Result:
@@ -94,6 +95,7 @@ class AsyncSandbox:
         env: Strings | None = None,
         cwd: str | None = None,
         user: str | None = None,
+        # Off by default: ExecRequest.keep_stdin in api/yard.proto says why.
         keep_stdin: bool = False,
         pty: tuple[int, int] | None = None,
     ) -> AsyncCommand:
@@ -214,6 +216,7 @@ class AsyncSandbox:
         """Replaces the sandbox's state with a snapshot's. It keeps its id."""
         self._adopt(await self._call("Yard/Rollback", snapshot=getattr(snapshot, "id", snapshot)))
 
+    # `hold` is off by default: BatchRequest.hold in api/yard.proto says why.
     async def pause(self, *, hold: bool = False) -> None:
         """Saves the sandbox and takes it off its host. Once paused by this, it does not expire.
 
@@ -221,6 +224,7 @@ class AsyncSandbox:
         """
         await self._client.pause(ids=[self.id], hold=hold)
 
+    # `or_files_only` is off by default: BatchRequest.or_files_only in api/yard.proto says why.
     async def resume(self, *, host: str | None = None, queue: float | None = None, or_files_only: bool = False) -> None:
         """Starts a paused sandbox, takes a lost one back to its last acknowledged state, and leaves a live one be.
 
@@ -317,6 +321,7 @@ class AsyncSnapshot:
         open_files: int | None = None,
         env: Strings | None = None,
         network: Egress | None = None,
+        # Off unless inherited: Spec.still_between_calls in api/yard.proto says why.
         still_between_calls: bool | None = None,
         host: str | None = None,
         queue: float | None = None,
