@@ -1,6 +1,6 @@
 # A background job lost time, and nobody was told
 
-**Ids:** KN-2. It is open for a caller that only reads files.
+**Ids:** KN-2. It is open for a caller that only looks whether a file is there. The review of 20b9ba7 found it, and a reviewer of the first fix its part about reads.
 
 **How it showed.** A job of 8 s under `timeout 16` was started with `&`, and a fence lasted 15 s. The next command read "failed", with no error and no lost time.
 
@@ -22,8 +22,12 @@ Marking every sandbox would drop all rollouts at each outage of etcd. So each ki
 **Test.** `TestFaultsThatJobsMeet` has seven jobs that notice and five that cannot, and follows marks through forks, pauses and late wakes. `TestADaemonThatStoodStillMarksWhatRanMeanwhile`
 and `TestShortSilencesOfTheFileServerAddUp` have the other two rows. `test_a_background_job_that_lost_time_is_reported`, under `make known`, was the expected failure.
 
-**Still open.** A caller that collects a job's result with a file call, and runs no command, is not told: `test_a_background_jobs_lost_time_is_reported_to_one_who_only_reads_its_file` is expected to fail, under `make known`.
-A read has no way to give both its bytes and an interruption, so it would have to fail, also for one who only wants the logs. That was not tried.
+**Reads.** A caller that collected a job's result with a file call, and ran no command, was not told. Now the read of a file whose `ctime` is later than a mark's first fault is `Interrupted`, unless
+a file call wrote it last. The mark stays until a command has reported it. `TestFaultsThatJobsMeet/Marks/InterruptTheReadOfWhatAProgramHasWrittenSince` failed without that, as did
+`test_a_background_jobs_lost_time_is_reported_to_one_who_only_reads_its_file`, under `make known`. It costs one who follows a log an error until the next command; so too for an upload, if the sandbox has moved since.
+
+**Still open.** A result can also be that a file is missing or unchanged: `test_a_background_jobs_lost_time_is_reported_to_one_who_only_looks_for_its_file` is expected to fail, under `make known`.
+Nothing tells such a file from one that the job never meant to write. So only failing every read, `stat` and listing of a marked sandbox would close it, and that breaks the promise that file calls outlast a fault.
 
 With marks ignored, every case in those tests that must notice failed.
 

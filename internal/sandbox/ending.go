@@ -337,7 +337,7 @@ func (t *commands) endLocked(c *command) {
 	t.reviewDiskLocked()
 	c.Exit.Stalled = c.stalled()
 	if len(t.marks) > 0 {
-		interrupt(c.Exit.Stalled, "a background job may have been harmed: "+t.marks[0].Reason)
+		interrupt(c.Exit.Stalled, jobHarmed+t.marks[0].Reason)
 	}
 	c.stopTiming()
 	c.Exit.OomKills = t.killsDuring(c)

@@ -87,7 +87,7 @@ func (t *commands) reviewDiskLocked() {
 	for _, d := range []*disk.Disk{t.sandbox.currentDisk(), t.sandbox.spareDisk()} {
 		if d != nil && d.TakeFailure() {
 			t.sandbox.stalls.Interrupt(reason)
-			t.marks = withMarks(t.marks, []*Mark{{SinceNs: t.now(), Reason: reason}})
+			t.marks = withMarks(t.marks, []*Mark{t.newMark(0, t.now(), reason)})
 		}
 	}
 }
@@ -120,6 +120,9 @@ func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send f
 	defer func() { closeFile(f) }()
 	err := s.fileCall(ctx, "", req.Path, func(root rootFS, name string) (err error) {
 		if f, err = root.openRegular(name, unix.O_RDONLY); err != nil {
+			return err
+		}
+		if err := s.commands.checkRead(f); err != nil {
 			return err
 		}
 		size, err := f.Seek(0, io.SeekEnd)
@@ -191,6 +194,7 @@ func (s *Sandbox) WriteFile(ctx context.Context, req *api.WriteFileRequest) erro
 		if err == nil && !req.Keep {
 			err = setMetadata(int(f.Fd()), req.Metadata)
 		}
+		s.commands.noteWrite(f, !req.Keep)
 		return errors.Join(err, f.Close())
 	})
 }

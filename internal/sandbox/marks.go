@@ -1,10 +1,15 @@
 package sandbox
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -12,6 +17,7 @@ import (
 // This is rule 13 for background jobs, whose work a later command reports. A fault that some process could have noticed
 // leaves a mark on its session. Marks are saved, and forks inherit them. While there is one, every command that ends is
 // interrupted. It goes when a caller has been sent the end of a command that began after the fault did, or whose session it is on.
+// Until then the read of a file that programs have changed since is interrupted too.
 //
 // A process could notice lost time if it had anything to do meanwhile: it was runnable, it waited for us, or a timer of
 // its fell due. Whatever holds a sandbox up looks for that in its own way. See journal/bug-background-time.md.
@@ -19,10 +25,22 @@ import (
 // mostMarks is how many are kept apart.
 const mostMarks = 32
 
+// coarseTick is how far a file's times may lag behind the wall clock.
+const coarseTick = 10 * time.Millisecond
+
+// mostOwnWrites is how many files are remembered as the work of file calls. Any more count as a program's.
+const mostOwnWrites = 4096
+
+const jobHarmed = "a background job may have been harmed: "
+
+func (t *commands) newMark(session uint32, sinceNs int64, reason string) *Mark {
+	return &Mark{Session: session, SinceNs: sinceNs, Reason: reason, FirstUnixNs: time.Now().UnixNano() - (t.now() - sinceNs)}
+}
+
 // harm is for something that we have done to some process, however little time it took.
 func (s *Sandbox) harm(reason string) {
 	s.stalls.Interrupt(reason)
-	s.commands.mark([]*Mark{{SinceNs: s.commands.now(), Reason: reason}})
+	s.commands.mark([]*Mark{s.commands.newMark(0, s.commands.now(), reason)})
 }
 
 // markHeldUp is for sessions that have had something to do since then. It marks them if a fault has kept them from it for long.
@@ -39,7 +57,7 @@ func (s *Sandbox) marksFor(since time.Time, sessions []uint32, reason string) (m
 	}
 	sinceNs := s.commands.now() - int64(time.Since(since))
 	for _, session := range sessions {
-		marks = append(marks, &Mark{Session: session, SinceNs: sinceNs, Reason: reason})
+		marks = append(marks, s.commands.newMark(session, sinceNs, reason))
 	}
 	return marks
 }
@@ -57,16 +75,51 @@ func (t *commands) mark(marks []*Mark) {
 // withMarks keeps the latest mark of each session.
 func withMarks(marks, more []*Mark) []*Mark {
 	for _, m := range more {
-		if len(marks) >= mostMarks {
-			m = &Mark{SinceNs: m.SinceNs, Reason: m.Reason}
+		if m = proto.CloneOf(m); len(marks) >= mostMarks {
+			m.Session = 0
 		}
 		if i := slices.IndexFunc(marks, func(old *Mark) bool { return old.Session == m.Session }); i < 0 {
 			marks = append(marks, m)
 		} else if m.SinceNs > marks[i].SinceNs {
+			m.FirstUnixNs = min(m.FirstUnixNs, marks[i].FirstUnixNs)
 			marks[i] = m
 		}
 	}
 	return marks
+}
+
+// checkRead interrupts the read of a file that a harmed job may have written. The mark stays, as whoever follows a log
+// may not be the one who scores.
+func (t *commands) checkRead(f *os.File) error {
+	var st unix.Stat_t
+	if err := unix.Fstat(int(f.Fd()), &st); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	changed := st.Ctim.Nano()
+	for _, m := range t.marks {
+		if changed >= m.FirstUnixNs-int64(coarseTick) && t.ownWrites[st.Ino] != changed {
+			return api.Errorf(api.Interrupted, "%s%s. This file has changed since, and can be read once a command has reported that", jobHarmed, m.Reason)
+		}
+	}
+	return nil
+}
+
+// noteWrite is for a file that a file call has just replaced, or written a further piece of.
+func (t *commands) noteWrite(f *os.File, replaced bool) {
+	var st unix.Stat_t
+	err := unix.Fstat(int(f.Fd()), &st)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.marks) == 0 {
+		t.ownWrites = nil
+	} else if err == nil && (t.ownWrites[st.Ino] != 0 || replaced && len(t.ownWrites) < mostOwnWrites) {
+		if t.ownWrites == nil {
+			t.ownWrites = map[uint64]int64{}
+		}
+		t.ownWrites[st.Ino] = st.Ctim.Nano()
+	}
 }
 
 // hasTold reports whether c's end has told its caller of m's fault.

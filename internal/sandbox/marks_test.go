@@ -114,6 +114,31 @@ func testMarks(t *testing.T, y *yard) {
 			equal(t, b.nextIsInterrupted(), true)
 			equal(t, b.move(y).nextIsInterrupted(), false)
 		},
+		"InterruptTheReadOfWhatAProgramHasWrittenSince": func(t *testing.T) {
+			b := y.create(t, nil)
+			b.sh("echo old >/old")
+			b.leave("", `while not os.path.exists("/go"): time.sleep(0.1)`+"\n"+`open("/job", "w").write("late"); open("/done", "w"); signal.pause()`)
+			time.Sleep(2 * coarseTick)
+			b.freezeFor(stall.Fence, longFault)
+			check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/go", Data: []byte("ours")}))
+			eventually(t, "the job is done", func() bool {
+				_, err := b.Stat(t.Context(), &api.PathRequest{Path: "/done"})
+				return err == nil
+			})
+			read := func(b box, name string) error {
+				return b.ReadFile(t.Context(), &api.ReadFileRequest{Path: name}, func([]byte) error { return nil })
+			}
+			check(t, read(b, "/old"))
+			check(t, read(b, "/go"))
+			wantKind(t, read(b, "/job"), api.Interrupted)
+			// A later fault does not hide the first, and a read tells nobody who scores a command.
+			b.harm("a test harms it")
+			b = b.move(y)
+			check(t, read(b, "/old"))
+			wantKind(t, read(b, "/job"), api.Interrupted)
+			equal(t, b.nextIsInterrupted(), true)
+			check(t, read(b, "/job"))
+		},
 		"AreNotEarned": func(t *testing.T) {
 			b := napping(t)
 			b.freezeFor(stall.Own, longFault)
@@ -127,12 +152,14 @@ func testMarks(t *testing.T, y *yard) {
 			equal(t, b.nextIsInterrupted(), true)
 		},
 		"GoWithTheCommandThatTheyAreOn": func(t *testing.T) {
-			b := y.create(t, nil)
-			b.must(&api.ExecRequest{Target: key("k"), Script: "trap 'exit 0' TERM; while sleep 0.1; do :; done", Background: true})
-			b.freezeFor(stall.Fence, longFault)
-			check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "k", Signal: int32(unix.SIGTERM)}))
-			equal(t, b.attach("k").exit.Stalled.GetInterrupted(), true)
-			equal(t, b.nextIsInterrupted(), false)
+			for _, signal := range []unix.Signal{unix.SIGTERM, unix.SIGKILL} {
+				b := y.create(t, nil)
+				b.must(&api.ExecRequest{Target: key("k"), Script: "trap 'exit 0' TERM; while sleep 0.1; do :; done", Background: true})
+				b.freezeFor(stall.Fence, longFault)
+				check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "k", Signal: int32(signal)}))
+				equal(t, b.attach("k").exit.Stalled.GetInterrupted(), true)
+				equal(t, b.nextIsInterrupted(), false)
+			}
 		},
 		"StayWhenAnotherCommandReportsTheFault": func(t *testing.T) {
 			b := napping(t)

@@ -74,6 +74,6 @@ func (t *commands) reviewForksLocked(sinceNs int64) {
 	}
 	if time.Since(t.hoardedAt) > crowdedFor {
 		s.stalls.Interrupt(outOfThreads)
-		t.marks = withMarks(t.marks, []*Mark{{SinceNs: sinceNs, Reason: outOfThreads}})
+		t.marks = withMarks(t.marks, []*Mark{t.newMark(0, sinceNs, outOfThreads)})
 	}
 }

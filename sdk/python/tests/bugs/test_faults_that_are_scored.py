@@ -45,7 +45,6 @@ def test_a_background_job_that_lost_time_is_reported(cluster):
     expect("after a fence", run(lambda host: cluster.fence(host, 15)), "passed", "excused")
 
 
-@pytest.mark.bug("KN-2", "read as a file after a fence: failed")
 def test_a_background_jobs_lost_time_is_reported_to_one_who_only_reads_its_file(cluster):
     box = cluster.start().create("base")
     job = "timeout 16 bash -c 'for i in $(seq 80); do sleep 0.1; done' && echo passed || echo failed"
@@ -54,6 +53,17 @@ def test_a_background_jobs_lost_time_is_reported_to_one_who_only_reads_its_file(
     with contextlib.suppress(*EXCUSES):
         until(lambda: box.read("/job"), "the job", every=0.1)
         expect("read as a file after a fence", box.read("/job").decode().strip(), "passed")
+
+
+@pytest.mark.bug("KN-2", "looked for after a fence: missing")
+def test_a_background_jobs_lost_time_is_reported_to_one_who_only_looks_for_its_file(cluster):
+    box = cluster.start().create("base")
+    job = "timeout 16 bash -c 'for i in $(seq 80); do sleep 0.1; done' && touch /out/passed; touch /out/done"
+    box.exec(f"mkdir /out; ({job}) &>/dev/null </dev/null &")
+    cluster.fence(box.host, 15)
+    with contextlib.suppress(*EXCUSES):
+        until(lambda: "done" in [entry.name for entry in box.listdir("/out")], "the job", every=0.1)
+        expect("looked for after a fence", "there" if len(box.listdir("/out")) == 2 else "missing", "there")
 
 
 class SlowDownload(http.server.BaseHTTPRequestHandler):
