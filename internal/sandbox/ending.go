@@ -336,6 +336,7 @@ func (t *commands) endLocked(c *command) {
 	t.reviewForksLocked(c.StartedNs)
 	t.reviewDiskLocked()
 	c.Exit.Stalled = c.stalled()
+	t.reviewAlarmLocked(c)
 	if len(t.marks) > 0 {
 		interrupt(c.Exit.Stalled, jobHarmed+t.marks[0].Reason)
 	}

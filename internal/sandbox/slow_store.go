@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
@@ -20,6 +22,9 @@ const (
 	spellGap = 500 * time.Millisecond
 	// timerHorizon is how soon a timer must be due to count. Afterwards it is gone, so this must outlast the time between two looks.
 	timerHorizon = 3 * outageInterval
+
+	// alarmCode is the exit code of a process that an alarm has killed, and of a script that ends with it.
+	alarmCode = 128 + int32(unix.SIGALRM)
 
 	slowStore = "the store was slow, and a timer of its own fell due meanwhile"
 )
@@ -96,6 +101,17 @@ func (s *Sandbox) dueSessions(watch *process.TimerWatch) []uint32 {
 	ctx, cancel := context.WithTimeout(s.life, outageInterval)
 	defer cancel()
 	return watch.Due(ctx, r.processes, timerHorizon)
+}
+
+// reviewAlarmLocked is for a command that has its exit code. An alarm with no handler shows nowhere until it kills.
+func (t *commands) reviewAlarmLocked(c *command) {
+	spell := &t.sandbox.slowed
+	spell.mu.Lock()
+	defer spell.mu.Unlock()
+	ended := time.Now().Add(-time.Duration(t.now() - c.EndedNs))
+	if c.Exit.Code == alarmCode && spell.lost > stall.Tolerated && ended.Sub(spell.last) < spellGap && c.Exit.Stalled.StoreUs > 0 {
+		interrupt(c.Exit.Stalled, slowStore)
+	}
 }
 
 func (t *commands) interruptSessions(sessions []uint32, reason string) {

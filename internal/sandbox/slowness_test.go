@@ -23,6 +23,35 @@ func (b box) stalledSoFar(id string) *api.Stalled {
 	return c.stalled()
 }
 
+func TestAnAlarmThatKillsACommandDuringASlowStoreInterruptsIt(t *testing.T) {
+	y := newYard(t)
+	for _, during := range []bool{true, false} {
+		b := y.create(t, nil)
+		b.must(&api.ExecRequest{Target: key("k"), Script: "read; kill -ALRM $$", KeepStdin: true, Background: true})
+		eventually(t, "the store has been slow for long enough", func() bool {
+			time.Sleep(outageInterval)
+			b.chargeSlowStore(outageInterval, nil)
+			b.slowed.mu.Lock()
+			defer b.slowed.mu.Unlock()
+			return b.slowed.watched
+		})
+		if during {
+			b.slowed.mu.Lock()
+			b.slowed.last = time.Now().Add(time.Minute) // however long the command now takes
+			b.slowed.mu.Unlock()
+		} else {
+			time.Sleep(2 * spellGap)
+		}
+		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
+		exit := b.attach("k").exit
+		b.slowed.mu.Lock()
+		b.slowed.last = time.Time{}
+		b.slowed.mu.Unlock()
+		equal(t, exit.Code, alarmCode)
+		b.wantInterrupted(exit, during)
+	}
+}
+
 func TestASlowStoreInterruptsOnlyForATimerThatFallsDue(t *testing.T) {
 	y := newYard(t)
 	const python = `python3 -c 'import signal, sys; signal.signal(14, lambda *_: 0); signal.setitimer(0, %s); open("/ready", "w"); sys.stdin.read()'`
