@@ -63,15 +63,16 @@ func wantOutput(t *testing.T, box *client.Sandbox, script, want string) {
 
 // wantOutputOfHeldJob is wantOutput for a command that reports the work of a background job. It may say that the job
 // lost time for that reason, and nothing else.
-func wantOutputOfHeldJob(t *testing.T, box *client.Sandbox, script, want, reason string) {
+func wantOutputOfHeldJob(t *testing.T, box *client.Sandbox, script, want, reason string) (told bool) {
 	t.Helper()
 	res, err := box.Run(t.Context(), script)
-	if res.Exit.GetStalled().GetReason() == "a background job may have been harmed: "+reason {
+	if told = res.Exit.GetStalled().GetReason() == "a background job may have been harmed: "+reason; told {
 		err = api.Uninterrupted(err)
 	}
 	if got := strings.TrimSpace(string(res.Stdout)); err != nil || res.Exit.Code != 0 || got != want {
 		t.Errorf("%s: %.60q gives %q, %v and %v, want %q", box.ID, script, got, res.Exit, err, want)
 	}
+	return told
 }
 
 func each(boxes []*client.Sandbox, fn func(int, *client.Sandbox)) {

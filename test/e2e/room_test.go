@@ -115,12 +115,14 @@ func TestWritersAreHeldWhileStorageIsSpent(t *testing.T) {
 	sh(t, other, "head -c 150M /dev/urandom >/data")
 	// 64 MiB a second at most, up to more than there is beside the other.
 	const pieces = 70
+	// Who is to blame depends on who has the most by then. A command that idles through the hold learns that.
+	witness := must(writer.Exec(ctx, &api.ExecRequest{Script: "until [ -e /over ]; do sleep 0.1; done", Background: true}, client.Output{}))(t)
 	sh(t, writer, fmt.Sprintf("(for i in $(seq %d); do head -c 4M /dev/urandom >>/data; sleep 0.06; done; touch /done) >/dev/null 2>&1 &", pieces))
 	usage := func() *api.Usage { return usageOf(t, writer) }
 	eventually(t, "the writer is held", func() bool { return strings.Contains(usage().Held, "storage") })
 	time.Sleep(200 * time.Millisecond) // for a write that was under way
 	written := func() uint64 { return must(writer.Stat(ctx, "/data"))(t).Size }
-	size := written()
+	size, unsettled := written(), usage().DiskBytes
 	// Writing the file back may take blocks for its extents, whenever the kernel does that. So that is done first.
 	found := false
 	for _, pid := range c.Processes() {
@@ -134,6 +136,10 @@ func TestWritersAreHeldWhileStorageIsSpent(t *testing.T) {
 		t.Error("no process has the writer's file, at the size that it had when it was held")
 	}
 	blocks := usage().DiskBytes
+	const mostForExtents = 32 << 10
+	if blocks > unsettled+mostForExtents {
+		t.Errorf("its disk had %d bytes when it was held, and %d once they were written back", unsettled, blocks)
+	}
 
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -156,5 +162,12 @@ func TestWritersAreHeldWhileStorageIsSpent(t *testing.T) {
 
 	check(t, other.Destroy(ctx))
 	eventually(t, "the writer goes on", func() bool { return usage().Held == "" })
-	wantOutputOfHeldJob(t, writer, "until [ -e /done ]; do sleep 0.1; done; stat -c %s /data", fmt.Sprint(pieces*4*mib), "storage is short")
+	const reason = "storage is short"
+	told := wantOutputOfHeldJob(t, writer, "until [ -e /done ]; do sleep 0.1; done; stat -c %s /data", fmt.Sprint(pieces*4*mib), reason)
+	check(t, writer.Write(ctx, "/over", nil))
+	res, err := writer.Attach(ctx, witness.Command, client.Output{})
+	check(t, api.Uninterrupted(err))
+	if stalled := res.Exit.Stalled; told != (stalled.GetReason() == reason) {
+		t.Errorf("a command that was held with the job lost %v, and it is %t that the job's loss was reported", stalled, told)
+	}
 }
