@@ -248,9 +248,9 @@ func summary(box *api.Sandbox) object {
 // describe is a sandbox with its tokens.
 func (h *Handler) describe(r *http.Request, box *api.Sandbox) object {
 	all, g := summary(box), grant{box.Id, box.Generation}
-	token := h.token(forEnvd, g)
+	token := h.token(r, forEnvd, g)
 	h.remember(g, box).token.Store(&token)
-	all["envdAccessToken"], all["trafficAccessToken"] = token, h.token(forTraffic, g)
+	all["envdAccessToken"], all["trafficAccessToken"] = token, h.token(r, forTraffic, g)
 	// Without a domain the SDKs would give out addresses at E2B's own service.
 	all["domain"] = cmp.Or(h.options.Domain, domainOf(r))
 	all["allowInternetAccess"] = box.Spec.GetNetwork().GetOpen()
@@ -375,7 +375,8 @@ func (h *Handler) pause(w http.ResponseWriter, r *http.Request) error {
 	if err = cmp.Or(err, keepsMemory(req.Memory)); err != nil {
 		return err
 	}
-	if box.State == api.Sandbox_PAUSED {
+	// One that its host has paused still expires, until a client pauses it too.
+	if box.State == api.Sandbox_PAUSED && box.Expires == nil {
 		return statusError{http.StatusConflict, "the sandbox is already paused"}
 	}
 	if err := handle.Pause(r.Context()); err != nil {

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/forkyard/forkyard/api"
 )
 
 // A grant is the use of one generation of one sandbox. E2B's clients know
@@ -41,13 +43,8 @@ func signWith(key string, parts []string) string {
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 }
 
-// sign uses the first API key, and verify accepts any, so keys can be rotated.
-func (h *Handler) sign(parts ...string) string {
-	if len(h.keys) == 0 {
-		return signWith("", parts)
-	}
-	return signWith(h.keys[0], parts)
-}
+// sign uses the API key of a request that has been let in, and verify accepts any. So a signature lasts as long as its client's key.
+func sign(r *http.Request, parts ...string) string { return signWith(r.Header.Get(api.KeyHeader), parts) }
 
 func (h *Handler) verify(signature string, parts ...string) bool {
 	return len(h.keys) == 0 || slices.ContainsFunc(h.keys, func(key string) bool { return same(signWith(key, parts), signature) })
@@ -70,13 +67,13 @@ func (h *Handler) expiries() (times []int64) {
 	return times
 }
 
-func (h *Handler) token(purpose string, g grant) string {
-	return h.tokenUntil(h.expiries()[0], purpose, g)
+func (h *Handler) token(r *http.Request, purpose string, g grant) string {
+	return tokenUntil(h.expiries()[0], r.Header.Get(api.KeyHeader), purpose, g)
 }
 
-func (h *Handler) tokenUntil(expiry int64, purpose string, g grant) string {
+func tokenUntil(expiry int64, key, purpose string, g grant) string {
 	claims := fmt.Sprintf("%d-%d", g.generation, expiry)
-	return claims + "." + h.sign(purpose, g.sandbox, claims)
+	return claims + "." + signWith(key, []string{purpose, g.sandbox, claims})
 }
 
 func (h *Handler) checkToken(purpose, sandbox, token string) (grant, bool) {
@@ -125,7 +122,9 @@ func (h *Handler) authorize(r *http.Request, id string) (grant, error) {
 	var granted grant
 	signedBy := func(g grant) bool {
 		granted = g
-		return slices.ContainsFunc(h.expiries(), func(at int64) bool { return matches(h.tokenUntil(at, forEnvd, g)) })
+		return slices.ContainsFunc(h.keys, func(key string) bool {
+			return slices.ContainsFunc(h.expiries(), func(at int64) bool { return matches(tokenUntil(at, key, forEnvd, g)) })
+		})
 	}
 	// Under E2B_SANDBOX_URL it does not even name its sandbox. Only the last token that each was used with is tried.
 	var valid bool

@@ -59,7 +59,7 @@ func (h *Handler) uploadLink(w http.ResponseWriter, r *http.Request) error {
 	}
 	expires := strconv.FormatInt(time.Now().Add(linkLife).Unix(), 10)
 	link := fmt.Sprintf("%s://%s/uploads/%s/%s?expires=%s&signature=%s",
-		scheme, r.Host, url.PathEscape(template), hash, expires, h.sign(forUpload, template, hash, expires))
+		scheme, r.Host, url.PathEscape(template), hash, expires, sign(r, forUpload, template, hash, expires))
 	return reply(w, http.StatusCreated, object{"present": found != "", "url": link})
 }
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+import signal
 import socket
 import subprocess
 import time
@@ -129,6 +130,25 @@ def test_failed_save_is_not_already_paused(sandbox):
     with pytest.raises(e2b.SandboxException):
         sandbox.pause()
     assert sandbox.is_running()
+
+
+def live_hosts(yard):
+    return sum(host.state == "live" for host in yard.status(quick=True).hosts)
+
+
+def test_a_sandbox_that_its_host_has_paused_is_paused_for_good(cluster, sandbox):
+    with Client() as yard:
+        box = yard.sandbox(sandbox.sandbox_id)
+        warden = cluster / f"{box.info().host}.pid"
+        stopped = warden.read_text()
+        os.kill(int(stopped), signal.SIGTERM)
+        while box.info().state != "paused":
+            time.sleep(0.1)
+        assert box.info().expires
+        sandbox.pause()
+        assert not box.info().expires
+        while not warden.exists() or warden.read_text() == stopped or live_hosts(yard) < 2:
+            time.sleep(0.1)
 
 
 def test_state_never_goes_back_unnoticed(sandbox):
