@@ -3,11 +3,13 @@
 package local
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -168,7 +170,15 @@ func claim(dir string) (*os.File, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("a cluster is running in %s already", dir), lock.Close())
 	}
-	return lock, os.RemoveAll(filepath.Join(dir, "env"))
+	env := filepath.Join(dir, "env")
+	text, err := os.ReadFile(env)
+	if errors.Is(err, fs.ErrNotExist) {
+		return lock, nil
+	}
+	if !bytes.HasPrefix(text, []byte("export FORKYARD_URL=")) && (err != nil || len(text) > 0) { // a crash may have left ours empty
+		return nil, errors.Join(fmt.Errorf("%s is not a cluster's, and would be replaced: give another --dir", env), lock.Close())
+	}
+	return lock, os.Remove(env)
 }
 
 func roles(config Config, dir, keyDir string, orphan syscall.Signal) (services, hosts []*role) {

@@ -1,0 +1,13 @@
+# `forkyard up` deleted a directory called `env`
+
+**Ids:** TO-6. An independent tester found it.
+
+**How it showed.** `forkyard up --dir .` in a project deleted its `env/`, without a word.
+
+**Cause.** `up` removes the last run's `env` file, and did that with `RemoveAll`.
+
+**Fix.** It refuses to start if `env` is anything but a file that it wrote.
+
+**Test.** `TestAClusterDeletesNoEnvButItsOwn`, which failed without the fix.
+
+**Cost.** None.
