@@ -23,6 +23,8 @@ from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
+from . import _wire
+from ._transport import Delays
 from .client import AsyncClient
 from .command import AsyncCommand
 from .errors import (
@@ -123,7 +125,7 @@ class Trial:
         self.fault: ForkyardError | None = None
         self.yard = AsyncClient()
         self._labels = {name: value[:200] for name, value in labels.items()}
-        self._seconds_lost = 0.0
+        self._delays = Delays()
         self._was_cancelled = False
 
     async def start(
@@ -148,6 +150,7 @@ class Trial:
         argv, checks = await self._startup()
         if argv and not checks:
             await self._start_unchecked(argv)
+        self._delays = self.yard._transport.delays = Delays()  # no time limit has run so far
 
     async def stop(self, *, keep: bool = False) -> None:
         """Destroys the sandbox, or pauses it for a later look."""
@@ -278,6 +281,7 @@ class Trial:
                 self._was_cancelled = True
                 raise
         except ForkyardError as error:
+            self._count(error._exit or {})
             if is_fault(error):
                 self.fault = self.fault or error
             raise
@@ -294,11 +298,29 @@ class Trial:
 
     async def _check_timeout(self) -> None:
         """A framework's own time limit does not stop for us, so it says nothing about a trial that we have held up."""
-        info = await self.box.info()
+        info, abandoned = await self.box.info(), self._delays.abandoned
         was_paused = info.state != "live" or not info.saved.snapshot
-        if was_paused or self._seconds_lost > 1:
+        while abandoned and not was_paused:
+            await self._count_abandoned(abandoned.pop())
+        if was_paused or self._delays.seconds > 1:
             raise Unavailable("the trial ran out of time after the cluster had paused it or held it up")
         self._was_cancelled = False
+
+    async def _count_abandoned(self, command: str) -> None:
+        request = {"target": self.box._target(), "command": command, "fromNow": True}
+        with contextlib.suppress(NotFound):  # it ended long ago
+            async with contextlib.aclosing(self.yard._transport.stream("Guest/Attach", request)) as events:
+                async for event in events:
+                    if "started" in event:
+                        self._count(event["started"])
+                        return
+
+    def _count(self, report: _wire.Message) -> None:
+        """Adds what an Exit or a Started says that its command has lost."""
+        self._count_result(_wire.result(report, b"", b""))
+
+    def _count_result(self, result: Result) -> None:
+        self._delays.seconds += result.stalled - result.stalled_by.get("own", 0)
 
     async def exec(
         self,
@@ -332,7 +354,7 @@ class Trial:
         except (Invalid, NotFound) as error:
             missing = str(error).startswith("cannot run") and "no such file" in str(error)
             return Result(_NO_PROGRAM if missing else _CANNOT_RUN, b"", f"{error}\n".encode())
-        self._seconds_lost += result.stalled - result.stalled_by.get("own", 0)
+        self._count_result(result)
         return result
 
 

@@ -58,13 +58,30 @@ def _frame(message: Message) -> bytes:
     return _ENVELOPE.pack(0, len(body)) + body
 
 
+class Delays:
+    """The time that a client's calls have lost outside their sandboxes, where no host counts it."""
+
+    #: A healthy cluster starts a command within this many seconds, and its gateways answer.
+    PROMPT = 1.0
+
+    def __init__(self) -> None:
+        self.seconds = 0.0
+        #: The commands whose callers were cancelled, and so never heard what those had lost.
+        self.abandoned: list[str] = []
+
+    def waited_since(self, began: float) -> None:
+        if (waited := time.monotonic() - began) > self.PROMPT:
+            self.seconds += waited
+
+
 class Attempts:
     """Paces the tries of one call, and gives up when it has been unavailable for too long."""
 
     _jitter = random.SystemRandom()
 
-    def __init__(self, patience: float) -> None:
+    def __init__(self, patience: float, delays: Delays | None) -> None:
         self._patience = patience
+        self._delays = delays
         self.progressed()
 
     def progressed(self) -> None:
@@ -78,7 +95,10 @@ class Attempts:
         self._since = None if error._on_hold else self._since or now
         if self._since is not None and now - self._since >= self._patience:
             raise error
-        await asyncio.sleep(max(error.retry_after, self._backoff * self._jitter.uniform(0.5, 1)))
+        pause = max(error.retry_after, self._backoff * self._jitter.uniform(0.5, 1))
+        if self._delays:
+            self._delays.seconds += pause
+        await asyncio.sleep(pause)
         self._backoff = min(2 * self._backoff, 1.0)
 
 
@@ -100,6 +120,8 @@ class Transport:
         self._sessions: dict[str, aiohttp.ClientSession] = {}
         self._pid = os.getpid()
         self._undoing: set[asyncio.Task[None]] = set()
+        #: If this is set, a call that is open asks once a second whether its gateway still answers.
+        self.delays: Delays | None = None
 
     async def close(self) -> None:
         if self._undoing:
@@ -111,7 +133,7 @@ class Transport:
             await self._sessions.popitem()[1].close()
 
     def attempts(self) -> Attempts:
-        return Attempts(self._patience)
+        return Attempts(self._patience, self.delays)
 
     async def call(self, method: str, request: Message, *, slow: float = 0, undo: str = "") -> Message:
         """Makes a unary call. It may be silent for `slow` seconds more than others.
@@ -179,6 +201,7 @@ class Transport:
     @contextlib.asynccontextmanager
     async def _post(self, method: str, kind: str, body: Any, slow: float) -> AsyncIterator[aiohttp.ClientResponse]:
         url = self._pick()
+        timing = asyncio.create_task(self._time_gateway(url, self.delays)) if self.delays else None
         try:
             async with (
                 self._session_for(method, url, slow) as session,
@@ -200,6 +223,20 @@ class Transport:
         except _BROKEN as error:
             self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
             raise Unavailable(f"{url}: {error or type(error).__name__}") from error
+        finally:
+            if timing:
+                timing.cancel()
+
+    async def _time_gateway(self, url: str, delays: Delays) -> None:
+        while True:
+            await asyncio.sleep(delays.PROMPT)
+            asked = time.monotonic()
+            try:
+                with contextlib.suppress(*_BROKEN):  # the call itself finds that out
+                    async with self._open("health").get(f"{url}/healthz") as response:
+                        await response.read()
+            finally:
+                delays.waited_since(asked)
 
     @contextlib.asynccontextmanager
     async def _session_for(self, method: str, url: str, slow: float) -> AsyncIterator[aiohttp.ClientSession]:

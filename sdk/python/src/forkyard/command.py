@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import asyncio
 import base64
 import codecs
 import signal
+import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing
 from typing import TYPE_CHECKING, Literal
@@ -38,6 +40,7 @@ class AsyncCommand:
         self._exit: Message | None = None
         # The state of its sandbox that it was first seen in. After a loss or a rollback it is another command.
         self._generation = 0
+        self._made = time.monotonic()
 
     def __repr__(self) -> str:
         return f"<Command {self.id} in {self._sandbox.id}>"
@@ -68,6 +71,7 @@ class AsyncCommand:
     ) -> Result:
         callbacks = {"stdout": on_stdout, "stderr": on_stderr}
         decoders = {stream: codecs.getincrementaldecoder("utf-8")("replace") for stream in _STREAMS}
+        delays = self._sandbox._transport.delays
         try:
             async with aclosing(self._follow(method, request)) as pieces:
                 async for piece in pieces:
@@ -75,6 +79,12 @@ class AsyncCommand:
                         callback(text)
         except ForkyardError as error:
             error.stdout, error.stderr = (self._output[stream].decode(errors="replace") for stream in _STREAMS)
+            raise
+        except asyncio.CancelledError:
+            if delays and self.pid is None:
+                delays.waited_since(self._made)
+            elif delays:
+                delays.abandoned.append(self.id)
             raise
         assert self._exit is not None
         return self._result(self._exit)
@@ -107,6 +117,8 @@ class AsyncCommand:
                         if "started" in event:
                             # From here on a retry must find this very state, or it would run the command again.
                             target["generation"] = self._generation = self._sandbox._observe(event["started"])
+                            if transport.delays and self.pid is None:
+                                transport.delays.waited_since(self._made)
                             self.pid = event["started"].get("pid", 0)
                             request = {**request, "begun": True}
                             for stream in _STREAMS:
