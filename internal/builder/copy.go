@@ -79,7 +79,7 @@ func (c *copier) extract(ctx context.Context, dir string, entries map[string]*en
 	if _, err := client.Call(ctx, c.yard, c.yard.Guest.MakeDir, &api.PathRequest{Target: c.box.Target(), Path: dir, User: user}); err != nil {
 		return err
 	}
-	if err := c.spareLinkedDirectories(ctx, dir, entries); err != nil {
+	if err := c.spareDirectories(ctx, dir, entries); err != nil {
 		return err
 	}
 	if len(entries) == 0 {
@@ -97,9 +97,9 @@ func (c *copier) extract(ctx context.Context, dir string, entries map[string]*en
 	return c.box.Remove(ctx, transferFile)
 }
 
-// spareLinkedDirectories drops the entry of each directory whose place is taken by a link to a directory, such as /bin.
-// Docker copies through such a link, and tar would replace it.
-func (c *copier) spareLinkedDirectories(ctx context.Context, dir string, entries map[string]*entry) error {
+// spareDirectories drops the entry of each directory whose place is taken by a link to a directory, such as /bin.
+// Docker copies through such a link, and tar would replace it. So it does of each that exists and is only implied.
+func (c *copier) spareDirectories(ctx context.Context, dir string, entries map[string]*entry) error {
 	exists := map[string]bool{".": true}
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		if entries[name].header.Typeflag != tar.TypeDir || !exists[path.Dir(name)] {
@@ -116,7 +116,7 @@ func (c *copier) spareLinkedDirectories(ctx context.Context, dir string, entries
 		if err != nil {
 			return err
 		}
-		if info.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+		if entries[name].implied || info.Mode&syscall.S_IFMT == syscall.S_IFLNK {
 			delete(entries, name)
 		}
 	}
@@ -130,7 +130,7 @@ func (c *copier) writeTar(w io.Writer, entries map[string]*entry, keepOwners boo
 		e := entries[name]
 		header := &tar.Header{
 			Typeflag: e.header.Typeflag, Name: name, Linkname: e.header.Linkname,
-			Size: e.header.Size, Mode: e.header.Mode & 0o7777, ModTime: e.header.ModTime, Format: tar.FormatGNU,
+			Size: e.header.Size, Mode: e.header.Mode & 0o7777, ModTime: e.header.ModTime, Format: tar.FormatPAX,
 		}
 		if c.to.Mode != nil {
 			header.Mode = *c.to.Mode

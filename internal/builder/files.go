@@ -60,13 +60,17 @@ type entry struct {
 	header header
 	// open is set for regular files. Hard links share the entry of their first name.
 	open func() (io.ReadCloser, error)
+	// implied is set for a directory that is only known from what is in it. It changes none that exists.
+	implied bool
 }
 
 func newFiles(a *account) *Files {
 	return &Files{entries: map[string]*entry{".": directory()}, account: a}
 }
 
-func directory() *entry { return &entry{header: header{Typeflag: tar.TypeDir, Mode: 0o755}} }
+func directory() *entry {
+	return &entry{header: header{Typeflag: tar.TypeDir, Mode: 0o755}, implied: true}
+}
 
 // relative cleans a path, and keeps it beneath the root.
 func relative(name string) string { return path.Join(".", path.Join("/", name)) }
@@ -448,7 +452,7 @@ func (s source) digest() (string, error) {
 	fmt.Fprintln(hash, s.isDir())
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		e := entries[name]
-		fmt.Fprintf(hash, "%q %d %o %q %d\n", name, e.header.Typeflag, e.header.Mode&0o7777, e.header.Linkname, e.header.Size)
+		fmt.Fprintf(hash, "%q %d %o %q %d %t\n", name, e.header.Typeflag, e.header.Mode&0o7777, e.header.Linkname, e.header.Size, e.implied)
 		if err := e.writeTo(hash); err != nil {
 			return "", err
 		}
