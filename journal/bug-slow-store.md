@@ -12,9 +12,11 @@ for data, which stops our deadlines. It goes by the bytes of the whole host, whi
 That interrupts nothing by itself. Once a sandbox has lost a second so, its timers are watched (`process/timer_watch.go`), and a command is interrupted if one of its own is about to fall due. Timeouts of calls and timerfds show in `/proc`. Alarms and POSIX timers do not, so once a second a
 sleeping thread of such a process is stopped and asks for us. A background job that waits for data and has such a timer leaves a [mark](bug-background-time.md).
 
+An alarm with no handler shows nowhere until it kills. So a command that ends with 142 during such a wait is interrupted too (`TestAnAlarmThatKillsACommandDuringASlowStoreInterruptsIt`, which failed without that).
+
 **Test.** `TestASlowStoreInterruptsOnlyForATimerThatFallsDue` and `TestOnlyTheWaitBeyondTheLeastSpeedIsExcess`. `test_a_slow_store_is_not_scored` was the expected failure, and now also has a near and a far `timeout`.
 
 **Cost.** While the store is slow, a program can earn the excuse with a short timer, and one that handles `SIGALRM` but never sleeps gets it in doubt. Not covered: a timer that falls due
-only after the store has done, an alarm with no handler, and a sandbox whose neighbours take nearly all of a store that is fast enough.
+only after the store has done, an alarm with no handler whose victim does not decide the exit code, and a sandbox whose neighbours take nearly all of a store that is fast enough.
 
 **Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.

@@ -140,12 +140,14 @@ func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
 		state.Keyed = state.Keyed && !child
 		state.Followed = state.Followed || !state.Background
 		if child {
-			if state.Exit != nil && state.Stdout.Stream == 0 && state.Stderr.Stream == 0 {
+			// Whether a job has ended just before the snapshot or just after must make no difference to one who waits for it.
+			spent := state.Exit != nil && (!state.Background || state.ToldNs != 0)
+			if spent && state.Stdout.Stream == 0 && state.Stderr.Stream == 0 {
 				continue
 			}
 			state.Followed, state.Awaited = false, false
 			for _, o := range []*OutputState{state.Stdout, state.Stderr} {
-				if state.Exit != nil {
+				if spent {
 					o.Start, o.Data = o.end(), nil
 				}
 				o.Unwanted = o.Start

@@ -244,3 +244,27 @@ async def test_build_image(yard, tmp_path, labels):
     assert (await box.log()).entries == []
     with pytest.raises(forkyard.Invalid, match="(?s)line 2.*because"):
         await yard.build_image("never", dockerfile="FROM base\nRUN echo because; false")
+
+
+async def test_add_leaves_the_directories_that_an_archive_does_not_list(yard, tmp_path, labels):
+    with tarfile.open(tmp_path / "x.tgz", "w:gz") as archive:
+        for name in ("tmp/data", "root/conf", "new/file"):
+            archive.addfile(tarfile.TarInfo(name))
+    (tmp_path / "source").touch()
+    os.utime(tmp_path / "source", ns=(0, 10**18 + 250_000_000))
+    (tmp_path / "Dockerfile").write_text("FROM base\nRUN chmod 700 /root\nADD x.tgz /\nCOPY source /")
+    await yard.build_image("sdk-added", tmp_path)
+    box = await yard.create("sdk-added", labels=labels)
+    assert (await box.exec("stat -c %a /tmp /root /new; ls /tmp/data")).stdout == "1777\n700\n755\n/tmp/data\n"
+    assert (await box.exec("stat -c %.2Y /source")).stdout == "1000000000.25\n"
+
+
+async def test_a_fork_has_the_results_that_nobody_had_collected(box):
+    job = await box.start("until [ -e /go ]; do sleep 0.02; done; echo result; exit 3")
+    await box.write("/go", "")
+    while await box.commands():
+        await asyncio.sleep(0.02)
+    async with await box.snapshot() as snapshot:
+        (child,) = await snapshot.fork()
+    result = await child.command(job.id).wait()
+    assert (result.exit_code, result.stdout) == (3, "result\n")
