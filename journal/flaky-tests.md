@@ -158,3 +158,11 @@ by a moment, and the test does not wait for it. That is not shown, and nothing h
 A third reader then read those repairs, and all of `room_test.go` since 20b9ba7. The repairs are at least as strict, though no case of `GoWithTheCommandThatTheyAreOn` has `SIGKILL` any more.
 **`TestWritersAreHeldWhileStorageIsSpent` is less strict than it was,** in two ways that are not mended. Its last command may be `Interrupted` for the hold, which [KN-2's fix](bug-background-time.md) reports; the test should require that, and not
 just allow it. And growth of the disk is not seen while it waits for the write-back, though growth of the file is.
+
+## Those tests, made strict again
+| Test | Now |
+|---|---|
+| `TestWritersAreHeldWhileStorageIsSpent` | Who is blamed for the hold depends on who has the most by then. So a command idles through it, and the job's loss must be reported exactly if that command was interrupted. During the write-back the disk may gain 32 KiB, for extents. |
+| `test/programs` | Only Redis may be interrupted for the wall clock. With 20 pauses of 6 s for each of the 31 programs, no other was. |
+| Tests of `internal/sandbox` | An interruption for a silent file server passes only if the test has itself seen over half a second of real stalls, while that command ran or in the 3 s since. |
+| `GoWithTheCommandThatTheyAreOn` | It has `SIGKILL` again, beside the normal exit. |

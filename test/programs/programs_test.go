@@ -263,8 +263,9 @@ func (r *run) finish() string {
 	defer cancel()
 	var output strings.Builder
 	res, err := r.Box.Attach(ctx, r.command, client.Output{Stdout: &output, Stderr: &output})
-	// jemalloc, for one, keeps a thread waiting for a time on the wall clock. The output must be right all the same.
-	if stalled := res.Exit.GetStalled(); strings.HasPrefix(stalled.GetReason(), "a time on the wall clock") && stalled.PauseUs > 1e6 {
+	// Redis's jemalloc keeps a thread waiting for a time on the wall clock. The output must be right all the same.
+	stalled := res.Exit.GetStalled()
+	if r.name == "redis" && strings.HasPrefix(stalled.GetReason(), "a time on the wall clock") && stalled.PauseUs > 1e6 {
 		err = api.Uninterrupted(err)
 	}
 	if err != nil {
