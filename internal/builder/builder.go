@@ -12,7 +12,6 @@
 package builder
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -29,6 +28,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/image"
+	"github.com/forkyard/forkyard/internal/version"
 )
 
 const (
@@ -110,7 +110,11 @@ type Step struct {
 
 // Apply returns the layer that step makes of parent.
 func (b *Builder) Apply(ctx context.Context, parent Layer, step Step) (Layer, error) {
-	identity, err := json.Marshal([]any{parent.identity(), step.Identity})
+	inputs := []any{parent.identity(), step.Identity}
+	if step.KeepProcesses { // which another version may not be able to restore
+		inputs = append(inputs, version.String())
+	}
+	identity, err := json.Marshal(inputs)
 	if err != nil {
 		return Layer{}, err
 	}
@@ -132,10 +136,24 @@ func (b *Builder) Apply(ctx context.Context, parent Layer, step Step) (Layer, er
 		}
 	}
 
+	for tries := 1; ; tries++ {
+		made, err := b.run(ctx, parent, step, key)
+		if api.KindOf(err) != api.Interrupted || tries == stepTries {
+			return made, err
+		}
+		fmt.Fprintf(step.Log, "(once more, as %s)\n", api.FailureOf(err).Message)
+	}
+}
+
+// stepTries is how often a step is begun, if faults of the cluster keep interrupting it.
+const stepTries = 3
+
+// run tries a step on a fresh fork of parent, and caches the result under key.
+func (b *Builder) run(ctx context.Context, parent Layer, step Step, key string) (Layer, error) {
 	labels := map[string]string{LabelStep: key}
 	maps.Copy(labels, step.Labels)
 	var made Layer
-	err = b.withSandbox(ctx, parent, client.Options{Spec: step.Spec, Labels: labels}, func(box *client.Sandbox) error {
+	err := b.withSandbox(ctx, parent, client.Options{Spec: step.Spec, Labels: labels}, func(box *client.Sandbox) error {
 		if err := runStep(ctx, box, step); err != nil {
 			return err
 		}
@@ -281,11 +299,11 @@ func Exec(ctx context.Context, box *client.Sandbox, req *api.ExecRequest, log io
 	if api.Uninterrupted(err) != nil {
 		return err
 	}
-	if result.Exit.Code == 0 {
-		return nil
+	// Many a step exits with 0 though its download has failed, so an interruption counts whatever the code.
+	if err := api.Verdict(result.Exit, nil); err != nil || result.Exit.Code == 0 {
+		return err
 	}
-	// If a fault of the cluster may be why it failed, the caller must hear that.
-	return cmp.Or(api.Verdict(result.Exit, nil), api.Errorf(api.Invalid, "the command failed with exit status %d", result.Exit.Code))
+	return api.Errorf(api.Invalid, "the command failed with exit status %d", result.Exit.Code)
 }
 
 // Image returns the cluster's image of that name. If there is none, it first imports it from its registry.

@@ -251,7 +251,10 @@ func (b *build) boot(ctx context.Context, box *client.Sandbox) error {
 			return err
 		}
 		go func() {
-			if result, err := box.Attach(ctx, started.Command, client.Output{Stdout: b, Stderr: b}); err == nil && result.Exit.Code != 0 {
+			result, err := box.Attach(ctx, started.Command, client.Output{Stdout: b, Stderr: b})
+			if interruption := api.Verdict(result.Exit, nil); interruption != nil {
+				fail(interruption)
+			} else if err == nil && result.Exit.Code != 0 {
 				fail(fmt.Errorf("the start command failed with exit status %d", result.Exit.Code))
 			}
 		}()
@@ -260,7 +263,7 @@ func (b *build) boot(ctx context.Context, box *client.Sandbox) error {
 		check := b.shell(b.recipe.ReadyCmd, b.spec.User)
 		check.Unlogged = true
 		result, err := box.Exec(ctx, check, client.Output{Stdout: b, Stderr: b})
-		if err != nil || result.Exit.Code == 0 {
+		if err = cmp.Or(err, api.Verdict(result.Exit, nil)); err != nil || result.Exit.Code == 0 {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 		time.Sleep(250 * time.Millisecond)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"compress/gzip"
 	"context"
-	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -80,7 +79,7 @@ func (b *build) runStep(ctx context.Context, what string, req *api.ExecRequest, 
 				}
 			}
 			if err := builder.Exec(ctx, box, req, b); err != nil {
-				return fmt.Errorf("failed to run %s: %s", what, api.FailureOf(err).Message)
+				return api.Errorf(api.KindOf(err), "failed to run %s: %s", what, api.FailureOf(err).Message)
 			}
 			return nil
 		},
