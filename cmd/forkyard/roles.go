@@ -72,7 +72,7 @@ func gatewayCommand() *cobra.Command {
 			return err
 		}
 		slog.Info("gateway is ready", "address", listener.Addr(), "tls", public != nil)
-		return wire.ServePublic(ctx, listener, public, g.Handler())
+		return wire.ServePublic(g.Serving(ctx), listener, public, g.Handler())
 	})
 	f.add(cmd.Flags(), local.DefaultListen)
 	// Off, as API keys and sandboxes' data would cross the network in the clear. It saves the gateway its TLS, which was not measured. Turn

@@ -56,3 +56,13 @@ func (g *Gateway) withE2B(mux *http.ServeMux) http.Handler {
 		}
 	})
 }
+
+// Serving returns a context for the gateway's listener. It ends a moment after life, the one that New was given.
+func (g *Gateway) Serving(life context.Context) context.Context {
+	serving, stop := context.WithCancel(context.WithoutCancel(life))
+	context.AfterFunc(life, func() {
+		defer stop()
+		g.e2b.AwaitLastWords()
+	})
+	return serving
+}

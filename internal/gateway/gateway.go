@@ -45,7 +45,7 @@ type Gateway struct {
 	dialer  *wire.Dialer
 	keys    map[[sha256.Size]byte]bool
 	placer  *placer
-	e2b     http.Handler
+	e2b     *e2b.Handler
 	// self reaches this gateway as any client does.
 	self    *client.Client
 	builder *builder.Builder

@@ -2,9 +2,11 @@ package e2b
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
 )
 
 // E2B's SDKs time a command themselves, so its deadline cannot stop (rule 9). They would raise a
@@ -17,38 +19,82 @@ const (
 	leastExcuse          = time.Second
 )
 
+// lastWords is how long a gateway that stops gives the streams of commands to say so. To the SDKs a cut one is a timeout.
+const lastWords = time.Second
+
+// AwaitLastWords is for when the Handler's life has ended, and before its connections are closed.
+func (h *Handler) AwaitLastWords() {
+	if h.guarded.Load() > 0 {
+		time.Sleep(lastWords)
+	}
+}
+
+// A following is one call's wait for a command.
+type following struct {
+	arrived time.Time
+	// command is nil until it is known.
+	command atomic.Pointer[string]
+	// delay is how long the call took to reach the running command, which no host counts.
+	delay atomic.Int64
+}
+
+// timed returns out, which then notes the delay.
+func (f *following) timed(out client.Output) client.Output {
+	tell := out.Started
+	out.Started = func(started *api.Started) {
+		f.delay.CompareAndSwap(0, int64(time.Since(f.arrived)))
+		tell(started)
+	}
+	return out
+}
+
 // guardDeadline returns a context that ends, with the reason, just before ctx would if that is not the command's fault.
-func (g *guest) guardDeadline(ctx context.Context, command string) (context.Context, context.CancelFunc) {
+// So it does when the gateway stops.
+func (g *guest) guardDeadline(ctx context.Context, f *following) (context.Context, context.CancelFunc) {
 	guarded, abort := context.WithCancelCause(ctx)
+	g.guarded.Add(1)
+	unbind := context.AfterFunc(g.life, func() {
+		abort(api.Errorf(api.Interrupted, "the command was interrupted: its gateway is stopping"))
+	})
+	end := func() {
+		if unbind() {
+			g.guarded.Add(-1)
+		}
+		abort(nil)
+	}
 	deadline, bounded := ctx.Deadline()
 	if !bounded || time.Until(deadline) < askAhead+leastExcuse {
-		return guarded, func() { abort(nil) }
+		return guarded, end
 	}
 	timer := time.AfterFunc(time.Until(deadline)-askAhead, func() {
 		asking, cancel := context.WithDeadline(guarded, deadline.Add(-abortAhead))
 		defer cancel()
-		if excuse := g.excuse(asking, command); excuse != "" {
+		if excuse := g.excuse(asking, f); excuse != "" {
 			<-asking.Done()
 			abort(api.Errorf(api.Interrupted, "the command was interrupted: its time is nearly up, but %s", excuse))
 		}
 	})
 	return guarded, func() {
 		timer.Stop()
-		abort(nil)
+		end()
 	}
 }
 
 // excuse returns why a running command has not had all of its time, or "" if it has.
-func (g *guest) excuse(ctx context.Context, command string) string {
+func (g *guest) excuse(ctx context.Context, f *following) string {
+	command := f.command.Load()
+	if command == nil {
+		return "its sandbox is paused, or its host does not answer"
+	}
 	// Begun keeps this from undoing a pause.
-	stream, err := g.yard.Guest.Attach(ctx, &api.AttachRequest{Target: g.box.Target(), Command: command, FromNow: true, Begun: true})
+	stream, err := g.yard.Guest.Attach(ctx, &api.AttachRequest{Target: g.box.Target(), Command: *command, FromNow: true, Begun: true})
 	if err != nil {
 		return "the cluster does not answer for it"
 	}
 	defer stream.Close()
 	for stream.Receive() {
 		if started := stream.Msg().GetStarted(); started != nil {
-			lost := started.Stalled.Total() - time.Duration(started.Stalled.GetOwnUs())*time.Microsecond
+			lost := time.Duration(f.delay.Load()) + started.Stalled.Total() - time.Duration(started.Stalled.GetOwnUs())*time.Microsecond
 			if lost < leastExcuse {
 				return ""
 			}

@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -71,6 +72,8 @@ type Handler struct {
 	// guests caches what never changes of the sandboxes lately served, and accounts their users and groups.
 	guests   *otter.Cache[grant, *guestFacts]
 	accounts *otter.Cache[*guestFacts, *accounts]
+	// guarded counts the streams of commands. Those that the end of life has ended stay counted.
+	guarded atomic.Int64
 }
 
 // New returns a Handler whose template builds run until ctx ends.

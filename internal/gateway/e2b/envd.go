@@ -26,7 +26,7 @@ type guestFacts struct {
 	token  atomic.Pointer[string]
 	spec   *api.Spec
 	public bool
-	// isTrial says that Harbor has made it, and spoilt is set once that trial has met a fault.
+	// isTrial says that Harbor or verifiers has made it, and spoilt is set once that trial has met a fault.
 	isTrial bool
 	spoilt  atomic.Bool
 }
@@ -35,7 +35,7 @@ func (h *Handler) remember(g grant, box *api.Sandbox) *guestFacts {
 	facts, _ := h.guests.SetIfAbsent(g, &guestFacts{
 		public:  box.Labels[labelPublic] == "true",
 		spec:    &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
-		isTrial: harborTemplate.MatchString(box.Labels[labelTemplate]),
+		isTrial: harborTemplate.MatchString(box.Labels[labelTemplate]) || box.Labels["runtime"] == "verifiers",
 	})
 	return facts
 }

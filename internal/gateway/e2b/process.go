@@ -83,8 +83,9 @@ func sendExit(e *events, exit *api.Exit) error {
 }
 
 func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) error {
-	key := client.NewKey()
-	guarded, cancel := g.guardDeadline(ctx, key)
+	key, f := client.NewKey(), &following{arrived: time.Now()}
+	f.command.Store(&key)
+	guarded, cancel := g.guardDeadline(ctx, f)
 	defer cancel()
 	who, err := g.actor(guarded) // which may have to ask the sandbox
 	if err != nil {
@@ -99,20 +100,24 @@ func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) 
 	if deadline, ok := ctx.Deadline(); ok {
 		exec.Timeout = durationpb.New(max(time.Until(deadline), time.Millisecond))
 	}
-	out := outputTo(e, req.Pty != nil)
+	out := f.timed(outputTo(e, req.Pty != nil))
 	result, err := g.box.Exec(guarded, exec, out)
 	return sendEnd(guarded, e, out, result, err)
 }
 
 // connectProcess sends the output from now on.
 func (g *guest) connectProcess(ctx context.Context, req *processRequest, e *events) error {
-	command, err := g.command(ctx, req)
+	f := &following{arrived: time.Now()}
+	guarded, cancel := g.guardDeadline(ctx, f)
+	defer cancel()
+	command, err := g.command(guarded, req)
 	if err != nil {
-		return err
+		return notTimeout(guarded, err)
 	}
-	out := outputTo(e, command.Pty)
-	result, err := g.box.AttachFromNow(ctx, command.Command, out)
-	return sendEnd(ctx, e, out, result, err)
+	f.command.Store(&command.Command)
+	out := f.timed(outputTo(e, command.Pty))
+	result, err := g.box.AttachFromNow(guarded, command.Command, out)
+	return sendEnd(guarded, e, out, result, err)
 }
 
 // notTimeout makes an interruption of an outage that a call under ctx has met. The SDKs would raise it as a timeout.

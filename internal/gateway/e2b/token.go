@@ -44,7 +44,9 @@ func signWith(key string, parts []string) string {
 }
 
 // sign uses the API key of a request that has been let in, and verify accepts any. So a signature lasts as long as its client's key.
-func sign(r *http.Request, parts ...string) string { return signWith(r.Header.Get(api.KeyHeader), parts) }
+func sign(r *http.Request, parts ...string) string {
+	return signWith(r.Header.Get(api.KeyHeader), parts)
+}
 
 func (h *Handler) verify(signature string, parts ...string) bool {
 	return len(h.keys) == 0 || slices.ContainsFunc(h.keys, func(key string) bool { return same(signWith(key, parts), signature) })

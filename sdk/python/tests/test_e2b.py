@@ -316,6 +316,19 @@ def second_gateway(cluster, gateway_flags):
             gateway.terminate()
 
 
+def test_a_gateway_that_stops_times_no_command_out(second_gateway):
+    with Sandbox.create(sandbox_url=second_gateway) as sandbox:
+        command = sandbox.commands.run("sleep 99", background=True)
+        port = second_gateway.removeprefix("http://").encode()
+        for children in Path("/proc/self/task").glob("*/children"):
+            for pid in children.read_text().split():
+                if port in Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0"):
+                    os.kill(int(pid), signal.SIGTERM)
+        with pytest.raises(e2b.SandboxException, match="was interrupted") as caught:
+            command.wait()
+        assert not isinstance(caught.value, e2b.TimeoutException)
+
+
 def test_any_gateway_answers(second_gateway):
     build = Template.build_in_background(Template().from_base_image().run_cmd("echo built >mark"), "roaming")
     while Template.get_build_status(build, api_url=second_gateway).status.value == "building":

@@ -77,3 +77,56 @@ async def test_e2b_deadline_that_a_stall_has_used_up_is_no_timeout(cluster, yard
         assert not isinstance(caught.value, e2b.TimeoutException)
         with pytest.raises(e2b.TimeoutException):
             await theirs.commands.run("sleep 99", timeout=3)
+
+
+async def test_e2b_deadline_of_one_who_connects_is_guarded_too(cluster, yard):
+    async with await e2b.AsyncSandbox.create() as theirs:
+        started = await theirs.commands.run("touch /started; sleep 99", user="root", background=True, timeout=0)
+        handle = await theirs.commands.connect(started.pid, timeout=8)
+        await stall(cluster, yard.sandbox(theirs.sandbox_id))
+        with pytest.raises(e2b.SandboxException, match="through no fault of its own") as caught:
+            await handle.wait()
+        assert not isinstance(caught.value, e2b.TimeoutException)
+        await started.disconnect()
+
+
+async def test_a_step_that_was_interrupted_is_built_again(cluster, yard, labels):
+    """Its first try is told to go on after a stall, and leaves a file that tells of it. Later ones are told at once."""
+    step = f"{SCRIPT.replace('exit 3', 'mv /go /told')} # {labels['test']}"
+    build = asyncio.create_task(yard.build_image("stalled", dockerfile=f"FROM base\nRUN {step}"))
+    tries = []
+    while not build.done():
+        await asyncio.sleep(0.05)
+        for found in await yard.sandboxes():
+            box = yard.sandbox(found.id)
+            if found.id in tries or not any(name.startswith("forkyard.build") for name in found.labels):
+                continue
+            with contextlib.suppress(forkyard.NotFound):
+                await box.stat("/started")
+                tries.append(found.id)
+                await (stall(cluster, box) if len(tries) == 1 else box.write("/go", "undisturbed"))
+    box = await yard.create((await build).name, labels=labels)
+    assert await box.read("/told") == b"undisturbed"
+
+
+async def test_e2b_deadline_that_a_wait_to_start_has_used_up_is_no_timeout(yard):
+    async with await e2b.AsyncSandbox.create() as theirs:
+        box = yard.sandbox(theirs.sandbox_id)
+        await box.pause(hold=True)
+        command = asyncio.create_task(theirs.commands.run("sleep 6", user="root", timeout=7))
+        await asyncio.sleep(2)
+        await box.resume()
+        with pytest.raises(e2b.SandboxException, match="was interrupted") as caught:
+            await command
+        assert not isinstance(caught.value, e2b.TimeoutException)
+
+
+async def test_a_fault_sticks_to_a_rollout_of_verifiers(cluster, yard):
+    """It takes any error for a dropped stream, and reads the exit code from a file."""
+    async with await e2b.AsyncSandbox.create(metadata={"runtime": "verifiers"}) as theirs:
+        command = asyncio.create_task(theirs.commands.run(SCRIPT, user="root"))
+        await stall(cluster, yard.sandbox(theirs.sandbox_id))
+        with pytest.raises(e2b.SandboxException, match="was interrupted"):
+            await command
+        with pytest.raises(e2b.SandboxException):
+            await theirs.files.read("/go")

@@ -1,0 +1,15 @@
+# Through E2B, our faults still came as timeouts
+
+**Ids:** TK-4, TK-8. An independent tester found it.
+
+**How it showed.** `TimeoutException`, which trainers score, was raised for a command that had waited 5 s for a hold before it began, for one that was followed with `commands.connect` across a stall, and for every running command when its gateway was restarted.
+
+**Cause.** The guard of deadlines counted only what a command lost once it ran, `connect` had none, and a gateway that stopped cut its streams, which the SDKs take for a timeout.
+
+**Fix.** The guard counts the wait to reach the command too, and `connect` has it. A gateway that is told to stop first ends those streams as interrupted.
+
+**Test.** `test_e2b_deadline_that_a_wait_to_start_has_used_up_is_no_timeout`, `test_e2b_deadline_of_one_who_connects_is_guarded_too` and `test_a_gateway_that_stops_times_no_command_out`. Each failed without the fix.
+
+**Cost.** A gateway with such streams takes a second longer to stop. One who connects is excused for all that the command has lost, also before the call.
+
+**What no fix can reach.** A gateway that is killed or hangs says nothing, and the SDK raises its timeout by itself. That is part of [CL-13](bug-harbor-through-e2b.md).
