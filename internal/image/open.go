@@ -53,6 +53,8 @@ func openLocal(source string, info os.FileInfo, stored Stored) (io.ReadCloser, *
 	switch {
 	case !info.IsDir() && strings.Contains(filepath.Base(source), dockerfile):
 		return nil, nil, fmt.Errorf("%s is a Dockerfile: `forkyard image build` builds one", source)
+	case !info.IsDir() && !info.Mode().IsRegular():
+		return nil, nil, fmt.Errorf("%s can be read only once: save it to a file, or give a root file system's tar on stdin, as -", source)
 	case !info.IsDir():
 		return openArchive(source, stored)
 	}

@@ -25,6 +25,8 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
 )
 
 func layeredImage(t *testing.T) v1.Image {
@@ -159,4 +161,19 @@ func TestBase(t *testing.T) {
 		echo '#include <stdio.h>
 		int main() { return 0; }' | gcc -x c -o /tmp/a - && /tmp/a
 		test -z "$(python3 -v -c 'import json, pip._internal.cli.main' 2>&1 | grep 'bytecode is stale\|^# created')"`)
+}
+
+func TestAPipeIsRefusedAsItCannotBeReadTwice(t *testing.T) {
+	r, w, err := os.Pipe()
+	must(t, err)
+	defer r.Close()
+	archive := tar.NewWriter(w)
+	for _, name := range []string{"app/", "bin/", "etc/"} {
+		must(t, archive.WriteHeader(&tar.Header{Name: name, Typeflag: tar.TypeDir}))
+	}
+	must(t, archive.Close())
+	must(t, w.Close())
+	if _, _, err := Open(t.Context(), fmt.Sprint("/dev/fd/", r.Fd()), nil); api.KindOf(err) != api.Invalid {
+		t.Errorf("opening a pipe gives %v", err)
+	}
 }
