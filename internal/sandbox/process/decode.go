@@ -14,6 +14,8 @@ import (
 const (
 	maxPID    = 1 << 22
 	landmarks = 11
+
+	firstPlainVersion = 3
 )
 
 // decode checks whatever the kernel will not: that the restore cannot crash, hang or hand out privilege.
@@ -26,7 +28,8 @@ func decode(image *Image, capabilities uint64) (*state.State, error) {
 	if s.Version > stateVersion {
 		return nil, &IncompatibleError{What: fmt.Sprintf("a newer Forkyard, for process state of version %d", s.Version)}
 	}
-	if s.Version != 0 && s.Version < stateVersion {
+	// Versions since firstPlainVersion differ only in what processes have in them.
+	if s.Version != 0 && s.Version < stateVersion && (s.Version < firstPlainVersion || len(s.Processes) > 0) {
 		return nil, &IncompatibleError{What: fmt.Sprintf("an older Forkyard, for process state of version %d", s.Version)}
 	}
 	if s.Version == 0 || s.Files == nil || int(s.FileBlobs) > len(image.Memory) {

@@ -205,6 +205,16 @@ func TestForgedImagesAreRefused(t *testing.T) {
 	}
 }
 
+func TestAnOlderStateIsReadIfItHasNoProcesses(t *testing.T) {
+	const empty = "\x08\x03\x2a\x00" // version 3, and no descriptors
+	_, err := decode(&Image{State: []byte(empty)}, 0)
+	check(t, err)
+	_, err = decode(&Image{State: []byte(empty + "\x22\x00")}, 0)
+	if _, refused := errors.AsType[*IncompatibleError](err); !refused {
+		t.Errorf("with a process it gives %v", err)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	credentials := &state.Credentials{Uids: make([]uint32, 4), Gids: make([]uint32, 4)}
 	s := new(state.State)
