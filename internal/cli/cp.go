@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -88,12 +89,17 @@ func (c *copier) upload(ctx context.Context, from, to string) error {
 	if from, err = filepath.EvalSymlinks(from); err != nil {
 		return err
 	}
+	var modes []func() error // a directory's may forbid writing in it, so they come last
 	err = filepath.Walk(from, func(local string, info fs.FileInfo, err error) error {
 		if err != nil {
 			return err
 		}
 		below, _ := filepath.Rel(from, local)
 		remote := path.Join(to, below)
+		mode := info.Sys().(*syscall.Stat_t).Mode & 0o7777
+		if info.IsDir() && mode != 0o755 && below != "." || info.Mode().IsRegular() && mode == 0 {
+			modes = append(modes, func() error { return c.asRoot(ctx, "chmod", "--", fmt.Sprintf("%o", mode), remote) })
+		}
 		switch {
 		case info.IsDir():
 			return c.box.MakeDir(ctx, remote)
@@ -107,15 +113,35 @@ func (c *copier) upload(ctx context.Context, from, to string) error {
 					return err
 				}
 				defer f.Close()
-				return c.box.Upload(ctx, remote, io.TeeReader(f, c.bar), uint32(info.Mode().Perm()))
+				if below != "." {
+					if err := c.freeName(ctx, remote); err != nil {
+						return err
+					}
+				}
+				return c.box.Upload(ctx, remote, io.TeeReader(f, c.bar), uint32(mode))
 			})
 		}
 		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.run(ctx)
 	}
-	return c.run(ctx)
+	for ; err == nil && len(modes) > 0; modes = modes[1:] {
+		err = modes[0]()
+	}
+	return err
+}
+
+// freeName removes anything but a directory. A write would go through a link.
+func (c *copier) freeName(ctx context.Context, remote string) error {
+	info, err := c.box.Stat(ctx, remote)
+	if err == nil && info.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+		err = c.box.Remove(ctx, remote)
+	}
+	if api.KindOf(err) == api.NotFound {
+		return nil
+	}
+	return err
 }
 
 func (c *copier) uploadLink(ctx context.Context, local, remote string) error {
@@ -123,10 +149,14 @@ func (c *copier) uploadLink(ctx context.Context, local, remote string) error {
 	if err != nil {
 		return err
 	}
-	result, err := c.box.Exec(ctx, &api.ExecRequest{Argv: []string{"ln", "-sfn", "--", target, remote}, User: "0"}, client.Output{})
+	return c.asRoot(ctx, "ln", "-sfnT", "--", target, remote)
+}
+
+func (c *copier) asRoot(ctx context.Context, argv ...string) error {
+	result, err := c.box.Exec(ctx, &api.ExecRequest{Argv: argv, User: "0"}, client.Output{})
 	err = api.Uninterrupted(err)
 	if err == nil && result.Exit.Code != 0 {
-		err = fmt.Errorf("linking %s: %q", remote, result.Stderr)
+		err = fmt.Errorf("%s: %q", strings.Join(argv, " "), result.Stderr)
 	}
 	return err
 }
@@ -158,14 +188,15 @@ func (c *copier) download(ctx context.Context, from, to string) error {
 		return err
 	}
 	defer root.Close()
-	if err := c.list(ctx, root, from, name, info); err != nil {
+	if err := c.list(ctx, root, from, name, info, false); err != nil {
 		return err
 	}
 	return c.run(ctx)
 }
 
 // list makes the directories and links at and under remote, and queues the files.
-func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, info *api.FileInfo) error {
+// Beneath the top of the copy it replaces what has the name, which may be a link from an earlier copy.
+func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, info *api.FileInfo, beneath bool) error {
 	perm := fs.FileMode(info.Mode).Perm()
 	switch info.Mode & syscall.S_IFMT {
 	case syscall.S_IFLNK:
@@ -174,13 +205,21 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 	case syscall.S_IFREG:
 		c.bytes += int(info.Size)
 		c.jobs = append(c.jobs, func(ctx context.Context) error {
-			f, err := root.OpenFile(local, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, perm)
-			if err != nil {
-				return err
+			f := &lateFile{open: sync.OnceValues(func() (*os.File, error) {
+				if beneath {
+					removeFile(root, local)
+				}
+				return root.OpenFile(local, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, perm)
+			})}
+			if err := c.box.Download(ctx, remote, io.MultiWriter(f, c.bar)); err != nil {
+				return err // which ends the program
 			}
-			return errors.Join(c.box.Download(ctx, remote, io.MultiWriter(f, c.bar)), f.Close())
+			return f.Close()
 		})
 	case syscall.S_IFDIR:
+		if _, err := root.Stat(local); err == nil && beneath { // a link that leads out is an error
+			removeFile(root, local)
+		}
 		if err := root.MkdirAll(local, perm|0o700); err != nil {
 			return err
 		}
@@ -189,10 +228,36 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 			return err
 		}
 		for _, entry := range entries {
-			if err := c.list(ctx, root, path.Join(remote, entry.Name), filepath.Join(local, entry.Name), entry); err != nil {
+			if err := c.list(ctx, root, path.Join(remote, entry.Name), filepath.Join(local, entry.Name), entry, true); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// removeFile removes anything but a directory.
+func removeFile(root *os.Root, name string) {
+	if info, err := root.Lstat(name); err == nil && !info.IsDir() {
+		_ = root.Remove(name) // what then takes the name says why it cannot
+	}
+}
+
+// A lateFile is opened for its first bytes, so that a copy which cannot begin destroys nothing.
+type lateFile struct{ open func() (*os.File, error) }
+
+func (l *lateFile) Write(data []byte) (int, error) {
+	f, err := l.open()
+	if err != nil {
+		return 0, err
+	}
+	return f.Write(data)
+}
+
+func (l *lateFile) Close() error {
+	f, err := l.open()
+	if err != nil {
+		return err
+	}
+	return f.Close()
 }

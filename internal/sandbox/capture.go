@@ -391,6 +391,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 			s.stalls.Interrupt(connectionsReset)
 			s.commands.mark(resetMarks)
 		}
+		r.jail.Network().Doom()
 		frozen.Kill()
 		s.retire(r)
 	})

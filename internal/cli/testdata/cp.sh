@@ -33,5 +33,19 @@ forkyard cp "$box:/again" twice
 fails 1 escapes forkyard cp "$box:/again" twice
 is "$(ls outside)" ""
 
+# What has a file's name is replaced, in both directions, and not written through.
+forkyard exec "$box" -- 'mkdir -p /out/run1; cd /out; echo first >one; echo first >run1/log; ln -s one latest; ln -s run1 last'
+forkyard cp "$box:/out" back
+forkyard exec "$box" -- 'cd /out; rm -r latest last one run1; echo second >latest; mkdir last; echo second >last/log'
+forkyard cp "$box:/out" back
+is "$(cat back/out/{one,run1/log,latest,last/log} | xargs)" "first first second second"
+mkdir -p up/tests/private && echo check >up/tests/check && chmod 4755 up/tests/check && chmod 700 up/tests/private
+forkyard exec "$box" -- 'mkdir /tests; ln -s /dev/null /tests/check; ln -s /nowhere /dangling'
+forkyard cp up/tests "$box:/"
+is "$(forkyard exec "$box" -- 'cd /tests; cat check; stat -c %a check private' | xargs)" "check 4755 700"
+echo mine >mine
+fails 1 "no such file" forkyard cp "$box:/dangling" mine
+is "$(cat mine)" mine
+
 fails 1 "ID:PATH" forkyard cp tree back
 forkyard rm "$box"

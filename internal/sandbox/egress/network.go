@@ -18,6 +18,7 @@ package egress
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -87,6 +88,7 @@ type Network struct {
 	life        context.Context
 	relay       *relay // nil without egress
 	connections atomic.Int32
+	dooms       atomic.Int32
 	// joined counts the connections that the relay is carrying.
 	joined   atomic.Int32
 	onFenced atomic.Pointer[func()]
@@ -149,12 +151,25 @@ func (n *Network) Dial(ctx context.Context, port uint16) (net.Conn, error) {
 		return nil, err
 	}
 	stop := context.AfterFunc(n.life, func() { reset(conn); uncount() })
-	return &dialed{conn.(*net.TCPConn), func() { stop(); uncount() }}, nil
+	dooms := n.dooms.Load()
+	return &dialed{conn.(*net.TCPConn), func() { stop(); uncount() }, func() bool { return n.dooms.Load() != dooms }}, nil
 }
+
+// Doom says that the jail's programs are about to be killed. The kernel closes their sockets as if they had finished.
+func (n *Network) Doom() { n.dooms.Add(1) }
 
 type dialed struct {
 	*net.TCPConn
 	forget func()
+	doomed func() bool
+}
+
+func (d *dialed) Read(p []byte) (int, error) {
+	n, err := d.TCPConn.Read(p)
+	if errors.Is(err, io.EOF) && d.doomed() {
+		err = unix.ECONNRESET
+	}
+	return n, err
 }
 
 func (d *dialed) Close() error {

@@ -268,3 +268,45 @@ async def test_a_fork_has_the_results_that_nobody_had_collected(box):
         (child,) = await snapshot.fork()
     result = await child.command(job.id).wait()
     assert (result.exit_code, result.stdout) == (3, "result\n")
+
+
+async def test_upload_replaces_what_has_a_files_name(box, tmp_path):
+    for name in ("check", "a", "b", "running"):
+        (tmp_path / name).write_text(name)
+    await box.exec(
+        "mkdir /t; cd /t; ln -s /dev/null check; echo kept >/other; ln /other a; ln a b; cp /bin/sleep running"
+    )
+    await box.exec("/t/running 99 &>/dev/null & until [ /proc/$!/exe -ef /t/running ]; do sleep 0.02; done")
+    await box.upload(tmp_path, "/t")
+    assert (await box.exec("cd /t; cat check a b running /other")).stdout == "checkabrunningkept\n"
+    (tmp_path / "link").symlink_to("a")
+    await box.mkdir("/t/link")
+    with pytest.raises(forkyard.Invalid):
+        await box.upload(tmp_path, "/t")
+
+
+async def test_download_leaves_out_what_goes_meanwhile(box, tmp_path, monkeypatch):
+    await box.exec("mkdir -p /t/gone-too; touch /t/gone /t/reward")
+    listdir = box.listdir
+
+    async def list_and_remove(path):
+        entries = await listdir(path)
+        await box.exec("rm -rf /t/gone*")
+        return entries
+
+    monkeypatch.setattr(box, "listdir", list_and_remove)
+    assert sorted(await box.download("/t", tmp_path)) == ["/t/gone", "/t/gone-too"]
+    assert (tmp_path / "reward").exists()
+
+
+async def test_a_forwarded_answer_that_is_cut_does_not_look_whole(box):
+    server = "import socket, time; s = socket.create_server(('', 8000)); print(flush=True)\n"
+    server += "c = s.accept()[0]; c.send(b'half'); time.sleep(99)"
+    await anext(aiter(await box.start(["python3", "-c", server])))
+    async with await box.forward(8000) as forward:
+        reader, writer = await asyncio.open_connection("127.0.0.1", forward.port)
+        assert await reader.readexactly(4) == b"half"
+        await box.pause()
+        with pytest.raises(ConnectionResetError):
+            await reader.read()
+        writer.close()

@@ -65,16 +65,24 @@ async def upload(box: AsyncSandbox, source: Path, destination: str) -> None:
         if stat.S_ISREG(mode):
             files.append((local, remote))
         elif stat.S_ISLNK(mode):
-            commands.append(shlex.join(["ln", "-sfn", "--", os.readlink(local), remote]))
+            commands.append(shlex.join(["ln", "-sfnT", "--", os.readlink(local), remote]))
         elif stat.S_ISDIR(mode):
             await box.mkdir(remote)
             if stat.S_IMODE(mode) != 0o755:
                 commands.append(shlex.join(["chmod", "--", f"{stat.S_IMODE(mode):o}", remote]))
-    await _each(files, lambda pair: _upload_file(box, *pair))
+    await _each(files, lambda pair: _replace_file(box, *pair))
     for at in range(0, len(commands), _COMMANDS_AT_ONCE):
         result = await box.exec(" && ".join(commands[at : at + _COMMANDS_AT_ONCE]), user="0", logged=False)
         if result.exit_code != 0:
             raise Invalid(f"copying {source}: {result.stderr.strip()}")
+
+
+async def _replace_file(box: AsyncSandbox, source: Path, destination: str) -> None:
+    """As `docker cp` does. A write would go through a link that has the name, which the sandbox may have put there."""
+    with contextlib.suppress(NotFound):
+        if not stat.S_ISDIR((await box.stat(destination)).mode):
+            await box.remove(destination)
+    await _upload_file(box, source, destination)
 
 
 async def _upload_file(box: AsyncSandbox, source: Path, destination: str) -> None:
@@ -133,7 +141,10 @@ class _Download:
         directories: list[_Names] = [()]
         while directories:
             parent = directories.pop()
-            for entry in await self._list(parent):
+            entries = []
+            with self._or_leave_out(parent):
+                entries = await self._list(parent)
+            for entry in entries:
                 path = (*parent, entry.name)
                 with self._or_leave_out(path):
                     if stat.S_ISDIR(entry.mode):
@@ -147,6 +158,8 @@ class _Download:
                     else:
                         self._left_out.append(self._remote(path))
         await _each(files, lambda file: self._copy_file(*file))
+        if self._left_out:  # it may be the whole directory that has gone, or the sandbox
+            await self._box.stat(self._source)
         return self._left_out
 
     def _remote(self, path: _Names) -> str:
@@ -171,7 +184,7 @@ class _Download:
     def _or_leave_out(self, path: _Names) -> Iterator[None]:
         try:
             yield
-        except FileExistsError:
+        except (FileExistsError, NotFound):
             self._left_out.append(self._remote(path))
 
     @contextlib.contextmanager

@@ -5,6 +5,8 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import json
+import struct
+from socket import SO_LINGER, SOL_SOCKET
 from typing import TYPE_CHECKING
 
 import aiohttp
@@ -81,6 +83,8 @@ class AsyncForward:
                 finally:
                     sending.cancel()
                 if message.type is not aiohttp.WSMsgType.CLOSE:
+                    # Only a reset tells half of an answer from a whole one.
+                    writer.get_extra_info("socket").setsockopt(SOL_SOCKET, SO_LINGER, struct.pack("ii", 1, 0))
                     raise Unavailable("the connection to the sandbox was cut")
         except (ForkyardError, OSError) as error:
             self.error = error

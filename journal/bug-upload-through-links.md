@@ -1,0 +1,13 @@
+# An upload wrote through the links that a sandbox had left
+
+**Ids:** TK-5. An independent tester found it.
+
+**How it showed.** Under Harbor, an agent that ran `ln -s /dev/null /tests/check.py` got 1 for an unsolved task. Hard links gave two uploaded files one content.
+
+**Cause.** The files of a directory were opened and truncated. `docker cp` removes what has the name first.
+
+**Fix.** So do `upload` and `forkyard cp` now, for the files in a directory. A link over a directory is an error. A link to a directory is still followed, as `/bin` must be.
+
+**Test.** `test_upload_replaces_what_has_a_files_name` and [cp.sh](../internal/cli/testdata/cp.sh), which failed without the fix.
+
+**Cost.** One or two more calls for each file. A file that is replaced gets the sandbox's user as its owner.
