@@ -10,6 +10,8 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+import yaml  # type: ignore[import-untyped]
+
 from ._container import Container, Healthcheck, Unsupported
 
 #: These change nothing that a program in the container can see, or that a sandbox does not have anyway.
@@ -18,8 +20,35 @@ _HARMLESS = {
     *("stdin_open", "stop_grace_period", "tty"),
 }
 _VARIABLE = re.compile(r"\$(?:(\$)|(\w+)|\{(\w+)(?:(:?-)([^${}]*))?\}|(\{))")
+_ASSIGNMENT = re.compile(r"""(?:export +)?([\w.-]+) *= *(?:'([^'\\]*)'|"([^"\\$]*)"|(?!['"])([^$]*?))(?: +#.*)?""")
 _BYTES = {"": 1, "k": 1 << 10, "m": 1 << 20, "g": 1 << 30}
 _SECONDS = {"us": 1e-6, "ms": 1e-3, "s": 1, "m": 60, "h": 3600}
+
+
+class _Loader(yaml.SafeLoader):  # type: ignore[misc]
+    """Compose reads YAML 1.2, in which `no`, `on`, `12:30` and dates are strings."""
+
+    def resolve(self, kind: Any, value: Any, implicit: Any) -> Any:
+        tag = super().resolve(kind, value, implicit)
+        name = tag.rpartition(":")[2]
+        is_word = name == "bool" and value.lower() not in ("true", "false")
+        is_time = name == "timestamp" or (name in ("int", "float") and ":" in value)
+        return self.DEFAULT_SCALAR_TAG if is_word or is_time else tag
+
+
+def load(text: str) -> Any:
+    return yaml.load(text, _Loader)
+
+
+def _env_file(path: Path) -> dict[str, str]:
+    """Reads the lines whose meaning is plain."""
+    found = {}
+    for line in map(str.strip, path.read_text().splitlines() if path.is_file() else ()):
+        if match := _ASSIGNMENT.fullmatch(line):
+            found[match[1]] = match[2] or match[3] or match[4] or ""
+        elif line and not line.startswith("#"):
+            raise Unsupported(f"escapes, variables or several lines in a value of {path}")
+    return found
 
 
 def apply(compose: Mapping[str, Any], directory: Path, variables: Mapping[str, str], base: Container) -> Container:
@@ -29,6 +58,8 @@ def apply(compose: Mapping[str, Any], directory: Path, variables: Mapping[str, s
         raise Unsupported(f"a task of several containers ({', '.join(services)})")
     _check_used({key: compose[key] for key in compose.keys() - {"services", "version", "name"}}, "the compose file")
     ((name, given),) = services.items()
+    if "$" in repr(given) or "environment" in (given or {}):  # any other service has no use for the file
+        variables = {**_env_file(directory / ".env"), **variables}
     service = {key: _interpolate(value, variables) for key, value in (given or {}).items() if value is not None}
 
     container = _source(service, directory, base)

@@ -37,7 +37,7 @@ from .errors import (
     OutOfMemory,
     Unavailable,
 )
-from .sandbox import AsyncSandbox, Egress
+from .sandbox import AsyncSandbox, Egress, _command
 from .types import Result
 
 #: Frameworks replace an image's CMD with a command that only keeps its container alive. A sandbox needs none.
@@ -220,7 +220,7 @@ class Trial:
         argv, checks = await self._startup()
         if checks:
             if argv:
-                await self.box.start(argv, env=c.env)
+                await self._run_entrypoint(argv)
             for check in checks:
                 await self._await_health(check)
 
@@ -235,9 +235,13 @@ class Trial:
         checks = [check for check in (c.healthcheck or own, c.task_healthcheck) if check and check.script]
         return [] if _IDLING.fullmatch(" ".join(argv)) else argv, checks
 
+    async def _run_entrypoint(self, argv: list[str]) -> AsyncCommand:
+        """Docker has no limit on a container's log. Only the end of it is kept."""
+        return await self.box._start(_command(argv, None, b"", self.container.env, None, None, maxOutput=1 << 62))
+
     async def _start_unchecked(self, argv: list[str]) -> None:
         """Gives a command the head start that it has under Docker, unless it gets as far as idling sooner."""
-        command, deadline = await self.box.start(argv, env=self.container.env), time.monotonic() + _HEAD_START
+        command, deadline = await self._run_entrypoint(argv), time.monotonic() + _HEAD_START
         while time.monotonic() < deadline:
             now = await self.box.exec(f'tr "\\0" " " </proc/{command.pid}/cmdline', user="0", logged=False)
             if _IDLING.fullmatch(now.stdout.strip()):

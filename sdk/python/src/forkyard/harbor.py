@@ -10,7 +10,6 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-import yaml
 from harbor.environments.base import BaseEnvironment, ExecResult, HealthcheckError, SandboxBuildFailedError
 from harbor.environments.capabilities import EnvironmentCapabilities, EnvironmentResourceCapabilities
 from harbor.environments.definition import require_agent_environment_definition, should_use_prebuilt_docker_image
@@ -101,7 +100,7 @@ class ForkyardEnvironment(BaseEnvironment):
         else:
             container = replace(container, context=directory, dockerfile=directory / "Dockerfile")
         if (compose := directory / "docker-compose.yaml").exists():
-            text = yaml.safe_load(compose.read_text())
+            text = _compose.load(compose.read_text())
             # Harbor adds a service of this name, so any other is a second one.
             text["services"] = {"main": {}, **(text.get("services") or {})}
             variables = {**os.environ, **container.env, "CONTEXT_DIR": str(directory.resolve())}

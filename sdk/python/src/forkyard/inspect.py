@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Literal, overload
 
 import anyio
-import yaml
 from inspect_ai.log import transcript
 from inspect_ai.util import (
     ComposeConfig,
@@ -177,7 +176,7 @@ def _container(config: SandboxEnvironmentConfigType | None, variables: Mapping[s
     elif is_dockerfile(config):
         return Container(dockerfile=Path(config).resolve(), context=Path(config).resolve().parent, command=IDLE)
     else:
-        compose, directory = yaml.safe_load(Path(config).read_text()), Path(config).resolve().parent
+        compose, directory = _compose.load(Path(config).read_text()), Path(config).resolve().parent
     container = _compose.apply(compose, directory, variables, Container(network=True))
     if not (container.image or container.dockerfile):
         raise Unsupported("a service with neither `image` nor `build`")

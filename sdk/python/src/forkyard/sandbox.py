@@ -101,9 +101,11 @@ class AsyncSandbox:
     ) -> AsyncCommand:
         """Starts a command in the background, on a terminal of `pty=(rows, cols)` if asked."""
         window = pty and {"rows": pty[0], "cols": pty[1]}
-        request = _command(command, timeout, stdin, env, cwd, user, background=True, keepStdin=keep_stdin, pty=window)
+        return await self._start(_command(command, timeout, stdin, env, cwd, user, keepStdin=keep_stdin, pty=window))
+
+    async def _start(self, request: Message) -> AsyncCommand:
         started = AsyncCommand(self, new_key())
-        async for _ in started._follow("Exec", request):
+        async for _ in started._follow("Exec", {**request, "background": True}):
             pass
         return started
 

@@ -1,0 +1,13 @@
+# A compose file was not read as Compose reads it
+
+**Ids:** TK-10. An independent tester found it.
+
+**How it showed.** `no` became `false` and `12:30` became 750, the task's `.env` was ignored, and an `ENTRYPOINT` was killed once it had logged 256 MiB. Each gave a valid reward of 0.
+
+**Cause.** PyYAML reads YAML 1.1. Nothing read `.env`, and the `ENTRYPOINT` had a command's usual limit on output.
+
+**Fix.** Those scalars stay strings, `.env` is read, and the limit is lifted. What Compose does is from its documents; it was not run.
+
+**Test.** [test_compose.py](../sdk/python/tests/test_compose.py), whose three tests failed without the fix.
+
+**Cost.** A `.env` with escapes, variables or values of several lines is refused by name.
