@@ -267,6 +267,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/version
             - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/internal/wire
             - github.com/forkyard/forkyard/api

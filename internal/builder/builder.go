@@ -28,7 +28,6 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/image"
-	"github.com/forkyard/forkyard/internal/version"
 )
 
 const (
@@ -110,11 +109,7 @@ type Step struct {
 
 // Apply returns the layer that step makes of parent.
 func (b *Builder) Apply(ctx context.Context, parent Layer, step Step) (Layer, error) {
-	inputs := []any{parent.identity(), step.Identity}
-	if step.KeepProcesses { // which another version may not be able to restore
-		inputs = append(inputs, version.String())
-	}
-	identity, err := json.Marshal(inputs)
+	identity, err := json.Marshal([]any{parent.identity(), step.Identity})
 	if err != nil {
 		return Layer{}, err
 	}

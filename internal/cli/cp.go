@@ -118,7 +118,7 @@ func (c *copier) upload(ctx context.Context, from, to string) error {
 						return err
 					}
 				}
-				return c.box.Upload(ctx, remote, io.TeeReader(f, c.bar), uint32(mode))
+				return c.box.Upload(ctx, remote, io.TeeReader(f, c.bar), mode)
 			})
 		}
 		return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/builder"
 	"github.com/forkyard/forkyard/internal/image"
+	"github.com/forkyard/forkyard/internal/version"
 )
 
 const (
@@ -173,7 +174,8 @@ func (b *build) make(ctx context.Context) error {
 	// A spec is set only by a fork, and the image must carry the one that the steps made.
 	b.spec.Network = &api.Network{Open: b.recipe.StartCmd != ""}
 	err = b.addLayer(ctx, builder.Step{
-		Identity: []any{"e2b start", b.spec, b.recipe.StartCmd, b.recipe.ReadyCmd},
+		// Another version may not be able to restore the processes.
+		Identity: []any{"e2b start", version.String(), b.spec, b.recipe.StartCmd, b.recipe.ReadyCmd},
 		Spec:     b.spec, KeepProcesses: true,
 		Run: func(ctx context.Context, box *client.Sandbox) error {
 			if err := b.boot(ctx, box); err != nil {
