@@ -8,6 +8,9 @@ import threading
 import time
 import urllib.parse
 
+#: The bytes a second that all replies share. The second is well above the least speed that a host asks of its store.
+RATES = {"slow": 2.5e6, "limited": 40e6}
+
 
 class Handler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
@@ -27,9 +30,9 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         for at in range(0, len(body) if self.command != "HEAD" else 0, 1 << 16):
             piece = body[at : at + (1 << 16)]
-            if self.server.fault == "slow":  # all replies share 20 Mbit/s
+            if rate := RATES.get(self.server.fault):
                 with self.server.link:
-                    time.sleep(len(piece) / 2.5e6)
+                    time.sleep(len(piece) / rate)
             self.wfile.write(piece)
 
     def error(self, status, code):

@@ -1,0 +1,100 @@
+"""A store, a file server or a disk that is slow, and never silent for long, is not scored."""
+
+import time
+
+import pytest
+
+from .bad_store import Endpoint, url
+from .rig import background, control, expect, repeating, stopped, verdict
+from .test_shared_machine import slowed
+
+pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
+
+
+def with_cold_files(yard, mib, count=1):
+    """Returns sandboxes that each have a /data of their own, which only the store has."""
+
+    def one():
+        with yard.create("base", memory_mb=128) as parent:
+            parent.exec(f"head -c {mib}M /dev/urandom >/data")
+            return parent.snapshot().fork()[0]
+
+    boxes = [one() for _ in range(count)]
+    yard.evict()
+    return boxes
+
+
+def reader(cluster, command):
+    """Returns a function that runs the command on a cold file, which takes 8 s to read from a slow store."""
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+
+    def read(fault):
+        (box,) = with_cold_files(yard, 20)
+        box.exec("timeout 1 sleep 0; cat /dev/null; python3 -Sc 'import signal'")
+        store.fault = fault
+        return verdict(box.exec, command)
+
+    return read
+
+
+@pytest.mark.bug("CHK-1", r"at 20 Mbit/s: \[exit 124\]")
+def test_a_timer_that_falls_due_after_a_slow_store_has_done_is_not_scored(cluster):
+    read = reader(cluster, "timeout 20 sh -c 'cat /data >/dev/null; sleep 14; echo read'")
+    control(read(None), "read")
+    expect("at 20 Mbit/s", read("slow"), "read", "excused")
+
+
+@pytest.mark.bug("CHK-1", r"at 20 Mbit/s: \[exit 142\]")
+def test_an_alarm_with_no_handler_is_not_scored_while_the_store_is_slow(cluster):
+    read = reader(
+        cluster, ["python3", "-Sc", "import signal; signal.alarm(5); open('/data', 'rb').read(); print('read')"]
+    )
+    control(read(None), "read")
+    expect("at 20 Mbit/s", read("slow"), "read", "excused")
+
+
+@pytest.mark.bug("CHK-1", "beside 15 readers: CommandTimeout", sometimes=True)  # a busy machine slows the store too
+def test_a_wait_for_a_store_that_neighbours_keep_busy_is_not_scored(cluster):
+    read = "cat /data >/dev/null && echo read"
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store), memory="3GiB")
+    alone, box, *neighbours = with_cold_files(yard, 32, 17)
+    store.fault = "limited"
+    control(verdict(alone.exec, read, timeout=5), "read")
+    reading = [background(verdict, neighbour.exec, read) for neighbour in neighbours]
+    got = verdict(box.exec, read, timeout=5)
+    for each in reading:
+        each.result()
+    expect("beside 15 readers", got, "read", "excused")
+
+
+@pytest.mark.bug("KN-8", "with four times the time that it needs: CommandTimeout", sometimes=True)
+def test_very_short_stalls_add_up_to_an_excuse(cluster):
+    """A busy machine may stretch a stall until it counts."""
+    lookups = ["python3", "-c", "import os\nfor i in range(20000): os.path.exists(f'/usr/lib/{os.getpid()}-{i}')"]
+    box = cluster.start().create("base")
+    began = time.monotonic()
+    control(verdict(box.exec, lookups), "")
+    timeout = 4 * (time.monotonic() - began)
+    lazyfs = cluster.part(box.host, "lazyfs")
+
+    def stutter():
+        with stopped(lazyfs):
+            time.sleep(0.2)
+        time.sleep(0.01)
+
+    with repeating(stutter):
+        got = verdict(box.exec, lookups, timeout=timeout)
+    expect("with four times the time that it needs", got, "", "excused")
+
+
+@pytest.mark.bug("RS-3", "on a slow disk: CommandTimeout", sometimes=True)  # as may one of the disk's
+def test_a_slow_disk_is_not_scored(cluster):
+    write = "dd if=/dev/zero of=/data bs=4k count=4000 oflag=direct status=none"
+    volume = cluster.volume("hosts", 6000)
+    box = cluster.start().create("base")
+    control(verdict(box.exec, write, timeout=5), "")
+    with slowed(volume):
+        got = verdict(box.exec, write, timeout=5)
+    expect("on a slow disk", got, "", "excused")
