@@ -12,7 +12,7 @@ Under Inspect a scorer need not call the sandbox, so the provider looks when the
 Raising was not enough: with `fail_on_error=False` Inspect still counted the score. So the scores are set to NaN, which Inspect leaves out. Nothing looks if cleanup is turned off.
 
 **Test.** `test_harbors_own_timeout_after_a_pause_is_not_scored` and `test_inspects_own_time_limit_after_a_pause_is_not_scored`, which were expected failures until the fixes, and
-`test_a_scorer_that_never_calls_the_sandbox_scores_only_fair_samples`. No test has a separate verifier.
+`test_a_scorer_that_never_calls_the_sandbox_scores_only_fair_samples`. In CI, `test_a_timeout_between_commands_after_a_pause_is_not_scored` guards Harbor's half, and fails with that fix undone. No test has a separate verifier.
 
 **Cost.** An agent that would have run out of time anyway is not scored either, if its trial was paused.
 
