@@ -12,6 +12,7 @@ One that is locked refuses the capture by name while the socket has more to send
 
 **Test.** `keeps_the_fullest_terminal` in `fds/testdata/leftovers.py`, which lost bytes without the fix. `TestASocketWithAFilterHearsNothingDuringAPeek`, which was expected to fail until then.
 `test_a_lock_that_only_a_mapping_holds_is_kept_or_refused` in `make known`, which showed the race at times. `keeps_shared_locks_on_a_mapped_file` and `refuses_a_mappings_lock_behind_another` guard the new way in CI, and passed before it too.
+The second also runs with the machine's list of locks hidden, as `a lock that the machine does not list`, which fails with the fix undone.
 
 **Cost.** One `stat` for each POSIX lock. Two batches of calls in each process that has locked a mapped file in memory.
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
@@ -24,6 +25,12 @@ func TestSandboxes(t *testing.T) {
 			test(t, y.start(t, y.root))
 		})
 	}
+	// The machine's list of locks skips entries while others change it. Here it skips them all, before the other cases begin.
+	t.Run("a lock that the machine does not list", func(t *testing.T) {
+		check(t, unix.Mount("/dev/null", "/proc/locks", "", unix.MS_BIND, ""))
+		defer func() { check(t, unix.Unmount("/proc/locks", unix.MNT_DETACH)) }()
+		testCase(t, y.start(t, y.root), "leftovers.refuses_a_mappings_lock_behind_another")
+	})
 	for name := range strings.FieldsSeq(y.start(t, y.root).sh("python3 /guest/guest.py")) {
 		run(name, func(t *testing.T, b box) { testCase(t, b, name) })
 	}
