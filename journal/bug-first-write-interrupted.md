@@ -26,7 +26,8 @@ error of the seek, which is all that it asks before it copies the data.
 
 **Test.** `TestSandbox/SignalsFailNoFirstWrite`: `open` and `truncate` under `SIGUSR1` from another process, for a file of 64 MiB too.
 Without the fix all eleven opens failed. `AMoveDuringAFirstWriteKeepsTheSignalMask` captures a thread that is in the stub.
-`test_a_signal_fails_no_thread_that_waits_for_anothers_first_write` failed before the second fix. Expected to fail, in
+`test_a_signal_fails_no_thread_that_waits_for_anothers_first_write` failed before the second fix. Its form for CI,
+`SignalsFailNoThreadThatWaitsForAFirstWrite`, fails with that fix undone. Expected to fail, in
 [test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make known`: `test_a_signal_fails_no_first_write_of_a_traced_thread` and
 `test_a_signal_fails_no_thread_that_begins_a_first_write_with_another`.
 

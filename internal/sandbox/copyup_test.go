@@ -59,6 +59,10 @@ var copyUpTests = map[string]func(*testing.T, *yard){
 		b, run := inherit(t, y)
 		b.sh(run + "signalled")
 	},
+	"SignalsFailNoThreadThatWaitsForAFirstWrite": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.sh(run + "waiter")
+	},
 	"AMoveDuringAFirstWriteKeepsTheSignalMask": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)
 		b.must(&api.ExecRequest{Target: key("writer"), Background: true, Script: run + "shielded >said; cat said"})

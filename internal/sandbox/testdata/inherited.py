@@ -1,5 +1,6 @@
 """Cases for files that are in the lower layer. Each file holds "old", and serves one case."""
 
+import contextlib
 import ctypes
 import errno
 import fcntl
@@ -205,6 +206,31 @@ def signalled():
     same(signal.pthread_sigmask(signal.SIG_BLOCK, []), kept)
     same((open("k").read(3), os.stat("u").st_size, os.stat("large").st_size), ("old", 1 << 20, 64 << 20))
     sender.kill()
+
+
+def waiter():
+    """A second thread opens each file, under signals, once the first has had its own blocked for the copy."""
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+    failed = []
+
+    def write(name):
+        # Only for the first second of a copy is lazyfs sure to hear of such a thread.
+        if libc.open(name.encode(), os.O_WRONLY) < 0 and time.monotonic() - began < 1:
+            failed.append(name)
+
+    for name in ["large", *"abcdefghijklmnopqrstuvwxy"]:
+        first, second = (threading.Thread(target=write, args=[name]) for _ in range(2))
+        began = time.monotonic()
+        first.start()
+        with contextlib.suppress(OSError):  # it has ended
+            while "SigBlk:\t" + 16 * "0" in open(f"/proc/self/task/{first.native_id}/status").read():
+                time.sleep(0.0002)
+        second.start()
+        while second.is_alive():
+            libc.tgkill(os.getpid(), second.native_id, signal.SIGUSR1)
+            time.sleep(0.0002)
+        first.join()
+    same(failed, [])
 
 
 def stopped():
