@@ -152,8 +152,9 @@ They read the changes, and ran nothing. What was then mended has not been read a
 | `test/programs` accepts KN-13's interruption | **Less strict:** it does so for every program, and so would miss a false one. Output is still compared. | Nothing yet. Programs should opt in. |
 
 ## A command ran after its host was killed
-In `make known` on c2fb212, the control of `test_a_resume_by_label_reports_what_it_rolls_back` failed: `true` succeeded right after `SIGKILL` was sent to the host's warden. Probably the daemon outlived its warden
-by a moment, and the test does not wait for it. That is not shown, and nothing has been done.
+In `make known` on c2fb212, the control of `test_a_resume_by_label_reports_what_it_rolls_back` failed: `true` succeeded right after `SIGKILL` was sent to the host's warden. The test was wrong.
+A killed warden dies only when it next gets a processor, and its daemon with it. That took 2 ms on an idle machine. With the warden starved it took 0.1 to 0.5 s, and `true` succeeded three times of three.
+The host is within its term meanwhile, so the answer is true, and the next call was `SandboxLost`. The test now waits for the daemon's death.
 
 A third reader then read those repairs, and all of `room_test.go` since 20b9ba7. The repairs are at least as strict, though no case of `GoWithTheCommandThatTheyAreOn` has `SIGKILL` any more.
 **`TestWritersAreHeldWhileStorageIsSpent` is less strict than it was,** in two ways that are not mended. Its last command may be `Interrupted` for the hold, which [KN-2's fix](bug-background-time.md) reports; the test should require that, and not

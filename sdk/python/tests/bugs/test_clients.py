@@ -14,7 +14,7 @@ from e2b import Sandbox, SandboxException, Template, TimeoutException
 from forkyard import Client, CommandTimeout, Interrupted, Invalid, SandboxLost, Unavailable
 from forkyard._transport import Transport
 
-from .rig import BINARY, answer, background, control, expect, outcome, until, verdict
+from .rig import BINARY, alive, answer, background, control, expect, outcome, until, verdict
 
 known = pytest.mark.known
 
@@ -24,7 +24,9 @@ def test_a_resume_by_label_reports_what_it_rolls_back(cluster):
     yard = cluster.start()
     noticed, thinking = [yard.create("base", memory_mb=256, labels={"run": "r"}) for _ in range(2)]
     thinking.exec("echo solved >/work")
+    daemon = cluster.part("host0", "daemon")
     os.kill(cluster.pid("host0"), signal.SIGKILL)
+    until(lambda: not alive(daemon), "the daemon to die with its warden")
     control(outcome(noticed.exec, "true").partition(":")[0], "SandboxLost")
     with warnings.catch_warnings(record=True) as warned:
         warnings.simplefilter("always")
