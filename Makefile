@@ -64,6 +64,7 @@ faults-slow: build
 
 # The expected failures that CI leaves out. KNOWN chooses among them by name, and JOBS run at once.
 known: test-deps build $(VENV)/ready
+	@scripts/install.sh debian fakeroot
 	scripts/test-frameworks.sh pinned install
 	scripts/known.sh '$(KNOWN)'
 

@@ -11,3 +11,7 @@
 **Test.** `test_add_leaves_the_directories_that_an_archive_does_not_list`, which failed without the fix.
 
 **Cost.** Every cached `COPY` and `ADD` runs once more, as their keys have changed.
+
+**Still open.** The same tester saw four smaller differences, and no fix has been tried. `Dockerfile.dockerignore` is not read. `COPY --from` drops extended attributes and capabilities. `COPY` onto a link to a file replaces the link.
+What a step leaves in `/dev/shm` or in System V segments reaches the later steps and the image. Each is expected to fail in [test_builds.py](../sdk/python/tests/bugs/test_builds.py), under `make known`.
+What Docker does there is from memory of BuildKit; no build was run with it.

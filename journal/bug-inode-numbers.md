@@ -3,6 +3,7 @@
 **Ids:** KN-18. It is open.
 
 **How it shows.** Processes from before and after a fork see different inode numbers, so `ftok` and `tar -g` go wrong. New numbers can exceed 2^63.
+An independent tester found that `fakeroot`, whose table goes by those numbers, forgets owners and modes with exit code 0 (TC-5). `test_fakeroot_remembers_an_owner` in [test_directories.py](../sdk/python/tests/bugs/test_directories.py) shows it, under `make known`.
 
 **Cause.** Only processes that were captured get stubs that translate the numbers.
 

@@ -3,6 +3,8 @@
 **Ids:** DSK-12. The attributes and the `mtime` are fixed. The `ctime` and `copy_file_range` are open.
 
 **How it shows.** Some `ctime`s and `mtime`s change, an `O_TMPFILE` loses its attributes, and `copy_file_range` gives `EXDEV`.
+An independent tester found that this reaches git with no write at all: a restore copies up a file that is open for writing, and `git diff-index` then calls it changed.
+`test_git_calls_a_file_clean_that_is_only_held_open` in [test_directories.py](../sdk/python/tests/bugs/test_directories.py) shows it, under `make known`.
 
 **Cause.** overlayfs: a copy-up, the second step of a metacopy, and layers on two file systems. A `Ghost` (`fds/ghost.go`) has no field for attributes.
 

@@ -45,7 +45,6 @@ def test_a_timer_that_falls_due_after_a_slow_store_has_done_is_not_scored(cluste
     expect("at 20 Mbit/s", read("slow"), "read", "excused")
 
 
-@pytest.mark.bug("CHK-1", r"at 20 Mbit/s: \[exit 142\]")
 def test_an_alarm_with_no_handler_is_not_scored_while_the_store_is_slow(cluster):
     read = reader(
         cluster, ["python3", "-Sc", "import signal; signal.alarm(5); open('/data', 'rb').read(); print('read')"]

@@ -1,0 +1,13 @@
+# Directories' link counts, times and places change after a fork
+
+**Ids:** TC-4. It is open. An independent tester found it.
+
+**How it shows.** After a fork or a resume, a first write to an inherited file changes the link count of every directory above it to 1, and gives each a new `ctime`.
+`seekdir` to a place that `telldir` gave before the fork reads other entries. Neither happens after a snapshot or a park.
+
+**Cause.** A copy-up makes the file's ancestors anew, and overlayfs reports one link for a directory that is in both layers. The stubs' `stat` could not know the right count.
+A place is ext4's hash before a fork and overlayfs's index after it, and `fds/directory.go` translates only a descriptor's present offset.
+
+**Test.** Expected to fail, in [test_directories.py](../sdk/python/tests/bugs/test_directories.py), under `make known`: `test_a_write_leaves_the_directories_above_its_file_alone` and `test_a_place_in_a_directory_can_be_sought_again`.
+
+**Fix.** None has been tried. No call sets a `ctime` ([DSK-12](bug-times-and-attributes.md)), and a place means nothing once the order has changed ([KN-29](bug-listing-order.md)).
