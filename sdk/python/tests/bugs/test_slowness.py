@@ -4,8 +4,10 @@ import time
 
 import pytest
 
+from forkyard import Interrupted
+
 from .bad_store import Endpoint, url
-from .rig import background, control, expect, repeating, stopped, verdict
+from .rig import background, begin, control, expect, repeating, stopped, verdict
 from .test_shared_machine import slowed
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
@@ -97,3 +99,28 @@ def test_a_slow_disk_is_not_scored(cluster):
     with slowed(volume):
         got = verdict(box.exec, write, timeout=5)
     expect("on a slow disk", got, "", "excused")
+
+
+@pytest.mark.bug("KN-6", "at 20 Mbit/s: EINTR")
+def test_a_signal_fails_no_thread_that_comes_late_to_a_slow_first_write(cluster):
+    program = """midway()
+signal.signal(signal.SIGUSR1, lambda *_: None); got = []
+first, second = (threading.Thread(target=lambda: got.append(libc.open(b"/data", os.O_WRONLY))) for _ in range(2))
+first.start(); time.sleep(3); second.start()
+while second.is_alive(): libc.tgkill(os.getpid(), second.native_id, signal.SIGUSR1); time.sleep(0.01)
+print("EINTR" if min(got) < 0 else "opened")"""
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+
+    def write(fault):
+        (box,) = with_cold_files(yard, 20)
+        command = begin(box, program)
+        store.fault = fault
+        box.write("/go", "")
+        try:
+            return box.command(command).wait().stdout.strip()
+        except Interrupted as error:
+            return error.result.stdout.strip()
+
+    control(write(None), "opened")
+    expect("at 20 Mbit/s", write("slow"), "opened")
