@@ -1,6 +1,6 @@
 # A restored etcd rolls paused sandboxes back in silence
 
-**Ids:** PR-8. It is open for a restore that is not noticed.
+**Ids:** PR-8. The review of 20b9ba7 found it, and an independent tester the restores that went unnoticed.
 
 **How it showed.** After etcd is restored from a backup, paused sandboxes go back to an earlier state with no error.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Declaring a restore now also raises every sandbox's generation, to the time in milliseconds: clients may have seen any number of later ones, those of an
 earlier restore of the same backup too. Nobody can register until that is done, and all older incarnations are void, so nothing runs meanwhile. A host looks at the store's
-mark before it registers, so that it cannot serve an old state before a janitor has noticed. If the store is away just then it starts anyway, and can run only what it has cached until a janitor has looked.
+mark before it registers, so that it cannot serve an old state before a janitor has noticed. If the store is away just then it starts anyway, and looks before it first resumes anything.
 
 **Test.** `TestARestoredEtcdRollsNothingBackSilently` in [test/bugs/restored_etcd_test.go](../test/bugs/restored_etcd_test.go), which failed without the fix, and
 `TestNoGenerationIsUsedAgainAfterARestore` in the janitor.
@@ -16,6 +16,21 @@ mark before it registers, so that it cannot serve an old state before a janitor 
 **Cost.** One write for each sandbox after a restore, and one listing when a host starts. Sandboxes that had not changed since the backup report a loss too.
 
 **Attempts to break it.** A reviewer who did not write the fix tried three variants on a real cluster. A snapshot and a command by an old handle after a noticed restore were
-refused; its pause of the paused sandbox succeeded. **Two broke it, and are open:** an old handle reads the earlier state with no error if no collection ran between the backup and
+refused; its pause of the paused sandbox succeeded. **Two broke it:** an old handle reads the earlier state with no error if no collection ran between the backup and
 the restore, as the store's mark is then not ahead; and if the backup was taken while an earlier restore was still declared, as `NoticeRestore` then does nothing. Both are in
-[unnoticed_restore_test.go](../test/bugs/unnoticed_restore_test.go), in `make known`, marked as expected to fail.
+[unnoticed_restore_test.go](../test/bugs/unnoticed_restore_test.go), in `make known`, and pass since the second fix.
+
+## The second fix: witnesses
+Only a collection left a sign in the store. Now a host does too (`host/witness.go`): it raises a count in etcd, and puts an empty object named for it. A store with a later witness than etcd's
+count means a restore, also while an earlier one is declared. Declaring begins a new *era*, which puts etcd ahead again. The count is not etcd's revision, as any role raises that, and would hide a restore within seconds.
+
+A sandbox starts from a claim or a rollback only once a later witness is stored. So a backup that goes unnoticed has each sandbox on the incarnation that last ran it, or as that left it. If that
+incarnation is gone, the sandbox is lost as usual. If it lives, its next renewal finds that etcd has forgotten a renewal or a witness. A save waits up to a second for a witness too, so that its packs are not collected after a restore.
+
+**Test.** `TestARestoreIsNoticedFromAResumeAlone` in [restored_etcd_test.go](../test/bugs/restored_etcd_test.go), which failed without it, and `TestAWitnessShowsARestoreOnce` and
+`TestAHostThatOutlivesARestoreMissesItsWitness` in the janitor.
+
+**Cost.** One write to etcd and one to the store before a snapshot, pause, resume or rollback is answered, shared by those that come together on a host, and one deletion afterwards. **A resume or a rollback waits while the store is away or refuses
+writes,** where one whose data was cached used to go on; forks still do. The store has new names under `mark/`, about one for each host, and etcd two new keys. Hosts of an earlier build write no witness.
+
+A gateway has no store. Between a restore and the start or renewal of the first host or janitor, it answers from the records as they are: a listing, or a snapshot of the last saved state, is the backup's. No sandbox runs then.

@@ -152,6 +152,9 @@ func (h *Host) ensureWithinLocked(ctx, life context.Context, b *box) error {
 	if err := h.ownLocked(b); err != nil || b.live.Load() != nil {
 		return err
 	}
+	if err := h.witnessClaim(ctx, life, b.record); err != nil {
+		return err
+	}
 	defer phase.Enter(ctx, phase.Queue)()
 	if err := take(ctx, h.working); err != nil {
 		return err
@@ -208,6 +211,7 @@ func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error)
 	}
 	slog.Warn("a sandbox goes on without its processes", "sandbox", b.id, "why", why)
 	h.endLocked(b)
+	h.witnessSoon(ctx, b.record.Rev)
 	h.installLocked(b, started)
 	return nil
 }

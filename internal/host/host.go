@@ -96,8 +96,9 @@ type Host struct {
 	// alone is held to pause a sandbox for which there was no room beside others.
 	alone chan struct{}
 	// resuming bounds the sandboxes of batches that have been claimed and not yet started.
-	resuming *semaphore.Weighted
-	batches  batches
+	resuming  *semaphore.Weighted
+	batches   batches
+	witnesses witnesses
 	// written is how much this incarnation has put in the store.
 	written atomic.Uint64
 	// renewals counts the tries at renewing, however they ended.
@@ -229,8 +230,8 @@ func (h *Host) join(ctx context.Context) (err error) {
 	looking, cancel := context.WithTimeout(ctx, restoreCheckTimeout)
 	defer cancel()
 	marks, err := blob.Names(looking, h.config.Store, ledger.MarkPrefix)
-	if err != nil {
-		slog.Warn("the store cannot say whether etcd has been restored; a janitor will look", "error", err)
+	if h.witnesses.looked = err == nil; err != nil {
+		slog.Warn("the store cannot say whether etcd has been restored; nothing is resumed until it does", "error", err)
 	}
 	if err := h.ledger.NoticeRestore(ctx, marks); err != nil {
 		return err

@@ -174,6 +174,13 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 		up.close()
 	}
 	h.unfinished.keep(stored, unsaved)
+	var latest int64
+	for b, s := range saves {
+		if s.err == nil {
+			latest = max(latest, b.record.Rev)
+		}
+	}
+	h.witnessSoon(ctx, latest)
 	return h.each(boxes, func(b *box) error {
 		if s := saves[b]; s != nil {
 			return s.err

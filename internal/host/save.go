@@ -113,6 +113,7 @@ func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (
 		if err != nil {
 			return err
 		}
+		h.witnessSoon(ctx, snap.Rev)
 		res = snap.API()
 		res.Timing = timing
 		return nil

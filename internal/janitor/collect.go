@@ -1,6 +1,7 @@
 package janitor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,8 @@ func (j *Janitor) measure(ctx context.Context) (packs listing, err error) {
 // marks is what the ledger and the store say of each other.
 type marks struct {
 	ledger.Mark
-	// inStore has the counts found in the store, and top the highest.
+	// names are those under ledger.MarkPrefix. inStore has the counts among them, and top the highest.
+	names   []string
 	inStore []uint64
 	top     uint64
 	// stored is what the ledger knew to be in the store before that was listed.
@@ -54,11 +56,10 @@ func (j *Janitor) readMarks(ctx context.Context) (m marks, err error) {
 		return m, err
 	}
 	m.stored = before.Stored
-	names, err := blob.Names(ctx, j.store, ledger.MarkPrefix)
-	if err != nil {
+	if m.names, err = blob.Names(ctx, j.store, ledger.MarkPrefix); err != nil {
 		return m, err
 	}
-	m.inStore, m.top = ledger.MarkCounts(names)
+	m.inStore, m.top = ledger.MarkCounts(m.names)
 	m.Mark, err = j.ledger.GetMark(ctx)
 	return m, err
 }
@@ -70,12 +71,9 @@ func (j *Janitor) checkMark(ctx context.Context) (marks, error) {
 	switch {
 	case err != nil:
 		return m, err
+	case m.Behind(m.names):
+		return m, cmp.Or(j.ledger.NoticeRestore(ctx, m.names), errRestored)
 	case m.Restored:
-		return m, errRestored
-	case m.Behind(m.top):
-		if err := j.ledger.DeclareRestored(ctx, m.Mark); err != nil {
-			return m, err
-		}
 		return m, errRestored
 	case m.top < m.stored && m.Stored != m.stored:
 		// A listing is no snapshot: it can miss both the mark that went and the one that came.
@@ -104,7 +102,14 @@ func (j *Janitor) raiseMark(ctx context.Context, m marks) (int64, error) {
 			return 0, err
 		}
 	}
-	return raised.Rev, nil
+	// Each host leaves one, so there may be a thousand.
+	_, needless := ledger.Witnesses(m.names)
+	var deletions errgroup.Group
+	deletions.SetLimit(storeCalls)
+	for _, w := range needless {
+		deletions.Go(func() error { return j.store.Delete(ctx, w.Name()) })
+	}
+	return raised.Rev, deletions.Wait()
 }
 
 // safeRevision returns a revision from after the call began, such that a restore

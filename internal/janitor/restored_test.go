@@ -1,9 +1,11 @@
 package janitor
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 )
@@ -32,5 +34,59 @@ func TestNoGenerationIsUsedAgainAfterARestore(t *testing.T) {
 		}
 		seen = now + 1
 		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func (y *yard) witness() {
+	w, _, err := y.ledger.RaiseWitness(y.ctx, y.host)
+	check(y.t, err)
+	check(y.t, y.store.Put(y.ctx, w.Name(), nil))
+}
+
+// Each backup but the first is from before an fsck has cleared the restore before it.
+func TestAWitnessShowsARestoreOnce(t *testing.T) {
+	memory, store := kvtest.New(), newBucket()
+	etcd := &swapped{memory}
+	y := newYard(t, etcd, store)
+	children, _, err := y.ledger.Fork(y.ctx, "key", y.image, []*ledger.Sandbox{{}})
+	check(t, err)
+	generation := func() uint64 {
+		_, _ = y.checkMark(y.ctx)
+		return must(y.ledger.GetSandbox(y.ctx, children[0].ID)).Generation
+	}
+	seen := generation()
+	for round := range 3 {
+		backup := memory.Backup()
+		for range 10 - round {
+			y.witness()
+		}
+		if now := generation(); now != seen {
+			t.Fatalf("round %d: with no restore, generation %d became %d", round, seen, now)
+		}
+		etcd.Store, memory = backup, backup
+		wantNothingDeleted(t, y.Janitor, store, errRestored)
+		now := generation()
+		if now <= seen {
+			t.Fatalf("round %d: after a restore, generation %d became %d", round, seen, now)
+		}
+		seen, y.host = now, must(y.ledger.Register(y.ctx, ledger.Member{Role: ledger.Host}))
+	}
+	must(y.Fsck(y.ctx, new(api.FsckRequest)))
+	y.settle()
+	if left := store.names(ledger.MarkPrefix); len(left) != 2 || generation() != seen {
+		t.Errorf("the store has %v, and generation %d became %d", left, seen, generation())
+	}
+}
+
+// No renewal lies between the backup and the restore.
+func TestAHostThatOutlivesARestoreMissesItsWitness(t *testing.T) {
+	memory, store := kvtest.New(), newBucket()
+	etcd := &swapped{memory}
+	y := newYard(t, etcd, store)
+	backup := memory.Backup()
+	y.witness()
+	etcd.Store = backup
+	if err := y.ledger.Renew(y.ctx, y.host, nil); !errors.Is(err, ledger.ErrDead) || !must(y.ledger.GetMark(y.ctx)).Restored {
+		t.Fatal(err)
 	}
 }

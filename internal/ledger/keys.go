@@ -56,7 +56,9 @@ const (
 	markKey       = "fy/mark"
 	storedMarkKey = "fy/mark-stored"
 	restoredKey   = "fy/restored"
-	floorKey      = "fy/floor" // after a restore: the generation to which sandboxes are still being raised
+	witnessKey    = "fy/witness" // its version is the count of a Witness
+	eraKey        = "fy/era"     // the floor of the last restore
+	floorKey      = "fy/floor"   // after a restore: the generation to which sandboxes are still being raised
 )
 
 // Names are lower-case letters and digits, so that ids fit in host names.

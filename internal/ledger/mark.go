@@ -29,11 +29,13 @@ type Mark struct {
 
 	etcd        uint64
 	restoredRev int64
+	witness     Witness
+	eraRev      int64
 }
 
 // GetMark reads the mark.
 func (l *Ledger) GetMark(ctx context.Context) (Mark, error) {
-	res, err := l.read(ctx, kv.Get(markKey), kv.Get(storedMarkKey), kv.Get(restoredKey), kv.Get(clusterKey))
+	res, err := l.read(ctx, kv.Get(markKey), kv.Get(storedMarkKey), kv.Get(restoredKey), kv.Get(clusterKey), kv.Get(eraKey), kv.Get(witnessKey))
 	if err != nil {
 		return Mark{}, err
 	}
@@ -45,6 +47,7 @@ func (l *Ledger) GetMark(ctx context.Context) (Mark, error) {
 	mark := Mark{Count: m.Count, Rev: res.Replies[0].One().Rev, etcd: res.Cluster, restoredRev: res.Replies[2].One().Rev}
 	mark.Stored, _ = binary.Uvarint(res.Replies[1].One().Value)
 	mark.Moved, mark.Restored = mark.Rev != 0 && m.EtcdCluster != res.Cluster, mark.restoredRev != 0
+	mark.witness, mark.eraRev = decodeWitness(res.Replies[4].One(), res.Replies[5].One()), res.Replies[4].One().Rev
 	return mark, err
 }
 
@@ -68,7 +71,7 @@ func (l *Ledger) ConfirmMark(ctx context.Context, m Mark) error {
 	return err
 }
 
-// MarkPrefix starts the name of an empty object in the store, which ends in a mark's count.
+// MarkPrefix starts the name of an empty object in the store, which ends in a mark's count or is a Witness.
 // Each count has a name of its own, so a slow janitor cannot lower it.
 const MarkPrefix = "mark/"
 
@@ -82,33 +85,33 @@ func MarkCounts(names []string) (counts []uint64, top uint64) {
 	return counts, top
 }
 
-// Behind reports whether etcd was restored, given the store's highest count from before m was read.
-func (m Mark) Behind(top uint64) bool { return m.Moved || top > m.Count }
+// Behind reports whether etcd was restored and that is yet to be declared, given the store's names under MarkPrefix from before m was read.
+func (m Mark) Behind(names []string) bool {
+	_, top := MarkCounts(names)
+	latest, _ := Witnesses(names)
+	return latest.compare(m.witness) > 0 || !m.Restored && (m.Moved || top > m.Count)
+}
 
 // NoticeRestore declares a restore that the names under MarkPrefix show. A host calls it before it registers, as it may be sooner than any janitor.
 func (l *Ledger) NoticeRestore(ctx context.Context, names []string) error {
-	_, top := MarkCounts(names)
 	m, err := l.GetMark(ctx)
-	if err != nil || m.Restored || !m.Behind(top) {
+	if err != nil || !m.Behind(names) {
 		return err
 	}
-	return l.DeclareRestored(ctx, m)
+	latest, _ := Witnesses(names)
+	return l.declareRestored(ctx, max(latest.era, m.witness.era), kv.Unchanged(eraKey, m.eraRev))
 }
 
-// DeclareRestored stops collection, voids every incarnation, and so every upload,
-// and raises every sandbox's generation, unless m is out of date.
-func (l *Ledger) DeclareRestored(ctx context.Context, m Mark) error {
-	return l.declareRestored(ctx, kv.Unchanged(markKey, m.Rev), kv.Absent(restoredKey))
-}
-
-func (l *Ledger) declareRestored(ctx context.Context, guards ...kv.Cmp) error {
+// declareRestored begins a later era than after, if the guard holds. That stops collection, voids every
+// incarnation, and so every upload, and raises every sandbox's generation.
+func (l *Ledger) declareRestored(ctx context.Context, after uint64, guard kv.Cmp) error {
 	ch := new(change)
-	for _, guard := range guards {
-		ch.require(guard, ErrConflict)
-	}
+	ch.require(guard, ErrConflict)
 	ch.put(restoredKey, nil)
 	// Clients may have seen generations that etcd has forgotten, those of an earlier restore too. None rises as fast as time.
-	ch.put(floorKey, binary.AppendUvarint(nil, uint64(time.Now().UnixMilli())))
+	era := binary.AppendUvarint(nil, max(uint64(time.Now().UnixMilli()), after+1))
+	ch.put(floorKey, era)
+	ch.put(eraKey, era)
 	if _, err := l.apply(ctx, ch); err != nil && !errors.Is(err, ErrConflict) {
 		return err
 	}

@@ -57,6 +57,8 @@ type Incarnation struct {
 	mu sync.Mutex
 	// beats is how often its beat key is known to have been put.
 	beats int64
+	// witnessed is the count of its last Witness.
+	witnessed int64
 	// abandoned has uploads that could not be closed, for Renew to close.
 	abandoned []pack.UploadID
 }
@@ -171,13 +173,13 @@ func (l *Ledger) KeepRenewing(ctx context.Context, inc *Incarnation, begin func(
 func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, timeout func(try int) time.Duration) error {
 	key := beatPrefix + string(inc.ID)
 	inc.mu.Lock()
-	beats, abandoned := inc.beats, slices.Clone(inc.abandoned[:min(len(inc.abandoned), kv.MaxOps/2)])
+	abandoned := slices.Clone(inc.abandoned[:min(len(inc.abandoned), kv.MaxOps/2)])
 	inc.mu.Unlock()
 
 	// It takes no lane, so nothing queues before it. Landing late or twice only
 	// makes inc look alive for longer.
 	txn := kv.Txn{
-		If:   []kv.Cmp{{Key: key, MinVersion: beats}},
+		If:   inc.remembered(),
 		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys()},
 		Else: []kv.Op{kv.Get(key).Keys()},
 	}
@@ -189,17 +191,32 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 		return err
 	}
 	if !res.Succeeded {
-		if res.Replies[0].One().Rev != 0 {
-			// etcd has forgotten renewals that it acknowledged.
-			err = l.declareRestored(ctx, kv.Exists(key))
-		}
-		return errors.Join(&DeadError{inc.ID}, err)
+		return l.forgotten(ctx, inc, res.Replies[0].One())
 	}
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
 	inc.beats = max(inc.beats, res.Replies[1].One().Version)
 	inc.abandoned = slices.DeleteFunc(inc.abandoned, func(id pack.UploadID) bool { return slices.Contains(abandoned, id) })
 	return nil
+}
+
+// remembered holds while inc is live, and etcd has all the renewals and witnesses that it has acknowledged to inc.
+func (inc *Incarnation) remembered() []kv.Cmp {
+	inc.mu.Lock()
+	defer inc.mu.Unlock()
+	guards := []kv.Cmp{{Key: beatPrefix + string(inc.ID), MinVersion: inc.beats}}
+	if inc.witnessed > 0 {
+		guards = append(guards, kv.Cmp{Key: witnessKey, MinVersion: inc.witnessed})
+	}
+	return guards
+}
+
+// forgotten is the error when remembered does not hold. If inc still has its beat, etcd was restored.
+func (l *Ledger) forgotten(ctx context.Context, inc *Incarnation, beat kv.Pair) (err error) {
+	if beat.Rev != 0 {
+		err = l.declareRestored(ctx, 0, kv.Exists(beat.Key))
+	}
+	return errors.Join(&DeadError{inc.ID}, err)
 }
 
 // Retire fences an incarnation at once. The caller must know that none of its

@@ -47,3 +47,29 @@ func TestARestoredEtcdRollsNothingBackSilently(t *testing.T) {
 		t.Errorf("a new handle reads step %q", got)
 	}
 }
+
+// Nothing is collected or saved after the backup, and no role outlives the restore. The second backup is from before any fsck.
+func TestARestoreIsNoticedFromAResumeAlone(t *testing.T) {
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB")
+	ctx := t.Context()
+	live := filepath.Join(c.Dir, "etcd")
+	box := must(c.Create(ctx, "base"))(t)
+	for round := range 2 {
+		backup := filepath.Join(t.TempDir(), "etcd")
+		sh(t, box, "echo 1 >/step")
+		c.Stop()
+		check(t, exec.Command("cp", "-a", live, backup).Run())
+
+		c.Start()
+		sh(t, c.SandboxAt(box.ID, box.Generation()), "echo 2 >/step")
+		c.Kill()
+		check(t, os.RemoveAll(live))
+		check(t, os.Rename(backup, live))
+
+		c.Start()
+		if res, err := c.SandboxAt(box.ID, box.Generation()).Run(ctx, "cat /step"); api.KindOf(err) != api.SandboxLost {
+			t.Fatalf("after restore %d, a handle that wrote step 2 gets %+v, %v", round, res, err)
+		}
+		box = c.Sandbox(box.ID)
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
@@ -43,9 +42,6 @@ func stepAndRestore(t *testing.T, c *clustertest.Cluster, id string, collect boo
 }
 
 func TestARestoreWithNoCollectionSinceTheBackupIsReported(t *testing.T) {
-	if knownbug.Shows(t, "PR-8", `reads step "1`) {
-		return
-	}
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB")
 	box := must(c.Create(t.Context(), "base"))(t)
 	if step, err := stepAndRestore(t, c, box.ID, false); err == nil && step != "2\n" {
@@ -55,9 +51,6 @@ func TestARestoreWithNoCollectionSinceTheBackupIsReported(t *testing.T) {
 
 // The second backup is taken before fsck has cleared the first restore.
 func TestASecondRestoreBeforeFsckIsReported(t *testing.T) {
-	if knownbug.Shows(t, "PR-8", `reads step "1`) {
-		return
-	}
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB")
 	box := must(c.Create(t.Context(), "base"))(t)
 	if _, err := stepAndRestore(t, c, box.ID, true); err == nil {

@@ -1,0 +1,102 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/wire/phase"
+)
+
+// A restore of etcd must not take a sandbox back in silence (rule 6). So none starts from a claim or a rollback until the store
+// has a ledger.Witness from after that commit. A backup with no later witness then has the sandbox on that incarnation, or
+// as it left it. Saves are witnessed too, so that their packs are not collected after a restore, and a host that outlives it notices.
+
+// savePatience is how long the answer to a save waits for its witness, which follows in any case.
+const savePatience = time.Second
+
+// witnesses has one on its way at a time, for all who wait.
+type witnesses struct {
+	// covered is the revision up to which the store has one.
+	covered atomic.Int64
+	round   singleflight.Group
+	// These belong to the round under way. looked says that the store has been searched for signs of a restore.
+	looked bool
+	last   string
+}
+
+// witness returns once a restore of etcd to before rev would be noticed. If ctx ends first, the work goes on.
+func (h *Host) witness(ctx context.Context, rev int64) error {
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil && h.witnesses.covered.Load() < rev {
+			_, err, _ = h.witnesses.round.Do("", func() (any, error) { return nil, h.storeWitness() })
+		}
+		done <- err
+	}()
+	defer phase.Enter(ctx, phase.Etcd)()
+	select {
+	case err := <-done:
+		if errors.Is(err, ledger.ErrDead) {
+			h.die(err)
+		}
+		if err != nil {
+			return api.Errorf(api.Unavailable, "host %s cannot record its work in the store: %v", h.config.Name, err)
+		}
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// witnessSoon is for a commit that has to be reported whatever the store does.
+func (h *Host) witnessSoon(ctx context.Context, rev int64) {
+	ctx, cancel := context.WithTimeout(ctx, savePatience)
+	defer cancel()
+	_ = h.witness(ctx, rev) // the next one covers it too
+}
+
+// witnessClaim waits for the witness that a start from record needs. A new child needs none: a restore can only remove it.
+func (h *Host) witnessClaim(ctx, life context.Context, record *ledger.Sandbox) error {
+	if record.Epoch == 1 && record.Generation == 1 {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(life, cancel)()
+	return h.witness(ctx, record.Rev)
+}
+
+func (h *Host) storeWitness() error {
+	w := &h.witnesses
+	if !w.looked {
+		names, err := blob.Names(h.life, h.config.Store, ledger.MarkPrefix)
+		if err != nil {
+			return err
+		}
+		if err := h.ledger.NoticeRestore(h.life, names); err != nil {
+			return err
+		}
+		w.looked = true
+	}
+	next, rev, err := h.ledger.RaiseWitness(h.life, h.self)
+	if err != nil {
+		return err
+	}
+	if err := h.config.Store.Put(h.life, next.Name(), nil); err != nil {
+		return err
+	}
+	if last := w.last; last != "" {
+		go func() { _ = h.config.Store.Delete(h.life, last) }() // or else a janitor does
+	}
+	w.last = next.Name()
+	w.covered.Store(rev)
+	return nil
+}
