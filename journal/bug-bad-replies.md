@@ -1,6 +1,6 @@
 # Bad replies were taken for damage in the store
 
-**Ids:** RS-6. It is open for a passing `NoSuchKey`.
+**Ids:** RS-6. The review of 20b9ba7 found it, and an independent tester the passing `NoSuchKey`.
 
 **How it showed.** Three seconds of short replies from an intact store ended sandboxes as `Corrupt`. One endpoint of two that flipped bits failed most cold forks.
 
@@ -9,11 +9,13 @@
 **Fix.** A reply must be as long as its `Content-Range` says, and that as long as was asked for, or reach the object's end. Otherwise the try has failed. After a bad hash the cache
 reads again with `blob.WithCheck`, which asks every endpoint until one gives the right bytes, and rests those that did not. Only five seconds of such rounds, within one read of that chunk, are damage; for a directory, two rounds.
 A reply of 200 with bytes that fail the check, and without their MD5 as its ETag, is a proxy's page and so a failed try.
+`NoSuchKey` gets the same five seconds, once for each pack. `fsck` reads a listed pack that is missing or damaged a second time, five seconds later, as an operator deletes what it reports.
 
 **Test.** `TestBadRepliesOfTheOnlyEndpointAreTriedAgain` and `TestDamageIsBelievedOnlyFromEveryEndpoint`, which failed without the fix, and two tests in sdk/python/tests/bugs/test_bad_store.py.
+For `NoSuchKey`, `TestAMomentOfNoSuchKeyIsNotALostPack`, which was an expected failure, `TestALostPackIsWaitedForOnce` and `TestFsckDoesNotReportAMomentOfNoSuchKey`.
 
-**Cost.** True damage in S3 takes five seconds to find, for each chunk. If every endpoint flips bits for longer, that is still taken for damage. The wait is not reported as lost time, so it counts
-against a command's timeout.
+**Cost.** True damage in S3 takes five seconds to find, for each chunk, and a pack that is truly missing as long. If every endpoint lies for longer, that is still believed.
+The wait counts as an outage of the store, so a command that spends over a second in it is `Interrupted`. An `fsck` that finds something takes five seconds more.
 
 **Attempts to break it.** A reviewer who did not write the fix found that an empty 200 is taken for an empty object, and so for damage. That reply is still accepted, as a true empty object may give it, but like any bad bytes
 it must now last five seconds. That wait came after their attempt, when three seconds of flipped bits from a single endpoint had lost a stopping host's sandbox.
@@ -23,8 +25,7 @@ which failed before and passes now; a third reviewer found that other packs then
 for an intact chunk if another chunk of its pack was truly damaged, or if a read of that pack had been cancelled during bad replies. Each read now counts for itself.
 `TestDamageToOneChunkIsNotHeldAgainstAnother`, `TestTwoSpellsOfBadRepliesAreNotOne` and `TestAProxysOwnPageIsNotDamage` failed before that. They replace a test of the count for each pack.
 A reviewer who did not write the fix tried two seconds of 204, 302, 416, a proxy's 404, a shorter object, zeros, shifted bytes and a false encoding, and four of flipped bits,
-against the cache alone. Those held. A 403 fails the read at once, as denied. **One broke it, and is open:** two seconds of `NoSuchKey` from the only endpoint are believed at once,
-and the pager takes a missing pack for permanent. That is `TestAMomentOfNoSuchKeyIsNotALostPack` in [passing_not_found_test.go](../internal/store/cache/passing_not_found_test.go),
-in `make known`, marked as expected to fail.
+against the cache alone. Those held. A 403 fails the read at once, as denied. **One broke it:** two seconds of `NoSuchKey` from the only endpoint were believed at once,
+and the pager takes a missing pack for permanent. That has been fixed since.
 Another tried replies of 204, 302 and 304 for 7 s, which held. One variant broke it: bad bytes for 0.7 s, 503 for 5.3 s and one more bad reply
 called an intact chunk `Corrupt`, as the outage counted towards the five seconds. Rounds are now counted, and not time (`TestAnOutageBetweenBadRepliesIsNoTimeOfDoubt`, which failed before; nobody else has tried that form). Five seconds of a 206 that gives the object a shorter length are `Corrupt` too, as a truncated object would be.

@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -130,17 +132,28 @@ func (j *Janitor) checkView(ctx context.Context, v view, quick bool, found func(
 	if err != nil {
 		return err
 	}
-	s, err := j.takeSurvey(ctx, reader, v.records, func(pack.ID) bool { return true })
+	// The reader would wait seconds for each manifest that is not even listed.
+	unreadable := map[ledger.Record]error{}
+	records := slices.DeleteFunc(slices.Clone(v.records), func(r ledger.Record) bool {
+		id := ledger.RootOf(r).Manifest.Pack
+		_, listed := v.after[id]
+		if !listed {
+			unreadable[r] = fmt.Errorf("%v: %w", id, blob.ErrNotFound)
+		}
+		return !listed
+	})
+	s, err := j.takeSurvey(ctx, reader, records, func(pack.ID) bool { return true })
 	if err != nil {
 		return err
 	}
-	f := findings{missing: map[pack.ID]bool{}, damaged: map[pack.ID]error{}, unreadable: s.failed}
+	maps.Copy(unreadable, s.failed)
+	f := findings{missing: map[pack.ID]bool{}, damaged: map[pack.ID]error{}, unreadable: unreadable}
 	for id := range v.roots.Packs {
 		if _, ok := v.after[id]; !ok {
 			f.missing[id] = true
 		}
 	}
-	if err := j.checkPacks(ctx, s, v.after, quick, &f); err != nil {
+	if err := j.checkPacksTwice(ctx, s, v.after, quick, &f); err != nil {
 		return err
 	}
 	res := new(api.CheckResponse)
@@ -167,6 +180,28 @@ type findings struct {
 	missing    map[pack.ID]bool
 	damaged    map[pack.ID]error
 	unreadable map[ledger.Record]error
+}
+
+// checkPacksTwice reads those that fail again, later: replies can be bad for a moment, and an operator deletes what is reported.
+func (j *Janitor) checkPacksTwice(ctx context.Context, s *survey, listed listing, quick bool, f *findings) error {
+	if err := j.checkPacks(ctx, s, listed, quick, f); err != nil || quick || !blob.Replicated(j.store) {
+		return err
+	}
+	again := maps.Clone(listed)
+	maps.DeleteFunc(again, func(id pack.ID, _ blob.Info) bool { return !f.missing[id] && f.damaged[id] == nil })
+	if len(again) == 0 {
+		return nil
+	}
+	for id := range again {
+		delete(f.missing, id)
+		delete(f.damaged, id)
+	}
+	select {
+	case <-time.After(j.doubt):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return j.checkPacks(ctx, s, again, quick, f)
 }
 
 // checkPacks verifies every chunk that s found, reading each pack once.

@@ -73,6 +73,8 @@ type Janitor struct {
 	stranded atomic.Bool
 	// chunks returns a new reader for each job, which cannot hide damage in the store.
 	chunks func() (snapshot.Reader, error)
+	// doubt is cache.DoubtFor, but in tests.
+	doubt time.Duration
 	// partBytes is leastPartBytes, but in tests.
 	partBytes uint64
 	// parallelRoots is how many roots are read or rewritten at once.
@@ -94,7 +96,7 @@ func New(config Config) (*Janitor, error) {
 	members := config.Ledger.NewMembers()
 	return &Janitor{
 		config: config, ledger: config.Ledger, store: config.Store,
-		roots: config.Ledger.NewRootReader(), stock: stock{large: largeStore}, partBytes: leastPartBytes,
+		roots: config.Ledger.NewRootReader(), stock: stock{large: largeStore}, partBytes: leastPartBytes, doubt: cache.DoubtFor,
 		members: members, clock: newClock(members, wallClock), parallelRoots: parallel, compacting: make(chan struct{}, 1),
 		chunks: func() (snapshot.Reader, error) {
 			return cache.New(cache.Config{Store: config.Store, MemoryBytes: 512 << 20, MaxStoreReads: 2 * parallel})

@@ -38,7 +38,9 @@ func realEtcd(t *testing.T) kv.Store {
 func newJanitor(t testing.TB, etcd kv.Store, store blob.Store) *Janitor {
 	l := must(ledger.OpenStore(t.Context(), etcd))
 	t.Cleanup(func() { l.Close() })
-	return must(New(Config{Ledger: l, Store: store, Hosts: func(string) apiconnect.HostClient { return mute{} }}))
+	j := must(New(Config{Ledger: l, Store: store, Hosts: func(string) apiconnect.HostClient { return mute{} }}))
+	j.doubt = 0
+	return j
 }
 
 func newYard(t testing.TB, etcd kv.Store, store blob.Store) *yard {

@@ -148,6 +148,9 @@ func (p *filesProbe) look(ctx context.Context) (_ outage, excess time.Duration) 
 	if silence := waits.Outage(); silence >= stall.LeastSilence {
 		return outage{time.Now().Add(-silence), stall.Store, "the store did not answer"}, 0
 	}
+	if waits.Doubted >= stall.LeastSilence {
+		return outage{time.Now().Add(-waits.Doubted), stall.Store, "the store gave bad replies"}, 0
+	}
 	return outage{}, excess
 }
 

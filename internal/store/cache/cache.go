@@ -59,7 +59,7 @@ const (
 	// decodedGrowth is about how much larger a node is in memory than as bytes.
 	decodedGrowth = 6
 	entryOverhead = 200
-	// storeTries is how often all of the store's endpoints must give bad bytes before they are believed: a network can flip bits too.
+	// storeTries is how often all of the store's endpoints must give bad bytes, or lack a pack, before they are believed: a network can flip bits too.
 	storeTries = 2
 )
 
@@ -210,29 +210,36 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 	}
 	for bad := 0; ; f = c.start(recordOf(ref), recordOf(ref), &ref) {
 		f.promote()
-		if err := f.wait(ctx); errors.Is(err, blob.ErrNotFound) && f.doubted == nil {
-			continue
+		err := f.wait(ctx)
+		subject := ref
+		if errors.Is(err, blob.ErrNotFound) {
+			subject = pack.Ref{Location: pack.Location{Pack: ref.Pack}} // all its chunks are missing together
 		} else if err != nil {
 			return nil, err
+		} else {
+			var data []byte
+			if data, err = chunk.Decode(ref.Hash, bytes.Clone(f.part(recordOf(ref)))); err == nil {
+				return data, nil
+			}
+			c.count(func(s *Stats) { s.Rejected++ })
+			c.flights.remove(f)
+			err = fmt.Errorf("%s at %d: %w", ref.Pack, ref.Offset, err)
 		}
-		data, err := chunk.Decode(ref.Hash, bytes.Clone(f.part(recordOf(ref))))
-		if err == nil {
-			return data, nil
-		}
-		c.count(func(s *Stats) { s.Rejected++ })
-		c.flights.remove(f)
 		if f.doubted == nil || *f.doubted != ref {
 			continue
 		}
 		bad++
-		if blob.Replicated(c.store) && !c.damage.believes(ref, bad) {
+		if blob.Replicated(c.store) && !c.damage.believes(subject, bad) {
+			if bad == 1 {
+				defer c.storeReads.doubt()()
+			}
 			select {
 			case <-time.After(doubtPause):
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			}
 		} else if bad >= storeTries {
-			return nil, fmt.Errorf("%s at %d: %w", ref.Pack, ref.Offset, err)
+			return nil, err
 		}
 	}
 }

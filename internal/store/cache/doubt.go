@@ -10,13 +10,13 @@ import (
 
 // A network or a proxy can spoil every reply for a moment, and believing in damage costs a sandbox its unsaved work.
 const (
-	// doubtFor is how long a store across a network must go on giving bad bytes, and doubtPause the time between its tries.
-	doubtFor, doubtPause = 5 * time.Second, 250 * time.Millisecond
+	// DoubtFor is how long a store across a network must go on giving bad bytes or lacking a pack, and doubtPause the time between its tries.
+	DoubtFor, doubtPause = 5 * time.Second, 250 * time.Millisecond
 	// damageLife is how long a chunk that has proved to be damaged is not waited for again.
 	damageLife = 30 * time.Second
 )
 
-// damage has the chunks that have lately proved to be damaged. Each says nothing about any other.
+// damage has the chunks that have lately proved to be damaged, and the packs that have proved to be missing. Each says nothing about any other.
 type damage struct {
 	mu    sync.Mutex
 	found map[pack.Ref]time.Time
@@ -28,7 +28,7 @@ func (d *damage) believes(ref pack.Ref, rounds int) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	maps.DeleteFunc(d.found, func(_ pack.Ref, at time.Time) bool { return time.Since(at) > damageLife })
-	if rounds > int(doubtFor/doubtPause) {
+	if rounds > int(DoubtFor/doubtPause) {
 		if d.found == nil {
 			d.found = map[pack.Ref]time.Time{}
 		}

@@ -69,7 +69,7 @@ func TestDamageToOneChunkIsNotHeldAgainstAnother(t *testing.T) {
 		t.Fatal("the damaged chunk gives ", err)
 	}
 	s.readThrough(t, time.Second, s.flip)
-	ctx, cancel := context.WithTimeout(t.Context(), doubtFor-time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), DoubtFor-time.Second)
 	defer cancel()
 	if _, err := s.Get(ctx, s.damaged); !errors.Is(err, chunk.ErrCorrupt) {
 		t.Error("known damage is waited for again: ", err)
@@ -84,14 +84,14 @@ func TestTwoSpellsOfBadRepliesAreNotOne(t *testing.T) {
 	if _, err := s.Get(ctx, s.intact); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatal("a read that was given up gives ", err)
 	}
-	time.Sleep(doubtFor)
+	time.Sleep(DoubtFor)
 	s.readThrough(t, time.Second, s.flip)
 }
 
 func TestAProxysOwnPageIsNotDamage(t *testing.T) {
 	for name, page := range map[string]string{"empty": "", "text": "<html>We will be back in a few minutes.</html>"} {
 		t.Run(name, func(t *testing.T) {
-			newMoodyStore(t).readThrough(t, doubtFor+2*time.Second, func(w http.ResponseWriter, _ *http.Request) {
+			newMoodyStore(t).readThrough(t, DoubtFor+2*time.Second, func(w http.ResponseWriter, _ *http.Request) {
 				w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat)) // a reply without one is refused
 				w.Header().Set("ETag", `"5f3a-1c"`)
 				_, _ = w.Write([]byte(page))
@@ -103,7 +103,7 @@ func TestAProxysOwnPageIsNotDamage(t *testing.T) {
 func TestAnOutageBetweenBadRepliesIsNoTimeOfDoubt(t *testing.T) {
 	s := newMoodyStore(t)
 	var replies atomic.Int32
-	back := time.Now().Add(doubtFor + time.Second)
+	back := time.Now().Add(DoubtFor + time.Second)
 	s.instead.Store(new(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if replies.Load() >= 3 && time.Now().Before(back) {
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -115,5 +115,38 @@ func TestAnOutageBetweenBadRepliesIsNoTimeOfDoubt(t *testing.T) {
 	})))
 	if _, err := s.Get(t.Context(), s.intact); err != nil {
 		t.Error(err)
+	}
+}
+
+func noSuchKey(w http.ResponseWriter, _ *http.Request) {
+	http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+}
+
+func TestAMomentOfNoSuchKeyIsNotALostPack(t *testing.T) {
+	s := newMoodyStore(t)
+	var doubted atomic.Int64
+	s.readThrough(t, 2*time.Second, func(w http.ResponseWriter, r *http.Request) {
+		doubted.Store(int64(s.StoreWaits().Doubted))
+		noSuchKey(w, r)
+	})
+	if after := s.StoreWaits().Doubted; doubted.Load() == 0 || after != 0 {
+		t.Errorf("the wait was reported as %v, and afterwards as %v", time.Duration(doubted.Load()), after)
+	}
+}
+
+func TestALostPackIsWaitedForOnce(t *testing.T) {
+	s := newMoodyStore(t)
+	s.instead.Store(new(http.HandlerFunc(noSuchKey)))
+	if _, err := s.Get(t.Context(), s.intact); !errors.Is(err, blob.ErrNotFound) {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), DoubtFor-time.Second)
+	defer cancel()
+	if _, err := s.Get(ctx, s.damaged); !errors.Is(err, blob.ErrNotFound) {
+		t.Error("its other chunk gives ", err)
+	}
+	s.instead.Store(nil)
+	if _, err := s.Get(t.Context(), s.intact); err != nil {
+		t.Error("once it is back: ", err)
 	}
 }

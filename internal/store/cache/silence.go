@@ -27,6 +27,8 @@ type StoreWaits struct {
 	Silent time.Duration
 	// Answered is the longest wait that has ended with a byte in the last second.
 	Answered time.Duration
+	// Doubted is the longest that any read has been trying again after bad replies.
+	Doubted time.Duration
 	// LinkFull says that reads have lately been competing for the way from the store.
 	LinkFull bool
 	// Oldest is the age of the oldest read that is under way.
@@ -39,7 +41,7 @@ type StoreWaits struct {
 func (w StoreWaits) Join(other StoreWaits) StoreWaits {
 	return StoreWaits{
 		Silent: max(w.Silent, other.Silent), Answered: max(w.Answered, other.Answered), LinkFull: w.LinkFull || other.LinkFull,
-		Oldest: max(w.Oldest, other.Oldest), Bytes: w.Bytes + other.Bytes,
+		Oldest: max(w.Oldest, other.Oldest), Bytes: w.Bytes + other.Bytes, Doubted: max(w.Doubted, other.Doubted),
 	}
 }
 
@@ -66,6 +68,8 @@ func (w StoreWaits) Outage() time.Duration {
 type storeReads struct {
 	mu   sync.Mutex
 	open map[*blob.Progress]time.Time // when each began
+	// doubts has when each read that is trying again after bad replies had its first.
+	doubts []time.Time
 	// bytes are those of the reads that have ended.
 	bytes int64
 	// Every read since failingSince has failed, the last one at lastFailure.
@@ -91,6 +95,20 @@ func (r *storeReads) begin() *blob.Progress {
 	}
 	r.open[progress] = time.Now()
 	return progress
+}
+
+// doubt counts a read as doubting until end is called.
+func (r *storeReads) doubt() (end func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	began := time.Now()
+	r.doubts = append(r.doubts, began)
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		i := slices.Index(r.doubts, began)
+		r.doubts = slices.Delete(r.doubts, i, i+1)
+	}
 }
 
 func (r *storeReads) noteAnswer(waited, moving time.Duration) {
@@ -130,6 +148,9 @@ func (c *Cache) StoreWaits() (waits StoreWaits) {
 	defer r.mu.Unlock()
 	if time.Since(r.lastFailure) < failureLife {
 		waits.Silent = time.Since(r.failingSince)
+	}
+	if len(r.doubts) > 0 {
+		waits.Doubted = time.Since(r.doubts[0])
 	}
 	waits.Bytes = r.bytes
 	for progress, began := range r.open {
