@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // Every try fails after a second. Then the endpoint that is asked first says nothing, and the others answer.
@@ -39,9 +37,6 @@ func TestAHedgeIsLeftAfterAnOutage(t *testing.T) {
 
 // Every try hangs during the outage. After it all endpoints but one say nothing.
 func TestTwoSilentEndpointsDoNotHoldACall(t *testing.T) {
-	if knownbug.Shows(t, "PR-11", `the call ended \S+ after the outage`) {
-		return
-	}
 	for range 40 { // endpoints are picked at random
 		synctest.Test(t, func(t *testing.T) {
 			es := &endpoints{all: []*endpoint{{client: &minio.Core{}}, {client: &minio.Core{}}, {client: &minio.Core{}}}}

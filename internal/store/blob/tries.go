@@ -32,6 +32,11 @@ const (
 	// awayAfter is how many of a call's tries an endpoint must fail before another's refusal is believed without it.
 	awayAfter = 3
 
+	// After an outage timeouts are long, and any try may be one that is never answered. So once a call has not moved for muteAfter,
+	// and the endpoint that it waits for has answered nobody for as long, it searches: its second try goes to each endpoint in
+	// turn, and gets only searchTimeout at one that is as mute. A store that is only slow answers somebody.
+	muteAfter, searchTimeout = 10 * time.Second, 3 * time.Second
+
 	// A try is late at lateFactor times the recent mean. Each success earns a tenth of a hedge, so that hedging
 	// cannot add much to the load of a store that is slow for everybody. A large request pays the square of its
 	// size in units: its second try ends on the same disks, and a slow one would drown. A hedge that wins is free,
@@ -44,8 +49,10 @@ const (
 var errSilent = fmt.Errorf("the store has not answered for %v: %w", callTimeout, context.DeadlineExceeded)
 
 type endpoint struct {
-	client  *minio.Core
-	resting time.Time // until when; zero for an endpoint in good standing. Guarded by endpoints.mu.
+	client *minio.Core
+	// These are guarded by endpoints.mu.
+	resting  time.Time // until when; zero for an endpoint in good standing
+	answered time.Time
 }
 
 type endpoints struct {
@@ -79,7 +86,24 @@ func (es *endpoints) judge(e *endpoint, answered bool) {
 	defer es.mu.Unlock()
 	if e.resting = (time.Time{}); !answered {
 		e.resting = time.Now().Add(endpointRest)
+	} else {
+		e.answered = time.Now()
 	}
+}
+
+func (es *endpoints) mute(e *endpoint) bool {
+	es.mu.Lock()
+	defer es.mu.Unlock()
+	return time.Since(e.answered) >= muteAfter
+}
+
+// search returns the endpoint that was tried longest ago, of those that have not refused. One that is not mute comes first.
+func (es *endpoints) search(tried map[*endpoint]time.Time, refused map[*endpoint]bool) *endpoint {
+	left := slices.DeleteFunc(slices.Clone(es.all), func(e *endpoint) bool { return refused[e] })
+	if heard := slices.DeleteFunc(slices.Clone(left), es.mute); len(heard) > 0 {
+		left = heard
+	}
+	return slices.MinFunc(left, func(a, b *endpoint) int { return tried[a].Compare(tried[b]) })
 }
 
 // pace learns how long one kind of request takes.
@@ -153,25 +177,28 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 		endpoint *endpoint
 		paid     float64
 		began    time.Time
+		brief    bool // it has only searchTimeout
 		value    T
 		err      error
 	}
 	var (
-		none    T
-		last    *endpoint
-		patient *attempt // the try that waits as long as a slow store may need
-		lastErr error
-		refusal *attempt
-		refused = map[*endpoint]bool{}
-		denied  = map[*endpoint]bool{} // of those, the ones that lack the object or have other bytes
-		failed  = map[*endpoint]int{}
-		units   = time.Duration(1 + size/sizeUnit)
-		cost    = min(float64(units*units), maxHedges)
-		timeout = tryTimeout
-		backoff = minBackoff
-		running = map[*attempt]bool{}
-		ended   = make(chan *attempt, 2)
-		next    = time.NewTimer(0)
+		none      T
+		last      *endpoint
+		patient   *attempt // the try that waits as long as a slow store may need
+		lastErr   error
+		searching bool
+		tried     = map[*endpoint]time.Time{}
+		refusal   *attempt
+		refused   = map[*endpoint]bool{}
+		denied    = map[*endpoint]bool{} // of those, the ones that lack the object or have other bytes
+		failed    = map[*endpoint]int{}
+		units     = time.Duration(1 + size/sizeUnit)
+		cost      = min(float64(units*units), maxHedges)
+		timeout   = tryTimeout
+		backoff   = minBackoff
+		running   = map[*attempt]bool{}
+		ended     = make(chan *attempt, 2)
+		next      = time.NewTimer(0)
 	)
 	defer next.Stop()
 	for {
@@ -192,25 +219,37 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 			}
 			// A read that is both silent and late has probably been lost, and does not wait for a hedge to be earned.
 			a, late := &attempt{began: time.Now()}, p.late()*units
-			if lost := p.reads && progress.Silence() >= max(tryTimeout, late); len(running) == 1 && !lost {
+			var beside *attempt
+			for beside = range running {
+				searching = searching || progress.Silence() >= muteAfter && es.mute(beside.endpoint)
+			}
+			searches := searching && beside != nil && progress.Silence() >= searchTimeout
+			if lost := p.reads && progress.Silence() >= max(tryTimeout, late); beside != nil && !lost && !searches {
 				if !p.spend(cost) {
 					next.Reset(late)
 					continue
 				}
 				a.paid = cost
 			}
-			limit := p.patience(timeout) * units
-			if p.reads && running[patient] {
-				limit = max(timeout, late)
+			if searches {
+				last = es.search(tried, refused)
 			} else {
+				ruledOut := maps.Clone(refused)
+				if beside != nil {
+					ruledOut[beside.endpoint] = true
+				}
+				last = es.pick(last, ruledOut)
+			}
+			limit := p.patience(timeout) * units
+			switch {
+			case searches && !beside.brief && es.mute(last):
+				limit, a.brief = searchTimeout, true
+			case p.reads && running[patient]:
+				limit = max(timeout, late)
+			default:
 				patient = a
 			}
-			ruledOut := maps.Clone(refused)
-			for other := range running {
-				ruledOut[other.endpoint] = true
-			}
-			last = es.pick(last, ruledOut)
-			a.endpoint, running[a] = last, true
+			a.endpoint, running[a], tried[last] = last, true, a.began
 			go func() {
 				ctx, cancel := untilSilent(ctx, limit, context.DeadlineExceeded)
 				defer cancel()

@@ -10,15 +10,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // Of four endpoints, the first two that are asked stay silent.
 func TestAfterAnOutageEveryCallPassesTwoSilentEndpoints(t *testing.T) {
-	if knownbug.MayShow(t, "PR-11", `after an outage of 20s`) {
-		return
-	}
 	data := randomBytes(4 << 20)
 	calls := map[string]func(context.Context, Store) error{
 		"get":  func(ctx context.Context, s Store) error { _, err := s.Get(ctx, "x", 0, ToEnd); return err },
