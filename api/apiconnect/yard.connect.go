@@ -8,7 +8,7 @@
 // Every call that changes something takes a key chosen by the client. Repeating
 // a call with its key never does the work twice. A key is remembered for at least
 // ten minutes, not counting pauses; but of its pauses, resumes and rollbacks a
-// sandbox remembers only the last of each, and the last four that had nothing to do.
+// sandbox remembers only the last of each, and up to 128 others.
 package apiconnect
 
 import (

@@ -257,7 +257,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 		if !r.Paused() {
 			next.Generation++ // the ledger refuses this unless it has Failed, or its last host is fenced
 		}
-		next.ResumeKey = cmp.Or(req.Key, r.ResumeKey)
+		next.NoteResume(req.Key)
 		next.Displaced = r.Paused() && r.Displaced // it is paused like that again if it cannot start
 		next.RestartTTL()
 		commits, claimants = append(commits, ledger.Commit{Put: []ledger.Record{&next}}), append(claimants, b)
@@ -373,6 +373,8 @@ func (h *Host) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Gue
 			if err := b.record.Check(req.Target.Generation); err != nil {
 				return err
 			}
+		}
+		if !b.record.RolledBackBy(req.Target.Key) {
 			if err := h.rollbackLocked(ctx, b, req); err != nil {
 				return err
 			}
@@ -406,7 +408,8 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 			}
 			next.Root, next.Running, next.Needs, next.Line = snap.Root, snap.Root.Packs, snap.Needs, snap.ID
 			next.Saved = &api.Saved{Snapshot: snap.ID, Digest: snap.Root.Digest().String(), At: timestamppb.New(snap.Created)}
-			next.Generation, next.LastKey, next.OpenFileBytes = next.Generation+1, req.Target.Key, 0
+			next.Generation, next.OpenFileBytes = next.Generation+1, 0
+			next.NoteRollback(req.Target.Key)
 			return ledger.Commit{Holders: []ledger.Record{snap}}, nil
 		})
 	}

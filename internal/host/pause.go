@@ -212,7 +212,7 @@ func (h *Host) commitPauseLocked(s *stopped, up *upload, how pause) {
 		next.Incarnation = ""
 		next.Displaced = how.displaces
 		next.OnHold = how.hold
-		next.PauseKey = cmp.Or(how.key, next.PauseKey)
+		next.NotePause(how.key)
 		return ledger.Commit{Upload: up.id}, nil
 	})
 	switch {

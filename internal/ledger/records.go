@@ -76,8 +76,8 @@ type Sandbox struct {
 	Starting bool
 	// These are the idempotency keys of its last rollback, pause and resume.
 	LastKey, PauseKey, ResumeKey string
-	// idleKeys stand for those of its last few pauses and resumes that found it paused or live already.
-	idleKeys []string
+	// earlierKeys stand for those before them, and for those of pauses and resumes that had nothing to do (repeats.go).
+	earlierKeys []string
 
 	// Rev is the etcd revision at which the record was last written.
 	Rev int64
@@ -88,29 +88,6 @@ type Sandbox struct {
 
 // Paused reports whether the sandbox is on no host.
 func (s *Sandbox) Paused() bool { return s.Incarnation == "" }
-
-const mostIdleKeys = 4
-
-// PausedBy reports whether a pause with that key has been made.
-func (s *Sandbox) PausedBy(key string) bool {
-	return key != "" && (s.PauseKey == key || slices.Contains(s.idleKeys, DeriveID("pause", key)))
-}
-
-// ResumedBy reports whether a resume with that key has been made.
-func (s *Sandbox) ResumedBy(key string) bool {
-	return key != "" && (s.ResumeKey == key || slices.Contains(s.idleKeys, DeriveID("resume", key)))
-}
-
-// NoteIdleCall remembers the key of a pause that has found s paused, or of a resume that has found it live.
-func (s *Sandbox) NoteIdleCall(key string) {
-	kind := "resume"
-	if s.Paused() {
-		kind = "pause"
-	}
-	if key != "" {
-		s.idleKeys = slices.Concat(s.idleKeys[max(len(s.idleKeys)-mostIdleKeys+1, 0):], []string{DeriveID(kind, key)})
-	}
-}
 
 // NeverRan reports whether it is a child that its host has paused, unasked, without having started it.
 // A pause of one that has run saves it under no name.

@@ -57,6 +57,42 @@ func TestALateRepeatUndoesNothing(t *testing.T) {
 			t.Errorf("the repeat of its last resume has ended the hold: it is %v", got.State)
 		}
 	})
+	t.Run("resume before the last", func(t *testing.T) {
+		box := must(c.Create(ctx, "base"))(t)
+		check(t, box.Pause(ctx))
+		batch(t, c.Yard.Resume, box.ID)
+		for range 3 {
+			check(t, box.Pause(ctx))
+			check(t, box.Resume(ctx))
+		}
+		check(t, box.PauseAndHold(ctx))
+		batch(t, c.Yard.Resume, box.ID)
+		if got := must(box.Get(ctx))(t); !got.OnHold {
+			t.Errorf("the repeat has ended the hold: it is %v", got.State)
+		}
+	})
+	t.Run("pause before the last", func(t *testing.T) {
+		box := must(c.Create(ctx, "base"))(t)
+		batch(t, c.Yard.Pause, box.ID)
+		check(t, box.Resume(ctx))
+		check(t, box.Pause(ctx))
+		check(t, box.Resume(ctx))
+		batch(t, c.Yard.Pause, box.ID)
+		if got := must(box.Get(ctx))(t); got.State != api.Sandbox_LIVE {
+			t.Errorf("after the repeat it is %v", got.State)
+		}
+	})
+	t.Run("rollback before the last", func(t *testing.T) {
+		box := must(c.Create(ctx, "base"))(t)
+		snap := must(box.Snapshot(ctx))(t)
+		rollBack := func(key string) uint64 {
+			return must(c.Yard.Rollback(ctx, &api.RollbackRequest{Target: &api.Target{Sandbox: box.ID, Key: key}, Snapshot: snap.ID}))(t).Generation
+		}
+		rollBack("first")
+		if second, again := rollBack("second"), rollBack("first"); again != second {
+			t.Errorf("the repeat has taken it from generation %d to %d", second, again)
+		}
+	})
 	t.Run("update", func(t *testing.T) {
 		box := must(c.Create(ctx, "base"))(t)
 		first := &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(time.Minute), Network: &api.Network{Open: true}}
