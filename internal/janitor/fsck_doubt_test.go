@@ -31,7 +31,7 @@ func TestFsckDoesNotReportAMomentOfNoSuchKey(t *testing.T) {
 		store := &forgetful{bucket: newBucket()}
 		y := newYard(t, kvtest.New(), store)
 		y.chunks = func() (snapshot.Reader, error) { return direct{store.bucket}, nil }
-		y.doubt, store.until = cache.DoubtFor, time.Now().Add(2 * time.Second)
+		y.doubt, store.until = cache.DoubtFor, time.Now().Add(2*time.Second)
 		if res := must(y.Fsck(y.ctx, new(api.FsckRequest))); len(res.Missing)+len(res.Damaged) > 0 {
 			t.Error(res)
 		}
