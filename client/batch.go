@@ -82,7 +82,7 @@ func (c *Client) Resume(ctx context.Context, b Batch) ([]*api.Outcome, error) {
 	progress := b.Progress
 	b.Progress = func(o *api.Outcome, done, total int) {
 		if s := handles[o.Id]; s != nil && o.Failure == nil {
-			s.adopt(o.Generation, o.Host)
+			s.resumed(o.Generation, o.Host)
 		}
 		if progress != nil {
 			progress(o, done, total)

@@ -141,6 +141,7 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 		}
 		return err
 	})
+	s.noteLoss(err)
 	result.Stdout, result.Stderr = stdout.kept.Bytes(), stderr.kept.Bytes()
 	if exit := api.FailureOf(err).GetExit(); exit != nil {
 		result.Exit = exit

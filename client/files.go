@@ -23,7 +23,7 @@ func (s *Sandbox) Read(ctx context.Context, path string) ([]byte, error) {
 // beginning by then, it is Interrupted.
 func (s *Sandbox) Download(ctx context.Context, path string, w io.Writer) error {
 	target, out, checksum := s.Target(), tap{to: w}, uint32(0)
-	return s.client.retry(ctx, func(progressed func()) error {
+	err := s.client.retry(ctx, func(progressed func()) error {
 		stream, err := s.client.Guest.ReadFile(ctx, &api.ReadFileRequest{Target: target, Path: path, Offset: out.offset, Received: out.offset, Checksum: checksum})
 		if err != nil {
 			return err
@@ -36,6 +36,8 @@ func (s *Sandbox) Download(ctx context.Context, path string, w io.Writer) error 
 			return out.write(res.Data)
 		})
 	})
+	s.noteLoss(err)
+	return err
 }
 
 // Write creates or replaces a file, and its parents as needed.

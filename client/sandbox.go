@@ -16,7 +16,9 @@ type Sandbox struct {
 	client     *Client
 	mu         sync.Mutex
 	generation uint64
-	host       string
+	// heard says that a call has reported a loss since the generation last rose.
+	heard bool
+	host  string
 }
 
 // Sandbox returns a handle, with no call.
@@ -59,7 +61,30 @@ func (s *Sandbox) observe(generation uint64) {
 func (s *Sandbox) adopt(generation uint64, host string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.heard = s.heard && generation <= s.generation
 	s.generation, s.host = max(s.generation, generation), host
+}
+
+// restoreLeap is more generations than anything but a restore of etcd passes at once.
+const restoreLeap = 1000
+
+// resumed is adopt, unless a restore of etcd may have undone a save and no call has said so. The next one then does.
+func (s *Sandbox) resumed(generation uint64, host string) {
+	s.mu.Lock()
+	news := s.generation != 0 && generation > s.generation+restoreLeap && !s.heard
+	s.heard = s.heard || news
+	s.mu.Unlock()
+	if news {
+		generation = 0
+	}
+	s.adopt(generation, host)
+}
+
+// noteLoss is given the error of a call that carried the generation.
+func (s *Sandbox) noteLoss(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heard = s.heard || api.KindOf(err) == api.SandboxLost
 }
 
 // guestCall is Call for answers that carry a generation.
@@ -69,6 +94,7 @@ func guestCall[Req, Res any, P interface {
 }](ctx context.Context, s *Sandbox, method func(context.Context, *Req) (*Res, error), req *Req) (*Res, error) {
 	res, err := Call(ctx, s.client, method, req)
 	s.observe(P(res).GetGeneration())
+	s.noteLoss(err)
 	return res, err
 }
 
@@ -82,7 +108,7 @@ func (s *Sandbox) Snapshot(ctx context.Context, options ...Options) (*Snapshot, 
 	o := only(options)
 	info, err := Call(ctx, s.client, s.client.Yard.TakeSnapshot,
 		&api.TakeSnapshotRequest{Target: s.Target(), Labels: o.Labels, Ttl: duration(o.TTL)})
-	if err != nil {
+	if s.noteLoss(err); err != nil {
 		return nil, err
 	}
 	return &Snapshot{ID: info.Id, Info: info, client: s.client}, nil
@@ -108,6 +134,7 @@ func (s *Sandbox) PauseAndHold(ctx context.Context) error {
 
 // Resume starts a paused sandbox, takes a lost one back to its last acknowledged
 // state, and leaves a live one as it is. Of the options it uses Host and Queue.
+// If etcd has been restored from a backup, and no call has yet failed for that, calls fail until a second Resume.
 // Client.Resume also returns warnings about what the pause could not keep.
 func (s *Sandbox) Resume(ctx context.Context, options ...Options) error {
 	return s.alone(ctx, s.client.Resume, only(options))

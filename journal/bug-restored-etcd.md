@@ -34,3 +34,13 @@ incarnation is gone, the sandbox is lost as usual. If it lives, its next renewal
 writes,** where one whose data was cached used to go on; forks still do. The store has new names under `mark/`, about one for each host, and etcd two new keys. Hosts of an earlier build write no witness.
 
 A gateway has no store. Between a restore and the start or renewal of the first host or janitor, it answers from the records as they are: a listing, or a snapshot of the last saved state, is the backup's. No sandbox runs then.
+
+## A resume hid it (TO-4)
+An independent tester found that a handle whose first call after a restore was `resume` took the new generation, and so the older state, with no error. That is what a trainer calls first after a preemption.
+
+A handle of either SDK that has not reported a loss, and is resumed over more than 1,000 generations, now reports one first. Only a restore leaps so far. For a caller with no handle the record notes that
+its state is from a backup (`from_backup`), and every resume until the next save returns a warning. The resume itself succeeds, since it is what a caller does on hearing of a loss.
+
+**Test.** `TestARestoredEtcdRollsNothingBackSilently`, whose new part failed without the fix, and `test_resume_after_a_restore_of_etcd_hides_no_loss`.
+
+**Cost.** One more field in a record. A Go handle that is resumed first needs a second `Resume`.

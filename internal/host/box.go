@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -344,6 +345,10 @@ func (h *Host) outcomeLocked(b *box, err error) *api.Outcome {
 		}
 		if in := b.live.Load(); in != nil {
 			outcome.Warnings = in.Warnings()
+			if b.record.FromBackup {
+				outcome.Warnings = append(slices.Clip(outcome.Warnings), "etcd was restored from a backup, so it has gone back to the state that was saved at "+
+					b.record.Saved.GetAt().AsTime().Format(time.RFC3339)+"; any later save is lost")
+			}
 		}
 	}
 	return outcome

@@ -10,6 +10,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/image"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -26,13 +27,21 @@ type layerChains struct {
 
 func chainSnapshotID(chain string) string { return ledger.DeriveID(image.LabelChain, chain) }
 
-var errBaseChanged = api.Errorf(api.Unavailable, "the stored layers that the image begins with have been moved or deleted; import it again")
+var errBaseChanged = api.Errorf(api.Unavailable, "the stored layers that the image begins with have been moved, deleted or damaged; import it again")
 
 func (c *layerChains) Open(ctx context.Context, chain string) (_ snapshot.Reader, _ snapshot.Tree, err error) {
 	if c.base, err = c.host.ledger.GetSnapshot(ctx, chainSnapshotID(chain)); errors.Is(err, ledger.ErrNotFound) {
 		err = errBaseChanged
 	}
 	if err != nil {
+		return nil, snapshot.Tree{}, err
+	}
+	all := func(pack.ID) bool { return true }
+	if err := c.host.verifyStored(ctx, c.base.Root, all, all); isDamage(err) {
+		slog.Warn("dropping a chain of layers that cannot be read", "snapshot", c.base.ID, "error", err)
+		_ = c.host.commit(ledger.Commit{Delete: []ledger.Record{c.base}}) // or else the next try does
+		return nil, snapshot.Tree{}, errBaseChanged
+	} else if err != nil {
 		return nil, snapshot.Tree{}, err
 	}
 	manifest, err := snapshot.Open(ctx, c.host.chunks, c.base.Root)

@@ -21,13 +21,19 @@ const (
 
 // probeStore keeps storeProblem up to date, so that an outage shows even on a host that reads nothing.
 func (h *Host) probeStore() {
-	for delay := probeInterval; sleep(h.life, delay); {
+	delay := probeInterval
+	if h.storeUnchecked.Load() {
+		delay = failingInterval
+	}
+	for sleep(h.life, delay) {
 		if err := blob.Probe(h.life, h.config.Store); err != nil {
 			h.storeProblem.Store(new("it cannot reach the store"))
 			delay = failingInterval
-		} else {
-			h.storeProblem.Store(nil)
-			delay = probeInterval
+			continue
+		}
+		h.storeProblem.Store(nil)
+		if delay = probeInterval; h.checkStore(h.life, h.life) != nil {
+			delay = failingInterval
 		}
 	}
 }
@@ -41,6 +47,9 @@ func (h *Host) problems() (all []string) {
 		if problem != nil {
 			all = append(all, *problem)
 		}
+	}
+	if h.storeRefusal() != nil {
+		all = append(all, wrongStoreProblem)
 	}
 	if reason := h.runtime.Stalls().Stalled(stalledAfter); reason != "" {
 		all = append(all, fmt.Sprintf("stalled: a command has waited for over %v, as %s", stalledAfter, reason))

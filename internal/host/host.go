@@ -107,6 +107,8 @@ type Host struct {
 	storageShort atomic.Bool
 	// storeProblem says why the store cannot be reached, and egressProblem why egress is closed for every sandbox. Both are usually nil.
 	storeProblem, egressProblem atomic.Pointer[string]
+	// storeUnchecked says that checkStore has yet to succeed, and storeDiffered that it has found another store.
+	storeUnchecked, storeDiffered atomic.Bool
 	// diskProblem says how the host's own disk fails, if it does.
 	diskProblem atomic.Pointer[string]
 	diskWatch   diskWatch
@@ -231,12 +233,9 @@ func (h *Host) join(ctx context.Context) (err error) {
 	// A host must be able to start while the store is away.
 	looking, cancel := context.WithTimeout(ctx, restoreCheckTimeout)
 	defer cancel()
-	marks, err := blob.Names(looking, h.config.Store, ledger.MarkPrefix)
-	if h.witnesses.looked = err == nil; err != nil {
-		slog.Warn("the store cannot say whether etcd has been restored; nothing is resumed until it does", "error", err)
-	}
-	if err := h.ledger.NoticeRestore(ctx, marks); err != nil {
-		return err
+	h.storeUnchecked.Store(true)
+	if err := h.checkStore(ctx, looking); err != nil {
+		slog.Warn("the store has not been checked; nothing is saved or resumed until it has", "error", err)
 	}
 	sent := warden.Now()
 	if h.self, err = h.ledger.Register(ctx, member); err != nil {

@@ -408,7 +408,7 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 			}
 			next.Root, next.Running, next.Needs, next.Line = snap.Root, snap.Root.Packs, snap.Needs, snap.ID
 			next.Saved = &api.Saved{Snapshot: snap.ID, Digest: snap.Root.Digest().String(), At: timestamppb.New(snap.Created)}
-			next.Generation, next.OpenFileBytes = next.Generation+1, 0
+			next.Generation, next.OpenFileBytes, next.FromBackup = next.Generation+1, 0, false
 			next.NoteRollback(req.Target.Key)
 			return ledger.Commit{Holders: []ledger.Record{snap}}, nil
 		})

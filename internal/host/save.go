@@ -3,7 +3,9 @@ package host
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -44,6 +46,9 @@ func (h *Host) openUploads() {
 }
 
 func (h *Host) newUpload(ctx context.Context, uploader func(blob.Store, pack.UploadID, func(pack.ID, []byte)) *pack.Uploader) (up *upload, err error) {
+	if err := h.checkStore(ctx, ctx); err != nil {
+		return nil, err
+	}
 	up = &upload{host: h}
 	select {
 	case up.id = <-h.uploads:
@@ -84,7 +89,7 @@ func (up *upload) close() {
 
 // setSaved makes root the sandbox's last acknowledged state, under the name of a snapshot or none.
 func setSaved(record *ledger.Sandbox, name string, root snapshot.Root, needs string) {
-	record.Root, record.Needs, record.OpenFileBytes = root, needs, 0
+	record.Root, record.Needs, record.OpenFileBytes, record.FromBackup = root, needs, 0, false
 	record.Saved = &api.Saved{Snapshot: name, Digest: root.Digest().String(), At: timestamppb.Now()}
 }
 
@@ -144,7 +149,7 @@ func (h *Host) snapshotLocked(ctx context.Context, b *box, in *instance, snap *l
 	}
 	lenders := h.findLenders(ctx, sample, b.record.Line)
 	err = h.publishLocked(ctx, b, capture.Root, snap, lenders, timing)
-	if errors.Is(err, ledger.ErrConflict) && len(lenders) > 0 { // one was deleted or compacted meanwhile
+	if errors.Is(err, errBadLoan) || errors.Is(err, ledger.ErrConflict) && len(lenders) > 0 { // or one was deleted or compacted meanwhile
 		err = h.publishLocked(ctx, b, capture.Root, snap, nil, timing)
 	}
 	if err == nil {
@@ -164,6 +169,26 @@ func (h *Host) findLenders(ctx context.Context, sample snapshot.Sample, own stri
 		}
 	}
 	return lenders
+}
+
+var errBadLoan = errors.New("a lender's copy is missing or damaged")
+
+// verifyLoan checks what root has in packs that are neither the upload's nor the sandbox's own.
+func (h *Host) verifyLoan(ctx context.Context, root snapshot.Root, upload pack.UploadID, own []pack.ID) error {
+	fresh := func(id pack.ID) bool { return id.Upload == upload }
+	borrowed := map[pack.ID]bool{}
+	for _, id := range root.Packs {
+		borrowed[id] = !fresh(id)
+	}
+	for _, id := range own {
+		delete(borrowed, id)
+	}
+	err := h.verifyStored(ctx, root, func(id pack.ID) bool { return borrowed[id] }, fresh)
+	if isDamage(err) {
+		slog.Warn("a snapshot stores its own copy, as a stranger's cannot be read", "error", err)
+		return errBadLoan
+	}
+	return err
 }
 
 // publishLocked uploads what is new in root, and commits it as snap and as b's saved state.
@@ -193,6 +218,11 @@ func (h *Host) publishLocked(ctx context.Context, b *box, root snapshot.Root, sn
 		return err
 	}
 	up, snap.Root = stored.upload, stored.roots[0]
+	if len(lenders) > 0 {
+		if err := h.verifyLoan(ctx, snap.Root, up.id, slices.Concat(root.Packs, b.record.Root.Packs)); err != nil {
+			return err
+		}
+	}
 	uploaded := time.Now()
 
 	snap.NewBytes = uint64(up.Bytes())

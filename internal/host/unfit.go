@@ -97,13 +97,16 @@ func (h *Host) watchDisk() {
 
 // stranded reports whether the store does not answer this host. It never waits.
 func (h *Host) stranded() bool {
-	return h.storeProblem.Load() != nil || h.chunks.StoreWaits().Outage() > strandedAfter
+	return h.storeProblem.Load() != nil || h.storeRefusal() != nil || h.chunks.StoreWaits().Outage() > strandedAfter
 }
 
 // unfit returns why this host should not start sandboxes, or nil. elsewhere says that another has the store, and would do.
 func (h *Host) unfit(elsewhere bool) error {
 	if problem := h.diskProblem.Load(); problem != nil {
 		return api.Errorf(api.Unavailable, "host %s takes no sandboxes, as %s", h.config.Name, *problem)
+	}
+	if err := h.storeRefusal(); err != nil {
+		return err
 	}
 	if elsewhere && h.stranded() {
 		return api.Errorf(api.Unavailable, "host %s takes no sandboxes, as it cannot reach the store", h.config.Name)

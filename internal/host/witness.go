@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -26,9 +27,8 @@ type witnesses struct {
 	// covered is the revision up to which the store has one.
 	covered atomic.Int64
 	round   singleflight.Group
-	// These belong to the round under way. looked says that the store has been searched for signs of a restore.
-	looked bool
-	last   string
+	// last belongs to the round under way.
+	last string
 }
 
 // witness returns once a restore of etcd to before rev would be noticed. If ctx ends first, the work goes on.
@@ -76,15 +76,8 @@ func (h *Host) witnessClaim(ctx, life context.Context, record *ledger.Sandbox) e
 
 func (h *Host) storeWitness() error {
 	w := &h.witnesses
-	if !w.looked {
-		names, err := blob.Names(h.life, h.config.Store, ledger.MarkPrefix)
-		if err != nil {
-			return err
-		}
-		if err := h.ledger.NoticeRestore(h.life, names); err != nil {
-			return err
-		}
-		w.looked = true
+	if err := h.checkStore(h.life, h.life); err != nil {
+		return err
 	}
 	next, rev, err := h.ledger.RaiseWitness(h.life, h.self)
 	if err != nil {
@@ -98,5 +91,42 @@ func (h *Host) storeWitness() error {
 	}
 	w.last = next.Name()
 	w.covered.Store(rev)
+	return nil
+}
+
+const wrongStoreProblem = "its store is not the one that the cluster last used; correct it, or run `forkyard fsck` to accept a whole copy"
+
+// checkStore fails until the store has once been seen to be the cluster's, and any restore of etcd that it shows has been declared.
+// Nothing is written there before. It waits for the store only as long as listing lasts.
+func (h *Host) checkStore(ctx, listing context.Context) error {
+	for h.storeUnchecked.Load() {
+		before, err := h.ledger.GetMark(ctx)
+		if err != nil {
+			return err
+		}
+		names, listErr := blob.Names(listing, h.config.Store, ledger.MarkPrefix)
+		if err := cmp.Or(h.ledger.NoticeRestore(ctx, names), listErr); err != nil {
+			return err
+		}
+		if _, top := ledger.MarkCounts(names); top >= before.Stored {
+			h.storeUnchecked.Store(false)
+			break
+		}
+		// A listing can miss both a mark that goes and the one that comes.
+		if after, err := h.ledger.GetMark(ctx); err != nil {
+			return err
+		} else if after.Stored == before.Stored {
+			h.storeDiffered.Store(true)
+			return h.storeRefusal()
+		}
+	}
+	return nil
+}
+
+// storeRefusal returns an error while the store is known to be the wrong one.
+func (h *Host) storeRefusal() error {
+	if h.storeDiffered.Load() && h.storeUnchecked.Load() {
+		return api.Errorf(api.Unavailable, "host %s takes no work, as %s", h.config.Name, wrongStoreProblem)
+	}
 	return nil
 }

@@ -126,6 +126,22 @@ func (j *Janitor) safeRevision(ctx context.Context) (int64, error) {
 	}
 }
 
+// markNewStore returns a task that gives a new cluster its first mark at once, so that hosts can tell its store from another.
+func (j *Janitor) markNewStore() func(context.Context) error {
+	marked := false
+	return func(ctx context.Context) error {
+		if marked {
+			return nil
+		}
+		m, err := j.ledger.GetMark(ctx)
+		if err == nil && m.Stored == 0 && !m.Restored {
+			_, err = j.safeRevision(ctx)
+		}
+		marked = err == nil
+		return err
+	}
+}
+
 // collect deletes the packs that no root reaches, adds them to res, and returns the others.
 func (j *Janitor) collect(ctx context.Context, res *api.CollectResponse) (left listing, err error) {
 	if left, err = j.measure(ctx); err != nil {

@@ -49,7 +49,7 @@ func (j *Janitor) compactInBackground(ctx context.Context) error {
 
 // A compaction moves snapshots, images and paused sandboxes out of wasteful and
 // scattered packs. It deletes nothing: collection finds the old packs later.
-// Each swap is an ordinary commit, so a wrong plan can only waste time.
+// Each swap is an ordinary commit, to copies that have been read, so a wrong plan can only waste time.
 type compaction struct {
 	*Janitor
 	self   *ledger.Incarnation
@@ -211,7 +211,10 @@ func (c *compaction) step(ctx context.Context, w window) error {
 			w.pinned[id] = true
 		}
 	}
-	p := makePlan(w, s, records)
+	p, err := c.soundPlan(ctx, w, s, records)
+	if err != nil {
+		return err
+	}
 	moved := func(id pack.ID) bool { return p.move[id] }
 	moving := slices.DeleteFunc(touching(records, moved), func(r ledger.Record) bool { return c.stale[r] })
 
@@ -247,6 +250,32 @@ func (c *compaction) step(ctx context.Context, w window) error {
 		}
 	}
 	return nil
+}
+
+// soundPlan returns a plan whose kept copies have been read from the store. A record must not give up its own for a damaged one.
+func (c *compaction) soundPlan(ctx context.Context, w window, s *survey, records []ledger.Record) (plan, error) {
+	sound := map[pack.ID]bool{}
+	for {
+		p, lenders := makePlan(w, s, records), listing{}
+		for id := range p.move {
+			for _, ref := range s.chunks[id] {
+				if at, ok := p.kept[ref.Hash]; ok && !sound[at.Pack] {
+					lenders[at.Pack] = w.sizes[at.Pack]
+				}
+			}
+		}
+		f := findings{missing: map[pack.ID]bool{}, damaged: map[pack.ID]error{}}
+		if err := c.checkPacks(ctx, s, lenders, false, &f); err != nil || len(f.missing)+len(f.damaged) == 0 {
+			return p, err
+		}
+		for id := range lenders {
+			if sound[id] = !f.missing[id] && f.damaged[id] == nil; !sound[id] {
+				slog.Warn("janitor: compaction passes over a pack that is missing or damaged", "pack", id)
+				w.packs = slices.DeleteFunc(slices.Clone(w.packs), func(other pack.ID) bool { return other == id })
+				w.movable[id] = false
+			}
+		}
+	}
 }
 
 // giveUp leaves r alone from now on. Usually it was deleted and collected meanwhile.

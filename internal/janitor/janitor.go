@@ -137,6 +137,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	every("expiry", expiryInterval, 0, j.ifFirst(j.expire))
 	every("tidying", tidyInterval, 0, j.ifFirst((&tidier{ledger: j.ledger, clock: j.clock}).step))
 	every("compacting history", historyInterval, 0, j.ifFirst((&history{ledger: j.ledger}).step))
+	every("marking the store", expiryInterval, 0, j.ifFirst(j.markNewStore()))
 	every("collection", collectInterval, restFactor, j.ifFirst(j.collectInBackground()))
 	every("compaction", compactInterval, restFactor, j.ifFirst(j.compactInBackground))
 	if j.config.Capacity > 0 {

@@ -162,7 +162,7 @@ func (l *Ledger) raiseGenerations(ctx context.Context, floor kv.Pair) error {
 			if err != nil || s.Generation >= generation { // nobody can use one that is damaged
 				continue
 			}
-			s.Generation = generation
+			s.Generation, s.FromBackup = generation, true
 			ch := new(change)
 			ch.require(kv.Unchanged(floorKey, floor.Rev), ErrConflict)
 			ch.require(kv.Unchanged(p.Key, p.Rev), ErrConflict)

@@ -61,6 +61,8 @@ type Sandbox struct {
 	Root  snapshot.Root
 	Saved *api.Saved
 	Needs string
+	// FromBackup says that a restore of etcd has brought Root back, so that later saves may have been acknowledged.
+	FromBackup bool
 	// OpenFileBytes is what starting from its last pause writes to a host's disk. It is zero for any other Root.
 	OpenFileBytes uint64
 	// Running holds the packs that its host may still read. Commit empties it

@@ -34,6 +34,17 @@ func TestARestoredEtcdRollsNothingBackSilently(t *testing.T) {
 	if _, err := c.SandboxAt(box.ID, box.Generation()).Run(ctx, "cat /step"); api.KindOf(err) != api.SandboxLost {
 		t.Errorf("at once, a handle of the same generation gets %v", err)
 	}
+	unaware, told := c.SandboxAt(box.ID, box.Generation()), c.SandboxAt(box.ID, box.Generation())
+	if out := must(c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{unaware}}))(t); !strings.Contains(strings.Join(out[0].Warnings, ""), "backup") {
+		t.Errorf("a resume warns of %q", out[0].Warnings)
+	}
+	for _, handle := range []*client.Sandbox{unaware, told} {
+		if _, err := handle.Run(ctx, "true"); api.KindOf(err) != api.SandboxLost {
+			t.Errorf("the first command of a handle gets %v", err)
+		}
+		check(t, handle.Resume(ctx))
+		sh(t, handle, "true")
+	}
 	if _, err := c.Collect(ctx); err == nil || !strings.Contains(err.Error(), "restored") {
 		t.Fatalf("the restore was not noticed: %v", err)
 	}

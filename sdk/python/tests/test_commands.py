@@ -32,6 +32,15 @@ async def test_resume_by_label_hides_no_loss(yard, box, labels):
     assert (await box.exec("cat /work")).exit_code == 1
 
 
+async def test_resume_after_a_restore_of_etcd_hides_no_loss(box):
+    box._accept({"generation": 2})  # as after a host's death
+    box._accept({"generation": 1 << 40})
+    assert box.generation == 2
+    with pytest.raises(forkyard.SandboxLost):
+        await box.exec("true")
+    assert box.generation == 1 << 40
+
+
 async def test_command_does_not_follow_a_rollback(box):
     command = await box.start("read; echo again", keep_stdin=True)
     await box.rollback(await box.snapshot())

@@ -144,7 +144,8 @@ class AsyncClient:
         """Starts those that are paused, and takes lost ones back to their last acknowledged state.
 
         This client's handles accept that state, and show it by a higher `generation`. By `labels`, one that has
-        not yet raised SandboxLost does so once first. Failures are as in `pause`.
+        not yet raised SandboxLost does so once first, as does any after a restore of etcd, which can undo a save.
+        Failures are as in `pause`.
         With `or_elsewhere`, any host but those in `avoid` may stand in for a `host` that refuses or is gone.
         With `or_files_only`, one whose processes cannot be restored goes on with its files alone, and a warning.
         """
@@ -303,7 +304,7 @@ class AsyncClient:
                             done[id] = decode(Outcome, outcome)
                             failures.pop(id, None)
                             if method == "Resume" and (handle := self._sandboxes.get(id)):
-                                (handle._offer if labels else handle._adopt)(outcome)
+                                (handle._offer if labels else handle._accept)(outcome)
                         total = max(total, int(page.get("total", 0)))
                         if on_progress and page:
                             on_progress(len(done), total)

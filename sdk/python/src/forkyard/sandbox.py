@@ -262,8 +262,13 @@ class AsyncSandbox:
         self.generation = max(self.generation, int(answer.get("generation", 0)))
         self.host = answer.get("host", "")
 
+    def _accept(self, answer: Message) -> None:
+        """Adopts a resume that named this sandbox. Only a restore of etcd leaps so many generations: it is news."""
+        leapt = int(answer.get("generation", 0)) > self.generation + 1000
+        (self._offer if leapt else self._adopt)(answer)
+
     def _offer(self, answer: Message) -> None:
-        """Adopts a resume that did not name this sandbox. A loss that nobody has heard of is raised once first."""
+        """Adopts a resume, but a loss that nobody has heard of is raised once first."""
         if self.generation in (0, self._lost):
             self._adopt(answer)
         else:
