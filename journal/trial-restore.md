@@ -27,7 +27,7 @@ sandbox's own disk alone; and a state that makes a restore hang, or fail in a wa
 It says `Incompatible` at once, which no client retries. That now covers a restore that fills its own disk or passes its own memory limit, and failures that are
 not a system call's. `resume` with `or_files_only` then starts the sandbox with no processes, in a new generation and with a warning. After a failed wake it
 has the files of the park. Nothing is saved for that, so the last acknowledged state stays as it was; and a sandbox whose wake has failed is saved only if its trial succeeds.
-The same request covers a start that says `LimitExceeded` or `Corrupt`. A wake that finds its memory damaged still ends the sandbox, files and all.
+The same request covers a start that says `LimitExceeded` or `Corrupt`. It also covers [damage to parked or offloaded memory](bug-damaged-scratch.md).
 
 ## Tests
 `TestTheTrialRestore` (sandbox) and `TestProcessesThatCannotBeRestoredLeaveTheFiles` (e2e). No program is known that fails a trial, so they

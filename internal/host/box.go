@@ -181,6 +181,14 @@ func (h *Host) installLocked(b *box, started *sandbox.Sandbox) {
 	go h.watch(b.id, in)
 }
 
+// cannotRestore reports whether a start or a wake has failed for the sandbox's processes, and may succeed without them.
+func (b *box) cannotRestore(err error) bool {
+	if in := b.live.Load(); err != nil && in != nil && in.LostMemory() != nil {
+		return true
+	}
+	return slices.Contains([]api.Failure_Kind{api.Incompatible, api.LimitExceeded, api.Corrupt}, api.KindOf(err))
+}
+
 // salvageLocked has a sandbox of ours whose processes cannot be restored go on without them, in a new generation. Its saved
 // state is left alone, and after an error so is all else.
 func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error) {

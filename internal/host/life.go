@@ -173,6 +173,10 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			if err != nil || tried && b.record.Paused() {
 				return err
 			}
+			if in := b.live.Load(); in != nil && in.LostMemory() != nil && req.Recover && !req.OrFilesOnly {
+				h.failLocked(b, in.LostMemory())
+				return errMoved // the gateway then finds it lost, and recovers it
+			}
 			if err = h.startOrHandBackLocked(ctx, fit, b); err == nil && req.Key != "" && !b.record.ResumedBy(req.Key) {
 				err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 					next.NoteIdleCall(req.Key)
@@ -183,7 +187,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 				h.governor.NoteResume(b.live.Load().Sandbox, req.Waited.AsDuration())
 				err = b.live.Load().Wake(ctx)
 			}
-			if req.OrFilesOnly && slices.Contains([]api.Failure_Kind{api.Incompatible, api.LimitExceeded, api.Corrupt}, api.KindOf(err)) {
+			if req.OrFilesOnly && b.cannotRestore(err) {
 				err = h.salvageLocked(ctx, b, err)
 			}
 			if tried && b.live.Load() == nil && api.KindOf(err) != api.Moved {

@@ -170,6 +170,9 @@ type instant struct {
 
 // capture returns nil unless p.files. The caller holds the whole gate.
 func (s *Sandbox) capture(ctx context.Context, p purpose) (*Capture, error) {
+	if err := s.LostMemory(); err != nil && !p.filesOnly {
+		return nil, err
+	}
 	if admit := s.rt.cfg.AdmitCapture; admit != nil && !p.leaves {
 		bytes := s.PrivateBytes() + s.OffloadedBytes()
 		if p.files {
@@ -193,6 +196,12 @@ func (s *Sandbox) capture(ctx context.Context, p purpose) (*Capture, error) {
 	if short := account.Close(); short != nil && err != nil {
 		err = short
 	}
+	if lost := s.LostMemory(); lost != nil && !p.filesOnly { // its processes were killed meanwhile
+		if c != nil {
+			c.Release()
+		}
+		c, err = nil, lost
+	}
 	s.disk.Retain(func(bytes int64) bool { return s.rt.budget.TryKeep(&s.keptFiles, bytes) })
 	if err == nil && !p.leaves {
 		s.compactScratch()
@@ -214,6 +223,9 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 	if p.leaves && budget.IsAlone(ctx) {
 		sink.UseReserve()
 	}
+	if p.filesOnly && s.LostMemory() != nil {
+		s.dropProcesses() // unless loseMemory has had the gate already
+	}
 	r := s.current()
 	if r == nil {
 		s.reviewAgenda()
@@ -222,7 +234,7 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 		if at.commands, err = s.commands.save(ctx, p); err != nil {
 			return nil, err
 		}
-		if p.filesOnly || s.processesDropped.Load() {
+		if p.filesOnly {
 			at.image, at.agenda = &process.Image{}, nil
 			at.commands.Commands = nil // but their keys stay, so that none runs twice
 		}

@@ -195,7 +195,7 @@ func (t *commands) whyDenied() error {
 
 // awaitProgramLocked is waitLocked for a change that only the sandbox's programs can make.
 func (t *commands) awaitProgramLocked(ctx context.Context) error {
-	if err := cmp.Or(t.denied, t.overdue); err != nil {
+	if err := cmp.Or(t.sandbox.LostMemory(), t.denied, t.overdue); err != nil {
 		return err
 	}
 	return t.waitLocked(ctx)
@@ -327,7 +327,7 @@ func (t *commands) settleLocked() {
 	for _, e := range t.deferred {
 		i := slices.IndexFunc(t.list, func(c *command) bool { return c.running() && int(c.Info.Pid) == e.pid })
 		// A death that the sandbox's own end brought about is no result.
-		if i >= 0 && t.sandbox.life.Err() == nil {
+		if i >= 0 && t.sandbox.life.Err() == nil && t.sandbox.LostMemory() == nil {
 			t.beginEndingLocked(t.list[i], e.status)
 		}
 	}

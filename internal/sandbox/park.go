@@ -222,7 +222,7 @@ func (s *Sandbox) setAlarmLocked(d time.Duration) {
 	}
 	s.alarm = time.AfterFunc(d, func() {
 		err := s.Wake(context.Background())
-		if err == nil || s.life.Err() != nil {
+		if err == nil || s.life.Err() != nil || s.LostMemory() != nil {
 			return
 		}
 		if api.KindOf(err) != api.Refused {
@@ -249,8 +249,8 @@ func (s *Sandbox) wake(ctx context.Context) error {
 		return err
 	}
 	defer s.waking.Release(1)
-	if !s.Parked() {
-		return nil
+	if err := s.LostMemory(); err != nil || !s.Parked() {
+		return err
 	}
 	// Not under the gate: a sandbox that waits for memory can still be paused.
 	if admit := s.rt.cfg.AdmitWake; admit != nil {
@@ -277,7 +277,7 @@ func (s *Sandbox) wake(ctx context.Context) error {
 	}
 	if err != nil {
 		if api.KindOf(err) == api.Corrupt {
-			s.end(err)
+			s.loseMemory(err)
 		}
 		return cmp.Or(s.checkDisk(), err)
 	}

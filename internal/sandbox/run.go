@@ -81,7 +81,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	}
 	defer j.Excuse()()
 	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, limitLooks: make(chan struct{}, 1)}
-	r.memory = s.rt.pager.NewGroup(s.endUnreadable)
+	r.memory = s.rt.pager.NewGroup(func(why error) { s.failMemory(r, why) })
 	r.memory.LimitOverhead(max(s.memoryLimit()/overheadShare, leastOverhead))
 	r.allowance = &allowance{sandbox: s, run: r}
 	r.memory.BeforeDuplicate(r.allowance.raise)

@@ -45,6 +45,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/spool"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -283,13 +284,23 @@ func (rt *Runtime) failOwner(f lazyfs.Failure) {
 	owner := jail.FirstIDOf(f.PID)
 	for _, s := range rt.list() {
 		if s.awaits(owner, f.Paths) {
-			s.endUnreadable(f.Err)
+			s.giveUpReading(f.Err, s.end)
 		}
 	}
 }
 
-// endUnreadable ends a sandbox that waits for data which cannot be had.
-func (s *Sandbox) endUnreadable(why error) {
+// failMemory is told that a page of r cannot be had. Damage to the host's own copy of it leaves the files alone.
+func (s *Sandbox) failMemory(r *run, why error) {
+	woken := slices.ContainsFunc(r.mapped, s.wrote)
+	if !s.booting.Load() && (errors.Is(why, pager.ErrDamaged) || woken && isAny(why, chunk.ErrCorrupt, blob.ErrNotFound)) {
+		s.giveUpReading(why, s.loseMemory)
+	} else {
+		s.giveUpReading(why, s.end)
+	}
+}
+
+// giveUpReading has stop deal with a sandbox that waits for data which cannot be had.
+func (s *Sandbox) giveUpReading(why error, stop func(reason error)) {
 	if errors.Is(why, pager.ErrOverhead) && s.hostIsTooSmall() {
 		s.end(s.outgrewHost())
 		return
@@ -304,7 +315,7 @@ func (s *Sandbox) endUnreadable(why error) {
 	} else if s.rt.waitsForStore.Load() && !errors.Is(why, pager.ErrDamaged) {
 		return
 	}
-	s.end(api.Errorf(kind, "the sandbox was stopped, as part of its snapshot cannot be read: %v", why))
+	stop(api.Errorf(kind, "the sandbox was stopped, as part of its snapshot cannot be read: %v", why))
 }
 
 // awaits reports whether a read of those attachments, by a jail with that first id, holds the sandbox up.

@@ -2,7 +2,10 @@ package sandbox
 
 import (
 	"context"
+	"log/slog"
 
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 )
 
@@ -44,10 +47,48 @@ func (s *Sandbox) stopWithoutProcesses(ctx context.Context) (*Capture, error) {
 	if err := s.life.Err(); err != nil {
 		return nil, err
 	}
+	s.dropProcesses()
+	return s.capture(ctx, purpose{files: true, leaves: true, filesOnly: true})
+}
+
+// dropProcesses needs the whole gate.
+func (s *Sandbox) dropProcesses() {
 	if r := s.current(); r != nil {
 		s.commands.hold() // these deaths are no results
 		s.retire(r)
 	}
 	s.setImage(&process.Image{}, 0)
-	return s.capture(ctx, purpose{files: true, leaves: true})
+}
+
+// LostMemory returns what calls are told once the sandbox's processes have been killed for damage to their memory, or nil.
+// It then never wakes, and only its files can be captured.
+func (s *Sandbox) LostMemory() error {
+	if why := s.lostMemory.Load(); why != nil {
+		return *why
+	}
+	return nil
+}
+
+// loseMemory kills the processes at once, and keeps the files, which may have no other copy.
+func (s *Sandbox) loseMemory(damage error) {
+	failure := api.FailureOf(damage)
+	why := api.Errorf(failure.Kind, "%s; its processes are gone, so resume it with or_files_only to keep its latest files, or without to go back to its saved state", failure.Message)
+	first := s.lostMemory.CompareAndSwap(nil, &why)
+	s.processesDropped.Store(true)
+	if r := s.current(); r != nil { // a wake may have tried again
+		r.jail.Kill()
+	}
+	if !first {
+		return
+	}
+	slog.Error("a sandbox has lost its processes", "sandbox", s.id, "error", damage)
+	s.commands.setDenied(why)
+	go func() {
+		defer panics.Recover(s.loseTo)
+		_ = s.gate.Acquire(context.Background(), wholeGate) // fails only with its context
+		defer s.gate.Release(wholeGate)
+		if s.life.Err() == nil {
+			s.dropProcesses()
+		}
+	}()
 }

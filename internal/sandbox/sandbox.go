@@ -83,6 +83,8 @@ type Sandbox struct {
 	sink atomic.Pointer[pack.ScratchWriter]
 	// processesDropped is set by StopWithoutProcesses. It then never wakes.
 	processesDropped atomic.Bool
+	// lostMemory is set, with processesDropped, by loseMemory.
+	lostMemory atomic.Pointer[error]
 	// scratchHeld is for ScratchBytes.
 	scratchHeld atomic.Uint64
 
@@ -346,6 +348,9 @@ func (s *Sandbox) call(ctx context.Context, f func(context.Context) error) error
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
 	err := s.contain(func() error { return f(ctx) })
+	if err != nil {
+		err = cmp.Or(s.LostMemory(), err)
+	}
 	return s.explain(cmp.Or(s.checkOverrun(), err))
 }
 
@@ -374,7 +379,7 @@ func (s *Sandbox) inside(ctx context.Context, f func(*run) error) error {
 		if err := s.acquire(ctx, 1); err != nil {
 			return err
 		}
-		if r := s.current(); r != nil {
+		if r := s.current(); r != nil && s.LostMemory() == nil {
 			defer s.gate.Release(1)
 			return f(r)
 		}

@@ -1,8 +1,14 @@
 """A fork's files behave as its parent's did, and a sandbox's disk can always be saved."""
 
+import os
+import re
+from pathlib import Path
+
 import pytest
 
-from .rig import begin, control, expect, finish, outcome, same_after_a_fork, verdict
+import forkyard
+
+from .rig import ASK, KEEPER, begin, control, expect, finish, outcome, same_after_a_fork, verdict
 
 known = pytest.mark.known
 
@@ -278,6 +284,39 @@ def test_damaged_scratch_does_not_fail_every_later_save(cluster):
     want = box.exec("head -c 8M /dev/urandom | dd of=/root/f conv=notrunc status=none; md5sum /root/f").stdout
     expect("a pause", outcome(box.pause), "done")
     assert box.exec("md5sum /root/f").stdout == want
+
+
+def damage_memory(cluster, whole):
+    """Spoils parks' packs and the files of offloaded pages: whole, or only what a wake leaves to the pager."""
+    held = Path(f"/proc/{cluster.part('host0', 'daemon')}/fd").iterdir()
+    offloaded = [fd for fd in held if re.search(r"/host0/.*(?<!disks/)#\d+", os.path.realpath(fd))]
+    for path in [*cluster.dir.glob("hosts/*/scratch/*"), *offloaded]:
+        size = path.stat().st_size
+        with open(path, "r+b") as file:
+            for at in range(0, size, 4096) if whole else range(2 << 20, size - (2 << 20), 4096):
+                os.pwrite(file.fileno(), b"garbage", at)
+    cluster.yard.evict()
+
+
+@pytest.mark.filterwarnings("ignore:.*files alone")
+def test_damaged_memory_leaves_the_files(cluster):
+    yard = cluster.start(patience=10)
+    for offload, whole, error in (False, True, "Corrupt"), (False, False, "Corrupt"), (True, False, "SandboxLost"):
+        boxes = {want: yard.create("base") for want in ("latest", "saved")}
+        for box in boxes.values():
+            box.write("/note", "saved")
+            box.pause()
+            box.write("/keeper.py", KEEPER)
+            box.exec("python3 /keeper.py 32 0 &>/dev/null & until [ -e /listening ]; do sleep 0.05; done")
+            box.write("/note", "latest")
+            forkyard.sync._run(yard._inner._batch("Park", [box.id], None, None, {"offload": offload}))
+        damage_memory(cluster, whole)
+        for want, box in boxes.items():
+            control(outcome(box.exec, ASK).partition(":")[0], error)
+            expect("a pause", outcome(box.pause).partition(":")[0], error)
+            box.resume(or_files_only=want == "latest")
+            expect("its files", box.exec("cat /note").stdout, want)
+            box.destroy()
 
 
 @pytest.mark.parametrize("save", ["snapshot", "pause"])
