@@ -183,6 +183,7 @@ func (h *Host) open() (err error) {
 	if err != nil {
 		return err
 	}
+	h.scratch.SpillTo(spillStore{h})
 	if h.chunks, err = openCache(h.life, h.config, h.scratch); err != nil {
 		return err
 	}

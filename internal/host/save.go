@@ -82,6 +82,22 @@ func (up *upload) close() {
 	}
 }
 
+// spillStore is the pack.SpillStore of a host. Nothing is committed from its uploads, so their packs are collected once they close.
+type spillStore struct{ *Host }
+
+func (h spillStore) OpenUpload(ctx context.Context) (pack.UploadID, error) {
+	return h.ledger.OpenUpload(ctx, h.self)
+}
+
+func (h spillStore) Put(ctx context.Context, name string, data []byte) error {
+	h.written.Add(uint64(len(data)))
+	return h.config.Store.Put(ctx, name, data)
+}
+
+func (h spillStore) CloseUpload(id pack.UploadID) {
+	go func() { _ = h.ledger.CloseUpload(h.life, h.self, id) }() // or else a renewal does
+}
+
 // setSaved makes root the sandbox's last acknowledged state, under the name of a snapshot or none.
 func setSaved(record *ledger.Sandbox, name string, root snapshot.Root, needs string) {
 	record.Root, record.Needs, record.OpenFileBytes = root, needs, 0

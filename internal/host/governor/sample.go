@@ -18,6 +18,7 @@ import (
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // Reading a sandbox's cgroup takes tens of microseconds, and a host has thousands. So each is read only as often as
@@ -90,8 +91,8 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	sample.Memory.Names = l.config.Sandboxes.Names()
 	sample.Memory.SharedInUse = l.measureShared()
 	sample.Memory.Services = services.Anonymous + l.config.Scratch.MemoryBytes()
-	// A pause on a full disk may have the memory that nobody holds, but for an eighth of all.
-	l.config.Scratch.AllowMemory(less(sample.Memory.Limit/8*7, sandboxes.Private+services.Anonymous+sample.Memory.SharedInUse))
+	// A pause on a full disk may have the memory that nobody holds, but for an eighth of all, and what it needs to reach the store.
+	l.config.Scratch.AllowMemory(pack.SpillMemory + less(sample.Memory.Limit/8*7, sandboxes.Private+services.Anonymous+sample.Memory.SharedInUse))
 	sample.Memory.SharedEvicted = l.runtime.SharedEvicted()
 	sample.Memory.Stalled = l.runtime.Frozen() + l.config.Sandboxes.MemoryStall()
 

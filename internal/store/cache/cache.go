@@ -77,6 +77,7 @@ type Stats struct {
 // Cache is safe for concurrent use.
 type Cache struct {
 	scratch    func(pack.ID) string // a scratch pack's path
+	ownScratch *pack.Scratch        // may be nil
 	store      blob.Store
 	memory     *otter.Cache[key, entry]
 	decoding   sync.Map // by pack.Ref: a channel that is closed when that is over
@@ -114,8 +115,8 @@ func New(cfg Config) (*Cache, error) {
 		return nil, errors.New("a cache's limits cannot be negative")
 	}
 	c := &Cache{
-		scratch: cfg.scratchPath,
-		store:   cfg.Store,
+		scratch: cfg.scratchPath, ownScratch: cfg.Scratch,
+		store: cfg.Store,
 		memory: otter.Must(&otter.Options[key, entry]{
 			MaximumWeight: uint64(memoryBytes),
 			Weigher:       func(_ key, e entry) uint32 { return uint32(e.weight + entryOverhead) },
@@ -193,8 +194,11 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 	if err := checkRef(ref); err != nil {
 		return nil, err
 	}
-	if ref.Pack.IsScratch() {
-		return c.readScratch(ref)
+	if ref = c.located(ref); ref.Pack.IsScratch() {
+		data, err := c.readScratch(ref)
+		if ref = c.located(ref); err == nil || ref.Pack.IsScratch() { // else it was spilled just now
+			return data, err
+		}
 	}
 	c.needed.add(ref)
 	// A flight ends only after its bytes are in the mirror, so looking in this order misses nothing.
@@ -235,6 +239,16 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 			return nil, fmt.Errorf("%s at %d: %w", ref.Pack, ref.Offset, err)
 		}
 	}
+}
+
+// located follows a scratch pack that has been spilled to the store.
+func (c *Cache) located(ref pack.Ref) pack.Ref {
+	if c.ownScratch != nil && ref.Pack.IsScratch() {
+		if stored, ok := c.ownScratch.Spilled(ref.Pack); ok {
+			ref.Pack = stored
+		}
+	}
+	return ref
 }
 
 func (c *Cache) readScratch(ref pack.Ref) ([]byte, error) {

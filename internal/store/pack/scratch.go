@@ -32,7 +32,8 @@ const (
 )
 
 // Scratch is a directory of scratch packs. It counts each pack's users, and removes the file when none is left.
-// A pause that finds the disk full keeps its packs in memory, where only this process can read them.
+// A pause that finds the disk full keeps its packs in memory, where only this process can read them, and moves each to the
+// store once it is full (spill.go).
 type Scratch struct {
 	dir            string
 	spare, reserve atomic.Uint64
@@ -40,11 +41,14 @@ type Scratch struct {
 
 	inMemory                sync.Map // ID to *os.File
 	memoryBytes, mostMemory atomic.Int64
+	store                   SpillStore // may be nil
+	spilled                 sync.Map   // ID to ID
 
-	mu    sync.Mutex
-	users map[ID]int
-	sizes map[ID]uint64 // of the packs whose files are closed
-	total uint64        // of sizes
+	mu     sync.Mutex
+	users  map[ID]int
+	sizes  map[ID]uint64 // of the packs whose files are closed
+	total  uint64        // of sizes
+	spills map[ID]*spill
 }
 
 // OpenScratch makes dir if need be, and removes the packs left in it, whose users died with the last process.
@@ -63,7 +67,7 @@ func OpenScratch(dir string) (*Scratch, error) {
 			}
 		}
 	}
-	return &Scratch{dir: dir, users: map[ID]int{}, sizes: map[ID]uint64{}}, nil
+	return &Scratch{dir: dir, users: map[ID]int{}, sizes: map[ID]uint64{}, spills: map[ID]*spill{}}, nil
 }
 
 // Dir returns the directory, for cache.Config.ScratchDir.
@@ -74,6 +78,9 @@ func (s *Scratch) Spare(bytes, reserve uint64) {
 	s.spare.Store(bytes)
 	s.reserve.Store(reserve)
 }
+
+// SpillMemory is the most that one writer has in memory, if it can spill.
+const SpillMemory = scratchLanes * Size
 
 // AllowMemory sets how much all packs in memory may take.
 func (s *Scratch) AllowMemory(bytes uint64) { s.mostMemory.Store(int64(bytes)) }
@@ -129,6 +136,7 @@ func (s *Scratch) Hold(ids []ID) {
 // Release undoes one Hold.
 func (s *Scratch) Release(ids []ID) {
 	unused := map[ID]uint64{}
+	var spent []*spill
 	s.mu.Lock()
 	for _, id := range ids {
 		if n := s.users[id]; n > 1 {
@@ -138,13 +146,21 @@ func (s *Scratch) Release(ids []ID) {
 			s.total -= s.sizes[id]
 			delete(s.users, id)
 			delete(s.sizes, id)
+			if up := s.leaveSpillLocked(id); up != nil {
+				spent = append(spent, up)
+			}
 		}
 	}
 	s.mu.Unlock()
+	for _, up := range spent {
+		s.store.CloseUpload(up.id)
+	}
 	for id, size := range unused {
 		if file, ok := s.inMemory.LoadAndDelete(id); ok {
 			_ = file.(*os.File).Close()
-			s.memoryBytes.Add(-int64(size))
+			if _, spilled := s.spilled.LoadAndDelete(id); !spilled {
+				s.memoryBytes.Add(-int64(size))
+			}
 		} else if err := os.Remove(s.Path(id)); err != nil && !errors.Is(err, os.ErrNotExist) { // making it may have failed
 			slog.Warn("cannot remove a scratch pack", "error", err)
 		}
@@ -174,7 +190,7 @@ func (s *Scratch) create(id ID, inMemory bool) (*os.File, error) {
 // ScratchWriter is a Sink whose chunks can be read as soon as Add returns. It holds the packs that it makes until
 // Close, so Hold the packs of what it wrote before that.
 //
-// Lock order: a lane's mu, mu, Scratch.mu.
+// Lock order: a lane's mu, opening, mu, Scratch.mu.
 type ScratchWriter struct {
 	scratch *Scratch
 	upload  UploadID
@@ -186,6 +202,9 @@ type ScratchWriter struct {
 	usesReserve bool
 	diskIsFull  atomic.Bool // only if usesReserve
 	adding      atomic.Int32
+
+	opening sync.Mutex
+	spill   *spill
 
 	mu    sync.Mutex
 	packs []ID
@@ -209,7 +228,7 @@ func (w *ScratchWriter) Compress() { w.effort = chunk.Quick }
 // out all at once, and whatever else is on that disk would wait for seconds: on one machine, etcd. Call it before any Add.
 func (w *ScratchWriter) KeepPace() { w.keepsPace = true }
 
-// UseReserve lets the writer take the reserve that Spare has set, and then what AllowMemory has. Call it before any Add.
+// UseReserve lets the writer take the reserve that Spare has set, and then memory and the store. Call it before any Add.
 func (w *ScratchWriter) UseReserve() { w.usesReserve = true }
 
 // Writing reports whether an Add is under way.
@@ -223,7 +242,7 @@ func (s *Scratch) NewWriter() *ScratchWriter {
 }
 
 // Add implements Sink.
-func (w *ScratchWriter) Add(_ context.Context, _ chunk.Hash, data []byte) (Location, error) {
+func (w *ScratchWriter) Add(ctx context.Context, _ chunk.Hash, data []byte) (Location, error) {
 	if err := checkSize(data); err != nil {
 		return Location{}, err
 	}
@@ -235,10 +254,10 @@ func (w *ScratchWriter) Add(_ context.Context, _ chunk.Hash, data []byte) (Locat
 	defer w.adding.Add(-1)
 	l := w.lockLane()
 	defer l.mu.Unlock()
-	err := w.write(l, data)
+	err := w.write(ctx, l, data)
 	if w.usesReserve && !l.inMemory && (errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)) {
 		w.diskIsFull.Store(true)
-		err = w.write(l, data)
+		err = w.write(ctx, l, data)
 	}
 	loc := Location{Pack: l.id, Offset: l.size, Length: uint32(len(data))}
 	if err == nil {
@@ -252,7 +271,15 @@ func (w *ScratchWriter) Add(_ context.Context, _ chunk.Hash, data []byte) (Locat
 }
 
 // write appends data to a locked lane.
-func (w *ScratchWriter) write(l *lane, data []byte) error {
+func (w *ScratchWriter) write(ctx context.Context, l *lane, data []byte) error {
+	if l.file != nil && l.inMemory && w.scratch.store != nil && int(l.size)+len(data) > Size {
+		if err := w.note(w.closePack(l)); err != nil {
+			return err
+		}
+		if err := w.spillPack(ctx, l.id, l.size); err != nil {
+			return err
+		}
+	}
 	if inMemory := w.diskIsFull.Load(); l.file == nil || l.inMemory != inMemory || int(l.size)+len(data) > scratchPackSize {
 		if err := w.nextPack(l, inMemory); err != nil {
 			return err
@@ -310,6 +337,11 @@ func (w *ScratchWriter) nextPack(l *lane, inMemory bool) error {
 	var err error
 	l.file, err = w.scratch.create(id, inMemory)
 	l.id, l.size, l.inMemory = id, 0, inMemory
+	if err == nil && inMemory { // it may become a stored pack
+		if err = w.scratch.writeToMemory(l.file, []byte(header)); err == nil {
+			l.size = uint32(len(header))
+		}
+	}
 	return err
 }
 

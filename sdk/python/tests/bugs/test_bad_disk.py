@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from .rig import BINARY, answer, background, control, expect, keeper, outcome, sh, verdict
+from .rig import BINARY, answer, background, control, expect, keeper, outcome, sh, until, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(600)]
 
@@ -29,16 +29,18 @@ def test_work_goes_on_beside_a_host_whose_disk_has_died(cluster):
         expect("beside a sound and empty host", answer(background(outcome, work, start), 40), "done")
 
 
-@pytest.mark.bug("CHK-6", "on a full disk: Refused: .*so is its memory")
 def test_a_pause_that_is_larger_than_free_memory_needs_no_room_that_others_can_take(cluster):
     volume = cluster.volume("hosts", 4000)
     box = cluster.start(memory="1GiB", patience=5).create("base")
-    box.exec("head -c 1100M /dev/urandom >/f")
+    want = box.exec("head -c 1100M /dev/urandom | tee /f | md5sum").stdout
     box.exec("dd if=/f of=/dev/null bs=1M iflag=direct")  # which has it written back
     sh('sync -f "$1"', volume.at)
     volume.fill(leaving_mib=1)
     time.sleep(2)  # for the host to notice
     expect("on a full disk", answer(background(outcome, box.pause), 90), "done")
+    (volume.at / "ballast").unlink()
+    until(lambda: cluster.yard.status().hosts[0].load.disk_free > 2100 << 20, "the host to notice", every=0.1)
+    assert box.exec("md5sum </f").stdout == want
 
 
 @pytest.mark.parametrize("writer", ["command", "file call"])
