@@ -1,16 +1,25 @@
 # Old and new processes see other inode numbers
 
-**Ids:** KN-18. It is open.
+**Ids.** KN-18. Numbers above 2^63, and the number of `/`, are fixed. That old and new processes disagree is open.
 
-**How it shows.** Processes from before and after a fork see different inode numbers, so `ftok` and `tar -g` go wrong. New numbers can exceed 2^63.
+**Found by** the authors; the review of 20b9ba7 listed it. An independent tester found that it makes `fakeroot` forget owners.
 
-**Cause.** Only processes that were captured get stubs that translate the numbers.
+**How it shows.** Processes from before and after a fork see different device and inode numbers, so `ftok`, `tar -g` and `fakeroot` go wrong. Inherited files had numbers
+above 2^63, which `[ $a -eq $b ]` and SQLite refuse.
 
-**Test.** Expected to fail:
-- `test_old_and_new_processes_agree_on_ftok` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
-- `test_an_inode_number_that_was_recorded_still_holds` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
+**Cause.** Only processes that were captured get stubs that translate the numbers. Overlayfs puts the number of a layer's file system in an inode number's top bits.
 
-**Fix.** One try, at the numbers above 2^63, on a bare overlay. With an empty tmpfs as one more layer at the bottom, overlayfs sets bit 62 in place of
-bit 63; at the top it does not. But a name in the root then moves to the front of its listing when it is copied up, which breaks a listing that a
-restore continues. The stubs of existing saves also look for bit 63, so those would have to be refused. It was not built. Earlier work is in
-[device-numbers.md](device-numbers.md), [stubs.md](stubs.md).
+**Fix.** With a third file system in the overlay, the second gets bit 62 and not 63. An empty tmpfs at the bottom was tried first, and spoiled the order of the root's listing. It
+is now the second layer, beneath an empty directory of lazyfs's that claims the lower number (`disk/disk.go`). That directory also gives `/` the same number on every mount.
+
+**Why the rest stays.** The kernel's own answers cannot be made to agree:
+- `st_dev`, which `ftok` and `fakeroot` use, belongs to a superblock. Siblings are mounted side by side, so at most one could have the parent's.
+- A lower file keeps its number only if its layer is on the upper's file system. That means making every inode of the tree in ext4 at each fork.
+
+So new processes would need stubs too, at every `exec`, which costs each about 2.5 ms and a stop, and cannot be done under a debugger. They would also need to know which number
+an earlier process had been shown for a file, and that depends on the generation in which that process began. Seven other options, two of them measured, are in [device-numbers.md](device-numbers.md).
+
+**Test.** `TestInodeNumbersFitASignedWordAndTheRootKeepsIts` failed without the fix; `test_inode_numbers_fit_a_signed_word` is its form on a cluster. Expected to fail, in
+[test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`: `test_old_and_new_processes_agree_on_ftok` and `test_an_inode_number_that_was_recorded_still_holds`.
+
+**Cost.** The stubs look for either bit, so **process state is of version 5, and older saves with processes are refused.** Each overlay has two more layers, which only a lookup in `/` visits.

@@ -1,12 +1,31 @@
-# A directory changes its order
+# A directory changed its order
 
-**Ids:** KN-29. It is open.
+**Ids.** KN-29. **Found by** the authors; the review of 20b9ba7 listed it.
 
-**How it shows.** A directory is listed in another order.
+**How it showed.** `os.listdir`, `find` and `tar` gave another order after a fork or a resume than before it.
 
-**Cause.** The parent lists new files in ext4's order, and a child by name.
+**Cause.** An overlay lists the names of its lowest layer first, and then the others, which ext4 orders by a hash. A capture merged them by name.
 
-**Test.** Expected to fail:
-- `test_a_directory_keeps_its_order` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
+**Fix.** A capture gives each new name a rank above those of the lower directory, in the upper layer's order (`disk/directory.go`), and lazyfs lists by rank. That
+replaces the ranks that only half-read directories got, and answers the three objections of [refused-pauses.md](refused-pauses.md):
+- Ranks come from the top bits of ext4's hashes, with gaps. So a new name moves few others, and the pages of a large directory mostly stay the same.
+- A ranked directory of up to 8,192 names is listed with its attributes, and read-ahead follows misses in either order.
+- `/` and `/usr` are cut into layers, which an overlay lists one after another. A fourth, the lowest, has all their names in order, as empty files that the
+  others cover. So such trees stay cut.
 
-**Fix.** None has been tried since it was listed. Earlier work is in [refused-pauses.md](refused-pauses.md).
+The ranks of a directory would run out after about 500 million new names, if the last of each generation were never deleted. Later ones would then be listed by name.
+
+**Test.** Every fork in the tests of `internal/sandbox/disk` now compares the order of every directory, `TestRandomGenerations` and `TestDirectoriesKeepTheirOrder` among
+them. `test_a_directory_keeps_its_order` failed without the fix. `TestANewNameLeavesMostOfALargeDirectoryAsItWas` and `TestListingsCrossPages` guard the costs.
+
+**Cost.** About 3 bytes for each new name; the format had the field. A capture reads a lower directory twice if it has new names, and writes all the pages of a large one
+again when their number doubles. A larger directory than 8,192 names that a sandbox has added to is listed without attributes, and its small files are not read ahead. In a tree
+with extended attributes, overlayfs asks lazyfs two more questions at a sandbox's first lookup of each directory under `/usr`, as that layer is no longer the lowest.
+
+Medians in ms of three alternating runs, on four cores of a loaded machine, with the fix of [KN-18](bug-inode-numbers.md) too (`go test -bench . ./internal/sandbox/disk`):
+
+| | Before | After |
+|---|---|---|
+| Attach | 1.7, 1.4, 1.3 | 1.7, 1.5, 1.1 |
+| `git status` of 2,000 files in a fork | 20, 19, 14 | 18, 23, 21 |
+| The same on a tree of its own | 33, 32, 27 | 37, 41, 29 |

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -430,9 +428,6 @@ func (s *Sandbox) consume(ctx context.Context, sink pack.Sink, pending *process.
 }
 
 func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
-	if err := s.keepListings(ctx, sink, at); err != nil {
-		return nil, err
-	}
 	var warnings []string
 	if u := at.image.Untranslated; u != nil {
 		warnings = append(warnings, strings.ToValidUTF8(fmt.Sprintf("process %d (%s) was paused although %s", u.PID, u.Command, u.What), "?"))
@@ -461,23 +456,6 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 		OpenFileBytes: uint64(at.image.Room.Own + at.image.Room.Inherited),
 		release:       sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated, trialRoom: trialRoomFor(at.image),
 	}, nil
-}
-
-// keepListings gives the directories that programs are in the middle of listing the same order in the snapshot.
-// Other directories are listed by name, which is also the order in which their files are stored and read ahead.
-func (s *Sandbox) keepListings(ctx context.Context, sink pack.Sink, at *instant) error {
-	for _, path := range slices.Sorted(maps.Keys(at.image.Listings)) {
-		names := at.image.Listings[path]
-		// An unchanged directory then stays shared. Those at the top may be cut into layers, unless they have ranks.
-		if slices.IsSorted(names) && strings.Count(path, "/") > 1 {
-			names = nil
-		}
-		var err error
-		if at.tree, err = snapshot.Reorder(ctx, s.rt.cfg.Chunks, sink, at.tree, path, names); err != nil {
-			return fmt.Errorf("keeping the order of %s: %w", path, err)
-		}
-	}
-	return nil
 }
 
 // replaceHeld holds packs in place of those in *held.

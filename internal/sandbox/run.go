@@ -281,12 +281,5 @@ func stateBytes(image *process.Image) int64 {
 	if image == nil {
 		return 0
 	}
-	size := len(image.State)
-	for _, names := range image.Listings {
-		for _, name := range names {
-			const stringHeader = 16
-			size += len(name) + stringHeader
-		}
-	}
-	return int64(size)
+	return int64(len(image.State))
 }

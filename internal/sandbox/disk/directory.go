@@ -3,8 +3,11 @@ package disk
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"io/fs"
+	"math"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -26,9 +29,10 @@ type dirState struct {
 
 // A child with neither file nor dir is a whiteout.
 type child struct {
-	name string
-	file *fileState
-	dir  *dirState
+	name  string
+	place uint32 // rises in the order of the upper layer's listing
+	file  *fileState
+	dir   *dirState
 }
 
 func (ch child) entry() *snapshot.Entry {
@@ -133,6 +137,9 @@ func (c *capture) spendOnAttributes(e *snapshot.Entry) error {
 
 // sameEntry compares locations too: a layer may keep only chunks that its tree reaches, since only those are held.
 func sameEntry(a, b child) bool {
+	if a.place != b.place {
+		return false
+	}
 	x, y := a.entry(), b.entry()
 	if a.name != b.name || x == y || x == nil || y == nil {
 		return a.name == b.name && x == y
@@ -180,17 +187,13 @@ func (c *capture) listDir(parent, f *frame, name string, st *unix.Stat_t, old *d
 			d.lower, d.entry.Ino = lowerDir{at, below.Dir}, below.Ino
 		}
 	}
-	names, err := c.readNames(f.upper)
-	if err != nil {
+	if d.children, err = c.readChildren(f.upper); err != nil {
 		return nil, err
 	}
-	d.children = make([]child, len(names))
-	for i, name := range names {
-		d.children[i].name = name
-		if old != nil {
-			if j, ok := findChild(old.children, name); ok {
-				d.children[i] = old.children[j]
-			}
+	for i := 0; old != nil && i < len(d.children); i++ {
+		ch := &d.children[i]
+		if j, ok := findChild(old.children, ch.name); ok {
+			ch.file, ch.dir = old.children[j].file, old.children[j].dir
 		}
 	}
 	return d, nil
@@ -200,23 +203,39 @@ func findChild(children []child, name string) (int, bool) {
 	return slices.BinarySearchFunc(children, name, func(ch child, name string) int { return strings.Compare(ch.name, name) })
 }
 
-// readNames returns a directory's names, sorted.
-func (c *capture) readNames(dir int) ([]string, error) {
-	var names []string
+// readChildren returns a directory's names, sorted, with their places.
+func (c *capture) readChildren(dir int) ([]child, error) {
+	const offsetAt, lengthAt, nameAt = 8, 16, 19 // in a linux_dirent64
+	var children []child
 	buf := make([]byte, 8<<10)
 	for {
 		n, err := unix.ReadDirent(dir, buf)
 		if err != nil || n == 0 {
-			slices.Sort(names)
-			return names, err
+			spreadPlaces(children)
+			slices.SortFunc(children, func(a, b child) int { return strings.Compare(a.name, b.name) })
+			return children, err
 		}
-		known := len(names)
-		_, _, names = unix.ParseDirent(buf[:n], -1, names)
-		for _, name := range names[known:] {
+		for p := buf[:n]; len(p) > 0; p = p[binary.NativeEndian.Uint16(p[lengthAt:]):] {
+			name := unix.ByteSliceToString(p[nameAt:])
+			if name == "." || name == ".." {
+				continue
+			}
 			if err := c.spendOnName(name); err != nil {
 				return nil, err
 			}
+			children = append(children, child{name: name, place: uint32(binary.NativeEndian.Uint64(p[offsetAt:]) >> 31)})
 		}
+	}
+}
+
+// spreadPlaces turns the offsets of a listing, which ext4 takes from hashes, into small numbers that rise strictly. It leaves
+// gaps, so that a new name moves few others, and most pages of a large directory stay as they were at the last capture.
+func spreadPlaces(listed []child) {
+	const gapBits = 2
+	shift, last := max(32-gapBits-bits.Len(uint(len(listed))), 0), uint32(0)
+	for i := range listed {
+		last = max(last+1, listed[i].place>>shift)
+		listed[i].place = last
 	}
 }
 
@@ -250,7 +269,7 @@ func (c *capture) scanChildren(f *frame, old []child) ([]child, error) {
 			break
 		}
 		now := &children[i]
-		now.name = was.name
+		now.name, now.place = was.name, was.place
 		kind := st.Mode & unix.S_IFMT
 		switch {
 		case kind == unix.S_IFCHR && st.Rdev == 0:
@@ -280,7 +299,8 @@ func (c *capture) scanChildren(f *frame, old []child) ([]child, error) {
 	return children, c.wait(&group)
 }
 
-// merge stores the directory that children make of lower, and returns its link count too. It holds a page of lower at a time.
+// merge stores the directory that children make of lower, and returns its link count too. It holds a page or two of lower at a time.
+// It keeps the overlay's order: first the names that lower has, and then the others as the upper layer lists them.
 func (c *capture) merge(lower lowerDir, children []child) (snapshot.Tree, uint32, error) {
 	relinked, err := c.relinkBelow(lower, children)
 	if err != nil {
@@ -294,7 +314,7 @@ func (c *capture) merge(lower lowerDir, children []child) (snapshot.Tree, uint32
 	_, linked := c.relink[lower.path]
 	changed := len(children) > 0 || linked
 	w, links := snapshot.NewDirWriter(chunks, c.sink, pages), uint32(2)
-	add := func(name string, e *snapshot.Entry) error {
+	add := func(name string, rank uint32, e *snapshot.Entry) error {
 		if e == nil { // a whiteout
 			return nil
 		}
@@ -305,25 +325,42 @@ func (c *capture) merge(lower lowerDir, children []child) (snapshot.Tree, uint32
 			return nil
 		}
 		named := *e
-		named.Name = name
+		named.Name, named.Rank = name, rank
 		return w.Add(c.ctx, &named)
+	}
+	lastRank := sync.OnceValues(func() (last uint32, err error) {
+		err = pages.Each(c.ctx, chunks, func(e *snapshot.Entry) error {
+			last = max(last, e.Rank)
+			return nil
+		})
+		return last, err
+	})
+	addNew := func(ch child) error {
+		last, err := lastRank()
+		if err != nil {
+			return err
+		}
+		return add(ch.name, last+min(ch.place, math.MaxUint32-last), ch.entry())
 	}
 	rest := children
 	err = pages.Each(c.ctx, chunks, func(e *snapshot.Entry) error {
 		for len(rest) > 0 && rest[0].name <= e.Name {
 			ch := rest[0]
 			rest = rest[1:]
-			if err := add(ch.name, ch.entry()); err != nil || ch.name == e.Name {
+			if ch.name == e.Name {
+				return add(ch.name, e.Rank, ch.entry())
+			}
+			if err := addNew(ch); err != nil {
 				return err
 			}
 		}
 		if state := c.next.indexed[e.Ino]; linked && state != nil && hasLinks(e) {
-			return add(e.Name, &state.entry)
+			return add(e.Name, e.Rank, &state.entry)
 		}
-		return add(e.Name, cmp.Or(relinked[e.Name], e))
+		return add(e.Name, e.Rank, cmp.Or(relinked[e.Name], e))
 	})
 	for i := 0; i < len(rest) && err == nil; i++ {
-		err = add(rest[i].name, rest[i].entry())
+		err = addNew(rest[i])
 	}
 	if err != nil || !changed {
 		return lower.tree, links, err

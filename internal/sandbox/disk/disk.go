@@ -6,7 +6,7 @@
 // they live as long as a descriptor does, and a crash leaks nothing.
 //
 // A child sees what its parent saw when captured: names, contents, holes,
-// owners, modes, times, link counts, extended attributes and the low 32 bits of
+// owners, modes, times, link counts, extended attributes, the order of listings and the low 32 bits of
 // inode numbers (see snapshot.ShownInode). Overlayfs makes up the rest anew:
 // st_dev, directories' sizes and link counts, birth times, and the root's ctime.
 // journal/disk.md lists the other gaps.
@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -111,9 +112,12 @@ func (d *Disk) mount(users *os.File) error {
 		}
 	}
 	var layers []string
-	for _, layer := range append([]string{d.lower.Path}, d.lower.Below...) {
+	for _, layer := range append([]string{d.lower.Empty, d.lower.Path}, d.lower.Below...) {
 		layers = append(layers, filepath.Join(fdPath(volume), filepath.Base(layer)))
 	}
+	// Overlayfs puts the number of a layer's file system in the top bits of its inode numbers. With a third file system that
+	// leaves the sign bit clear for the second, and lazyfs is the second if its first layer comes first.
+	layers = slices.Insert(layers, 1, fdPath(d.pool.filler))
 	d.overlay, err = mountDetached("overlay",
 		"source=overlay",
 		"lowerdir="+strings.Join(layers, ":"),

@@ -127,6 +127,10 @@ func (b *box) list() map[string]string {
 		switch st.Mode & unix.S_IFMT {
 		case unix.S_IFREG:
 			text += fmt.Sprintf(" data %.8x", sha256.Sum256(must(os.ReadFile(path))))
+		case unix.S_IFDIR:
+			dir := must(os.Open(path))
+			text += fmt.Sprintf(" order %.8x", sha256.Sum256([]byte(strings.Join(must(dir.Readdirnames(0)), "/"))))
+			check(dir.Close())
 		case unix.S_IFLNK:
 			text += " to " + must(os.Readlink(path))
 		}

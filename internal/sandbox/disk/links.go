@@ -83,8 +83,8 @@ func (c *capture) scanIndex() error {
 		return err
 	}
 	defer closeFD(index)
-	names, err := c.readNames(index)
-	if err != nil || len(names) == 0 {
+	files, err := c.readChildren(index)
+	if err != nil || len(files) == 0 {
 		return err
 	}
 	if c.next.linked = c.last.linked; c.next.linked == nil {
@@ -108,12 +108,12 @@ func (c *capture) scanIndex() error {
 	c.next.indexed, c.relink = make(map[uint64]*fileState), make(map[pathID][]string)
 	var group sync.WaitGroup
 	var mu sync.Mutex
-	for _, name := range names {
-		if strings.HasPrefix(name, "#") { // a temporary file
+	for _, file := range files {
+		if strings.HasPrefix(file.name, "#") { // a temporary file
 			continue
 		}
 		c.spawn(&group, func() error {
-			ino, state, err := c.scanIndexed(index, name, lower)
+			ino, state, err := c.scanIndexed(index, file.name, lower)
 			if state == nil || err != nil {
 				return err
 			}

@@ -44,6 +44,7 @@ type Config struct {
 // Pool makes disks. It keeps empty upper layers ready, since each takes milliseconds.
 type Pool struct {
 	mounts     mountPoints
+	filler     int // an empty tmpfs, which is a layer of every disk
 	config     Config
 	workers    chan struct{} // goroutines that captures may add to their own
 	deep       sync.Mutex    // held while scanning below shallowDepth, to bound open descriptors
@@ -84,7 +85,18 @@ func NewPool(config Config) (*Pool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("disk: %w", err)
 	}
+	filler, err := mountDetached("tmpfs", "mode=755")
+	if err == nil {
+		if err = mounts.attach(filler); err != nil {
+			mounts.release(filler)
+		}
+	}
+	if err != nil {
+		mounts.close()
+		return nil, fmt.Errorf("disk: %w", err)
+	}
 	return &Pool{
+		filler:     filler,
 		mounts:     mounts,
 		config:     config,
 		reads:      newReadLog(),
@@ -107,6 +119,7 @@ func (p *Pool) Prepare(size int64) {
 // Close empties the pool, and waits for closed disks to be unmounted.
 func (p *Pool) Close() error {
 	p.mu.Lock()
+	again := p.closed
 	p.closed = true
 	for _, s := range p.stocks {
 		p.emptyLocked(s)
@@ -115,6 +128,9 @@ func (p *Pool) Close() error {
 	p.mu.Unlock()
 	p.background.Wait()
 	p.reads.close()
+	if !again {
+		p.mounts.release(p.filler)
+	}
 	p.mounts.close()
 	return nil
 }

@@ -1,6 +1,7 @@
 package lazyfs
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"strconv"
@@ -30,6 +31,18 @@ type attachment struct {
 	expected snapshot.FileSet // never changed, only replaced
 	large    []*node          // the large files that were its alone when they were read
 	packs    []pack.ID        // that it reaches
+}
+
+// The root of a volume always has an empty directory. See Attachment.Empty.
+const (
+	emptyName = "empty"
+	emptyIno  = 1 << 60 // that of no file, and the same on every host
+)
+
+func (fs *filesystem) addEmptyLocked() {
+	top := madeUp(emptyName)
+	top.Ino = emptyIno
+	fs.openLocked(fs.addLocked(Target{Volume: fs.volume, Value: emptyName}, top, &listing{}, nil))
 }
 
 // attach counts a user of target, and returns the names of its layers from the top down.
@@ -72,7 +85,7 @@ func (fs *filesystem) attach(target Target) ([]string, error) {
 // addLocked makes an attachment that shows top, with the contents of a view if there is one.
 func (fs *filesystem) addLocked(target Target, top snapshot.Entry, contents *listing, packs []pack.ID) *attachment {
 	fs.lastID++
-	top.Name = strconv.FormatUint(fs.lastID, 10)
+	top.Name = cmp.Or(top.Name, strconv.FormatUint(fs.lastID, 10))
 	a := &attachment{
 		target:   target,
 		packs:    packs,

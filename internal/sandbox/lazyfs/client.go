@@ -50,6 +50,8 @@ type Attachment struct {
 	Path string
 	// Below are the other layers, after AttachLayers.
 	Below []string
+	// Empty is an empty directory of the same file system.
+	Empty string
 
 	client *Client
 	share  *share
@@ -147,7 +149,7 @@ func (c *Client) attach(ctx context.Context, target Target) (*Attachment, error)
 	for i, name := range s.names {
 		paths[i] = filepath.Join(c.dir, volumes[target.Volume].name, name)
 	}
-	return &Attachment{Path: paths[0], Below: paths[1:], client: c, share: s}, nil
+	return &Attachment{Path: paths[0], Below: paths[1:], Empty: filepath.Join(filepath.Dir(paths[0]), emptyName), client: c, share: s}, nil
 }
 
 // Prefetch has the server fetch what hints name in tree, and does not wait. The server's own reads then find it on its way.

@@ -108,7 +108,7 @@ func (c *controller) Stats(_ struct{}, stats *Stats) error {
 	}
 	for _, fs := range c.volumes {
 		fs.mu.Lock()
-		stats.Attachments += len(fs.byTarget)
+		stats.Attachments += len(fs.byTarget) - 1 // the empty one
 		stats.Nodes += len(fs.nodes)
 		fs.mu.Unlock()
 	}

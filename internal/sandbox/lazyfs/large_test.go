@@ -61,16 +61,26 @@ func TestThreadsInALargeDirectoryTakeLittleMemory(t *testing.T) {
 
 func TestListingsCrossPages(t *testing.T) {
 	env := lazyfstest.Start(t)
-	byName, names := linksDir(t, env, 5000)
+	for _, count := range []int{5000, 9000} { // of which the second is listed from a table
+		testListing(t, env, count)
+	}
+}
+
+func testListing(t *testing.T, env *lazyfstest.Env, count int) {
+	byName, names := linksDir(t, env, count)
 	shuffled := slices.Clone(names)
 	rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-	ranked := must(snapshot.Reorder(t.Context(), env.Chunks, env.Sink, byName, "/", shuffled))
+	entries := slices.Clone(must(snapshot.ReadDir(t.Context(), env.Chunks, byName)))
+	for rank, name := range shuffled {
+		entries[must(strconv.Atoi(name))].Rank = uint32(rank + 1)
+	}
+	ranked := must(snapshot.WriteDir(t.Context(), env.Sink, entries))
 	for _, c := range []struct {
 		tree snapshot.Tree
 		want []string
 	}{{byName, names}, {ranked, shuffled}} {
 		top := must(env.Files.AttachTree(t.Context(), c.tree)).Path
-		for _, from := range []int{3001, 0, 1, 4999, 5000} {
+		for _, from := range []int{3001, 0, 1, count - 1, count} {
 			dir := must(os.Open(top))
 			must(unix.Seek(int(dir.Fd()), int64(2+from), io.SeekStart)) // past the dots
 			if got := must(dir.Readdirnames(0)); !slices.Equal(got, c.want[from:]) {

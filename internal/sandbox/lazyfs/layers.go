@@ -21,6 +21,8 @@ const (
 	ownLayer    = iota // the rest
 	localLayer         // /etc, /opt and /usr/local: the same in a task's rollouts
 	systemLayer        // the rest of /usr: the same in an image's tasks
+	// An overlay lists the names of its lowest layer first. This one has all those of / and /usr, in their order, for files that others cover.
+	orderLayer
 	layerCount
 
 	// Cutting is only an optimization, so it is given up on for an odd tree or a slow store.
@@ -47,15 +49,11 @@ func (fs *filesystem) cut(tree snapshot.Tree) []view {
 	if !ok {
 		return nil
 	}
-	// An overlay lists one layer after another, which would spoil an order that a half-read listing relies on.
-	if isRanked(root) || isRanked(usr) {
-		return nil
-	}
 
 	var tops, usrs [layerCount]listing
 	var keys [layerCount][]byte
 	deal := func(to *[layerCount]listing, layer int, e snapshot.Entry) {
-		if !isDir(&e) {
+		if e.Rank = 0; !isDir(&e) {
 			layer = ownLayer
 		}
 		to[layer].fixed = append(to[layer].fixed, e)
@@ -82,12 +80,27 @@ func (fs *filesystem) cut(tree snapshot.Tree) []view {
 			deal(&usrs, systemLayer, e)
 		}
 	}
+	tops[orderLayer].fixed, usrs[orderLayer].fixed = placeholders(root), placeholders(usr)
+	tops[orderLayer].fixed[at].Mode = madeUp("usr").Mode
+	for _, e := range slices.Concat(tops[orderLayer].fixed, []snapshot.Entry{{}}, usrs[orderLayer].fixed) {
+		keys[orderLayer] = binary.AppendUvarint(append(append(keys[orderLayer], e.Name...), 0), uint64(e.Rank))
+	}
 	views := make([]view, layerCount)
 	for layer := range views {
 		key := chunk.Sum(append(keys[layer], byte(layer)))
 		views[layer] = view{string(key[:]), &listing{fixed: tops[layer].fixed, madeUp: map[string]*listing{"usr": {fixed: usrs[layer].fixed}}}}
 	}
 	return views
+}
+
+// placeholders are empty files. A directory above one is not merged with it, and so keeps its own order.
+func placeholders(entries []snapshot.Entry) (files []snapshot.Entry) {
+	for _, e := range entries {
+		file := madeUp(e.Name)
+		file.Mode, file.Rank = unix.S_IFREG, e.Rank
+		files = append(files, file)
+	}
+	return files
 }
 
 // readSmall returns the entries of a directory that is small enough to cut.

@@ -1,6 +1,7 @@
 package lazyfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -89,12 +90,14 @@ func (fs *filesystem) whileOpen(dir *node, do func()) error {
 type layout struct {
 	turn   chan struct{}
 	ends   []int // the number of entries in each page and those before
-	ranked bool  // it is not listed by name; see snapshot.Reorder
+	ranked bool  // it is not listed by name; see snapshot.Entry
+	// If it is ranked and has at most mostOrdered entries, order leads from a position to that in the order of names, and places back.
+	order, places []int32
+	ranks         []uint32 // so far
 }
 
-func isRanked(entries []snapshot.Entry) bool {
-	return slices.ContainsFunc(entries, func(e snapshot.Entry) bool { return e.Rank != 0 })
-}
+// mostOrdered bounds the entries of a ranked directory that one request may hold. For a larger one, see ranked.go.
+const mostOrdered = 8 << 10
 
 func (l *layout) complete(ctx context.Context, c contents) error {
 	select {
@@ -103,10 +106,63 @@ func (l *layout) complete(ctx context.Context, c contents) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	return c.each(ctx, len(l.ends), func(entries []snapshot.Entry) bool {
-		l.ends, l.ranked = append(l.ends, l.start(len(l.ends))+len(entries)), l.ranked || c.fixed == nil && isRanked(entries)
+	err := c.each(ctx, len(l.ends), func(entries []snapshot.Entry) bool {
+		l.ends = append(l.ends, l.start(len(l.ends))+len(entries))
+		for i := range entries {
+			if l.ranked = l.ranked || entries[i].Rank != 0; len(l.ranks) <= mostOrdered {
+				l.ranks = append(l.ranks, entries[i].Rank)
+			}
+		}
 		return true
 	})
+	if err == nil && l.ranks != nil {
+		l.sortByRank()
+		l.ranks = nil
+	}
+	return err
+}
+
+func (l *layout) sortByRank() {
+	if !l.ranked || len(l.ranks) > mostOrdered {
+		return
+	}
+	l.order, l.places = make([]int32, len(l.ranks)), make([]int32, len(l.ranks))
+	for i := range l.order {
+		l.order[i] = int32(i)
+	}
+	slices.SortStableFunc(l.order, func(a, b int32) int { return cmp.Compare(l.ranks[a], l.ranks[b]) })
+	for place, i := range l.order {
+		l.places[i] = int32(place)
+	}
+}
+
+// A listed is an entry, and where it is stored.
+type listed struct {
+	*snapshot.Entry
+	page, index int32
+}
+
+// from returns the entries from a position on, as many as one answer is likely to take. It is not for a ranked directory with no order.
+func (l *layout) from(ctx context.Context, c contents, at int) (run []listed, err error) {
+	const most = 256
+	pages, size := map[int][]snapshot.Entry{}, l.start(len(l.ends))
+	for ; at < size && len(run) < most; at++ {
+		i := at
+		if l.order != nil {
+			i = int(l.order[at])
+		}
+		page, _ := slices.BinarySearch(l.ends, i+1)
+		if pages[page] == nil && len(pages) > 0 && l.order == nil {
+			break
+		} else if pages[page] == nil {
+			if pages[page], err = c.read(ctx, page); err != nil {
+				return nil, err
+			}
+		}
+		i -= l.start(page)
+		run = append(run, listed{&pages[page][i], int32(page), int32(i)})
+	}
+	return run, nil
 }
 
 // start returns the position of a page's first entry.
@@ -119,7 +175,7 @@ func (l *layout) start(page int) int {
 
 var dots = []string{".", ".."}
 
-// ReadDirPlus answers from one page. The kernel asks again until an answer is empty.
+// ReadDirPlus may leave room in its answer. The kernel asks again until an answer is empty.
 func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	fs.listings.Add(1)
 	if in.NodeId == fuse.FUSE_ROOT_ID {
@@ -132,19 +188,20 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 		}
 		size, skipped := l.start(len(l.ends)), min(in.Offset, uint64(len(dots)))
 		at := int(min(in.Offset-skipped, uint64(size)))
-		page, _ := slices.BinarySearch(l.ends, at+1)
-		var entries []snapshot.Entry
+		var entries []listed
 		var names []rankedName
-		if at < size && l.ranked {
+		if at < size && l.ranked && l.order == nil {
 			names, err = fs.ranked.namesOf(fs.ctx, n.dir.listing.tree, c, size)
-		} else if at < size {
-			entries, err = c.read(ctx, page)
+		} else {
+			entries, err = l.from(ctx, c, at)
 		}
 		if err != nil {
 			return err
 		}
 		return fs.whileOpen(n, func() {
-			n.dir.size = size
+			if n.dir.size = size; l.order != nil {
+				n.dir.listing.ordered = l
+			}
 			add := func(name string, mode uint32, ino uint64) *fuse.EntryOut {
 				return out.AddDirLookupEntry(fuse.DirEntry{Name: name, Mode: mode, Ino: ino})
 			}
@@ -158,8 +215,7 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 					return
 				}
 			}
-			for i := at - l.start(page); i < len(entries); i++ {
-				e := &entries[i]
+			for _, e := range entries {
 				slot := add(e.Name, e.Mode, snapshot.ShownInode(e.Ino))
 				if slot == nil {
 					return
@@ -168,9 +224,9 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 					fs.noteChurnLocked()
 					continue
 				}
-				fs.fillEntryLocked(slot, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(page), int32(i)}, e), e)
+				fs.fillEntryLocked(slot, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, e.page, e.index}, e.Entry), e.Entry)
 			}
-			n.dir.whole = n.dir.whole || page >= len(l.ends)-1
+			n.dir.whole = n.dir.whole || at+len(entries) >= size
 		})
 	})
 }

@@ -15,7 +15,7 @@
 //     that has shown it is open: overlayfs stores the id in the upper layer.
 //   - Chunks are read only through the locations of an open attachment. Those of
 //     a closed one may have been collected.
-//   - A request holds one page of a directory, however large that is.
+//   - A request holds one page of a directory, or mostOrdered entries, however large that is.
 //   - A program is never told that a read failed. It waits until it is killed.
 package lazyfs
 

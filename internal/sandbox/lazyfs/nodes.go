@@ -40,12 +40,13 @@ type filesystem struct {
 // A listing is a directory as stored at one location. Any attachment that has
 // it holds all packs beneath it, so all of them share this record.
 type listing struct {
-	tree   snapshot.Tree
-	fixed  []snapshot.Entry    // in place of tree, if the server has made it up
-	madeUp map[string]*listing // the subdirectories that are made up too
-	layout *layout             // nil until it is listed
-	owners []*attachment
-	files  map[string]*node // those shown so far; kept while the kernel has the directory
+	tree    snapshot.Tree
+	fixed   []snapshot.Entry    // in place of tree, if the server has made it up
+	madeUp  map[string]*listing // the subdirectories that are made up too
+	layout  *layout             // nil until it is listed
+	ordered *layout             // the same once it is complete, if it has an order
+	owners  []*attachment
+	files   map[string]*node // those shown so far; kept while the kernel has the directory
 }
 
 // A source is an entry of a listing.
@@ -94,7 +95,7 @@ type directory struct {
 }
 
 func newFilesystem(s *server, v volume) *filesystem {
-	return &filesystem{
+	fs := &filesystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		server:        s,
 		volume:        v,
@@ -108,6 +109,8 @@ func newFilesystem(s *server, v volume) *filesystem {
 		watched:       make(map[uint64]watch),
 		byName:        make(map[string]*attachment),
 	}
+	fs.addEmptyLocked() // nobody else has it yet
+	return fs
 }
 
 // path returns d's path within its attachment.

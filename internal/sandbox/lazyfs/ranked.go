@@ -13,7 +13,7 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// A ranked directory is not listed by name, so each entry would need another page. It is listed from a table instead,
+// A ranked directory is not listed by name, so each entry may need another page. A large one is listed from a table instead,
 // without attributes.
 type rankedName struct {
 	name       string

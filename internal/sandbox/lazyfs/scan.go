@@ -9,7 +9,7 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// A directory is warmed after scanAfter misses of its files in order. A second such scan, by the same thread or within
+// A directory is warmed after scanAfter misses of its files in the order of their names or of its listing. A second such scan, by the same thread or within
 // scanGap, beneath the same directory and at most scanReach levels down, has all that is beneath that directory warmed.
 const (
 	scanAfter, scanReach = 4, 3
@@ -18,7 +18,7 @@ const (
 
 // scan follows the misses in and beneath a directory.
 type scan struct {
-	last, length int32
+	last, lastPlace, length int32
 	// branch is the subdirectory beneath which there was last a scan.
 	branch   *directory
 	branchAt moment
@@ -26,15 +26,19 @@ type scan struct {
 	filling  bool
 }
 
-// noteScanLocked counts a thread's miss of the file at index in d.
-func (fs *filesystem) noteScanLocked(d *directory, index int32, thread uint32, evicted bool) {
-	s := &d.scan
-	if step := index - s.last; step == 1 || step == 2 {
+// noteScanLocked counts a thread's miss of the file at src in d.
+func (fs *filesystem) noteScanLocked(d *directory, src source, thread uint32, evicted bool) {
+	s, place := &d.scan, src.index
+	if l := src.listing.ordered; l != nil {
+		place = l.places[l.start(int(src.page))+int(src.index)]
+	}
+	follows := func(step int32) bool { return step == 1 || step == 2 }
+	if follows(src.index-s.last) || follows(place-s.lastPlace) {
 		s.length++
 	} else {
 		s.length = 1
 	}
-	if s.last = index; s.length != scanAfter {
+	if s.last, s.lastPlace = src.index, place; s.length != scanAfter {
 		return
 	}
 	all := func(*snapshot.Entry) bool { return true }

@@ -34,27 +34,27 @@ func (m moment) within(d time.Duration) bool { return m != 0 && time.Duration(no
 
 // noteSmallLocked learns from a thread's miss at the start of a small file.
 func (fs *filesystem) noteSmallLocked(n *node, thread uint32) {
-	d, index := n.openName()
+	d, src := n.openName()
 	if d == nil || n.filled.within(warmAgainAfter) { // it is on its way
 		return
 	}
 	evicted := n.filled != 0
 	fs.noteUsualLocked(d, n, thread, evicted)
-	fs.noteScanLocked(d, index, thread, evicted)
+	fs.noteScanLocked(d, src, thread, evicted)
 	n.filled, n.usual = now(), true
 }
 
 // openName returns a stored directory of an open attachment that has n, and where. Relatives share the file, and any of
 // their names for it will do.
-func (n *node) openName() (*directory, int32) {
+func (n *node) openName() (*directory, source) {
 	for _, src := range slices.Backward(n.sources) {
 		for _, a := range src.listing.owners {
 			if d := a.listings[src.listing]; a.users > 0 && d != nil && src.listing.fixed == nil {
-				return d, src.index
+				return d, src
 			}
 		}
 	}
-	return nil, 0
+	return nil, source{}
 }
 
 // A fill warms small files. Errors only leave them cold.

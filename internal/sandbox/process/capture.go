@@ -104,7 +104,7 @@ func (p *Pending) Draft() (*Image, error) {
 		return nil, err
 	}
 	c.state.Needs = withTimerNeeds(c.state.Needs, c.state.Processes)
-	image := &Image{Memory: blobs, Needs: c.state.Needs, Untranslated: c.untranslated, Listings: c.files.Listings(), Room: c.files.Room()}
+	image := &Image{Memory: blobs, Needs: c.state.Needs, Untranslated: c.untranslated, Room: c.files.Room()}
 	if image.State, err = c.encode(); err != nil {
 		return nil, err
 	}

@@ -30,7 +30,7 @@ import (
 )
 
 const (
-	stateVersion = 4
+	stateVersion = 5
 	pageSize     = tracee.PageSize
 )
 
@@ -43,9 +43,6 @@ type Image struct {
 	// Untranslated, if set, names a process that would see files change their numbers if it were restored on another
 	// mount of the disk. It is not part of the stored state.
 	Untranslated *UncapturableError
-	// Listings gives the order that some directories must have on another mount; see fds.Capture.Listings. It is not
-	// part of the stored state either.
-	Listings map[string][]string
 	// Room is what a restore needs on the disk. The caller keeps it beside State.
 	Room fds.Room
 	// RestoreBytes is about the most private memory that a restore takes before any program runs. It is not stored.

@@ -109,7 +109,7 @@ type Entry struct {
 	Link                string // a symbolic link's target
 	Data                Blob   // a regular file's contents
 	Dir                 Tree   // a directory's contents
-	// Rank orders the listing of a mounted directory, before names do. It is nearly always zero; see Reorder.
+	// Rank orders the listing of a mounted directory, before names do. It is zero for what was imported.
 	Rank uint32
 }
 
@@ -215,7 +215,7 @@ func decodePages(d *decoder) []string {
 	return firsts
 }
 
-// ShownInode is the inode number that a mounted tree shows for an Entry's. An overlay sets its top bit, after which
+// ShownInode is the inode number that a mounted tree shows for an Entry's. An overlay sets bit 62, after which
 // a program that holds it in a double, as node does, would lose the low bits. So they are repeated higher up.
 func ShownInode(ino uint64) uint64 {
 	const repeated = 1<<29 - 1 // the overlay needs the highest bits to be clear

@@ -51,7 +51,6 @@ type Capture struct {
 	leased     map[inode]bool       // for writing
 	programs   map[inode]int32      // on the disk, each with a process that runs it
 	room       Room
-	listings   map[string][]string
 	// lastStale says, by process and file, whether the last mapping that could tell was from before a copy-up.
 	lastStale  map[placement]bool
 	originals  map[tracee.Range]ID // by init's addresses

@@ -35,12 +35,8 @@ func readEntries(fd int) (entries []entry, err error) {
 
 func (e entry) isDot() bool { return e.name == "." || e.name == ".." }
 
-// Listings gives, by the path of each directory of the disk that is partly read, the order in which it lists its
-// names. A restore on another mount can continue a listing only if the directory has the same order there.
-func (c *Capture) Listings() map[string][]string { return c.listings }
-
 // capturePosition records how far a directory has been read. Offsets differ from one file system to the next, so it
-// notes the name that comes next.
+// notes the name that comes next. The disk keeps the order.
 func (c *Capture) capturePosition(d *description) error {
 	path := d.file.GetPath()
 	if d.file.Position == 0 || path == nil || string(path.Name) == "/proc" || strings.HasPrefix(string(path.Name), "/proc/") {
@@ -69,15 +65,9 @@ func (c *Capture) capturePosition(d *description) error {
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", path.Name, err)
 	}
-	var names []string
-	present, size := map[string]bool{}, 0
-	for _, e := range slices.DeleteFunc(all, entry.isDot) {
-		names = append(names, e.name)
+	present := map[string]bool{}
+	for _, e := range all {
 		present[e.name] = true
-		size += len(e.name) + bytesPerListedName
-	}
-	if err := c.spend(size); err != nil {
-		return err
 	}
 	// An overlay goes on listing the names that a directory had when the listing began.
 	next := slices.IndexFunc(rest, func(e entry) bool { return present[e.name] })
@@ -86,17 +76,8 @@ func (c *Capture) capturePosition(d *description) error {
 		return nil
 	}
 	path.NextEntry = []byte(rest[next].name)
-	if !isOnOverlay(slotPath(fd)) {
-		return nil // the others are filled in the same way in every sandbox
-	}
-	if c.listings == nil {
-		c.listings = map[string][]string{}
-	}
-	c.listings[string(path.Name)] = names
 	return nil
 }
-
-const bytesPerListedName = 16
 
 func restorePosition(fd int, path *Path) error {
 	entries, err := readEntries(fd)

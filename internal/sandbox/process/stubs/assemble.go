@@ -91,7 +91,6 @@ const (
 	shortIfEqual    = 0x74
 	shortIfNotEqual = 0x75
 	shortIfNotAbove = 0x76
-	shortIfPositive = 0x79
 	shortIfNotMore  = 0x7e
 )
 
@@ -339,14 +338,14 @@ func (a *assembler) translateStat(header uint64, where answer) {
 	older()
 }
 
-// translateEntries emits the same for each entry of a listing. Only an overlay's lower layer sets a number's top bit.
+// translateEntries emits the same for each entry of a listing. Only an overlay's lower layer sets one of a number's top two bits.
 func (a *assembler) translateEntries(header uint64) {
 	a.emit(0x48, 0x85, 0xc0) // test rax, rax
 	empty := a.skip(shortIfNotMore)
 	a.emit(0x45, 0x31, 0xdb) // xor r11d, r11d
 	loop := len(a.code)
-	a.emit(0x42, 0x80, 0x7c, 0x1e, 0x07, 0x00) // cmp byte [rsi+r11+7], 0
-	upper := a.skip(shortIfPositive)
+	a.emit(0x42, 0xf6, 0x44, 0x1e, 0x07, 0xc0) // test byte [rsi+r11+7], 0xc0
+	upper := a.skip(shortIfEqual)
 	a.emit(0x42, 0x8b, 0x0c, 0x1e)                    // mov ecx, [rsi+r11]
 	a.emitRelative(header+highestInodeAt, 0x3b, 0x0d) // cmp ecx, [highest]
 	older := a.skip(shortIfNotAbove)

@@ -153,6 +153,13 @@ print(number() == before)"""
     same_after_a_fork(yard, OLD + program, "True")
 
 
+def test_inode_numbers_fit_a_signed_word(yard):
+    program = """os.link("/data", "/link")
+midway()
+print(subprocess.getoutput("[ $(stat -c %i /data) -eq $(stat -c %i /link) ] && echo same"))"""
+    same_after_a_fork(yard, OLD + program, "same")
+
+
 @pytest.mark.bug("KN-32", "after a fork: False")
 def test_generated_code_sees_the_same_inode_number(yard):
     program = """code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, 7)
@@ -165,13 +172,13 @@ print(numbers() == before)"""
     same_after_a_fork(yard, OLD + program, "True")
 
 
-@pytest.mark.bug("KN-29", "after a fork: False")
 def test_a_directory_keeps_its_order(yard):
-    program = """os.mkdir("/d")
-for i in range(20): open(f"/d/{i}", "w").close()
-before = os.listdir("/d")
+    program = """os.mkdir("/d"); places = "/d", "/etc", "/usr", "/"
+for i in range(80): open(f"{places[i % 4]}/{i}", "w").close()
+look = lambda: [[name for name in os.listdir(place) if name not in ("ready", "go")] for place in places]
+before = look()
 midway()
-print(os.listdir("/d") == before)"""
+print(look() == before)"""
     same_after_a_fork(yard, program, "True")
 
 
