@@ -1,6 +1,6 @@
 # Imports differed from their images
 
-**Ids:** RS-8.
+**Ids:** RS-8. **Found by** the review of 20b9ba7; the ACLs as text and the long paths by a reviewer of the first fix.
 
 **How it showed.** An import dropped ACLs, took the first of several images, left a file in place that a device node had replaced, failed on a hard link to one, and took attributes that made their file unwritable.
 
@@ -9,11 +9,14 @@
 **Fix.** ACLs are kept, after the checks that the kernel would make. A device takes its name away, as do its links. A layout with several images for this platform is refused; variants, attestations and
 a second name for one image are not several. Over 3,500 bytes of attributes on a file are refused. Layers that were stored under the old rules are not used again.
 
-**Test.** `TestALayoutMustSayWhichImageIsMeant`, `TestADeviceTakesItsNameAway` and `TestAttributesAreKeptOrRefused` failed without the fix, as did three tests in
+ACLs in the text form of `tar --acls` are converted at the end of a plain tar, by its own `/etc/passwd` and `/etc/group` (`image/acl.go`). In an image's layers they are still passed over: container engines
+do so, and the image is what they make of it. What a file's path has beyond 256 bytes counts against its 3,500 bytes of attributes, since overlayfs records that path beside them when the file is moved.
+
+**Test.** `TestALayoutMustSayWhichImageIsMeant`, `TestADeviceTakesItsNameAway`, `TestAttributesAreKeptOrRefused`, `TestACLsAsTextAreKeptOrRefused` and `TestAttributesLeaveRoomForALongPath` failed without the fix, as did three tests in
 [test_imports.py](../sdk/python/tests/bugs/test_imports.py).
 
-**Cost.** Such layouts and attributes are now `Invalid`. Each layer is fetched once more.
+**Cost.** Such layouts and attributes are now `Invalid`, as is a plain tar with an ACL for a name that it does not define. Each layer is fetched once more.
 
 **Attempts to break it.** One reviewer who did not write the fix tried hard links to devices, and devices over directories, links and mount points; those held. Another tried an ACL through a write, a rename and a pause, which held too, and found four things.
-`user.*` on a link or a FIFO, and the name `user.` alone, made a file unchangeable; they are now left out (`TestAttributesThatLinuxCannotHaveAreLeftOut`). ACLs in the text form of `tar --acls` are dropped, as Docker drops them.
-And `mv` copied a file that had 3,470 bytes of attributes and a path of 800, probably for `EXDEV`, as overlayfs had no room to record that path. That is not mended.
+`user.*` on a link or a FIFO, and the name `user.` alone, made a file unchangeable; they are now left out (`TestAttributesThatLinuxCannotHaveAreLeftOut`). ACLs in the text form of `tar --acls` were dropped.
+And `mv` copied a file that had 3,470 bytes of attributes and a path of 800, probably for `EXDEV`, as overlayfs had no room to record that path. Both were fixed later.

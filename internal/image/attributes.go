@@ -12,9 +12,11 @@ import (
 
 const (
 	accessACL, defaultACL = "system.posix_acl_access", "system.posix_acl_default"
-	// A sandbox's disk has one block of 4 KiB for a file's extended attributes, overlayfs's own among them.
-	// Each takes about xattrOverhead beside its text.
+	// A sandbox's disk has one block of 4 KiB for a file's extended attributes, overlayfs's own among them, of which
+	// one is the path of a file that has been moved. Each takes about xattrOverhead beside its text.
 	maxXattrBytes, xattrOverhead = 3500, 20
+	// shortPath fits beside those.
+	shortPath = 256
 )
 
 // attributes returns what a header says of a file, but for its type.
@@ -27,7 +29,7 @@ func attributes(h *tar.Header) (snapshot.Entry, error) {
 	}
 	at := time.Unix(min(max(h.ModTime.Unix(), 0), 1<<33), int64(h.ModTime.Nanosecond()))
 	e := snapshot.Entry{Mode: uint32(h.Mode & 0o7777), UID: id(h.Uid), GID: id(h.Gid), Mtime: at, Ctime: at, Atime: at}
-	size := 0
+	size := max(0, len(h.Name)-shortPath)
 	for record, value := range h.PAXRecords {
 		key, isXattr := strings.CutPrefix(record, xattrRecord)
 		switch {
@@ -46,7 +48,7 @@ func attributes(h *tar.Header) (snapshot.Entry, error) {
 			continue
 		}
 		if size += xattrOverhead + len(key) + len(value); size > maxXattrBytes || len(key) > maxName {
-			return e, invalid("gives %.200q more extended attributes than the %d bytes that a sandbox's disk has for them", h.Name, maxXattrBytes)
+			return e, invalid("gives %.200q more extended attributes than the %d bytes that a sandbox's disk has for them and a long path", h.Name, maxXattrBytes)
 		}
 		if e.Xattrs == nil {
 			e.Xattrs = map[string][]byte{}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"os"
 	"path/filepath"
@@ -176,6 +177,36 @@ func TestAttributesThatLinuxCannotHaveAreLeftOut(t *testing.T) {
 	for name, e := range mustImport(t, bytes.NewReader(archive(t, entries...))).entries {
 		if len(e.Xattrs) > 0 {
 			t.Errorf("%s has %q, and so could not be changed", name, e.Xattrs)
+		}
+	}
+}
+
+func TestAttributesLeaveRoomForALongPath(t *testing.T) {
+	e := file(strings.Repeat(strings.Repeat("d", 99)+"/", 8)+"f", "1")
+	e.PAXRecords = map[string]string{xattrRecord + "user.a": strings.Repeat("x", 3470)}
+	if _, err := tryImport(t, t.Context(), bytes.NewReader(archive(t, e))); api.KindOf(err) != api.Invalid {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestACLsAsTextAreKeptOrRefused(t *testing.T) {
+	const kept = "02000000" + "01000600ffffffff" + "02000500e8030000" + "04000400ffffffff" + "0800060004000000" + "10000700ffffffff" + "20000000ffffffff"
+	for text, want := range map[string]string{
+		"user::rw-\nuser:ann:r-x\ngroup::r--\ngroup:adm:rw-\nmask::rwx\nother::---\n": kept, // as GNU tar writes it
+		"user::rw-,group::r--,other::---,user:bob:r-x:1000,group:4:rw-,mask::rwx":     kept,
+		"user::rw-\ngroup::r--\nother::---\n":                                         "",
+		"user::rw-\nuser:bob:r-x\ngroup::r--\nmask::rwx\nother::---\n":                "refused",
+		"user::rw-\nuser:ann:r-x\ngroup::r--\nother::---\n":                           "refused",
+	} {
+		e := file("a", "1")
+		e.PAXRecords = map[string]string{"SCHILY.acl.access": text}
+		img, err := tryImport(t, t.Context(), bytes.NewReader(archive(t, e, file("./etc/passwd", "ann:x:1000:1000::/:\n"), file("etc/group", "adm:x:4:\n"))))
+		got := hex.EncodeToString(img.entries["a"].Xattrs["system.posix_acl_access"])
+		if api.KindOf(err) == api.Invalid {
+			got = "refused"
+		}
+		if got != want {
+			t.Errorf("%q gave %q: %v", text, got, err)
 		}
 	}
 }

@@ -62,6 +62,7 @@ func ImportChained(ctx context.Context, archive io.Reader, sink pack.Sink, chain
 	stores, storeCtx := errgroup.WithContext(ctx)
 	stores.SetLimit(min(runtime.GOMAXPROCS(0), 16))
 	in := &importer{sink: sink, chains: chains, stores: stores, tree: newTree(func(bytes int) error { return memory.Take(storeCtx, int64(bytes)) })}
+	in.acls = textACLs{tables: map[string][]byte{}, pending: map[*inode]*tar.Header{}}
 	err := in.read(storeCtx, &source{ctx: storeCtx, r: bufio.NewReaderSize(archive, 256<<10)})
 	if storeErr := stores.Wait(); storeErr != nil {
 		err = storeErr
@@ -109,6 +110,7 @@ type importer struct {
 	storing     sync.WaitGroup
 	storeFailed atomic.Bool
 	tree        *tree
+	acls        textACLs
 	bytes       int64
 	// keptChains have been kept, the last when there were keptBytes.
 	keptChains int
@@ -138,6 +140,9 @@ func (in *importer) read(ctx context.Context, src *source) error {
 		case err == io.EOF:
 			// A sender that decompresses learns of damage only at its stream's end. And a zeroed header looks like the tar's.
 			if _, err := io.Copy(padding{}, src); err != nil {
+				return err
+			}
+			if err := in.acls.convert(); err != nil {
 				return err
 			}
 			in.tree.root.dropDevices()
@@ -217,17 +222,22 @@ func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) erro
 		file.Mode |= syscall.S_IFIFO
 	case tar.TypeReg, tar.TypeGNUSparse, tar.TypeCont:
 		file.Mode |= syscall.S_IFREG
-		if err := in.store(ctx, file, h.Size, body); err != nil {
+		if err := in.store(ctx, file, h.Name, h.Size, body); err != nil {
 			return err
 		}
 	default:
 		return invalid("gives %.200q the unknown type %q", h.Name, h.Typeflag)
 	}
+	if h.Typeflag != tar.TypeLink && file != device {
+		if err := in.noteACLs(file, h); err != nil {
+			return err
+		}
+	}
 	return in.tree.put(dir, name, file)
 }
 
 // store sets file.Data, by the time that in.stores is done.
-func (in *importer) store(ctx context.Context, file *inode, size int64, body io.Reader) (err error) {
+func (in *importer) store(ctx context.Context, file *inode, name string, size int64, body io.Reader) (err error) {
 	if size < 0 || size > maxBytes-in.bytes {
 		return invalid("holds more than %d GiB", maxBytes>>30)
 	}
@@ -241,6 +251,7 @@ func (in *importer) store(ctx context.Context, file *inode, size int64, body io.
 	if _, err := io.ReadFull(body, data); err != nil || size == 0 {
 		return err
 	}
+	in.acls.noteFile(name, data)
 	in.storing.Add(1)
 	in.stores.Go(func() (err error) {
 		defer in.storing.Done()
