@@ -81,7 +81,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	}
 	defer j.Excuse()()
 	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, limitLooks: make(chan struct{}, 1)}
-	r.memory = s.rt.pager.NewGroup(s.endUnreadable)
+	r.memory = s.rt.pager.NewGroup(func(why error) { s.failMemory(r, why) })
 	r.memory.LimitOverhead(max(s.memoryLimit()/overheadShare, leastOverhead))
 	r.allowance = &allowance{sandbox: s, run: r}
 	r.memory.BeforeDuplicate(r.allowance.raise)
@@ -281,12 +281,5 @@ func stateBytes(image *process.Image) int64 {
 	if image == nil {
 		return 0
 	}
-	size := len(image.State)
-	for _, names := range image.Listings {
-		for _, name := range names {
-			const stringHeader = 16
-			size += len(name) + stringHeader
-		}
-	}
-	return int64(size)
+	return int64(len(image.State))
 }
