@@ -6,14 +6,18 @@
 
 **Cause.** Only the first datagram can be peeked at. No socket of ours can send from the kernel's port, and glibc and iproute2 pass over whatever comes from another.
 
-**Fix.** The queue is emptied, and the kernel is asked again (`fds/netlink_queue.go`). The request is guessed from the reply: a dump, one link, one route, or the request that an error quotes.
-It is tried on a socket of ours first, and only requests that read are sent. If the first reply cannot be had again, nothing is taken, and the capture is still refused by name:
-a notification, a reply of `sock_diag`, most filtered dumps. Such a message behind the first cannot be seen in time. It is kept, but then comes from a port of ours; **that is open**.
+**Fix.** The request is guessed from the first datagram: a dump, one link, one route, or the request that an error quotes (`fds/netlink_queue.go`). It is tried on a socket of ours, and only requests that read are sent.
+If that socket then begins alike and holds exactly as much memory (`SO_MEMINFO`), nothing else is queued, and a restore sends the request again. The original is only peeked at.
+Anything else is still refused by name: a notification, a reply of `sock_diag`, most filtered dumps, and whatever waits behind a reply. That includes an acknowledgement, which is as large as a denial.
+
+**A bug of the first fix.** It emptied the queue once the first reply could be had again. A message behind that which could not was sent back from a port of ours, so its reader might drop it and hang, in the parent too.
+The reviewer of that fix found it. It cannot be kept truly, as no socket can be bound to the kernel's port, so it is refused again, before anything is taken.
 
 **Test.** `keeps_unread_netlink_replies` in `fds/testdata/waiting.py`, which was refused without the fix, and `refuses_a_netlink_reply_that_cannot_be_asked_for_again`.
-Expected to fail, in [test_caught_midway.py](../sdk/python/tests/bugs/test_caught_midway.py): `test_a_netlink_error_behind_a_reply_still_comes_from_the_kernel`.
+`refuses_a_netlink_denial_behind_a_reply` and `refuses_a_netlink_denial_within_a_dump` both failed with the first fix. Two of the sockets that the first test had, a reply with its acknowledgement and two replies, have left it since they are refused.
+Expected to fail: the row `two netlink replies` in [test_pauses.py](../sdk/python/tests/bugs/test_pauses.py).
 
-**Cost.** The counters in such a reply are those of the capture or the restore. `NetlinkSocket` has a new field.
+**Cost.** The counters in such a reply are those of the restore. `NetlinkSocket` has a new field. A socket with two unread replies, or a reply and its acknowledgement, is refused, as at 20b9ba7, where the first fix kept most of those.
 
-**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: half-read dumps, glibc's dump of addresses, and three replies of one number, which held. A link asked for by name, with an acknowledgement,
-came from another port, and what `ip` asks was still refused; more requests are guessed since, and those held at a second try. The reviewer also found the open part above, and that a reply of `sock_diag` and a denial are still refused.
+**Attempts to break it.** A reviewer who did not write the first fix ran each case through a snapshot, a fork, a pause and a park: half-read dumps, glibc's dump of addresses, and three replies of one number, which held. A link asked for by name, with an acknowledgement,
+came from another port, and what `ip` asks was still refused; more requests are guessed since, and those held at a second try. The reviewer also found the bug above, and that a reply of `sock_diag` and a denial are still refused.

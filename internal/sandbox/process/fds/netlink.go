@@ -26,7 +26,7 @@ func (c *Capture) captureNetlink(d *description, fd int, k socketKind) (err erro
 	if events&unix.POLLIN == 0 {
 		return nil
 	}
-	return c.captureReplies(s, fd)
+	return c.captureReply(s, fd)
 }
 
 func (r *Restorer) openNetlink() {
@@ -40,8 +40,15 @@ func (r *Restorer) openNetlink() {
 		if s.Port != 0 {
 			r.call(unix.SYS_BIND, slot, ints(unix.AF_NETLINK, s.Port, s.Groups), unix.SizeofSockaddrNetlink)
 		}
-		if r.setOptions(slot, s.Options); len(s.Unread) > 0 {
-			r.borrow(slot, func(fd int) error { return s.refill(fd, r.initPID) })
+		r.setOptions(slot, s.Options)
+		for _, reply := range s.Unread {
+			r.borrow(slot, func(fd int) error {
+				if err := askKernel(fd, reply.Request); err != nil {
+					return err
+				}
+				_, err := peekAtQueue(fd, 0)
+				return err
+			})
 		}
 	}
 }

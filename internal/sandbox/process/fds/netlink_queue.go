@@ -2,8 +2,6 @@ package fds
 
 import (
 	"bytes"
-	"cmp"
-	"errors"
 	"slices"
 	"syscall"
 
@@ -11,83 +9,59 @@ import (
 )
 
 // Only the first datagram of a netlink socket can be peeked at, and programs believe only what the kernel itself has
-// sent. So capture empties the queue, and asks the kernel again, as restore does. The network is the same on every
-// host. The request is guessed from the reply, and tried on a socket of our own.
+// sent, so nothing that is taken out can be put back. Capture guesses the request from that datagram, and tries it on a
+// socket of its own. If both then hold as much memory, nothing else is queued, and restore sends the request again.
+// The network is the same on every host.
 
-// captureReplies refuses, having taken nothing, unless the first reply can be asked for again.
-func (c *Capture) captureReplies(s *NetlinkSocket, fd int) error {
-	head, err := nextDatagram(fd, unix.MSG_PEEK)
+// offers are the sizes of buffer that readers commonly offer. The kernel makes a dump's datagrams as large as the most so far.
+var offers = []int{0, 4 << 10, 8 << 10, 16 << 10, 32 << 10}
+
+func (c *Capture) captureReply(s *NetlinkSocket, fd int) error {
+	queue, err := peekAtQueue(fd, 0)
 	if err != nil {
 		return err
 	}
-	request, err := c.findRequest(s, head, func(answer [][]byte) bool {
-		return alike(answer[:1], [][]byte{head}) || alike(answer[:len(answer)-1], [][]byte{head}) || alike(answer, [][]byte{head})
-	})
-	if err != nil || request == nil {
-		return cmp.Or(err, notNow("a netlink message that has not been read, and cannot be asked for again"))
+	if err := c.spend(queue.memory); err != nil {
+		return err
 	}
-	queue, err := drainDatagrams(fd)
-	for len(queue) > 0 {
-		n, failed := replyLength(queue), error(nil)
-		reply := &NetlinkSocket_Reply{Datagrams: queue[:n]}
-		reply.Request, failed = c.findRequest(s, slices.Concat(queue[:n]...), func(answer [][]byte) bool { return alike(answer, queue[:n]) })
-		s.Unread, queue, err = append(s.Unread, reply), queue[n:], cmp.Or(err, failed)
+	if head := queue.head; s.Protocol == unix.NETLINK_ROUTE && len(head) > 0 && head[0].Header.Pid == s.Port {
+		for _, request := range guessRequests(head[0]) {
+			if fits, err := c.tryRequest(s, request, queue); fits || err != nil {
+				s.Unread = []*NetlinkSocket_Reply{{Request: request}}
+				return err
+			}
+		}
 	}
-	// Whatever was taken out goes back, even after a failure.
-	return errors.Join(err, s.refill(fd, c.sandbox.InitPID))
+	return notNow("a netlink message that has not been read, and cannot be asked for again")
 }
 
-// nextDatagram offers no more room than is needed, since the kernel makes later datagrams as large as the most that was offered.
-func nextDatagram(fd, flags int) ([]byte, error) {
-	size, _, _, _, err := recvmsg(fd, nil, nil, unix.MSG_PEEK|unix.MSG_TRUNC)
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, size)
-	_, _, _, _, err = recvmsg(fd, data, nil, flags)
-	return data, err
+// A netlinkQueue is what can be seen of one from outside.
+type netlinkQueue struct {
+	head   []syscall.NetlinkMessage
+	memory int
 }
 
-func drainDatagrams(fd int) (queue [][]byte, err error) {
-	for {
-		switch data, err := nextDatagram(fd, 0); err {
-		case nil:
-			queue = append(queue, data)
-		case unix.EAGAIN:
-			return queue, nil
-		default:
+// peekAtQueue first lets a dump run to its end, which it does by a datagram at each peek.
+func peekAtQueue(fd, offer int) (queue netlinkQueue, err error) {
+	const longestDump = 8
+	var size int
+	for range longestDump {
+		if size, _, _, _, err = recvmsg(fd, make([]byte, offer), nil, unix.MSG_PEEK|unix.MSG_TRUNC); err != nil {
 			return queue, err
 		}
 	}
-}
-
-func netlinkMessages(datagrams ...[]byte) (all []syscall.NetlinkMessage) {
-	for _, data := range datagrams {
-		messages, _ := syscall.ParseNetlinkMessage(data) // none, if a filter has cut it short
-		all = append(all, messages...)
+	head := make([]byte, size)
+	if _, _, _, _, err = recvmsg(fd, head, nil, unix.MSG_PEEK); err != nil {
+		return queue, err
 	}
-	return all
-}
-
-// replyLength counts the datagrams that answer one request: a dump up to its end, or one message and its acknowledgement.
-func replyLength(queue [][]byte) int {
-	for n := 1; n < len(queue); n++ {
-		sent, next := netlinkMessages(queue[n-1]), netlinkMessages(queue[n])
-		if len(sent) == 0 || len(next) == 0 {
-			return n
-		}
-		last := sent[len(sent)-1].Header
-		goesOn := last.Flags&unix.NLM_F_MULTI != 0 || next[0].Header.Type == unix.NLMSG_ERROR && bytes.HasPrefix(next[0].Data, ints(0))
-		if !goesOn || last.Type < unix.NLMSG_MIN_TYPE || last.Seq != next[0].Header.Seq {
-			return n
-		}
-	}
-	return len(queue)
+	queue.head, _ = syscall.ParseNetlinkMessage(head) // none, if a filter has cut it short
+	queue.memory, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MEMINFO)
+	return queue, err
 }
 
 // alike compares what messages are about. Their counters and times move on, and their port is that of who asked.
-func alike(a, b [][]byte) bool {
-	return slices.EqualFunc(netlinkMessages(a...), netlinkMessages(b...), func(m, n syscall.NetlinkMessage) bool {
+func (q netlinkQueue) alike(other netlinkQueue) bool {
+	return q.memory == other.memory && slices.EqualFunc(q.head, other.head, func(m, n syscall.NetlinkMessage) bool {
 		subject := 8 // the family, and a link's index or a route's kind
 		if m.Header.Type == unix.NLMSG_ERROR {
 			subject = 4 // the error, and not the size of the request
@@ -97,34 +71,33 @@ func alike(a, b [][]byte) bool {
 	})
 }
 
-// findRequest returns a request whose answer fits, or nil.
-func (c *Capture) findRequest(s *NetlinkSocket, reply []byte, fits func(answer [][]byte) bool) ([]byte, error) {
-	messages := netlinkMessages(reply)
-	if s.Protocol != unix.NETLINK_ROUTE || len(messages) == 0 || messages[0].Header.Pid != s.Port {
-		return nil, nil
+// tryRequest reports whether a request leaves such a queue, with some offer before it and some offer after.
+func (c *Capture) tryRequest(s *NetlinkSocket, request []byte, want netlinkQueue) (bool, error) {
+	if !onlyReads(request) {
+		return false, nil
 	}
-	if err := c.spend(len(reply)); err != nil {
-		return nil, err
-	}
-	fd, err := socketIn(c.sandbox.InitPID, unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_ROUTE)
-	if err != nil {
-		return nil, err
-	}
-	defer unix.Close(fd)
-	for _, o := range s.Options {
-		if o.Level == unix.SOL_NETLINK && o.Name != unix.NETLINK_ADD_MEMBERSHIP {
-			_ = unix.SetsockoptString(fd, unix.SOL_NETLINK, int(o.Name), string(o.Value)) // else the answer does not fit
+	for i, after := range offers {
+		for _, before := range offers[:i+1] {
+			fd, err := socketIn(c.sandbox.InitPID, unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_ROUTE)
+			if err != nil {
+				return false, err
+			}
+			// After any failure here the queue is not alike.
+			for _, o := range s.Options {
+				if o.Level == unix.SOL_NETLINK && o.Name != unix.NETLINK_ADD_MEMBERSHIP {
+					_ = unix.SetsockoptString(fd, unix.SOL_NETLINK, int(o.Name), string(o.Value))
+				}
+			}
+			_ = askKernel(fd, ints(unix.NLMSG_HDRLEN, unix.NLMSG_NOOP|unix.NLM_F_ACK<<16, 0, 0))
+			_, _, _, _, _ = recvmsg(fd, make([]byte, before), nil, 0)
+			_ = askKernel(fd, request)
+			got, _ := peekAtQueue(fd, after)
+			if _ = unix.Close(fd); got.alike(want) {
+				return true, nil
+			}
 		}
 	}
-	for _, request := range guessRequests(messages) {
-		if !onlyReads(request) || sendToPort(fd, request, 0) != nil {
-			continue
-		}
-		if answer, err := drainDatagrams(fd); err != nil || len(answer) > 0 && fits(answer) {
-			return request, err
-		}
-	}
-	return nil, nil
+	return false, nil
 }
 
 // dumpHeaders is the size of what begins each kind of message.
@@ -133,16 +106,13 @@ var dumpHeaders = map[uint16]int{
 	unix.RTM_NEWROUTE: unix.SizeofRtMsg, unix.RTM_NEWRULE: unix.SizeofRtMsg, unix.RTM_NEWNEIGH: unix.SizeofNdMsg,
 }
 
-func guessRequests(reply []syscall.NetlinkMessage) (guesses [][]byte) {
-	m := reply[0]
+// guessRequests asks for no acknowledgement, since behind a reply that would look like any other small message.
+func guessRequests(m syscall.NetlinkMessage) (guesses [][]byte) {
 	request := func(kind uint16, flags int, body ...[]byte) []byte {
 		rest := slices.Concat(body...)
 		return append(ints(unix.NLMSG_HDRLEN+len(rest), int(kind)|(flags|unix.NLM_F_REQUEST)<<16, int(m.Header.Seq), 0), rest...)
 	}
-	size, get, ack := dumpHeaders[m.Header.Type], m.Header.Type+unix.RTM_GETLINK-unix.RTM_NEWLINK, 0
-	if reply[len(reply)-1].Header.Type == unix.NLMSG_ERROR {
-		ack = unix.NLM_F_ACK
-	}
+	size, get := dumpHeaders[m.Header.Type], m.Header.Type+unix.RTM_GETLINK-unix.RTM_NEWLINK
 	switch {
 	case m.Header.Type == unix.NLMSG_ERROR && len(m.Data) >= 4+unix.NLMSG_HDRLEN: // it quotes the request
 		return [][]byte{m.Data[4:min(4+int(le.Uint32(m.Data[4:])), len(m.Data))]}
@@ -151,7 +121,7 @@ func guessRequests(reply []syscall.NetlinkMessage) (guesses [][]byte) {
 	case size == 0 || len(m.Data) < size:
 		return nil
 	case get == unix.RTM_GETLINK: // ip asks for more details, and for no counters
-		flags, index := ack, m.Data[4:8]
+		flags, index := 0, m.Data[4:8]
 		if m.Header.Flags&unix.NLM_F_MULTI != 0 {
 			flags, index = unix.NLM_F_DUMP, ints(0)
 		}
@@ -169,7 +139,7 @@ func guessRequests(reply []syscall.NetlinkMessage) (guesses [][]byte) {
 		attributes, _ := syscall.ParseNetlinkRouteAttr(&m) // none, if they are malformed
 		for _, a := range attributes {
 			if a.Attr.Type == unix.RTA_DST {
-				return [][]byte{request(get, ack, m.Data[:2], make([]byte, size-2), ints(4+len(a.Value)|unix.RTA_DST<<16), a.Value)}
+				return [][]byte{request(get, 0, m.Data[:2], make([]byte, size-2), ints(4+len(a.Value)|unix.RTA_DST<<16), a.Value)}
 			}
 		}
 	}
@@ -184,37 +154,6 @@ func onlyReads(request []byte) bool {
 	return dumpHeaders[le.Uint16(request[4:])-(unix.RTM_GETLINK-unix.RTM_NEWLINK)] != 0
 }
 
-func sendToPort(fd int, data []byte, port uint32) error {
-	return unix.Sendto(fd, data, unix.MSG_DONTWAIT, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Pid: port})
-}
-
-// refill puts the replies into an empty socket.
-func (s *NetlinkSocket) refill(fd, initPID int) (err error) {
-	defer widen(fd).set(fd)
-	for _, reply := range s.Unread {
-		if len(reply.Request) == 0 {
-			err = errors.Join(err, s.forward(fd, initPID, reply.Datagrams))
-			continue
-		}
-		err = errors.Join(err, sendToPort(fd, reply.Request, 0))
-		// A dump goes on by a datagram at each peek, and must have ended before the next reply.
-		for range len(slices.Concat(reply.Datagrams...))>>10 + 2 {
-			_, _, _, _, _ = recvmsg(fd, nil, nil, unix.MSG_PEEK)
-		}
-	}
-	return err
-}
-
-// forward sends datagrams from a port of ours.
-func (s *NetlinkSocket) forward(to, initPID int, datagrams [][]byte) error {
-	fd, err := socketIn(initPID, unix.AF_NETLINK, unix.SOCK_RAW, int(s.Protocol))
-	if err != nil {
-		return err
-	}
-	defer unix.Close(fd)
-	err = sockcall(unix.SYS_CONNECT, to, ints(unix.AF_UNSPEC)) // one that is connected hears only the kernel
-	for _, data := range datagrams {
-		err = errors.Join(err, sendToPort(fd, data, s.Port))
-	}
-	return err
+func askKernel(fd int, request []byte) error {
+	return unix.Sendto(fd, request, unix.MSG_DONTWAIT, &unix.SockaddrNetlink{Family: unix.AF_NETLINK})
 }

@@ -3390,11 +3390,10 @@ func (x *TCPSocket_Pending) GetInherited() []*Option {
 	return nil
 }
 
-// Reply has not been read. The request, if one is known, makes the kernel send it again.
+// Reply has not been read. The request makes the kernel send it again.
 type NetlinkSocket_Reply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Datagrams     [][]byte               `protobuf:"bytes,2,rep,name=datagrams,proto3" json:"datagrams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3432,13 +3431,6 @@ func (*NetlinkSocket_Reply) Descriptor() ([]byte, []int) {
 func (x *NetlinkSocket_Reply) GetRequest() []byte {
 	if x != nil {
 		return x.Request
-	}
-	return nil
-}
-
-func (x *NetlinkSocket_Reply) GetDatagrams() [][]byte {
-	if x != nil {
-		return x.Datagrams
 	}
 	return nil
 }
@@ -3791,17 +3783,16 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\aoptions\x18\x05 \x03(\v2\x14.forkyard.fds.OptionR\aoptions\x12\x1a\n" +
 	"\bshutdown\x18\x06 \x01(\rR\bshutdown\x12\x18\n" +
 	"\arefused\x18\a \x01(\bR\arefused\x12\x1a\n" +
-	"\bprotocol\x18\b \x01(\x05R\bprotocol\"\x97\x02\n" +
+	"\bprotocol\x18\b \x01(\x05R\bprotocol\"\xff\x01\n" +
 	"\rNetlinkSocket\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x1a\n" +
 	"\bprotocol\x18\x02 \x01(\x05R\bprotocol\x12\x12\n" +
 	"\x04port\x18\x03 \x01(\rR\x04port\x12\x16\n" +
 	"\x06groups\x18\x04 \x01(\rR\x06groups\x12.\n" +
 	"\aoptions\x18\x05 \x03(\v2\x14.forkyard.fds.OptionR\aoptions\x129\n" +
-	"\x06unread\x188 \x03(\v2!.forkyard.fds.NetlinkSocket.ReplyR\x06unread\x1a?\n" +
+	"\x06unread\x188 \x03(\v2!.forkyard.fds.NetlinkSocket.ReplyR\x06unread\x1a'\n" +
 	"\x05Reply\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\x12\x1c\n" +
-	"\tdatagrams\x18\x02 \x03(\fR\tdatagrams\"e\n" +
+	"\arequest\x18\x01 \x01(\fR\arequestJ\x04\b\x02\x10\x03\"e\n" +
 	"\tIPCObject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x05R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x05R\x03key\x12\x12\n" +

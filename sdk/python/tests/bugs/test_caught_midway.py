@@ -4,6 +4,8 @@ import time
 
 import pytest
 
+import forkyard
+
 from .rig import begin, compile_c, control, expect, finish, outcome, same_after_a_fork
 
 pytestmark = pytest.mark.known
@@ -19,7 +21,6 @@ print(error_of(lambda: ping.recv(99, socket.MSG_DONTWAIT)[8:].decode()))"""
     same_after_a_fork(yard, program, "echo")
 
 
-@pytest.mark.bug("KN-4", "after a fork: another port")
 def test_a_netlink_error_behind_a_reply_still_comes_from_the_kernel(yard):
     program = """
 link = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)
@@ -27,7 +28,11 @@ for kind in 18, 16: link.send(struct.pack("IHHII4xi8x", 32, kind, 1, kind, 0, 1)
 midway()
 link.recv(9999)
 print("another port" if link.recvfrom(9999)[1][0] else "the kernel")"""
-    same_after_a_fork(yard, program, "the kernel")
+    box = yard.create("base")
+    command = begin(box, program)
+    with pytest.raises(forkyard.Uncapturable, match="netlink"):
+        box.snapshot()
+    expect("after a capture", finish(box, command), "the kernel")
 
 
 #: Each has done a part of its work when it blocks. other_side() lets it do the rest.

@@ -22,6 +22,8 @@ for client in clients: client.setblocking(False); client.connect_ex(server.getso
 NETLINK = """
 link = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, 0)
 link.send(struct.pack("IHHII4x", 20, 18, 0x301, 1, 0))"""
+ANOTHER_REQUEST = """
+link.send(struct.pack("IHHII4xi8x", 32, 18, 1, 2, 0, 1))"""
 
 
 def refused(name, program, why):
@@ -35,6 +37,7 @@ def refused(name, program, why):
         pytest.param('master, slave = os.openpty(); os.write(master, b"\\x13")', id="a stopped terminal"),
         pytest.param(CROWDED, id="a full listen queue"),
         pytest.param(NETLINK, id="an unread netlink reply"),
+        refused("two netlink replies", NETLINK + ANOTHER_REQUEST, "netlink"),
         pytest.param('os.mkdir("/dev/.shm/d")', id="a directory in shm"),
     ],
 )

@@ -205,14 +205,18 @@ def keeps_unread_netlink_replies():
             netlink(routes, dump, bytes([AF_INET]) + bytes(11)),
             netlink(routes, one, bytes([AF_INET, 32]) + bytes(10) + struct.pack("HH4B", 8, 1, 127, 0, 0, 1)),
             netlink(links, one, struct.pack("4xi8x", 999)),  # an error
-            netlink(links, one | 4, struct.pack("4xi8x", 1)),  # and an acknowledgement
-            netlink(links, one | 4, bytes(16) + struct.pack("HH4s", 7, 3, b"lo")),  # by its name
+            netlink(links, one, bytes(16) + struct.pack("HH4s", 7, 3, b"lo")),  # by its name
             netlink(links, dump, bytes(16) + struct.pack("HHI", 8, 29, 9)),  # as ip asks
             netlink(links, one, struct.pack("4xi8x", 1)),
             netlink(addresses, dump, bytes([AF_INET]) + bytes(7)),
         ]
-        sockets[-2].send(netlink_request(addresses, dump, bytes(8), 8))
         sockets[-1].recv(1 << 16)  # all but its end
+        for offer in 4096, 8192, 1 << 16:  # which decides how large later datagrams are
+            sockets.append(netlink(links, one, struct.pack("4xi8x", 1)))
+            sockets[-1].recv(offer)
+            sockets[-1].send(netlink_request(addresses, dump, bytes(8), 8))
+            sockets.append(netlink(links, dump, bytes(16)))
+            sockets[-1].recv(offer, socket.MSG_PEEK)
         return sockets
 
     unread, want = ask(), [netlink_replies(s) for s in ask()]
@@ -225,6 +229,25 @@ def refuses_a_netlink_reply_that_cannot_be_asked_for_again():
     s = netlink(16, 1, struct.pack("4xi8x", 1))  # the sandbox may not change a link
     yield
     same(struct.unpack_from("16xi", s.recv(99)), (-errno.EPERM,))
+
+
+def behind_a_reply(*first):
+    def ask():
+        s = netlink(*first)
+        s.send(netlink_request(16, 1, struct.pack("4xi8x", 1), 8))
+        return s
+
+    unread, want = ask(), netlink_replies(ask())
+    yield
+    same(netlink_replies(unread), want)
+
+
+def refuses_a_netlink_denial_behind_a_reply():
+    yield from behind_a_reply(18, 1, struct.pack("4xi8x", 1))
+
+
+def refuses_a_netlink_denial_within_a_dump():
+    yield from behind_a_reply(22, 0x301, bytes(8))
 
 
 def keeps_unread_replies_to_pings():
