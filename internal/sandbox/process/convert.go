@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -243,12 +244,8 @@ func (st *stopper) callFor(ctx context.Context, n *notice, t *thread, plan inter
 			return err
 		}
 	}
-	for _, part := range plan.convert {
-		c := &converter{Thread: t.Thread, ip: n.ip - 2}
-		c.copy(part)
-		if c.err != nil {
-			return c.err
-		}
+	if err := (&converter{Thread: t.Thread, ip: n.ip - 2}).copyAll(plan.convert); err != nil {
+		return err
 	}
 	result, err := st.makeCall(n, t, plan)
 	if failed := (*tracee.CallError)(nil); errors.As(err, &failed) {
@@ -318,22 +315,42 @@ func (c *converter) reserve(addr, size uint64) (free func()) {
 	return func() { _, _ = c.Syscall(c.ip, unix.SYS_MUNMAP, addr, size) }
 }
 
-// copy builds a copy elsewhere and moves it into place, so that a failure leaves the original.
-func (c *converter) copy(m tracee.Mapping) {
+// copyAll gives up with errUnsettled after a while, so that a capture can begin. What it has converted stays so.
+func (c *converter) copyAll(parts []tracee.Mapping) error {
+	const longest = time.Second
+	if parts == nil {
+		return nil
+	}
+	maps, err := tracee.ReadMaps(c.TID)
+	if err != nil {
+		return err
+	}
+	var used []span
+	for _, old := range maps {
+		used = append(used, old.Range)
+	}
+	aside, err := tracee.FindRoom(used) // out of the way, so that it merges with nothing
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	for i, part := range parts {
+		if i > 0 && time.Since(began) > longest {
+			return errUnsettled
+		}
+		if c.copy(part, aside); c.err != nil {
+			return c.err
+		}
+	}
+	return nil
+}
+
+// copy builds a copy aside and moves it into place, so that a failure leaves the original.
+func (c *converter) copy(m tracee.Mapping, aside uint64) {
 	if m.Size() > maxConverted { // it has changed since it was first looked at
 		c.err = unix.ENOMEM
 		return
 	}
-	var maps []tracee.Mapping
-	var used []span
-	var aside uint64
-	if maps, c.err = tracee.ReadMaps(c.TID); c.err != nil {
-		return
-	}
-	for _, old := range maps {
-		used = append(used, old.Range)
-	}
-	aside, c.err = tracee.FindRoom(used) // out of the way, so that it merges with nothing
 	defer c.reserve(aside, m.Size())()
 	if m.Prot&unix.PROT_READ == 0 { // reading past a protection cannot wait for the pager
 		c.call(unix.SYS_MPROTECT, m.Start, m.Size(), unix.PROT_READ)

@@ -3,6 +3,7 @@ package process
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -78,17 +79,21 @@ func (s *Sandbox) standStill(ctx context.Context, work func()) {
 	work()
 }
 
-// enterToFreeze takes the gate. It waits out a copy-up, whose pace is the store's and the disk's.
+// enterToFreeze takes the gate. It waits out a copy-up, whose pace is the store's and the disk's, and another freeze.
 func (s *Sandbox) enterToFreeze(ctx context.Context) error {
-	for {
+	for began := time.Now(); ; {
 		copying := s.ownCalls.Load()
 		entering, cancel := context.WithTimeout(ctx, freezeTimeout)
 		err := s.gate.enter(entering)
 		if cancel(); err == nil || ctx.Err() != nil {
 			return err
 		}
-		if !copying && !s.ownCalls.Load() {
-			return &UncapturableError{PID: 1, Command: "init", What: "a process took too long to open an inherited file, or to move or discard its memory"}
+		switch status, gone := tracee.ReadFields(s.gate.holder(), "status"); {
+		case copying || s.ownCalls.Load():
+		case gone == nil:
+			return uncapturable(status, "it took too long to open an inherited file, or to move or discard its memory")
+		case time.Since(began) > longestFreeze+freezeTimeout:
+			return fmt.Errorf("an earlier stop has not ended: %w", err)
 		}
 	}
 }

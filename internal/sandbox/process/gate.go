@@ -9,10 +9,13 @@ import (
 //
 // A thread that waits for our answer to its call cannot stop until it has it. So whoever waits at the gate for it must
 // give way when the holder interrupts its thread, or the two would wait for each other.
+// Those who enter for a thread let all others go first, or a flood of calls would keep a capture out.
 type gate struct {
 	mu          sync.Mutex
 	changed     sync.Cond
 	held        bool
+	heldFor     int // a thread, if the holder acts for one
+	waiting     int // in enter and enterOr
 	interrupted map[int]bool
 	// caughtAll says that no thread can run an instruction of its own before the holder has restarted its call.
 	caughtAll bool
@@ -28,6 +31,11 @@ func (g *gate) enterOr(ctx context.Context, thaw func()) (entered bool, err erro
 	defer context.AfterFunc(ctx, g.wake)()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.waiting++
+	defer func() {
+		g.waiting--
+		g.changed.Broadcast()
+	}()
 	for g.held {
 		if g.caughtAll && thaw != nil {
 			thaw()
@@ -38,7 +46,7 @@ func (g *gate) enterOr(ctx context.Context, thaw func()) (entered bool, err erro
 		}
 		g.changed.Wait()
 	}
-	g.held, g.interrupted = true, map[int]bool{}
+	g.held, g.heldFor, g.interrupted = true, 0, map[int]bool{}
 	return true, nil
 }
 
@@ -48,8 +56,8 @@ func (g *gate) enterOr(ctx context.Context, thaw func()) (entered bool, err erro
 func (g *gate) enterFor(ctx context.Context, tid int, giveWay func()) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for g.held {
-		if g.interrupted[tid] {
+	for g.held || g.waiting > 0 {
+		if g.held && g.interrupted[tid] {
 			giveWay()
 			return false
 		}
@@ -58,8 +66,15 @@ func (g *gate) enterFor(ctx context.Context, tid int, giveWay func()) bool {
 		}
 		g.changed.Wait()
 	}
-	g.held, g.interrupted = true, map[int]bool{}
+	g.held, g.heldFor, g.interrupted = true, tid, map[int]bool{}
 	return true
+}
+
+// holder returns the thread for which the gate was last taken, or zero.
+func (g *gate) holder() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.heldFor
 }
 
 // giveWayFor calls giveWay, as enterFor would, if the holder has interrupted a thread. It reports whether it did.

@@ -173,12 +173,38 @@ func (t turn) take(n *notice, work func()) bool {
 
 // plan is take for the turn at planning, whose queue may be long. A caller that is to stop need not wait for that.
 func (s *Sandbox) plan(n *notice, work func()) bool {
+	if s.gate.giveWayFor(int(n.tid), n.restart) || !s.awaitPlanning(n) {
+		return false
+	}
+	defer func() { <-s.planning }()
+	work()
+	return true
+}
+
+func (s *Sandbox) awaitPlanning(n *notice) bool {
 	const interval = 50 * time.Millisecond
-	for !s.gate.giveWayFor(int(n.tid), n.restart) {
+	select {
+	case s.planning <- struct{}{}:
+		return true
+	default:
+	}
+	// Another goroutine keeps its place in the queue.
+	taken, left := make(chan struct{}), make(chan struct{})
+	defer close(left)
+	go func() {
 		select {
 		case s.planning <- struct{}{}:
-			defer func() { <-s.planning }()
-			work()
+			select {
+			case taken <- struct{}{}:
+			case <-left:
+				<-s.planning
+			}
+		case <-left:
+		}
+	}()
+	for !s.gate.giveWayFor(int(n.tid), n.restart) {
+		select {
+		case <-taken:
 			return true
 		case <-n.ctx.Done():
 			return false

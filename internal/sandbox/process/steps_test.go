@@ -2,6 +2,7 @@ package process
 
 import (
 	"cmp"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -24,6 +25,12 @@ func followSteps(t *testing.T, b *box) {
 			frozen, err := b.Freeze(t.Context())
 			check(t, err)
 			frozen.Thaw()
+		case "stop or blame":
+			frozen, err := b.Freeze(t.Context())
+			if refusal, ok := errors.AsType[*UncapturableError](err); !ok || refusal.PID == 1 {
+				check(t, err)
+				frozen.Thaw()
+			}
 		case "fork":
 			b = b.move(Forking)
 		case "pause":

@@ -243,6 +243,51 @@ static void flood_of_advice_case(void) {
 	host("stop");
 }
 
+// Makes each page of restored memory a mapping of its own.
+static char *restored_mappings(long pages) {
+	char *a = area(pages, 1);
+	host("fork");
+	for (int i = 0; i < pages; i += 2)
+		CHECK(!mprotect(a + i * PAGE, PAGE, PROT_READ));
+	return a;
+}
+
+// The host makes the mappings plain one by one, and lets a stop in between.
+static void wipe_of_many_mappings_case(void) {
+	enum { PAGES = 2000 };
+	int status;
+	char *a = restored_mappings(PAGES), *others = mmap(0, FLOODED_PAGES * PAGE, RW, FRESH, -1, 0);
+	for (int i = 0; i < FLOODED_PAGES; i += 2)
+		CHECK(!mprotect(others + i * PAGE, PAGE, PROT_READ));
+	if (!fork()) {
+		CHECK(!madvise(a, PAGES * PAGE, MADV_WIPEONFORK) && holds(a, PAGES, 1));
+		if (!fork())
+			_exit(!holds(a, PAGES, 0));
+		_exit(wait(&status) < 0 || status);
+	}
+	usleep(200000);
+	host("stop");
+	CHECK(wait(&status) > 0 && status == 0);
+}
+
+static pthread_barrier_t all_started;
+static void *discard_for_ever(void *a) {
+	for (pthread_barrier_wait(&all_started);;)
+		CHECK(!madvise(a, FLOODED_PAGES * PAGE, MADV_DONTNEED));
+}
+
+// Each of these calls waits for the pager at every mapping, and cannot be interrupted.
+static void flood_of_discards_case(void) {
+	enum { THREADS = 400 };
+	char *a = restored_mappings(FLOODED_PAGES);
+	CHECK(!pthread_barrier_init(&all_started, 0, THREADS + 1));
+	for (int i = 0; i < THREADS; i++)
+		CHECK(!pthread_create(&(pthread_t){0}, 0, discard_for_ever, a));
+	pthread_barrier_wait(&all_started);
+	usleep(200000);
+	host("stop or blame");
+}
+
 // The soft limit warns, and the hard one kills.
 static void cpu_limit_case(void) {
 	int status, ends[2];
@@ -263,4 +308,5 @@ static void cpu_limit_case(void) {
 MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of_site), TEST(blocked_at_start_of_site),
 	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
 	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
-	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice))
+	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice), TEST(wipe_of_many_mappings),
+	TEST(flood_of_discards))

@@ -31,13 +31,7 @@ int main(int argc, char **argv) {
 """
 
 
-@pytest.mark.parametrize(
-    "advice",
-    [
-        pytest.param(18, id="WIPEONFORK"),
-        pytest.param(8, id="FREE", marks=pytest.mark.bug("CHK-18", r"a pause: .* 1 \(init\)", sometimes=True)),
-    ],
-)
+@pytest.mark.parametrize("advice", [pytest.param(18, id="WIPEONFORK"), pytest.param(8, id="FREE")])
 def test_a_flood_of_advice_is_paused_or_blamed(cluster, advice):
     with cluster.start(patience=5).create("base", memory_mb=256) as parent:
         compile_c(parent, "flood", FLOOD)
@@ -46,4 +40,5 @@ def test_a_flood_of_advice_is_paused_or_blamed(cluster, advice):
     box.exec("touch /go; until [ -e /flooding ]; do sleep 0.02; done")
     time.sleep(3)
     got = outcome(box.pause)
+    print(got)
     expect("a pause", "done" if got.startswith("Uncapturable") and "(flood)" in got else got, "done")
