@@ -3,7 +3,9 @@ package fds
 import (
 	"fmt"
 	"iter"
+	"runtime"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,10 +34,12 @@ func (c *Capture) captureTimerfd(d *description) error {
 		var spec unix.ItimerSpec
 		var now int64
 		// Asking for the time left makes the kernel count the periods that have gone by.
-		for try := range dueTries {
+		for try := range 3 {
 			var err error
 			if try > 0 {
-				time.Sleep(dueWait)
+				if err := awaitDueTimers(c.sandbox.InitPID); err != nil {
+					return err
+				}
 			}
 			if now, err = timer.atOnce(c.sandbox.InitPID, func(int64) error { return unix.TimerfdGettime(fd, &spec) }); err != nil {
 				return err
@@ -64,13 +68,43 @@ func (c *Capture) captureTimerfd(d *description) error {
 }
 
 // A timer that is due, but that the kernel has yet to fire, shows no time left and no new tick, like one that is not set.
-// Only waiting tells them apart.
-const dueWait, dueTries = time.Millisecond, 10
+// Only waiting tells them apart, and no length of time is sure to be enough. But a timer stays on the processor that
+// set it, and each fires its own in order. So awaitDueTimers sleeps for a moment on each that init may use.
+func awaitDueTimers(initPID int) error {
+	var all unix.CPUSet
+	if err := unix.SchedGetaffinity(initPID, &all); err != nil {
+		return err
+	}
+	var sleepers sync.WaitGroup
+	for cpu, left := 0, all.Count(); left > 0; cpu++ {
+		if all.IsSet(cpu) {
+			left--
+			sleepers.Go(func() { sleepOn(cpu) })
+		}
+	}
+	sleepers.Wait()
+	return nil
+}
+
+func sleepOn(cpu int) {
+	const moment = 100 * time.Microsecond
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var allowed, only unix.CPUSet
+	if only.Set(cpu); unix.SchedGetaffinity(0, &allowed) == nil && unix.SchedSetaffinity(0, &only) == nil { // or it has gone offline
+		defer func() { _ = unix.SchedSetaffinity(0, &allowed) }()
+	}
+	for unix.Nanosleep(new(unix.NsecToTimespec(int64(moment))), nil) == unix.EINTR {
+	}
+}
 
 // recountTimers looks again at the single timers that seemed not to be set.
 func (c *Capture) recountTimers() error {
-	if c.idleTimers != nil {
-		time.Sleep(dueWait)
+	if c.idleTimers == nil {
+		return nil
+	}
+	if err := awaitDueTimers(c.sandbox.InitPID); err != nil {
+		return err
 	}
 	for _, d := range c.idleTimers {
 		info, err := d.fields()

@@ -120,7 +120,6 @@ def test_a_process_that_is_stopped_in_the_vdso_reads_the_clock_rightly(yard):
     expect("after a fork", finish(snapshot.fork()[0], command), "right")
 
 
-@pytest.mark.bug("KN-27", "after a fork: a timer never fired", sometimes=True)
 def test_timerfds_that_fall_due_during_a_capture_all_fire(yard):
     """The kernel is late only by chance. Timers that are due together keep the last of them waiting a little."""
     program = """
