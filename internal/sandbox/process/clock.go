@@ -81,11 +81,15 @@ func observe(tid int) (o observation) {
 	} else if _, timed := o.call.relative(); !timed {
 		return o
 	}
+	o.addTimes(tid)
+	return o
+}
+
+func (o *observation) addTimes(tid int) {
 	if stat, err := tracee.ReadStat(tid); err == nil && stat.State == 'S' {
 		o.cpu = int(stat.Field(39))
 		o.lastRan, o.switches = readSched(tid)
 	}
-	return o
 }
 
 func readSched(tid int) (lastRan int64, switches uint64) {

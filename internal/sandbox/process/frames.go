@@ -44,6 +44,23 @@ func tieOf(t *thread) (found tie, inVDSO string) {
 	return found, inVDSO
 }
 
+// stepOutOfVDSO is for a thread that job control has stopped. It runs none of the program's own code, so it is as if
+// that stop had come a moment later.
+func stepOutOfVDSO(t *thread) {
+	maps, err := tracee.Open(t.TID, "maps", unix.O_RDONLY)
+	if err != nil {
+		return
+	}
+	defer unix.Close(maps)
+	if mappingName(maps, t.Regs.Rip) != vdsoName {
+		return
+	}
+	pending := t.status.Uint("SigPnd", 16) | t.status.Uint("ShdPnd", 16)
+	if vdso, err := queryMapping(maps, t.Regs.Rip); err == nil && (pending|t.status.Uint("SigIgn", 16))&tracee.StepSignals == 0 {
+		t.StepOutOf(vdso.Range)
+	}
+}
+
 // A signalFrame is where the registers lie that a running signal handler will return to.
 type signalFrame struct {
 	address   uint64
@@ -83,8 +100,8 @@ type clockReading struct {
 }
 
 // refuseClockReaders has a capture try again while a thread is in the middle of the vDSO, or in a handler that will return
-// there. It may hold this host's time and be about to add the sandbox's offset, which a restore changes. One that job
-// control has stopped, or that stays at the same point, is not going to leave, and is captured as it is.
+// there. It may hold this host's time and be about to add the sandbox's offset, which a restore changes. One that is
+// still there though job control has stopped it, or that stays at the same point, is not going to leave, and is captured as it is.
 func (c *capture) refuseClockReaders() (err error) {
 	const mostTries = 25
 	readings := map[int]clockReading{}

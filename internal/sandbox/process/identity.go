@@ -207,7 +207,8 @@ func (p *patient) MoveThreads(move func(uint64) uint64) error {
 		for _, frame := range t.frames {
 			returns = append(returns, frame.address+uint64(len(frame.registers))-8)
 		}
-		if t.Regs.Rip-stubAddr < uint64(len(transferStub)) || t.Regs.Rip-shieldAddr < uint64(len(shieldStub)) {
+		if t.Regs.Rip-stubAddr < uint64(len(transferStub)) || t.Regs.Rip-shieldAddr < uint64(len(shieldStub)) ||
+			t.Regs.Rip-receiveAddr < uint64(len(receiveStub)) {
 			returns = append(returns, t.Regs.Rsp)
 		}
 		for _, at := range returns {

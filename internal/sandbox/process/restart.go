@@ -137,7 +137,7 @@ func (s *Sandbox) noteSleep(tid int, sl sleep) {
 }
 
 // failsWhenStopped lists the calls that return EINTR after a mere stop, having done nothing. For the socket calls
-// that takes a timeout on the socket, which starts afresh.
+// that takes a timeout on the socket, which starts afresh but for keepReceiveTimeout.
 var failsWhenStopped = map[int]bool{
 	unix.SYS_EPOLL_WAIT: true, unix.SYS_EPOLL_PWAIT: true, unix.SYS_EPOLL_PWAIT2: true, unix.SYS_RT_SIGTIMEDWAIT: true,
 	unix.SYS_SEMOP: true, unix.SYS_SEMTIMEDOP: true, unix.SYS_ACCEPT: true, unix.SYS_ACCEPT4: true, unix.SYS_CONNECT: true,
@@ -188,6 +188,9 @@ func prepareRestart(t *thread, known sleep, clock *schedClock) sleep {
 	s := sleep{call: c, interrupted: true}
 	limit, timed := c.relative()
 	if !timed {
+		if r.Rax == restartNoHand && c.receives() {
+			t.noteAsleepSince(c, clock)
+		}
 		if r.Rax == restartViaBlock && (c.nr == unix.SYS_POLL || c.nr == unix.SYS_FUTEX) {
 			r.Orig_rax, r.Rax = uint64(c.nr), restartNoHand // the same in effect, and nothing to remember
 		}
@@ -203,14 +206,25 @@ func prepareRestart(t *thread, known sleep, clock *schedClock) sleep {
 	if !ok {
 		return s
 	}
-	s.deadline = monotonic() + whole
+	t.noteAsleepSince(c, clock)
+	s.deadline = t.deadlineOf(whole)
+	return s
+}
+
+// noteAsleepSince is for a thread that was stopped in a call.
+func (t *thread) noteAsleepSince(c call, clock *schedClock) {
 	// The observation is of this very sleep only if the stop is all that the thread has blocked for since.
 	if t.before.call.args == c.args && t.status.Uint("voluntary_ctxt_switches", 10) == t.before.switches+1 {
-		if since, ok := clock.asleepSince(t.before); ok && since+whole > t.at {
-			s.deadline = min(s.deadline, since+whole)
-		}
+		t.asleepSince, _ = clock.asleepSince(t.before)
 	}
-	return s
+}
+
+// deadlineOf returns when a timeout of the thread's call ends. That may be late, but is never early.
+func (t *thread) deadlineOf(whole int64) int64 {
+	if t.asleepSince != 0 && t.asleepSince+whole > t.at {
+		return min(monotonic(), t.asleepSince) + whole
+	}
+	return monotonic() + whole
 }
 
 // startsToTrace reports whether the call is one that fails if we have begun to trace the thread or its target. It is

@@ -22,8 +22,10 @@ type thread struct {
 	sleep  sleep
 	tie    tie
 	nudges int
-	inVDSO string        // see tieOf
-	frames []signalFrame // see tieOf
+	// asleepSince is when it blocked in a call with a timeout, if that is known.
+	asleepSince int64
+	inVDSO      string        // see tieOf
+	frames      []signalFrame // see tieOf
 	// starved counts the nudges that have not moved it in the vDSO, as when it got no processor.
 	starved int
 	loan    *loan // unless we stopped it ourselves
@@ -113,6 +115,9 @@ func isTracedByAnother(tid int) bool {
 
 func (st *stopper) interrupt(tid int) (*thread, error) {
 	before := observe(tid)
+	if before.blocked && before.call.receives() {
+		before.addTimes(tid)
+	}
 	st.sandbox.seizing.Lock()
 	traced, err := st.tracer.Interrupt(tid)
 	st.sandbox.seizing.Unlock()
@@ -297,6 +302,9 @@ func (st *stopper) nudge(t *thread) bool {
 	const maxNudges = 40
 	if !st.toMove {
 		return false
+	}
+	if t.StopSignal != 0 && !t.sleep.interrupted && t.loan == nil {
+		stepOutOfVDSO(t)
 	}
 	was := t.inVDSO
 	if t.tie, t.inVDSO = tieOf(t); t.tie == (tie{}) || t.sleep.interrupted || t.StopSignal != 0 || t.loan != nil || t.nudges >= maxNudges {

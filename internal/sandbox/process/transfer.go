@@ -184,11 +184,12 @@ func socketOption(tid, number, name int) int {
 }
 
 // resumeTransfers sends the threads whose transfers were cut short through the stub. One that has no room for it
-// keeps its short count, as after any signal.
+// keeps its short count, as after any signal. It also keeps the timeouts of those that wait to receive.
 func resumeTransfers(threads []*thread) {
 	for _, t := range threads {
 		rest, ok := cutShort(t)
 		if !ok {
+			keepReceiveTimeout(t)
 			continue
 		}
 		r, frame := t.Regs, make([]byte, transferFrame)

@@ -174,6 +174,36 @@ func (t *Thread) RunFor(d time.Duration) {
 	_ = ptrace(unix.PTRACE_INTERRUPT, t.TID, 0, 0)
 }
 
+// StepSignals are those that a step can raise. The kernel would reset the action of one that is blocked or ignored.
+const StepSignals = 1<<(unix.SIGTRAP-1) | 1<<(unix.SIGSEGV-1) | 1<<(unix.SIGBUS-1)
+
+// StepOutOf runs a thread that has made no calls for us, an instruction at a time, until it has left some code. None of
+// StepSignals may be pending or ignored. It gives up before a system call, at a fault, which the thread will meet again, and after a while.
+func (t *Thread) StepOutOf(code Range) {
+	const mostSteps = 5000
+	defer t.killIfLooping()()
+	t.blocked = ^uint64(StepSignals)
+	if t.setOptions(t.options|callOptions) != nil || sigmask(unix.PTRACE_SETSIGMASK, t.TID, &t.blocked) != nil {
+		return
+	}
+	for steps, absorbed := 0, 0; steps < mostSteps && t.Regs.Rip-code.Start < code.Size(); steps++ {
+		var next [2]byte
+		if ReadMemory(t.TID, t.Regs.Rip, next[:]) != nil || next == [2]byte{0x0f, 0x05} || t.resume(unix.PTRACE_SYSEMU_SINGLESTEP) != nil {
+			return
+		}
+		status, _, err := t.wait(0)
+		switch {
+		case err != nil || getRegs(t.TID, &t.Regs) != nil:
+			return // it was killed, which the next poll finds
+		case status.StopSignal() == callStop: // it has rewritten the code to hide a call, which has not been made
+			_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(unix.SIGKILL), 0)
+			return
+		case (status.StopSignal() != unix.SIGTRAP || event(status) != 0) && t.absorb(status, &absorbed) != nil:
+			return
+		}
+	}
+}
+
 // callStop is what a thread reports on its way into and out of a system call.
 const callStop = unix.SIGTRAP | 0x80
 

@@ -2,7 +2,10 @@
 #include "steps.h"
 #include <linux/futex.h>
 #include <locale.h>
+#include <sys/auxv.h>
 #include <sys/ptrace.h>
+#include <sys/socket.h>
+#include <sys/user.h>
 #include <sys/resource.h>
 
 // All the paged memory of a process is unmapped, and then it is offloaded again.
@@ -288,6 +291,65 @@ static void flood_of_discards_case(void) {
 	host("stop or blame");
 }
 
+static int pair[2];
+static volatile int received;
+static void *receive(void *error) {
+	char c;
+	double began = clock_of(CLOCK_MONOTONIC);
+	CHECK(recv(pair[0], &c, 1, 0) < 0 && errno == (long)error);
+	CHECK(errno == EINTR || clock_of(CLOCK_MONOTONIC) - began > 1.95);
+	received = 1;
+	return 0;
+}
+
+static pthread_t receiver(long seconds, long error) {
+	pthread_t thread;
+	received = 0;
+	CHECK(!setsockopt(pair[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){seconds}, sizeof(struct timeval)));
+	CHECK(!pthread_create(&thread, 0, receive, (void *)error));
+	return thread;
+}
+
+// If its timeout began again at each step, the call would never end.
+static void socket_timeout_case(void) {
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+	pthread_t thread = receiver(2, EAGAIN);
+	for (int i = 0; !received; i++) {
+		CHECK(i < 30);
+		usleep(200000);
+		host(i % 3 == 0 ? "fork" : i % 3 == 1 ? "stop" : "snapshot");
+	}
+	CHECK(!pthread_join(thread, 0) && !sigaction(SIGALRM, &(struct sigaction){.sa_handler = warn, .sa_flags = SA_RESTART}, 0));
+	thread = receiver(999, EINTR);
+	usleep(200000);
+	host("fork");
+	for (; !received; usleep(1000))
+		pthread_kill(thread, SIGALRM);
+}
+
+// Leaves a child stopped at each of the first instructions of the vDSO's clock_gettime.
+static void stopped_in_the_vdso_case(void) {
+	enum { CHILDREN = 120 };
+	int children[CHILDREN], status;
+	for (int i = 0; i < CHILDREN; i++) {
+		double before = clock_of(CLOCK_MONOTONIC);
+		if (!(children[i] = fork())) {
+			CHECK(!ptrace(PTRACE_TRACEME, 0, 0, 0) && !raise(SIGSTOP));
+			double first = clock_of(CLOCK_MONOTONIC), second = clock_of(CLOCK_MONOTONIC);
+			_exit(first < before || second < first);
+		}
+		struct user_regs_struct regs;
+		CHECK(waitpid(children[i], 0, 0) > 0);
+		for (int steps = 0; steps <= i; steps += steps || regs.rip - getauxval(AT_SYSINFO_EHDR) < 2 * PAGE)
+			CHECK(!ptrace(PTRACE_SINGLESTEP, children[i], 0, 0) && waitpid(children[i], 0, 0) > 0 && !ptrace(PTRACE_GETREGS, children[i], 0, &regs));
+		CHECK(!ptrace(PTRACE_DETACH, children[i], 0, SIGSTOP) && waitpid(children[i], 0, WUNTRACED) > 0);
+	}
+	host("snapshot");
+	host("fork");
+	for (int i = 0; i < CHILDREN; i++)
+		CHECK(!waitpid(children[i], 0, WNOHANG) && !kill(children[i], SIGCONT) && waitpid(children[i], &status, 0) > 0 && status == 0);
+}
+
 // The soft limit warns, and the hard one kills.
 static void cpu_limit_case(void) {
 	int status, ends[2];
@@ -309,4 +371,4 @@ MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of
 	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
 	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
 	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice), TEST(wipe_of_many_mappings),
-	TEST(flood_of_discards))
+	TEST(flood_of_discards), TEST(socket_timeout), TEST(stopped_in_the_vdso))

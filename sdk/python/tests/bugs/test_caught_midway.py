@@ -75,7 +75,7 @@ print("whole" if call() else "short", flush=True); os._exit(0)"""
     same_after_a_fork(yard, HALF_DONE[name] + program, "whole")
 
 
-#: Leaves a child stopped at each of the first instructions of the vDSO's clock_gettime.
+#: Leaves a child stopped, or in a handler that waits, at each of the first instructions of the vDSO's clock_gettime.
 STOPPED_IN_THE_VDSO = r"""
 #include <signal.h>
 #include <stdio.h>
@@ -85,8 +85,11 @@ STOPPED_IN_THE_VDSO = r"""
 #include <sys/wait.h>
 #include <time.h>
 long now() { struct timespec t; clock_gettime(CLOCK_MONOTONIC, &t); return t.tv_sec * 1000000000 + t.tv_nsec; }
-int main() {
-    int children[200], status, wrong = 0;
+int gate[2];
+void wait_at_gate(int signal) { read(gate[0], &signal, 1); }
+int main(int argc, char **argv) {
+    int children[200], status, wrong = 0, handles = *argv[1] == 'h';
+    pipe(gate); signal(SIGUSR1, wait_at_gate);
     long before = now();
     for (int i = 0; i < 200; i++) {
         if (!(children[i] = fork())) {
@@ -100,20 +103,25 @@ int main() {
             ptrace(PTRACE_SINGLESTEP, children[i], 0, 0); waitpid(children[i], 0, 0);
             ptrace(PTRACE_GETREGS, children[i], 0, &regs);
         }
-        ptrace(PTRACE_DETACH, children[i], 0, SIGSTOP); waitpid(children[i], 0, WUNTRACED);
+        ptrace(PTRACE_DETACH, children[i], 0, handles ? SIGUSR1 : SIGSTOP);
+        if (!handles) waitpid(children[i], 0, WUNTRACED);
     }
     for (creat("/ready", 0600); access("/go", 0);) usleep(20000);
+    write(gate[1], children, 200);
     for (int i = 0; i < 200; i++) { kill(children[i], SIGCONT); waitpid(children[i], &status, 0); wrong |= status; }
     puts(wrong ? "a clock was misread" : "right");
 }
 """
 
 
-@pytest.mark.bug("KN-33", "after a fork: a clock was misread", sometimes=True)  # it depends on the kernel's vDSO
-def test_a_process_that_is_stopped_in_the_vdso_reads_the_clock_rightly(yard):
+MISREAD = pytest.mark.bug("KN-33", "after a fork: a clock was misread", sometimes=True)  # it depends on the vDSO
+
+
+@pytest.mark.parametrize("how", ["stopped", pytest.param("handling", marks=MISREAD)])
+def test_a_process_that_is_stopped_in_the_vdso_reads_the_clock_rightly(yard, how):
     box = yard.create("base")
     compile_c(box, "stopped", STOPPED_IN_THE_VDSO)
-    command = begin(box, 'os.execl("/stopped", "stopped")')
+    command = begin(box, f'os.execl("/stopped", "stopped", "{how}")')
     snapshot = box.snapshot()
     control(finish(box, command), "right")
     time.sleep(5)  # by which the fork's clock is behind the host's

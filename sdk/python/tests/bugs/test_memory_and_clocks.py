@@ -161,14 +161,21 @@ print("passed")"""
     same_after_a_fork(yard, program, "[exit 137]")
 
 
-@pytest.mark.bug("KN-33", "after a fork: late")
-def test_a_sockets_timeout_does_not_begin_again(yard):
-    program = """
+@pytest.mark.parametrize(
+    ("option", "call"),
+    [
+        pytest.param("SO_RCVTIMEO", "a.recv(1)", id="recv"),
+        pytest.param("SO_SNDTIMEO", "a.send(bytes(1 << 20))", id="send", marks=pytest.mark.bug("KN-33", "fork: late")),
+    ],
+)
+def test_a_sockets_timeout_does_not_begin_again(yard, option, call):
+    program = f"""
 a, b = socket.socketpair()
-a.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", 6, 0))
+a.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+a.setsockopt(socket.SOL_SOCKET, socket.{option}, struct.pack("qq", 6, 0))
 threading.Timer(3, lambda: open("/ready", "w")).start()
 began = time.monotonic()
-error_of(lambda: a.recv(1))
+error_of(lambda: {call})
 print("late" if time.monotonic() - began > 8.5 else "on time")"""
     same_after_a_fork(yard, program, "on time")
 
