@@ -421,5 +421,8 @@ func (c *capture) saveProcess(p *frozenProcess, smaps allMappings, out *state.Pr
 	if c.state.LastPid == 0 {
 		c.askLastPID(q)
 	}
-	return space, c.saveTimersAndSignals(q, p, scratch, out)
+	if err := c.saveTimersAndSignals(q, p, scratch, out); err != nil {
+		return nil, err
+	}
+	return space, c.saveExitWords(p.pid, out)
 }

@@ -108,34 +108,42 @@ func lockPages(regs *unix.PtraceRegs) (needed pages) {
 	return needed
 }
 
-// exitPages returns what the kernel touches when a thread exits: the word that it clears for pthread_join, and the
-// robust mutexes that the thread holds. An exiting thread cannot wait for the pager, so these must stay present.
-func exitPages(tid int, clearTID, robustHead uint64) (needed pages) {
-	const mostEntries, wordSize = 2048, 8 // the kernel follows no more
-	add := func(addr, size uint64) {
-		if addr != 0 && addr < tracee.UserTop {
-			needed = append(needed, span{Start: addr &^ (pageSize - 1), End: roundUp(addr + size)})
-		}
-	}
-	add(clearTID, 4)
+// exitWords returns the words that the kernel may change when a thread exits: the one that it clears for pthread_join, and
+// those of the robust mutexes that the thread holds. links are what it reads to find them.
+func exitWords(tid int, clearTID, robustHead uint64) (words []uint64, links []span) {
+	const mostEntries, linkSize = 2048, 8 // the kernel follows no more
+	words = append(words, clearTID)
 	var head [robustHeadSize]byte
 	if robustHead == 0 || tracee.ReadMemory(tid, robustHead, head[:]) != nil {
-		return needed.union(nil)
+		return words, nil
 	}
-	add(robustHead, robustHeadSize)
+	links = append(links, span{Start: robustHead, End: robustHead + robustHeadSize})
 	// The lowest bit of a link says what kind of mutex it leads to.
 	entry, toFutex, pending := le.Uint64(head[:])&^1, le.Uint64(head[8:]), le.Uint64(head[16:])&^1
 	if pending != 0 {
-		add(pending+toFutex, 4)
+		words = append(words, pending+toFutex)
 	}
-	var next [wordSize]byte
+	var next [linkSize]byte
 	for range mostEntries {
 		if entry == robustHead || tracee.ReadMemory(tid, entry, next[:]) != nil {
 			break
 		}
-		add(entry, wordSize)
-		add(entry+toFutex, 4)
+		words, links = append(words, entry+toFutex), append(links, span{Start: entry, End: entry + linkSize})
 		entry = le.Uint64(next[:]) &^ 1
+	}
+	return words, links
+}
+
+// exitPages returns the pages of both. An exiting thread cannot wait for the pager, so these must stay present.
+func exitPages(tid int, clearTID, robustHead uint64) (needed pages) {
+	words, touched := exitWords(tid, clearTID, robustHead)
+	for _, addr := range words {
+		touched = append(touched, span{Start: addr, End: addr + futexSize})
+	}
+	for _, s := range touched {
+		if s.Start != 0 && s.Start < tracee.UserTop {
+			needed = append(needed, span{Start: s.Start &^ (pageSize - 1), End: roundUp(s.End)})
+		}
 	}
 	return needed.union(nil)
 }

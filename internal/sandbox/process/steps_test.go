@@ -35,6 +35,8 @@ func followSteps(t *testing.T, b *box) {
 			b = b.move(Forking)
 		case "pause":
 			b = b.move(Resuming)
+		case "park":
+			b = b.move(Waking)
 		case "measure":
 			now := b.anonymousBytes(b.init)
 			if measured != 0 && now > measured+4<<20 {

@@ -230,8 +230,10 @@ type Process struct {
 	CpuNs []int64 `protobuf:"varint,42,rep,packed,name=cpu_ns,json=cpuNs,proto3" json:"cpu_ns,omitempty"`
 	// It has been continued after a stop, and the parent has yet to hear of that.
 	ContinueUnreported bool `protobuf:"varint,53,opt,name=continue_unreported,json=continueUnreported,proto3" json:"continue_unreported,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// By address, the words of shared memory that the kernel would change if its threads were killed.
+	ExitWords     map[uint64]uint32 `protobuf:"bytes,71,rep,name=exit_words,json=exitWords,proto3" json:"exit_words,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Process) Reset() {
@@ -451,6 +453,13 @@ func (x *Process) GetContinueUnreported() bool {
 		return x.ContinueUnreported
 	}
 	return false
+}
+
+func (x *Process) GetExitWords() map[uint64]uint32 {
+	if x != nil {
+		return x.ExitWords
+	}
+	return nil
 }
 
 type Thread struct {
@@ -1361,7 +1370,7 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\tfunctions\x18\x02 \x03(\v2%.forkyard.process.VDSO.FunctionsEntryR\tfunctions\x1a<\n" +
 	"\x0eFunctionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf2\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf9\b\n" +
 	"\aProcess\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x05R\x06parent\x12\x14\n" +
@@ -1394,10 +1403,15 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\vstart_ticks\x18( \x01(\x04R\n" +
 	"startTicks\x12\x15\n" +
 	"\x06cpu_ns\x18* \x03(\x03R\x05cpuNs\x12/\n" +
-	"\x13continue_unreported\x185 \x01(\bR\x12continueUnreported\x1a;\n" +
+	"\x13continue_unreported\x185 \x01(\bR\x12continueUnreported\x12G\n" +
+	"\n" +
+	"exit_words\x18G \x03(\v2(.forkyard.process.Process.ExitWordsEntryR\texitWords\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a<\n" +
+	"\x0eExitWordsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x10\n" +
 	"\x0e_oom_score_adjB\f\n" +
 	"\n" +
 	"_login_uid\"\xdc\x05\n" +
@@ -1512,7 +1526,7 @@ func file_internal_sandbox_process_state_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_process_state_state_proto_rawDescData
 }
 
-var file_internal_sandbox_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_sandbox_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_sandbox_process_state_state_proto_goTypes = []any{
 	(*State)(nil),          // 0: forkyard.process.State
 	(*VDSO)(nil),           // 1: forkyard.process.VDSO
@@ -1528,15 +1542,16 @@ var file_internal_sandbox_process_state_state_proto_goTypes = []any{
 	(*Area)(nil),           // 11: forkyard.process.Area
 	nil,                    // 12: forkyard.process.VDSO.FunctionsEntry
 	nil,                    // 13: forkyard.process.Process.SettingsEntry
-	nil,                    // 14: forkyard.process.Thread.SettingsEntry
-	nil,                    // 15: forkyard.process.Vectors.ComponentsEntry
-	(*fds.State)(nil),      // 16: forkyard.fds.State
-	(*stubs.Page)(nil),     // 17: forkyard.stubs.Page
-	(*stubs.Findings)(nil), // 18: forkyard.stubs.Findings
+	nil,                    // 14: forkyard.process.Process.ExitWordsEntry
+	nil,                    // 15: forkyard.process.Thread.SettingsEntry
+	nil,                    // 16: forkyard.process.Vectors.ComponentsEntry
+	(*fds.State)(nil),      // 17: forkyard.fds.State
+	(*stubs.Page)(nil),     // 18: forkyard.stubs.Page
+	(*stubs.Findings)(nil), // 19: forkyard.stubs.Findings
 }
 var file_internal_sandbox_process_state_state_proto_depIdxs = []int32{
 	2,  // 0: forkyard.process.State.processes:type_name -> forkyard.process.Process
-	16, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
+	17, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
 	1,  // 2: forkyard.process.State.vdso:type_name -> forkyard.process.VDSO
 	10, // 3: forkyard.process.State.searched:type_name -> forkyard.process.SearchedFile
 	12, // 4: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
@@ -1545,19 +1560,20 @@ var file_internal_sandbox_process_state_state_proto_depIdxs = []int32{
 	13, // 7: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
 	7,  // 8: forkyard.process.Process.actions:type_name -> forkyard.process.Action
 	8,  // 9: forkyard.process.Process.timers:type_name -> forkyard.process.Timer
-	5,  // 10: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
-	6,  // 11: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
-	14, // 12: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
-	4,  // 13: forkyard.process.Thread.debugged:type_name -> forkyard.process.Debugged
-	15, // 14: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
-	11, // 15: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
-	17, // 16: forkyard.process.Memory.stubs:type_name -> forkyard.stubs.Page
-	18, // 17: forkyard.process.SearchedFile.findings:type_name -> forkyard.stubs.Findings
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 10: forkyard.process.Process.exit_words:type_name -> forkyard.process.Process.ExitWordsEntry
+	5,  // 11: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
+	6,  // 12: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
+	15, // 13: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
+	4,  // 14: forkyard.process.Thread.debugged:type_name -> forkyard.process.Debugged
+	16, // 15: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
+	11, // 16: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
+	18, // 17: forkyard.process.Memory.stubs:type_name -> forkyard.stubs.Page
+	19, // 18: forkyard.process.SearchedFile.findings:type_name -> forkyard.stubs.Findings
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_state_state_proto_init() }
@@ -1572,7 +1588,7 @@ func file_internal_sandbox_process_state_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_process_state_state_proto_rawDesc), len(file_internal_sandbox_process_state_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

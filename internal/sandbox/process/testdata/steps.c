@@ -350,6 +350,25 @@ static void stopped_in_the_vdso_case(void) {
 		CHECK(!waitpid(children[i], 0, WNOHANG) && !kill(children[i], SIGCONT) && waitpid(children[i], &status, 0) > 0 && status == 0);
 }
 
+// A park kills the holder, and keeps the file.
+static void robust_mutex_in_a_file_case(void) {
+	int fd = open("/tmp/robust", O_RDWR | O_CREAT, 0600), status;
+	CHECK(!ftruncate(fd, PAGE));
+	pthread_mutex_t *locks = mmap(0, PAGE, RW, MAP_SHARED, fd, 0);
+	pthread_mutexattr_t kind;
+	CHECK(!pthread_mutexattr_init(&kind) && !pthread_mutexattr_setpshared(&kind, 1) && !pthread_mutexattr_setrobust(&kind, 1));
+	CHECK(!pthread_mutex_init(locks, &kind) && !pthread_mutex_init(locks + 1, &kind));
+	CHECK(!pthread_mutexattr_setprotocol(&kind, PTHREAD_PRIO_INHERIT) && !pthread_mutex_init(locks + 2, &kind));
+	if (!fork())
+		_exit(pthread_mutex_lock(locks + 1));
+	CHECK(wait(&status) > 0 && status == 0 && !pthread_mutex_lock(locks) && !pthread_mutex_lock(locks + 2));
+	host("park");
+	host("park");
+	if (!fork())
+		_exit(pthread_mutex_trylock(locks) != EBUSY || pthread_mutex_trylock(locks + 1) != EOWNERDEAD || pthread_mutex_trylock(locks + 2) != EBUSY);
+	CHECK(wait(&status) > 0 && status == 0 && !pthread_mutex_unlock(locks) && !pthread_mutex_unlock(locks + 2));
+}
+
 // The soft limit warns, and the hard one kills.
 static void cpu_limit_case(void) {
 	int status, ends[2];
@@ -371,4 +390,4 @@ MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of
 	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
 	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
 	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice), TEST(wipe_of_many_mappings),
-	TEST(flood_of_discards), TEST(socket_timeout), TEST(stopped_in_the_vdso))
+	TEST(flood_of_discards), TEST(socket_timeout), TEST(stopped_in_the_vdso), TEST(robust_mutex_in_a_file))
