@@ -19,7 +19,7 @@ A thread that job control has stopped in the vDSO is stepped out of it, and so r
 **Test.** `keeps_unread_replies_to_pings` and `keeps_calls_that_are_half_done` in `fds/testdata/waiting.py`, and `socket_timeout` and `stopped_in_the_vdso` in `TestMemorySurvivesSteps`. All failed without the fix.
 `keeps_calls_on_sockets_with_a_timeout` checks that such calls still get their data. Expected to fail, and run by `make known`:
 - the row `send` of `test_a_sockets_timeout_does_not_begin_again` in [test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py)
-- in [test_caught_midway.py](../sdk/python/tests/bugs/test_caught_midway.py): two rows of `test_a_call_that_is_half_done_finishes_whole`,
+- in [test_caught_midway.py](../sdk/python/tests/bugs/test_caught_midway.py): three rows of `test_a_call_that_is_half_done_finishes_whole`,
   and the row `handling` of `test_a_process_that_is_stopped_in_the_vdso_reads_the_clock_rightly`
 
 **Cost.** A stop reads two more files of `/proc` for each thread that waits in a `read`, a receive or an `accept`. A process that has a timeout there gets one more page of our code, and `/proc/PID/syscall` shows `ppoll`.

@@ -56,17 +56,26 @@ type remainder struct {
 	iovecs span
 }
 
-// cutShort returns the remainder of a transfer that a thread is returning from and that, left alone, would have gone on.
-func cutShort(t *thread) (rest remainder, ok bool) {
+// isReturning reports whether a thread is on its way back from a call, with a count.
+func isReturning(t *thread) bool {
 	const mostAtOnce = 0x7ffff000
 	done := t.Regs.Rax
 	if int64(done) <= 0 || done >= mostAtOnce || t.StopSignal != 0 || t.loan != nil || t.Regs.Cs != longMode {
-		return rest, false
+		return false
 	}
 	// A thread that the kernel has just set to restart its call has the call's number in rax, and no count.
 	var next [2]byte
-	if done == t.Regs.Orig_rax && tracee.ReadMemory(t.TID, t.Regs.Rip, next[:]) == nil && bytes.HasPrefix(transferStub, next[:]) {
+	return done != t.Regs.Orig_rax || tracee.ReadMemory(t.TID, t.Regs.Rip, next[:]) != nil || !bytes.HasPrefix(transferStub, next[:])
+}
+
+// cutShort returns the remainder of a transfer that a thread is returning from and that, left alone, would have gone on.
+func cutShort(t *thread) (rest remainder, ok bool) {
+	done := t.Regs.Rax
+	if !isReturning(t) {
 		return rest, false
+	}
+	if rest, ok = belowMinimum(t.TID, callIn(&t.Regs), done); ok {
+		return rest, true
 	}
 	if rest, done, ok = unvector(t.TID, callIn(&t.Regs), done); !ok {
 		return rest, false
@@ -93,6 +102,57 @@ func cutShort(t *thread) (rest remainder, ok bool) {
 		a[5] |= unix.SPLICE_F_NONBLOCK // once it has moved something, it does not wait for the pipe
 	}
 	return rest, true
+}
+
+// receiveModes are the flags that change what a receive on a stream takes, or waits for.
+const receiveModes = unix.MSG_WAITALL | unix.MSG_PEEK | unix.MSG_DONTWAIT | unix.MSG_OOB | unix.MSG_ERRQUEUE
+
+// belowMinimum returns the remainder of a read that has less than its socket's SO_RCVLOWAT, or its terminal's VMIN.
+// That asks for no more than is missing, since the minimum would apply to it afresh.
+func belowMinimum(tid int, c call, done uint64) (rest remainder, ok bool) {
+	const terminalMajor, mostAtOnce = 136, 64 // the kernel reads a terminal in such pieces, and waits only for the first
+	if c.nr != unix.SYS_READ && (c.nr != unix.SYS_RECVFROM || c.args[3]&receiveModes != 0) || done >= c.args[2] {
+		return rest, false
+	}
+	number, least := int(int32(c.args[0])), 0
+	stat, blocks := statIfBlocking(tid, number)
+	switch format := stat.Mode & unix.S_IFMT; {
+	case !blocks:
+	case format == unix.S_IFSOCK && socketOption(tid, number, unix.SO_TYPE) == unix.SOCK_STREAM:
+		if c.nr == unix.SYS_READ {
+			c.nr, c.args[3], c.args[4], c.args[5] = unix.SYS_RECVFROM, 0, 0, 0
+		}
+		least, c.args[3] = socketOption(tid, number, unix.SO_RCVLOWAT), c.args[3]|unix.MSG_WAITALL
+	case format == unix.S_IFCHR && (unix.Major(stat.Rdev) == terminalMajor || stat.Rdev == unix.Mkdev(5, 0)): // or /dev/tty
+		fd, err := tracee.BorrowFD(tid, number)
+		if err != nil {
+			break
+		}
+		defer unix.Close(fd)
+		if modes, err := unix.IoctlGetTermios(fd, unix.TCGETS); err == nil && modes.Lflag&unix.ICANON == 0 && modes.Cc[unix.VTIME] == 0 {
+			least = min(int(modes.Cc[unix.VMIN]), mostAtOnce)
+		}
+	}
+	wanted := min(uint64(least), c.args[2])
+	c.args[1], c.args[2] = c.args[1]+done, wanted-done
+	return remainder{call: c}, done < wanted
+}
+
+// peekedShort reports whether a thread is returning from a peek that would have waited for more. That has taken nothing.
+func peekedShort(t *thread) bool {
+	c, done := callIn(&t.Regs), t.Regs.Rax
+	if c.nr != unix.SYS_RECVFROM || c.args[3]&receiveModes != unix.MSG_WAITALL|unix.MSG_PEEK || !isReturning(t) || done >= c.args[2] {
+		return false
+	}
+	number := int(int32(c.args[0]))
+	_, blocks := statIfBlocking(t.TID, number)
+	return blocks && socketOption(t.TID, number, unix.SO_TYPE) == unix.SOCK_STREAM && socketOption(t.TID, number, unix.SO_PEEK_OFF) <= 0
+}
+
+func statIfBlocking(tid, number int) (stat unix.Stat_t, ok bool) {
+	info, err := tracee.ReadFields(tid, "fdinfo/"+strconv.Itoa(number))
+	ok = err == nil && info.Uint("flags", 8)&unix.O_NONBLOCK == 0 && unix.Stat(tracee.Path(tid, "fd/"+strconv.Itoa(number)), &stat) == nil
+	return stat, ok
 }
 
 // unvector turns a call with iovecs into a plain one for the first that is not done, and says how much of that is.
@@ -145,13 +205,12 @@ func goesOn(tid int, c call, number int) bool {
 	case c.nr == unix.SYS_WRITE, c.nr == unix.SYS_READ, c.nr == unix.SYS_SENDFILE, c.nr == unix.SYS_SPLICE, c.nr == unix.SYS_COPY_FILE_RANGE:
 	case (c.nr == unix.SYS_SENDTO || c.nr == unix.SYS_SENDMMSG) && flags&unix.MSG_DONTWAIT == 0:
 	case c.nr == unix.SYS_RECVMMSG && flags&(unix.MSG_DONTWAIT|unix.MSG_WAITFORONE) == 0:
-	case c.nr == unix.SYS_RECVFROM && flags == unix.MSG_WAITALL:
+	case c.nr == unix.SYS_RECVFROM && flags&receiveModes == unix.MSG_WAITALL:
 	default:
 		return false
 	}
-	info, err := tracee.ReadFields(tid, "fdinfo/"+strconv.Itoa(number))
-	var stat unix.Stat_t
-	if err != nil || info.Uint("flags", 8)&unix.O_NONBLOCK != 0 || unix.Stat(tracee.Path(tid, "fd/"+strconv.Itoa(number)), &stat) != nil {
+	stat, blocks := statIfBlocking(tid, number)
+	if !blocks {
 		return false
 	}
 	switch format := stat.Mode & unix.S_IFMT; c.nr {
@@ -187,6 +246,10 @@ func socketOption(tid, number, name int) int {
 // keeps its short count, as after any signal. It also keeps the timeouts of those that wait to receive.
 func resumeTransfers(threads []*thread) {
 	for _, t := range threads {
+		if peekedShort(t) {
+			t.Regs.Rax, t.sleep = restartNoHand, sleep{call: callIn(&t.Regs), interrupted: true}
+			continue
+		}
 		rest, ok := cutShort(t)
 		if !ok {
 			keepReceiveTimeout(t)

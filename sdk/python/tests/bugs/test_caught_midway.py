@@ -41,6 +41,10 @@ HALF_DONE = {
 a, b = socket.socketpair(); b.send(b"x")
 call = lambda: len(a.recvmsg(2, 64, socket.MSG_WAITALL)[0]) == 2
 other_side = lambda: b.send(b"y")""",
+    "readv": """
+a, b = socket.socketpair(); a.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 2); b.send(b"x")
+call = lambda: os.readv(a.fileno(), [bytearray(2)]) == 2
+other_side = lambda: b.send(b"y")""",
     "recvmmsg": """
 a, b = socket.socketpair(type=socket.SOCK_DGRAM); b.send(b"")
 call = lambda: libc.recvmmsg(a.fileno(), ctypes.create_string_buffer(64 * 2), 2, 0, None) == 2
@@ -66,7 +70,8 @@ STILL_SHORT = pytest.mark.bug("KN-33", "after a fork: short")
 
 
 @pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=STILL_SHORT) if name in ("recvmsg", "stream") else name for name in HALF_DONE]
+    "name",
+    [pytest.param(name, marks=STILL_SHORT) if name in ("recvmsg", "readv", "stream") else name for name in HALF_DONE],
 )
 def test_a_call_that_is_half_done_finishes_whole(yard, name):
     program = """

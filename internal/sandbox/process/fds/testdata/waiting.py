@@ -9,6 +9,7 @@ import socket
 import struct
 import termios
 import threading
+import tty
 from socket import AF_INET, AF_INET6, AF_UNIX, SOCK_DGRAM, SOCK_SEQPACKET, SOL_SOCKET
 
 from common import events, fails, libc, same
@@ -306,3 +307,31 @@ def keeps_calls_on_sockets_with_a_timeout():
     b.send(b"read"), d.send(b"message"), f.close()
     client = socket.create_connection(server.getsockname())
     same((read(), message(), end(), accepted()), (b"read", b"message", b"", client.getsockname()))
+
+
+def keeps_reads_that_wait_for_more():
+    server = socket.create_server(("127.0.0.1", 0))
+    sockets = [(socket.create_connection(server.getsockname()), server.accept()[0]) for _ in range(2)]
+    sockets += [socket.socketpair() for _ in range(3)]
+    master, slave = os.openpty()
+    tty.setraw(slave)
+    modes = termios.tcgetattr(slave)
+    modes[6][termios.VMIN] = 8
+    termios.tcsetattr(slave, termios.TCSANOW, modes)
+    for _, s in sockets[3:]:
+        s.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 8)
+    senders = [master] + [s.fileno() for s, _ in sockets]
+    for sender in senders:
+        os.write(sender, b"abcde")
+    reads = [
+        blocked(lambda: os.read(slave, 99), 0),
+        blocked(lambda: sockets[0][1].recv(8, socket.MSG_WAITALL | socket.MSG_NOSIGNAL), 45),
+        blocked(lambda: sockets[1][1].recv(8, socket.MSG_WAITALL | socket.MSG_PEEK), 45),
+        blocked(lambda: sockets[2][1].recvmsg(8, 0, socket.MSG_WAITALL | socket.MSG_CMSG_CLOEXEC)[0], 47),
+        blocked(lambda: sockets[3][1].recv(99), 45),
+        blocked(lambda: os.read(sockets[4][1].fileno(), 99), 0),
+    ]
+    yield
+    for sender in senders:
+        os.write(sender, b"fgh")
+    same([read() for read in reads], [b"abcdefgh"] * len(reads))
