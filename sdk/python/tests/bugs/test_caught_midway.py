@@ -4,6 +4,8 @@ import time
 
 import pytest
 
+import forkyard
+
 from .rig import begin, compile_c, control, expect, finish, outcome, same_after_a_fork
 
 pytestmark = pytest.mark.known
@@ -19,7 +21,6 @@ print(error_of(lambda: ping.recv(99, socket.MSG_DONTWAIT)[8:].decode()))"""
     same_after_a_fork(yard, program, "echo")
 
 
-@pytest.mark.bug("KN-4", "after a fork: another port")
 def test_a_netlink_error_behind_a_reply_still_comes_from_the_kernel(yard):
     program = """
 link = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)
@@ -27,7 +28,11 @@ for kind in 18, 16: link.send(struct.pack("IHHII4xi8x", 32, kind, 1, kind, 0, 1)
 midway()
 link.recv(9999)
 print("another port" if link.recvfrom(9999)[1][0] else "the kernel")"""
-    same_after_a_fork(yard, program, "the kernel")
+    box = yard.create("base")
+    command = begin(box, program)
+    with pytest.raises(forkyard.Uncapturable, match="netlink"):
+        box.snapshot()
+    expect("after a capture", finish(box, command), "the kernel")
 
 
 #: Each has done a part of its work when it blocks. other_side() lets it do the rest.
@@ -35,6 +40,10 @@ HALF_DONE = {
     "recvmsg": """
 a, b = socket.socketpair(); b.send(b"x")
 call = lambda: len(a.recvmsg(2, 64, socket.MSG_WAITALL)[0]) == 2
+other_side = lambda: b.send(b"y")""",
+    "readv": """
+a, b = socket.socketpair(); a.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 2); b.send(b"x")
+call = lambda: os.readv(a.fileno(), [bytearray(2)]) == 2
 other_side = lambda: b.send(b"y")""",
     "recvmmsg": """
 a, b = socket.socketpair(type=socket.SOCK_DGRAM); b.send(b"")
@@ -61,7 +70,8 @@ STILL_SHORT = pytest.mark.bug("KN-33", "after a fork: short")
 
 
 @pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=STILL_SHORT) if name in ("recvmsg", "stream") else name for name in HALF_DONE]
+    "name",
+    [pytest.param(name, marks=STILL_SHORT) if name in ("recvmsg", "readv", "stream") else name for name in HALF_DONE],
 )
 def test_a_call_that_is_half_done_finishes_whole(yard, name):
     program = """
@@ -70,7 +80,7 @@ print("whole" if call() else "short", flush=True); os._exit(0)"""
     same_after_a_fork(yard, HALF_DONE[name] + program, "whole")
 
 
-#: Leaves a child stopped at each of the first instructions of the vDSO's clock_gettime.
+#: Leaves a child stopped, or in a handler that waits, at each of the first instructions of the vDSO's clock_gettime.
 STOPPED_IN_THE_VDSO = r"""
 #include <signal.h>
 #include <stdio.h>
@@ -80,8 +90,11 @@ STOPPED_IN_THE_VDSO = r"""
 #include <sys/wait.h>
 #include <time.h>
 long now() { struct timespec t; clock_gettime(CLOCK_MONOTONIC, &t); return t.tv_sec * 1000000000 + t.tv_nsec; }
-int main() {
-    int children[200], status, wrong = 0;
+int gate[2];
+void wait_at_gate(int signal) { read(gate[0], &signal, 1); }
+int main(int argc, char **argv) {
+    int children[200], status, wrong = 0, handles = *argv[1] == 'h';
+    pipe(gate); signal(SIGUSR1, wait_at_gate);
     long before = now();
     for (int i = 0; i < 200; i++) {
         if (!(children[i] = fork())) {
@@ -95,27 +108,31 @@ int main() {
             ptrace(PTRACE_SINGLESTEP, children[i], 0, 0); waitpid(children[i], 0, 0);
             ptrace(PTRACE_GETREGS, children[i], 0, &regs);
         }
-        ptrace(PTRACE_DETACH, children[i], 0, SIGSTOP); waitpid(children[i], 0, WUNTRACED);
+        ptrace(PTRACE_DETACH, children[i], 0, handles ? SIGUSR1 : SIGSTOP);
+        if (!handles) waitpid(children[i], 0, WUNTRACED);
     }
     for (creat("/ready", 0600); access("/go", 0);) usleep(20000);
+    write(gate[1], children, 200);
     for (int i = 0; i < 200; i++) { kill(children[i], SIGCONT); waitpid(children[i], &status, 0); wrong |= status; }
     puts(wrong ? "a clock was misread" : "right");
 }
 """
 
 
-@pytest.mark.bug("KN-33", "after a fork: a clock was misread", sometimes=True)  # it depends on the kernel's vDSO
-def test_a_process_that_is_stopped_in_the_vdso_reads_the_clock_rightly(yard):
+MISREAD = pytest.mark.bug("KN-33", "after a fork: a clock was misread", sometimes=True)  # it depends on the vDSO
+
+
+@pytest.mark.parametrize("how", ["stopped", pytest.param("handling", marks=MISREAD)])
+def test_a_process_that_is_stopped_in_the_vdso_reads_the_clock_rightly(yard, how):
     box = yard.create("base")
     compile_c(box, "stopped", STOPPED_IN_THE_VDSO)
-    command = begin(box, 'os.execl("/stopped", "stopped")')
+    command = begin(box, f'os.execl("/stopped", "stopped", "{how}")')
     snapshot = box.snapshot()
     control(finish(box, command), "right")
     time.sleep(5)  # by which the fork's clock is behind the host's
     expect("after a fork", finish(snapshot.fork()[0], command), "right")
 
 
-@pytest.mark.bug("KN-27", "after a fork: a timer never fired", sometimes=True)
 def test_timerfds_that_fall_due_during_a_capture_all_fire(yard):
     """The kernel is late only by chance. Timers that are due together keep the last of them waiting a little."""
     program = """
