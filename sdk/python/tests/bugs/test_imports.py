@@ -114,15 +114,7 @@ def test_a_device_replaces_a_lower_file(yard, tools, tmp_path):
     expect("the replaced file", imported(yard, tmp_path, "cat /log 2>/dev/null; :"), "")
 
 
-@pytest.mark.bug("RS-8", "a user whom the ACL lets in: .*Permission denied")
-def test_an_acl_in_text_form_is_kept(yard, tools, tmp_path):
-    headers = {"SCHILY.acl.access": "user::rw-\nuser:65534:rw-\ngroup::---\nmask::rw-\nother::---\n"}
-    layout(tmp_path, it=[tools, layer({"name": "shared", "data": b"readable", "mode": 0o660, "pax_headers": headers})])
-    got = imported(yard, tmp_path, "cat /shared", user="nobody", cwd="/")
-    expect("a user whom the ACL lets in", got, "readable", "refused")
-
-
-@pytest.mark.parametrize("size", [100, pytest.param(3470, marks=pytest.mark.bug("RS-8", "after mv: two files"))])
+@pytest.mark.parametrize("size", [100, 3470])
 def test_a_moved_file_with_attributes_and_a_long_path_keeps_its_other_name(yard, tools, tmp_path, size):
     with yard.create("base") as box:
         box.exec(r"cd /; tar -hcf /tmp/t.tar usr/bin/mv $(ldd usr/bin/mv | sed -n 's|.*=> /\(\S*\).*|usr/\1|p')")

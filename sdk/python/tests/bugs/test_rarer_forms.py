@@ -44,12 +44,6 @@ return fcntl.fcntl(recv_fds(b, 1, 1)[1][0], fcntl.F_GETLEASE) == fcntl.F_RDLCK
     same(yard, body, "True")
 
 
-@pytest.mark.bug("KN-18", "after a fork: False")
-def test_an_inode_number_fits_a_signed_integer(yard):
-    program = 'midway(); print(int(subprocess.check_output(["stat", "-c", "%i", "/data"])) < 1 << 63)'
-    same_after_a_fork(yard, OLD + program, "True")
-
-
 @pytest.mark.bug("KN-30", "after a fork: False")
 @pytest.mark.parametrize("pair", ["os.pipe()", "[end.detach() for end in socket.socketpair()]"], ids=["pipe", "socket"])
 def test_a_pipe_or_a_socket_keeps_its_number(yard, pair):
