@@ -4,7 +4,7 @@ import threading
 
 import pytest
 
-from forkyard import Interrupted
+from forkyard import Interrupted, SandboxLost
 
 from .rig import control, expect, verdict
 from .test_failing_disk import DATA_MIB
@@ -25,6 +25,9 @@ def test_a_read_waits_for_the_hosts_disk(cluster):
         result = box.exec(read, timeout=30)
     except Interrupted as error:
         result = error.result
+    except SandboxLost as error:  # write-back may meet the fault too, which rightly ends the sandbox
+        control("has lost a write" in str(error), True)
+        return
     finally:
         cure.join()
     expect("while the disk fails", result.stderr.strip(), "")
