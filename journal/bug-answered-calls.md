@@ -13,6 +13,7 @@ Only stubs at every `exec` would close that, and the filter would have to report
 `test_a_processs_first_answered_call_is_not_interrupted` shows it, under `make known`.
 
 **Test.** `TestStateSurvives/captured.c/answered_calls_with_no_capture`, which got `EINTR` without the fix.
+Expected to fail, under `make known`: two rows of `test_later_answered_calls_are_not_interrupted` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
 
 **Cost.** That first call takes 2.5 ms (2,000 such programs took 20 s at a load of 400, and as many `true` 2.3 s), or 40 ms if the host has yet to search the C library, and stops the process's other threads meanwhile. The process has one or two pages of ours and a few changed
 pages of code. A shell makes its call before it has a handler, and so gets none. Each call of a process with no handler costs a reading of its status.

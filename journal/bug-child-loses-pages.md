@@ -17,6 +17,7 @@ is not probed either. Having the filter report `fork` or `MADV_DONTNEED` would c
 
 **Test.** `TestFreeingMemoryHarmsNoOtherThread`: both `discarded_` cases lost 13 to 69 children in each of six runs without the fix. `freed_before_a_fork` checks that nothing comes back which should not.
 `TestAChildHasWhatWasUnmappedBeforeItsForkWasHeardOf` gives the pager the order that no program could force.
+Expected to fail, under `make known`: [held_fork_test.go](../internal/sandbox/pager/held_fork_test.go) holds the forking thread between the copy and its event, with a second userfaultfd, and the child reads zeros every time.
 
 **Cost.** A request or two for each unmap or discard, and for each recent discard at a fork. A fork copies 256 bytes for each 2 MiB that its parent has touched. Slots on disk are freed a second later. Not timed.
 

@@ -9,6 +9,7 @@
 **Fix.** On such a host the filter answers a change of that limit with success, and nothing changes. A `prlimit` that also asks for the old value gets `EPERM`. A restore goes through the same filter.
 
 **Test.** `test_a_sandbox_keeps_the_limit_that_stops_a_core_helper`, which was an expected failure until the fix, and `TestTheMachinesSettingsAreSafeFromAJail`. Neither runs a helper: the setting is the whole machine's.
+Expected to fail, under `make known`: two tests in [test_machine_settings.py](../sdk/python/tests/bugs/test_machine_settings.py). They too show the host a pattern that the kernel never sees, and look at what the kernel would go by: the limit, and whether a process can be dumped.
 
 **Cost.** On such a host a program reads 1 after it has set 0. The pattern is read when the host starts. One that names a socket (Linux 6.16) obeys no limit, so this does not help there.
 

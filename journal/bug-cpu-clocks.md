@@ -14,6 +14,7 @@ cannot be made again; the second needs a stub that writes. Neither was built. Th
 `test_a_threads_clock_and_a_childs_usage_carry_on` shows `wait4`, under `make known`.
 
 **Test.** `TestMemorySurvivesSteps/thread_clocks` and `cpu_limit`, which both failed without the fix.
+Expected to fail, under `make known`: `RUSAGE_THREAD`, a hundred threads (of which forty carried on) and absolute timers, in [test_clocks_and_proc_mem.py](../sdk/python/tests/bugs/test_clocks_and_proc_mem.py).
 
 **Cost.** A thread's clock takes a second system call in a restored process. One with a limit is looked at every 10 ms as it nears that, and its soft limit does not rise with each signal as on Linux.
 The state has one more field for each thread.

@@ -19,6 +19,7 @@ there.
 
 **Test.** The tests of [test_failing_disk.py](../sdk/python/tests/bugs/test_failing_disk.py), all four of which failed before;
 `TestAFailedRequestIsReportedOnceToItsOwnDisk`; `TestABusyDiskIsNotSilent`.
+Expected to fail, under `make known`: `test_a_failed_read_is_not_scored_on_a_host_without_perf_events` in [test_machine_settings.py](../sdk/python/tests/bugs/test_machine_settings.py), and `test_a_slow_disk_is_not_scored` in [test_slowness.py](../sdk/python/tests/bugs/test_slowness.py).
 
 **Still open.** The program still gets its `EIO`, against P7, though that command is `Interrupted`. `make promises` saw it three times (seed 23716).
 Expected to fail, in [test_read_errors.py](../sdk/python/tests/bugs/test_read_errors.py): `test_a_read_waits_for_the_hosts_disk`.

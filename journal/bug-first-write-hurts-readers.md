@@ -15,6 +15,7 @@ can do.
 **Test.** `TestSandbox/AFirstWriteHurtsNoReader`, and two tests in [test_files.py](../sdk/python/tests/bugs/test_files.py) that failed before.
 Expected to fail there, run by `make known`: `test_a_file_can_be_written_while_a_debugger_has_its_reader` and
 `test_a_reader_at_its_hard_limit_survives_a_first_write`.
+So is `test_a_mapped_file_can_be_written_while_a_debugger_has_the_writer` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
 
 **Cost.** Two more short runs in each reader.
 

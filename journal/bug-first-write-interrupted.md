@@ -30,6 +30,7 @@ Without the fix all eleven opens failed. `AMoveDuringAFirstWriteKeepsTheSignalMa
 `SignalsFailNoThreadThatWaitsForAFirstWrite`, fails with that fix undone. Expected to fail, in
 [test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make known`: `test_a_signal_fails_no_first_write_of_a_traced_thread` and
 `test_a_signal_fails_no_thread_that_begins_a_first_write_with_another`.
+So is `test_a_signal_fails_no_thread_that_comes_late_to_a_slow_first_write` in [test_slowness.py](../sdk/python/tests/bugs/test_slowness.py): lazyfs watches a file for only as long as a copy at 16 MiB/s would take, and a second more.
 
 **Cost.** Shells and Python handle signals, so each of their first writes to an inherited file takes a second round trip and a short stop of
 that thread. The process gets one more page. On a machine at a load of 110, opening 300 files of 10 KiB took a median of 3.0 to 3.2 ms,

@@ -19,6 +19,7 @@ blocks. It was not built.
 
 **Test.** `TestFillingTheDiskLosesNoEarlierWrite` fails with a reserve of a fiftieth. `TestUsingUpTheReserveForExtentsIsReported`, and
 `test_filling_the_disk_loses_no_earlier_write` on a cluster.
+Expected to fail, under `make known`: [split_extents_test.go](../internal/sandbox/disk/split_extents_test.go) uses the reserve up and then frees room. It loses 100 other files of 100, and the disk reports nothing.
 
 **Cost.** `df` shows a size that is a quarter larger; what is free is as before. A sandbox that keeps writing and deleting can take that much more of
 its host's disk.

@@ -12,6 +12,7 @@
 having the filter report those calls would let them fail with `EINTR`. `test_futex_wake_op_works_from_inline_assembly` shows it, under `make known`.
 
 **Test.** `TestMemorySurvivesSteps/futex_words`, which got `EFAULT` without the fix.
+Expected to fail, under `make known`: `test_futex_wake_op_works_on_offloaded_memory` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
 
 **Cost.** One more system call for each such operation through `syscall()`.
 

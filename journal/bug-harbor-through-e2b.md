@@ -9,6 +9,7 @@
 **Fix.** A fault sticks. When a call to a sandbox of one of Harbor's templates ends in `Interrupted`, `Unavailable`, `Refused` or `Corrupt`, the gateway destroys the sandbox before it answers. The verifier cannot run, and there is no reward.
 
 **Test.** `test_a_host_that_stands_still_is_not_scored` through E2B without `strict.yaml`, and `test_a_fault_is_not_scored_through_e2b`, which was an expected failure until the fix.
+Expected to fail, under `make known`: `test_e2b_does_not_call_a_hold_a_short_timeout` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
 
 **Cost.** A trial that might have got over a fault is lost, with its sandbox. That includes a refusal, and a pause that reset a job's outside connection.
 

@@ -10,6 +10,7 @@
 The count is read as each command ends, and ten times a second while the host is near its limit.
 
 **Test.** `TestAForkThatTheHostsLimitRefusesInterrupts`, which failed with the fix switched off. `test_neighbours_threads_do_not_fail_a_fork` was the expected failure.
+Expected to fail, under `make known`: `test_a_bystanders_fork_succeeds_beside_neighbours_threads` in [test_machine_settings.py](../sdk/python/tests/bugs/test_machine_settings.py).
 
 **Cost.** Three small reads as a command ends. Nothing is parked to make room, so the fork still fails. On cgroup v2 from Linux 6.11 the kernel does not say whose fork it refused, so every sandbox that has run meanwhile is interrupted; that path has not been run.
 On a host that is three quarters full, a program that meets its own limit and lets its threads go within a tenth of a second earns the excuse.

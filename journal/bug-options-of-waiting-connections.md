@@ -10,6 +10,7 @@
 
 **Test.** `keeps_the_options_that_a_waiting_connection_came_with` in `fds/testdata/waiting.py`, which failed without the fix.
 Expected to fail, in [test_twins.py](../sdk/python/tests/bugs/test_twins.py): `test_a_waiting_connection_keeps_the_buffer_that_it_was_made_with`.
+The filter has no test: on the kernel that this was tried on, a sandbox gets `EPERM` when it attaches one to a TCP socket.
 
 **Cost.** About 130 more calls in a capture for each connection that waits. `TCPSocket.Pending` has a new field.
 

@@ -13,6 +13,7 @@ every reported call can fail with `EINTR`. So does a page that is discarded afte
 `test_restored_memory_at_a_low_address_can_be_read_through_proc` shows it, under `make known`.
 
 **Test.** `TestMemorySurvivesSteps/read_through_proc`, which got `EIO` without the fix. `TestIdentity/ARestoreChangesOnlyTheStubsHeader` no longer attaches before it reads.
+Expected to fail, under `make known`: `test_a_core_file_has_restored_memory` and `test_a_signal_fails_no_seek_beyond_16_tib` in [test_clocks_and_proc_mem.py](../sdk/python/tests/bugs/test_clocks_and_proc_mem.py).
 
 **Cost.** The filter now runs for each `lseek` and `pread`, where the kernel had cached its verdict. Not timed. At those offsets, in a memfd of over 16 TiB too, a signal can now fail the call
 with `EINTR`, which it never does on Linux. About one in 65,000 of ext4's cookies for `seekdir` lies there.

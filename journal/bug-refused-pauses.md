@@ -17,6 +17,7 @@ a debugger that used `PTRACE_SEIZE`, as strace does, or has set no options; a ha
 **Test.** `TestADebuggerAtABreakpointCarriesOn` takes gdb, with a program that it ran and one that it attached to, through a snapshot, a fork, a park and a resume. `TestADebuggerDoesNotNoticeLendingItsThread`
 checks the signal, the options and that no `SIGCHLD` comes. Both were refused without the fix.
 Expected to fail: the traced child of `test_an_ordinary_state_can_be_paused` in [test_pauses.py](../sdk/python/tests/bugs/test_pauses.py), run by `make known`.
+So is `test_a_process_that_is_seized_as_by_strace_can_be_paused` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
 
 **Cost.** `PTRACE_SETOPTIONS` takes a round trip to the host. A restore with a debugger brings in all memory, as attaching does. `Thread` has a new field, which an older host would pass over.
 

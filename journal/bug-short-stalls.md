@@ -16,6 +16,7 @@ keep an endless loop from ever meeting its deadline on a full host, and would no
 
 **Test.** `TestShortSilencesOfTheFileServerAddUp`, `TestADeadlineWaitsForASilenceThatHasJustBegun`, `TestAStarvedLongJobIsChargedAndGetsATurn` and `TestCharges`. The expected failures were `test_short_stalls_add_up_to_an_excuse` and `test_a_long_job_is_not_starved_into_its_timeout`.
 `TestCharges` had required that a gap of 0.9 s in the daemon's beats go uncharged, which was this bug; it now requires that of 0.3 s, which a reviewer has checked.
+Expected to fail, under `make known`: `test_very_short_stalls_add_up_to_an_excuse` in [test_slowness.py](../sdk/python/tests/bugs/test_slowness.py), whose stalls last 0.2 s.
 
 `wantKind` in package `sandbox` had looked past every interruption. It now lets one pass only for a silent lazyfs, which an overloaded machine really has, and only if a sentinel in the test saw a slow answer too.
 The sentinel asks the same lazyfs, so it excuses any true silence of it, whoever caused that. `TestOffendersEarnNoExcuse` is what guards against a sandbox earning one.

@@ -15,6 +15,7 @@ sleeping thread of such a process is stopped and asks for us. A background job t
 An alarm with no handler shows nowhere until it kills. So a command that ends with 142 during such a wait is interrupted too (`TestAnAlarmThatKillsACommandDuringASlowStoreInterruptsIt`, which failed without that).
 
 **Test.** `TestASlowStoreInterruptsOnlyForATimerThatFallsDue` and `TestOnlyTheWaitBeyondTheLeastSpeedIsExcess`. `test_a_slow_store_is_not_scored` was the expected failure, and now also has a near and a far `timeout`.
+Expected to fail, under `make known`: `test_a_timer_that_falls_due_after_a_slow_store_has_done_is_not_scored` and `test_a_wait_for_a_store_that_neighbours_keep_busy_is_not_scored` in [test_slowness.py](../sdk/python/tests/bugs/test_slowness.py).
 
 **Cost.** While the store is slow, a program can earn the excuse with a short timer, and one that handles `SIGALRM` but never sleeps gets it in doubt. Not covered: a timer that falls due
 only after the store has done, an alarm with no handler whose victim does not decide the exit code, and a sandbox whose neighbours take nearly all of a store that is fast enough.

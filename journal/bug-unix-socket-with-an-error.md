@@ -14,6 +14,7 @@ and a snapshot, but not a pause, of such a socket beside outside connections.
 
 **Test.** `keeps_messages_behind_an_error` and `keeps_locks_in_flight` in `fds/testdata/waiting.py`. Both were refused without the fix.
 Expected to fail, in [test_twins.py](../sdk/python/tests/bugs/test_twins.py): `test_a_descriptor_behind_an_error_is_saved`.
+So are `test_a_datagram_socket_whose_peer_has_disconnected_is_saved` and `test_a_file_in_flight_with_a_lease_is_saved` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
 
 **Cost.** Such a snapshot waits 250 ms, and then costs a park and a wake. `File` has a new field.
 
