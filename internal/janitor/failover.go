@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -44,8 +45,10 @@ type failover struct {
 	ledger  *ledger.Ledger
 	members *ledger.Members
 	watched map[ledger.IncarnationID]*watched
-	// looked is when etcd last answered, and heard when a host last renewed.
-	looked, heard time.Time
+	// renews says that its janitor is a member too, so that somebody always renews.
+	renews bool
+	// looked is when etcd last answered, heard when a host last renewed, and written when anybody did.
+	looked, heard, written time.Time
 	// patience is how long a host may be left behind, whatever outage there has been.
 	patience time.Duration
 	// lateFrom and lateUntil span the latest run of late renewals.
@@ -92,6 +95,9 @@ func (f *failover) look(ctx context.Context) (again time.Duration, err error) {
 	// The time is taken after the list, so that a dead member was marked before it.
 	list := f.members.List()
 	now := time.Now()
+	if f.standsStill(list, now) {
+		return failoverInterval, nil
+	}
 	hushed := f.observe(list, now)
 
 	heard := map[string]bool{}
@@ -116,6 +122,18 @@ func (f *failover) look(ctx context.Context) (again time.Duration, err error) {
 		}
 	}
 	return again, errors.Join(f.ledger.MarkDead(ctx, silent...), f.ledger.Fence(ctx, waitedOut...))
+}
+
+// standsStill reports whether nobody has renewed lately, not even this janitor. Then etcd answers reads and takes no writes,
+// as when it is full. Such a look counts for no more than one that failed.
+func (f *failover) standsStill(list []ledger.Status, now time.Time) bool {
+	if slices.ContainsFunc(list, func(s ledger.Status) bool {
+		w := f.watched[s.ID]
+		return w == nil || s.State == ledger.Live && s.Beat != w.beat
+	}) {
+		f.written = now
+	}
+	return f.renews && now.Sub(f.written) >= lateAfter
 }
 
 // observe brings the watched members up to date, and reports whether all hosts

@@ -3,6 +3,7 @@ package janitor
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,6 +18,8 @@ import (
 type link struct {
 	kv.Store
 	cut atomic.Bool
+	// full has it refuse writes, as etcd does under its alarm.
+	full atomic.Bool
 }
 
 func (l *link) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
@@ -24,7 +27,14 @@ func (l *link) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
 		<-ctx.Done()
 		return kv.Result{}, ctx.Err()
 	}
+	if l.full.Load() && writes(txn) {
+		return kv.Result{}, errors.New("database space exceeded")
+	}
 	return l.Store.Txn(ctx, txn)
+}
+
+func writes(txn kv.Txn) bool {
+	return slices.ContainsFunc(txn.Then, func(op kv.Op) bool { return op.Kind == kv.KindPut || op.Txn != nil && writes(*op.Txn) })
 }
 
 // fleet is a running janitor and up to five renewing hosts, on a fake clock.
@@ -172,6 +182,26 @@ func TestAHiccupDelaysFailoverOnlyForAsLongAsItLasts(t *testing.T) {
 				t.Errorf("with a hiccup after %v it was fenced after %v", after, took)
 			}
 			t.Logf("hiccup after %v: fenced after %v", after, time.Since(began))
+		})
+	}
+}
+
+// The janitor is the first to find that there is room again.
+func TestAnEtcdThatOnlyReadsLosesNoHost(t *testing.T) {
+	for _, hosts := range []int{1, 3} {
+		runFleet(t, hosts, func(t *testing.T, f *fleet) {
+			for _, l := range f.links {
+				l.full.Store(true)
+			}
+			time.Sleep(20 * time.Second)
+			for _, l := range slices.Backward(f.links) {
+				l.full.Store(false)
+				time.Sleep(time.Second)
+			}
+			time.Sleep(time.Minute)
+			if f.state(0) != ledger.Live {
+				t.Errorf("the first of %d is %v", hosts, f.state(0))
+			}
 		})
 	}
 }

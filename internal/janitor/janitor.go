@@ -129,6 +129,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	every("renewing", ledger.RenewInterval, 0, j.renew)
 	every("probing the store", probeInterval, 0, j.probeStore)
 	failover := newFailover(j.ledger, j.members)
+	failover.renews = true
 	every("failover", failoverInterval, 0, func(ctx context.Context) error {
 		defer j.clock.note()
 		return failover.step(ctx)
