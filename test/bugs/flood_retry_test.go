@@ -7,14 +7,10 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
 func TestARetryGetsLargeOutputBesideAFlood(t *testing.T) {
-	if knownbug.Shows(t, "CHK-19", `is no longer kept`) {
-		return
-	}
 	c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
 	const write = "head -c 7M /dev/zero"
 	box := must(c.Create(ctx, "base"))(t)

@@ -1,7 +1,8 @@
 // Package spool holds the input and output of all the commands of a host, in bounded memory and disk.
 //
 // Bytes are wanted until their owner says that they have been passed on, and spare after that. Short of memory,
-// a pool moves wanted bytes to disk and drops spare ones, oldest first. Short of disk too, it drops wanted ones.
+// a pool moves wanted bytes to disk and drops spare ones, oldest first; but those that a retry may be about to ask for go to
+// disk too, where they have a part of the room. Short of disk, it drops spare ones and then wanted ones.
 // Short streams, as most results are, have a part of the memory to themselves, so that no flood pushes them out.
 //
 // Invariants:
@@ -19,6 +20,7 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -28,6 +30,8 @@ const (
 	pieceOverhead = 160
 	// Spare streams of up to shortStream bytes keep one part in shortShare of the memory, or as much as the other spare ones have.
 	shortStream, shortShare = 16 << 10, 8
+	// Pieces that have been spare for less than retryTime go to disk, where spare ones may have one part in spareShare.
+	retryTime, spareShare = time.Minute, 4
 )
 
 // Config configures a Pool.
@@ -80,6 +84,8 @@ type piece struct {
 	queue *queue
 	place *list.Element
 	cost  int64
+	// filed is when it joined its queue.
+	filed time.Time
 }
 
 // NewPool returns an empty pool.
@@ -122,8 +128,12 @@ func (p *Pool) nextToMoveLocked() *piece {
 			p.dropThroughLocked(m.short.oldest())
 		case m.wanted.bytes > p.cfg.Memory/2:
 			return m.wanted.oldest()
-		default:
+		case p.cfg.Disk < spareShare*PieceSize || time.Since(m.spare.oldest().filed) > retryTime:
 			p.dropThroughLocked(m.spare.oldest())
+		case p.onDisk.spare.bytes+PieceSize > p.cfg.Disk/spareShare:
+			p.dropThroughLocked(p.onDisk.spare.oldest())
+		default:
+			return m.spare.oldest()
 		}
 	}
 	return nil
@@ -170,7 +180,7 @@ func (p *Pool) fileLocked(c *piece) {
 	default:
 		c.queue = &shelf.spare
 	}
-	c.place = c.queue.pieces.PushBack(c)
+	c.place, c.filed = c.queue.pieces.PushBack(c), time.Now()
 	c.queue.bytes += c.cost
 }
 

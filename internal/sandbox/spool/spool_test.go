@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // stream returns n bytes from offset on of a stream that differs for each seed.
@@ -129,4 +131,31 @@ func TestShortStreamsTakeTheRoomOfAnOldFlood(t *testing.T) {
 	if first.Start() != 0 {
 		t.Error("a short result was dropped, while an older flood had most of the pool")
 	}
+}
+
+func TestWhatWasJustSentOutlastsAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memory, disk, size = 8 * PieceSize, 256 * PieceSize, 6 * PieceSize
+		p := NewPool(Config{Memory: memory, Disk: disk, Dir: t.TempDir()})
+		defer p.Close()
+		sent := func(results int) (last *Buffer) {
+			for range results {
+				last = p.NewBuffer(0)
+				last.Fill(stream(1, 0, size))
+				last.Want(last.End())
+			}
+			return last
+		}
+		old := sent(1)
+		time.Sleep(2 * retryTime)
+		recent := sent(1)
+		if sent(8); old.Start() != size || !bytes.Equal(recent.Copy(0, size), stream(1, 0, size)) {
+			t.Errorf("the old result starts at %d, and the recent one at %d", old.Start(), recent.Start())
+		}
+		sent(32)
+		if _, held := p.Held(); held > disk/spareShare+size {
+			t.Errorf("%d spare bytes are on disk", held)
+		}
+		time.Sleep(time.Second) // for the slots to be reclaimed
+	})
 }
