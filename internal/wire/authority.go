@@ -133,10 +133,14 @@ func (a *Authority) AddAPIKey() (string, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return "", err
 	}
+	keys, err := parseAPIKeys(old)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", filepath.Join(a.dir, APIKeyFile), err)
+	}
 	secret := make([]byte, 20)
 	rand.Read(secret)
 	key := "e2b_" + hex.EncodeToString(secret) // E2B's SDKs insist on this shape
-	keys := append(strings.Fields(string(old)), key)
+	keys = append(keys, key)
 	return key, replaceFile(a.dir, APIKeyFile, []byte(strings.Join(keys, "\n")+"\n"))
 }
 

@@ -74,7 +74,21 @@ func Load(dir string) (*Keys, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	keys.APIKeys = strings.Fields(string(lines))
+	if keys.APIKeys, err = parseAPIKeys(lines); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, APIKeyFile), err)
+	}
+	return keys, nil
+}
+
+// parseAPIKeys refuses what may be a comment, which must never pass for a key. Its error quotes nothing.
+func parseAPIKeys(file []byte) (keys []string, err error) {
+	for i, line := range strings.Split(string(file), "\n") {
+		words := strings.Fields(line)
+		if len(words) > 1 || strings.Contains(line, "#") {
+			return nil, fmt.Errorf("line %d is not one key; the file has no comments, so delete a key to revoke it", i+1)
+		}
+		keys = append(keys, words...)
+	}
 	return keys, nil
 }
 

@@ -1,0 +1,18 @@
+package wire
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestACommentIsNoAPIKey(t *testing.T) {
+	if keys, err := parseAPIKeys([]byte("first\r\n\n  second \n")); err != nil || !slices.Equal(keys, []string{"first", "second"}) {
+		t.Errorf("two keys are read as %q, %v", keys, err)
+	}
+	for _, line := range []string{"# revoked old", "#old", "old # for Ann", "// old"} {
+		if keys, err := parseAPIKeys([]byte("new\n" + line)); err == nil || strings.Contains(err.Error(), "old") {
+			t.Errorf("with the line %q: %q, %v", line, keys, err)
+		}
+	}
+}
