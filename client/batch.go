@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -93,9 +96,36 @@ func (c *Client) Resume(ctx context.Context, b Batch) ([]*api.Outcome, error) {
 
 // Drain pauses every sandbox on the batch's Host, and stops placing new ones there.
 func (c *Client) Drain(ctx context.Context, b Batch) ([]*api.Outcome, error) {
-	return c.follow(ctx, func(ctx context.Context, _ *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error) {
+	undecided := map[string]bool{}
+	outcomes, err := c.follow(ctx, func(ctx context.Context, req *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error) {
+		for _, id := range req.Ids {
+			undecided[id] = true
+		}
 		return c.Yard.Drain(ctx, &api.DrainRequest{Host: b.Host})
 	}, b)
+	whole := &BatchError{}
+	if err != nil && (!errors.As(err, &whole) || api.KindOf(err) == api.Unavailable) {
+		return outcomes, err
+	}
+	for _, o := range outcomes {
+		delete(undecided, o.Id)
+	}
+	// The last try has not named these, so they were paused in time, or the host has started afresh without them.
+	for _, id := range slices.Sorted(maps.Keys(undecided)) {
+		info, err := c.Sandbox(id).Get(ctx)
+		if err != nil && api.KindOf(err) != api.NotFound {
+			return outcomes, err
+		}
+		o := &api.Outcome{Id: id, Generation: info.GetGeneration(), Host: info.GetHost()}
+		if outcomes = append(outcomes, o); info.GetState() == api.Sandbox_LOST || o.Host == b.Host {
+			o.Failure = &api.Failure{Kind: api.SandboxLost, Message: "its host failed during the drain", Saved: info.GetSaved()}
+			whole.Failed = append(whole.Failed, o)
+		}
+	}
+	if whole.Total = len(outcomes); len(whole.Failed) > 0 {
+		return outcomes, whole
+	}
+	return outcomes, nil
 }
 
 type batchMethod func(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error)

@@ -193,20 +193,22 @@ func (g *Gateway) Drain(ctx context.Context, req *api.DrainRequest, out *connect
 	if err != nil {
 		return err
 	}
-	newest := hosts[len(hosts)-1]
-	return g.peer(newest).do(ctx, func(ctx context.Context, p *peer) error {
-		present, err := p.host.Drain(ctx, &api.Empty{})
-		if err != nil {
-			return err
-		}
-		if present.Incarnation != "" && present.Incarnation != string(p.id) {
-			return api.Errorf(api.Unavailable, "host %s has started afresh", p.name)
-		}
-		if len(present.Ids) == 0 {
-			return out.Send(&api.Progress{})
-		}
-		return g.runBatch(ctx, &api.BatchRequest{Ids: present.Ids}, nil, g.drainRound(p), listedOnce, g.goneWillDo(out))
+	newest := g.peer(hosts[len(hosts)-1])
+	var present *api.HostBatch
+	err = newest.do(ctx, func(ctx context.Context, p *peer) (err error) {
+		present, err = p.host.Drain(ctx, &api.Empty{})
+		return err
 	})
+	switch {
+	case err != nil:
+		return err
+	case present.Incarnation != "" && present.Incarnation != string(newest.id):
+		return api.Errorf(api.Unavailable, "host %s has started afresh", newest.name)
+	case len(present.Ids) == 0:
+		return out.Send(&api.Progress{})
+	}
+	// Each is reported even if the host dies, as no later drain would name it.
+	return g.runBatch(ctx, &api.BatchRequest{Ids: present.Ids}, nil, g.drainRound(newest), listedOnce, g.goneWillDo(out))
 }
 
 // drainRound pauses only what is still on p.

@@ -1,0 +1,13 @@
+# A drain said nothing of its host's death
+
+**Ids:** TO-12. An independent tester found it.
+
+**How it showed.** A daemon was killed during `forkyard drain`. The drain printed "Paused 0 sandboxes" and exited with 0, although all were lost.
+
+**Cause.** The gateway ended the call without naming them, and the client's next try drained the host's new incarnation, which was empty.
+
+**Fix.** The gateway reports every sandbox that the host had named, if only as undecided. The client looks up those that its last try has not named, and fails for the lost ones.
+
+**Test.** `TestADrainNamesWhatItsHostsDeathHasLost` in [drain_test.go](../test/bugs/drain_test.go), which failed without the fix.
+
+**Cost.** One read for each such sandbox.
