@@ -12,7 +12,6 @@
 package builder
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -132,10 +131,24 @@ func (b *Builder) Apply(ctx context.Context, parent Layer, step Step) (Layer, er
 		}
 	}
 
+	for tries := 1; ; tries++ {
+		made, err := b.run(ctx, parent, step, key)
+		if api.KindOf(err) != api.Interrupted || tries == stepTries {
+			return made, err
+		}
+		fmt.Fprintf(step.Log, "(once more, as %s)\n", api.FailureOf(err).Message)
+	}
+}
+
+// stepTries is how often a step is begun, if faults of the cluster keep interrupting it.
+const stepTries = 3
+
+// run tries a step on a fresh fork of parent, and caches the result under key.
+func (b *Builder) run(ctx context.Context, parent Layer, step Step, key string) (Layer, error) {
 	labels := map[string]string{LabelStep: key}
 	maps.Copy(labels, step.Labels)
 	var made Layer
-	err = b.withSandbox(ctx, parent, client.Options{Spec: step.Spec, Labels: labels}, func(box *client.Sandbox) error {
+	err := b.withSandbox(ctx, parent, client.Options{Spec: step.Spec, Labels: labels}, func(box *client.Sandbox) error {
 		if err := runStep(ctx, box, step); err != nil {
 			return err
 		}
@@ -281,11 +294,11 @@ func Exec(ctx context.Context, box *client.Sandbox, req *api.ExecRequest, log io
 	if api.Uninterrupted(err) != nil {
 		return err
 	}
-	if result.Exit.Code == 0 {
-		return nil
+	// Many a step exits with 0 though its download has failed, so an interruption counts whatever the code.
+	if err := api.Verdict(result.Exit, nil); err != nil || result.Exit.Code == 0 {
+		return err
 	}
-	// If a fault of the cluster may be why it failed, the caller must hear that.
-	return cmp.Or(api.Verdict(result.Exit, nil), api.Errorf(api.Invalid, "the command failed with exit status %d", result.Exit.Code))
+	return api.Errorf(api.Invalid, "the command failed with exit status %d", result.Exit.Code)
 }
 
 // Image returns the cluster's image of that name. If there is none, it first imports it from its registry.

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -170,6 +168,9 @@ type instant struct {
 
 // capture returns nil unless p.files. The caller holds the whole gate.
 func (s *Sandbox) capture(ctx context.Context, p purpose) (*Capture, error) {
+	if err := s.LostMemory(); err != nil && !p.filesOnly {
+		return nil, err
+	}
 	if admit := s.rt.cfg.AdmitCapture; admit != nil && !p.leaves {
 		bytes := s.PrivateBytes() + s.OffloadedBytes()
 		if p.files {
@@ -193,6 +194,12 @@ func (s *Sandbox) capture(ctx context.Context, p purpose) (*Capture, error) {
 	if short := account.Close(); short != nil && err != nil {
 		err = short
 	}
+	if lost := s.LostMemory(); lost != nil && !p.filesOnly { // its processes were killed meanwhile
+		if c != nil {
+			c.Release()
+		}
+		c, err = nil, lost
+	}
 	s.disk.Retain(func(bytes int64) bool { return s.rt.budget.TryKeep(&s.keptFiles, bytes) })
 	if err == nil && !p.leaves {
 		s.compactScratch()
@@ -214,6 +221,9 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 	if p.leaves && budget.IsAlone(ctx) {
 		sink.UseReserve()
 	}
+	if p.filesOnly && s.LostMemory() != nil {
+		s.dropProcesses() // unless loseMemory has had the gate already
+	}
 	r := s.current()
 	if r == nil {
 		s.reviewAgenda()
@@ -222,7 +232,7 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 		if at.commands, err = s.commands.save(ctx, p); err != nil {
 			return nil, err
 		}
-		if p.filesOnly || s.processesDropped.Load() {
+		if p.filesOnly {
 			at.image, at.agenda = &process.Image{}, nil
 			at.commands.Commands = nil // but their keys stay, so that none runs twice
 		}
@@ -391,6 +401,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 			s.stalls.Interrupt(connectionsReset)
 			s.commands.mark(resetMarks)
 		}
+		r.jail.Network().Doom()
 		frozen.Kill()
 		s.retire(r)
 	})
@@ -418,9 +429,6 @@ func (s *Sandbox) consume(ctx context.Context, sink pack.Sink, pending *process.
 }
 
 func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
-	if err := s.keepListings(ctx, sink, at); err != nil {
-		return nil, err
-	}
 	var warnings []string
 	if u := at.image.Untranslated; u != nil {
 		warnings = append(warnings, strings.ToValidUTF8(fmt.Sprintf("process %d (%s) was paused although %s", u.PID, u.Command, u.What), "?"))
@@ -449,23 +457,6 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 		OpenFileBytes: uint64(at.image.Room.Own + at.image.Room.Inherited),
 		release:       sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated, trialRoom: trialRoomFor(at.image),
 	}, nil
-}
-
-// keepListings gives the directories that programs are in the middle of listing the same order in the snapshot.
-// Other directories are listed by name, which is also the order in which their files are stored and read ahead.
-func (s *Sandbox) keepListings(ctx context.Context, sink pack.Sink, at *instant) error {
-	for _, path := range slices.Sorted(maps.Keys(at.image.Listings)) {
-		names := at.image.Listings[path]
-		// An unchanged directory then stays shared. Those at the top may be cut into layers, unless they have ranks.
-		if slices.IsSorted(names) && strings.Count(path, "/") > 1 {
-			names = nil
-		}
-		var err error
-		if at.tree, err = snapshot.Reorder(ctx, s.rt.cfg.Chunks, sink, at.tree, path, names); err != nil {
-			return fmt.Errorf("keeping the order of %s: %w", path, err)
-		}
-	}
-	return nil
 }
 
 // replaceHeld holds packs in place of those in *held.

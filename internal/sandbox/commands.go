@@ -50,6 +50,8 @@ type commands struct {
 	marks      []*Mark    // none of them ever changes
 	jail       *jail.Jail // nil when parked
 	forks      forkCounts
+	// ownWrites has the ctime, by inode, of each file that a file call has replaced while there were marks.
+	ownWrites map[uint64]int64
 	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.
 	hoardedAt time.Time
 	// disconnects counts the jails that it has outlasted.
@@ -138,12 +140,14 @@ func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
 		state.Keyed = state.Keyed && !child
 		state.Followed = state.Followed || !state.Background
 		if child {
-			if state.Exit != nil && state.Stdout.Stream == 0 && state.Stderr.Stream == 0 {
+			// Whether a job has ended just before the snapshot or just after must make no difference to one who waits for it.
+			spent := state.Exit != nil && (!state.Background || state.ToldNs != 0)
+			if spent && state.Stdout.Stream == 0 && state.Stderr.Stream == 0 {
 				continue
 			}
 			state.Followed, state.Awaited = false, false
 			for _, o := range []*OutputState{state.Stdout, state.Stderr} {
-				if state.Exit != nil {
+				if spent {
 					o.Start, o.Data = o.end(), nil
 				}
 				o.Unwanted = o.Start
@@ -195,7 +199,7 @@ func (t *commands) whyDenied() error {
 
 // awaitProgramLocked is waitLocked for a change that only the sandbox's programs can make.
 func (t *commands) awaitProgramLocked(ctx context.Context) error {
-	if err := cmp.Or(t.denied, t.overdue); err != nil {
+	if err := cmp.Or(t.sandbox.LostMemory(), t.denied, t.overdue); err != nil {
 		return err
 	}
 	return t.waitLocked(ctx)
@@ -327,7 +331,7 @@ func (t *commands) settleLocked() {
 	for _, e := range t.deferred {
 		i := slices.IndexFunc(t.list, func(c *command) bool { return c.running() && int(c.Info.Pid) == e.pid })
 		// A death that the sandbox's own end brought about is no result.
-		if i >= 0 && t.sandbox.life.Err() == nil {
+		if i >= 0 && t.sandbox.life.Err() == nil && t.sandbox.LostMemory() == nil {
 			t.beginEndingLocked(t.list[i], e.status)
 		}
 	}

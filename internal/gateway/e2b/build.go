@@ -15,6 +15,7 @@ import (
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/builder"
 	"github.com/forkyard/forkyard/internal/image"
+	"github.com/forkyard/forkyard/internal/version"
 )
 
 const (
@@ -173,7 +174,8 @@ func (b *build) make(ctx context.Context) error {
 	// A spec is set only by a fork, and the image must carry the one that the steps made.
 	b.spec.Network = &api.Network{Open: b.recipe.StartCmd != ""}
 	err = b.addLayer(ctx, builder.Step{
-		Identity: []any{"e2b start", b.spec, b.recipe.StartCmd, b.recipe.ReadyCmd},
+		// Another version may not be able to restore the processes.
+		Identity: []any{"e2b start", version.String(), b.spec, b.recipe.StartCmd, b.recipe.ReadyCmd},
 		Spec:     b.spec, KeepProcesses: true,
 		Run: func(ctx context.Context, box *client.Sandbox) error {
 			if err := b.boot(ctx, box); err != nil {
@@ -251,7 +253,10 @@ func (b *build) boot(ctx context.Context, box *client.Sandbox) error {
 			return err
 		}
 		go func() {
-			if result, err := box.Attach(ctx, started.Command, client.Output{Stdout: b, Stderr: b}); err == nil && result.Exit.Code != 0 {
+			result, err := box.Attach(ctx, started.Command, client.Output{Stdout: b, Stderr: b})
+			if interruption := api.Verdict(result.Exit, nil); interruption != nil {
+				fail(interruption)
+			} else if err == nil && result.Exit.Code != 0 {
 				fail(fmt.Errorf("the start command failed with exit status %d", result.Exit.Code))
 			}
 		}()
@@ -260,7 +265,7 @@ func (b *build) boot(ctx context.Context, box *client.Sandbox) error {
 		check := b.shell(b.recipe.ReadyCmd, b.spec.User)
 		check.Unlogged = true
 		result, err := box.Exec(ctx, check, client.Output{Stdout: b, Stderr: b})
-		if err != nil || result.Exit.Code == 0 {
+		if err = cmp.Or(err, api.Verdict(result.Exit, nil)); err != nil || result.Exit.Code == 0 {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 		time.Sleep(250 * time.Millisecond)

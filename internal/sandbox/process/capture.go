@@ -104,7 +104,7 @@ func (p *Pending) Draft() (*Image, error) {
 		return nil, err
 	}
 	c.state.Needs = withTimerNeeds(c.state.Needs, c.state.Processes)
-	image := &Image{Memory: blobs, Needs: c.state.Needs, Untranslated: c.untranslated, Listings: c.files.Listings(), Room: c.files.Room()}
+	image := &Image{Memory: blobs, Needs: c.state.Needs, Untranslated: c.untranslated, Room: c.files.Room()}
 	if image.State, err = c.encode(); err != nil {
 		return nil, err
 	}
@@ -421,5 +421,8 @@ func (c *capture) saveProcess(p *frozenProcess, smaps allMappings, out *state.Pr
 	if c.state.LastPid == 0 {
 		c.askLastPID(q)
 	}
-	return space, c.saveTimersAndSignals(q, p, scratch, out)
+	if err := c.saveTimersAndSignals(q, p, scratch, out); err != nil {
+		return nil, err
+	}
+	return space, c.saveExitWords(p.pid, out)
 }

@@ -2,7 +2,10 @@
 #include "steps.h"
 #include <linux/futex.h>
 #include <locale.h>
+#include <sys/auxv.h>
 #include <sys/ptrace.h>
+#include <sys/socket.h>
+#include <sys/user.h>
 #include <sys/resource.h>
 
 // All the paged memory of a process is unmapped, and then it is offloaded again.
@@ -243,6 +246,129 @@ static void flood_of_advice_case(void) {
 	host("stop");
 }
 
+// Makes each page of restored memory a mapping of its own.
+static char *restored_mappings(long pages) {
+	char *a = area(pages, 1);
+	host("fork");
+	for (int i = 0; i < pages; i += 2)
+		CHECK(!mprotect(a + i * PAGE, PAGE, PROT_READ));
+	return a;
+}
+
+// The host makes the mappings plain one by one, and lets a stop in between.
+static void wipe_of_many_mappings_case(void) {
+	enum { PAGES = 2000 };
+	int status;
+	char *a = restored_mappings(PAGES), *others = mmap(0, FLOODED_PAGES * PAGE, RW, FRESH, -1, 0);
+	for (int i = 0; i < FLOODED_PAGES; i += 2)
+		CHECK(!mprotect(others + i * PAGE, PAGE, PROT_READ));
+	if (!fork()) {
+		CHECK(!madvise(a, PAGES * PAGE, MADV_WIPEONFORK) && holds(a, PAGES, 1));
+		if (!fork())
+			_exit(!holds(a, PAGES, 0));
+		_exit(wait(&status) < 0 || status);
+	}
+	usleep(200000);
+	host("stop");
+	CHECK(wait(&status) > 0 && status == 0);
+}
+
+static pthread_barrier_t all_started;
+static void *discard_for_ever(void *a) {
+	for (pthread_barrier_wait(&all_started);;)
+		CHECK(!madvise(a, FLOODED_PAGES * PAGE, MADV_DONTNEED));
+}
+
+// Each of these calls waits for the pager at every mapping, and cannot be interrupted.
+static void flood_of_discards_case(void) {
+	enum { THREADS = 400 };
+	char *a = restored_mappings(FLOODED_PAGES);
+	CHECK(!pthread_barrier_init(&all_started, 0, THREADS + 1));
+	for (int i = 0; i < THREADS; i++)
+		CHECK(!pthread_create(&(pthread_t){0}, 0, discard_for_ever, a));
+	pthread_barrier_wait(&all_started);
+	usleep(200000);
+	host("stop or blame");
+}
+
+static int pair[2];
+static volatile int received;
+static void *receive(void *error) {
+	char c;
+	double began = clock_of(CLOCK_MONOTONIC);
+	CHECK(recv(pair[0], &c, 1, 0) < 0 && errno == (long)error);
+	CHECK(errno == EINTR || clock_of(CLOCK_MONOTONIC) - began > 1.95);
+	received = 1;
+	return 0;
+}
+
+static pthread_t receiver(long seconds, long error) {
+	pthread_t thread;
+	received = 0;
+	CHECK(!setsockopt(pair[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){seconds}, sizeof(struct timeval)));
+	CHECK(!pthread_create(&thread, 0, receive, (void *)error));
+	return thread;
+}
+
+// If its timeout began again at each step, the call would never end.
+static void socket_timeout_case(void) {
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
+	pthread_t thread = receiver(2, EAGAIN);
+	for (int i = 0; !received; i++) {
+		CHECK(i < 30);
+		usleep(200000);
+		host(i % 3 == 0 ? "fork" : i % 3 == 1 ? "stop" : "snapshot");
+	}
+	CHECK(!pthread_join(thread, 0) && !sigaction(SIGALRM, &(struct sigaction){.sa_handler = warn, .sa_flags = SA_RESTART}, 0));
+	thread = receiver(999, EINTR);
+	usleep(200000);
+	host("fork");
+	for (; !received; usleep(1000))
+		pthread_kill(thread, SIGALRM);
+}
+
+// Leaves a child stopped at each of the first instructions of the vDSO's clock_gettime.
+static void stopped_in_the_vdso_case(void) {
+	enum { CHILDREN = 120 };
+	int children[CHILDREN], status;
+	for (int i = 0; i < CHILDREN; i++) {
+		double before = clock_of(CLOCK_MONOTONIC);
+		if (!(children[i] = fork())) {
+			CHECK(!ptrace(PTRACE_TRACEME, 0, 0, 0) && !raise(SIGSTOP));
+			double first = clock_of(CLOCK_MONOTONIC), second = clock_of(CLOCK_MONOTONIC);
+			_exit(first < before || second < first);
+		}
+		struct user_regs_struct regs;
+		CHECK(waitpid(children[i], 0, 0) > 0);
+		for (int steps = 0; steps <= i; steps += steps || regs.rip - getauxval(AT_SYSINFO_EHDR) < 2 * PAGE)
+			CHECK(!ptrace(PTRACE_SINGLESTEP, children[i], 0, 0) && waitpid(children[i], 0, 0) > 0 && !ptrace(PTRACE_GETREGS, children[i], 0, &regs));
+		CHECK(!ptrace(PTRACE_DETACH, children[i], 0, SIGSTOP) && waitpid(children[i], 0, WUNTRACED) > 0);
+	}
+	host("snapshot");
+	host("fork");
+	for (int i = 0; i < CHILDREN; i++)
+		CHECK(!waitpid(children[i], 0, WNOHANG) && !kill(children[i], SIGCONT) && waitpid(children[i], &status, 0) > 0 && status == 0);
+}
+
+// A park kills the holder, and keeps the file.
+static void robust_mutex_in_a_file_case(void) {
+	int fd = open("/tmp/robust", O_RDWR | O_CREAT, 0600), status;
+	CHECK(!ftruncate(fd, PAGE));
+	pthread_mutex_t *locks = mmap(0, PAGE, RW, MAP_SHARED, fd, 0);
+	pthread_mutexattr_t kind;
+	CHECK(!pthread_mutexattr_init(&kind) && !pthread_mutexattr_setpshared(&kind, 1) && !pthread_mutexattr_setrobust(&kind, 1));
+	CHECK(!pthread_mutex_init(locks, &kind) && !pthread_mutex_init(locks + 1, &kind));
+	CHECK(!pthread_mutexattr_setprotocol(&kind, PTHREAD_PRIO_INHERIT) && !pthread_mutex_init(locks + 2, &kind));
+	if (!fork())
+		_exit(pthread_mutex_lock(locks + 1));
+	CHECK(wait(&status) > 0 && status == 0 && !pthread_mutex_lock(locks) && !pthread_mutex_lock(locks + 2));
+	host("park");
+	host("park");
+	if (!fork())
+		_exit(pthread_mutex_trylock(locks) != EBUSY || pthread_mutex_trylock(locks + 1) != EOWNERDEAD || pthread_mutex_trylock(locks + 2) != EBUSY);
+	CHECK(wait(&status) > 0 && status == 0 && !pthread_mutex_unlock(locks) && !pthread_mutex_unlock(locks + 2));
+}
+
 // The soft limit warns, and the hard one kills.
 static void cpu_limit_case(void) {
 	int status, ends[2];
@@ -263,4 +389,5 @@ static void cpu_limit_case(void) {
 MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of_site), TEST(blocked_at_start_of_site),
 	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
 	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
-	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice))
+	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice), TEST(wipe_of_many_mappings),
+	TEST(flood_of_discards), TEST(socket_timeout), TEST(stopped_in_the_vdso), TEST(robust_mutex_in_a_file))

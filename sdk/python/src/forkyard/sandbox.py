@@ -101,9 +101,11 @@ class AsyncSandbox:
     ) -> AsyncCommand:
         """Starts a command in the background, on a terminal of `pty=(rows, cols)` if asked."""
         window = pty and {"rows": pty[0], "cols": pty[1]}
-        request = _command(command, timeout, stdin, env, cwd, user, background=True, keepStdin=keep_stdin, pty=window)
+        return await self._start(_command(command, timeout, stdin, env, cwd, user, keepStdin=keep_stdin, pty=window))
+
+    async def _start(self, request: Message) -> AsyncCommand:
         started = AsyncCommand(self, new_key())
-        async for _ in started._follow("Exec", request):
+        async for _ in started._follow("Exec", {**request, "background": True}):
             pass
         return started
 
@@ -141,7 +143,10 @@ class AsyncSandbox:
         return await _copy.download(self, source, Path(destination))
 
     async def read(self, path: str, *, offset: int = 0, length: int | None = None) -> bytes:
-        """Returns a file's bytes. If they change while a fault or a pause has cut the read, it raises Interrupted."""
+        """Returns a file's bytes. If they change while a fault or a pause has cut the read, it raises Interrupted.
+
+        So it does if a background job that a fault has harmed may have written them, until a command has said so.
+        """
         data = bytearray()
         async for piece in self._read_pieces(path, offset, length):
             data += piece

@@ -9,6 +9,7 @@ import socket
 import struct
 import termios
 import threading
+import tty
 from socket import AF_INET, AF_INET6, AF_UNIX, SOCK_DGRAM, SOCK_SEQPACKET, SOL_SOCKET
 
 from common import events, fails, libc, same
@@ -205,14 +206,18 @@ def keeps_unread_netlink_replies():
             netlink(routes, dump, bytes([AF_INET]) + bytes(11)),
             netlink(routes, one, bytes([AF_INET, 32]) + bytes(10) + struct.pack("HH4B", 8, 1, 127, 0, 0, 1)),
             netlink(links, one, struct.pack("4xi8x", 999)),  # an error
-            netlink(links, one | 4, struct.pack("4xi8x", 1)),  # and an acknowledgement
-            netlink(links, one | 4, bytes(16) + struct.pack("HH4s", 7, 3, b"lo")),  # by its name
+            netlink(links, one, bytes(16) + struct.pack("HH4s", 7, 3, b"lo")),  # by its name
             netlink(links, dump, bytes(16) + struct.pack("HHI", 8, 29, 9)),  # as ip asks
             netlink(links, one, struct.pack("4xi8x", 1)),
             netlink(addresses, dump, bytes([AF_INET]) + bytes(7)),
         ]
-        sockets[-2].send(netlink_request(addresses, dump, bytes(8), 8))
         sockets[-1].recv(1 << 16)  # all but its end
+        for offer in 4096, 8192, 1 << 16:  # which decides how large later datagrams are
+            sockets.append(netlink(links, one, struct.pack("4xi8x", 1)))
+            sockets[-1].recv(offer)
+            sockets[-1].send(netlink_request(addresses, dump, bytes(8), 8))
+            sockets.append(netlink(links, dump, bytes(16)))
+            sockets[-1].recv(offer, socket.MSG_PEEK)
         return sockets
 
     unread, want = ask(), [netlink_replies(s) for s in ask()]
@@ -225,6 +230,25 @@ def refuses_a_netlink_reply_that_cannot_be_asked_for_again():
     s = netlink(16, 1, struct.pack("4xi8x", 1))  # the sandbox may not change a link
     yield
     same(struct.unpack_from("16xi", s.recv(99)), (-errno.EPERM,))
+
+
+def behind_a_reply(*first):
+    def ask():
+        s = netlink(*first)
+        s.send(netlink_request(16, 1, struct.pack("4xi8x", 1), 8))
+        return s
+
+    unread, want = ask(), netlink_replies(ask())
+    yield
+    same(netlink_replies(unread), want)
+
+
+def refuses_a_netlink_denial_behind_a_reply():
+    yield from behind_a_reply(18, 1, struct.pack("4xi8x", 1))
+
+
+def refuses_a_netlink_denial_within_a_dump():
+    yield from behind_a_reply(22, 0x301, bytes(8))
 
 
 def keeps_unread_replies_to_pings():
@@ -265,3 +289,49 @@ def keeps_calls_that_are_half_done():
         d.recv(1)
     same((sent(), events(d)), (1000, select.POLLOUT))
     same((len(read(source, 1 << 20)), written()), (1 << 20, 1 << 20))
+
+
+def receiver():
+    a, b = socket.socketpair()
+    a.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", 999, 0))
+    return a, b
+
+
+def keeps_calls_on_sockets_with_a_timeout():
+    (a, b), (c, d), (e, f) = receiver(), receiver(), receiver()
+    server = socket.create_server(("127.0.0.1", 0))
+    server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", 999, 0))
+    read, message = blocked(lambda: os.read(a.fileno(), 9), 0), blocked(lambda: c.recvmsg(9)[0], 47)
+    end, accepted = blocked(lambda: e.recv(9), 45), blocked(lambda: server.accept()[1], 288)
+    yield
+    b.send(b"read"), d.send(b"message"), f.close()
+    client = socket.create_connection(server.getsockname())
+    same((read(), message(), end(), accepted()), (b"read", b"message", b"", client.getsockname()))
+
+
+def keeps_reads_that_wait_for_more():
+    server = socket.create_server(("127.0.0.1", 0))
+    sockets = [(socket.create_connection(server.getsockname()), server.accept()[0]) for _ in range(2)]
+    sockets += [socket.socketpair() for _ in range(3)]
+    master, slave = os.openpty()
+    tty.setraw(slave)
+    modes = termios.tcgetattr(slave)
+    modes[6][termios.VMIN] = 8
+    termios.tcsetattr(slave, termios.TCSANOW, modes)
+    for _, s in sockets[3:]:
+        s.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 8)
+    senders = [master] + [s.fileno() for s, _ in sockets]
+    for sender in senders:
+        os.write(sender, b"abcde")
+    reads = [
+        blocked(lambda: os.read(slave, 99), 0),
+        blocked(lambda: sockets[0][1].recv(8, socket.MSG_WAITALL | socket.MSG_NOSIGNAL), 45),
+        blocked(lambda: sockets[1][1].recv(8, socket.MSG_WAITALL | socket.MSG_PEEK), 45),
+        blocked(lambda: sockets[2][1].recvmsg(8, 0, socket.MSG_WAITALL | socket.MSG_CMSG_CLOEXEC)[0], 47),
+        blocked(lambda: sockets[3][1].recv(99), 45),
+        blocked(lambda: os.read(sockets[4][1].fileno(), 99), 0),
+    ]
+    yield
+    for sender in senders:
+        os.write(sender, b"fgh")
+    same([read() for read in reads], [b"abcdefgh"] * len(reads))
