@@ -50,6 +50,8 @@ type commands struct {
 	marks      []*Mark    // none of them ever changes
 	jail       *jail.Jail // nil when parked
 	forks      forkCounts
+	// ownWrites has the ctime, by inode, of each file that a file call has replaced while there were marks.
+	ownWrites map[uint64]int64
 	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.
 	hoardedAt time.Time
 	// disconnects counts the jails that it has outlasted.
@@ -138,12 +140,14 @@ func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
 		state.Keyed = state.Keyed && !child
 		state.Followed = state.Followed || !state.Background
 		if child {
-			if state.Exit != nil && state.Stdout.Stream == 0 && state.Stderr.Stream == 0 {
+			// Whether a job has ended just before the snapshot or just after must make no difference to one who waits for it.
+			spent := state.Exit != nil && (!state.Background || state.ToldNs != 0)
+			if spent && state.Stdout.Stream == 0 && state.Stderr.Stream == 0 {
 				continue
 			}
 			state.Followed, state.Awaited = false, false
 			for _, o := range []*OutputState{state.Stdout, state.Stderr} {
-				if state.Exit != nil {
+				if spent {
 					o.Start, o.Data = o.end(), nil
 				}
 				o.Unwanted = o.Start

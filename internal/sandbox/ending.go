@@ -336,8 +336,9 @@ func (t *commands) endLocked(c *command) {
 	t.reviewForksLocked(c.StartedNs)
 	t.reviewDiskLocked()
 	c.Exit.Stalled = c.stalled()
+	t.reviewAlarmLocked(c)
 	if len(t.marks) > 0 {
-		interrupt(c.Exit.Stalled, "a background job may have been harmed: "+t.marks[0].Reason)
+		interrupt(c.Exit.Stalled, jobHarmed+t.marks[0].Reason)
 	}
 	c.stopTiming()
 	c.Exit.OomKills = t.killsDuring(c)

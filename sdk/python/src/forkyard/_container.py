@@ -23,6 +23,8 @@ from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
+from . import _wire
+from ._transport import Delays
 from .client import AsyncClient
 from .command import AsyncCommand
 from .errors import (
@@ -35,7 +37,7 @@ from .errors import (
     OutOfMemory,
     Unavailable,
 )
-from .sandbox import AsyncSandbox, Egress
+from .sandbox import AsyncSandbox, Egress, _command
 from .types import Result
 
 #: Frameworks replace an image's CMD with a command that only keeps its container alive. A sandbox needs none.
@@ -123,7 +125,7 @@ class Trial:
         self.fault: ForkyardError | None = None
         self.yard = AsyncClient()
         self._labels = {name: value[:200] for name, value in labels.items()}
-        self._seconds_lost = 0.0
+        self._delays = Delays()
         self._was_cancelled = False
 
     async def start(
@@ -148,6 +150,7 @@ class Trial:
         argv, checks = await self._startup()
         if argv and not checks:
             await self._start_unchecked(argv)
+        self._delays = self.yard._transport.delays = Delays()  # no time limit has run so far
 
     async def stop(self, *, keep: bool = False) -> None:
         """Destroys the sandbox, or pauses it for a later look."""
@@ -217,7 +220,7 @@ class Trial:
         argv, checks = await self._startup()
         if checks:
             if argv:
-                await self.box.start(argv, env=c.env)
+                await self._run_entrypoint(argv)
             for check in checks:
                 await self._await_health(check)
 
@@ -232,9 +235,13 @@ class Trial:
         checks = [check for check in (c.healthcheck or own, c.task_healthcheck) if check and check.script]
         return [] if _IDLING.fullmatch(" ".join(argv)) else argv, checks
 
+    async def _run_entrypoint(self, argv: list[str]) -> AsyncCommand:
+        """Docker has no limit on a container's log. Only the end of it is kept."""
+        return await self.box._start(_command(argv, None, b"", self.container.env, None, None, maxOutput=1 << 62))
+
     async def _start_unchecked(self, argv: list[str]) -> None:
         """Gives a command the head start that it has under Docker, unless it gets as far as idling sooner."""
-        command, deadline = await self.box.start(argv, env=self.container.env), time.monotonic() + _HEAD_START
+        command, deadline = await self._run_entrypoint(argv), time.monotonic() + _HEAD_START
         while time.monotonic() < deadline:
             now = await self.box.exec(f'tr "\\0" " " </proc/{command.pid}/cmdline', user="0", logged=False)
             if _IDLING.fullmatch(now.stdout.strip()):
@@ -278,6 +285,7 @@ class Trial:
                 self._was_cancelled = True
                 raise
         except ForkyardError as error:
+            self._count(error._exit or {})
             if is_fault(error):
                 self.fault = self.fault or error
             raise
@@ -294,11 +302,29 @@ class Trial:
 
     async def _check_timeout(self) -> None:
         """A framework's own time limit does not stop for us, so it says nothing about a trial that we have held up."""
-        info = await self.box.info()
+        info, abandoned = await self.box.info(), self._delays.abandoned
         was_paused = info.state != "live" or not info.saved.snapshot
-        if was_paused or self._seconds_lost > 1:
+        while abandoned and not was_paused:
+            await self._count_abandoned(abandoned.pop())
+        if was_paused or self._delays.seconds > 1:
             raise Unavailable("the trial ran out of time after the cluster had paused it or held it up")
         self._was_cancelled = False
+
+    async def _count_abandoned(self, command: str) -> None:
+        request = {"target": self.box._target(), "command": command, "fromNow": True}
+        with contextlib.suppress(NotFound):  # it ended long ago
+            async with contextlib.aclosing(self.yard._transport.stream("Guest/Attach", request)) as events:
+                async for event in events:
+                    if "started" in event:
+                        self._count(event["started"])
+                        return
+
+    def _count(self, report: _wire.Message) -> None:
+        """Adds what an Exit or a Started says that its command has lost."""
+        self._count_result(_wire.result(report, b"", b""))
+
+    def _count_result(self, result: Result) -> None:
+        self._delays.seconds += result.stalled - result.stalled_by.get("own", 0)
 
     async def exec(
         self,
@@ -332,7 +358,7 @@ class Trial:
         except (Invalid, NotFound) as error:
             missing = str(error).startswith("cannot run") and "no such file" in str(error)
             return Result(_NO_PROGRAM if missing else _CANNOT_RUN, b"", f"{error}\n".encode())
-        self._seconds_lost += result.stalled - result.stalled_by.get("own", 0)
+        self._count_result(result)
         return result
 
 
