@@ -21,5 +21,6 @@ an earlier process had been shown for a file, and that depends on the generation
 
 **Test.** `TestInodeNumbersFitASignedWordAndTheRootKeepsIts` failed without the fix; `test_inode_numbers_fit_a_signed_word` is its form on a cluster. Expected to fail, in
 [test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`: `test_old_and_new_processes_agree_on_ftok` and `test_an_inode_number_that_was_recorded_still_holds`.
+In [test_directories.py](../sdk/python/tests/bugs/test_directories.py), run by `make known`: `test_fakeroot_remembers_an_owner` (TC-5).
 
 **Cost.** The stubs look for either bit, so **process state is of version 5, and older saves with processes are refused.** Each overlay has two more layers, which only a lookup in `/` visits.

@@ -255,7 +255,7 @@ func copyLayers(w *tar.Writer, layers []v1.Layer, digests []v1.Hash, local bool,
 // chainsOf returns the id of the chain that ends with each layer.
 func chainsOf(digests []v1.Hash) (chains []string) {
 	hash := sha256.New()
-	fmt.Fprintln(hash, "with ACLs") // what was made of the same layers under other rules is not taken
+	fmt.Fprintln(hash, "with ACLs as text") // what was made of the same layers under other rules is not taken
 	for _, digest := range digests {
 		fmt.Fprintln(hash, digest)
 		chains = append(chains, hex.EncodeToString(hash.Sum(nil)))
