@@ -35,7 +35,7 @@ var optionalProbes = []probe{
 	},
 	{
 		name: "failed disk requests", try: disk.CanSeeFailures, optional: true,
-		remedy: "a read that this disk fails then passes for its program's own failure; the host needs tracefs and perf events",
+		remedy: "a read that this disk fails then passes for its program's own failure; the host needs tracefs and perf events, or else /dev/kmsg",
 	},
 	{
 		name: "udev rule", try: tryUdevRule, optional: true,

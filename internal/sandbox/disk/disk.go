@@ -42,15 +42,17 @@ var (
 
 // Disk is one sandbox's root file system. It is safe for concurrent use.
 type Disk struct {
-	pool  *Pool
-	tree  snapshot.Tree
-	lower *lazyfs.Attachment
+	pool   *Pool
+	tree   snapshot.Tree
+	lower  *lazyfs.Attachment
+	device string // the upper layer's
 
 	// Lock order: capturing, then mu.
-	capturing sync.Mutex
-	reading   atomic.Bool // see Capturing
-	failed    atomic.Bool // see TakeFailure
-	last      *layer      // as of the last Capture
+	capturing  sync.Mutex
+	reading    atomic.Bool // see Capturing
+	failed     atomic.Bool // see TakeFailure
+	everFailed atomic.Bool
+	last       *layer // as of the last Capture
 
 	mu       sync.RWMutex // write-locked only to close
 	upper    *upper       // nil once closed
@@ -80,6 +82,7 @@ func (p *Pool) AttachMapped(ctx context.Context, tree snapshot.Tree, size int64,
 	if d.upper, err = p.take(shapeFor(size, tree.MaxIno())); err != nil {
 		return nil, errors.Join(fmt.Errorf("disk: make upper layer: %w", err), lower.Close())
 	}
+	d.device = d.upper.device
 	failures().watch(d.upper.number, d)
 	if err := d.mount(users); err != nil {
 		return nil, errors.Join(fmt.Errorf("disk: mount overlay: %w", err), d.Close())
@@ -237,7 +240,13 @@ func (d *Disk) Err() error {
 	if err := unix.Fsync(root); err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return nil
+	if !d.upper.hasDroppedPages() {
+		return nil
+	}
+	if failures().drain(); d.everFailed.Load() { // it may not have been for room
+		return ErrDamaged
+	}
+	return ErrExhausted
 }
 
 // Close throws the disk's contents away. Whatever used it must have been killed.

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,3 +41,6 @@ func (p *Pool) Settle() { p.background.Wait() }
 
 // DropReserve lets any write take the blocks that are kept for extents.
 func (d *Disk) DropReserve() error { return d.upper.tune("reserved_clusters", 0) }
+
+// KernelLog reads records from fd as it would from /dev/kmsg.
+func KernelLog(fd int) func(time.Time) ([]string, bool) { return (&kernelLog{fd: fd}).drain }

@@ -2,8 +2,11 @@ package disk_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -31,4 +34,25 @@ func TestAFailedRequestIsReportedOnceToItsOwnDisk(t *testing.T) {
 	if !b.TakeFailure() || b.TakeFailure() || neighbour.TakeFailure() {
 		t.Error("the failure was not reported, or not once")
 	}
+}
+
+func TestTheKernelsLogStandsInForTheTracepoint(t *testing.T) {
+	ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0))
+	defer unix.Close(ends[0])
+	defer unix.Close(ends[1])
+	drain, now := disk.KernelLog(ends[0]), time.Now()
+	expect := func(after time.Duration, want string, lines ...string) {
+		t.Helper()
+		for _, line := range lines {
+			must(unix.Write(ends[1], []byte("3,1,2,-;"+line+", sector 8 op 0x0:(READ) flags 0x0 phys_seg 1 prio class 0\n")))
+		}
+		now = now.Add(after)
+		if got := fmt.Sprint(drain(now)); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+	expect(0, "[loop7] false", "I/O error, dev loop7", "operation not supported error, dev loop8", "I/O error, dev vda")
+	expect(time.Second, "[] true", slices.Repeat([]string{"I/O error, dev vda"}, 7)...) // it prints no more for a while
+	expect(time.Minute, "[] true")
+	expect(0, "[] false")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,6 +23,14 @@ import (
 var failures = sync.OnceValue(func() *failureLog {
 	l := &failureLog{disks: map[uint32]*Disk{}}
 	if l.err = l.open(); l.err != nil {
+		var err error
+		if l.printed, err = openKernelLog(); err != nil {
+			l.err = errors.Join(l.err, err)
+		} else {
+			l.rings, l.err = nil, nil
+		}
+	}
+	if l.err != nil {
 		slog.Warn("disk: a read that the host's disk fails will pass for its program's own failure", "err", l.err)
 		return l
 	}
@@ -40,8 +49,9 @@ const (
 )
 
 type failureLog struct {
-	err   error
-	rings [][]byte
+	err     error
+	rings   [][]byte
+	printed *kernelLog // in place of rings
 
 	mu    sync.Mutex
 	disks map[uint32]*Disk // by device number
@@ -94,32 +104,52 @@ func (l *failureLog) watch(device uint32, d *Disk) {
 	}
 }
 
-// drain makes no system call.
+// drain makes no system call, unless it must read the kernel's log.
 func (l *failureLog) drain() {
 	// A sample has a header with its type and size, the size of the tracepoint's record, and that record's common fields.
 	const sizeAt, deviceAt, largest = 6, 8 + 4 + 8, 256
 	order := binary.NativeEndian
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.printed != nil {
+		l.notePrintedLocked()
+	}
 	for _, ring := range l.rings {
 		page, data := (*unix.PerfEventMmapPage)(unsafe.Pointer(&ring[0])), ring[os.Getpagesize():]
 		head, size := atomic.LoadUint64(&page.Data_head), uint64(len(data))
 		var last *Disk
 		for at := page.Data_tail; at < head; at += uint64(order.Uint16(data[(at+sizeAt)%size:])) {
 			if d := l.disks[order.Uint32(data[(at+deviceAt)%size:])]; d != nil && order.Uint32(data[at%size:]) == unix.PERF_RECORD_SAMPLE {
-				d.failed.Store(true)
+				d.noteFailure()
 				last = d
 			}
 		}
 		if full := head-page.Data_tail > size-largest; full && last != nil {
 			for _, d := range l.disks {
 				if d.pool == last.pool { // what was dropped may be of any disk in that directory
-					d.failed.Store(true)
+					d.noteFailure()
 				}
 			}
 		}
 		atomic.StoreUint64(&page.Data_tail, head)
 	}
+}
+
+func (l *failureLog) notePrintedLocked() {
+	loops, unseen := l.printed.drain(time.Now())
+	if loops == nil && !unseen {
+		return
+	}
+	for _, d := range l.disks {
+		if unseen || slices.Contains(loops, d.device) {
+			d.noteFailure()
+		}
+	}
+}
+
+func (d *Disk) noteFailure() {
+	d.everFailed.Store(true)
+	d.failed.Store(true)
 }
 
 // CanSeeFailures returns why TakeFailure would never report one on this machine, or nil.

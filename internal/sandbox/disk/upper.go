@@ -31,6 +31,7 @@ type upper struct {
 	template  *template
 	bare      free   // before it has its directories
 	emptyFree uint64 // blocks, once it has them
+	messages  uint64 // that ext4 had printed by then
 	shrunk    atomic.Bool
 	exhausted atomic.Bool // it has been seen with no block left, not even for extents
 	queue     queue
@@ -83,7 +84,7 @@ func (u *upper) makeDirectories() error {
 	_ = u.tune("inode_goal", 1) // this too only saves memory
 	var st unix.Statfs_t
 	err := errors.Join(unix.Mkdirat(u.mount, upperDir, 0o755), unix.Mkdirat(u.mount, workDir, 0o700), unix.Fstatfs(u.mount, &st))
-	u.emptyFree = st.Bfree
+	u.emptyFree, u.messages = st.Bfree, u.count("msg_count")
 	return err
 }
 
@@ -110,15 +111,23 @@ func (u *upper) tune(knob string, value uint64) error {
 }
 
 // broken reports whether ext4 has met an error, such as a failed write of metadata, and so become read-only.
-func (u *upper) broken() bool {
-	fd, err := u.openKnob("errors_count", unix.O_RDONLY)
+func (u *upper) broken() bool { return u.count("errors_count") > 0 }
+
+// hasDroppedPages reports whether ext4 has found no block for data that it had taken. The only trace of that is a
+// message, and nothing else that a sandbox can do makes it print one.
+func (u *upper) hasDroppedPages() bool { return u.count("msg_count") > u.messages }
+
+// count is zero if the knob cannot be read.
+func (u *upper) count(knob string) uint64 {
+	fd, err := u.openKnob(knob, unix.O_RDONLY)
 	if err != nil {
-		return false
+		return 0
 	}
 	defer closeFD(fd)
-	var count [16]byte
-	n, err := unix.Read(fd, count[:])
-	return err == nil && string(count[:n]) != "0\n"
+	var text [24]byte
+	n, _ := unix.Read(fd, text[:])
+	count, _ := strconv.ParseUint(strings.TrimSpace(string(text[:max(n, 0)])), 10, 64)
+	return count
 }
 
 func (u *upper) used() int64 {

@@ -92,7 +92,6 @@ assert libc.prctl(22, 2, struct.pack("HP", len(rules), ctypes.addressof(code)), 
 os.execv(sys.argv[1], sys.argv[1:])"""
 
 
-@pytest.mark.bug("RS-3", r"while the disk fails: .*Input/output error \[exit 1\]")
 def test_a_failed_read_is_not_scored_on_a_host_without_perf_events(cluster):
     read = "dd if=/data of=/dev/null bs=1M iflag=direct status=none"
     volume = cluster.volume("host1", 6000)
