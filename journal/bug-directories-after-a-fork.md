@@ -10,4 +10,6 @@ A place is ext4's hash before a fork and overlayfs's index after it, and `fds/di
 
 **Test.** Expected to fail, in [test_directories.py](../sdk/python/tests/bugs/test_directories.py), under `make known`: `test_a_write_leaves_the_directories_above_its_file_alone` and `test_a_place_in_a_directory_can_be_sought_again`.
 
-**Fix.** None has been tried. No call sets a `ctime` ([DSK-12](bug-times-and-attributes.md)), and a place means nothing once the order has changed ([KN-29](bug-listing-order.md)).
+**Why it stays.** No call sets a `ctime` ([DSK-12](bug-times-and-attributes.md)). Overlayfs itself writes the 1, and numbers the places of a directory that is in both layers from zero, whatever the layers
+say; it does both under Docker too. A directory now keeps its order ([KN-29](bug-listing-order.md)), so lazyfs could give ext4's hashes as places, at 8 bytes a name. But they would hold only until
+the directory is first changed, and a restore changes it if a file in it is open for writing.

@@ -1,6 +1,6 @@
 # fdinfo has other numbers than stat
 
-**Ids:** KN-30. It is open.
+**Ids:** KN-30. It is open. **Found by** the authors, with ZDTM's `file_locks01`; the review of 20b9ba7 listed it.
 
 **How it shows.** `fdinfo` and `/proc/locks` have other numbers than `stat`. Pipes and sockets get new ones.
 
@@ -9,4 +9,6 @@
 **Test.** Expected to fail:
 - `test_fdinfo_names_a_locked_file_as_stat_does` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
 
-**Fix.** None has been tried since it was listed. Earlier work is in [zdtm.md](zdtm.md), [parity.md](parity.md).
+**Attempts.** The kernel writes that text from the real numbers, which we cannot choose ([KN-18](bug-inode-numbers.md)), and nor can we those of a pipe or a socket. Mounting a file of ours over it was
+tried on Linux 7.3. For `fdinfo` the kernel refuses, with `ENOENT`. For `/proc/locks` it works, but processes from before and after a fork read the one file and need different numbers. What remains is a stub at
+every `read`, with a parser of that text in assembly. Earlier work is in [zdtm.md](zdtm.md), [parity.md](parity.md).

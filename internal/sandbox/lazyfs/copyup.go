@@ -94,7 +94,7 @@ func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
 		fs.watchCopy(req.NodeId, e.Data.DataBytes())
 		// Overlayfs, unlike the client, changes the mtime of a bare file as it copies the data.
-		if sparse = isWorthFilling(e); sparse || bare && e.Nlink <= 1 {
+		if sparse = isWorthFilling(e); sparse || bare {
 			fill = &Fill{TID: int(req.Pid), Ino: e.Ino, Data: e.Data.Marshal()}
 		}
 		return nil

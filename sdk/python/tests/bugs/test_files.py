@@ -227,6 +227,15 @@ print(f"ctime {ctime}, mtime {mtime}, copied {copied}, attributes {os.listxattr(
     same_after_a_fork(yard, OLD + program, "ctime True, mtime True, copied 3, attributes ['user.a']")
 
 
+@pytest.mark.parametrize("opened", ["/data", "/link"])
+def test_a_file_with_several_names_keeps_its_mtime_until_it_is_written(yard, opened):
+    program = f"""os.link("/data", "/link"); os.utime("/data", (1, 1))
+midway()
+os.chmod("/data", 0o700); open("{opened}", "a").close()
+print(*[(open(name).read(), os.stat(name).st_mtime, os.stat(name).st_nlink) for name in ("/data", "/link")])"""
+    same_after_a_fork(yard, OLD + program, "('old', 1.0, 2) ('old', 1.0, 2)")
+
+
 @known
 @pytest.mark.bug("KN-35", "after a fork: ok")
 def test_a_fork_has_no_more_room_than_its_parent(yard):
