@@ -2,6 +2,7 @@ package process
 
 import (
 	"cmp"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -24,10 +25,18 @@ func followSteps(t *testing.T, b *box) {
 			frozen, err := b.Freeze(t.Context())
 			check(t, err)
 			frozen.Thaw()
+		case "stop or blame":
+			frozen, err := b.Freeze(t.Context())
+			if refusal, ok := errors.AsType[*UncapturableError](err); !ok || refusal.PID == 1 {
+				check(t, err)
+				frozen.Thaw()
+			}
 		case "fork":
 			b = b.move(Forking)
 		case "pause":
 			b = b.move(Resuming)
+		case "park":
+			b = b.move(Waking)
 		case "measure":
 			now := b.anonymousBytes(b.init)
 			if measured != 0 && now > measured+4<<20 {
