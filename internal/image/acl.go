@@ -12,7 +12,8 @@ import (
 )
 
 // tar --acls writes ACLs as text, with names in it. They are converted at the archive's end, by its own /etc/passwd and
-// /etc/group. In an image's layers they are passed over, as container engines do.
+// /etc/group. Those of an image's layer may lie in a chain that is stored already. There an ACL is kept only if it has
+// numbers, and otherwise passed over, as container engines do with all.
 
 var aclRecords = map[string]string{"SCHILY.acl.access": accessACL, "SCHILY.acl.default": defaultACL}
 
@@ -42,7 +43,11 @@ func (in *importer) noteACLs(file *inode, h *tar.Header) error {
 			kept.PAXRecords[key], size = strings.Clone(text), size+2*(len(text)+bytesPerAttribute)
 		}
 	}
-	if size == 0 || in.tree.layer > 0 {
+	if size == 0 {
+		return nil
+	}
+	if in.tree.layer > 0 {
+		_ = addACLs(file, kept, nil) // see above
 		return nil
 	}
 	if in.tree.metadata += size + len(h.Name); in.tree.metadata > maxMetadata {
@@ -62,25 +67,31 @@ func (t *textACLs) convert() error {
 		}
 	}
 	for file, h := range t.pending {
-		records := map[string]string{}
-		for key, value := range file.Xattrs {
-			records[xattrRecord+key] = string(value)
-		}
-		for key, text := range h.PAXRecords {
-			value, bad := parseACL(text, ids)
-			if bad != "" {
-				return invalid("gives %.200q the ACL entry %.200q, which is malformed or names nobody in its /etc; tar --xattrs keeps ACLs by number", h.Name, bad)
-			}
-			records[xattrRecord+key] = string(value)
-		}
-		h.PAXRecords = records
-		checked, err := attributes(h)
-		if err != nil {
+		if err := addACLs(file, h, ids); err != nil {
 			return err
 		}
-		file.Xattrs = checked.Xattrs
 	}
 	return nil
+}
+
+// addACLs is given a header from noteACLs. After an error the file is as it was.
+func addACLs(file *inode, h *tar.Header, ids map[string]string) error {
+	records := map[string]string{}
+	for key, value := range file.Xattrs {
+		records[xattrRecord+key] = string(value)
+	}
+	for key, text := range h.PAXRecords {
+		value, bad := parseACL(text, ids)
+		if bad != "" {
+			return invalid("gives %.200q the ACL entry %.200q, which is malformed or names nobody in its /etc; tar --xattrs keeps ACLs by number", h.Name, bad)
+		}
+		records[xattrRecord+key] = string(value)
+	}
+	checked, err := attributes(&tar.Header{Name: h.Name, Typeflag: h.Typeflag, PAXRecords: records})
+	if err == nil {
+		file.Xattrs = checked.Xattrs
+	}
+	return err
 }
 
 // parseACL returns an ACL as Linux stores it, or else an entry that it cannot read. Some tars give the id in a fourth field.
