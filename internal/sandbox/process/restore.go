@@ -451,9 +451,14 @@ func (r *restorer) isInitRoot(id fds.ID) bool {
 
 // finishProcess has every thread set itself up and give up init's privileges. The leader goes last.
 func (r *restorer) finishProcess(p *state.Process, t *task) error {
+	pending := signalSet(p.Pending)
+	for _, in := range p.Threads {
+		pending |= signalSet(in.Pending)
+	}
+	ticking := takeTicks(p)
 	for i, thread := range slices.Backward(t.threads) {
 		in, b := p.Threads[i], new(tracee.Batch)
-		thread.AvoidSignals(signalSet(in.Pending, p.Pending))
+		thread.AvoidSignals(pending)
 		if i == len(t.threads)-1 {
 			// Actions come before signals, since ignoring one discards it.
 			dropSignal(b, unix.SIGCHLD)
@@ -464,7 +469,7 @@ func (r *restorer) finishProcess(p *state.Process, t *task) error {
 			for _, info := range p.Pending {
 				b.Call(unix.SYS_RT_SIGQUEUEINFO, p.Pid, signalOf(info), info).Label("pending signal")
 			}
-			if err := r.setTimers(b, p); err != nil {
+			if err := r.setTimers(b, p, ticking); err != nil {
 				return err
 			}
 			setLimits(b, p, r.limits)

@@ -166,6 +166,38 @@ func (o offsets) untilTimer(timer *state.Timer) time.Duration {
 	return o.until(unix.CLOCK_MONOTONIC, timer.DeadlineNs)
 }
 
+// takeTicks removes, from a process's queues, the blocked signals of its periodic timers, and returns the ids of those, which are to
+// fire at once instead. A timer queues no signal while its own still waits, but would not know a copy for its own.
+func takeTicks(p *state.Process) (ticking map[int32]bool) {
+	const siTimer, codeAt, idAt = -2, 8, 16
+	timers, ticking := map[int32]*state.Timer{}, map[int32]bool{}
+	for _, timer := range p.Timers {
+		if timer.Posix && timer.IntervalNs != 0 && timer.DeadlineNs != 0 && !isCPUClock(timer.Clock) && timer.Notify != notifyNone {
+			timers[timer.Id] = timer
+		}
+	}
+	take := func(queue [][]byte, tid int32, blocked uint64) [][]byte {
+		return slices.DeleteFunc(queue, func(info []byte) bool {
+			timer := timers[int32(le.Uint32(info[idAt:]))]
+			if timer == nil || int32(le.Uint32(info[codeAt:])) != siTimer || timer.Tid != tid || uint32(timer.Signal) != signalOf(info) ||
+				blocked&signalBit(signalOf(info)) == 0 {
+				return false
+			}
+			delete(timers, timer.Id)
+			ticking[timer.Id] = true
+			return true
+		})
+	}
+	byAll := ^uint64(0)
+	for i, t := range p.Threads {
+		if t.Pending = take(t.Pending, t.Tid, t.Blocked); i > 0 || !p.LeaderExited {
+			byAll &= t.Blocked
+		}
+	}
+	p.Pending = take(p.Pending, 0, byAll)
+	return ticking
+}
+
 // ownClock reports whether a clock is the CPU time of whichever thread uses it.
 func ownClock(clock int32) bool { return clock < 0 && ^clock>>3 == 0 && clock&4 != 0 }
 
@@ -206,7 +238,7 @@ func withTimerNeeds(needs string, processes []*state.Process) string {
 }
 
 // setTimers appends the calls that make a new process's timers.
-func (r *restorer) setTimers(b *tracee.Batch, p *state.Process) error {
+func (r *restorer) setTimers(b *tracee.Batch, p *state.Process, ticking map[int32]bool) error {
 	var next int32
 	for _, timer := range slices.SortedFunc(slices.Values(p.Timers), func(a, b *state.Timer) int { return cmp.Compare(a.Id, b.Id) }) {
 		if !restorableHere(timer) {
@@ -223,17 +255,22 @@ func (r *restorer) setTimers(b *tracee.Batch, p *state.Process) error {
 		if r.hasEnded(timer.Clock, p) { // it will never fire, but it keeps its id
 			timer.Clock, timer.DeadlineNs, timer.IntervalNs = unix.CLOCK_MONOTONIC, 0, 0
 		}
-		setTimer(b, timer, r.clocks)
+		setTimer(b, timer, r.clocks, timer.Posix && ticking[timer.Id])
 	}
 	return nil
 }
 
 // setTimer appends the calls that make a timer. Its target thread must exist.
-func setTimer(b *tracee.Batch, timer *state.Timer, clocks offsets) {
+func setTimer(b *tracee.Batch, timer *state.Timer, clocks offsets, ticking bool) {
 	left, flags := timer.DeadlineNs, 0
-	if timer.Wall {
+	switch {
+	case ticking && timer.Clock == unix.CLOCK_MONOTONIC:
+		left, flags = max(left-timer.IntervalNs, 1), unix.TIMER_ABSTIME
+	case ticking: // a time on the wall clock would tie it to that
+		left = 1
+	case timer.Wall:
 		flags = unix.TIMER_ABSTIME
-	} else if left != 0 && !isCPUClock(timer.Clock) {
+	case left != 0 && !isCPUClock(timer.Clock):
 		left = max(int64(clocks.untilTimer(timer)), 1)
 	}
 	_, unit := timerCalls(timer)

@@ -206,8 +206,11 @@ func (c *Capture) linkWatches() error {
 	if err := c.search("", match); err != nil || len(missing) == 0 {
 		return err
 	}
-	// A search passes over /dev, though that is on the disk but for its mounts.
-	for queue := []string{"/dev"}; len(queue) > 0 && len(missing) > 0; queue = queue[1:] {
+	// A search passes over the few files of /sys, and over /dev, though that is on the disk but for its mounts.
+	if st, err := c.statInside("/sys"); err == nil {
+		match("/sys", &st)
+	}
+	for queue := []string{"/dev", "/sys"}; len(queue) > 0 && len(missing) > 0; queue = queue[1:] {
 		below, _ := c.searchDirectory(queue[0], match)
 		queue = append(queue, slices.DeleteFunc(below, func(dir string) bool { return parent(dir) == "/dev" && devices.IsMountPoint(dir[len("/dev/"):]) })...)
 	}
@@ -218,7 +221,7 @@ func (c *Capture) linkWatches() error {
 	for _, watches := range missing {
 		for _, w := range watches {
 			if w.device != root.Dev || c.unsearched {
-				return refuse("an inotify watch on a file that is neither open nor on the sandbox's disk")
+				return w.by.blame(refuse("an inotify watch on a file that is neither open nor on the sandbox's disk"))
 			}
 			w.by.Watches = slices.DeleteFunc(w.by.Watches, func(watch *Inotify_Watch) bool { return watch == w.watch })
 			w.by.ended = append(w.by.ended, w.watch)

@@ -369,6 +369,38 @@ static void robust_mutex_in_a_file_case(void) {
 	CHECK(wait(&status) > 0 && status == 0 && !pthread_mutex_unlock(locks) && !pthread_mutex_unlock(locks + 2));
 }
 
+// A timer queues one signal, however many periods go by before that is taken.
+static void blocked_ticks_case(void) {
+	const int clocks[] = {CLOCK_MONOTONIC, CLOCK_REALTIME, CLOCK_BOOTTIME}, count = 3;
+	timer_t timers[count];
+	sigset_t one;
+	siginfo_t info;
+	CHECK(!sigemptyset(&one) && !sigaddset(&one, SIGRTMIN) && !sigprocmask(SIG_BLOCK, &one, 0));
+	for (int i = 0; i < count; i++) {
+		struct sigevent event = {.sigev_notify = i ? SIGEV_SIGNAL : SIGEV_THREAD_ID, .sigev_signo = SIGRTMIN, .sigev_value.sival_int = i};
+		event._sigev_un._tid = gettid();
+		CHECK(!timer_create(clocks[i], &event, timers + i) && !timer_settime(timers[i], 0, &(struct itimerspec){{0, 1e7}, {0, 1}}, 0));
+	}
+	for (int i = 0; i < 3; i++) {
+		usleep(30000);
+		host(i % 2 ? "fork" : "park");
+	}
+	usleep(30000);
+	// Taking one lets the next come. So a child looks at the queues.
+	int parent = getpid(), status;
+	prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY); // fails without Yama
+	if (!fork()) {
+		siginfo_t queue[16];
+		CHECK(!ptrace(PTRACE_ATTACH, parent, 0, 0) && waitpid(parent, 0, 0) == parent);
+		long own = ptrace(PTRACE_PEEKSIGINFO, parent, &(struct __ptrace_peeksiginfo_args){0, 0, 16}, queue);
+		long shared = ptrace(PTRACE_PEEKSIGINFO, parent, &(struct __ptrace_peeksiginfo_args){0, PTRACE_PEEKSIGINFO_SHARED, 16}, queue);
+		_exit(ptrace(PTRACE_DETACH, parent, 0, 0) || own != 1 || shared != 2);
+	}
+	CHECK(wait(&status) > 0 && status == 0);
+	for (int i = 0; i < 20; i++)
+		CHECK(sigwaitinfo(&one, &info) == SIGRTMIN && info.si_code == SI_TIMER && info.si_value.sival_int < count);
+}
+
 // The soft limit warns, and the hard one kills.
 static void cpu_limit_case(void) {
 	int status, ends[2];
@@ -390,4 +422,5 @@ MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of
 	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
 	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
 	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice), TEST(wipe_of_many_mappings),
-	TEST(flood_of_discards), TEST(socket_timeout), TEST(stopped_in_the_vdso), TEST(robust_mutex_in_a_file))
+	TEST(flood_of_discards), TEST(socket_timeout), TEST(stopped_in_the_vdso), TEST(robust_mutex_in_a_file),
+	TEST(blocked_ticks))

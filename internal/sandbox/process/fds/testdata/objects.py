@@ -101,6 +101,17 @@ def keeps_inotify_watches():
     same(libc.inotify_add_watch(fd, b".", 2), watches[-1] + 1)
 
 
+def keeps_inotify_watches_in_sys():
+    fd, opened = libc.inotify_init1(os.O_NONBLOCK), 0x20
+    paths = b"/sys/fs/cgroup/memory.max", b"/sys/devices/system/cpu", b"/sys"
+    watches = [libc.inotify_add_watch(fd, path, opened) for path in paths]
+    yield
+    same(events(fd), 0)
+    for path, watch in zip(paths, watches, strict=True):
+        os.close(os.open(path, os.O_RDONLY))
+        same(struct.unpack_from("i", os.read(fd, 999))[0], watch)
+
+
 def read_events(fd, size=1 << 22):
     """Returns them with their cookies numbered."""
     data, found, cookies = os.read(fd, size), [], {0: 0}

@@ -1,0 +1,17 @@
+# A watch in /sys refused every save, and a blocked timer's signals multiplied
+
+**Ids.** TC-6. An independent tester found both.
+
+**How it showed.** A sandbox could never be paused while a program had an inotify watch on something like `/sys/fs/cgroup/memory.max`, and the error named no process.
+And each restore queued one more signal of a periodic POSIX timer whose signal was blocked: four after three parks, where Linux queues one.
+
+**Cause.** The search for a watch's path passed over `/sys`. The timer's pending signal was restored as a copy, which the timer does not know for its own.
+
+**Fix.** `/sys` is searched. A watch in `/proc` on a file that is not open is still refused, now naming its process: those files get new numbers whenever they are looked up afresh.
+The timer's signal is left out, and the timer is set to fire at once.
+
+**Test.** `keeps_inotify_watches_in_sys` in `fds/testdata/objects.py`, and `TestMemorySurvivesSteps/blocked_ticks`. Both failed without the fix.
+
+**Cost.** Such a signal comes back last among those of its number. On any clock but `CLOCK_MONOTONIC`, that timer's later periods count from the restore. One on a CPU clock cannot be made to fire at once, and still queues a second signal.
+
+**Attempts to break it.** Nobody else has tried.
