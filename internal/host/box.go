@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -152,6 +153,9 @@ func (h *Host) ensureWithinLocked(ctx, life context.Context, b *box) error {
 	if err := h.ownLocked(b); err != nil || b.live.Load() != nil {
 		return err
 	}
+	if err := h.witnessClaim(ctx, life, b.record); err != nil {
+		return err
+	}
 	defer phase.Enter(ctx, phase.Queue)()
 	if err := take(ctx, h.working); err != nil {
 		return err
@@ -181,6 +185,14 @@ func (h *Host) installLocked(b *box, started *sandbox.Sandbox) {
 	go h.watch(b.id, in)
 }
 
+// cannotRestore reports whether a start or a wake has failed for the sandbox's processes, and may succeed without them.
+func (b *box) cannotRestore(err error) bool {
+	if in := b.live.Load(); err != nil && in != nil && in.LostMemory() != nil {
+		return true
+	}
+	return slices.Contains([]api.Failure_Kind{api.Incompatible, api.LimitExceeded, api.Corrupt}, api.KindOf(err))
+}
+
 // salvageLocked has a sandbox of ours whose processes cannot be restored go on without them, in a new generation. Its saved
 // state is left alone, and after an error so is all else.
 func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error) {
@@ -208,6 +220,7 @@ func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error)
 	}
 	slog.Warn("a sandbox goes on without its processes", "sandbox", b.id, "why", why)
 	h.endLocked(b)
+	h.witnessSoon(ctx, b.record.Rev)
 	h.installLocked(b, started)
 	return nil
 }
@@ -340,6 +353,10 @@ func (h *Host) outcomeLocked(b *box, err error) *api.Outcome {
 		}
 		if in := b.live.Load(); in != nil {
 			outcome.Warnings = in.Warnings()
+			if b.record.FromBackup {
+				outcome.Warnings = append(slices.Clip(outcome.Warnings), "etcd was restored from a backup, so it has gone back to the state that was saved at "+
+					b.record.Saved.GetAt().AsTime().Format(time.RFC3339)+"; any later save is lost")
+			}
 		}
 	}
 	return outcome

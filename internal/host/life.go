@@ -173,6 +173,10 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			if err != nil || tried && b.record.Paused() {
 				return err
 			}
+			if in := b.live.Load(); in != nil && in.LostMemory() != nil && req.Recover && !req.OrFilesOnly {
+				h.failLocked(b, in.LostMemory())
+				return errMoved // the gateway then finds it lost, and recovers it
+			}
 			if err = h.startOrHandBackLocked(ctx, fit, b); err == nil && req.Key != "" && !b.record.ResumedBy(req.Key) {
 				err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 					next.NoteIdleCall(req.Key)
@@ -183,7 +187,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 				h.governor.NoteResume(b.live.Load().Sandbox, req.Waited.AsDuration())
 				err = b.live.Load().Wake(ctx)
 			}
-			if req.OrFilesOnly && slices.Contains([]api.Failure_Kind{api.Incompatible, api.LimitExceeded, api.Corrupt}, api.KindOf(err)) {
+			if req.OrFilesOnly && b.cannotRestore(err) {
 				err = h.salvageLocked(ctx, b, err)
 			}
 			if tried && b.live.Load() == nil && api.KindOf(err) != api.Moved {
@@ -257,7 +261,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 		if !r.Paused() {
 			next.Generation++ // the ledger refuses this unless it has Failed, or its last host is fenced
 		}
-		next.ResumeKey = cmp.Or(req.Key, r.ResumeKey)
+		next.NoteResume(req.Key)
 		next.Displaced = r.Paused() && r.Displaced // it is paused like that again if it cannot start
 		next.RestartTTL()
 		commits, claimants = append(commits, ledger.Commit{Put: []ledger.Record{&next}}), append(claimants, b)
@@ -373,6 +377,8 @@ func (h *Host) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Gue
 			if err := b.record.Check(req.Target.Generation); err != nil {
 				return err
 			}
+		}
+		if !b.record.RolledBackBy(req.Target.Key) {
 			if err := h.rollbackLocked(ctx, b, req); err != nil {
 				return err
 			}
@@ -406,7 +412,8 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 			}
 			next.Root, next.Running, next.Needs, next.Line = snap.Root, snap.Root.Packs, snap.Needs, snap.ID
 			next.Saved = &api.Saved{Snapshot: snap.ID, Digest: snap.Root.Digest().String(), At: timestamppb.New(snap.Created)}
-			next.Generation, next.LastKey, next.OpenFileBytes = next.Generation+1, req.Target.Key, 0
+			next.Generation, next.OpenFileBytes, next.FromBackup = next.Generation+1, 0, false
+			next.NoteRollback(req.Target.Key)
 			return ledger.Commit{Holders: []ledger.Record{snap}}, nil
 		})
 	}

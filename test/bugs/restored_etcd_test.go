@@ -34,6 +34,17 @@ func TestARestoredEtcdRollsNothingBackSilently(t *testing.T) {
 	if _, err := c.SandboxAt(box.ID, box.Generation()).Run(ctx, "cat /step"); api.KindOf(err) != api.SandboxLost {
 		t.Errorf("at once, a handle of the same generation gets %v", err)
 	}
+	unaware, told := c.SandboxAt(box.ID, box.Generation()), c.SandboxAt(box.ID, box.Generation())
+	if out := must(c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{unaware}}))(t); !strings.Contains(strings.Join(out[0].Warnings, ""), "backup") {
+		t.Errorf("a resume warns of %q", out[0].Warnings)
+	}
+	for _, handle := range []*client.Sandbox{unaware, told} {
+		if _, err := handle.Run(ctx, "true"); api.KindOf(err) != api.SandboxLost {
+			t.Errorf("the first command of a handle gets %v", err)
+		}
+		check(t, handle.Resume(ctx))
+		sh(t, handle, "true")
+	}
 	if _, err := c.Collect(ctx); err == nil || !strings.Contains(err.Error(), "restored") {
 		t.Fatalf("the restore was not noticed: %v", err)
 	}
@@ -45,5 +56,31 @@ func TestARestoredEtcdRollsNothingBackSilently(t *testing.T) {
 	}
 	if got := sh(t, c.Sandbox(box.ID), "cat /step"); got != "1" {
 		t.Errorf("a new handle reads step %q", got)
+	}
+}
+
+// Nothing is collected or saved after the backup, and no role outlives the restore. The second backup is from before any fsck.
+func TestARestoreIsNoticedFromAResumeAlone(t *testing.T) {
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB")
+	ctx := t.Context()
+	live := filepath.Join(c.Dir, "etcd")
+	box := must(c.Create(ctx, "base"))(t)
+	for round := range 2 {
+		backup := filepath.Join(t.TempDir(), "etcd")
+		sh(t, box, "echo 1 >/step")
+		c.Stop()
+		check(t, exec.Command("cp", "-a", live, backup).Run())
+
+		c.Start()
+		sh(t, c.SandboxAt(box.ID, box.Generation()), "echo 2 >/step")
+		c.Kill()
+		check(t, os.RemoveAll(live))
+		check(t, os.Rename(backup, live))
+
+		c.Start()
+		if res, err := c.SandboxAt(box.ID, box.Generation()).Run(ctx, "cat /step"); api.KindOf(err) != api.SandboxLost {
+			t.Fatalf("after restore %d, a handle that wrote step 2 gets %+v, %v", round, res, err)
+		}
+		box = c.Sandbox(box.ID)
 	}
 }

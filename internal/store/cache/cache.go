@@ -59,7 +59,7 @@ const (
 	// decodedGrowth is about how much larger a node is in memory than as bytes.
 	decodedGrowth = 6
 	entryOverhead = 200
-	// storeTries is how often all of the store's endpoints must give bad bytes before they are believed: a network can flip bits too.
+	// storeTries is how often all of the store's endpoints must give bad bytes, or lack a pack, before they are believed: a network can flip bits too.
 	storeTries = 2
 )
 
@@ -77,6 +77,7 @@ type Stats struct {
 // Cache is safe for concurrent use.
 type Cache struct {
 	scratch    func(pack.ID) string // a scratch pack's path
+	ownScratch *pack.Scratch        // may be nil
 	store      blob.Store
 	memory     *otter.Cache[key, entry]
 	decoding   sync.Map // by pack.Ref: a channel that is closed when that is over
@@ -114,8 +115,8 @@ func New(cfg Config) (*Cache, error) {
 		return nil, errors.New("a cache's limits cannot be negative")
 	}
 	c := &Cache{
-		scratch: cfg.scratchPath,
-		store:   cfg.Store,
+		scratch: cfg.scratchPath, ownScratch: cfg.Scratch,
+		store: cfg.Store,
 		memory: otter.Must(&otter.Options[key, entry]{
 			MaximumWeight: uint64(memoryBytes),
 			Weigher:       func(_ key, e entry) uint32 { return uint32(e.weight + entryOverhead) },
@@ -193,8 +194,11 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 	if err := checkRef(ref); err != nil {
 		return nil, err
 	}
-	if ref.Pack.IsScratch() {
-		return c.readScratch(ref)
+	if ref = c.located(ref); ref.Pack.IsScratch() {
+		data, err := c.readScratch(ref)
+		if ref = c.located(ref); err == nil || ref.Pack.IsScratch() { // else it was spilled just now
+			return data, err
+		}
 	}
 	c.needed.add(ref)
 	// A flight ends only after its bytes are in the mirror, so looking in this order misses nothing.
@@ -210,31 +214,48 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 	}
 	for bad := 0; ; f = c.start(recordOf(ref), recordOf(ref), &ref) {
 		f.promote()
-		if err := f.wait(ctx); errors.Is(err, blob.ErrNotFound) && f.doubted == nil {
-			continue
+		err := f.wait(ctx)
+		subject := ref
+		if errors.Is(err, blob.ErrNotFound) {
+			subject = pack.Ref{Location: pack.Location{Pack: ref.Pack}} // all its chunks are missing together
 		} else if err != nil {
 			return nil, err
+		} else {
+			var data []byte
+			if data, err = chunk.Decode(ref.Hash, bytes.Clone(f.part(recordOf(ref)))); err == nil {
+				return data, nil
+			}
+			c.count(func(s *Stats) { s.Rejected++ })
+			c.flights.remove(f)
+			err = fmt.Errorf("%s at %d: %w", ref.Pack, ref.Offset, err)
 		}
-		data, err := chunk.Decode(ref.Hash, bytes.Clone(f.part(recordOf(ref))))
-		if err == nil {
-			return data, nil
-		}
-		c.count(func(s *Stats) { s.Rejected++ })
-		c.flights.remove(f)
 		if f.doubted == nil || *f.doubted != ref {
 			continue
 		}
 		bad++
-		if blob.Replicated(c.store) && !c.damage.believes(ref, bad) {
+		if blob.Replicated(c.store) && !c.damage.believes(subject, bad) {
+			if bad == 1 {
+				defer c.storeReads.doubt()()
+			}
 			select {
 			case <-time.After(doubtPause):
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			}
 		} else if bad >= storeTries {
-			return nil, fmt.Errorf("%s at %d: %w", ref.Pack, ref.Offset, err)
+			return nil, err
 		}
 	}
+}
+
+// located follows a scratch pack that has been spilled to the store.
+func (c *Cache) located(ref pack.Ref) pack.Ref {
+	if c.ownScratch != nil && ref.Pack.IsScratch() {
+		if stored, ok := c.ownScratch.Spilled(ref.Pack); ok {
+			ref.Pack = stored
+		}
+	}
+	return ref
 }
 
 func (c *Cache) readScratch(ref pack.Ref) ([]byte, error) {
