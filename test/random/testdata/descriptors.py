@@ -86,7 +86,6 @@ class Worker:
             if attempt(Socket(fileno=fd).getpeername) != "": raise IndexError
             return "send_fds", write(fd)[1], [of("pipe", "file", "tcp", "udp", "eventfd", "timerfd", "terminal") for _ in range(R.randrange(3))]
         def option(fd):
-            if avoids("CHK-15") and kinds[fd] == "listener" and events(fd): raise IndexError
             return "option", fd, *R.choice(OPTIONS), R.randrange(1, 5)
         streams, sockets = ("pipe", "stream", "packets", "tcp", "udp", "file", "terminal"), ("stream", "packets", "tcp", "udp", "listener")
         new, family = 1 if len(kinds) < 24 else 0.05, R.choice([AF_INET, AF_INET6])

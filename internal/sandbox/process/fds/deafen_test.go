@@ -60,3 +60,29 @@ func hearsWhileDeafened(t *testing.T, filtered bool) bool {
 		}
 	}
 }
+
+// Newer kernels let no sandbox put a filter on a TCP socket.
+func TestAListenerIsLentTheFilterThatAConnectionCameWith(t *testing.T) {
+	programs := [][]byte{nil, ints(unix.BPF_RET, 1000), ints(unix.BPF_RET, 2000)}
+	filtered := func(program []byte) int {
+		fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		if t.Cleanup(func() { unix.Close(fd) }); err == nil && program != nil {
+			err = setFilter(fd, program)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return fd
+	}
+	for _, old := range programs {
+		for _, present := range programs {
+			listener := filtered(present)
+			undo := lendOptions(listener, inheritedOptions(filtered(old), listener, unix.AF_INET))
+			lent, _ := captureFilter(listener)
+			undo()
+			if after, _ := captureFilter(listener); !bytes.Equal(programOf(lent), old) || !bytes.Equal(programOf(after), present) {
+				t.Errorf("with %x and then %x, it was lent %v and left with %v", old, present, lent, after)
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -104,13 +105,51 @@ func (r *Restorer) makeReady(id ID) (undo func()) {
 			size, _ := unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0)
 			back = func(fd int) error { return shrinkPipe(fd, size) }
 			return growPipe(fd, size, 2*size)
-		case isPipe && r.state.Pipes[pipe.Pipe].Fifo == nil && !r.state.Pipes[pipe.Pipe].Unlinked: // a FIFO would remember the writer
-			back = func(fd int) error { _, err := unix.Read(fd, []byte{0}); return err }
-			return os.WriteFile(tracee.Path(os.Getpid(), "fd/"+strconv.Itoa(fd)), []byte{0}, 0)
+		case isPipe && (r.state.Pipes[pipe.Pipe].Fifo == nil && !r.state.Pipes[pipe.Pipe].Unlinked || r.hasWriter(pipe.Pipe)):
+			// A FIFO that had no writer would remember ours.
+			back = takeByte
+			return lendByte(fd)
 		}
 		return nil
 	})
 	return func() { r.borrow(r.FD(id), back) }
+}
+
+func (r *Restorer) hasWriter(pipe uint32) bool {
+	return slices.ContainsFunc(r.state.Files, func(f *File) bool {
+		end, ok := f.Kind.(*File_Pipe)
+		return ok && end.Pipe == pipe && f.Flags&unix.O_ACCMODE != unix.O_RDONLY
+	})
+}
+
+// lendByte and takeByte take the reading end of a pipe. They splice, which leaves a FIFO's times as they are.
+func lendByte(reader int) error {
+	writer, err := unix.Open(tracee.Path(os.Getpid(), "fd/"+strconv.Itoa(reader)), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(writer)
+	return withPipe(func(ours [2]int) error {
+		_, err := unix.Write(ours[1], []byte{0})
+		_, failed := unix.Splice(ours[0], nil, writer, nil, 1, unix.SPLICE_F_NONBLOCK)
+		return cmp.Or(err, failed)
+	})
+}
+
+func takeByte(reader int) error {
+	return withPipe(func(ours [2]int) error {
+		_, err := unix.Splice(reader, nil, ours[1], nil, 1, unix.SPLICE_F_NONBLOCK)
+		return err
+	})
+}
+
+func withPipe(f func([2]int) error) error {
+	var ours [2]int
+	if err := unix.Pipe2(ours[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
+		return err
+	}
+	defer closeAll(ours[:])
+	return f(ours)
 }
 
 // disarm fires the spent one-shots. Those that are not ready are left to wait for nothing but an error.

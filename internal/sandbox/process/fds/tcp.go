@@ -331,21 +331,29 @@ func deafen(fd int) (undo func(fd int) error, err error) {
 	if err != nil {
 		return nil, err
 	}
-	drop := []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K}}
-	attach := func(fd int, program []unix.SockFilter) error {
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
-	}
-	if err := attach(fd, drop); err != nil {
+	drop, _ := binary.Append(nil, le, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}) // fixed sizes always encode
+	if err := setFilter(fd, drop); err != nil {
 		return nil, notNow("a TCP socket that has more to send, and whose filter cannot be changed: %v", err)
 	}
-	return func(fd int) error {
-		if own == nil {
-			return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
-		}
-		program := make([]unix.SockFilter, len(own[0].Value)/unix.SizeofSockFilter)
-		_, _ = binary.Decode(own[0].Value, le, program) // it has that size
-		return attach(fd, program)
-	}, nil
+	return func(fd int) error { return setFilter(fd, programOf(own)) }, nil
+}
+
+// programOf takes what captureFilter has returned.
+func programOf(filter []*Option) []byte {
+	if filter == nil {
+		return nil
+	}
+	return filter[0].Value
+}
+
+// setFilter takes a socket's filter away if the program is empty.
+func setFilter(fd int, code []byte) error {
+	program := make([]unix.SockFilter, len(code)/unix.SizeofSockFilter)
+	if len(program) == 0 {
+		return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+	}
+	_, _ = binary.Decode(code, le, program) // it has that size
+	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 }
 
 // peekQueue returns one of a socket's queues, and the sequence number at its end.

@@ -141,15 +141,50 @@ func (o *Option) staysWithListener() bool {
 		o.Level == unix.SOL_TCP && o.Name == unix.TCP_FASTOPEN
 }
 
+func (o *Option) isFilter() bool {
+	return o.Level == unix.SOL_SOCKET && o.Name == unix.SO_ATTACH_FILTER
+}
+
+// isBuffers reports whether the value is a socket's buffers: both sizes, and then the locks.
+func (o *Option) isBuffers() bool { return o.Level == unix.SOL_SOCKET && o.Name == unix.SO_BUF_LOCK }
+
+// of returns the option as a socket has it. If that fails, it is empty on both sides.
 func (o *Option) of(fd int) *Option {
-	value := make([]byte, 16)
-	n, _ := getsockopt(fd, int(o.Level), int(o.Name), value) // then it is zero on both sides
-	return &Option{Level: o.Level, Name: o.Name, Value: value[:min(n, len(value))]}
+	own := &Option{Level: o.Level, Name: o.Name}
+	switch {
+	case o.isFilter():
+		filter, _ := captureFilter(fd)
+		own.Value = programOf(filter)
+	case o.isBuffers():
+		b := readBuffers(fd)
+		own.Value = ints(b.send, b.receive, b.locks)
+	default:
+		value := make([]byte, 16)
+		n, _ := getsockopt(fd, int(o.Level), int(o.Name), value)
+		own.Value = value[:min(n, len(value))]
+	}
+	return own
+}
+
+// lend may fail in silence: an option that the listener cannot have was not inherited.
+func (o *Option) lend(listener int) {
+	switch word := func(i int) int { return int(le.Uint32(o.Value[4*i:])) }; {
+	case o.isFilter():
+		_ = setFilter(listener, o.Value)
+	case o.isBuffers() && len(o.Value) == 12:
+		buffers{word(0), word(1), word(2)}.set(listener)
+	default:
+		_ = unix.SetsockoptString(listener, int(o.Level), int(o.Name), string(o.Value))
+	}
 }
 
 // inheritedOptions returns the options of a connection that its listener no longer has.
 func inheritedOptions(accepted, listener int, family int32) (differ []*Option) {
 	all, _ := defaultOptions(socketKind{int(family), unix.SOCK_STREAM, unix.IPPROTO_TCP}) // known since the listener was captured
+	all = append(slices.Clip(all), &Option{Level: unix.SOL_SOCKET, Name: unix.SO_ATTACH_FILTER})
+	if readBuffers(accepted).locks|readBuffers(listener).locks != 0 { // otherwise the kernel tunes both
+		all = append(all, &Option{Level: unix.SOL_SOCKET, Name: unix.SO_BUF_LOCK})
+	}
 	for _, o := range all {
 		if own := o.of(accepted); !o.staysWithListener() && !bytes.Equal(own.Value, o.of(listener).Value) {
 			differ = append(differ, own)
@@ -162,7 +197,7 @@ func inheritedOptions(accepted, listener int, family int32) (differ []*Option) {
 func lendOptions(listener int, options []*Option) (undo func()) {
 	set := func(options []*Option) {
 		for _, o := range options {
-			_ = unix.SetsockoptString(listener, int(o.Level), int(o.Name), string(o.Value)) // one that it cannot have was not inherited
+			o.lend(listener)
 		}
 	}
 	var own []*Option

@@ -117,7 +117,7 @@ func validate(s *State, blobs int) (err error) {
 			for _, pending := range t.Pending {
 				blob(pending.UnreadBlob)
 				for _, o := range pending.Inherited { // the daemon sets these
-					check(isKept(o), "inherited socket option")
+					check(isKept(o) || o.isFilter() || o.isBuffers(), "inherited socket option")
 				}
 				check(pending.Client == 0 || file(pending.Client).GetTcp() != nil, "TCP client")
 			}

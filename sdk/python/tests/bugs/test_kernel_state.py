@@ -288,7 +288,6 @@ os.close(w); return e.poll(0)
     same(yard, body, "[]", rare=True)
 
 
-@pytest.mark.bug("ST-12", r"after a fork: \[\(3, 16\)\]$")
 def test_a_spent_one_shot_watch_on_a_fifo_stays_quiet(yard):
     body = """
 os.mkfifo("f"); r = os.open("f", os.O_NONBLOCK); w = os.open("f", os.O_WRONLY)
@@ -296,6 +295,17 @@ e = select.epoll(); e.register(r, select.EPOLLIN | select.EPOLLONESHOT)
 os.write(w, b"x"); e.poll(); os.read(r, 1)
 yield
 os.close(w); return e.poll(0)
+"""
+    same(yard, body, "[]", rare=True)
+
+
+@pytest.mark.bug("ST-12", r"after a fork: \[\(3, 16\)\]$")
+def test_a_spent_one_shot_watch_on_a_listener_stays_quiet(yard):
+    body = """
+l = create_server(("127.0.0.1", 0)); e = select.epoll(); e.register(l, select.EPOLLIN | select.EPOLLONESHOT)
+a = create_connection(l.getsockname()); e.poll(); b = l.accept()
+yield
+l.shutdown(SHUT_RD); return e.poll(0)
 """
     same(yard, body, "[]", rare=True)
 

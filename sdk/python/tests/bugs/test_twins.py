@@ -92,7 +92,6 @@ return attempt(fcntl.flock, open("lock"), fcntl.LOCK_EX | fcntl.LOCK_NB)
     same(yard, body, "'EAGAIN'")
 
 
-@pytest.mark.bug("CHK-15", "after a fork: True")
 def test_a_waiting_connection_keeps_the_buffer_that_it_was_made_with(yard):
     body = """
 l = create_server(("127.0.0.1", 0)); a = create_connection(l.getsockname()); l.setsockopt(SOL_SOCKET, SO_RCVBUF, 5000)

@@ -134,6 +134,20 @@ def keeps_one_shot_watches_spent():
     same(epoll.poll(0), [])
 
 
+def keeps_a_one_shot_watch_on_a_fifo_spent():
+    os.mkfifo("fifo")
+    source, sink, epoll = os.open("fifo", os.O_NONBLOCK), os.open("fifo", os.O_WRONLY), select.epoll()
+    epoll.register(source, select.EPOLLIN | select.EPOLLONESHOT)
+    os.write(sink, b".")
+    same(len(epoll.poll()), 1)
+    os.read(source, 1)
+    written = os.stat("fifo").st_mtime_ns
+    yield
+    same((events(source), os.stat("fifo").st_mtime_ns), (0, written))
+    os.close(sink)
+    same((events(source), epoll.poll(0)), (select.POLLHUP, []))
+
+
 def keeps_a_hangup_to_the_reader_that_saw_the_writer():
     os.mkfifo("fifo")
     old = os.open("fifo", os.O_NONBLOCK)

@@ -138,6 +138,25 @@ def keeps_the_options_that_a_waiting_connection_came_with():
         assert server.getsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT) >= 600
 
 
+def keeps_the_buffers_that_a_waiting_connection_came_with():
+    server, clients, buffer_locks = listener(), [], 72
+
+    def sizes(s):
+        """A size that the program has not set is the kernel's to tune."""
+        locks = s.getsockopt(SOL_SOCKET, buffer_locks)
+        return locks & 1 and s.getsockopt(SOL_SOCKET, socket.SO_SNDBUF), locks & 2 and s.getsockopt(SOL_SOCKET, socket.SO_RCVBUF)
+
+    for option in (socket.SO_RCVBUF, 50000), (socket.SO_SNDBUF, 6000), (socket.SO_RCVBUF, 5000):
+        clients.append(dial(server))
+        until(lambda: server.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)[24] == len(clients))
+        clients[-1].sendall(bytes(20000))
+        server.setsockopt(SOL_SOCKET, *option)
+    yield
+    accepted = [server.accept()[0] for _ in clients]
+    same([sizes(s) for s in (*accepted, server)], [(0, 0), (0, 100000), (12000, 100000), (12000, 10000)])
+    same([len(s.recv(20000, socket.MSG_WAITALL)) for s in accepted], [20000] * 3)
+
+
 def keeps_messages_behind_an_error():
     a, b = socket.socketpair(type=SOCK_SEQPACKET)
     b.send(b"good")
