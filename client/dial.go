@@ -68,12 +68,11 @@ func (c *Conn) Write(p []byte) (n int, err error) {
 // CloseWrite tells the other end that nothing more will be written.
 func (c *Conn) CloseWrite() error { return c.stream.CloseRequest() }
 
-// Close ends the connection, and any Read or Write under way.
+// Close ends the connection, and any Read or Write under way. Unless CloseWrite came first, the other end sees a reset.
 func (c *Conn) Close() error {
 	c.cancel()
-	err := c.stream.CloseRequest()
 	_ = c.stream.CloseResponse() // HTTP/2 does not see the cancellation while a Write waits for the other end to read
-	return err
+	return c.stream.CloseRequest()
 }
 
 func (c *Conn) LocalAddr() net.Addr              { return &net.TCPAddr{} }

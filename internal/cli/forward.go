@@ -64,6 +64,8 @@ func relay(ctx context.Context, outer net.Conn, box *client.Sandbox, port uint16
 		_, _ = io.Copy(inner, outer)
 		_ = inner.CloseWrite()
 	}()
-	_, err = io.Copy(outer, inner)
+	if _, err = io.Copy(outer, inner); err != nil {
+		_ = outer.(*net.TCPConn).SetLinger(0) // only a reset tells half of an answer from a whole one
+	}
 	return err
 }

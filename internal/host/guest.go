@@ -153,13 +153,16 @@ func (g guest) Dial(ctx context.Context, stream *connect.BidiStream[api.DialRequ
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 		go func() {
-			for req, err := req, error(nil); err == nil; req, err = stream.Receive() {
+			var err error
+			for req := req; err == nil; req, err = stream.Receive() {
 				if _, err := conn.Write(req.Data); err != nil {
 					return
 				}
 			}
-			if half, ok := conn.(interface{ CloseWrite() error }); ok {
+			if half, ok := conn.(interface{ CloseWrite() error }); ok && errors.Is(err, io.EOF) {
 				_ = half.CloseWrite() // the other direction reports any failure
+			} else {
+				_ = conn.Close()
 			}
 		}()
 		buffer := make([]byte, 32<<10)

@@ -129,7 +129,7 @@ func (n *Network) countConnection() (func(), error) {
 }
 
 // Dial connects to a TCP port on the jail's loopback, by IPv4 or else IPv6.
-// The connection has CloseWrite, and is closed when the jail is killed.
+// The connection is reset when the jail is killed. So it is by a Close with no CloseWrite before it: the program must not take half for the whole.
 func (n *Network) Dial(ctx context.Context, port uint16) (net.Conn, error) {
 	uncount, err := n.countConnection()
 	if err != nil {
@@ -152,7 +152,7 @@ func (n *Network) Dial(ctx context.Context, port uint16) (net.Conn, error) {
 	}
 	stop := context.AfterFunc(n.life, func() { reset(conn); uncount() })
 	dooms := n.dooms.Load()
-	return &dialed{conn.(*net.TCPConn), func() { stop(); uncount() }, func() bool { return n.dooms.Load() != dooms }}, nil
+	return &dialed{TCPConn: conn.(*net.TCPConn), forget: func() { stop(); uncount() }, doomed: func() bool { return n.dooms.Load() != dooms }}, nil
 }
 
 // Doom says that the jail's programs are about to be killed. The kernel closes their sockets as if they had finished.
@@ -162,6 +162,12 @@ type dialed struct {
 	*net.TCPConn
 	forget func()
 	doomed func() bool
+	whole  atomic.Bool
+}
+
+func (d *dialed) CloseWrite() error {
+	d.whole.Store(true)
+	return d.TCPConn.CloseWrite()
 }
 
 func (d *dialed) Read(p []byte) (int, error) {
@@ -173,7 +179,9 @@ func (d *dialed) Read(p []byte) (int, error) {
 }
 
 func (d *dialed) Close() error {
-	d.forget()
+	if d.forget(); !d.whole.Load() {
+		_ = d.SetLinger(0) // which fails only if it is closed already
+	}
 	return d.TCPConn.Close()
 }
 

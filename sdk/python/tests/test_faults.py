@@ -43,6 +43,19 @@ async def test_cut_stream_runs_once_and_loses_nothing(box):
     assert await box.read("/count") == b"ran\n"
 
 
+async def test_an_upload_to_a_port_that_is_cut_does_not_look_whole(box):
+    server = "import socket; s = socket.create_server(('', 8000)); print(flush=True); c = s.accept()[0]\n"
+    server += "c.send(c.recv(4)); c.recv(1)"
+    command = await box.start(["python3", "-c", server])
+    await anext(aiter(command))
+    async with await box._transport.websocket(f"/dial/{box.id}/8000") as socket:
+        await socket.receive()
+        await socket.send_bytes(b"half")
+        assert (await socket.receive()).data == b"half"
+        socket._writer.transport.abort()
+    assert "ConnectionResetError" in (await command.wait()).stderr
+
+
 async def test_cut_read_carries_on(box):
     data = os.urandom(5 << 20)
     await box.write("/data", data)
