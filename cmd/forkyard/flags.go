@@ -207,6 +207,20 @@ func (f *roleFlags) address(listening net.Addr) (string, error) {
 	return net.JoinHostPort(machine, strconv.Itoa(addr.Port)), err
 }
 
+// ownIPs returns the machine's IPv4 addresses if address gives its name, which others may be unable to look up.
+func (f *roleFlags) ownIPs(listening net.Addr) (ips []string, err error) {
+	if f.advertise != "" || !listening.(*net.TCPAddr).IP.IsUnspecified() {
+		return nil, nil
+	}
+	all, err := net.InterfaceAddrs()
+	for _, addr := range all {
+		if own, ok := addr.(*net.IPNet); ok && own.IP.To4() != nil {
+			ips = append(ips, own.IP.String())
+		}
+	}
+	return ips, err
+}
+
 // sayIfSlow explains a role's silence: it waits for a service for as long as that takes.
 func sayIfSlow(service string) (done func() bool) {
 	return time.AfterFunc(5*time.Second, func() { slog.Warn("still waiting for " + service + "; check its address") }).Stop

@@ -61,7 +61,11 @@ func gatewayCommand() *cobra.Command {
 			return err
 		}
 		machine, _, _ := net.SplitHostPort(address) // an address without a port is announced whole
-		if err := config.Ledger.AnnounceGateway(ctx, cmp.Or(machine, address)); err != nil {
+		ips, err := f.ownIPs(listener.Addr())
+		if err != nil {
+			return err
+		}
+		if err := config.Ledger.AnnounceGateway(ctx, cmp.Or(machine, address), ips); err != nil {
 			return err
 		}
 		g, err := gateway.New(ctx, config)

@@ -29,15 +29,15 @@ type resolved struct {
 func (h *Host) shieldCluster() {
 	members := h.config.Ledger.NewPeers()
 	book := addressBook{resolve: resolve, names: map[string]resolved{}}
-	var gateways []string
+	var gateways, aliases []string
 	listed := false // members and gateways have been read at least once
 	update := func() {
 		ctx, cancel := context.WithTimeout(h.life, shieldEvery)
 		defer cancel()
 		// After a failure the old lists will do.
 		membersErr := members.Refresh(ctx)
-		if now, err := h.config.Ledger.Gateways(ctx); err == nil {
-			gateways = now
+		if addresses, names, err := h.config.Ledger.Gateways(ctx); err == nil {
+			gateways, aliases = addresses, names
 			listed = listed || membersErr == nil
 		}
 		addresses := slices.Concat(h.config.Services, gateways)
@@ -45,17 +45,19 @@ func (h *Host) shieldCluster() {
 			addresses = append(addresses, m.Address)
 		}
 		deny, err := book.prefixes(ctx, addresses)
+		more, _ := book.prefixes(ctx, aliases) // only a gateway's own machine need know its name
 		if !listed {
 			err = errors.New("the cluster's members have not been read from etcd")
 		}
 		if err != nil {
 			slog.Error("egress is closed, as it might reach the cluster", "error", err)
-			deny = []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0)}
+			h.runtime.CloseEgress(true) // before the list, which is not whole
 			h.egressProblem.Store(new("egress is closed: " + err.Error()))
 		} else {
 			h.egressProblem.Store(nil)
 		}
-		h.runtime.SetDeny(deny)
+		h.runtime.SetDeny(append(deny, more...))
+		h.runtime.CloseEgress(err != nil)
 	}
 	update()
 	go func() {

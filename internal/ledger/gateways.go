@@ -19,14 +19,16 @@ const (
 )
 
 // AnnounceGateway lists address in Gateways from now until at least a day after ctx ends.
-func (l *Ledger) AnnounceGateway(ctx context.Context, address string) error {
-	seen, err := l.announce(ctx, address, nil)
+// If it is only the machine's name for itself, ips are the machine's addresses.
+func (l *Ledger) AnnounceGateway(ctx context.Context, address string, ips []string) error {
+	value := []byte(strings.Join(append([]string{version.String()}, ips...), " "))
+	seen, err := l.announce(ctx, address, value, nil)
 	if err != nil {
 		return err
 	}
 	go func() {
 		for sleep(ctx, announceEvery) == nil {
-			if seen, err = l.announce(ctx, address, seen); err != nil {
+			if seen, err = l.announce(ctx, address, value, seen); err != nil {
 				slog.Warn("cannot announce the gateway", "err", err)
 			}
 		}
@@ -36,8 +38,8 @@ func (l *Ledger) AnnounceGateway(ctx context.Context, address string) error {
 
 // announce also forgets the gateways that have long been silent. It compares no two machines'
 // clocks: seen has when this one first saw each announcement, by revision.
-func (l *Ledger) announce(ctx context.Context, address string, seen map[int64]time.Time) (map[int64]time.Time, error) {
-	res, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(gatewayPrefix+address, []byte(version.String())), kv.Prefix(gatewayPrefix).Keys()}})
+func (l *Ledger) announce(ctx context.Context, address string, value []byte, seen map[int64]time.Time) (map[int64]time.Time, error) {
+	res, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(gatewayPrefix+address, value), kv.Prefix(gatewayPrefix).Keys()}})
 	if err != nil {
 		return seen, err
 	}
@@ -50,16 +52,21 @@ func (l *Ledger) announce(ctx context.Context, address string, seen map[int64]ti
 	return next, err
 }
 
-// Gateways returns the addresses that gateways have announced.
-func (l *Ledger) Gateways(ctx context.Context) (addresses []string, err error) {
-	res, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Prefix(gatewayPrefix).Keys()}})
+// Gateways returns the addresses that gateways have announced, and the names of those that have given IP addresses instead.
+func (l *Ledger) Gateways(ctx context.Context) (addresses, aliases []string, err error) {
+	res, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Prefix(gatewayPrefix)}})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, p := range res.Replies[0].Pairs {
-		addresses = append(addresses, strings.TrimPrefix(p.Key, gatewayPrefix))
+		name := strings.TrimPrefix(p.Key, gatewayPrefix)
+		if _, ips, ok := strings.Cut(string(p.Value), " "); ok {
+			addresses, aliases = append(addresses, strings.Fields(ips)...), append(aliases, name)
+		} else {
+			addresses = append(addresses, name)
+		}
 	}
-	return addresses, nil
+	return addresses, aliases, nil
 }
 
 // GatewayVersions returns the version that each gateway last announced, by its address.
@@ -70,7 +77,7 @@ func (l *Ledger) GatewayVersions(ctx context.Context) (map[string]string, error)
 	}
 	versions := map[string]string{}
 	for _, p := range res.Replies[0].Pairs {
-		versions[strings.TrimPrefix(p.Key, gatewayPrefix)] = string(p.Value)
+		versions[strings.TrimPrefix(p.Key, gatewayPrefix)], _, _ = strings.Cut(string(p.Value), " ")
 	}
 	return versions, nil
 }

@@ -66,7 +66,7 @@ func (r *run) setNetwork(network *api.Network) error {
 	}
 	return r.jail.Network().SetPolicy(egress.Policy{
 		Allow: ranges, Names: names,
-		Deny: r.rt.denies, Private: r.rt.cfg.AllowPrivate, Services: r.rt.cfg.AllowServices,
+		Deny: r.rt.denies, Withheld: r.allowance.sandbox.withholdsEgress, Private: r.rt.cfg.AllowPrivate, Services: r.rt.cfg.AllowServices,
 	})
 }
 
@@ -76,6 +76,17 @@ func (rt *Runtime) SetDeny(prefixes []netip.Prefix) {
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	rt.deny = slices.Clone(prefixes)
+}
+
+// CloseEgress is for a host that does not know what to deny. That is its own fault, so a sandbox that is refused for it is interrupted.
+func (rt *Runtime) CloseEgress(closed bool) { rt.egressClosed.Store(closed) }
+
+func (s *Sandbox) withholdsEgress() bool {
+	closed := s.rt.egressClosed.Load()
+	if closed {
+		s.harm("its host refused a connection, as it cannot tell which addresses are the cluster's")
+	}
+	return closed
 }
 
 func (rt *Runtime) denies(addr netip.Addr) bool {

@@ -51,3 +51,18 @@ func TestAwaitingWarmthDuringAWake(t *testing.T) {
 	}
 	equal(t, b.sh("echo fine"), "fine\n")
 }
+
+func TestARefusalByAHostWhoseEgressIsClosedInterrupts(t *testing.T) {
+	jailtest.StartOutside(t)
+	y := newYard(t)
+	connect := func(b box, addr string) *api.Exit {
+		return b.must(&api.ExecRequest{Script: "if exec 3<>/dev/tcp/" + addr + "/7; then echo reached; fi"}).exit
+	}
+	b := y.create(t, &api.Spec{Network: &api.Network{Open: true}})
+	y.CloseEgress(true)
+	b.wantInterrupted(connect(b, "169.254.169.254"), false) // which it may never reach
+	b.wantInterrupted(connect(b, jailtest.ServerAddr), true)
+	y.CloseEgress(false)
+	b.nextIsInterrupted() // for the job that it might have been
+	b.wantInterrupted(connect(b, jailtest.ServerAddr), false)
+}

@@ -133,6 +133,7 @@ type Runtime struct {
 	lastOutage atomic.Pointer[time.Time]
 	// waitsForStore is set by WaitForStore.
 	waitsForStore atomic.Bool
+	egressClosed  atomic.Bool
 	// work counts background loops, and sandboxes until they are freed.
 	work sync.WaitGroup
 	// fetching has the working sets on their way, by fetchKey.

@@ -30,6 +30,8 @@ type Policy struct {
 
 	// Deny, if set, is asked at each connection.
 	Deny func(netip.Addr) bool
+	// Withheld, if set, is asked about a connection that only Deny could have refused. It refuses it all the same.
+	Withheld func() bool
 	// Private are the private ranges that the operator allows.
 	Private []netip.Prefix
 	// Services are single ports that the operator allows, even on a machine of the cluster.
@@ -60,10 +62,10 @@ func (p *Policy) permits(to destination) bool {
 		return true
 	case to.onThisMachine || p.Deny != nil && p.Deny(addr):
 		return false
-	case !contains(privateRanges, addr) || contains(p.Private, addr):
-		return true
 	}
-	return slices.ContainsFunc(p.Allow, func(named netip.Prefix) bool { return named.Contains(addr) && isPrivate(named) })
+	isNamed := func(named netip.Prefix) bool { return named.Contains(addr) && isPrivate(named) }
+	allowed := !contains(privateRanges, addr) || contains(p.Private, addr) || slices.ContainsFunc(p.Allow, isNamed)
+	return allowed && (p.Withheld == nil || !p.Withheld())
 }
 
 func (p *Policy) allowsName(name string) bool {
