@@ -253,6 +253,7 @@ linters:
             - github.com/forkyard/forkyard/internal/cpuclass
             - github.com/forkyard/forkyard/internal/gateway
             - github.com/forkyard/forkyard/internal/builder
+            - github.com/forkyard/forkyard/internal/version
         builder:
           files: ["**/internal/builder/**", "!$test"]
           list-mode: lax

@@ -905,9 +905,13 @@ type Sandbox struct {
 	// Only GetSandbox fills this in.
 	Usage *Usage `protobuf:"bytes,11,opt,name=usage,proto3" json:"usage,omitempty"`
 	// It was paused with `hold`, and has not been resumed.
-	OnHold        bool `protobuf:"varint,20,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OnHold bool `protobuf:"varint,20,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
+	// Its time to live, which starts afresh at a resume. Unset means for ever.
+	Ttl *durationpb.Duration `protobuf:"bytes,21,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// The last that an Update has accepted, or zero.
+	AcceptedGeneration uint64 `protobuf:"varint,22,opt,name=accepted_generation,json=acceptedGeneration,proto3" json:"accepted_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Sandbox) Reset() {
@@ -1022,6 +1026,20 @@ func (x *Sandbox) GetOnHold() bool {
 		return x.OnHold
 	}
 	return false
+}
+
+func (x *Sandbox) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+func (x *Sandbox) GetAcceptedGeneration() uint64 {
+	if x != nil {
+		return x.AcceptedGeneration
+	}
+	return 0
 }
 
 type Usage struct {
@@ -1852,10 +1870,12 @@ type UpdateRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// Counted from now; zero means for ever. Unset fields stay as they are.
-	Ttl           *durationpb.Duration `protobuf:"bytes,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	Network       *Network             `protobuf:"bytes,3,opt,name=network,proto3" json:"network,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ttl     *durationpb.Duration `protobuf:"bytes,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Network *Network             `protobuf:"bytes,3,opt,name=network,proto3" json:"network,omitempty"`
+	// For a client that cannot keep it, such as the E2B layer: the generation that its user knows of.
+	AcceptedGeneration uint64 `protobuf:"varint,4,opt,name=accepted_generation,json=acceptedGeneration,proto3" json:"accepted_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *UpdateRequest) Reset() {
@@ -1907,6 +1927,13 @@ func (x *UpdateRequest) GetNetwork() *Network {
 		return x.Network
 	}
 	return nil
+}
+
+func (x *UpdateRequest) GetAcceptedGeneration() uint64 {
+	if x != nil {
+		return x.AcceptedGeneration
+	}
+	return 0
 }
 
 // BatchRequest names sandboxes by id, or by labels that must all match.
@@ -5738,7 +5765,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x12health_patience_ms\x18\x05 \x01(\rR\x10healthPatienceMs\x12\x14\n" +
 	"\x05shell\x18\x06 \x03(\tR\x05shell\x12 \n" +
 	"\fhas_on_build\x18\a \x01(\bR\n" +
-	"hasOnBuild\"\xcc\x04\n" +
+	"hasOnBuild\"\xaa\x05\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.forkyard.v1.Sandbox.StateR\x05state\x12\x1e\n" +
@@ -5754,7 +5781,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aexpires\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12(\n" +
 	"\x05usage\x18\v \x01(\v2\x12.forkyard.v1.UsageR\x05usage\x12\x17\n" +
-	"\aon_hold\x18\x14 \x01(\bR\x06onHold\x1a9\n" +
+	"\aon_hold\x18\x14 \x01(\bR\x06onHold\x12+\n" +
+	"\x03ttl\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12/\n" +
+	"\x13accepted_generation\x18\x16 \x01(\x04R\x12acceptedGeneration\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
@@ -5837,11 +5866,12 @@ const file_api_yard_proto_rawDesc = "" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"i\n" +
 	"\x15ListSnapshotsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.forkyard.v1.SnapshotR\tsnapshots\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\x99\x01\n" +
+	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\xca\x01\n" +
 	"\rUpdateRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12+\n" +
 	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12.\n" +
-	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\"\xfc\x02\n" +
+	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12/\n" +
+	"\x13accepted_generation\x18\x04 \x01(\x04R\x12acceptedGeneration\"\xfc\x02\n" +
 	"\fBatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12=\n" +
@@ -6355,163 +6385,164 @@ var file_api_yard_proto_depIdxs = []int32{
 	87,  // 14: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
 	87,  // 15: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
 	12,  // 16: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	9,   // 17: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	74,  // 18: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	87,  // 19: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	87,  // 20: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
-	6,   // 21: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
-	9,   // 22: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	87,  // 23: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	9,   // 24: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	75,  // 25: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	86,  // 26: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	86,  // 27: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	11,  // 28: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	6,   // 29: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	76,  // 30: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	11,  // 31: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	13,  // 32: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	15,  // 33: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	86,  // 34: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	8,   // 35: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	77,  // 36: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	86,  // 37: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	26,  // 38: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	4,   // 39: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	6,   // 40: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	15,  // 41: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	78,  // 42: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	86,  // 43: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	15,  // 44: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	31,  // 45: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 46: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	9,   // 47: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	79,  // 48: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	8,   // 49: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	14,  // 50: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	39,  // 51: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	80,  // 52: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	81,  // 53: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	40,  // 54: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	15,  // 55: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	82,  // 56: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	86,  // 57: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	49,  // 58: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	51,  // 59: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	52,  // 60: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	55,  // 61: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	13,  // 62: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	6,   // 63: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	55,  // 64: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	54,  // 65: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	87,  // 66: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	52,  // 67: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	15,  // 68: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	15,  // 69: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	15,  // 70: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	15,  // 71: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	49,  // 72: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	83,  // 73: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	60,  // 74: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	15,  // 75: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	15,  // 76: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	84,  // 77: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	15,  // 78: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	15,  // 79: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	87,  // 80: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	85,  // 81: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	67,  // 82: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	67,  // 83: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	15,  // 84: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	17,  // 85: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	18,  // 86: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	16,  // 87: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	20,  // 88: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	23,  // 89: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	24,  // 90: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	24,  // 91: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	24,  // 92: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	24,  // 93: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	27,  // 94: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	28,  // 95: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	16,  // 96: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	20,  // 97: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	16,  // 98: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	29,  // 99: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	16,  // 100: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	32,  // 101: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	33,  // 102: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	34,  // 103: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	16,  // 104: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	35,  // 105: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	16,  // 106: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	37,  // 107: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	41,  // 108: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	42,  // 109: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	16,  // 110: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	43,  // 111: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	45,  // 112: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	48,  // 113: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	56,  // 114: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	57,  // 115: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	58,  // 116: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	59,  // 117: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	15,  // 118: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	62,  // 119: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	64,  // 120: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	65,  // 121: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	65,  // 122: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	65,  // 123: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	65,  // 124: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	66,  // 125: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	70,  // 126: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	19,  // 127: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	3,   // 128: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	11,  // 129: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	21,  // 130: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	11,  // 131: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	25,  // 132: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	25,  // 133: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	25,  // 134: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	25,  // 135: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	13,  // 136: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	11,  // 137: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	13,  // 138: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	22,  // 139: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	3,   // 140: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	30,  // 141: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	53,  // 142: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	14,  // 143: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	14,  // 144: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	14,  // 145: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	14,  // 146: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	36,  // 147: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	3,   // 148: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	38,  // 149: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	3,   // 150: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	25,  // 151: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	3,   // 152: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	44,  // 153: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	46,  // 154: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	50,  // 155: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	50,  // 156: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	47,  // 157: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	47,  // 158: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	47,  // 159: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	61,  // 160: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	63,  // 161: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	47,  // 162: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	68,  // 163: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	69,  // 164: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	47,  // 165: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	47,  // 166: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	47,  // 167: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	71,  // 168: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	127, // [127:169] is the sub-list for method output_type
-	85,  // [85:127] is the sub-list for method input_type
-	85,  // [85:85] is the sub-list for extension type_name
-	85,  // [85:85] is the sub-list for extension extendee
-	0,   // [0:85] is the sub-list for field type_name
+	86,  // 17: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	9,   // 18: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	74,  // 19: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	87,  // 20: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	87,  // 21: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	6,   // 22: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
+	9,   // 23: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
+	87,  // 24: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	9,   // 25: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	75,  // 26: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	86,  // 27: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	86,  // 28: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	11,  // 29: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	6,   // 30: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	76,  // 31: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	11,  // 32: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	13,  // 33: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	15,  // 34: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	86,  // 35: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	8,   // 36: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	77,  // 37: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	86,  // 38: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	26,  // 39: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	4,   // 40: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	6,   // 41: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	15,  // 42: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	78,  // 43: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	86,  // 44: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	15,  // 45: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	31,  // 46: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 47: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	9,   // 48: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	79,  // 49: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	8,   // 50: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	14,  // 51: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	39,  // 52: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	80,  // 53: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	81,  // 54: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	40,  // 55: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	15,  // 56: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	82,  // 57: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	86,  // 58: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	49,  // 59: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	51,  // 60: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	52,  // 61: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	55,  // 62: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	13,  // 63: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	6,   // 64: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	55,  // 65: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	54,  // 66: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	87,  // 67: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	52,  // 68: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	15,  // 69: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	15,  // 70: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	15,  // 71: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	15,  // 72: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	49,  // 73: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	83,  // 74: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	60,  // 75: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	15,  // 76: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	15,  // 77: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	84,  // 78: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	15,  // 79: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	15,  // 80: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	87,  // 81: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	85,  // 82: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	67,  // 83: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	67,  // 84: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	15,  // 85: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	17,  // 86: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	18,  // 87: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	16,  // 88: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	20,  // 89: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	23,  // 90: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	24,  // 91: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	24,  // 92: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	24,  // 93: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	24,  // 94: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	27,  // 95: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	28,  // 96: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	16,  // 97: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	20,  // 98: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	16,  // 99: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	29,  // 100: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	16,  // 101: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	32,  // 102: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	33,  // 103: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	34,  // 104: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	16,  // 105: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	35,  // 106: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	16,  // 107: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	37,  // 108: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	41,  // 109: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	42,  // 110: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	16,  // 111: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	43,  // 112: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	45,  // 113: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	48,  // 114: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	56,  // 115: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	57,  // 116: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	58,  // 117: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	59,  // 118: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	15,  // 119: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	62,  // 120: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	64,  // 121: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	65,  // 122: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	65,  // 123: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	65,  // 124: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	65,  // 125: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	66,  // 126: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	70,  // 127: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	19,  // 128: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	3,   // 129: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	11,  // 130: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	21,  // 131: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	11,  // 132: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	25,  // 133: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	25,  // 134: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	25,  // 135: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	25,  // 136: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	13,  // 137: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	11,  // 138: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	13,  // 139: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	22,  // 140: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	3,   // 141: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	30,  // 142: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	53,  // 143: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	14,  // 144: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	14,  // 145: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	14,  // 146: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	14,  // 147: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	36,  // 148: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	3,   // 149: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	38,  // 150: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	3,   // 151: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	25,  // 152: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	3,   // 153: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	44,  // 154: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	46,  // 155: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	50,  // 156: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	50,  // 157: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	47,  // 158: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	47,  // 159: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	47,  // 160: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	61,  // 161: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	63,  // 162: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	47,  // 163: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	68,  // 164: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	69,  // 165: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	47,  // 166: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	47,  // 167: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	47,  // 168: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	71,  // 169: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	128, // [128:170] is the sub-list for method output_type
+	86,  // [86:128] is the sub-list for method input_type
+	86,  // [86:86] is the sub-list for extension type_name
+	86,  // [86:86] is the sub-list for extension extendee
+	0,   // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }

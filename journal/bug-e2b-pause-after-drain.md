@@ -1,13 +1,13 @@
 # E2B's pause after a drain did nothing, and the sandbox was destroyed
 
-**Ids:** TK-1. An independent tester found it.
+**Ids:** TK-1, TK-12. An independent tester found both.
 
-**How it showed.** A host was drained, and the client then called `pause()`. That answered "already paused". At its old timeout the sandbox was destroyed.
+**How it showed.** A host was drained, and the client then called `pause()`. That answered "already paused". At its old timeout the sandbox was destroyed. A `connect` in its place cut a life of a day to five minutes, and `is_running` said no.
 
 **Cause.** A sandbox that its host has paused still expires, until a client pauses it too. The E2B layer looked only at its state.
 
-**Fix.** It says "already paused" only of one that no longer expires.
+**Fix.** To that layer a sandbox is paused only if it no longer expires. Under a hold, `connect` only ever lengthens its life.
 
-**Test.** `test_a_sandbox_that_its_host_has_paused_is_paused_for_good`, which failed without the fix.
+**Test.** `test_a_sandbox_that_its_host_has_paused_counts_as_running` and `test_connecting_under_a_hold_shortens_no_life`, which failed without the fix.
 
-**Cost.** None.
+**Cost.** `Sandbox` has a new field, `ttl`.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
@@ -81,6 +82,9 @@ type Sandbox struct {
 	// earlierKeys stand for those before them, and for those of pauses and resumes that had nothing to do (repeats.go).
 	earlierKeys []string
 
+	// acceptedGeneration is only kept for api.Sandbox.
+	acceptedGeneration uint64
+
 	// Rev is the etcd revision at which the record was last written.
 	Rev int64
 	was *Sandbox
@@ -105,6 +109,9 @@ func (s *Sandbox) API(host Status) *api.Sandbox {
 	}
 	if !s.Paused() {
 		out.State, out.Host = api.Sandbox_LIVE, host.Name
+	}
+	if out.AcceptedGeneration = s.acceptedGeneration; s.TTL > 0 {
+		out.Ttl = durationpb.New(s.TTL)
 	}
 	if s.mortal() {
 		out.Expires = timestamp(s.Expires)
@@ -280,6 +287,7 @@ func (s *Sandbox) Update(req *api.UpdateRequest) {
 		s.TTL = req.Ttl.AsDuration()
 		s.RestartTTL()
 	}
+	s.acceptedGeneration = max(s.acceptedGeneration, req.AcceptedGeneration)
 	if req.Network != nil {
 		s.Spec = proto.CloneOf(s.Spec)
 		s.Spec.Network = req.Network

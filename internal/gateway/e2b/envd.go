@@ -118,7 +118,7 @@ func (g *guest) health(w http.ResponseWriter, r *http.Request) error {
 	switch {
 	case err != nil:
 		return err
-	case box.State == api.Sandbox_PAUSED:
+	case isPaused(box):
 		return gone("it is paused")
 	case g.box.Generation() != 0 && box.Generation != g.box.Generation():
 		return gone("it has gone back to an earlier state; connect to it again")

@@ -223,8 +223,11 @@ func templateOf(box *api.Sandbox) string {
 	return cmp.Or(box.Labels[labelTemplate], box.Spec.GetImage())
 }
 
+// isPaused is false of a sandbox that its host has paused unasked. That still expires, and any call resumes it.
+func isPaused(box *api.Sandbox) bool { return box.State == api.Sandbox_PAUSED && box.Expires == nil }
+
 func stateOf(box *api.Sandbox) string {
-	if box.State == api.Sandbox_PAUSED {
+	if isPaused(box) {
 		return "paused"
 	}
 	return "running"
@@ -311,6 +314,26 @@ func (h *Handler) expireIn(ctx context.Context, box *client.Sandbox, d time.Dura
 	return client.Call(ctx, h.yard, h.yard.Yard.Update, &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(d)})
 }
 
+// needsLife reports whether a connect is to give the sandbox that long to live.
+func needsLife(box *api.Sandbox, life time.Duration) bool {
+	if box.OnHold { // whoever ends the hold gives it all of its own again
+		return box.Ttl != nil && box.Ttl.AsDuration() < life
+	}
+	return isPaused(box) || box.Expires != nil && time.Until(box.Expires.AsTime()) < life
+}
+
+// isAccepted is false from a loss or a rollback until the next connect.
+func isAccepted(box *api.Sandbox) bool { return box.Generation == max(box.AcceptedGeneration, 1) }
+
+// openToCopy is open for a fork or a snapshot. Those carry no token, and so no generation.
+func (h *Handler) openToCopy(r *http.Request, body any) (*client.Sandbox, error) {
+	box, handle, err := h.open(r, body)
+	if err == nil && !isAccepted(box) {
+		err = api.Errorf(api.SandboxLost, "sandbox %s has gone back to an earlier state; connect to it again", box.Id)
+	}
+	return handle, err
+}
+
 // connect resumes a sandbox if need be, and never shortens its life.
 func (h *Handler) connect(w http.ResponseWriter, r *http.Request) error {
 	var req struct {
@@ -326,9 +349,16 @@ func (h *Handler) connect(w http.ResponseWriter, r *http.Request) error {
 		return unsupported("changing a sandbox's memory on resume")
 	}
 	status, life := http.StatusOK, lifetime(req.Timeout)
-	if box.State == api.Sandbox_PAUSED || box.Expires != nil && time.Until(box.Expires.AsTime()) < life {
+	update := &api.UpdateRequest{Target: handle.Target()}
+	if needsLife(box, life) {
+		update.Ttl = durationpb.New(life)
+	}
+	if !isAccepted(box) {
+		update.AcceptedGeneration = box.Generation
+	}
+	if update.Ttl != nil || !isAccepted(box) {
 		// This comes first, or a sandbox that its timeout paused might be paused again at once.
-		if box, err = h.expireIn(r.Context(), handle, life); err != nil {
+		if box, err = client.Call(r.Context(), h.yard, h.yard.Yard.Update, update); err != nil {
 			return err
 		}
 	}
@@ -375,8 +405,7 @@ func (h *Handler) pause(w http.ResponseWriter, r *http.Request) error {
 	if err = cmp.Or(err, keepsMemory(req.Memory)); err != nil {
 		return err
 	}
-	// One that its host has paused still expires, until a client pauses it too.
-	if box.State == api.Sandbox_PAUSED && box.Expires == nil {
+	if isPaused(box) {
 		return statusError{http.StatusConflict, "the sandbox is already paused"}
 	}
 	if err := handle.Pause(r.Context()); err != nil {
@@ -390,7 +419,7 @@ func (h *Handler) fork(w http.ResponseWriter, r *http.Request) error {
 		Count   uint32
 		Timeout seconds
 	}{Count: 1}
-	_, box, err := h.open(r, &req)
+	box, err := h.openToCopy(r, &req)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (h *Handler) snapshot(w http.ResponseWriter, r *http.Request) error {
 		Name   string
 		Memory *bool
 	}
-	_, box, err := h.open(r, &req)
+	box, err := h.openToCopy(r, &req)
 	if err = cmp.Or(err, keepsMemory(req.Memory)); err != nil {
 		return err
 	}

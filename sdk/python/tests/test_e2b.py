@@ -136,7 +136,9 @@ def live_hosts(yard):
     return sum(host.state == "live" for host in yard.status(quick=True).hosts)
 
 
-def test_a_sandbox_that_its_host_has_paused_is_paused_for_good(cluster, sandbox):
+@pytest.mark.parametrize("then", ["pause", "connect"])
+def test_a_sandbox_that_its_host_has_paused_counts_as_running(cluster, sandbox, then):
+    sandbox.set_timeout(3600)
     with Client() as yard:
         box = yard.sandbox(sandbox.sandbox_id)
         warden = cluster / f"{box.info().host}.pid"
@@ -145,8 +147,13 @@ def test_a_sandbox_that_its_host_has_paused_is_paused_for_good(cluster, sandbox)
         while box.info().state != "paused":
             time.sleep(0.1)
         assert box.info().expires
-        sandbox.pause()
-        assert not box.info().expires
+        if then == "pause":
+            sandbox.pause()
+            assert not box.info().expires
+        else:
+            running = sandbox.is_running()
+            Sandbox.connect(sandbox.sandbox_id, timeout=60)
+            assert box.info().expires.timestamp() > time.time() + 3000 and running
         while not warden.exists() or warden.read_text() == stopped or live_hosts(yard) < 2:
             time.sleep(0.1)
 
@@ -156,7 +163,22 @@ def test_state_never_goes_back_unnoticed(sandbox):
         yard.sandbox(sandbox.sandbox_id).rollback(snap)
     with pytest.raises(e2b.SandboxException, match="was not found"):
         sandbox.commands.run("true")
-    assert Sandbox.connect(sandbox.sandbox_id).commands.run("echo ok").stdout == "ok\n"
+    for copy in (sandbox.fork, sandbox.create_snapshot):
+        with pytest.raises(e2b.SandboxException, match="earlier state|not found"):
+            copy()
+    connected = Sandbox.connect(sandbox.sandbox_id)
+    assert connected.commands.run("echo ok").stdout == "ok\n"
+    connected.fork()[0].kill()
+
+
+def test_connecting_under_a_hold_shortens_no_life(sandbox):
+    sandbox.set_timeout(3600)
+    with Client() as yard:
+        box = yard.sandbox(sandbox.sandbox_id)
+        box.pause(hold=True)
+        Sandbox.connect(sandbox.sandbox_id, timeout=60)
+        box.resume()
+        assert box.info().expires.timestamp() > time.time() + 3000
 
 
 def test_an_id_grants_nothing(sandbox):

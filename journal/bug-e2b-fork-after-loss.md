@@ -1,0 +1,13 @@
+# Through E2B, a fork after a loss went back in silence
+
+**Ids:** TK-13. An independent tester found it.
+
+**How it showed.** The parent's host died, and a supervisor resumed it. `fork()` and `create_snapshot()` of the old `Sandbox` object then gave children of the earlier state, with no error.
+
+**Cause.** Those calls carry the API key and no token, and so no generation.
+
+**Fix.** The record keeps the generation of the last `connect`, and they are refused while the sandbox has another.
+
+**Test.** `test_state_never_goes_back_unnoticed`, which failed without the fix.
+
+**Cost.** A new field in the record, in `Sandbox` and in `UpdateRequest`. Once anybody has connected, the old object can fork too: nothing in its request tells it from the new one.
