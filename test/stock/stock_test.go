@@ -55,6 +55,23 @@ func TestDoctorFromABusyShell(t *testing.T) {
 	}
 }
 
+func TestStoppingOurScopeSignalsNoProgramToEnd(t *testing.T) {
+	// A host keeps its scope while it waits for etcd.
+	out := onGuest(t, `forkyard host --name lone --dir /var/tmp/lone --store /var/tmp/lone-store --etcd 127.0.0.1:1 --listen 127.0.0.1:0 --memory 200MiB >/dev/null 2>&1 &
+		host=$!
+		trap 'kill $host; wait $host || true' EXIT
+		until scope=$(grep -o 'forkyard-[a-z0-9]*\.scope' /proc/$host/cgroup); do kill -0 $host; sleep 0.2; done
+		group=/sys/fs/cgroup$(systemctl show -P ControlGroup $scope)/program
+		sleep 600 >/dev/null 2>&1 &
+		mkdir "$group"
+		echo $! >"$group/cgroup.procs"
+		systemctl stop --no-block $scope
+		while systemctl -q is-active $scope; do sleep 0.2; done
+		kill -XCPU $! 2>/dev/null || true # which is taken after a SIGTERM
+		wait $! 2>/dev/null || kill -l $?`)
+	equal(t, out, "XCPU")
+}
+
 func TestLifeCycle(t *testing.T) {
 	ctx := patiently(t)
 	// The server keeps a count in its memory. Its parent, timeout, has a POSIX timer.

@@ -109,7 +109,7 @@ func (c *Group) delegatedBySystemd() bool {
 	})
 }
 
-const scopeTimeout = time.Minute
+const scopeTimeout, scopeStopTimeout = time.Minute, 5 * time.Minute
 
 // enterScope moves this process from c to a new, delegated scope, in the same slice and with the same limit on memory.
 func enterScope(c *Group) error {
@@ -126,6 +126,9 @@ func enterScope(c *Group) error {
 		systemd.PropSlice(sliceOf(c.dirs["memory"])),
 		{Name: "Delegate", Value: dbus.MakeVariant(true)},
 		{Name: "TasksMax", Value: dbus.MakeVariant(uint64(math.MaxUint64))},
+		// systemd signals every process of a scope that it stops, and sandboxes' programs must not end of that. A hang-up pauses them.
+		{Name: "KillSignal", Value: dbus.MakeVariant(int32(unix.SIGCONT))},
+		{Name: "TimeoutStopUSec", Value: dbus.MakeVariant(uint64(scopeStopTimeout.Microseconds()))},
 		{Name: "CollectMode", Value: dbus.MakeVariant("inactive-or-failed")},
 	}
 	if limit := c.MemoryLimit(); limit < unlimited {
