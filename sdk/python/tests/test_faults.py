@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+import tarfile
 from urllib.parse import urlsplit
 
 import pytest
@@ -54,6 +55,13 @@ async def test_an_upload_to_a_port_that_is_cut_does_not_look_whole(box):
         assert (await socket.receive()).data == b"half"
         socket._writer.transport.abort()
     assert "ConnectionResetError" in (await command.wait()).stderr
+
+
+async def test_cut_import_is_made_again(yard, tmp_path):
+    with tarfile.open(tmp_path / "root.tar", "w") as archive:
+        archive.addfile(tarfile.TarInfo("file"))
+    async with cutting_proxy([0]) as url, AsyncClient(url) as flaky:
+        await yard.delete_image((await flaky.import_image("cut", tmp_path / "root.tar")).name)
 
 
 async def test_cut_read_carries_on(box):

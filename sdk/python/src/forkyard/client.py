@@ -197,14 +197,9 @@ class AsyncClient:
         if dockerfile is None:
             dockerfile = await asyncio.to_thread(Path(context or ".", "Dockerfile").read_text)
         first = present(name=name, dockerfile=dockerfile, args=dict(args or {}), target=target, network=egress(network))
-        attempts = self._transport.attempts()
         with await asyncio.to_thread(_copy.archive, context) as file:
-            while True:
-                file.seek(0)
-                try:
-                    return await self._send_tar("Yard/BuildImage", first | {"noCache": no_cache}, file)
-                except Unavailable as error:
-                    await attempts.failed(error)
+            file.seek(0)
+            return await self._send_tar("Yard/BuildImage", first | {"noCache": no_cache}, file)
 
     async def _send_tar(self, method: str, first: Message, file: IO[bytes]) -> Image:
         async def messages() -> AsyncIterator[Message]:
@@ -212,8 +207,16 @@ class AsyncClient:
             while data := await asyncio.to_thread(file.read, 1 << 20):
                 yield {"tar": _wire.encode(data)}
 
-        answers = [answer async for answer in self._transport.stream(method, messages(), slow=VERY_SLOW)]
-        return decode(Image, answers[0])
+        attempts = self._transport.attempts()
+        while True:
+            try:
+                answers = [answer async for answer in self._transport.stream(method, messages(), slow=VERY_SLOW)]
+                return decode(Image, answers[0])
+            except Unavailable as error:
+                if not file.seekable():
+                    raise
+                await attempts.failed(error)
+                file.seek(0)
 
     async def delete_image(self, name: str) -> None:
         """Removes an image. Sandboxes and snapshots that came from it are unharmed."""

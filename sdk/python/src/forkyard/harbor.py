@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import math
 import os
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Generator, Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -156,6 +157,20 @@ class ForkyardEnvironment(BaseEnvironment):
                     (self.trial_paths.trial_dir / f"forkyard-{name}.log").write_text(log)
         finally:
             await trial.stop(keep=not delete)
+        # Harbor leaves a step that has failed out of the mean. Only an error from here is the whole trial's.
+        if (fault := trial.fault or _faults.get(self.context_id)) and self.trial_paths.steps_dir.exists():
+            raise RuntimeRequestError(f"{fault.__class__.__name__}: {fault}") from fault
+
+    @contextlib.contextmanager
+    def with_default_user(self, user: str | int | None) -> Generator[None, None, None]:
+        """Harbor runs an agent within this. Nothing else tells us of a step's timeout."""
+        try:
+            with super().with_default_user(user):
+                yield
+        except asyncio.TimeoutError:
+            if self._trial:
+                self._trial.note_timeout()
+            raise
 
     def _note_timeout(self) -> None:
         """An agent may run out of time between our calls. Harbor then writes that down before it verifies."""

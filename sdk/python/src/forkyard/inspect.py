@@ -145,7 +145,7 @@ async def _fail_unless_fair(trial: Trial) -> None:
     """A scorer need not call the sandbox. So it falls to this to raise a fault, or a time limit that we used up."""
     events = transcript().events
     kinds = {event.event for event in events}
-    if "sample_init" not in kinds or "error" in kinds:  # there is no sample to fail, or it has failed
+    if "sample_init" not in kinds:  # there is no sample to fail
         return
     if any(event.event == "sample_limit" and event.type in ("time", "working") for event in events):
         trial.note_timeout()
@@ -157,7 +157,8 @@ async def _fail_unless_fair(trial: Trial) -> None:
         for event in events:
             if event.event == "score":
                 event.score.value = math.nan
-        raise
+        if "error" not in kinds:  # or it has failed already
+            raise
 
 
 async def _stop(trial: Trial) -> None:

@@ -181,6 +181,16 @@ def test_a_timeout_between_commands_after_a_pause_is_not_scored(tmp_path, monkey
     assert trial.reward is None and trial.error.startswith("AgentTimeoutError")
 
 
+def test_a_steps_timeout_after_a_pause_leaves_no_valid_reward(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
+    task = write_task(tmp_path / "task", config='[agent]\ntimeout_sec = 3\n[[steps]]\nname = "one"\n', check="false")
+    (task / "steps" / "one").mkdir(parents=True)
+    for part in ("instruction.md", "tests", "solution"):
+        (task / part).rename(task / "steps" / "one" / part)
+    (trial,) = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "slow_agents:Preempted")
+    assert trial.reward is None and trial.error.startswith("RuntimeRequestError")
+
+
 @pytest.mark.parametrize(("provider", "flags"), [(NATIVE, ()), ("e2b", ("-c", STRICT)), ("e2b", ())])
 def test_a_host_that_stands_still_is_not_scored(tmp_path, cluster, provider, flags):
     def stall(box):

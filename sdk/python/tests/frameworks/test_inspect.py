@@ -110,7 +110,9 @@ async def test_a_fault_is_not_forgotten(sandbox_env):
             await call
 
 
-@pytest.mark.parametrize(("mishap", "scored"), [("none", 1), ("a pause", 0), ("a fault that is caught", 0)])
+@pytest.mark.parametrize(
+    ("mishap", "scored"), [("none", 1), ("a pause", 0), ("a fault that is caught", 0), ("a fault", 0)]
+)
 def test_a_scorer_that_never_calls_the_sandbox_scores_only_fair_samples(tmp_path, mishap, scored):
     @solver
     def think():
@@ -122,7 +124,7 @@ def test_a_scorer_that_never_calls_the_sandbox_scores_only_fair_samples(tmp_path
                     await box.resume()
                 elif mishap != "none":
                     await box.destroy()
-            with contextlib.suppress(ForkyardError):
+            with contextlib.suppress(() if mishap == "a fault" else ForkyardError):
                 await sandbox().exec(["true"])
             if mishap != "a fault that is caught":
                 with time_limit(0.1):
@@ -132,7 +134,8 @@ def test_a_scorer_that_never_calls_the_sandbox_scores_only_fair_samples(tmp_path
         return solve
 
     task = inspect_ai.Task([Sample(input="-", target="solved")], solver=think(), scorer=includes(), sandbox="forkyard")
-    (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path), display="none", fail_on_error=False)
+    options = {"display": "none", "fail_on_error": False, "score_on_error": mishap == "a fault"}
+    (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path), **options)
     assert (log.samples[0].error is None) == bool(scored)
     assert sum(score.scored_samples for score in log.results.scores) == scored
     assert (log.samples[0].scores["includes"].value == "I") == bool(scored)

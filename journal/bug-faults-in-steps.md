@@ -1,0 +1,13 @@
+# Faults were scored in Harbor's tasks of several steps, and under Inspect's `--score-on-error`
+
+**Ids:** TK-15, TK-16. An independent tester found it.
+
+**How it showed.** A fault in a task's second step left the trial the mean of the others, as a valid reward. A step's timeout that a pause had used up was scored as 0. With `--score-on-error`, Inspect scored a sample that a fault had failed.
+
+**Cause.** Harbor keeps a step's exception in that step's result, and writes a step's timeout nowhere. Our provider for Inspect did nothing once a sample had an error.
+
+**Fix.** Stopping the environment of such a task raises its fault, which Harbor makes the trial's. The provider sees the timeout pass through `with_default_user`. Inspect's scores are set to NaN in that case too.
+
+**Test.** `test_a_steps_timeout_after_a_pause_leaves_no_valid_reward` and `test_a_scorer_that_never_calls_the_sandbox_scores_only_fair_samples`, which failed without the fixes.
+
+**Cost.** A fault after the last step's verifier also costs the trial its reward. With `--no-sandbox-cleanup` nothing of ours runs at a sample's end, so a fault that the solver has caught is still scored.
