@@ -1,13 +1,13 @@
-# verifiers scored a program that we had interrupted
+# Through E2B, verifiers and Inspect scored a program that we had interrupted
 
-**Ids:** TK-11. An independent tester found it.
+**Ids:** TK-11, TK-14. An independent tester found both.
 
-**How it showed.** With etcd away for 12 s, a passing test under `timeout 12` gave `run_program` the exit code 124, and no error.
+**How it showed.** With etcd away for 12 s, a passing test under `timeout 12` gave `run_program` the exit code 124, and no error. Inspect ran an interrupted command a second time, and scored that.
 
-**Cause.** verifiers takes any exception for a dropped stream, and then reads the exit code from a file.
+**Cause.** verifiers takes any exception for a dropped stream, and then reads the exit code from a file. Inspect repeats a command after any exception.
 
-**Fix.** A fault ends a sandbox of verifiers', [as it does one of Harbor's](bug-harbor-through-e2b.md). It is known by its metadata, `runtime=verifiers`.
+**Fix.** A fault ends a sandbox of either, [as it does one of Harbor's](bug-harbor-through-e2b.md). It is known by its metadata, `runtime=verifiers` or `created_by=inspect-ai`. A gateway that stops ends those of Harbor and Inspect whose streams it cuts; verifiers connects again.
 
-**Test.** `test_a_fault_sticks_to_a_rollout_of_verifiers`, which failed without the fix.
+**Test.** `test_a_fault_sticks_to_a_frameworks_rollout` and `test_a_gateway_that_stops_times_no_command_out`, which failed without the fix.
 
 **Cost.** Such a rollout loses its sandbox at its first fault.

@@ -68,15 +68,22 @@ func gatewayCommand() *cobra.Command {
 		if err := config.Ledger.AnnounceGateway(ctx, cmp.Or(machine, address), ips); err != nil {
 			return err
 		}
-		g, err := gateway.New(ctx, config)
-		if err != nil {
+		life, end := context.WithCancel(context.WithoutCancel(ctx))
+		defer end()
+		started := context.AfterFunc(ctx, end)
+		g, err := gateway.New(life, config)
+		if started(); err != nil {
 			return err
 		}
+		context.AfterFunc(ctx, func() {
+			g.Stop()
+			end()
+		})
 		if err := f.startMonitor(g.Healthy); err != nil {
 			return err
 		}
 		slog.Info("gateway is ready", "address", listener.Addr(), "tls", public != nil)
-		return wire.ServePublic(g.Serving(ctx), listener, public, g.Handler())
+		return wire.ServePublic(life, listener, public, g.Handler())
 	})
 	f.add(cmd.Flags(), local.DefaultListen)
 	// Off, as API keys and sandboxes' data would cross the network in the clear. It saves the gateway its TLS, which was not measured. Turn

@@ -57,12 +57,5 @@ func (g *Gateway) withE2B(mux *http.ServeMux) http.Handler {
 	})
 }
 
-// Serving returns a context for the gateway's listener. It ends a moment after life, the one that New was given.
-func (g *Gateway) Serving(life context.Context) context.Context {
-	serving, stop := context.WithCancel(context.WithoutCancel(life))
-	context.AfterFunc(life, func() {
-		defer stop()
-		g.e2b.AwaitLastWords()
-	})
-	return serving
-}
+// Stop comes before the end of the context that New was given. It tells E2B's clients why their commands' streams end.
+func (g *Gateway) Stop() { g.e2b.Stop() }

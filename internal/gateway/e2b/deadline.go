@@ -22,9 +22,9 @@ const (
 // lastWords is how long a gateway that stops gives the streams of commands to say so. To the SDKs a cut one is a timeout.
 const lastWords = time.Second
 
-// AwaitLastWords is for when the Handler's life has ended, and before its connections are closed.
-func (h *Handler) AwaitLastWords() {
-	if h.guarded.Load() > 0 {
+// Stop ends the streams of commands. It comes before the end of the Handler's life, and of its connections.
+func (h *Handler) Stop() {
+	if h.stop(); h.guarded.Load() > 0 {
 		time.Sleep(lastWords)
 	}
 }
@@ -53,7 +53,7 @@ func (f *following) timed(out client.Output) client.Output {
 func (g *guest) guardDeadline(ctx context.Context, f *following) (context.Context, context.CancelFunc) {
 	guarded, abort := context.WithCancelCause(ctx)
 	g.guarded.Add(1)
-	unbind := context.AfterFunc(g.life, func() {
+	unbind := context.AfterFunc(g.stopping, func() {
 		abort(api.Errorf(api.Interrupted, "the command was interrupted: its gateway is stopping"))
 	})
 	end := func() {

@@ -72,8 +72,10 @@ type Handler struct {
 	// guests caches what never changes of the sandboxes lately served, and accounts their users and groups.
 	guests   *otter.Cache[grant, *guestFacts]
 	accounts *otter.Cache[*guestFacts, *accounts]
-	// guarded counts the streams of commands. Those that the end of life has ended stay counted.
-	guarded atomic.Int64
+	// guarded counts the streams of commands. Those that Stop has ended stay counted.
+	guarded  atomic.Int64
+	stopping context.Context
+	stop     context.CancelFunc
 }
 
 // New returns a Handler whose template builds run until ctx ends.
@@ -86,6 +88,7 @@ func New(ctx context.Context, config Config) *Handler {
 			MaximumWeight: maxCachedAccounts, Weigher: func(_ *guestFacts, a *accounts) uint32 { return a.bytes() },
 		}),
 	}
+	h.stopping, h.stop = context.WithCancel(ctx)
 	for pattern, serve := range map[string]endpoint{
 		"POST /sandboxes":                              h.create,
 		"POST /v2/sandboxes":                           h.create,

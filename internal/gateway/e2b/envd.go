@@ -26,16 +26,20 @@ type guestFacts struct {
 	token  atomic.Pointer[string]
 	spec   *api.Spec
 	public bool
-	// isTrial says that Harbor or verifiers has made it, and spoilt is set once that trial has met a fault.
+	// isTrial says that Harbor, Inspect or verifiers has made it, and spoilt is set once that trial has met a fault.
 	isTrial bool
 	spoilt  atomic.Bool
+	// reconnects says that its framework gets over a stream that is dropped.
+	reconnects bool
 }
 
 func (h *Handler) remember(g grant, box *api.Sandbox) *guestFacts {
+	isVerifiers := box.Labels["runtime"] == "verifiers"
 	facts, _ := h.guests.SetIfAbsent(g, &guestFacts{
-		public:  box.Labels[labelPublic] == "true",
-		spec:    &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
-		isTrial: harborTemplate.MatchString(box.Labels[labelTemplate]) || box.Labels["runtime"] == "verifiers",
+		public:     box.Labels[labelPublic] == "true",
+		spec:       &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
+		isTrial:    harborTemplate.MatchString(box.Labels[labelTemplate]) || box.Labels["created_by"] == "inspect-ai" || isVerifiers,
+		reconnects: isVerifiers,
 	})
 	return facts
 }

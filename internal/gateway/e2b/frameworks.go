@@ -22,10 +22,11 @@ var dockerTaskTemplate = regexp.MustCompile(`^(harbor-[0-9a-f]{32}|inspect-[0-9a
 
 var harborTemplate = regexp.MustCompile(`^harbor-[0-9a-f]{32}\b`)
 
-// endSpoiltTrial destroys a sandbox of Harbor's or of verifiers' if err is a fault of ours, and waits for that while ctx lasts.
+// endSpoiltTrial destroys a framework's sandbox if err is a fault of ours, and waits for that while ctx lasts.
 //
 // Harbor goes on to its verifier after any exception of E2B's SDK, and an agent may catch one. Only a trial whose
 // verifier cannot run is left without a reward. verifiers takes any exception for a dropped stream, and reads the exit code from a file.
+// Inspect runs the command again.
 func (g *guest) endSpoiltTrial(ctx context.Context, err error) {
 	if _, isClusters := errors.AsType[*connect.Error](err); !isClusters || g.guestFacts == nil || !g.isTrial || ctx.Err() != nil {
 		return
@@ -35,7 +36,7 @@ func (g *guest) endSpoiltTrial(ctx context.Context, err error) {
 	default:
 		return
 	}
-	if g.spoilt.Swap(true) {
+	if g.reconnects && g.stopping.Err() != nil || g.spoilt.Swap(true) {
 		return
 	}
 	slog.Warn("ending a framework's trial after a fault", "sandbox", g.box.ID, "error", err)
@@ -51,7 +52,6 @@ func (g *guest) endSpoiltTrial(ctx context.Context, err error) {
 	select {
 	case <-ended:
 	case <-ctx.Done():
-	case <-g.life.Done():
 	}
 }
 

@@ -338,8 +338,11 @@ def second_gateway(cluster, gateway_flags):
             gateway.terminate()
 
 
-def test_a_gateway_that_stops_times_no_command_out(second_gateway):
-    with Sandbox.create(sandbox_url=second_gateway) as sandbox:
+@pytest.mark.parametrize(
+    ("metadata", "stays"), [({}, True), ({"runtime": "verifiers"}, True), ({"created_by": "inspect-ai"}, False)]
+)
+def test_a_gateway_that_stops_times_no_command_out(second_gateway, metadata, stays):
+    with Sandbox.create(sandbox_url=second_gateway, metadata=metadata) as sandbox, Client() as yard:
         command = sandbox.commands.run("sleep 99", background=True)
         port = second_gateway.removeprefix("http://").encode()
         for children in Path("/proc/self/task").glob("*/children"):
@@ -349,6 +352,7 @@ def test_a_gateway_that_stops_times_no_command_out(second_gateway):
         with pytest.raises(e2b.SandboxException, match="was interrupted") as caught:
             command.wait()
         assert not isinstance(caught.value, e2b.TimeoutException)
+        assert (sandbox.sandbox_id in [box.id for box in yard.sandboxes()]) == stays
 
 
 def test_any_gateway_answers(second_gateway):

@@ -121,9 +121,10 @@ async def test_e2b_deadline_that_a_wait_to_start_has_used_up_is_no_timeout(yard)
         assert not isinstance(caught.value, e2b.TimeoutException)
 
 
-async def test_a_fault_sticks_to_a_rollout_of_verifiers(cluster, yard):
-    """It takes any error for a dropped stream, and reads the exit code from a file."""
-    async with await e2b.AsyncSandbox.create(metadata={"runtime": "verifiers"}) as theirs:
+@pytest.mark.parametrize("metadata", [{"runtime": "verifiers"}, {"created_by": "inspect-ai"}])
+async def test_a_fault_sticks_to_a_frameworks_rollout(cluster, yard, metadata):
+    """After any error verifiers reads the exit code from a file, and Inspect runs the command again."""
+    async with await e2b.AsyncSandbox.create(metadata=metadata) as theirs:
         command = asyncio.create_task(theirs.commands.run(SCRIPT, user="root"))
         await stall(cluster, yard.sandbox(theirs.sandbox_id))
         with pytest.raises(e2b.SandboxException, match="was interrupted"):
