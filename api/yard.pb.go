@@ -5001,10 +5001,13 @@ type ReadFileRequest struct {
 	Length uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	// To carry on after a cut: how many bytes the caller has from just before offset, and the checksum that came with the
 	// last of them. If the file now has others there, the call is Interrupted.
-	Received      uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
-	Checksum      uint32 `protobuf:"varint,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
+	Checksum uint32 `protobuf:"varint,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Send it even if a background job that a fault has harmed may have written it. Off, as that may be a wrong result. Turn
+	// it on if nothing is scored. Nothing was measured. See journal/bug-background-time.md.
+	AcceptInterrupted bool `protobuf:"varint,7,opt,name=accept_interrupted,json=acceptInterrupted,proto3" json:"accept_interrupted,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadFileRequest) Reset() {
@@ -5077,6 +5080,13 @@ func (x *ReadFileRequest) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *ReadFileRequest) GetAcceptInterrupted() bool {
+	if x != nil {
+		return x.AcceptInterrupted
+	}
+	return false
 }
 
 type ReadFileResponse struct {
@@ -6152,14 +6162,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bcommands\x18\x01 \x03(\v2\x18.forkyard.v1.CommandInfoR\bcommands\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xba\x01\n" +
+	"generation\"\xe9\x01\n" +
 	"\x0fReadFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x1a\n" +
 	"\breceived\x18\x05 \x01(\x04R\breceived\x12\x1a\n" +
-	"\bchecksum\x18\x06 \x01(\rR\bchecksum\"b\n" +
+	"\bchecksum\x18\x06 \x01(\rR\bchecksum\x12-\n" +
+	"\x12accept_interrupted\x18\a \x01(\bR\x11acceptInterrupted\"b\n" +
 	"\x10ReadFileResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1e\n" +
 	"\n" +

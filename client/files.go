@@ -20,11 +20,22 @@ func (s *Sandbox) Read(ctx context.Context, path string) ([]byte, error) {
 }
 
 // Download copies a file to w, carrying on from where a cut stream stopped. If what w has is no longer the file's
-// beginning by then, it is Interrupted.
+// beginning by then, it is Interrupted. So it is if a job that a fault has harmed may have written it, but for AcceptInterrupted.
 func (s *Sandbox) Download(ctx context.Context, path string, w io.Writer) error {
+	return s.download(ctx, path, w, s.client.acceptsInterrupted)
+}
+
+// DownloadResult is Download for a file that may be scored, whatever the client accepts.
+func (s *Sandbox) DownloadResult(ctx context.Context, path string, w io.Writer) error {
+	return s.download(ctx, path, w, false)
+}
+
+func (s *Sandbox) download(ctx context.Context, path string, w io.Writer, accept bool) error {
 	target, out, checksum := s.Target(), tap{to: w}, uint32(0)
 	err := s.client.retry(ctx, func(progressed func()) error {
-		stream, err := s.client.Guest.ReadFile(ctx, &api.ReadFileRequest{Target: target, Path: path, Offset: out.offset, Received: out.offset, Checksum: checksum})
+		stream, err := s.client.Guest.ReadFile(ctx, &api.ReadFileRequest{
+			Target: target, Path: path, Offset: out.offset, Received: out.offset, Checksum: checksum, AcceptInterrupted: accept,
+		})
 		if err != nil {
 			return err
 		}

@@ -108,7 +108,7 @@ func forkOnce(ctx context.Context, yard *client.Client) error {
 		return fmt.Errorf("write to the child: %w", err)
 	}
 	answer, err := child.Attach(ctx, started.Command, client.Output{})
-	if err != nil && api.KindOf(err) != api.Interrupted {
+	if err != nil {
 		return fmt.Errorf("read from the child: %w", err)
 	}
 	if string(answer.Stdout) != word+word {

@@ -65,7 +65,7 @@ func Up(ctx context.Context, config Config, out io.Writer) error {
 // Visit runs a cluster that has no image, for as long as visit takes. It gives up if a role dies.
 func Visit(ctx context.Context, config Config, visit func(context.Context, *client.Client) error) error {
 	return run(ctx, config, io.Discard, func(ctx context.Context, c cluster) error {
-		yard, err := client.New(c.url, c.key)
+		yard, err := client.New(c.url, c.key, client.AcceptInterrupted()) // a slow machine still works
 		if err != nil {
 			return err
 		}

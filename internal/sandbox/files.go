@@ -122,7 +122,7 @@ func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send f
 		if f, err = root.openRegular(name, unix.O_RDONLY); err != nil {
 			return err
 		}
-		if err := s.commands.checkRead(f); err != nil {
+		if err := s.commands.checkRead(f); err != nil && !req.AcceptInterrupted {
 			return err
 		}
 		size, err := f.Seek(0, io.SeekEnd)

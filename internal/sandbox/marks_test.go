@@ -131,6 +131,7 @@ func testMarks(t *testing.T, y *yard) {
 			check(t, read(b, "/old"))
 			check(t, read(b, "/go"))
 			wantKind(t, read(b, "/job"), api.Interrupted)
+			check(t, b.ReadFile(t.Context(), &api.ReadFileRequest{Path: "/job", AcceptInterrupted: true}, func([]byte) error { return nil }))
 			// A later fault does not hide the first, and a read tells nobody who scores a command.
 			b.harm("a test harms it")
 			b = b.move(y)

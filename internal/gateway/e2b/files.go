@@ -69,7 +69,7 @@ func (g *guest) download(w http.ResponseWriter, r *http.Request) error {
 	if name := who.resolve(r.URL.Query().Get("path")); strings.HasPrefix(name, "/proc/") || strings.HasPrefix(name, "/sys/") {
 		err = g.cat(r.Context(), name, body)
 	} else {
-		err = g.box.Download(r.Context(), name, body)
+		err = g.box.DownloadResult(r.Context(), name, body)
 	}
 	if err != nil && body.written > 0 {
 		g.endSpoiltTrial(r.Context(), err)
