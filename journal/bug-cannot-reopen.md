@@ -1,6 +1,6 @@
 # `chmod 644` of a running program, and rarer states of files, made a save impossible to restore
 
-**Ids.** DSK-5. The losses are fixed. That the program's `ctime` changes is open.
+**Ids.** DSK-5. The losses are fixed. That the program's `ctime` changes is open. **Found by** the review of 20b9ba7.
 
 **How it showed.** The pause or park succeeded, and every restore failed: for a running program with no execute bit, or mapped for writing;
 a descriptor with access mode 3; a written file whose extended attributes fill their block; an offset beyond 16 TiB.

@@ -1,6 +1,7 @@
 # A first write killed a reader, or failed under a debugger
 
-**Ids.** KN-17. It is open where the debugger has the writer, or a process that maps the file, and for a reader at its hard limit on descriptors.
+**Ids.** KN-17. It is open where the debugger has the writer, or a process that maps the file, and for a reader at its hard limit on descriptors if the host
+lacks `CAP_SYS_RESOURCE`. **Found by** the authors; the review of 20b9ba7 listed it.
 
 **How it showed.** The first write to an inherited file killed a process that had it mapped and open over 256 times. While any process was traced, it
 failed with `ETXTBSY` if the file was mapped.
@@ -10,13 +11,16 @@ traced.
 
 **Fix.** Descriptions are replaced 256 at a time. A reader's soft limit on descriptors is raised meanwhile, as one at its limit was killed too. A
 traced process that does not map the file runs on, and the others are stopped. One that does map it would need calls made in it, which only its tracer
-can do.
+can do: a second tracer is refused, and one that lets go loses its stop ([refused-pauses.md](refused-pauses.md#debuggers-still-refused)). The write is denied, as the other choice is old bytes.
+
+A hard limit is raised from outside, and put back. That takes `CAP_SYS_RESOURCE`, which the machine that runs our tests lacks. In a Debian guest on Linux 6.12, a reader with a limit of 3 was killed without it, and
+with it saw the new bytes and kept its limit. A mapping can only be made from a descriptor, so without the capability there is no way to give it one.
 
 **Test.** `TestSandbox/AFirstWriteHurtsNoReader`, and two tests in [test_files.py](../sdk/python/tests/bugs/test_files.py) that failed before.
 Expected to fail there, run by `make known`: `test_a_file_can_be_written_while_a_debugger_has_its_reader` and
-`test_a_reader_at_its_hard_limit_survives_a_first_write`.
+`test_a_reader_at_its_hard_limit_survives_a_first_write`, which is a plain test where the capability is there.
 
-**Cost.** Two more short runs in each reader.
+**Cost.** Two more short runs in each reader, and two calls to set its limit.
 
 **Attempts to break it.** A reviewer who did not write the fix tried 700 locked descriptors at the soft limit, which held. A reader that has used up
 its hard limit too is still killed, and now has an expected failure.

@@ -1,7 +1,7 @@
 # The first write to an inherited file failed with `EINTR` when a signal came
 
 **Ids.** KN-6. It is fixed for the thread that copies and for one that opens the file later in that copy. It is open for a traced thread,
-and for threads that begin to open one file at the same moment.
+and for threads that begin to open one file at the same moment. **Found by** the authors; the review of 20b9ba7 listed it.
 
 **How it showed.** In a fork, a program with a handler for `SIGCHLD` that lacks `SA_RESTART` started short children and opened inherited
 files for writing. About 140 of 200 opens failed, and none in the parent.
@@ -22,7 +22,8 @@ call always restarts. `TestSandbox/ASignalDuringAStopFailsNoFirstWrite` failed 4
 
 Neither attempt reaches a traced thread, which we cannot stop, nor a waiter that came before lazyfs heard of the copy, or that only changes
 the file's name or attributes. The daemon could make a traced thread's copy if its first try could be called off, but overlayfs ignores an
-error of the seek, which is all that it asks before it copies the data.
+error of the seek, which is all that it asks before it copies the data. A waiter asks nothing of lazyfs but attributes that are cached, so hearing
+of every one means caching none: each `stat` of any inherited file would take 15 times as long ([bug-mapping-after-chmod.md](bug-mapping-after-chmod.md)).
 
 **Test.** `TestSandbox/SignalsFailNoFirstWrite`: `open` and `truncate` under `SIGUSR1` from another process, for a file of 64 MiB too.
 Without the fix all eleven opens failed. `AMoveDuringAFirstWriteKeepsTheSignalMask` captures a thread that is in the stub.

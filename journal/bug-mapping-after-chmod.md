@@ -2,6 +2,8 @@
 
 **Ids.** KN-16, and the second half of DSK-10. It is open for a descriptor in flight, and after thousands of other changes.
 
+**Found by** the authors; the review of 20b9ba7 listed it.
+
 **How it showed.** In a fork, a program mapped an inherited file, and another changed its mode or name and then rewrote it. The mapping showed the old
 bytes. For an empty file it gave `SIGBUS`.
 
@@ -14,6 +16,9 @@ which copying the data at the `chmod` would have missed.
 
 Files are shared between sandboxes, and each `stat` of a watched one is a request. So only the latest 4,096 are watched. Watching each until its
 sandbox has gone would be exact, but one `chmod -R /` would slow all of a host.
+
+A descriptor in flight belongs to no process, so there is no table in which to replace it. It would have to be taken from its socket and sent again, with all that is queued behind it and in its sender's name.
+A capture does that and may refuse; a first write may not. Neither attempt here reaches it.
 
 **Test.** `TestSandbox/ReadersSeeWritesThatCopyNoData`, and two tests in [test_files.py](../sdk/python/tests/bugs/test_files.py) that failed before.
 Expected to fail there, run by `make known`: `test_a_mapping_shows_a_write_in_rarer_cases`.

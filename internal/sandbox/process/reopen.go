@@ -165,7 +165,12 @@ func (r *reader) renew() (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, scratch.Remove(t)) }()
-	// It may have all the descriptors that its soft limit allows.
+	// It may have all the descriptors that its soft limit allows. Only a host with CAP_SYS_RESOURCE can raise the hard one.
+	const usualMost = 1 << 20 // fs.nr_open
+	var had unix.Rlimit
+	if unix.Prlimit(r.pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: usualMost, Max: usualMost}, &had) == nil {
+		defer func() { err = errors.Join(err, unix.Prlimit(r.pid, unix.RLIMIT_NOFILE, &had, nil)) }()
+	}
 	b := new(tracee.Batch)
 	limit := b.Out(16)
 	b.Call(unix.SYS_PRLIMIT64, 0, unix.RLIMIT_NOFILE, nil, limit)

@@ -12,6 +12,8 @@ from .rig import ASK, KEEPER, begin, control, expect, finish, outcome, same_afte
 
 known = pytest.mark.known
 
+#: Whether the hosts have CAP_SYS_RESOURCE.
+MAY_RAISE_LIMITS = int(re.findall(r"CapEff:\s(\w+)", Path("/proc/self/status").read_text())[0], 16) >> 24 & 1
 OLD = 'with open("/data", "w") as f: f.write("old")\n'
 
 
@@ -91,7 +93,7 @@ print(error_of(lambda: open("/data", "r+") and "opened"))"""
 
 
 @known
-@pytest.mark.bug("KN-17", r"after a fork: \[exit 137\]")
+@(known if MAY_RAISE_LIMITS else pytest.mark.bug("KN-17", r"after a fork: \[exit 137\]"))
 def test_a_reader_at_its_hard_limit_survives_a_first_write(yard):
     program = """midway()
 with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
