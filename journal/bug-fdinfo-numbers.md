@@ -8,6 +8,7 @@
 
 **Test.** Expected to fail:
 - `test_fdinfo_names_a_locked_file_as_stat_does` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
+- `test_a_pipe_or_a_socket_keeps_its_number` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py), run by `make known`
 
 **Attempts.** The kernel writes that text from the real numbers, which we cannot choose ([KN-18](bug-inode-numbers.md)), and nor can we those of a pipe or a socket. Mounting a file of ours over it was
 tried on Linux 7.3. For `fdinfo` the kernel refuses, with `ENOENT`. For `/proc/locks` it works, but processes from before and after a fork read the one file and need different numbers. What remains is a stub at

@@ -18,7 +18,8 @@ with it saw the new bytes and kept its limit. A mapping can only be made from a 
 
 **Test.** `TestSandbox/AFirstWriteHurtsNoReader`, and two tests in [test_files.py](../sdk/python/tests/bugs/test_files.py) that failed before.
 Expected to fail there, run by `make known`: `test_a_file_can_be_written_while_a_debugger_has_its_reader` and
-`test_a_reader_at_its_hard_limit_survives_a_first_write`, which is a plain test where the capability is there.
+`test_a_reader_at_its_hard_limit_survives_a_first_write` (a plain test where the capability is there).
+So is `test_a_mapped_file_can_be_written_while_a_debugger_has_the_writer` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
 
 **Cost.** Two more short runs in each reader, and two calls to set its limit.
 

@@ -9,6 +9,7 @@ stubs crashes.
 
 **Test.** Expected to fail:
 - `test_generated_code_sees_the_same_inode_number` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
+- `test_a_program_can_map_over_addresses_that_it_has_not_used` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py), run by `make known`
 
 **Why it stays.** A capture cannot redirect code that is generated after it, and a jump in code that its program moves, copies or rewrites would crash that program. So the call would have to be caught
 as it is made. Both ways of doing that were measured ([stubs.md](stubs.md)): ptrace takes 101 us for each `stat` and shuts debuggers out, and seccomp failed 149 calls with `EINTR` in half a second of signals.

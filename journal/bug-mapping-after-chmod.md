@@ -18,7 +18,7 @@ Files are shared between sandboxes, and each `stat` of a watched one is a reques
 sandbox has gone would be exact, but one `chmod -R /` would slow all of a host.
 
 A descriptor in flight belongs to no process, so there is no table in which to replace it. It would have to be taken from its socket and sent again, with all that is queued behind it and in its sender's name.
-A capture does that and may refuse; a first write may not. Neither attempt here reaches it.
+That would lose messages if it failed halfway, and would have to search every socket at each first write. It was not built.
 
 **Test.** `TestSandbox/ReadersSeeWritesThatCopyNoData`, and two tests in [test_files.py](../sdk/python/tests/bugs/test_files.py) that failed before.
 Expected to fail there, run by `make known`: `test_a_mapping_shows_a_write_in_rarer_cases`.

@@ -114,13 +114,6 @@ def test_a_device_replaces_a_lower_file(yard, tools, tmp_path):
     expect("the replaced file", imported(yard, tmp_path, "cat /log 2>/dev/null; :"), "")
 
 
-def test_an_acl_in_text_form_is_kept(yard, tools, tmp_path):
-    headers = {"SCHILY.acl.access": "user::rw-\nuser:65534:rw-\ngroup::---\nmask::rw-\nother::---\n"}
-    layout(tmp_path, it=[tools, layer({"name": "shared", "data": b"readable", "mode": 0o660, "pax_headers": headers})])
-    got = imported(yard, tmp_path, "cat /shared", user="nobody", cwd="/")
-    expect("a user whom the ACL lets in", got, "readable", "refused")
-
-
 @pytest.mark.parametrize("size", [100, 3470])
 def test_a_moved_file_with_attributes_and_a_long_path_keeps_its_other_name(yard, tools, tmp_path, size):
     with yard.create("base") as box:

@@ -93,6 +93,7 @@ os.execv(sys.argv[1], sys.argv[1:])"""
 
 
 def test_a_failed_read_is_not_scored_on_a_host_without_perf_events(cluster):
+    """If write-back meets the fault too, the sandbox is lost, which is not scored."""
     read = "dd if=/data of=/dev/null bs=1M iflag=direct status=none"
     volume = cluster.volume("host1", 6000)
     yard = cluster.start(memory="1GiB")
