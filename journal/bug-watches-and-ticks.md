@@ -11,6 +11,7 @@ And each restore queued one more signal of a periodic POSIX timer whose signal w
 The timer's signal is left out, and the timer is set to fire at once.
 
 **Test.** `keeps_inotify_watches_in_sys` in `fds/testdata/objects.py`, and `TestMemorySurvivesSteps/blocked_ticks`. Both failed without the fix.
+Expected to fail: `test_a_watch_in_proc_is_saved` in [test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py).
 
 **Cost.** Such a signal comes back last among those of its number. On any clock but `CLOCK_MONOTONIC`, that timer's later periods count from the restore. One on a CPU clock cannot be made to fire at once, and still queues a second signal.
 

@@ -50,6 +50,14 @@ var copyUpTests = map[string]func(*testing.T, *yard){
 		b, run := inherit(t, y)
 		b.sh(run + "bare")
 	},
+	"ACopyUpIsNotHeldToTheLimitOnFileSize": func(t *testing.T, y *yard) {
+		b, _ := inherit(t, y)
+		const script = `cd /w; ulimit -f 1024; echo new 1<>a; exec 3<b; echo new 1<>b; truncate -s 1M c; echo new >d; (echo more >>e) 2>/dev/null
+			echo $? $(head -qn 1 a - d <&3) $(stat -c %s a b c d e)`
+		if got, want := b.sh(script), "153 new new new 2097152 2097152 1048576 4 2097152"; strings.TrimSpace(got) != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	},
 	"AFirstWriteHurtsNoReader": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)
 		b.sh(run + "numerous")

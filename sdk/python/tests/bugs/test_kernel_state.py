@@ -310,6 +310,37 @@ l.shutdown(SHUT_RD); return e.poll(0)
     same(yard, body, "[]", rare=True)
 
 
+@pytest.mark.bug("TC-8", "after a fork: False$")
+def test_a_zombie_has_still_dumped_core(yard):
+    body = """
+p = subprocess.Popen("ulimit -c unlimited; kill -SEGV $$", shell=True)
+before = os.waitid(os.P_PID, p.pid, os.WEXITED | os.WNOWAIT).si_code
+yield
+return os.waitid(os.P_PID, p.pid, os.WEXITED).si_code == before
+"""
+    same(yard, body, "True")
+
+
+@pytest.mark.bug("TC-8", "after a fork: 'ENOTTY'$")
+def test_an_inherited_file_has_flags(yard):
+    body = """
+open("f", "w").close()
+yield
+return attempt(lambda: len(fcntl.ioctl(os.open("f", 0), 0x80086601, bytes(8))))  # FS_IOC_GETFLAGS
+"""
+    same(yard, body, "8")
+
+
+@pytest.mark.bug("TC-6", "after a fork: refused: .* inotify watch")
+def test_a_watch_in_proc_is_saved(yard):
+    body = """
+watcher = libc.inotify_init(); libc.inotify_add_watch(watcher, b"/proc/self/mounts", 2)
+yield
+return select.select([watcher], [], [], 0)[0]
+"""
+    same(yard, body, "[]")
+
+
 def test_an_unlinked_fifo_reports_no_hangup(yard):
     body = """
 os.mkfifo("f"); r = os.open("f", os.O_NONBLOCK); os.unlink("f")
