@@ -8,15 +8,18 @@
 
 **Fix.** The vDSO's stub has a table of clocks: the process's by its pid, and those of as many threads as fit in the vDSO's padding, busiest first. For a process that had a limit at its restore,
 the daemon sends `SIGXCPU` and `SIGKILL` by its whole time (`process/cpulimit.go`).
+A shell's `time` asks for `RUSAGE_CHILDREN`. Its stub has a list of the process's eight busiest descendants, and adds what one had used once it is gone, and so is the child that leads to it. The next capture adds that for good.
 
-**Still open.** `wait4` leaves out what a child used before the restore, and so then does `RUSAGE_CHILDREN`. The first needs a stub in which every shell would block and be captured, for a call that
-cannot be made again; the second needs a stub that writes. Neither was built. Threads beyond about thirty, `RUSAGE_THREAD`, and a limit that is first set after the restore also begin again.
+**Still open.** `wait4` leaves out what a child used before the restore. glibc since 2.41 makes that call at the one place for all cancellation points, which [no stub may take over](bug-cancel-in-a-stub.md).
+The filter could report it, but cannot change an answer, and a `wait4` with `WNOHANG` could then fail with `EINTR`. `times` leaves it out until the next restore, as its stub has no register to spare for the list.
+Threads beyond about thirty, `RUSAGE_THREAD`, and a limit that is first set after the restore also begin again.
 `test_a_threads_clock_and_a_childs_usage_carry_on` shows `wait4`, under `make known`.
 
-**Test.** `TestMemorySurvivesSteps/thread_clocks` and `cpu_limit`, which both failed without the fix.
+**Test.** `TestMemorySurvivesSteps/thread_clocks`, `cpu_limit` and `children_times`, which all failed without the fix.
 
 **Cost.** A thread's clock takes a second system call in a restored process. One with a limit is looked at every 10 ms as it nears that, and its soft limit does not rise with each signal as on Linux.
-The state has one more field for each thread.
+The state has one more field for each thread. `RUSAGE_CHILDREN` takes up to 16 more calls, and also counts a grandchild that its parent never waited for, once both are gone.
+Each page of stubs has 328 more bytes of header, which is part of version 5 of the process state.
 
 **Attempts to break it.** A reviewer who did not write the fix checked threads' clocks, a new thread's and a child's, and a child's limit, over one and two moves. They held. But an absolute timer on a thread's clock
 is now late by what the thread had used, as one on the process's was already. That is the lesser harm, and is open.

@@ -77,8 +77,8 @@ for line in reversed(list(open("/maps"))):
         memory.seek(at)
         page = memory.read(4096)
         if page.startswith(b"fy stubs"):
-            print(hex(at), "header", page[:168].hex())
-            page = page[168:]
+            print(hex(at), "header", page[:496].hex())
+            page = page[496:]
         print(hex(at), hashlib.md5(page).hexdigest())'`
 
 const untranslatable = `

@@ -68,6 +68,8 @@ type capture struct {
 	initNumbers procNumbers
 	deltaBytes  int          // in the views so far
 	count       *memoryCount // nil unless State.counted_bytes is wanted
+	// descendants are those that each process had at its restore.
+	descendants map[*state.Process][]stubs.Descendant
 
 	untranslated *UncapturableError
 }
@@ -76,6 +78,7 @@ type capture struct {
 // result before the next capture. ctx must last until then.
 func (f *Frozen) Capture(ctx context.Context, options CaptureOptions) (*Pending, error) {
 	c := &capture{Frozen: f, ctx: ctx, options: options, state: &state.State{Version: stateVersion}}
+	c.descendants = map[*state.Process][]stubs.Descendant{}
 	c.store = newStore(ctx, f.sandbox, options)
 	pending := &Pending{capture: c}
 	err := f.tracer.Do(func() (err error) {
@@ -195,7 +198,7 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 			live.Zombies = append(live.Zombies, saved[p].Pid)
 		}
 	}
-	if len(live.Processes) > 0 {
+	if c.countReaped(); len(live.Processes) > 0 {
 		var all tie
 		for _, t := range c.threads {
 			all = tie{all.vdso || t.tie.vdso, all.vendor || t.tie.vendor}

@@ -247,7 +247,7 @@ func moveThread(t *thread, move func(uint64) uint64) {
 func (r *restorer) tellStubs(p *state.Process, t *task) error {
 	write := func(address uint64, data []byte) error { return tracee.WriteMemory(t.threads[0].TID, address, data) }
 	for _, page := range p.Memory.Stubs {
-		if err := write(page.Address, stubs.Header(page, r.disk, usedBy(p))); err != nil {
+		if err := write(page.Address, stubs.Header(page, r.disk, r.usedBy(p))); err != nil {
 			return fmt.Errorf("its stubs: %w", err)
 		}
 	}

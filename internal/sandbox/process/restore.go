@@ -62,6 +62,8 @@ type restorer struct {
 	blobs   []snapshot.Blob
 	clocks  offsets
 
+	descendants map[int32][]stubs.Descendant // see usedBy
+
 	init        tracee.Fields    // its status
 	initKernel  []tracee.Mapping // its vDSO and the like
 	limits      []uint64         // its hard limits

@@ -1,8 +1,10 @@
 package process
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -46,7 +48,7 @@ func (c *capture) saveTimes(pid int, out *state.Process) error {
 		return err
 	}
 	before := c.coveringOf(pid, stat)
-	out.StartTicks = before.start
+	out.StartTicks, c.descendants[out] = before.start, before.used.Descendants
 	for _, t := range out.Threads {
 		t.CpuNs = int64(before.used.Threads[t.Tid])
 	}
@@ -57,6 +59,55 @@ func (c *capture) saveTimes(pid int, out *state.Process) error {
 		out.CpuNs = append(out.CpuNs, int64(used))
 	}
 	return nil
+}
+
+// countReaped follows saveTimes for all. It does for good what the stubs have done at each call since the restore.
+func (c *capture) countReaped() {
+	exists := map[int32]bool{}
+	for _, p := range c.state.Processes {
+		exists[p.Pid] = true
+	}
+	for p, descendants := range c.descendants {
+		for _, d := range descendants {
+			if !exists[d.PID] && !exists[d.Child] {
+				p.CpuNs[2], p.CpuNs[3] = p.CpuNs[2]+int64(d.Times[0]), p.CpuNs[3]+int64(d.Times[1])
+			}
+		}
+	}
+}
+
+// findDescendants returns, by pid, the busiest of those whose times a process will get by waiting. Parents come first.
+func findDescendants(processes []*state.Process) map[int32][]stubs.Descendant {
+	const noZombies = 2 // SA_NOCLDWAIT
+	discardsChildren := func(a *state.Action) bool {
+		return a.Signal == uint32(unix.SIGCHLD) && (le.Uint64(a.Sigaction) == 1 || le.Uint64(a.Sigaction[8:])&noZombies != 0)
+	}
+	found := map[int32][]stubs.Descendant{}
+	for _, p := range slices.Backward(processes) {
+		if slices.ContainsFunc(p.Actions, discardsChildren) {
+			delete(found, p.Pid)
+		}
+		times := usedBy(p).Times
+		own := stubs.Descendant{PID: p.Pid, Times: [2]time.Duration{times[0] + times[2], times[1] + times[3]}}
+		all := found[p.Parent]
+		for _, d := range append([]stubs.Descendant{own}, found[p.Pid]...) {
+			d.Child = p.Pid
+			all = append(all, d)
+		}
+		slices.SortStableFunc(all, func(a, b stubs.Descendant) int { return cmp.Compare(b.Times[0]+b.Times[1], a.Times[0]+a.Times[1]) })
+		found[p.Parent] = all[:min(len(all), stubs.MaxDescendants)]
+	}
+	return found
+}
+
+// usedBy is with its descendants.
+func (r *restorer) usedBy(p *state.Process) stubs.Used {
+	if r.descendants == nil {
+		r.descendants = findDescendants(r.state.Processes)
+	}
+	used := usedBy(p)
+	used.Descendants = r.descendants[p.Pid]
+	return used
 }
 
 // askCPU has the process report its times, since /proc has only ticks.
@@ -135,7 +186,7 @@ func (r *restorer) coverStats() error {
 		if err != nil {
 			return err
 		}
-		r.sandbox.coverings[pid] = covering{stat.Field(procstat.StartField), p.StartTicks, usedBy(p)}
+		r.sandbox.coverings[pid] = covering{stat.Field(procstat.StartField), p.StartTicks, r.usedBy(p)}
 	}
 	for _, p := range r.coveredProcesses() {
 		target := fmt.Sprintf("/proc/%d/stat", p.Pid)

@@ -17,7 +17,8 @@ const (
 	statxVariant   = 8
 	highestInodeAt = 40
 	usedAt         = 48
-	headerSize     = usedAt + usedSize
+	descendantsAt  = usedAt + usedSize
+	headerSize     = descendantsAt + descendantsSize
 )
 
 // A Disk is the mount that holds a sandbox's files.
@@ -36,7 +37,7 @@ func Header(page *Page, disk Disk, used Used) []byte {
 	}
 	// When the newest files have been deleted, their numbers are given to new ones.
 	header = le.AppendUint64(header, uint64(min(page.HighestInode, disk.HighestInode)))
-	return append(header, used.encode()...)
+	return append(append(header, used.encode()...), used.encodeDescendants()...)
 }
 
 // An answer says where a call leaves the numbers of files, or CPU times.
@@ -80,6 +81,7 @@ func (a *assembler) distance(from, to uint64) uint32 {
 const (
 	jumpOpcode      = 0xe9
 	loadOpcode      = 0xb8
+	farIfEqual      = 0x84
 	farIfNotEqual   = 0x85
 	farIfNegative   = 0x88
 	farIfPositive   = 0x89
@@ -175,7 +177,7 @@ func assemble(site *Site, original, address uint64) (*stub, error) {
 		next := a.skipFar(0x0f, farIfNotEqual)
 		again := a.here()
 		if call.answer == usageInRSI || call.answer == ticksInRDI {
-			a.callForCPU(call, header+usedAt)
+			s.repeated = append(s.repeated, a.callForCPU(call, header+usedAt)) // before the stretch that holds it
 		} else {
 			a.callAndTranslate(call, header)
 		}

@@ -22,6 +22,34 @@ type Used struct {
 	Times [4]time.Duration
 	// Threads has each thread's own, by its id.
 	Threads map[int32]time.Duration
+	// Descendants are the busiest of those that it had yet to wait for, up to MaxDescendants.
+	Descendants []Descendant
+}
+
+// A Descendant's times count among those of a process's children once it is gone, and so is the child that leads to it.
+type Descendant struct {
+	PID, Child int32
+	// Times are its user and system time, with those of the children that it has waited for.
+	Times [2]time.Duration
+}
+
+// A descendant is encoded as its two pids and two timevals. A pid of zero ends the list.
+const (
+	MaxDescendants  = 8
+	descendantSize  = 8 + 2*timeSize
+	descendantsSize = MaxDescendants*descendantSize + 8
+)
+
+func (u Used) encodeDescendants() (b []byte) {
+	for _, d := range u.Descendants {
+		b = le.AppendUint32(le.AppendUint32(b, uint32(d.PID)), uint32(d.Child))
+		b = appendTime(appendTime(b, d.Times[0], time.Microsecond), d.Times[1], time.Microsecond)
+	}
+	return append(b, make([]byte, descendantsSize-len(b))...)
+}
+
+func appendTime(b []byte, d, unit time.Duration) []byte {
+	return le.AppendUint64(le.AppendUint64(b, uint64(d/time.Second)), uint64(d%time.Second/unit))
 }
 
 // Own returns the process's time, without its children's.
@@ -41,24 +69,23 @@ const (
 func (u Used) encode() []byte {
 	const tick = 10 * time.Millisecond
 	b := le.AppendUint64(nil, uint64(u.PID))
-	appendTime := func(d, unit time.Duration) {
-		b = le.AppendUint64(le.AppendUint64(b, uint64(d/time.Second)), uint64(d%time.Second/unit))
-	}
 	for _, d := range u.Times {
-		appendTime(d, time.Microsecond)
+		b = appendTime(b, d, time.Microsecond)
 	}
 	for _, d := range u.Times {
 		b = le.AppendUint64(b, uint64(d/tick))
 	}
-	appendTime(u.Own(), time.Nanosecond)
-	return b
+	return appendTime(b, u.Own(), time.Nanosecond)
 }
 
 // callForCPU emits a call whose answer has the Used at an address added to it:
 //
 //	if getpid() == used.pid: make the call; if it succeeded, add
 //	else:                    make the call
-func (a *assembler) callForCPU(call translatedCall, used uint64) {
+//
+// It returns a stretch, which may be empty, in which a thread must go back to that stretch's start to make the call again.
+func (a *assembler) callForCPU(call translatedCall, used uint64) (inner extent) {
+	again := a.here()
 	a.loadNumber(unix.SYS_GETPID)
 	a.emit(syscallOpcode...)
 	a.emitRelative(used+pidAt, 0x3b, 0x05) // cmp eax, [pid]
@@ -74,10 +101,11 @@ func (a *assembler) callForCPU(call translatedCall, used uint64) {
 	case usageInRSI:
 		a.pointR11(used + timevalsAt)
 		a.emit(0x85, 0xff) // test edi, edi
-		self := a.skip(shortIfEqual)
-		a.pointR11(used + timevalsAt + 2*timeSize)
+		self := a.skipFar(0x0f, farIfEqual)
 		a.emit(0x83, 0xff, 0xff) // cmp edi, RUSAGE_CHILDREN
-		thread := a.skip(shortIfNotEqual)
+		thread := a.skipFar(0x0f, farIfNotEqual)
+		inner = a.addDescendants(used+usedSize, again)
+		a.pointR11(used + timevalsAt + 2*timeSize)
 		self()
 		a.addTime(0, 1e6)
 		a.addTime(timeSize, 1e6)
@@ -97,6 +125,50 @@ func (a *assembler) callForCPU(call translatedCall, used uint64) {
 	}
 	inherited()
 	failed()
+	return inner
+}
+
+// addDescendants adds those of a list that are gone to the answer of getrusage(RUSAGE_CHILDREN). Only rdi is free across
+// a call, as it is known to hold -1. Its high half has the place in the list, and its low half the pid to ask about.
+func (a *assembler) addDescendants(list, again uint64) extent {
+	restoreRDI := []byte{0x48, 0x83, 0xcf, 0xff} // or rdi, -1
+	enter := a.skip(shortJump)
+	start := a.here()
+	a.emit(restoreRDI...)
+	a.emitRelative(again, jumpOpcode)
+	enter()
+	a.emit(0x31, 0xff) // xor edi, edi
+	loop := a.here()
+	var ends, nexts []func()
+	for _, pid := range []byte{0, 4} {
+		a.emit(0x48, 0xc1, 0xef, 32) // shr rdi, 32
+		a.pointR11(list)
+		a.emit(0x41, 0x8b, 0x4c, 0x3b, pid) // mov ecx, [r11+rdi+pid]
+		a.emit(0x85, 0xc9)                  // test ecx, ecx
+		ends = append(ends, a.skipFar(0x0f, farIfEqual))
+		a.emit(0x48, 0xc1, 0xe7, 32, 0x48, 0x09, 0xcf) // shl rdi, 32; or rdi, rcx
+		a.loadNumber(unix.SYS_GETPGID)
+		a.emit(syscallOpcode...)
+		a.emit(0x85, 0xc0) // test eax, eax
+		nexts = append(nexts, a.skipFar(0x0f, farIfPositive))
+	}
+	a.emit(0x48, 0x89, 0xf9, 0x48, 0xc1, 0xe9, 32) // mov rcx, rdi; shr rcx, 32
+	a.pointR11(list + 8)
+	a.emit(0x49, 0x01, 0xcb) // add r11, rcx
+	a.addTime(0, 1e6)
+	a.addTime(timeSize, 1e6)
+	for _, land := range nexts {
+		land()
+	}
+	a.emit(le.AppendUint64([]byte{0x48, 0xb9}, descendantSize<<32)...) // mov rcx, descendantSize<<32
+	a.emit(0x48, 0x01, 0xcf)                                           // add rdi, rcx
+	a.emitRelative(loop, jumpOpcode)
+	for _, land := range ends {
+		land()
+	}
+	a.emit(restoreRDI...)
+	a.emit(0x31, 0xc0) // xor eax, eax
+	return extent{start, a.here()}
 }
 
 func (a *assembler) pointR11(address uint64) { a.emitRelative(address, 0x4c, 0x8d, 0x1d) } // lea r11, [address]

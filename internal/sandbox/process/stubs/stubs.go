@@ -16,7 +16,7 @@
 // Invariants:
 //
 //   - Until the first restore a stub changes no answer, so a live process and its snapshot agree.
-//   - A stub uses no stack, and no register but the flags, rcx and r11. So it is safe on a goroutine's stack and in a
+//   - A stub uses no stack, and leaves no register changed but the flags, rcx and r11 (and the unused half of an int). So it is safe on a goroutine's stack and in a
 //     signal handler.
 //   - After every step of Redirect the process is fit to run, so a capture may fail at any point.
 //   - No thread is captured between a stat and the end of its translation: it makes the call again instead.

@@ -401,6 +401,43 @@ static void blocked_ticks_case(void) {
 		CHECK(sigwaitinfo(&one, &info) == SIGRTMIN && info.si_code == SI_TIMER && info.si_value.sival_int < count);
 }
 
+static double used_by_children(void) {
+	struct rusage usage;
+	CHECK(!getrusage(RUSAGE_CHILDREN, &usage) && usage.ru_utime.tv_usec < 1000000 && usage.ru_stime.tv_usec < 1000000);
+	return usage.ru_utime.tv_sec + usage.ru_stime.tv_sec + (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
+}
+
+// Starts a chain of processes, which each work and say so, and end once the last gets a byte from gate.
+static int start_workers(int count, int said, int gate) {
+	char c;
+	int pid = fork();
+	if (pid)
+		return pid;
+	if (count > 1)
+		start_workers(count - 1, said, gate);
+	while (clock_of(CLOCK_PROCESS_CPUTIME_ID) < 0.2) {}
+	_exit(write(said, "", 1) != 1 || (count > 1 ? wait(0) < 0 : read(gate, &c, 1) != 1));
+}
+
+// What a shell's time reports. Each counts once, and only when it has been waited for.
+static void children_times_case(void) {
+	int said[2], first[2], second[2];
+	char c;
+	CHECK(!pipe(said) && !pipe(first) && !pipe(second));
+	int chain = start_workers(2, said[1], first[0]), single = start_workers(1, said[1], second[0]);
+	for (int i = 0; i < 3; i++)
+		CHECK(read(said[0], &c, 1) == 1);
+	host("fork");
+	CHECK(write(first[1], "", 1) == 1 && !waitid(P_PID, chain, &(siginfo_t){0}, WEXITED | WNOWAIT) && used_by_children() == 0);
+	host("park");
+	CHECK(used_by_children() == 0 && waitpid(chain, 0, 0) == chain);
+	double before = used_by_children();
+	CHECK(before > 0.38);
+	host("pause");
+	CHECK(used_by_children() > before - 0.001 && used_by_children() < before + 0.001);
+	CHECK(write(second[1], "", 1) == 1 && waitpid(single, 0, 0) == single && used_by_children() > before + 0.19);
+}
+
 // The soft limit warns, and the hard one kills.
 static void cpu_limit_case(void) {
 	int status, ends[2];
@@ -423,4 +460,4 @@ MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of
 	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
 	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice), TEST(wipe_of_many_mappings),
 	TEST(flood_of_discards), TEST(socket_timeout), TEST(stopped_in_the_vdso), TEST(robust_mutex_in_a_file),
-	TEST(blocked_ticks))
+	TEST(blocked_ticks), TEST(children_times))
