@@ -10,6 +10,8 @@
 
 **Still open.** That first call is exposed, as the host has not heard of the process until then. So are the calls of a traced process, of generated code, and of a file with over 8 MiB of code, until a capture.
 Only stubs at every `exec` would close that, and the filter would have to report `execve`, which could then fail in the same way. [pager.md](pager.md) has three other tries.
+Stubs could be given earlier, when a handler is installed or a timer is set. But the filter would then have to report `rt_sigaction` or `setitimer`, which would be exposed in their turn wherever there are no stubs, and every shell would pay.
+What is missing is a flag for seccomp that keeps signals out before the host has the call, as one does afterwards. Linux 7.3 accepts none beyond that one.
 `test_a_processs_first_answered_call_is_not_interrupted` shows it, under `make known`.
 
 **Test.** `TestStateSurvives/captured.c/answered_calls_with_no_capture`, which got `EINTR` without the fix.

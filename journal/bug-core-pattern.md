@@ -1,12 +1,15 @@
 # A core_pattern helper ran on a sandbox's bytes
 
-**Ids:** KN-46.
+**Ids:** KN-46. Part of it is open.
 
 **How it showed.** If the host's `core_pattern` named a helper, a sandbox could have it run as root on bytes of its choice.
 
 **Cause.** A sandbox could lower the `RLIMIT_CORE` of 1 that keeps the kernel from starting the helper.
 
 **Fix.** On such a host the filter answers a change of that limit with success, and nothing changes. A `prlimit` that also asks for the old value gets `EPERM`. A restore goes through the same filter.
+
+**Still open.** The setting belongs to no namespace. For a socket the kernel looks at no limit, and only at whether the process is dumpable, which every `exec` makes it again; so nothing in a jail can stop it.
+A host could only refuse to start, or overwrite the setting for the whole machine. Neither was done. A helper that is named after the host has started could be stopped only by locking the limit on every host, which would take core files from all sandboxes.
 
 **Test.** `test_a_sandbox_keeps_the_limit_that_stops_a_core_helper`, which was an expected failure until the fix, and `TestTheMachinesSettingsAreSafeFromAJail`. Neither runs a helper: the setting is the whole machine's.
 

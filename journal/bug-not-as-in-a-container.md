@@ -9,4 +9,6 @@ No memory is shown as shared, and root is subject to `RLIMIT_NPROC`; for each of
 
 **Test.** Expected to fail in `make parity`: the groups of this id in [differences.txt](../test/parity/testdata/differences.txt). They used to be excused there without a bug.
 
-**Fix.** None has been tried since it was listed.
+**Fix.** None. Programs read their processor's number from the processor itself, through the vDSO or rseq, so it cannot be translated; and they index arrays by it, so the number of possible processors must stay the host's.
+`/proc/PID/status` and `stat` could be covered only by a mount for each process, made before it can look, and nothing tells us of a fork. Only a root without a user namespace would be exempt from the limit.
+Shared memory could be shown from the cgroup's count, which leaves out what a restore has put into the host's own files. That was not built.

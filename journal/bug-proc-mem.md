@@ -1,6 +1,6 @@
 # /proc/PID/mem gave EIO
 
-**Ids.** KN-21. Part of it is open.
+**Ids.** KN-21, which was among the known issues of 20b9ba7. Part of it is open.
 
 **How it showed.** `/proc/PID/mem` gave `EIO` for restored or offloaded memory, unless the reader had attached with `ptrace`.
 
@@ -12,10 +12,14 @@
 every reported call can fail with `EINTR`. So does a page that is discarded afterwards, and core files lack absent pages.
 `test_restored_memory_at_a_low_address_can_be_read_through_proc` shows it, under `make known`.
 
+**The fix has a bug of its own, and stays because the old one was worse.** At those offsets a signal whose handler lacks `SA_RESTART` can fail the call: about one `lseek` in 100 under 1,000 signals a second, on a busy machine.
+To be there a program needs a memfd of over 16 TiB, `/proc/PID/mem` itself, or one in about 75,000 of ext4's cookies for `seekdir`. Without the fix every read of a restored heap through that file failed.
+The filter sees no more of a descriptor than its number, and cannot be kept to sandboxes that have paged memory, as a process can have only one listener. Stubs that repeat the call would leave each process's first one exposed, which for
+`seekdir` is the only one; and `pread` is a cancellation point, which [no stub may take over](bug-cancel-in-a-stub.md). `test_a_signal_fails_no_seek_far_into_a_file` shows it, under `make known`.
+
 **Test.** `TestMemorySurvivesSteps/read_through_proc`, which got `EIO` without the fix. `TestIdentity/ARestoreChangesOnlyTheStubsHeader` no longer attaches before it reads.
 
-**Cost.** The filter now runs for each `lseek` and `pread`, where the kernel had cached its verdict. Not timed. At those offsets, in a memfd of over 16 TiB too, a signal can now fail the call
-with `EINTR`, which it never does on Linux. About one in 65,000 of ext4's cookies for `seekdir` lies there.
+**Cost.** The filter now runs for each `lseek` and `pread`, where the kernel had cached its verdict. Not timed.
 
 **Attempts to break it.** A reviewer who did not write the fix read and wrote `/proc/self/mem`, and `thread-self/mem` in a forked child, which held. But the first form reported offsets from 512 GiB,
 and `pread` and `lseek` in a sparse file of 1 TiB then failed 2,200 times in 40,000 under a timer. Hence 16 TiB, and `TestMemorySurvivesSteps/far_into_a_file`. The reviewer's cases then held.
