@@ -9,7 +9,7 @@
 **Fix.** A reply must be as long as its `Content-Range` says, and that as long as was asked for, or reach the object's end. Otherwise the try has failed. After a bad hash the cache
 reads again with `blob.WithCheck`, which asks every endpoint until one gives the right bytes, and rests those that did not. Only five seconds of such rounds, within one read of that chunk, are damage; for a directory, two rounds.
 A reply of 200 with bytes that fail the check, and without their MD5 as its ETag, is a proxy's page and so a failed try.
-`NoSuchKey` gets the same five seconds, once for each pack. `fsck` reads a listed pack that is missing or damaged a second time, five seconds later, as an operator deletes what it reports.
+`NoSuchKey` gets the same five seconds, once for each pack, but not in a read that can be done without, whose pack may fairly have been collected. `fsck` reads a listed pack that is missing or damaged a second time, five seconds later, as an operator deletes what it reports.
 
 **Test.** `TestBadRepliesOfTheOnlyEndpointAreTriedAgain` and `TestDamageIsBelievedOnlyFromEveryEndpoint`, which failed without the fix, and two tests in sdk/python/tests/bugs/test_bad_store.py.
 For `NoSuchKey`, `TestAMomentOfNoSuchKeyIsNotALostPack`, which was an expected failure, `TestALostPackIsWaitedForOnce` and `TestFsckDoesNotReportAMomentOfNoSuchKey`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -26,6 +27,7 @@ func (h *Host) Fetch(ctx context.Context, req *api.FetchRequest) (*api.Empty, er
 	if err != nil {
 		return nil, err
 	}
+	ctx = blob.Optional(ctx)
 	// A large manifest is decoded only by a start, which has a turn for that.
 	manifest, err := snapshot.OpenGuarded(ctx, h.chunks, record.Root, func() error { return errEnough })
 	if err == nil && req.Data {

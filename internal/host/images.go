@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -25,7 +26,7 @@ func (h *Host) warmImages() {
 	var warm map[pack.Ref]bool
 	for delay := time.Second; sleep(h.life, delay/2+rand.N(delay)); delay = imagesEvery {
 		if images, err := h.ledger.ListImages(h.life); err == nil {
-			warm = fetchImages(h.life, h.chunks, images, uint64(h.config.CacheBytes/imageShare), warm)
+			warm = fetchImages(blob.Optional(h.life), h.chunks, images, uint64(h.config.CacheBytes/imageShare), warm)
 		}
 	}
 }

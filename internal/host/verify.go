@@ -26,7 +26,7 @@ func isDamage(err error) bool {
 // nodes in those and in fresh ones. Whoever has good bytes in hand must do so before it leans on a stranger's copy instead.
 func (h *Host) verifyStored(ctx context.Context, root snapshot.Root, wanted, fresh func(pack.ID) bool) error {
 	byPack := map[pack.ID]map[pack.Ref]bool{}
-	err := snapshot.Walk(ctx, h.chunks, root, func(ref pack.Ref, _ bool) (bool, error) {
+	err := snapshot.Walk(blob.Optional(ctx), h.chunks, root, func(ref pack.Ref, _ bool) (bool, error) {
 		if !wanted(ref.Pack) {
 			return fresh(ref.Pack), ctx.Err()
 		}

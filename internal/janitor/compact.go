@@ -11,6 +11,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -201,7 +202,7 @@ func (c *compaction) step(ctx context.Context, w window) error {
 	if !w.promising(records) {
 		return nil
 	}
-	s, err := c.takeSurvey(ctx, c.reader, records, within)
+	s, err := c.takeSurvey(blob.Optional(ctx), c.reader, records, within)
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,16 @@ func WithCheck(ctx context.Context, isRight func([]byte) bool) context.Context {
 	return context.WithValue(ctx, checkKey{}, isRight)
 }
 
+type optionalKey struct{}
+
+// Optional is for reads that can be done without, of what may have been collected meanwhile. A cache believes bad replies to those at once.
+func Optional(ctx context.Context) context.Context {
+	return context.WithValue(ctx, optionalKey{}, true)
+}
+
+// IsOptional reports whether ctx is from Optional.
+func IsOptional(ctx context.Context) bool { return ctx.Value(optionalKey{}) != nil }
+
 // Info describes an object.
 type Info struct {
 	Name     string

@@ -233,7 +233,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 			continue
 		}
 		bad++
-		if blob.Replicated(c.store) && !c.damage.believes(subject, bad) {
+		if blob.Replicated(c.store) && !blob.IsOptional(ctx) && !c.damage.believes(subject, bad) {
 			if bad == 1 {
 				defer c.storeReads.doubt()()
 			}

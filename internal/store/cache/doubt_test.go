@@ -137,6 +137,11 @@ func TestAMomentOfNoSuchKeyIsNotALostPack(t *testing.T) {
 func TestALostPackIsWaitedForOnce(t *testing.T) {
 	s := newMoodyStore(t)
 	s.instead.Store(new(http.HandlerFunc(noSuchKey)))
+	soon, cancel := context.WithTimeout(t.Context(), DoubtFor-time.Second)
+	defer cancel()
+	if _, err := s.Get(blob.Optional(soon), s.intact); !errors.Is(err, blob.ErrNotFound) {
+		t.Fatal("an optional read gives ", err)
+	}
 	if _, err := s.Get(t.Context(), s.intact); !errors.Is(err, blob.ErrNotFound) {
 		t.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/forkyard/forkyard/internal/quota"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
@@ -271,7 +272,11 @@ func loadAll(ctx context.Context, r Reader, held *quota.Account, links []link, n
 	preload(ctx, r, refsOf(links))
 	nodes := make([]*node, len(links))
 	return nodes, inParallel(ctx, len(links), runtime.GOMAXPROCS(0), 4, func(i int) error {
-		n, err := load(ctx, r, links[i])
+		reading := ctx
+		if i >= needed {
+			reading = blob.Optional(ctx)
+		}
+		n, err := load(reading, r, links[i])
 		if err == nil {
 			nodes[i], err = hold(ctx, held, n)
 		} else if i >= needed {
