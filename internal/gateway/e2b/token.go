@@ -88,6 +88,9 @@ func (h *Handler) checkToken(purpose, sandbox, token string) (grant, bool) {
 
 func unauthorized(message string) error { return statusError{http.StatusUnauthorized, message} }
 
+// guessedGenerations is how many generations a signature is tried against before etcd is asked. Strangers can use up the turns for that.
+const guessedGenerations = 32
+
 // authorize returns the grant behind a request to envd.
 func (h *Handler) authorize(r *http.Request, id string) (grant, error) {
 	if g, ok := h.checkToken(forEnvd, id, r.Header.Get("X-Access-Token")); ok && id != "" {
@@ -137,6 +140,9 @@ func (h *Handler) authorize(r *http.Request, id string) (grant, error) {
 				valid = true
 				break
 			}
+		}
+		for generation := uint64(1); generation <= guessedGenerations && !valid && id != ""; generation++ {
+			valid = signedBy(grant{id, generation})
 		}
 		return nil
 	})
