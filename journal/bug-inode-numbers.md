@@ -2,7 +2,6 @@
 
 **Ids.** KN-18. Numbers above 2^63, and the number of `/`, are fixed. That old and new processes disagree is open.
 
-An independent tester found that `fakeroot`, whose table goes by those numbers, forgets owners and modes with exit code 0 (TC-5). `test_fakeroot_remembers_an_owner` in [test_directories.py](../sdk/python/tests/bugs/test_directories.py) shows it, under `make known`.
 **Found by** the authors; the review of 20b9ba7 listed it. An independent tester found that it makes `fakeroot` forget owners.
 
 **How it shows.** Processes from before and after a fork see different device and inode numbers, so `ftok`, `tar -g` and `fakeroot` go wrong. Inherited files had numbers
@@ -22,5 +21,6 @@ an earlier process had been shown for a file, and that depends on the generation
 
 **Test.** `TestInodeNumbersFitASignedWordAndTheRootKeepsIts` failed without the fix; `test_inode_numbers_fit_a_signed_word` is its form on a cluster. Expected to fail, in
 [test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`: `test_old_and_new_processes_agree_on_ftok` and `test_an_inode_number_that_was_recorded_still_holds`.
+In [test_directories.py](../sdk/python/tests/bugs/test_directories.py), run by `make known`: `test_fakeroot_remembers_an_owner` (TC-5).
 
 **Cost.** The stubs look for either bit, so **process state is of version 5, and older saves with processes are refused.** Each overlay has two more layers, which only a lookup in `/` visits.
