@@ -35,3 +35,28 @@ func (c *Client) Import(ctx context.Context, first *api.ImportImageRequest, tar 
 	}
 	return stream.CloseAndReceive()
 }
+
+// ImportFrom is Import that tries again while the cluster is unavailable, with a new tar from open each time. It closes each.
+func (c *Client) ImportFrom(ctx context.Context, open func() (*api.ImportImageRequest, io.ReadCloser, error)) (image *api.Image, err error) {
+	err = c.retry(ctx, func(func()) error {
+		first, tar, err := open()
+		if err != nil {
+			return localError{err}
+		}
+		defer tar.Close()
+		image, err = c.Import(ctx, first, localReader{tar})
+		return err
+	})
+	return image, err
+}
+
+// localReader marks its failures as the caller's own.
+type localReader struct{ io.Reader }
+
+func (r localReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = localError{err}
+	}
+	return n, err
+}

@@ -8,7 +8,7 @@ restored (TO-8). An image that was imported again, or a new one with the same lo
 **Cause.** Each saves space by referring to a copy that is stored already, and none read that copy.
 
 **Fix.** Each now reads it from the store, past every cache. A compaction checks the packs whose copies it would keep, and plans again without those that fail (`soundPlan`). A snapshot checks what it has borrowed before it commits, and
-otherwise stores its own (`verifyLoan`). An import checks the chain of layers that it begins with; a damaged one is deleted, and the import fails as `Unavailable`, so that the next sends those layers.
+otherwise stores its own (`verifyLoan`). An import checks the chain of layers that it begins with; a damaged one is deleted, and the import fails as `Unavailable`, so that its next try sends those layers.
 
 A save still leans, unread, on its own sandbox's last saved state, and a build on its cached steps, which `no_cache` passes over. Those are its ancestors, and not strangers.
 

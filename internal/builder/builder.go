@@ -318,12 +318,13 @@ func (b *Builder) Image(ctx context.Context, name string, login *image.Login, lo
 // Pull imports an image from its registry, under its reference.
 func (b *Builder) Pull(ctx context.Context, reference string, login *image.Login, log io.Writer) (*api.Image, error) {
 	fmt.Fprintln(log, "Pulling", reference)
-	tar, spec, err := image.Pull(ctx, reference, login, StoredChains(ctx, b.yard))
-	if err != nil {
-		return nil, api.Errorf(api.NotFound, "the cluster has no image %q, and %v", reference, err)
-	}
-	defer tar.Close()
-	return b.yard.Import(ctx, &api.ImportImageRequest{Name: reference, Spec: spec, Stacked: image.IsStacked(tar)}, tar)
+	return b.yard.ImportFrom(ctx, func() (*api.ImportImageRequest, io.ReadCloser, error) {
+		tar, spec, err := image.Pull(ctx, reference, login, StoredChains(ctx, b.yard))
+		if err != nil {
+			return nil, nil, api.Errorf(api.NotFound, "the cluster has no image %q, and %v", reference, err)
+		}
+		return &api.ImportImageRequest{Name: reference, Spec: spec, Stacked: image.IsStacked(tar)}, tar, nil
+	})
 }
 
 // StoredChains asks the cluster which layers an import can leave out. If it cannot tell, they are sent.

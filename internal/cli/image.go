@@ -69,27 +69,35 @@ func importImage(ctx context.Context, s *session, args []string) error {
 		absolute, _ := filepath.Abs(source)
 		name, _, _ = strings.Cut(filepath.Base(absolute), ".")
 	}
-	var tar io.ReadCloser
-	var spec *api.Spec
-	var err error
-	switch source {
-	case "-":
-		tar = io.NopCloser(s.in)
-	case image.BaseName:
-		if source, spec, err = image.Base(ctx); err == nil {
-			tar, err = os.Open(source)
+	info, err := os.Stat(source)
+	isStream := source == "-" || err == nil && !info.IsDir() && !info.Mode().IsRegular()
+	bar, tries := s.progress("Importing", size), 0
+	imported, err := s.ImportFrom(ctx, func() (*api.ImportImageRequest, io.ReadCloser, error) {
+		if tries++; isStream && tries > 1 {
+			return nil, nil, api.Errorf(api.Unavailable, "the import was cut short, and a pipe cannot be read twice; import it again")
 		}
-	default:
-		tar, spec, err = image.Open(ctx, source, builder.StoredChains(ctx, s.Client))
-	}
-	if err != nil {
-		return err
-	}
-	defer tar.Close()
-	bar := s.progress("Importing", size)
-	imported, err := s.Import(ctx, &api.ImportImageRequest{Name: name, Spec: spec, Stacked: image.IsStacked(tar)}, io.TeeReader(tar, bar))
+		tar, spec, err := openImage(ctx, s, source)
+		bar.set(0, 0)
+		return &api.ImportImageRequest{Name: name, Spec: spec, Stacked: image.IsStacked(tar)}, struct {
+			io.Reader
+			io.Closer
+		}{io.TeeReader(tar, bar), tar}, err
+	})
 	if bar.stop(); err != nil {
 		return err
 	}
 	return s.print(object(imported), row(imported.Name))
+}
+
+func openImage(ctx context.Context, s *session, source string) (tar io.ReadCloser, spec *api.Spec, err error) {
+	switch source {
+	case "-":
+		return io.NopCloser(s.in), nil, nil
+	case image.BaseName:
+		if source, spec, err = image.Base(ctx); err == nil {
+			tar, err = os.Open(source)
+		}
+		return tar, spec, err
+	}
+	return image.Open(ctx, source, builder.StoredChains(ctx, s.Client))
 }

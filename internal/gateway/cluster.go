@@ -92,11 +92,21 @@ func (g *Gateway) statusFromEtcd(ctx context.Context) (*api.StatusResponse, []le
 	if err != nil {
 		return nil, nil, err
 	}
+	mark, err := g.ledger.GetMark(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	res := &api.StatusResponse{
 		GatewayVersions: gateways, JanitorVersions: map[string]string{},
 		Cluster: g.ledger.ClusterID(), Sandboxes: uint64(counts.Sandboxes), Snapshots: uint64(counts.Snapshots),
 		StoredBytes: storage.Stored, ReservedBytes: storage.Reserved,
 		Etcd: reachable, Store: g.storeHealth(), Hosts: g.hostStatuses(hosts),
+	}
+	if mark.Restored {
+		res.Problems = append(res.Problems, "etcd was restored from a backup, so nothing is collected until `forkyard fsck` finds nothing missing")
+	}
+	if storage.Full() {
+		res.Problems = append(res.Problems, "the store's capacity is spoken for, so hosts refuse new sandboxes and snapshots")
 	}
 	for _, s := range g.members.List() {
 		if s.Role == ledger.Janitor && g.state(s) == "live" {

@@ -105,10 +105,8 @@ func TestGoodBytesAreNotGivenUpForAStrangersDamagedCopy(t *testing.T) {
 		check(t, os.WriteFile(archive, tarOf(t, map[string][]byte{"manifest.json": manifest, "config.json": config, "low.tar": low, "top.tar": top}), 0o600))
 		load := func() ([]byte, error) { return c.Command(ctx, "image", "import", archive, "mine").CombinedOutput() }
 		rot(t, c, func() { must(load())(t) })
-		if said, err := load(); err != nil && !strings.Contains(string(said), "import it again") {
+		if said, err := load(); err != nil { // its first try is Unavailable
 			t.Fatalf("%v: %s", err, said)
-		} else if err != nil {
-			must(load())(t)
 		}
 		if report := must(client.Call(ctx, c.Client, c.Yard.Fsck, &api.FsckRequest{}))(t); strings.Contains(strings.Join(report.Damaged, ""), "image mine") {
 			t.Errorf("after it was imported again: %q", report.Damaged)

@@ -48,6 +48,9 @@ func TestARestoredEtcdRollsNothingBackSilently(t *testing.T) {
 	if _, err := c.Collect(ctx); err == nil || !strings.Contains(err.Error(), "restored") {
 		t.Fatalf("the restore was not noticed: %v", err)
 	}
+	if problems := must(c.Status(ctx, true))(t).Problems; !strings.Contains(strings.Join(problems, ""), "restored") {
+		t.Errorf("the problems are %q", problems)
+	}
 	report := must(client.Call(ctx, c.Client, c.Yard.Fsck, &api.FsckRequest{}))(t)
 	t.Logf("fsck: missing %q, damaged %q", report.Missing, report.Damaged)
 	res, err := c.SandboxAt(box.ID, box.Generation()).Run(ctx, "cat /step")

@@ -173,7 +173,9 @@ class AsyncClient:
     async def import_image(self, name: str, tar: str | os.PathLike[str], *, env: Strings | None = None) -> Image:
         """Makes an image of an uncompressed tar of a root file system. `forkyard image import` reads other forms."""
         with await asyncio.to_thread(lambda: open(tar, "rb")) as file:  # noqa: SIM115
-            return await self._send_tar("Yard/ImportImage", {"name": name, "spec": {"env": dict(env or {})}}, file)
+            return await self._send_tar_until_taken(
+                "Yard/ImportImage", {"name": name, "spec": {"env": dict(env or {})}}, file
+            )
 
     async def build_image(
         self,
@@ -197,14 +199,18 @@ class AsyncClient:
         if dockerfile is None:
             dockerfile = await asyncio.to_thread(Path(context or ".", "Dockerfile").read_text)
         first = present(name=name, dockerfile=dockerfile, args=dict(args or {}), target=target, network=egress(network))
-        attempts = self._transport.attempts()
         with await asyncio.to_thread(_copy.archive, context) as file:
-            while True:
-                file.seek(0)
-                try:
-                    return await self._send_tar("Yard/BuildImage", first | {"noCache": no_cache}, file)
-                except Unavailable as error:
-                    await attempts.failed(error)
+            return await self._send_tar_until_taken("Yard/BuildImage", first | {"noCache": no_cache}, file)
+
+    async def _send_tar_until_taken(self, method: str, first: Message, file: IO[bytes]) -> Image:
+        attempts = self._transport.attempts()
+        while file.seekable():
+            file.seek(0)
+            try:
+                return await self._send_tar(method, first, file)
+            except Unavailable as error:
+                await attempts.failed(error)
+        return await self._send_tar(method, first, file)  # a pipe has one try
 
     async def _send_tar(self, method: str, first: Message, file: IO[bytes]) -> Image:
         async def messages() -> AsyncIterator[Message]:
