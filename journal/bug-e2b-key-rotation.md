@@ -11,3 +11,6 @@
 **Test.** `TestATokenLastsAsLongAsItsClientsKey`. The tester's script failed before the fix.
 
 **Cost.** A signed URL is tried against each key. A token that was got with the old key ends with it, so its client must `connect` again.
+
+**Bugs of the fix.** An independent tester found that it refused every signed URL on a cluster without keys (BC-5), and one whose sandbox a client with another key had asked about (BC-4).
+A gateway now remembers four tokens for a sandbox, and signs with no key where there is none. `TestASignedURLHoldsWhoeverElseHasBeenGivenAToken` failed for both.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +23,8 @@ const keepAliveEvery = 30 * time.Second
 
 // guestFacts spares most calls a read of the ledger.
 type guestFacts struct {
-	// token is the last that this gateway has given out for envd, or been shown.
-	token  atomic.Pointer[string]
+	// tokens are the last few that this gateway has given out for envd, or been shown. Each API key has its own.
+	tokens atomic.Pointer[[]string]
 	spec   *api.Spec
 	public bool
 	// isTrial says that Harbor, Inspect or verifiers has made it, and spoilt is set once that trial has met a fault.
@@ -31,6 +32,20 @@ type guestFacts struct {
 	spoilt  atomic.Bool
 	// reconnects says that its framework gets over a stream that is dropped.
 	reconnects bool
+}
+
+func (f *guestFacts) noteToken(token string) {
+	const most = 4
+	if known := f.knownTokens(); !slices.Contains(known, token) {
+		f.tokens.Store(new(slices.Concat(known[max(len(known)-most+1, 0):], []string{token})))
+	}
+}
+
+func (f *guestFacts) knownTokens() []string {
+	if tokens := f.tokens.Load(); tokens != nil {
+		return *tokens
+	}
+	return nil
 }
 
 func (h *Handler) remember(g grant, box *api.Sandbox) *guestFacts {
@@ -89,7 +104,7 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 	}
 	token := r.Header.Get("X-Access-Token")
 	if _, valid := h.checkToken(forEnvd, granted.sandbox, token); valid && token != "" {
-		g.guestFacts.token.Store(&token)
+		g.noteToken(token)
 	}
 	if g.username, _, _ = r.BasicAuth(); r.URL.Path == "/files" {
 		g.username = r.URL.Query().Get("username")

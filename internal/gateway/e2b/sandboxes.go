@@ -252,7 +252,7 @@ func summary(box *api.Sandbox) object {
 func (h *Handler) describe(r *http.Request, box *api.Sandbox) object {
 	all, g := summary(box), grant{box.Id, box.Generation}
 	token := h.token(r, forEnvd, g)
-	h.remember(g, box).token.Store(&token)
+	h.remember(g, box).noteToken(token)
 	all["envdAccessToken"], all["trafficAccessToken"] = token, h.token(r, forTraffic, g)
 	// Without a domain the SDKs would give out addresses at E2B's own service.
 	all["domain"] = cmp.Or(h.options.Domain, domainOf(r))

@@ -70,7 +70,11 @@ func (h *Handler) expiries() (times []int64) {
 }
 
 func (h *Handler) token(r *http.Request, purpose string, g grant) string {
-	return tokenUntil(h.expiries()[0], r.Header.Get(api.KeyHeader), purpose, g)
+	key := r.Header.Get(api.KeyHeader)
+	if len(h.keys) == 0 {
+		key = ""
+	}
+	return tokenUntil(h.expiries()[0], key, purpose, g)
 }
 
 func tokenUntil(expiry int64, key, purpose string, g grant) string {
@@ -127,16 +131,19 @@ func (h *Handler) authorize(r *http.Request, id string) (grant, error) {
 	var granted grant
 	signedBy := func(g grant) bool {
 		granted = g
-		return slices.ContainsFunc(h.keys, func(key string) bool {
+		keys := h.keys
+		if len(keys) == 0 {
+			keys = []string{""}
+		}
+		return slices.ContainsFunc(keys, func(key string) bool {
 			return slices.ContainsFunc(h.expiries(), func(at int64) bool { return matches(tokenUntil(at, key, forEnvd, g)) })
 		})
 	}
-	// Under E2B_SANDBOX_URL it does not even name its sandbox. Only the last token that each was used with is tried.
+	// Under E2B_SANDBOX_URL it does not even name its sandbox. Only the last tokens that each was used with are tried.
 	var valid bool
 	err := h.anonymous.inTurn(r.Context(), func() error {
 		for g, facts := range h.guests.All() {
-			token := facts.token.Load()
-			if token != nil && (id == "" || id == g.sandbox) && matches(*token) && signedBy(g) {
+			if (id == "" || id == g.sandbox) && slices.ContainsFunc(facts.knownTokens(), matches) && signedBy(g) {
 				valid = true
 				break
 			}

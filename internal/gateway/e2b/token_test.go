@@ -1,7 +1,11 @@
 package e2b
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
 	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
@@ -18,6 +22,23 @@ func TestATokenLastsAsLongAsItsClientsKey(t *testing.T) {
 		}
 		if _, ok := after.checkToken(forEnvd, "box", token); ok != lasts {
 			t.Errorf("once the old key is gone, it is %t that a token made with the %s one is valid", ok, key)
+		}
+	}
+}
+
+func TestASignedURLHoldsWhoeverElseHasBeenGivenAToken(t *testing.T) {
+	for _, keys := range [][]string{nil, {"ours", "theirs"}} {
+		h, box := New(t.Context(), Config{APIKeys: keys}), &api.Sandbox{Id: "box", Generation: 1}
+		tokenFor := func(key string) string {
+			r := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+			r.Header.Set(api.KeyHeader, key)
+			return h.describe(r, box)["envdAccessToken"].(string)
+		}
+		signature := sha256.Sum256([]byte("/file:read::" + tokenFor("ours")))
+		tokenFor("theirs")
+		query := url.Values{"path": {"/file"}, "signature": {"v1_" + base64.RawStdEncoding.EncodeToString(signature[:])}}
+		if g, err := h.authorize(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/files?"+query.Encode(), nil), ""); err != nil || g.sandbox != box.Id {
+			t.Errorf("with the keys %q it is granted %v: %v", keys, g, err)
 		}
 	}
 }
