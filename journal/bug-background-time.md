@@ -22,10 +22,10 @@ Marking every sandbox would drop all rollouts at each outage of etcd. So each ki
 **Test.** `TestFaultsThatJobsMeet` has seven jobs that notice and five that cannot, and follows marks through forks, pauses and late wakes. `TestADaemonThatStoodStillMarksWhatRanMeanwhile`
 and `TestShortSilencesOfTheFileServerAddUp` have the other two rows. `test_a_background_job_that_lost_time_is_reported`, under `make known`, was the expected failure.
 
-**Reads.** A caller that collected a job's result with a file call, and ran no command, was not told. Now the read of a file whose `ctime` is later than a mark's first fault is `Interrupted`, unless
+**Reads.** A caller that collected a job's result with a file call, and ran no command, was not told. Now the first read of each file whose `ctime` is later than a mark's first fault is `Interrupted`, unless
 a file call wrote it last. The mark stays until a command has reported it. `TestFaultsThatJobsMeet/Marks/InterruptTheReadOfWhatAProgramHasWrittenSince` failed without that, as did
-`test_a_background_jobs_lost_time_is_reported_to_one_who_only_reads_its_file`, under `make known`. It costs one who follows a log an error until the next command; so too for an upload, if the sandbox has moved since.
-Its first form made `forkyard doctor` fail on an overloaded machine, so the Go client's `AcceptInterrupted` now covers reads, by a new field of `ReadFileRequest`.
+`test_a_background_jobs_lost_time_is_reported_to_one_who_only_reads_its_file`, under `make known`. It costs one who follows a log one error; so too for an upload, if the sandbox has moved since.
+Its first form failed every such read until the next command. A test that polled for a file then waited for ever, and `forkyard doctor` failed on an overloaded machine. So the Go client's `AcceptInterrupted` now covers reads, by a new field of `ReadFileRequest`.
 
 **Still open.** A result can also be that a file is missing or unchanged: `test_a_background_jobs_lost_time_is_reported_to_one_who_only_looks_for_its_file` is expected to fail, under `make known`.
 Nothing tells such a file from one that the job never meant to write. So only failing every read, `stat` and listing of a marked sandbox would close it, and that breaks the promise that file calls outlast a fault.

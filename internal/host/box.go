@@ -174,7 +174,11 @@ func (h *Host) ensureWithinLocked(ctx, life context.Context, b *box) error {
 func startOptions(record *ledger.Sandbox) sandbox.Options {
 	// Only a pause saves a sandbox under no name. Any other state is also its
 	// relatives', and the calls made to it are not theirs.
-	return sandbox.Options{ID: record.ID, Spec: record.Spec, Child: record.Saved.GetSnapshot() != ""}
+	options := sandbox.Options{ID: record.ID, Spec: record.Spec, Child: record.Saved.GetSnapshot() != ""}
+	if record.Displaced {
+		options.Displaced = time.Since(record.Saved.GetAt().AsTime())
+	}
+	return options
 }
 
 // installLocked makes started the sandbox of b's record.

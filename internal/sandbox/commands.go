@@ -50,8 +50,8 @@ type commands struct {
 	marks      []*Mark    // none of them ever changes
 	jail       *jail.Jail // nil when parked
 	forks      forkCounts
-	// ownWrites has the ctime, by inode, of each file that a file call has replaced while there were marks.
-	ownWrites map[uint64]int64
+	// markedFiles goes by inode, and is not saved.
+	markedFiles map[uint64]markedFile
 	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.
 	hoardedAt time.Time
 	// disconnects counts the jails that it has outlasted.

@@ -11,13 +11,14 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 // This is rule 13 for background jobs, whose work a later command reports. A fault that some process could have noticed
 // leaves a mark on its session. Marks are saved, and forks inherit them. While there is one, every command that ends is
 // interrupted. It goes when a caller has been sent the end of a command that began after the fault did, or whose session it is on.
-// Until then the read of a file that programs have changed since is interrupted too.
+// Until then the first read of each file that programs have changed since is interrupted too.
 //
 // A process could notice lost time if it had anything to do meanwhile: it was runnable, it waited for us, or a timer of
 // its fell due. Whatever holds a sandbox up looks for that in its own way. See journal/bug-background-time.md.
@@ -28,8 +29,8 @@ const mostMarks = 32
 // coarseTick is how far a file's times may lag behind the wall clock.
 const coarseTick = 10 * time.Millisecond
 
-// mostOwnWrites is how many files are remembered as the work of file calls. Any more count as a program's.
-const mostOwnWrites = 4096
+// mostMarkedFiles is how many are remembered. Forgetting one costs a read another try.
+const mostMarkedFiles = 4096
 
 const jobHarmed = "a background job may have been harmed: "
 
@@ -55,7 +56,8 @@ func (s *Sandbox) marksFor(since time.Time, sessions []uint32, reason string) (m
 	if s.spec.GetStillBetweenCalls() {
 		return nil
 	}
-	sinceNs := s.commands.now() - int64(time.Since(since))
+	elapsed := time.Since(since) // first: a command that began just before the fault must not seem to have begun after it
+	sinceNs := s.commands.now() - int64(elapsed)
 	for _, session := range sessions {
 		marks = append(marks, s.commands.newMark(session, sinceNs, reason))
 	}
@@ -88,7 +90,7 @@ func withMarks(marks, more []*Mark) []*Mark {
 	return marks
 }
 
-// checkRead interrupts the read of a file that a harmed job may have written. The mark stays, as whoever follows a log
+// checkRead interrupts the first read of each file that a harmed job may have written. The mark stays, as whoever follows a log
 // may not be the one who scores.
 func (t *commands) checkRead(f *os.File) error {
 	var st unix.Stat_t
@@ -97,13 +99,28 @@ func (t *commands) checkRead(f *os.File) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	changed := st.Ctim.Nano()
+	changed, file := st.Ctim.Nano(), t.markedFiles[st.Ino]
 	for _, m := range t.marks {
-		if changed >= m.FirstUnixNs-int64(coarseTick) && t.ownWrites[st.Ino] != changed {
-			return api.Errorf(api.Interrupted, "%s%s. This file has changed since, and can be read once a command has reported that", jobHarmed, m.Reason)
+		if changed >= m.FirstUnixNs-int64(coarseTick) && changed != file.written && m.SinceNs > file.toldNs {
+			file.toldNs = t.now()
+			t.noteFileLocked(st.Ino, file)
+			return api.Errorf(api.Interrupted, "%s%s. This file has changed since; read it again to have it as it is", jobHarmed, m.Reason)
 		}
 	}
 	return nil
+}
+
+// A markedFile is what is known of one while there are marks.
+type markedFile struct {
+	// written is its ctime after the last file call that wrote it, and toldNs when a read of it was last interrupted.
+	written, toldNs int64
+}
+
+func (t *commands) noteFileLocked(ino uint64, file markedFile) {
+	if t.markedFiles == nil || len(t.markedFiles) >= mostMarkedFiles {
+		t.markedFiles = map[uint64]markedFile{}
+	}
+	t.markedFiles[ino] = file
 }
 
 // noteWrite is for a file that a file call has just replaced, or written a further piece of.
@@ -112,13 +129,11 @@ func (t *commands) noteWrite(f *os.File, replaced bool) {
 	err := unix.Fstat(int(f.Fd()), &st)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.marks) == 0 {
-		t.ownWrites = nil
-	} else if err == nil && (t.ownWrites[st.Ino] != 0 || replaced && len(t.ownWrites) < mostOwnWrites) {
-		if t.ownWrites == nil {
-			t.ownWrites = map[uint64]int64{}
-		}
-		t.ownWrites[st.Ino] = st.Ctim.Nano()
+	if file := t.markedFiles[st.Ino]; len(t.marks) == 0 {
+		t.markedFiles = nil
+	} else if err == nil && (replaced || file.written != 0) {
+		file.written = st.Ctim.Nano()
+		t.noteFileLocked(st.Ino, file)
 	}
 }
 
@@ -130,7 +145,7 @@ func (c *command) hasTold(m *Mark) bool {
 
 // agendaOf is for a capture that has just been made.
 func (s *Sandbox) agendaOf(pending *process.Pending) *Agenda {
-	agenda := &Agenda{Sessions: pending.Sessions, WallDeadlines: pending.WallDeadlines}
+	agenda := &Agenda{Sessions: pending.Sessions, BusySessions: pending.BusySessions, WallDeadlines: pending.WallDeadlines}
 	if pending.NextTimer != process.Never {
 		agenda.DueNs = s.commands.now() + int64(pending.NextTimer)
 	}
@@ -150,6 +165,22 @@ func (s *Sandbox) reviewAgenda() {
 	if due := s.agenda.GetDueNs(); due != 0 {
 		s.markHeldUp(time.Now().Add(time.Duration(due-s.commands.now())), s.agenda.Sessions)
 	}
+}
+
+// reviewDisplacement marks the jobs that were at work when their host put the sandbox aside. Its clocks have stood still, but its
+// caller does not know that, and expects the work done. One who was waiting for a command has had it back as soon as could be.
+func (s *Sandbox) reviewDisplacement(away time.Duration, table *CommandTable) {
+	if away <= stall.Tolerated {
+		return
+	}
+	sessions := slices.Clone(s.agenda.GetBusySessions())
+	for _, c := range table.GetCommands() {
+		if c.Exit == nil && c.Awaited {
+			return
+		}
+		sessions = slices.DeleteFunc(sessions, func(session uint32) bool { return c.Exit == nil && session == c.Info.Pid })
+	}
+	s.commands.mark(s.marksFor(time.Now(), sessions, "its host moved it to storage, where it stood still until this call"))
 }
 
 // reviewStandstill marks what has run since the daemon stood still, as it may have had to wait for that.

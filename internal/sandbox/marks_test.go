@@ -130,8 +130,9 @@ func testMarks(t *testing.T, y *yard) {
 			}
 			check(t, read(b, "/old"))
 			check(t, read(b, "/go"))
-			wantKind(t, read(b, "/job"), api.Interrupted)
 			check(t, b.ReadFile(t.Context(), &api.ReadFileRequest{Path: "/job", AcceptInterrupted: true}, func([]byte) error { return nil }))
+			wantKind(t, read(b, "/job"), api.Interrupted)
+			check(t, read(b, "/job"))
 			// A later fault does not hide the first, and a read tells nobody who scores a command.
 			b.harm("a test harms it")
 			b = b.move(y)
@@ -139,6 +140,23 @@ func testMarks(t *testing.T, y *yard) {
 			wantKind(t, read(b, "/job"), api.Interrupted)
 			equal(t, b.nextIsInterrupted(), true)
 			check(t, read(b, "/job"))
+		},
+		"AreLeftOnWorkThatItsHostHasPutAside": func(t *testing.T) {
+			for _, test := range []struct {
+				job     string
+				away    time.Duration
+				notices bool
+			}{{"while True: pass", time.Minute, true}, {"while True: pass", 0, false}, {"time.sleep(1000)", time.Hour, false}} {
+				b := y.create(t, nil)
+				if b.leave("", test.job); test.away == time.Hour {
+					b.settle()
+				}
+				c, err := b.Stop(t.Context())
+				check(t, err)
+				b.Destroy()
+				equal(t, y.start(t, c.Root, Options{Displaced: test.away}).nextIsInterrupted(), test.notices)
+				c.Release()
+			}
 		},
 		"AreNotEarned": func(t *testing.T) {
 			b := napping(t)

@@ -43,6 +43,8 @@ type Options struct {
 	Child bool
 	// FilesOnly leaves out the state's processes and commands, for one that cannot be restored. Warnings says so.
 	FilesOnly bool
+	// Displaced is how long ago its host paused it, if no client has asked for that.
+	Displaced time.Duration
 
 	// trial has the start end in errRebuilt, just before the programs would run.
 	trial bool
@@ -192,6 +194,9 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	}
 	own := opts.ID != "" && opts.ID == state.Commands.GetOwner()
 	s.commands = newCommands(s, state.Commands, opts.Child && !own)
+	if !opts.Child {
+		s.reviewDisplacement(opts.Displaced, state.Commands)
+	}
 	s.gate.TryAcquire(wholeGate)
 	defer s.gate.Release(wholeGate)
 	rt.cfg.Scratch.Hold(s.origin)

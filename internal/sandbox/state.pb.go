@@ -150,6 +150,8 @@ type Agenda struct {
 	Sessions []uint32 `protobuf:"varint,2,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	// For a pause: the first time on the wall clock that a process of each session, or a descendant of one, waits for.
 	WallDeadlines map[uint32]int64 `protobuf:"bytes,3,rep,name=wall_deadlines,json=wallDeadlines,proto3" json:"wall_deadlines,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// For a pause: those with a thread that was not asleep.
+	BusySessions  []uint32 `protobuf:"varint,44,rep,packed,name=busy_sessions,json=busySessions,proto3" json:"busy_sessions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *Agenda) GetSessions() []uint32 {
 func (x *Agenda) GetWallDeadlines() map[uint32]int64 {
 	if x != nil {
 		return x.WallDeadlines
+	}
+	return nil
+}
+
+func (x *Agenda) GetBusySessions() []uint32 {
+	if x != nil {
+		return x.BusySessions
 	}
 	return nil
 }
@@ -940,11 +949,12 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x04disk\x18\a \x01(\v2\x1c.forkyard.sandbox.DiskGrowthR\x04disk\x120\n" +
 	"\x06agenda\x18\b \x01(\v2\x18.forkyard.sandbox.AgendaR\x06agenda\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12.\n" +
-	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\"\xd1\x01\n" +
+	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\"\xf6\x01\n" +
 	"\x06Agenda\x12\x15\n" +
 	"\x06due_ns\x18\x01 \x01(\x03R\x05dueNs\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\rR\bsessions\x12R\n" +
-	"\x0ewall_deadlines\x18\x03 \x03(\v2+.forkyard.sandbox.Agenda.WallDeadlinesEntryR\rwallDeadlines\x1a@\n" +
+	"\x0ewall_deadlines\x18\x03 \x03(\v2+.forkyard.sandbox.Agenda.WallDeadlinesEntryR\rwallDeadlines\x12#\n" +
+	"\rbusy_sessions\x18, \x03(\rR\fbusySessions\x1a@\n" +
 	"\x12WallDeadlinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"w\n" +

@@ -46,6 +46,8 @@ type Pending struct {
 	NextTimer time.Duration
 	// Sessions are those that have processes.
 	Sessions []uint32
+	// BusySessions are those with a thread that was not asleep.
+	BusySessions []uint32
 	// WallDeadlines has the first time on the wall clock that a process of each session, or a descendant of one, waits for.
 	WallDeadlines map[uint32]int64
 	// Consumed says that Finish has taken something from the processes, so that they must not run again.
@@ -83,7 +85,7 @@ func (f *Frozen) Capture(ctx context.Context, options CaptureOptions) (*Pending,
 	pending := &Pending{capture: c}
 	err := f.tracer.Do(func() (err error) {
 		if pending.blobs, err = c.run(); err == nil {
-			pending.NextTimer = c.nextTimer()
+			pending.NextTimer, pending.BusySessions = c.nextTimer(), c.busySessions()
 			pending.Sessions, pending.WallDeadlines = c.sessions(), c.wallDeadlines()
 		}
 		return err

@@ -126,6 +126,15 @@ func (c *capture) sessions() (sessions []uint32) {
 	return slices.Compact(sessions)
 }
 
+func (c *capture) busySessions() (sessions []uint32) {
+	for _, t := range c.threads {
+		if session := uint32(t.status.Uint("NSsid", 10)); !t.sleep.interrupted && t.StopSignal == 0 && !slices.Contains(sessions, session) {
+			sessions = append(sessions, session)
+		}
+	}
+	return sessions
+}
+
 // wallDeadlines is for Pending.WallDeadlines.
 func (c *capture) wallDeadlines() map[uint32]int64 {
 	byPID := map[int32]*state.Process{}

@@ -1,0 +1,16 @@
+# A job stood still after its host had stopped, and that was scored
+
+**Ids:** TC-9. An independent tester found it.
+
+**How it showed.** `job &` needed 4 s, and its result was read 12 s later. If the host had been shut down meanwhile, the result was missing, with no `Interrupted`.
+
+**Cause.** A sandbox that its host has paused stands still until its next call, and that was treated like a pause that the caller knows of.
+
+**Fix.** A pause notes the sessions that had a thread at work. If nobody asked for it, nobody was waiting for a command, and it lasted over a second, they get a [mark](bug-background-time.md).
+
+**Test.** `TestFaultsThatJobsMeet/Marks/AreLeftOnWorkThatItsHostHasPutAside`, which failed without the fix.
+
+**Cost.** A drain or a restart of a host interrupts the next command of each sandbox that had a job at work, as does starting `forkyard up` again. The saved state has a new field.
+
+**Still open.** A job that was asleep at that instant is not marked, and the tester's own, a loop of `sleep`, mostly is. Marking every job with a timer was built and passed the tests. It was not kept, as each rolling
+upgrade would then spoil every rollout with a server that ticks, such as Redis. The whole cure is to resume such sandboxes elsewhere at once.
