@@ -122,8 +122,10 @@ func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send f
 		if f, err = root.openRegular(name, unix.O_RDONLY); err != nil {
 			return err
 		}
-		if err := s.commands.checkRead(f); err != nil && !req.AcceptInterrupted {
-			return err
+		if !req.AcceptInterrupted {
+			if err := s.commands.checkRead(f); err != nil {
+				return err
+			}
 		}
 		size, err := f.Seek(0, io.SeekEnd)
 		left = min(uint64(size)-min(uint64(size), req.Offset), cmp.Or(req.Length, math.MaxUint64))
