@@ -1,6 +1,6 @@
 # Damage to one pack spread to strangers
 
-**Ids:** TO-2, TO-7, TO-8. An independent tester found them.
+**Ids:** TO-2, TO-7, TO-8, BC-1. An independent tester found them.
 
 **How it showed.** With one bit of one pack flipped, a compaction moved an intact snapshot onto that pack, and its own copy was then collected (TO-2). A new snapshot that had the same bytes in hand was acknowledged, and never
 restored (TO-8). An image that was imported again, or a new one with the same lower layer, was as broken as the old (TO-7).
@@ -8,10 +8,10 @@ restored (TO-8). An image that was imported again, or a new one with the same lo
 **Cause.** Each saves space by referring to a copy that is stored already, and none read that copy.
 
 **Fix.** Each now reads it from the store, past every cache. A compaction checks the packs whose copies it would keep, and plans again without those that fail (`soundPlan`). A snapshot checks what it has borrowed before it commits, and
-otherwise stores its own (`verifyLoan`). An import checks the chain of layers that it begins with; a damaged one is deleted, and the import fails as `Unavailable`, so that its next try sends those layers.
+otherwise stores its own (`verifyLoan`). That goes by chunks: the first fix went by packs, and an independent tester broke it with a sandbox that already held another chunk of the damaged one (BC-1). An import checks the chain of layers that it begins with; a damaged one is deleted, and the import fails as `Unavailable`, so that its next try sends those layers.
 
 A save still leans, unread, on its own sandbox's last saved state, and a build on its cached steps, which `no_cache` passes over. Those are its ancestors, and not strangers.
 
-**Test.** `TestCompactionMovesNothingOntoADamagedCopy` in the janitor, and `TestGoodBytesAreNotGivenUpForAStrangersDamagedCopy` in [damaged_store_test.go](../test/bugs/damaged_store_test.go). All three cases failed without the fix.
+**Test.** `TestCompactionMovesNothingOntoADamagedCopy` in the janitor, and `TestGoodBytesAreNotGivenUpForAStrangersDamagedCopy` in [damaged_store_test.go](../test/bugs/damaged_store_test.go). All four cases failed without the fix.
 
 **Cost.** Those reads. A snapshot reads as much as it did not have to write, before it is answered, and an import all the stored layers that it begins with.

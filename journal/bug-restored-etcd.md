@@ -44,3 +44,6 @@ its state is from a backup (`from_backup`), and every resume until the next save
 **Test.** `TestARestoredEtcdRollsNothingBackSilently`, whose new part failed without the fix, and `test_resume_after_a_restore_of_etcd_hides_no_loss`.
 
 **Cost.** One more field in a record. A Go handle that is resumed first needs a second `Resume`.
+
+Another independent tester broke that (BC-2): a new handle that woke the sandbox by a call, and E2B's `connect`, got the older state with no word. A sandbox that a restore has left paused now counts as lost, for every
+caller, until an explicit `resume`, as after its host's death. The same test shows it, and failed before. So after a restore somebody must resume each sandbox, which two other tests now do.

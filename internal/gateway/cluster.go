@@ -105,9 +105,6 @@ func (g *Gateway) statusFromEtcd(ctx context.Context) (*api.StatusResponse, []le
 	if mark.Restored {
 		res.Problems = append(res.Problems, "etcd was restored from a backup, so nothing is collected until `forkyard fsck` finds nothing missing")
 	}
-	if storage.Full() {
-		res.Problems = append(res.Problems, "the store's capacity is spoken for, so hosts refuse new sandboxes and snapshots")
-	}
 	for _, s := range g.members.List() {
 		if s.Role == ledger.Janitor && g.state(s) == "live" {
 			res.Janitors++

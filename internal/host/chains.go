@@ -36,8 +36,8 @@ func (c *layerChains) Open(ctx context.Context, chain string) (_ snapshot.Reader
 	if err != nil {
 		return nil, snapshot.Tree{}, err
 	}
-	all := func(pack.ID) bool { return true }
-	if err := c.host.verifyStored(ctx, c.base.Root, all, all); isDamage(err) {
+	all := func(pack.Ref) bool { return true }
+	if err := c.host.verifyStored(ctx, c.base.Root, all, pack.UploadID{}); isDamage(err) {
 		slog.Warn("dropping a chain of layers that cannot be read", "snapshot", c.base.ID, "error", err)
 		_ = c.host.commit(ledger.Commit{Delete: []ledger.Record{c.base}}) // or else the next try does
 		return nil, snapshot.Tree{}, errBaseChanged

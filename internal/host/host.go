@@ -255,6 +255,9 @@ func (h *Host) renew() {
 		sent := warden.Now()
 		load := proto.CloneOf(h.load.Load())
 		load.Problems, load.Stranded, load.DiskFails = h.problems(), h.stranded(), h.diskProblem.Load() != nil
+		if h.storageShort.Load() { // the host itself is healthy
+			load.Problems = append(load.Problems, "the store's capacity is spoken for, so it refuses new sandboxes and snapshots")
+		}
 		return load, func(err error) {
 			switch {
 			case err == nil:

@@ -240,7 +240,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 			results[b] = nil
 			continue
 		}
-		if r.Paused() && r.OnHold && !req.Recover { // the gateway read the record before the hold
+		if r.Paused() && (r.OnHold || r.FromBackup) && !req.Recover { // the gateway read the record before that
 			results[b] = errMoved
 			continue
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -189,17 +188,25 @@ func (h *Host) findLenders(ctx context.Context, sample snapshot.Sample, own stri
 
 var errBadLoan = errors.New("a lender's copy is missing or damaged")
 
-// verifyLoan checks what root has in packs that are neither the upload's nor the sandbox's own.
-func (h *Host) verifyLoan(ctx context.Context, root snapshot.Root, upload pack.UploadID, own []pack.ID) error {
-	fresh := func(id pack.ID) bool { return id.Upload == upload }
-	borrowed := map[pack.ID]bool{}
-	for _, id := range root.Packs {
-		borrowed[id] = !fresh(id)
+// verifyLoan checks what saved has in lenders' packs where captured, which it was made from, has something else.
+func (h *Host) verifyLoan(ctx context.Context, captured, saved snapshot.Root, upload pack.UploadID, lenders []snapshot.Root) error {
+	own, lent := map[pack.Ref]bool{}, map[pack.ID]bool{}
+	err := snapshot.Walk(ctx, h.chunks, captured, func(ref pack.Ref, isLeaf bool) (bool, error) {
+		if isLeaf && ref.Pack.IsScratch() || own[ref] {
+			return false, ctx.Err()
+		}
+		own[ref] = true
+		return ref.Pack.IsScratch(), ctx.Err()
+	})
+	if err != nil {
+		return err
 	}
-	for _, id := range own {
-		delete(borrowed, id)
+	for _, lender := range lenders {
+		for _, id := range lender.Packs {
+			lent[id] = true
+		}
 	}
-	err := h.verifyStored(ctx, root, func(id pack.ID) bool { return borrowed[id] }, fresh)
+	err = h.verifyStored(ctx, saved, func(ref pack.Ref) bool { return lent[ref.Pack] && !own[ref] }, upload)
 	if isDamage(err) {
 		slog.Warn("a snapshot stores its own copy, as a stranger's cannot be read", "error", err)
 		return errBadLoan
@@ -235,7 +242,7 @@ func (h *Host) publishLocked(ctx context.Context, b *box, root snapshot.Root, sn
 	}
 	up, snap.Root = stored.upload, stored.roots[0]
 	if len(lenders) > 0 {
-		if err := h.verifyLoan(ctx, snap.Root, up.id, slices.Concat(root.Packs, b.record.Root.Packs)); err != nil {
+		if err := h.verifyLoan(ctx, root, snap.Root, up.id, known[1:]); err != nil {
 			return err
 		}
 	}

@@ -22,13 +22,13 @@ func isDamage(err error) bool {
 	return errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, blob.ErrNotFound) || errors.Is(err, syscall.EIO)
 }
 
-// verifyStored reads from the store, past every cache, the chunks that root has in wanted packs. It looks only beneath
-// nodes in those and in fresh ones. Whoever has good bytes in hand must do so before it leans on a stranger's copy instead.
-func (h *Host) verifyStored(ctx context.Context, root snapshot.Root, wanted, fresh func(pack.ID) bool) error {
+// verifyStored reads from the store, past every cache, root's wanted chunks. It looks only beneath
+// nodes that are wanted or fresh. Whoever has good bytes in hand must do so before it leans on a stranger's copy instead.
+func (h *Host) verifyStored(ctx context.Context, root snapshot.Root, wanted func(pack.Ref) bool, fresh pack.UploadID) error {
 	byPack := map[pack.ID]map[pack.Ref]bool{}
 	err := snapshot.Walk(blob.Optional(ctx), h.chunks, root, func(ref pack.Ref, _ bool) (bool, error) {
-		if !wanted(ref.Pack) {
-			return fresh(ref.Pack), ctx.Err()
+		if !wanted(ref) {
+			return ref.Pack.Upload == fresh, ctx.Err()
 		}
 		if byPack[ref.Pack] == nil {
 			byPack[ref.Pack] = map[pack.Ref]bool{}

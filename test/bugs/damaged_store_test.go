@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -94,6 +95,34 @@ func TestGoodBytesAreNotGivenUpForAStrangersDamagedCopy(t *testing.T) {
 		}
 		if third := task(); third.Info.NewBytes > 1<<20 {
 			t.Errorf("beside a sound copy, %d bytes were stored", third.Info.NewBytes)
+		}
+	})
+	t.Run("second snapshot", func(t *testing.T) { // the first borrows the sound part of the same pack
+		sound, rotten := library()[:2<<20], library()[:1<<20]
+		first, second := must(c.Create(ctx, "base"))(t), must(c.Create(ctx, "base"))(t)
+		check(t, errors.Join(first.Write(ctx, "/b", sound), first.Write(ctx, "/a", rotten), second.Write(ctx, "/b", sound)))
+		check(t, first.Write(ctx, "/c", library()[:2<<20])) // so that its packs are not cut small
+		before := packsOf(t, c)
+		must(first.Snapshot(ctx))(t)
+		for _, path := range packsOf(t, c) {
+			if slices.Contains(before, path) {
+				continue
+			}
+			data := must(os.ReadFile(path))(t)
+			if at := bytes.Index(data, rotten[500<<10:][:64]); at >= 0 {
+				data[at] ^= 1
+				check(t, os.WriteFile(path, data, 0o600))
+			}
+		}
+		must(second.Snapshot(ctx))(t)
+		check(t, second.Write(ctx, "/a", rotten))
+		snap := must(second.Snapshot(ctx))(t)
+		if report := must(client.Call(ctx, c.Client, c.Yard.Fsck, &api.FsckRequest{}))(t); len(report.Damaged) == 0 {
+			t.Fatal("nothing was damaged")
+		}
+		check(t, errors.Join(first.Destroy(ctx), second.Destroy(ctx), c.Evict(ctx, "")))
+		if got := must(must(snap.Fork(ctx, 1))(t)[0].Read(ctx, "/a"))(t); !slices.Equal(got, rotten) {
+			t.Error("its fork has other bytes")
 		}
 	})
 	t.Run("import", func(t *testing.T) {

@@ -34,6 +34,9 @@ func TestARestoredEtcdRollsNothingBackSilently(t *testing.T) {
 	if _, err := c.SandboxAt(box.ID, box.Generation()).Run(ctx, "cat /step"); api.KindOf(err) != api.SandboxLost {
 		t.Errorf("at once, a handle of the same generation gets %v", err)
 	}
+	if _, err := c.Sandbox(box.ID).Run(ctx, "cat /step"); api.KindOf(err) != api.SandboxLost || must(c.Sandbox(box.ID).Get(ctx))(t).State != api.Sandbox_LOST {
+		t.Errorf("before any resume it is not lost, and a new handle gets %v", err)
+	}
 	unaware, told := c.SandboxAt(box.ID, box.Generation()), c.SandboxAt(box.ID, box.Generation())
 	if out := must(c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{unaware}}))(t); !strings.Contains(strings.Join(out[0].Warnings, ""), "backup") {
 		t.Errorf("a resume warns of %q", out[0].Warnings)
@@ -85,5 +88,6 @@ func TestARestoreIsNoticedFromAResumeAlone(t *testing.T) {
 			t.Fatalf("after restore %d, a handle that wrote step 2 gets %+v, %v", round, res, err)
 		}
 		box = c.Sandbox(box.ID)
+		check(t, box.Resume(ctx))
 	}
 }

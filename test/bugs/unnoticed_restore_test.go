@@ -17,6 +17,7 @@ func stepAndRestore(t *testing.T, c *clustertest.Cluster, id string, collect boo
 	ctx := t.Context()
 	live, backup := filepath.Join(c.Dir, "etcd"), filepath.Join(t.TempDir(), "etcd")
 	box := c.Sandbox(id)
+	check(t, box.Resume(ctx))
 	sh(t, box, "echo 1 >/step")
 	c.Stop()
 	check(t, exec.Command("cp", "-a", live, backup).Run())
