@@ -6,7 +6,8 @@
 
 **Cause.** `janitor/fsck.go` hands out the revision only after it has read every record and listed the store.
 
-**Fix.** The revision is handed out before anything is read at it, so all janitors read it at once. A part that one leaves unfinished is done from the records that the first has read already.
+**Fix.** The revision is handed out before the store is listed. A part that a janitor leaves unfinished is done from the records that the first has read already.
+It reads those before it hands anything out: it used to do both at once, and the test then failed about once in 300 runs.
 
 **Test.** `TestFsckOutlastsEtcdsHistory` in [internal/janitor/fsck_history_test.go](../internal/janitor/fsck_history_test.go), which failed without the fix.
 

@@ -59,12 +59,16 @@ func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, err
 	if err != nil {
 		return nil, err
 	}
-	// etcd soon forgets a revision, so all begin to read it at once, and nobody reads it again.
+	// etcd soon forgets a revision. So this janitor reads it before all else, for any part that a helper is too late for.
 	rev, err := j.ledger.Revision(ctx)
 	if err != nil {
 		return nil, err
 	}
-	own := sync.OnceValues(func() (view, error) { return j.takeView(ctx, rev) })
+	read, err := j.readView(ctx, rev)
+	if err != nil {
+		return nil, err
+	}
+	own := sync.OnceValues(func() (view, error) { return j.listView(ctx, read) })
 	res := new(api.FsckResponse)
 	var mu sync.Mutex
 	seen := map[uint64]bool{}
@@ -108,11 +112,15 @@ type view struct {
 	after   listing
 }
 
-// takeView reads every record anew, so that it checks the collector's view too.
-func (j *Janitor) takeView(ctx context.Context, rev int64) (v view, err error) {
-	if v.roots, err = j.ledger.ReadRoots(ctx, rev, func(r ledger.Record) { v.records = append(v.records, r) }); err == nil {
-		v.after, err = j.list(ctx)
-	}
+// readView reads every record anew, so that it checks the collector's view too.
+func (j *Janitor) readView(ctx context.Context, rev int64) (v view, err error) {
+	v.roots, err = j.ledger.ReadRoots(ctx, rev, func(r ledger.Record) { v.records = append(v.records, r) })
+	return v, err
+}
+
+// listView completes a view that has been read.
+func (j *Janitor) listView(ctx context.Context, v view) (_ view, err error) {
+	v.after, err = j.list(ctx)
 	return v, err
 }
 

@@ -82,7 +82,10 @@ func (j *Janitor) compactTogether(ctx context.Context, packs listing, before tim
 
 // Check implements api.Janitor.
 func (j *Janitor) Check(ctx context.Context, req *api.CheckRequest, out *connect.ServerStream[api.CheckResponse]) error {
-	v, err := j.takeView(ctx, req.Revision)
+	v, err := j.readView(ctx, req.Revision)
+	if err == nil {
+		v, err = j.listView(ctx, v)
+	}
 	if err != nil {
 		return err
 	}
