@@ -33,7 +33,8 @@ incarnation is gone, the sandbox is lost as usual. If it lives, its next renewal
 **Cost.** One write to etcd and one to the store before a snapshot, pause, resume or rollback is answered, shared by those that come together on a host, and one deletion afterwards. **A resume or a rollback waits while the store is away or refuses
 writes,** where one whose data was cached used to go on; forks still do. The store has new names under `mark/`, about one for each host, and etcd two new keys. Hosts of an earlier build write no witness.
 
-A gateway has no store. Between a restore and the start or renewal of the first host or janitor, it answers from the records as they are: a listing, or a snapshot of the last saved state, is the backup's. No sandbox runs then.
+A gateway has no store. Between a restore and the start or renewal of the first host or janitor, its listings are the backup's, and no sandbox runs. A snapshot of the last saved state, which needs no host,
+is `Unavailable` until some host or janitor has been seen to renew (`TestNoSavedStateIsHandedOutBeforeARestoreCanBeNoticed`, which failed before). So on a gateway that has just started it waits about a second.
 
 ## A resume hid it (TO-4)
 An independent tester found that a handle whose first call after a restore was `resume` took the new generation, and so the older state, with no error. That is what a trainer calls first after a preemption.

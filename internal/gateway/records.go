@@ -168,6 +168,9 @@ func (g *Gateway) snapshotLastSaved(ctx context.Context, req *api.TakeSnapshotRe
 		} else if !errors.Is(err, ledger.ErrNotFound) {
 			return nil, err
 		}
+		if err := g.awaitVouched(ctx); err != nil {
+			return nil, err
+		}
 		record, err := g.ledger.GetSandbox(ctx, req.Target.Sandbox)
 		if err == nil && record.Destroyed {
 			err = ledger.ErrNotFound
@@ -195,6 +198,19 @@ func (g *Gateway) snapshotLastSaved(ctx context.Context, req *api.TakeSnapshotRe
 			return snap.API(), err
 		}
 	}
+}
+
+// awaitVouched is for acting on a saved state with no host. A gateway has no store, and so cannot tell by itself that etcd has been restored.
+func (g *Gateway) awaitVouched(ctx context.Context) error {
+	for began := time.Now(); !g.members.Vouched(); {
+		if time.Since(began) > 2*ledger.RenewInterval {
+			return api.Errorf(api.Unavailable, "no host or janitor is running")
+		}
+		if err := sleep(ctx, ledger.RenewInterval/10); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Rollback implements Yard.

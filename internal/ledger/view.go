@@ -24,9 +24,11 @@ type Members struct {
 type view struct {
 	rev, roster int64
 	at          time.Time
-	list        []Status
-	index       map[IncarnationID]int
-	missing     []string
+	// renewed is when a member that was known before was last seen to have renewed.
+	renewed time.Time
+	list    []Status
+	index   map[IncarnationID]int
+	missing []string
 }
 
 // WatchMembers returns a view with loads, which is refreshed twice a second
@@ -79,7 +81,7 @@ func (m *Members) Refresh(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	next := &view{rev: res.Rev, roster: old.roster, at: time.Now(), list: old.list, index: old.index, missing: old.missing}
+	next := &view{rev: res.Rev, roster: old.roster, at: time.Now(), renewed: old.renewed, list: old.list, index: old.index, missing: old.missing}
 	if !res.Succeeded {
 		if err := next.setRoster(res.Replies[len(beats)].One(), res.Replies[len(beats)+1].Pairs); err != nil {
 			return err
@@ -128,6 +130,8 @@ func (v *view) setBeats(old *view, beats []kv.Pair) error {
 		if j, ok := old.index[s.ID]; ok && old.list[j].Beat == p.Rev {
 			s.Load, s.Beat, s.Heard = old.list[j].Load, p.Rev, old.list[j].Heard
 			continue
+		} else if ok && old.list[j].Beat < p.Rev {
+			v.renewed = v.at
 		}
 		s.Load, s.Beat, s.Heard = new(api.Load), p.Rev, v.at
 		if err := unmarshal(p, s.Load); err != nil {
@@ -161,6 +165,10 @@ func (m *Members) Janitors() []Status {
 // Refreshed returns when etcd last answered. Measure a member's silence from
 // its Heard to this, so that an etcd outage does not count.
 func (m *Members) Refreshed() time.Time { return m.view.Load().at }
+
+// Vouched reports whether some member has been seen to renew within a term. None does while a restore of etcd is
+// undeclared, as each looks for one before it registers, and finds out from its renewals.
+func (m *Members) Vouched() bool { return time.Since(m.view.Load().renewed) < DefaultTerm }
 
 // Revision returns etcd's revision as of the last refresh, and when that was.
 func (m *Members) Revision() (int64, time.Time) {
