@@ -11,6 +11,7 @@ restored (TO-8). An image that was imported again, or a new one with the same lo
 otherwise stores its own (`verifyLoan`). That goes by chunks: the first fix went by packs, and an independent tester broke it with a sandbox that already held another chunk of the damaged one (BC-1). An import checks the chain of layers that it begins with; a damaged one is deleted, and the import fails as `Unavailable`, so that its next try sends those layers.
 
 A save still leans, unread, on its own sandbox's last saved state, and a build on its cached steps, which `no_cache` passes over. Those are its ancestors, and not strangers.
+Once `fsck` has found a cached step damaged, builds no longer reuse it (`TestFsckTakesADamagedStepOutOfTheBuildCache`). It only loses a label.
 
 **Test.** `TestCompactionMovesNothingOntoADamagedCopy` in the janitor, and `TestGoodBytesAreNotGivenUpForAStrangersDamagedCopy` in [damaged_store_test.go](../test/bugs/damaged_store_test.go). All four cases failed without the fix.
 

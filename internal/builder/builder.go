@@ -34,7 +34,7 @@ const (
 	// LabelStep is on every cached snapshot, and on the sandbox that is making it. Its value is the cache key.
 	LabelStep = "forkyard.build"
 	// labelSandbox names the sandbox that a cached snapshot was taken of.
-	labelSandbox = LabelStep + ".sandbox"
+	labelSandbox = api.LabelCachedStep
 )
 
 const (

@@ -277,12 +277,17 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 		unreadable[ledger.RootOf(r).Manifest] = why
 	}
 	users := map[pack.ID][]string{}
+	var uncached []ledger.Commit
 	roots, readErr := j.ledger.ReadRoots(ctx, 0, func(r ledger.Record) {
 		root := ledger.RootOf(r)
 		for _, id := range root.Packs {
 			if f.missing[id] || f.damaged[id] != nil {
 				users[id] = append(users[id], r.String())
 			}
+		}
+		bad := func(id pack.ID) bool { return f.missing[id] || f.damaged[id] != nil }
+		if why := unreadable[root.Manifest]; slices.ContainsFunc(root.Packs, bad) || isDamage(why) {
+			uncached = append(uncached, uncache(r)...)
 		}
 		switch why := unreadable[root.Manifest]; {
 		case isDamage(why):
@@ -296,6 +301,7 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 	if err := errors.Join(err, readErr); err != nil {
 		return err
 	}
+	_ = j.ledger.CommitEach(ctx, uncached) // or else the next fsck does
 	describe := func(id pack.ID) string {
 		if len(users[id]) == 0 {
 			return fmt.Sprintf("%v, which a host runs on", id)
@@ -310,6 +316,18 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 		}
 	}
 	return nil
+}
+
+// uncache returns the commit that keeps builds from reusing r, if it is a cached step. Nothing is deleted, as its packs may yet be mended.
+func uncache(r ledger.Record) []ledger.Commit {
+	snap, ok := r.(*ledger.Snapshot)
+	if !ok || snap.Sandbox == "" || snap.Labels[api.LabelCachedStep] != snap.Sandbox {
+		return nil
+	}
+	next := *snap
+	next.Labels = maps.Clone(snap.Labels)
+	delete(next.Labels, api.LabelCachedStep)
+	return []ledger.Commit{{Put: []ledger.Record{&next}}}
 }
 
 func shorten(list []string) []string {
