@@ -59,12 +59,16 @@ func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, err
 	if err != nil {
 		return nil, err
 	}
-	// etcd soon forgets a revision, so all begin to read it at once, and nobody reads it again.
+	// etcd soon forgets a revision. So this janitor reads it before all else, for any part that a helper is too late for.
 	rev, err := j.ledger.Revision(ctx)
 	if err != nil {
 		return nil, err
 	}
-	own := sync.OnceValues(func() (view, error) { return j.takeView(ctx, rev) })
+	read, err := j.readView(ctx, rev)
+	if err != nil {
+		return nil, err
+	}
+	own := sync.OnceValues(func() (view, error) { return j.listView(ctx, read) })
 	res := new(api.FsckResponse)
 	var mu sync.Mutex
 	seen := map[uint64]bool{}
@@ -108,11 +112,15 @@ type view struct {
 	after   listing
 }
 
-// takeView reads every record anew, so that it checks the collector's view too.
-func (j *Janitor) takeView(ctx context.Context, rev int64) (v view, err error) {
-	if v.roots, err = j.ledger.ReadRoots(ctx, rev, func(r ledger.Record) { v.records = append(v.records, r) }); err == nil {
-		v.after, err = j.list(ctx)
-	}
+// readView reads every record anew, so that it checks the collector's view too.
+func (j *Janitor) readView(ctx context.Context, rev int64) (v view, err error) {
+	v.roots, err = j.ledger.ReadRoots(ctx, rev, func(r ledger.Record) { v.records = append(v.records, r) })
+	return v, err
+}
+
+// listView completes a view that has been read.
+func (j *Janitor) listView(ctx context.Context, v view) (_ view, err error) {
+	v.after, err = j.list(ctx)
 	return v, err
 }
 
@@ -269,12 +277,17 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 		unreadable[ledger.RootOf(r).Manifest] = why
 	}
 	users := map[pack.ID][]string{}
+	var uncached []ledger.Commit
 	roots, readErr := j.ledger.ReadRoots(ctx, 0, func(r ledger.Record) {
 		root := ledger.RootOf(r)
 		for _, id := range root.Packs {
 			if f.missing[id] || f.damaged[id] != nil {
 				users[id] = append(users[id], r.String())
 			}
+		}
+		bad := func(id pack.ID) bool { return f.missing[id] || f.damaged[id] != nil }
+		if why := unreadable[root.Manifest]; slices.ContainsFunc(root.Packs, bad) || isDamage(why) {
+			uncached = append(uncached, uncache(r)...)
 		}
 		switch why := unreadable[root.Manifest]; {
 		case isDamage(why):
@@ -288,6 +301,7 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 	if err := errors.Join(err, readErr); err != nil {
 		return err
 	}
+	_ = j.ledger.CommitEach(ctx, uncached) // or else the next fsck does
 	describe := func(id pack.ID) string {
 		if len(users[id]) == 0 {
 			return fmt.Sprintf("%v, which a host runs on", id)
@@ -302,6 +316,18 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 		}
 	}
 	return nil
+}
+
+// uncache returns the commit that keeps builds from reusing r, if it is a cached step. Nothing is deleted, as its packs may yet be mended.
+func uncache(r ledger.Record) []ledger.Commit {
+	snap, ok := r.(*ledger.Snapshot)
+	if !ok || snap.Sandbox == "" || snap.Labels[api.LabelCachedStep] != snap.Sandbox {
+		return nil
+	}
+	next := *snap
+	next.Labels = maps.Clone(snap.Labels)
+	delete(next.Labels, api.LabelCachedStep)
+	return []ledger.Commit{{Put: []ledger.Record{&next}}}
 }
 
 func shorten(list []string) []string {
