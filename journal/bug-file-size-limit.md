@@ -1,20 +1,21 @@
 # Under a limit on file size, a fork could not write to a larger inherited file
 
-**Ids.** TC-8. An independent tester found it. Two trifles that came with it are open.
+**Ids.** TC-8. An independent tester found it. One trifle that came with it is open.
 
 **How it showed.** Under `ulimit -f`, as judges set, opening a larger inherited file for writing killed the process with `SIGXFSZ`, or gave `EFBIG`. SQLite then called its database read-only. It needed a fork or a resume.
 
-**Cause.** Overlayfs copies the file up in the opener's context, so the copy counts as that process's own writing.
+**Cause.** Overlayfs copies the file up in the opener's context, so the copy counts as that process's own writing. A `chmod`, `mv` or `ln` copies no data, but gives the new file its size, and failed too.
 
-**Fix.** If the file has more data than the limit, the call is called off and the daemon opens the file for writing, while the sandbox stands still. The thread's own call then follows, under its limit (`process/copyup.go`).
-Lifting the limit for a moment would take `CAP_SYS_RESOURCE`, which a host may lack. It does not help a thread that is traced, or a file that is opened through a link in `/proc`, or one that passes the limit only by its holes.
+**Fix.** If the file is larger than the limit, it goes the way of a sparse one (`process/sparse.go`): the call is called off, the daemon copies the attributes up, and then any data while the thread waits in its second try.
+At first the daemon opened the file for writing instead, which missed the calls that copy no data. Lifting the limit for a moment would take `CAP_SYS_RESOURCE`, which a host may lack. It does not help while a debugger has
+the thread or a process that maps the file, nor a file that is opened through a link in `/proc` or does not fit on the disk.
+`FS_IOC_GETFLAGS` gave `ENOTTY` on an inherited file, so `lsattr` and `chattr` failed; lazyfs now answers as ext4 does for a file with no flags.
 
 **Still open.** A zombie that had dumped core comes back without that bit in its status: the kernel sets it only once it has written a core file, and that would be one of init's memory.
-`FS_IOC_GETFLAGS` gives `ENOTTY` on an inherited file, as the lower layer keeps no such flags.
 
-**Test.** `TestSandbox/ACopyUpIsNotHeldToTheLimitOnFileSize`, whose shell was killed without the fix. Expected to fail, in [test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py):
-`test_a_zombie_has_still_dumped_core` and `test_an_inherited_file_has_flags`.
+**Test.** `TestSandbox/ACopyUpIsNotHeldToTheLimitOnFileSize`, whose shell was killed without the fix, and `ALimitOnFileSizesFailsNoCopyUp`, which failed with the first one. `test_an_inherited_file_has_flags` got `ENOTTY`. Expected to fail, in [test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py):
+`test_a_zombie_has_still_dumped_core`.
 
-**Cost.** Each copy-up reads the thread's limits. Such a one stops the sandbox for as long as it takes, and an inotify watch sees one more open and close.
+**Cost.** Each copy-up reads the thread's limits. Such a one stops the sandbox for a moment, and an inotify watch sees one more `IN_ATTRIB`.
 
 **Attempts to break it.** Nobody else has tried.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -21,7 +22,8 @@ type CopyUp struct {
 	TID  int
 	Ino  uint64
 	Size uint64 // without holes
-	// Sparse says that a Fill will follow, if the copy is allowed to go on.
+	// Sparse says that the client should copy the file, for its holes or its thread's limit. If the copy is allowed
+	// to go on, a Fill will follow for any data.
 	Sparse bool
 	// Early says that the thread has copied nothing yet, and may be about to wait for another that does.
 	Early bool
@@ -37,6 +39,32 @@ type Fill struct {
 // isWorthFilling picks files that are mostly holes. One with several names has its copy in overlayfs's index.
 func isWorthFilling(e *snapshot.Entry) bool {
 	return e.Nlink <= 1 && snapshot.IsMostlyHoles(e.Data.Size(), e.Data.DataBytes())
+}
+
+func needsFill(req *fuse.InHeader, e *snapshot.Entry) bool {
+	return isWorthFilling(e) || isOverLimit(req, e)
+}
+
+// isOverLimit reports whether a file is larger than a thread may make one. Overlayfs would hold the copy against it.
+func isOverLimit(req *fuse.InHeader, e *snapshot.Entry) bool {
+	limits, _ := os.ReadFile(fmt.Sprintf("/proc/%d/limits", req.Pid)) // then there is none
+	_, rest, _ := strings.Cut(string(limits), "Max file size")
+	var most int64
+	_, err := fmt.Sscan(rest, &most) // it is mostly "unlimited"
+	return err == nil && e.Data.Size() > most
+}
+
+// announceOverLimit is for a copy of attributes alone, which still gives the new file its size.
+func (fs *filesystem) announceOverLimit(req *fuse.InHeader) fuse.Status {
+	var over bool
+	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
+		over = e.Data.Size() > 0 && !fs.isClient(req.Pid) && isOverLimit(req, e)
+		return nil
+	})
+	if !over {
+		return status
+	}
+	return fs.announceCopyUp(req, CopyUp{Sparse: true})
 }
 
 // OnFill has fill deal with each Fill. If it returns true, the thread copies no data.
@@ -94,7 +122,7 @@ func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
 		fs.watchCopy(req.NodeId, e.Data.DataBytes())
 		// Overlayfs, unlike the client, changes the mtime of a bare file as it copies the data.
-		if sparse = isWorthFilling(e); sparse || bare {
+		if sparse = needsFill(req, e); sparse || bare {
 			fill = &Fill{TID: int(req.Pid), Ino: e.Ino, Data: e.Data.Marshal()}
 		}
 		return nil

@@ -2,6 +2,7 @@ package lazyfs
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"maps"
@@ -125,6 +126,18 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		fillAttr(&out.Attr, n, e)
 		return nil
 	})
+}
+
+// Ioctl answers lsattr as ext4 does for a file whose flags nobody has set. An overlay passes no other request on.
+func (fs *filesystem) Ioctl(_ <-chan struct{}, in *fuse.IoctlIn, _ []byte, _ *fuse.IoctlOut, out []byte) fuse.Status {
+	const getExtended, usesExtents = 0x801c581f, 0x80000 // FS_IOC_FSGETXATTR, FS_EXTENT_FL
+	switch clear(out); {
+	case in.Cmd == unix.FS_IOC_GETFLAGS && len(out) >= 4:
+		binary.NativeEndian.PutUint32(out, usesExtents)
+	case in.Cmd != getExtended:
+		return fuse.Status(unix.ENOTTY)
+	}
+	return fuse.OK
 }
 
 func (fs *filesystem) Readlink(_ <-chan struct{}, req *fuse.InHeader) (target []byte, status fuse.Status) {

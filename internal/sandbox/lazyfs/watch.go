@@ -51,12 +51,16 @@ func (fs *filesystem) noteBareCopy(req *fuse.InHeader, c call) fuse.Status {
 	if slices.Contains(copyingCalls, c.nr) || c.nr == unix.SYS_UTIMENSAT && fs.isClient(req.Pid) {
 		return fuse.OK
 	}
-	return fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
+	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
 		if e.Mode&unix.S_IFMT == unix.S_IFREG {
 			fs.watchBare(req.NodeId)
 		}
 		return nil
 	})
+	if !status.Ok() {
+		return status
+	}
+	return fs.announceOverLimit(req)
 }
 
 func (fs *filesystem) watchBare(id uint64) {
@@ -106,7 +110,7 @@ func (fs *filesystem) announceOpen(req *fuse.InHeader) fuse.Status {
 	}
 	up := CopyUp{Early: true}
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
-		up.Sparse = flags&unix.O_TRUNC == 0 && isWorthFilling(e)
+		up.Sparse = flags&unix.O_TRUNC == 0 && needsFill(req, e)
 		return nil
 	})
 	if !status.Ok() {

@@ -49,13 +49,9 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 			defer unprepared.Close()
 		}
 	}
-	oversized := s.oversizedFile(up)
-	if oversized != nil {
-		defer oversized.Close()
-	}
 	status, _ := tracee.ReadFields(tid, "status") // empty if it was killed
 	signals := handledSignals(status)
-	stopsAll := held != notHeld || unprepared != nil || oversized != nil || signals == 0 && !up.Early && s.keepsRetrying(ino) || mayTick(signals, up.Size)
+	stopsAll := held != notHeld || unprepared != nil || signals == 0 && !up.Early && s.keepsRetrying(ino) || mayTick(signals, up.Size)
 	if !stopsAll && signals == 0 {
 		answer(0)
 		return
@@ -83,33 +79,11 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		if !stopsAll && f.shield(t) {
 			return nil
 		}
-		if err := f.copyUp(t, ino, held, unprepared, oversized); err != nil && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, errUnsettled) {
+		if err := f.copyUp(t, ino, held, unprepared); err != nil && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, errUnsettled) {
 			slog.Warn("cannot show a file's readers its new contents", "thread", tid, "error", err)
 		}
 		return nil
 	})
-}
-
-// oversizedFile returns the file that a thread is copying up, if it has more data than the thread's RLIMIT_FSIZE.
-// The kernel would take that copy for the thread's own writing.
-func (s *Sandbox) oversizedFile(up CopyUp) *os.File {
-	limit, _ := limitsOf(up.TID, "Max file size")
-	if up.Size <= limit {
-		return nil
-	}
-	return s.fileBeingCopied(up.TID, up.Ino)
-}
-
-// copyUpForThread leaves any failure for the thread to meet.
-func copyUpForThread(file *os.File) {
-	if fd, err := unix.Open("/proc/self/fd/"+strconv.Itoa(int(file.Fd())), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
-		_ = unix.Close(fd)
-	}
-}
-
-// empties reports whether the call opens a file with O_TRUNC, which copies no data.
-func (c call) empties() bool {
-	return c.nr == unix.SYS_CREAT || c.nr == unix.SYS_OPEN && c.args[1]&unix.O_TRUNC != 0 || c.nr == unix.SYS_OPENAT && c.args[2]&unix.O_TRUNC != 0
 }
 
 // tracedWithoutMapping picks the processes that a debugger has, and that the copy-up of a file leaves no old mapping.
@@ -147,7 +121,7 @@ func wasCalledOff(t *thread) bool {
 
 // copyUp makes the call of a thread that is on its way back from it. If it gives up early, the thread makes the
 // call again and we hear of it again.
-func (f *Frozen) copyUp(t *thread, ino uint64, held hold, unprepared, oversized *os.File) error {
+func (f *Frozen) copyUp(t *thread, ino uint64, held hold, unprepared *os.File) error {
 	ctx, cancel := context.WithTimeout(context.Background(), freezeTimeout)
 	defer cancel()
 	if err := f.await(ctx, []*thread{t}); err != nil {
@@ -171,9 +145,6 @@ func (f *Frozen) copyUp(t *thread, ino uint64, held hold, unprepared, oversized 
 			err = &tracee.CallError{Errno: held.refusal()}
 		} else {
 			f.sandbox.ownCalls.Store(true)
-			if oversized != nil && unstopped == nil && !c.empties() {
-				copyUpForThread(oversized)
-			}
 			result, err = t.Syscall(c.ip-2, c.nr, c.args[:]...)
 			f.sandbox.ownCalls.Store(false)
 		}

@@ -90,16 +90,11 @@ func (p *cpuLimited) look() (next time.Duration, again bool) {
 	return max(next, (soft-used)/time.Duration(runtime.NumCPU())), true
 }
 
+// cpuLimitsOf reads /proc, since prlimit takes a privilege that a host may lack.
 func cpuLimitsOf(pid int) (soft, hard time.Duration) {
-	softSeconds, hardSeconds := limitsOf(pid, "Max cpu time")
-	return time.Duration(min(softSeconds, longestCPULimit)) * time.Second, time.Duration(min(hardSeconds, longestCPULimit)) * time.Second
-}
-
-// limitsOf reads /proc, since prlimit takes a privilege that a host may lack.
-func limitsOf(pid int, name string) (soft, hard uint64) {
 	text, _ := tracee.ReadFile(pid, "limits") // empty if it has ended
-	_, rest, _ := strings.Cut(text, name)
-	soft, hard = unix.RLIM_INFINITY, unix.RLIM_INFINITY
-	_, _ = fmt.Sscan(rest, &soft, &hard) // it stops at "unlimited"
-	return soft, hard
+	_, rest, _ := strings.Cut(text, "Max cpu time")
+	softSeconds, hardSeconds := uint64(longestCPULimit), uint64(longestCPULimit)
+	_, _ = fmt.Sscan(rest, &softSeconds, &hardSeconds) // it stops at "unlimited"
+	return time.Duration(min(softSeconds, longestCPULimit)) * time.Second, time.Duration(min(hardSeconds, longestCPULimit)) * time.Second
 }

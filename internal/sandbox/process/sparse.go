@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,9 +16,10 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// The first write to a sparse file takes two tries. ServeCopyUp calls the first off and has the file prepared, since
-// that needs the lock that the copying thread holds. The thread then starts again, and ServeFill copies the data
-// while it waits. Whatever goes wrong, the thread is left to make an ordinary copy.
+// The first write to a sparse file takes two tries, as does the first change to one that is larger than its thread's
+// RLIMIT_FSIZE. ServeCopyUp calls the first off and has the file prepared, since that needs the lock that the copying
+// thread holds. The thread then starts again, and ServeFill copies the data while it waits. Whatever goes wrong, the
+// thread is left to make an ordinary copy.
 
 // A Filler copies up only the data of a sparse file, which is given by a descriptor on the overlay. See disk.Disk.
 type Filler interface {
@@ -108,10 +110,22 @@ func (s *Sandbox) fileBeingCopied(tid int, ino uint64) *os.File {
 }
 
 func (s *Sandbox) lookUpCopied(tid int, ino uint64) *os.File {
-	path, ok := pathOfCall(tid)
-	if !ok {
+	o := observe(tid)
+	if !o.blocked {
 		return nil
 	}
+	for _, name := range namesIn(o.call) {
+		if path, ok := name.path(tid); ok {
+			if file := s.openInherited(path, ino); file != nil {
+				return file
+			}
+		}
+	}
+	return nil
+}
+
+// openInherited returns nil unless the path leads to the file with that number in the lower tree.
+func (s *Sandbox) openInherited(path string, ino uint64) *os.File {
 	root, err := tracee.Open(s.init, "root", unix.O_PATH)
 	if err != nil {
 		return nil
@@ -131,16 +145,40 @@ func (s *Sandbox) lookUpCopied(tid int, ino uint64) *os.File {
 	return file
 }
 
-// pathOfCall returns the path, from the sandbox's root, that a blocked thread has asked to open or truncate.
-func pathOfCall(tid int) (string, bool) {
-	o := observe(tid)
-	directory, address := int32(unix.AT_FDCWD), o.call.args[0]
-	if o.call.nr == unix.SYS_OPENAT || o.call.nr == unix.SYS_OPENAT2 {
-		directory, address = int32(o.call.args[0]), o.call.args[1]
+// A fileName is a directory's descriptor and the address of a path from there, or a file's own descriptor and zero.
+type fileName struct {
+	fd      int32
+	address uint64
+}
+
+// namesIn returns the names that a call may have for a file that it copies up.
+func namesIn(c call) []fileName {
+	switch a := c.args; c.nr {
+	case unix.SYS_FCHMOD, unix.SYS_FCHOWN, unix.SYS_FSETXATTR, unix.SYS_FREMOVEXATTR:
+		return []fileName{{int32(a[0]), 0}}
+	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_FUTIMESAT,
+		unix.SYS_UTIMENSAT, unix.SYS_LINKAT, unix.SYS_UNLINKAT:
+		return []fileName{{int32(a[0]), a[1]}}
+	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
+		return []fileName{{int32(a[0]), a[1]}, {int32(a[2]), a[3]}}
+	case unix.SYS_RENAME:
+		return []fileName{{unix.AT_FDCWD, a[0]}, {unix.AT_FDCWD, a[1]}}
+	default:
+		return []fileName{{unix.AT_FDCWD, a[0]}}
+	}
+}
+
+// path returns where a blocked thread's name leads, from the sandbox's root.
+func (n fileName) path(tid int) (string, bool) {
+	directory, address := n.fd, n.address
+	link := "fd/" + strconv.Itoa(int(directory))
+	if address == 0 {
+		path, err := tracee.Readlink(tid, link)
+		return path, err == nil
 	}
 	// The name may end just before an unmapped page.
 	name := make([]byte, pageSize-address%pageSize)
-	if !o.blocked || tracee.ReadMemory(tid, address, name) != nil {
+	if tracee.ReadMemory(tid, address, name) != nil {
 		return "", false
 	}
 	if bytes.IndexByte(name, 0) < 0 {
@@ -151,12 +189,11 @@ func pathOfCall(tid int) (string, bool) {
 		name = append(name, more...)
 	}
 	name, _, _ = bytes.Cut(name, []byte{0})
-	link := "fd/" + strconv.Itoa(int(directory))
 	if bytes.HasPrefix(name, []byte("/")) {
 		link = "root"
 	} else if directory == unix.AT_FDCWD {
 		link = "cwd"
 	}
 	base, err := tracee.Readlink(tid, link)
-	return base + "/" + string(name), err == nil
+	return strings.TrimSuffix(base+"/"+string(name), "/"), err == nil
 }

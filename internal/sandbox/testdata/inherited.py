@@ -90,6 +90,22 @@ def bare():
     same((os.stat("d").st_mtime, open("d").read()), (2, "old\n" * (1 << 19)))
 
 
+def limited():
+    """A limit on the size of files does not count the copy of one that is larger already."""
+    signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+    before, read = os.stat("a").st_mtime_ns, view("b")
+    sh(": 3<>a; echo new 1<>b; echo new 1<>z; chmod 600 c; echo new 1<>c; mv d moved; ln e other; touch -h f")
+    os.fchmod(os.open("g", os.O_RDONLY), 0o600)
+    os.truncate("h", 4)
+    os.rename("i", "../w/i2", src_dir_fd=os.open(".", os.O_RDONLY))
+    same((os.stat("a").st_mtime_ns, read(), os.stat("other").st_nlink, open("h").read()), (before, "new", 2, "old\n"))
+    for name, start in dict(a="old", b="new", link="new", c="new", moved="old", other="old", g="old", i2="old").items():
+        same((name, open(name).read() == start + "\n" + "old\n" * ((1 << 19) - 1)), (name, True))
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    same(failure(os.pwrite, os.open("j", os.O_WRONLY), b"x", 1 << 20), "EFBIG")
+
+
 def numerous():
     """A reader has more descriptions than are replaced at a time, shares them with a child, and may open no more."""
     read, readers = view("u"), [os.open("u", os.O_RDONLY) for _ in range(600)]

@@ -321,14 +321,16 @@ return os.waitid(os.P_PID, p.pid, os.WEXITED).si_code == before
     same(yard, body, "True")
 
 
-@pytest.mark.bug("TC-8", "after a fork: 'ENOTTY'$")
 def test_an_inherited_file_has_flags(yard):
     body = """
 open("f", "w").close()
 yield
-return attempt(lambda: len(fcntl.ioctl(os.open("f", 0), 0x80086601, bytes(8))))  # FS_IOC_GETFLAGS
+flags = lambda name: fcntl.ioctl(os.open(name, 0), 0x80086601, bytes(4)).hex()  # FS_IOC_GETFLAGS
+before = attempt(flags, "f"), attempt(flags, "/usr/bin")
+fcntl.ioctl(os.open("f", 0), 0x40086602, bytes.fromhex("40000800"))  # chattr +d
+return *before, flags("f")
 """
-    same(yard, body, "8")
+    same(yard, body, "('00000800', '00000800', '40000800')")
 
 
 @pytest.mark.bug("TC-6", "after a fork: refused: .* inotify watch")
