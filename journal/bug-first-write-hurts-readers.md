@@ -21,6 +21,9 @@ Expected to fail there, run by `make known`: `test_a_file_can_be_written_while_a
 `test_a_reader_at_its_hard_limit_survives_a_first_write` (a plain test where the capability is there).
 So is `test_a_mapped_file_can_be_written_while_a_debugger_has_the_writer` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
 
+An independent tester found that a reader which has used up its `RLIMIT_AS` is killed too, as the calls that renew it need pages of scratch. No fix has been tried.
+`test_a_reader_with_no_address_space_left_survives_a_first_write` shows it, under `make known`.
+
 **Cost.** Two more short runs in each reader, and two calls to set its limit.
 
 **Attempts to break it.** A reviewer who did not write the fix tried 700 locked descriptors at the soft limit, which held. A reader that has used up

@@ -105,6 +105,19 @@ print(view[:].decode())"""
 
 
 @known
+@pytest.mark.bug("KN-17", r"after a fork: \[exit 137\]")
+def test_a_reader_with_no_address_space_left_survives_a_first_write(yard):
+    program = """midway()
+with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
+writer = subprocess.Popen("read x; printf new 1<>/data", shell=True, stdin=subprocess.PIPE, bufsize=0)
+size = int(open("/proc/self/statm").read().split()[0]) << 12
+resource.setrlimit(resource.RLIMIT_AS, (size, size))
+writer.stdin.write(b"\\n"); writer.wait()
+print(view[:].decode())"""
+    same_after_a_fork(yard, OLD + program, "new")
+
+
+@known
 @pytest.mark.bug("KN-6", "after a fork: EINTR", sometimes=True)
 def test_a_signal_fails_no_thread_that_begins_a_first_write_with_another(yard):
     program = """for i in range(100):
