@@ -14,7 +14,8 @@ more.
 
 Memory that is parked or offloaded has no other copy. Its damage now kills the processes and keeps the disk (`loseMemory`), whether the wake or the pager
 meets it. Every call gets the error that it got before, with the way out: `resume` with `or_files_only` goes on with the latest files, and a plain `resume` goes
-back to the saved state, as it did. A host that stops saves the files.
+back to the saved state, as it did. A host that stops saves the files. Those are read afresh from the disk: an independent tester found that building on the last capture
+lost them, if an earlier snapshot's scratch was damaged too (BP-5). The test now has such a snapshot, and failed without that.
 
 **Test.** `TestSandbox/ADamagedCaptureIsNotBuiltOn`, for files and for memory, and `test_damaged_scratch_that_only_the_upload_reads_fails_no_save`.
 Both failed with `Corrupt` without the fix. `test_damaged_memory_leaves_the_files` damages a park where the wake reads it, a park where only the pager does,

@@ -83,7 +83,7 @@ func addACLs(file *inode, h *tar.Header, ids map[string]string) error {
 	for key, text := range h.PAXRecords {
 		value, bad := parseACL(text, ids)
 		if bad != "" {
-			return invalid("gives %.200q the ACL entry %.200q, which is malformed or names nobody in its /etc; tar --xattrs keeps ACLs by number", h.Name, bad)
+			return invalid("gives %.200q the ACL entry %.200q, which is malformed, or whose name is not in an /etc/passwd or /etc/group of its own that has at most 1 MiB and is no link; tar --xattrs keeps ACLs by number", h.Name, bad)
 		}
 		records[xattrRecord+key] = string(value)
 	}

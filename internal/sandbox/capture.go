@@ -223,6 +223,8 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 	}
 	if p.filesOnly && s.LostMemory() != nil {
 		s.dropProcesses() // unless loseMemory has had the gate already
+		// The last capture's scratch may be damaged too, and nothing would read it before the disk is given up.
+		s.disk.Retain(func(int64) bool { return false })
 	}
 	r := s.current()
 	if r == nil {

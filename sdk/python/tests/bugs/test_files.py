@@ -336,7 +336,7 @@ def test_damaged_memory_leaves_the_files(cluster):
         boxes = {want: yard.create("base") for want in ("latest", "saved")}
         for box in boxes.values():
             box.write("/note", "saved")
-            box.pause()
+            box.snapshot() if whole else box.pause()  # a snapshot leaves a capture of the files in scratch
             box.write("/keeper.py", KEEPER)
             box.exec("python3 /keeper.py 32 0 &>/dev/null & until [ -e /listening ]; do sleep 0.05; done")
             box.write("/note", "latest")
