@@ -16,6 +16,7 @@ Threads beyond about thirty, `RUSAGE_THREAD`, and a limit that is first set afte
 `test_a_threads_clock_and_a_childs_usage_carry_on` shows `wait4`, under `make known`.
 
 **Test.** `TestMemorySurvivesSteps/thread_clocks`, `cpu_limit` and `children_times`, which all failed without the fix.
+Expected to fail, under `make known`: `RUSAGE_THREAD`, a hundred threads (of which forty carried on) and absolute timers, in [test_clocks_and_proc_mem.py](../sdk/python/tests/bugs/test_clocks_and_proc_mem.py).
 
 **Cost.** A thread's clock takes a second system call in a restored process. One with a limit is looked at every 10 ms as it nears that, and its soft limit does not rise with each signal as on Linux.
 The state has one more field for each thread. `RUSAGE_CHILDREN` takes up to 16 more calls, and also counts a grandchild that its parent never waited for, once both are gone.

@@ -9,8 +9,8 @@
 **Fix.** ACLs are kept, after the checks that the kernel would make. A device takes its name away, as do its links. A layout with several images for this platform is refused; variants, attestations and
 a second name for one image are not several. Over 3,500 bytes of attributes on a file are refused. Layers that were stored under the old rules are not used again.
 
-ACLs in the text form of `tar --acls` are converted at the end of a plain tar, by its own `/etc/passwd` and `/etc/group` (`image/acl.go`). In an image's layers they are still passed over: container engines
-do so, and the image is what they make of it. What a file's path has beyond 256 bytes counts against its 3,500 bytes of attributes, since overlayfs records that path beside them when the file is moved.
+ACLs in the text form of `tar --acls` are converted at the end of a plain tar, by its own `/etc/passwd` and `/etc/group` (`image/acl.go`). In an image's layer those with numbers are kept. Those with names are
+passed over, as container engines do with all, and the image is what they make of it. What a file's path has beyond 256 bytes counts against its 3,500 bytes of attributes, since overlayfs records that path beside them when the file is moved.
 
 **Test.** `TestALayoutMustSayWhichImageIsMeant`, `TestADeviceTakesItsNameAway`, `TestAttributesAreKeptOrRefused`, `TestACLsAsTextAreKeptOrRefused` and `TestAttributesLeaveRoomForALongPath` failed without the fix, as did three tests in
 [test_imports.py](../sdk/python/tests/bugs/test_imports.py).

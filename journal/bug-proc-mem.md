@@ -18,6 +18,7 @@ The filter sees no more of a descriptor than its number, and cannot be kept to s
 `seekdir` is the only one; and `pread` is a cancellation point, which [no stub may take over](bug-cancel-in-a-stub.md). `test_a_signal_fails_no_seek_far_into_a_file` shows it, under `make known`.
 
 **Test.** `TestMemorySurvivesSteps/read_through_proc`, which got `EIO` without the fix. `TestIdentity/ARestoreChangesOnlyTheStubsHeader` no longer attaches before it reads.
+Expected to fail, under `make known`: `test_a_core_file_has_restored_memory` and `test_a_signal_fails_no_seek_beyond_16_tib` in [test_clocks_and_proc_mem.py](../sdk/python/tests/bugs/test_clocks_and_proc_mem.py).
 
 **Cost.** The filter now runs for each `lseek` and `pread`, where the kernel had cached its verdict. Not timed.
 
