@@ -9,7 +9,8 @@
 **Fix.** Such calls are made by hand through `syscall()`, which has a stub. For those operations the stub first makes a shared `FUTEX_WAKE` on the word, which does wait, and wakes nobody.
 
 **Still open.** Inline assembly has no stub, nor has a process that was offloaded and never captured. Stubs for every `futex` would change hundreds of places in each C library, and
-having the filter report those calls would let them fail with `EINTR`. `test_futex_wake_op_works_from_inline_assembly` shows it, under `make known`.
+having the filter report those calls would let them fail with `EINTR`.
+An offload could give stubs, but would then search all code while the host is short of memory, for a call that no program is known to make on a word that it has not just touched. `test_futex_wake_op_works_from_inline_assembly` shows it, under `make known`.
 
 **Test.** `TestMemorySurvivesSteps/futex_words`, which got `EFAULT` without the fix.
 Expected to fail, under `make known`: `test_futex_wake_op_works_on_offloaded_memory` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).

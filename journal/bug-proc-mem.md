@@ -15,7 +15,7 @@ every reported call can fail with `EINTR`. So does a page that is discarded afte
 **The fix has a bug of its own, and stays because the old one was worse.** At those offsets a signal whose handler lacks `SA_RESTART` can fail the call: about one `lseek` in 100 under 1,000 signals a second, on a busy machine.
 To be there a program needs a memfd of over 16 TiB, `/proc/PID/mem` itself, or one in about 75,000 of ext4's cookies for `seekdir`. Without the fix every read of a restored heap through that file failed.
 The filter sees no more of a descriptor than its number, and cannot be kept to sandboxes that have paged memory, as a process can have only one listener. Stubs that repeat the call would leave each process's first one exposed, which for
-`seekdir` is the only one; and `pread` is a cancellation point, which [no stub may take over](bug-cancel-in-a-stub.md). `test_a_signal_fails_no_seek_far_into_a_file` shows it, under `make known`.
+`seekdir` is the only one; and `pread` is a cancellation point, which [no stub may take over](bug-cancel-in-a-stub.md).
 
 **Test.** `TestMemorySurvivesSteps/read_through_proc`, which got `EIO` without the fix. `TestIdentity/ARestoreChangesOnlyTheStubsHeader` no longer attaches before it reads.
 Expected to fail, under `make known`: `test_a_core_file_has_restored_memory` and `test_a_signal_fails_no_seek_beyond_16_tib` in [test_clocks_and_proc_mem.py](../sdk/python/tests/bugs/test_clocks_and_proc_mem.py).

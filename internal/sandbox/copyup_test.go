@@ -58,6 +58,10 @@ var copyUpTests = map[string]func(*testing.T, *yard){
 			t.Errorf("got %q, want %q", got, want)
 		}
 	},
+	"AReaderWithoutItsFirstThreadSeesWrites": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.sh(run + "leaderless")
+	},
 	"AFirstWriteHurtsNoReader": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)
 		b.sh(run + "numerous")

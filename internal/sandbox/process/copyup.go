@@ -116,7 +116,7 @@ func (c call) empties() bool {
 func tracedWithoutMapping(ino uint64) func(pid int) bool {
 	return func(pid int) bool {
 		tids, _ := tracee.ListNumbers(pid, "task") // it may have gone
-		return slices.ContainsFunc(tids, isTracedByAnother) && len(sharedReadOnly(pid, ".", ino)) == 0
+		return slices.ContainsFunc(tids, isTracedByAnother) && len(sharedReadOnly(liveThread(pid, "../", pid), ".", ino)) == 0
 	}
 }
 
@@ -244,7 +244,7 @@ func (s *Sandbox) holdOn(ino uint64) (most hold) {
 		if pid == 1 {
 			continue
 		}
-		inner := "root/proc/" + strconv.Itoa(pid)
+		inner := "root/proc/" + strconv.Itoa(liveThread(s.init, "root/proc/", pid))
 		dir := tracee.Path(s.init, inner)
 		if len(sharedReadOnly(s.init, inner, ino)) > 0 {
 			return heldMapped
@@ -255,6 +255,23 @@ func (s *Sandbox) holdOn(ino uint64) (most hold) {
 		}
 	}
 	return most
+}
+
+// liveThread returns a thread whose directory shows a process's mappings and descriptors, as that of a first thread which
+// has exited does not. proc is the /proc that has the process, below the directory of another.
+func liveThread(other int, proc string, pid int) int {
+	lives := func(tid int) bool {
+		_, err := tracee.Readlink(other, proc+strconv.Itoa(tid)+"/root")
+		return err == nil
+	}
+	if lives(pid) {
+		return pid
+	}
+	tids, _ := tracee.ListNumbers(other, proc+strconv.Itoa(pid)+"/task") // it may have gone
+	if i := slices.IndexFunc(tids, lives); i >= 0 {
+		return tids[i]
+	}
+	return pid
 }
 
 // descriptorsOf returns the descriptors of a file of the disk, in the process with that directory of /proc.

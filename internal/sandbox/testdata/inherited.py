@@ -305,4 +305,19 @@ def crowd():
     input()
 
 
+def leaderless():
+    """The reader's first thread has exited."""
+
+    def check():
+        while open("/proc/self/stat").read().split()[2] != "Z":
+            time.sleep(0.01)
+        sh("echo new 1<>a; echo new 1<>b")
+        with mmap.mmap(fd, 3, prot=mmap.PROT_READ) as later:
+            os._exit((read(), later[:]) != ("new", b"new"))
+
+    read, fd = view("a"), os.open("b", os.O_RDONLY)
+    threading.Thread(target=check).start()
+    libc.syscall(60, 2)
+
+
 globals()[sys.argv[1]]()

@@ -57,18 +57,6 @@ def test_restored_memory_at_a_low_address_can_be_read_through_proc(yard):
     same_after_a_fork(yard, low + program, "needle")
 
 
-@pytest.mark.bug("KN-21", r"seeks that failed: \d+$", sometimes=True)
-def test_a_signal_fails_no_seek_far_into_a_file(yard):
-    program = """
-fd = os.memfd_create("sparse")
-signal.signal(signal.SIGALRM, lambda *_: None)
-signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
-failed = sum(error_of(lambda: os.lseek(fd, 1 << 45, 0)) == "EINTR" for _ in range(50000))
-signal.setitimer(signal.ITIMER_REAL, 0)
-print(failed)"""
-    expect("seeks that failed", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), "0")
-
-
 def test_futex_wake_op_works_on_restored_memory(yard):
     program = """word = ctypes.c_void_p(address)
 failed = libc.syscall(202, word, 5 | 128, 1, ctypes.c_long(1), word, 0) < 0

@@ -1,0 +1,15 @@
+# A process whose first thread had exited kept reading a file's old bytes
+
+**Ids.** TC-10. An independent tester found it.
+
+**How it showed.** After a fork, a program whose `main` had called `pthread_exit` had an inherited file mapped, shared and read-only. It did not see what another process then wrote.
+
+**Cause.** A first write looks for the file's readers in `/proc/PID`, whose mappings and descriptors are empty once the first thread has exited.
+
+**Fix.** It then looks at a thread that lives (`liveThread` in `process/copyup.go`).
+
+**Test.** `TestSandbox/AReaderWithoutItsFirstThreadSeesWrites`, which failed without the fix.
+
+**Cost.** One more `readlink` for each process, at each first write.
+
+**Attempts to break it.** Nobody else has tried.
