@@ -1,24 +1,25 @@
 # Some calls begin again after a restore
 
-**Ids:** KN-33, which was among the known issues of 20b9ba7. Fixed: a ping's reply, `pwritev2`, `recvmmsg`, `sendmmsg` of datagrams, the timeout for receiving, and a stopped job in the vDSO. The rest is open.
+**Ids:** KN-33, which was among the known issues of 20b9ba7. Fixed: a ping's reply, `pwritev2`, `recvmmsg`, `sendmmsg` of datagrams, the timeout for receiving in a process with one thread, and a stopped job in the vDSO. The rest is open.
 
 **How it shows.** After a restore a socket's timeout starts afresh, four calls may return short, a ping's reply is lost, and a thread in the vDSO may misread the clock.
 
 **Cause.** The kernel offers no way to read or set how far those had got.
 
 **Fix.** A ping socket is emptied, and its replies are sent to it again through a raw socket. The three calls finish in the stub that finishes a `write`.
-A thread that waits to receive or accept on a socket with a timeout spends what is left of that in a `ppoll`, whose deadline captures keep, and then makes its call again or gets `EAGAIN` (`process/receive.go`).
+A lone thread that waits to receive or accept on a socket with a timeout spends what is left of that in a `ppoll`, whose deadline captures keep, and then makes its call again or gets `EAGAIN` (`process/receive.go`).
 A thread that job control has stopped in the vDSO is stepped out of it, and so runs none of the program's own code.
 
 **Still open.**
+- The timeout in a process with several threads. The stub was first given to those too; see below.
 - The timeout for sending. `ppoll` reports room only once a third or more of the buffer is free, but a `send` that times out takes whatever room there is. The same stub would turn such a success into `EAGAIN`, which is worse than a late one.
 - `recvmsg` with room for control messages, under `MSG_WAITALL`: the kernel has overwritten the size of that room by the time the thread stops.
 - `sendmmsg` on a stream. Its last message may be half sent, so finishing it needs a stub that walks the program's iovecs and then mends its count. That was not built.
 - A signal handler that has interrupted the vDSO and then waits. The reading lies in its frame, in registers that differ with each build of the kernel, and cannot be run without returning from the handler.
 
 **Test.** `keeps_unread_replies_to_pings` and `keeps_calls_that_are_half_done` in `fds/testdata/waiting.py`, and `socket_timeout` and `stopped_in_the_vdso` in `TestMemorySurvivesSteps`. All failed without the fix.
-`keeps_calls_on_sockets_with_a_timeout` checks that such calls still get their data. Expected to fail, and run by `make known`:
-- the row `send` of `test_a_sockets_timeout_does_not_begin_again` in [test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py)
+`keeps_a_read_with_a_timeout_on_its_own_socket` failed with the first form of the stub. Expected to fail, and run by `make known`:
+- the rows `threads` and `send` of `test_a_sockets_timeout_does_not_begin_again` in [test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py)
 - in [test_caught_midway.py](../sdk/python/tests/bugs/test_caught_midway.py): three rows of `test_a_call_that_is_half_done_finishes_whole`,
   and the row `handling` of `test_a_process_that_is_stopped_in_the_vdso_reads_the_clock_rightly`
 
@@ -26,4 +27,6 @@ A thread that job control has stopped in the vDSO is stepped out of it, and so r
 An unread reply to a ping gets a new timestamp, in the original too. Older kernels leave an interrupted `recvmmsg` as the socket's error, so that is taken;
 a real error is lost if it ends a blocking call in the very moment of the stop.
 
-**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: nine replies to pings, in both families and on `eth0`, which held. Nobody has tried the calls, the timeout or the vDSO.
+**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: nine replies to pings, in both families and on `eth0`, which held.
+An independent tester broke the first form of the timeout's fix (BP-1). A C++ thread that was cancelled in the stub skipped its destructors, and one whose socket another thread closed then read whatever had that number.
+Both need a second thread, so such processes are left alone again. A lone thread's wait is still not ended with `EINTR` by `SIGSTOP` and `SIGCONT`, as it is on Linux.

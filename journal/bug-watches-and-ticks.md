@@ -8,11 +8,12 @@ And each restore queued one more signal of a periodic POSIX timer whose signal w
 **Cause.** The search for a watch's path passed over `/sys`. The timer's pending signal was restored as a copy, which the timer does not know for its own.
 
 **Fix.** `/sys` is searched. A watch in `/proc` on a file that is not open is still refused, now naming its process: those files get new numbers whenever they are looked up afresh.
-The timer's signal is left out, and the timer is set to fire at once.
+The timer's signal is left out, and the timer is set for the end of its last period, so that it fires at once and keeps its phase.
 
 **Test.** `keeps_inotify_watches_in_sys` in `fds/testdata/objects.py`, and `TestMemorySurvivesSteps/blocked_ticks`. Both failed without the fix.
 Expected to fail: `test_a_watch_in_proc_is_saved` in [test_kernel_state.py](../sdk/python/tests/bugs/test_kernel_state.py).
 
-**Cost.** Such a signal comes back last among those of its number. On any clock but `CLOCK_MONOTONIC`, that timer's later periods count from the restore. One on a CPU clock cannot be made to fire at once, and still queues a second signal.
+**Cost.** Such a signal comes back last among those of its number. Only a timer on `CLOCK_MONOTONIC`, or one that is known to be set for a time on the wall clock, can be set in that way. Any other still queues a second signal.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** The first form made the other timers fire at once too. An independent tester showed (BP-2) that an hourly one then lost its phase, and that one which had been set again fired a period early.
+A signal too many is the lesser harm, so those are as before. `ticking_timers_keep_their_deadlines` failed with the first form.

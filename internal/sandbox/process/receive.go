@@ -40,7 +40,11 @@ func (c call) receives() bool {
 }
 
 // keepReceiveTimeout sends a thread through the stub if it needs that. One that has no room for it waits afresh.
+// So does one that has siblings: they could cancel it, which cannot unwind through a stub, or close its descriptor.
 func keepReceiveTimeout(t *thread) {
+	if t.status.Uint("Threads", 10) != 1 {
+		return
+	}
 	r, c := &t.Regs, t.sleep.call
 	if !t.sleep.interrupted || r.Rax != restartNoHand || !c.receives() || r.Rip == stubAddr+2 || t.loan != nil || r.Cs != longMode {
 		return

@@ -457,7 +457,7 @@ func (r *restorer) finishProcess(p *state.Process, t *task) error {
 	for _, in := range p.Threads {
 		pending |= signalSet(in.Pending)
 	}
-	ticking := takeTicks(p)
+	ticking := r.takeTicks(p)
 	for i, thread := range slices.Backward(t.threads) {
 		in, b := p.Threads[i], new(tracee.Batch)
 		thread.AvoidSignals(pending)

@@ -166,13 +166,23 @@ func (o offsets) untilTimer(timer *state.Timer) time.Duration {
 	return o.until(unix.CLOCK_MONOTONIC, timer.DeadlineNs)
 }
 
+// canRepeatTick reports whether a timer can be set for the end of its last period, and so fire at once and keep its phase.
+func (r *restorer) canRepeatTick(timer *state.Timer) bool {
+	if !timer.Posix || timer.IntervalNs == 0 || timer.Notify == notifyNone || !timer.Wall && timer.Clock != unix.CLOCK_MONOTONIC {
+		return false
+	}
+	last := timer.DeadlineNs - timer.IntervalNs
+	sinceBoot := timer.Wall || last > r.clocks.monotonic // the kernel knows no earlier time
+	return last > 0 && sinceBoot && r.clocks.untilTimer(timer) <= time.Duration(timer.IntervalNs)
+}
+
 // takeTicks removes, from a process's queues, the blocked signals of its periodic timers, and returns the ids of those, which are to
 // fire at once instead. A timer queues no signal while its own still waits, but would not know a copy for its own.
-func takeTicks(p *state.Process) (ticking map[int32]bool) {
+func (r *restorer) takeTicks(p *state.Process) (ticking map[int32]bool) {
 	const siTimer, codeAt, idAt = -2, 8, 16
 	timers, ticking := map[int32]*state.Timer{}, map[int32]bool{}
 	for _, timer := range p.Timers {
-		if timer.Posix && timer.IntervalNs != 0 && timer.DeadlineNs != 0 && !isCPUClock(timer.Clock) && timer.Notify != notifyNone {
+		if r.canRepeatTick(timer) {
 			timers[timer.Id] = timer
 		}
 	}
@@ -264,10 +274,8 @@ func (r *restorer) setTimers(b *tracee.Batch, p *state.Process, ticking map[int3
 func setTimer(b *tracee.Batch, timer *state.Timer, clocks offsets, ticking bool) {
 	left, flags := timer.DeadlineNs, 0
 	switch {
-	case ticking && timer.Clock == unix.CLOCK_MONOTONIC:
-		left, flags = max(left-timer.IntervalNs, 1), unix.TIMER_ABSTIME
-	case ticking: // a time on the wall clock would tie it to that
-		left = 1
+	case ticking:
+		left, flags = left-timer.IntervalNs, unix.TIMER_ABSTIME
 	case timer.Wall:
 		flags = unix.TIMER_ABSTIME
 	case left != 0 && !isCPUClock(timer.Clock):

@@ -292,39 +292,39 @@ static void flood_of_discards_case(void) {
 }
 
 static int pair[2];
-static volatile int received;
-static void *receive(void *error) {
+
+// Starts a process that waits for a byte with a timeout, and must get one or that error.
+static int receiver(long seconds, int error) {
 	char c;
-	double began = clock_of(CLOCK_MONOTONIC);
-	CHECK(recv(pair[0], &c, 1, 0) < 0 && errno == (long)error);
-	CHECK(errno == EINTR || clock_of(CLOCK_MONOTONIC) - began > 1.95);
-	received = 1;
-	return 0;
-}
-
-static pthread_t receiver(long seconds, long error) {
-	pthread_t thread;
-	received = 0;
 	CHECK(!setsockopt(pair[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){seconds}, sizeof(struct timeval)));
-	CHECK(!pthread_create(&thread, 0, receive, (void *)error));
-	return thread;
+	int pid = fork();
+	if (pid)
+		return pid;
+	double began = clock_of(CLOCK_MONOTONIC);
+	CHECK(error ? recv(pair[0], &c, 1, 0) < 0 && errno == error : recv(pair[0], &c, 1, 0) == 1 && c == 'x');
+	_exit(error == EAGAIN && clock_of(CLOCK_MONOTONIC) - began < 1.95);
 }
 
-// If its timeout began again at each step, the call would never end.
+// If its timeout began again at each step, the first call would never end.
 static void socket_timeout_case(void) {
-	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
-	pthread_t thread = receiver(2, EAGAIN);
-	for (int i = 0; !received; i++) {
+	CHECK(!socketpair(AF_UNIX, SOCK_STREAM, 0, pair) && !sigaction(SIGALRM, &(struct sigaction){.sa_handler = warn, .sa_flags = SA_RESTART}, 0));
+	int status, pid = receiver(2, EAGAIN);
+	for (int i = 0; !waitpid(pid, &status, WNOHANG); i++) {
 		CHECK(i < 30);
 		usleep(200000);
 		host(i % 3 == 0 ? "fork" : i % 3 == 1 ? "stop" : "snapshot");
 	}
-	CHECK(!pthread_join(thread, 0) && !sigaction(SIGALRM, &(struct sigaction){.sa_handler = warn, .sa_flags = SA_RESTART}, 0));
-	thread = receiver(999, EINTR);
+	CHECK(status == 0);
+	pid = receiver(999, 0);
 	usleep(200000);
 	host("fork");
-	for (; !received; usleep(1000))
-		pthread_kill(thread, SIGALRM);
+	CHECK(write(pair[1], "x", 1) == 1 && wait(&status) == pid && status == 0);
+	pid = receiver(999, EINTR);
+	usleep(200000);
+	host("fork");
+	for (; !waitpid(pid, &status, WNOHANG); usleep(1000))
+		kill(pid, SIGALRM);
+	CHECK(status == 0);
 }
 
 // Leaves a child stopped at each of the first instructions of the vDSO's clock_gettime.
@@ -371,7 +371,7 @@ static void robust_mutex_in_a_file_case(void) {
 
 // A timer queues one signal, however many periods go by before that is taken.
 static void blocked_ticks_case(void) {
-	const int clocks[] = {CLOCK_MONOTONIC, CLOCK_REALTIME, CLOCK_BOOTTIME}, count = 3;
+	const int count = 3;
 	timer_t timers[count];
 	sigset_t one;
 	siginfo_t info;
@@ -379,7 +379,7 @@ static void blocked_ticks_case(void) {
 	for (int i = 0; i < count; i++) {
 		struct sigevent event = {.sigev_notify = i ? SIGEV_SIGNAL : SIGEV_THREAD_ID, .sigev_signo = SIGRTMIN, .sigev_value.sival_int = i};
 		event._sigev_un._tid = gettid();
-		CHECK(!timer_create(clocks[i], &event, timers + i) && !timer_settime(timers[i], 0, &(struct itimerspec){{0, 1e7}, {0, 1}}, 0));
+		CHECK(!timer_create(CLOCK_MONOTONIC, &event, timers + i) && !timer_settime(timers[i], 0, &(struct itimerspec){{0, 1e7}, {0, 1}}, 0));
 	}
 	for (int i = 0; i < 3; i++) {
 		usleep(30000);
@@ -399,6 +399,37 @@ static void blocked_ticks_case(void) {
 	CHECK(wait(&status) > 0 && status == 0);
 	for (int i = 0; i < 20; i++)
 		CHECK(sigwaitinfo(&one, &info) == SIGRTMIN && info.si_code == SI_TIMER && info.si_value.sival_int < count);
+}
+
+static double left_of(timer_t timer) {
+	struct itimerspec t;
+	CHECK(!timer_gettime(timer, &t));
+	return t.it_value.tv_sec + t.it_value.tv_nsec / 1e9;
+}
+
+// Each has a tick that waits. The last has been set again since.
+static void ticking_timers_keep_their_deadlines_case(void) {
+	const int clocks[] = {CLOCK_REALTIME, CLOCK_BOOTTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC}, count = 4;
+	timer_t timers[count];
+	double left[count];
+	sigset_t one;
+	CHECK(!sigemptyset(&one) && !sigaddset(&one, SIGRTMIN) && !sigprocmask(SIG_BLOCK, &one, 0));
+	for (int i = 0; i < count; i++) {
+		struct itimerspec hourly = {{3600}, {i ? 1 : time(0) - 1800}};
+		CHECK(!timer_create(clocks[i], &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGRTMIN}, timers + i));
+		CHECK(!timer_settime(timers[i], TIMER_ABSTIME, &hourly, 0));
+	}
+	usleep(50000);
+	CHECK(!timer_settime(timers[count - 1], 0, &(struct itimerspec){{500}, {1000}}, 0));
+	for (int i = 0; i < count; i++)
+		left[i] = left_of(timers[i]);
+	double began = clock_of(CLOCK_MONOTONIC);
+	host("park");
+	while (sigtimedwait(&one, 0, &(struct timespec){0}) > 0) {}
+	for (int i = 0; i < count; i++) {
+		long late = left_of(timers[i]) + clock_of(CLOCK_MONOTONIC) - began - left[i];
+		CHECK(labs(late) < 30 || labs(late - 3600) < 30); // an hour may just have ended
+	}
 }
 
 static double used_by_children(void) {
@@ -460,4 +491,4 @@ MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of
 	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
 	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice), TEST(wipe_of_many_mappings),
 	TEST(flood_of_discards), TEST(socket_timeout), TEST(stopped_in_the_vdso), TEST(robust_mutex_in_a_file),
-	TEST(blocked_ticks), TEST(children_times))
+	TEST(blocked_ticks), TEST(ticking_timers_keep_their_deadlines), TEST(children_times))

@@ -161,11 +161,15 @@ print("passed")"""
     same_after_a_fork(yard, program, "[exit 137]")
 
 
+LATE = pytest.mark.bug("KN-33", "after a fork: late")
+
+
 @pytest.mark.parametrize(
     ("option", "call"),
     [
         pytest.param("SO_RCVTIMEO", "a.recv(1)", id="recv"),
-        pytest.param("SO_SNDTIMEO", "a.send(bytes(1 << 20))", id="send", marks=pytest.mark.bug("KN-33", "fork: late")),
+        pytest.param("SO_RCVTIMEO", "(idler.start(), a.recv(1))", id="threads", marks=LATE),
+        pytest.param("SO_SNDTIMEO", "a.send(bytes(1 << 20))", id="send", marks=LATE),
     ],
 )
 def test_a_sockets_timeout_does_not_begin_again(yard, option, call):
@@ -173,7 +177,8 @@ def test_a_sockets_timeout_does_not_begin_again(yard, option, call):
 a, b = socket.socketpair()
 a.send(bytes(1 << 20), socket.MSG_DONTWAIT)
 a.setsockopt(socket.SOL_SOCKET, socket.{option}, struct.pack("qq", 6, 0))
-threading.Timer(3, lambda: open("/ready", "w")).start()
+os.system("(sleep 3; touch /ready) &")
+idler = threading.Thread(target=time.sleep, args=[999], daemon=True)
 began = time.monotonic()
 error_of(lambda: {call})
 print("late" if time.monotonic() - began > 8.5 else "on time")"""

@@ -310,22 +310,17 @@ def keeps_calls_that_are_half_done():
     same((len(read(source, 1 << 20)), written()), (1 << 20, 1 << 20))
 
 
-def receiver():
+def keeps_a_read_with_a_timeout_on_its_own_socket():
+    """A call goes on with its socket when another thread closes that."""
     a, b = socket.socketpair()
     a.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", 999, 0))
-    return a, b
-
-
-def keeps_calls_on_sockets_with_a_timeout():
-    (a, b), (c, d), (e, f) = receiver(), receiver(), receiver()
-    server = socket.create_server(("127.0.0.1", 0))
-    server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", 999, 0))
-    read, message = blocked(lambda: os.read(a.fileno(), 9), 0), blocked(lambda: c.recvmsg(9)[0], 47)
-    end, accepted = blocked(lambda: e.recv(9), 45), blocked(lambda: server.accept()[1], 288)
+    read = blocked(lambda: os.read(a.fileno(), 9), 0)
     yield
-    b.send(b"read"), d.send(b"message"), f.close()
-    client = socket.create_connection(server.getsockname())
-    same((read(), message(), end(), accepted()), (b"read", b"message", b"", client.getsockname()))
+    (reader,) = set(threading.enumerate()) - {threading.current_thread()}
+    until(lambda: open(f"/proc/self/task/{reader.native_id}/syscall").read().startswith(("0 ", "271 ")))  # read or ppoll
+    os.dup2(os.open("/dev/zero", os.O_RDONLY), a.fileno())
+    b.send(b"read")
+    same(read(), b"read")
 
 
 def keeps_reads_that_wait_for_more():
