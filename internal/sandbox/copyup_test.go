@@ -62,6 +62,10 @@ var copyUpTests = map[string]func(*testing.T, *yard){
 		b, run := inherit(t, y)
 		b.sh(run + "limited")
 	},
+	"AReaderWithoutItsFirstThreadSeesWrites": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.sh(run + "leaderless")
+	},
 	"AFirstWriteHurtsNoReader": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)
 		b.sh(run + "numerous")

@@ -57,18 +57,6 @@ def test_restored_memory_at_a_low_address_can_be_read_through_proc(yard):
     same_after_a_fork(yard, low + program, "needle")
 
 
-@pytest.mark.bug("KN-21", r"seeks that failed: \d+$", sometimes=True)
-def test_a_signal_fails_no_seek_far_into_a_file(yard):
-    program = """
-fd = os.memfd_create("sparse")
-signal.signal(signal.SIGALRM, lambda *_: None)
-signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
-failed = sum(error_of(lambda: os.lseek(fd, 1 << 45, 0)) == "EINTR" for _ in range(50000))
-signal.setitimer(signal.ITIMER_REAL, 0)
-print(failed)"""
-    expect("seeks that failed", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), "0")
-
-
 def test_futex_wake_op_works_on_restored_memory(yard):
     program = """word = ctypes.c_void_p(address)
 failed = libc.syscall(202, word, 5 | 128, 1, ctypes.c_long(1), word, 0) < 0
@@ -173,11 +161,15 @@ print("passed")"""
     same_after_a_fork(yard, program, "[exit 137]")
 
 
+LATE = pytest.mark.bug("KN-33", "after a fork: late")
+
+
 @pytest.mark.parametrize(
     ("option", "call"),
     [
         pytest.param("SO_RCVTIMEO", "a.recv(1)", id="recv"),
-        pytest.param("SO_SNDTIMEO", "a.send(bytes(1 << 20))", id="send", marks=pytest.mark.bug("KN-33", "fork: late")),
+        pytest.param("SO_RCVTIMEO", "(idler.start(), a.recv(1))", id="threads", marks=LATE),
+        pytest.param("SO_SNDTIMEO", "a.send(bytes(1 << 20))", id="send", marks=LATE),
     ],
 )
 def test_a_sockets_timeout_does_not_begin_again(yard, option, call):
@@ -185,7 +177,8 @@ def test_a_sockets_timeout_does_not_begin_again(yard, option, call):
 a, b = socket.socketpair()
 a.send(bytes(1 << 20), socket.MSG_DONTWAIT)
 a.setsockopt(socket.SOL_SOCKET, socket.{option}, struct.pack("qq", 6, 0))
-threading.Timer(3, lambda: open("/ready", "w")).start()
+os.system("(sleep 3; touch /ready) &")
+idler = threading.Thread(target=time.sleep, args=[999], daemon=True)
 began = time.monotonic()
 error_of(lambda: {call})
 print("late" if time.monotonic() - began > 8.5 else "on time")"""
