@@ -33,7 +33,7 @@ func (s *Sandbox) Dial(ctx context.Context, port uint16) (*Conn, error) {
 	conn := &Conn{stream: stream, cancel: cancel, addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(port)}}
 	_ = stream.Send(&api.DialRequest{Target: s.Target(), Port: uint32(port)}) // if it fails, Receive says why
 	if _, err := stream.Receive(); err != nil {
-		conn.Close()
+		conn.Abort()
 		return nil, err
 	}
 	return conn, nil
@@ -68,11 +68,20 @@ func (c *Conn) Write(p []byte) (n int, err error) {
 // CloseWrite tells the other end that nothing more will be written.
 func (c *Conn) CloseWrite() error { return c.stream.CloseRequest() }
 
-// Close ends the connection, and any Read or Write under way. Unless CloseWrite came first, the other end sees a reset.
+// closeGrace is how long the end of the data has to arrive.
+const closeGrace = time.Second
+
+// Close is CloseWrite, and Abort a moment later.
 func (c *Conn) Close() error {
+	time.AfterFunc(closeGrace, c.Abort)
+	return c.CloseWrite()
+}
+
+// Abort ends the connection, and any Read or Write under way. Unless it has had the end of the data, the other end sees a reset.
+func (c *Conn) Abort() {
 	c.cancel()
 	_ = c.stream.CloseResponse() // HTTP/2 does not see the cancellation while a Write waits for the other end to read
-	return c.stream.CloseRequest()
+	_ = c.stream.CloseRequest()
 }
 
 func (c *Conn) LocalAddr() net.Addr              { return &net.TCPAddr{} }

@@ -10,4 +10,7 @@
 
 **Test.** `test_an_upload_to_a_port_that_is_cut_does_not_look_whole`, which failed without the fix.
 
-**Cost.** A server sees a reset where a proxy drops an idle connection. Its command is not `Interrupted`, as a host cannot tell a dead gateway from a client that has gone.
+**Cost.** A connection that is closed lasts a second longer. A server that is reset is not `Interrupted`, as a host cannot tell a dead gateway from a client that has gone.
+
+**A bug of the fix.** An independent tester found that whole requests through E2B's proxy then ended with a reset too, which killed a plain socket server (BK-2). The Go client's `Close` now sends the end of the data, and
+`Abort` resets. Both forwarders now pass on their own client's reset (BK-5). `test_a_whole_request_to_a_port_ends_with_no_reset` and `test_a_forwarded_upload_that_is_reset_does_not_look_whole` failed before.

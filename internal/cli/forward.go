@@ -59,9 +59,11 @@ func relay(ctx context.Context, outer net.Conn, box *client.Sandbox, port uint16
 	if err != nil {
 		return err
 	}
-	defer inner.Close()
+	defer inner.Abort()
 	go func() {
-		_, _ = io.Copy(inner, outer)
+		if _, err := io.Copy(inner, outer); err != nil && !errors.Is(err, io.EOF) { // which says that the other end has finished
+			inner.Abort()
+		}
 		_ = inner.CloseWrite()
 	}()
 	if _, err = io.Copy(outer, inner); err != nil {

@@ -38,18 +38,18 @@ func (g *Gateway) serveDial(w http.ResponseWriter, r *http.Request) {
 		_ = socket.WriteMessage(websocket.TextMessage, failure) // there is nobody else to tell
 		return
 	}
-	defer conn.Close()
+	defer conn.Abort()
 	if socket.WriteMessage(websocket.TextMessage, []byte("{}")) != nil {
 		return
 	}
 	go func() {
-		defer conn.Close()
+		defer conn.Abort()
 		passMessages(conn, socket)
 	}()
 	// While the sandbox neither reads nor writes, only a write shows that the client has gone. A pong asks for no answer,
 	// which could reach our closed socket and have it drop what it has yet to send.
 	go func() {
-		defer conn.Close()
+		defer conn.Abort()
 		for socket.WriteControl(websocket.PongMessage, nil, time.Time{}) == nil {
 			select {
 			case <-time.After(probeEvery):

@@ -3,6 +3,7 @@ import hashlib
 import inspect
 import os
 import signal
+import socket
 import stat
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
@@ -297,6 +298,19 @@ async def test_download_leaves_out_what_goes_meanwhile(box, tmp_path, monkeypatc
     monkeypatch.setattr(box, "listdir", list_and_remove)
     assert sorted(await box.download("/t", tmp_path)) == ["/t/gone", "/t/gone-too"]
     assert (tmp_path / "reward").exists()
+
+
+async def test_a_forwarded_upload_that_is_reset_does_not_look_whole(box):
+    server = "import socket; s = socket.create_server(('', 8000)); print(flush=True); c = s.accept()[0]\n"
+    command = await box.start(["python3", "-c", server + "c.send(c.recv(4)); c.recv(1)"])
+    await anext(aiter(command))
+    async with await box.forward(8000) as forward:
+        reader, writer = await asyncio.open_connection("127.0.0.1", forward.port)
+        writer.write(b"half")
+        await reader.readexactly(4)
+        writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes([1]) + bytes(7))
+        writer.transport.abort()
+        assert "ConnectionResetError" in (await command.wait()).stderr
 
 
 async def test_a_forwarded_answer_that_is_cut_does_not_look_whole(box):

@@ -96,5 +96,7 @@ async def _send(reader: asyncio.StreamReader, socket: aiohttp.ClientWebSocketRes
         try:
             while data := await reader.read(64 << 10):
                 await socket.send_bytes(data)
-        finally:
+        except OSError:  # the program must not take what has come for the whole
+            await socket.close()
+        else:
             await socket.send_bytes(b"")
