@@ -910,8 +910,10 @@ type Sandbox struct {
 	Ttl *durationpb.Duration `protobuf:"bytes,21,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// The last that an Update has accepted, or zero.
 	AcceptedGeneration uint64 `protobuf:"varint,22,opt,name=accepted_generation,json=acceptedGeneration,proto3" json:"accepted_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// It is paused though no client has asked for that, and its time to live has not run out.
+	Displaced     bool `protobuf:"varint,23,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sandbox) Reset() {
@@ -1040,6 +1042,13 @@ func (x *Sandbox) GetAcceptedGeneration() uint64 {
 		return x.AcceptedGeneration
 	}
 	return 0
+}
+
+func (x *Sandbox) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
 }
 
 type Usage struct {
@@ -5775,7 +5784,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x12health_patience_ms\x18\x05 \x01(\rR\x10healthPatienceMs\x12\x14\n" +
 	"\x05shell\x18\x06 \x03(\tR\x05shell\x12 \n" +
 	"\fhas_on_build\x18\a \x01(\bR\n" +
-	"hasOnBuild\"\xaa\x05\n" +
+	"hasOnBuild\"\xc8\x05\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.forkyard.v1.Sandbox.StateR\x05state\x12\x1e\n" +
@@ -5793,7 +5802,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05usage\x18\v \x01(\v2\x12.forkyard.v1.UsageR\x05usage\x12\x17\n" +
 	"\aon_hold\x18\x14 \x01(\bR\x06onHold\x12+\n" +
 	"\x03ttl\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12/\n" +
-	"\x13accepted_generation\x18\x16 \x01(\x04R\x12acceptedGeneration\x1a9\n" +
+	"\x13accepted_generation\x18\x16 \x01(\x04R\x12acceptedGeneration\x12\x1c\n" +
+	"\tdisplaced\x18\x17 \x01(\bR\tdisplaced\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_sandbox_that_its_host_has_paused_counts_as_running` and `test_connecting_under_a_hold_shortens_no_life`, which failed without the fix.
 
-**Cost.** `Sandbox` has a new field, `ttl`.
+**Cost.** `Sandbox` has two new fields: `ttl`, and `displaced`, which an independent tester showed to be needed for one that pauses at its timeout (BK-6).

@@ -10,6 +10,8 @@
 
 **Test.** `test_e2b_deadline_that_a_wait_to_start_has_used_up_is_no_timeout`, `test_e2b_deadline_of_one_who_connects_is_guarded_too` and `test_a_gateway_that_stops_times_no_command_out`. Each failed without the fix.
 
-**Cost.** A gateway with such streams takes a second longer to stop. One who connects is excused for all that the command has lost, also before the call.
+**Cost.** A gateway with such streams takes a second longer to stop.
+
+**A bug of the fix.** An independent tester found that one who connected was excused for a pause before the call too (BK-1). That is now taken off; `test_an_earlier_pause_excuses_no_timeout_of_one_who_connects` failed before.
 
 **What no fix can reach.** A gateway that is killed or hangs says nothing, and the SDK raises its timeout by itself. That is part of [CL-13](bug-harbor-through-e2b.md).

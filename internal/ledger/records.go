@@ -113,6 +113,7 @@ func (s *Sandbox) API(host Status) *api.Sandbox {
 	if out.AcceptedGeneration = s.acceptedGeneration; s.TTL > 0 {
 		out.Ttl = durationpb.New(s.TTL)
 	}
+	out.Displaced = s.Paused() && s.Displaced && !s.OnHold && (s.Expires.IsZero() || time.Now().Before(s.Expires))
 	if s.mortal() {
 		out.Expires = timestamp(s.Expires)
 	}

@@ -34,15 +34,25 @@ type following struct {
 	arrived time.Time
 	// command is nil until it is known.
 	command atomic.Pointer[string]
-	// delay is how long the call took to reach the running command, which no host counts.
+	// joins says that the command is older than the call.
+	joins bool
+	// delay is how long the call took to reach the running command, which no host counts, less what that had lost before the call.
 	delay atomic.Int64
+}
+
+func excused(lost *api.Stalled) time.Duration {
+	return lost.Total() - time.Duration(lost.GetOwnUs())*time.Microsecond
 }
 
 // timed returns out, which then notes the delay.
 func (f *following) timed(out client.Output) client.Output {
 	tell := out.Started
 	out.Started = func(started *api.Started) {
-		f.delay.CompareAndSwap(0, int64(time.Since(f.arrived)))
+		delay := time.Since(f.arrived)
+		if f.joins {
+			delay -= excused(started.Stalled)
+		}
+		f.delay.CompareAndSwap(0, int64(delay))
 		tell(started)
 	}
 	return out
@@ -94,7 +104,7 @@ func (g *guest) excuse(ctx context.Context, f *following) string {
 	defer stream.Close()
 	for stream.Receive() {
 		if started := stream.Msg().GetStarted(); started != nil {
-			lost := time.Duration(f.delay.Load()) + started.Stalled.Total() - time.Duration(started.Stalled.GetOwnUs())*time.Microsecond
+			lost := time.Duration(f.delay.Load()) + excused(started.Stalled)
 			if lost < leastExcuse {
 				return ""
 			}

@@ -107,7 +107,7 @@ func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) 
 
 // connectProcess sends the output from now on.
 func (g *guest) connectProcess(ctx context.Context, req *processRequest, e *events) error {
-	f := &following{arrived: time.Now()}
+	f := &following{arrived: time.Now(), joins: true}
 	guarded, cancel := g.guardDeadline(ctx, f)
 	defer cancel()
 	command, err := g.command(guarded, req)

@@ -224,7 +224,9 @@ func templateOf(box *api.Sandbox) string {
 }
 
 // isPaused is false of a sandbox that its host has paused unasked. That still expires, and any call resumes it.
-func isPaused(box *api.Sandbox) bool { return box.State == api.Sandbox_PAUSED && box.Expires == nil }
+func isPaused(box *api.Sandbox) bool {
+	return box.State == api.Sandbox_PAUSED && !box.Displaced && box.Expires == nil
+}
 
 func stateOf(box *api.Sandbox) string {
 	if isPaused(box) {
@@ -316,7 +318,7 @@ func (h *Handler) expireIn(ctx context.Context, box *client.Sandbox, d time.Dura
 
 // needsLife reports whether a connect is to give the sandbox that long to live.
 func needsLife(box *api.Sandbox, life time.Duration) bool {
-	if box.OnHold { // whoever ends the hold gives it all of its own again
+	if box.OnHold || box.Displaced { // a resume gives it all of its own again
 		return box.Ttl != nil && box.Ttl.AsDuration() < life
 	}
 	return isPaused(box) || box.Expires != nil && time.Until(box.Expires.AsTime()) < life

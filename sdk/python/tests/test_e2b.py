@@ -136,18 +136,17 @@ def live_hosts(yard):
     return sum(host.state == "live" for host in yard.status(quick=True).hosts)
 
 
-@pytest.mark.parametrize("then", ["pause", "connect"])
-def test_a_sandbox_that_its_host_has_paused_counts_as_running(cluster, sandbox, then):
-    sandbox.set_timeout(3600)
-    with Client() as yard:
+@pytest.mark.parametrize(("then", "on_timeout"), [("pause", "kill"), ("connect", "kill"), ("connect", "pause")])
+def test_a_sandbox_that_its_host_has_paused_counts_as_running(cluster, then, on_timeout):
+    with Sandbox.create(timeout=3600, lifecycle={"on_timeout": on_timeout}) as sandbox, Client() as yard:
         box = yard.sandbox(sandbox.sandbox_id)
         warden = cluster / f"{box.info().host}.pid"
         stopped = warden.read_text()
         os.kill(int(stopped), signal.SIGTERM)
         while box.info().state != "paused":
             time.sleep(0.1)
-        assert box.info().expires
         if then == "pause":
+            assert box.info().expires
             sandbox.pause()
             assert not box.info().expires
         else:
@@ -311,6 +310,25 @@ def test_templates_keep_neither_egress_nor_build_arguments():
         assert not box.info().spec.network.open
         script = "cat /home/user/seen; grep -ls TOKEN= /proc/[0-9]*/environ; pgrep -a sleep | cut -d' ' -f2-"
         assert box.exec(script, user="user").stdout == "hush\nsleep 1000\n"
+
+
+def test_a_whole_request_to_a_port_ends_with_no_reset(sandbox):
+    server = "import socket; s = socket.create_server(('', 8000)); print(flush=True); c = s.accept()[0]\n"
+    server += "while c.recv(9999): c.sendall(b'HTTP/1.1 200 OK\\r\\nContent-Length: 2\\r\\n\\r\\nok')"
+    sandbox.files.write("/tmp/server.py", server)
+    command = sandbox.commands.run("python3 /tmp/server.py", background=True)
+    next(iter(command))
+    headers = {"Host": sandbox.get_host(8000), "e2b-traffic-access-token": sandbox.traffic_access_token}
+    assert fetch(os.environ["E2B_API_URL"], **headers) == (200, b"ok")
+    assert command.wait().exit_code == 0
+
+
+def test_an_earlier_pause_excuses_no_timeout_of_one_who_connects(sandbox):
+    pid = sandbox.commands.run("sleep 999", background=True, timeout=0).pid
+    sandbox.pause()
+    time.sleep(1.5)
+    with pytest.raises(e2b.TimeoutException):
+        Sandbox.connect(sandbox.sandbox_id).commands.connect(pid, timeout=3).wait()
 
 
 def test_port_addresses_are_our_own(sandbox):
