@@ -27,7 +27,9 @@ a file call wrote it last. The mark stays until a command has reported it. `Test
 `test_a_background_jobs_lost_time_is_reported_to_one_who_only_reads_its_file`, under `make known`. It costs one who follows a log one error; so too for an upload, if the sandbox has moved since.
 Its first form failed every such read until the next command. A test that polled for a file then waited for ever, and `forkyard doctor` failed on an overloaded machine. So the Go client's `AcceptInterrupted` now covers reads, by a new field of `ReadFileRequest`.
 
-**Still open.** A result can also be that a file is missing or unchanged: `test_a_background_jobs_lost_time_is_reported_to_one_who_only_looks_for_its_file` is expected to fail, under `make known`.
+A sandbox that had started within 50 ms before the daemon stood still got no mark. A flaky run of `test_command_lines_copy_swallows_no_jobs_fault` pointed to that, and it is fixed; no test forces that timing.
+
+**Still open.** A result can also be that a file is missing or unchanged, or that a link or a renamed directory leads to it: `test_a_background_jobs_lost_time_is_reported_to_one_who_only_looks_for_its_file` is expected to fail, under `make known`.
 Nothing tells such a file from one that the job never meant to write. So only failing every read, `stat` and listing of a marked sandbox would close it, and that breaks the promise that file calls outlast a fault.
 
 With marks ignored, every case in those tests that must notice failed.

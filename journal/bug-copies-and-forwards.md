@@ -11,3 +11,5 @@
 **Test.** [cp.sh](../internal/cli/testdata/cp.sh), `test_download_leaves_out_what_goes_meanwhile` and `test_a_forwarded_answer_that_is_cut_does_not_look_whole`, which failed without the fixes.
 
 **Cost.** An answer that was whole, but still unread at the pause, ends with a reset too.
+
+**A bug of the fix.** An independent tester found that `cp` ran its `chmod` as a command and dropped the verdict, so that a harmed job went unreported (BK-3). It now fails with that; `test_command_lines_copy_swallows_no_jobs_fault` failed before.

@@ -154,7 +154,6 @@ func (c *copier) uploadLink(ctx context.Context, local, remote string) error {
 
 func (c *copier) asRoot(ctx context.Context, argv ...string) error {
 	result, err := c.box.Exec(ctx, &api.ExecRequest{Argv: argv, User: "0"}, client.Output{})
-	err = api.Uninterrupted(err)
 	if err == nil && result.Exit.Code != 0 {
 		err = fmt.Errorf("%s: %q", strings.Join(argv, " "), result.Stderr)
 	}

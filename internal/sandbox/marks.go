@@ -193,7 +193,8 @@ func (s *Sandbox) reviewStandstill() {
 		return
 	}
 	r, activity := s.current(), s.Activity()
-	if r == nil || activity.ResidentSince.After(since) || s.stalls.InterruptionSince(since) == "" {
+	// since is the last beat, which a start may have followed just before the standstill.
+	if r == nil || activity.ResidentSince.After(since.Add(stall.LeastSilence)) || s.stalls.InterruptionSince(since) == "" {
 		return
 	}
 	ran := process.RanSince(since)

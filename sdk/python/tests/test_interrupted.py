@@ -51,6 +51,17 @@ async def test_command_line_reports_an_interruption(cluster, box):
     assert reply["stalled"] > 1.9
 
 
+async def test_command_lines_copy_swallows_no_jobs_fault(cluster, box, tmp_path):
+    (tmp_path / "private").mkdir(0o700)
+    await box.exec("touch /started; while :; do :; done &>/dev/null &")
+    await stall(cluster, box)
+    await asyncio.sleep(0.5)  # for the host to look at what ran meanwhile
+    cli = await asyncio.create_subprocess_exec(BINARY, "cp", tmp_path, f"{box.id}:/tests")
+    if await cli.wait() == 0:
+        with pytest.raises(forkyard.Interrupted):
+            await box.exec("true")
+
+
 async def test_e2b_raises_neither_an_exit_nor_a_timeout(cluster, yard):
     async with await e2b.AsyncSandbox.create() as theirs:
         command = asyncio.create_task(theirs.commands.run(SCRIPT, user="root"))
