@@ -26,4 +26,9 @@ A thread that job control has stopped in the vDSO is stepped out of it, and so r
 An unread reply to a ping gets a new timestamp, in the original too. Older kernels leave an interrupted `recvmmsg` as the socket's error, so that is taken;
 a real error is lost if it ends a blocking call in the very moment of the stop.
 
-**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: nine replies to pings, in both families and on `eth0`, which held. Nobody has tried the calls, the timeout or the vDSO.
+**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: nine replies to pings, in both families and on `eth0`, which held.
+An independent tester tried the timeout for receiving through snapshots, forks, parks and a pause. Its expiry, six threads in `accept`, `shutdown`, a signal,
+and descriptors in a message held. Three things broke that were right before that fix (BP-1): a thread that is cancelled in our `ppoll` skips its C++
+destructors, so its mutex stays locked; if another thread closes the socket, the call gets `EBADF`, or reads the file that has taken the number; and a stop and
+continue no longer give `EINTR`. Sixteen stopped jobs that spin on the clock, with threads, blocked `SIGTRAP` and pending signals, held. The three calls that
+finish in the stub were only read.

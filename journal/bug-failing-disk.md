@@ -34,3 +34,6 @@ A disk that is only slow cannot be told from one that the sandbox keeps busy, so
 **Attempts to break it.** A reviewer who did not write the fix tried to earn the excuse with misaligned `O_DIRECT` buffers, a flood of `RWF_NOWAIT`,
 `RWF_ATOMIC`, `RWF_HIPRI` and zeroed ranges, and could not. They injected no faults. The check of the promises froze a disk for 8 s and shut
 one down. Every command that was touched ended as `Interrupted`, but programs still read `EIO` three times.
+An independent tester reran the first case of a failed read, and the test without perf events, which passed. But a sandbox could forge the kernel's log (BP-6):
+the crash of a program named `x error, dev loop7, sector 1` prints that name. On a host without perf events that had its own failure excused, and a neighbour's
+command `Interrupted`, each in five tries of six.

@@ -21,3 +21,5 @@ A freeze enters before any call. If a call keeps it out for 10 s, that call's pr
 
 **Attempts to break it.** The first fix dealt with the first cause alone. A reviewer who did not write it found no lost or doubled call, but that calls which waited over 50 ms lost their order.
 In `make known` on c2fb212, at a load of 90, the flood of `MADV_WIPEONFORK` still had init blamed, and that of `MADV_FREE` earned `Unavailable`. That led to the other three.
+An independent tester ran both rows of the test of floods on the last fix, which passed. Twelve threads that repeated `MADV_FREE`, `MADV_WIPEONFORK` and
+`MADV_DONTNEED`, and checked their bytes, held through snapshots, forks, parks, an offload and pauses.

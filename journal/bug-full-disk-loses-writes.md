@@ -32,3 +32,6 @@ its host's disk. `Disk.Err` reads one more file of sysfs.
 
 **Attempts to break it.** A reviewer who did not write the fix filled disks of 16 and 48 MiB under random `O_DIRECT` pages in an allocated file,
 random and descending pages with `sync_file_range`, and files of five extents. None gave an error, and the hashes held after a pause.
+An independent tester reran the first case, which held, and tried to make ext4 print a message that would end a sandbox falsely. Three processes kept disks of
+32 and 128 MiB full for 16 s with random direct, buffered and mapped writes, `fallocate` in eight modes, truncations, attributes, flags and `FIEMAP`. Neither
+sandbox was ended, and their snapshots succeeded.

@@ -24,3 +24,6 @@ an earlier process had been shown for a file, and that depends on the generation
 In [test_directories.py](../sdk/python/tests/bugs/test_directories.py), run by `make known`: `test_fakeroot_remembers_an_owner` (TC-5).
 
 **Cost.** The stubs look for either bit, so **process state is of version 5, and older saves with processes are refused.** Each overlay has two more layers, which only a lookup in `/` visits.
+
+**Attempts to break it.** An independent tester walked the whole tree before and after 24 forks and pauses, between random changes. No number reached 2^63, a
+listing's always agreed with `stat`'s, and no two files had the same number as doubles. The two first cases, `ftok` and `tar -g`, still fail, as is said above.

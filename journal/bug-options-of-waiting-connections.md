@@ -15,4 +15,5 @@ The filter has no test: on the kernel that this was tried on, a sandbox gets `EP
 
 **Cost.** About 130 more calls in a capture for each connection that waits. `TCPSocket.Pending` has a new field.
 
-**Attempts to break it.** Nobody has tried yet.
+**Attempts to break it.** An independent tester had four connections wait with 100 to 300 kB unread, while their listeners' buffers were made smaller and
+larger, through a snapshot, forks, parks and a pause. Sizes, locks and data held. The filter was only read.

@@ -14,4 +14,6 @@ Taking the lists away before the kill would not cover a wake that is killed for 
 
 **Cost.** A capture reads each thread's list in a process that has such memory. `Process` has a new field. A park can move the `mtime` of a file in which such a lock is held.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** An independent tester reran the first case, which held. So did 30 mutexes in a file, half of them with priority inheritance, held by
+two threads with four processes waiting, beside one whose owner had truly died, through a snapshot, forks, parks, an offload and a pause. LMDB was not run
+again.

@@ -15,4 +15,6 @@
 
 **Cost.** A few calls for each thread that a stop finds returning from a read.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** An independent tester reran the six first cases through a snapshot and a fork, which held, as did an end of file below `SO_RCVLOWAT`
+and `MSG_WAITALL` under a timeout. A read of 100 bytes with a minimum of 20, which had 10 and was then sent 50, returns 20 where it would have returned 60; that
+is still its minimum.

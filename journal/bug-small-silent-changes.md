@@ -29,3 +29,6 @@ policies in threads, continues that had and had not been heard, a socket whose f
 through forks and parks. All held. Another tried spent one-shot watches: on a pipe with `O_ASYNC` and on a terminal they held, and on a FIFO and a listener they fired.
 
 The author ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.
+An independent tester reran the twelve first cases, which held or were refused by name, and tried spent watches on a FIFO with `O_ASYNC`, an inotify watch and a
+second epoll, on an unlinked one that is open both ways, and on a pipe in packet mode. Through forks, parks and a pause none fired, and the lent byte left no
+signal, event or new `mtime`.

@@ -27,4 +27,6 @@ answer the call instead. That would expose every such call to `EINTR` ([KN-15](b
 **Cost.** The first write to a file whose attributes are up takes one more round trip to the daemon, which copies the data itself. Up to 32 MiB of those pages at a time are charged to the
 daemon, so a larger file waits for the disk. An unlinked file costs a capture one more call. No format has changed but for the field that [bug-shm-attributes.md](bug-shm-attributes.md) names.
 
-**Attempts to break it.** Nobody else has tried the parts that are fixed.
+**Attempts to break it.** An independent tester reran the first case: the attributes and the `mtime` held, and the rest fails as is said above. An inherited
+file of 40 MiB with four names was mapped, changed in mode, renamed, and opened for writing by four threads under four names. Its `mtime`, attribute and bytes
+held, every name and the mapping saw a write, and a fork agreed. A set-user-id file with two names kept its mode and `mtime`.

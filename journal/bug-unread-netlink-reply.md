@@ -21,3 +21,5 @@ Expected to fail: the row `two netlink replies` in [test_pauses.py](../sdk/pytho
 
 **Attempts to break it.** A reviewer who did not write the first fix ran each case through a snapshot, a fork, a pause and a park: half-read dumps, glibc's dump of addresses, and three replies of one number, which held. A link asked for by name, with an acknowledgement,
 came from another port, and what `ip` asks was still refused; more requests are guessed since, and those held at a second try. The reviewer also found the bug above, and that a reply of `sock_diag` and a denial are still refused.
+An independent tester tried the second fix through a snapshot, forks, parks and a pause. Eighteen dumps of links, addresses and routes, unread or half read with
+five sizes of buffer, held, as did two threads in a loop of `getifaddrs`. A reply with its acknowledgement is refused, as is said above.

@@ -14,4 +14,7 @@ The timer's signal is left out, and the timer is set to fire at once.
 
 **Cost.** Such a signal comes back last among those of its number. On any clock but `CLOCK_MONOTONIC`, that timer's later periods count from the restore. One on a CPU clock cannot be made to fire at once, and still queues a second signal.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** An independent tester reran the first cases, which held but for the watch in `/proc`, and seven blocked timers of a process and its
+threads on three clocks, which each kept one signal. Two deadlines broke that were right before (BP-2): an absolute hourly timer on the wall clock came back
+1,801 s off its hour, and a monotonic one that was set again while its signal waited came due a whole period early. And of 139 watches on everything in `/sys`,
+a restore lost 13 in silence (BP-3), probably as its three mounts repeat inode numbers.
