@@ -29,3 +29,5 @@ against the cache alone. Those held. A 403 fails the read at once, as denied. **
 and the pager takes a missing pack for permanent. That has been fixed since.
 Another tried replies of 204, 302 and 304 for 7 s, which held. One variant broke it: bad bytes for 0.7 s, 503 for 5.3 s and one more bad reply
 called an intact chunk `Corrupt`, as the outage counted towards the five seconds. Rounds are now counted, and not time (`TestAnOutageBetweenBadRepliesIsNoTimeOfDoubt`, which failed before; nobody else has tried that form). Five seconds of a 206 that gives the object a shorter length are `Corrupt` too, as a truncated object would be.
+An independent tester tried the wait for `NoSuchKey` on a real cluster. Two seconds of it interrupted a command and lost nothing; a pack that was truly lost was `Corrupt` after 5.6 s, and `fsck` named it.
+**One broke it (BC-7):** meanwhile a neighbour whose own cold reads were all answered was `Interrupted`, which it was not before the fix. The exception for reads that can be done without was only read.

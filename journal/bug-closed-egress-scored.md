@@ -11,3 +11,5 @@
 **Test.** `TestARefusalByAHostWhoseEgressIsClosedInterrupts` and `TestAGatewayThatGivesItsAddressesNeedsNoNameThatResolves`. Both need the fix to compile; the tester's script failed before it, and passes.
 
 **Cost.** A gateway's key in etcd has its addresses after its version. Sandboxes cannot reach any of those addresses, even a private one that another machine has too. A wrong `--advertise` still closes egress for a day, but is no longer scored.
+
+**Attempts to break it.** An independent tester reran the first script, whose refused commands are now `Interrupted`. A gateway on all addresses, on a machine whose name did not resolve, left egress open. Nothing broke it.

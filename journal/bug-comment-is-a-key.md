@@ -11,3 +11,5 @@
 **Test.** `TestACommentIsNoAPIKey` in internal/wire.
 
 **Cost.** A gateway whose file has such a line does not start.
+
+**Attempts to break it.** An independent tester reran the first script, whose file is now refused. Blank lines and carriage returns were read rightly, and a key behind `//` no longer worked. **A note of one word with no `#`, such as `revoked:`, was still a key.**

@@ -15,3 +15,6 @@ A save still leans, unread, on its own sandbox's last saved state, and a build o
 **Test.** `TestCompactionMovesNothingOntoADamagedCopy` in the janitor, and `TestGoodBytesAreNotGivenUpForAStrangersDamagedCopy` in [damaged_store_test.go](../test/bugs/damaged_store_test.go). All three cases failed without the fix.
 
 **Cost.** Those reads. A snapshot reads as much as it did not have to write, before it is answered, and an import all the stored layers that it begins with.
+
+**Attempts to break it.** An independent tester reran the three first scripts, and in none does the damage spread. Snapshots and imports that shared bytes, beside deletions and collections, met no false refusal in 45 s.
+**Two broke it.** A sandbox that had already borrowed from a pack borrowed that pack's damaged chunk unread, so its snapshot was acknowledged and `Corrupt` (BC-1). With the lowest of five layers damaged, an import failed five times before it succeeded (BC-3).

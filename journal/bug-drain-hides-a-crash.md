@@ -11,3 +11,6 @@
 **Test.** `TestADrainNamesWhatItsHostsDeathHasLost` in [drain_test.go](../test/bugs/drain_test.go), which failed without the fix.
 
 **Cost.** One read for each such sandbox.
+
+**Attempts to break it.** An independent tester reran the first script, which passes. A drain was also right when its gateway was killed, its host was told to stop, or a sandbox was destroyed meanwhile. If the host does not come back, the drain fails but names no sandbox.
+**One broke it (BC-6):** with the gateway and the daemon killed together, the drain reported success and named none of three that were lost.

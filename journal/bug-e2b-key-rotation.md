@@ -11,3 +11,6 @@
 **Test.** `TestATokenLastsAsLongAsItsClientsKey`. The tester's script failed before the fix.
 
 **Cost.** A signed URL is tried against each key. A token that was got with the old key ends with it, so its client must `connect` again.
+
+**Attempts to break it.** An independent tester reran the first script, which passes. **Two things broke that had worked before the fix,** both under `E2B_SANDBOX_URL`: a signed URL was refused once a client with another key had called `get_info` on its sandbox (BC-4),
+and on a cluster without keys signed URLs were refused altogether (BC-5).

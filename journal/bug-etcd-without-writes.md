@@ -11,3 +11,6 @@
 **Test.** `TestAnEtcdThatOnlyReadsLosesNoHost` in the janitor, which failed without the fix.
 
 **Cost.** None known.
+
+**Attempts to break it.** An independent tester reran the first script for five rounds, with no loss. With etcd full for 12 s and one of three hosts killed meanwhile, the other two kept their sandboxes,
+and the dead one's was reported lost 16.5 s after etcd took writes again. Nothing broke it.

@@ -11,3 +11,6 @@
 **Test.** `TestAnOlderStateIsReadIfItHasNoProcesses`, which failed without the fix.
 
 **Cost.** A template's start command runs again after each upgrade.
+
+**Attempts to break it.** An independent tester reran the first script from state version 4, which passes. A paused sandbox and a snapshot of that version, with links, a FIFO, files in `/dev/shm` and all three kinds of System V object, were as the older build showed them.
+One with a process was refused by name, and went on with `or_files_only`. Nothing broke it; version 3 was not tried.

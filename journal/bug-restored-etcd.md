@@ -44,3 +44,7 @@ its state is from a backup (`from_backup`), and every resume until the next save
 **Test.** `TestARestoredEtcdRollsNothingBackSilently`, whose new part failed without the fix, and `test_resume_after_a_restore_of_etcd_hides_no_loss`.
 
 **Cost.** One more field in a record. A Go handle that is resumed first needs a second `Resume`.
+
+**Attempts to break it.** An independent tester tried the witnesses and TO-4's fix on real clusters. TO-4's first script now reports the loss to each old handle. Three restores in a row under two running hosts, with etcd down for 0 and 11 s and with or without
+an `fsck` between, were all noticed; with no time down, some live sandboxes first answered from their latest state. Two resumes in a row, and a pause between them, hid nothing from a Python handle. A resume, a rollback and a wake waited out 15 s of refused writes and lost nothing.
+**One broke it (BC-2):** E2B's `Sandbox.connect` takes a paused sandbox back to the backup's state with no error or warning, as does a new handle that wakes it with a command.

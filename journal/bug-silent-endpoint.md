@@ -21,3 +21,5 @@ get took 32 s, and a put and a listing had not ended after 40 s. That is `TestAf
 Another tried one silent endpoint of two, which was passed in 3.6 s. **Two variants broke it, before the search was added.**
 With two silent of three or four, a call failed at its limit of two minutes, as only two tries run at once. And if tries hang during the outage instead of failing, one silent endpoint
 took as long in the worst of 30 runs. That is `TestTwoSilentEndpointsDoNotHoldACall` in [outage_test.go](../internal/store/blob/outage_test.go).
+An independent tester tried PR-11's search once on a real cluster: three endpoints took requests and answered none for 25 s, and then one came back. A pause and a rollback that had been waiting ended about 3 s later.
+The first cold read on another host lost 2 s while the other two were still silent, and said so. Nothing broke it.

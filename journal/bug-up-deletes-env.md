@@ -11,3 +11,5 @@
 **Test.** `TestAClusterDeletesNoEnvButItsOwn`, which failed without the fix.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester reran the first script, whose directory is now refused. A user's file and a link to one were refused and kept, and `up` started again after it was killed. Only a link that led nowhere was replaced.

@@ -13,3 +13,6 @@ and takes no sandboxes. It looks again every second, so an `fsck` that accepts a
 **Test.** `TestAHostWithTheWrongStoreSavesNothingThere` in [damaged_store_test.go](../test/bugs/damaged_store_test.go), which failed without the fix.
 
 **Cost.** Two more reads of etcd when a host starts. On a copy of the store that lacks the latest mark, hosts wait for `fsck`, where only collection did. A copy that has the latest mark passes for the store.
+
+**Attempts to break it.** An independent tester reran the first script, which passes. Beside a host with the wrong store, 195 rounds of snapshot, pause, resume, rollback and fork, 42 imports and 61 collections all succeeded.
+With the store put back to an older copy, `fsck` named what was missing, and once that was deleted a second one let the host in. Nothing broke it.
