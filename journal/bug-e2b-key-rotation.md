@@ -14,3 +14,5 @@
 
 **Bugs of the fix.** An independent tester found that it refused every signed URL on a cluster without keys (BC-5), and one whose sandbox a client with another key had asked about (BC-4).
 A gateway now remembers four tokens for a sandbox, and signs with no key where there is none. `TestASignedURLHoldsWhoeverElseHasBeenGivenAToken` failed for both.
+**Attempts to break it.** An independent tester reran the first script, which passes. **Two things broke that had worked before the fix,** both under `E2B_SANDBOX_URL`: a signed URL was refused once a client with another key had called `get_info` on its sandbox (BC-4),
+and on a cluster without keys signed URLs were refused altogether (BC-5).
