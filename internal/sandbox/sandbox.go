@@ -229,7 +229,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 
 func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapshot.Manifest, state *State, child bool) error {
 	image := &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}
-	options := process.RestoreOptions{Occasion: process.Resuming, WorkingSet: manifest.WorkingSet}
+	options := process.RestoreOptions{Occasion: process.Resuming, WorkingSet: manifest.WorkingSet, CapturedAt: time.Duration(state.MonotonicNs)}
 	if child {
 		options.Occasion = process.Forking
 	}

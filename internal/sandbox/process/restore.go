@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -25,6 +26,8 @@ import (
 type RestoreOptions struct {
 	Reader   snapshot.Reader
 	Occasion Occasion
+	// CapturedAt, if set, is the time on the sandbox's monotonic clock from which it has run for this restore. See postponeAlarms.
+	CapturedAt time.Duration
 	// OpenMark, as the sixth argument of an open, spares it the round trip to ServeCopyUp.
 	OpenMark uint64
 	// Spare, if set, is a mount of an empty disk with the sandbox's ids, and with room for Image.Room.Inherited.
@@ -250,6 +253,13 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err != nil {
 		return nil, err
 	}
+	awaitWarm := func() {
+		defer phase.Enter(r.ctx, phase.Fetch)()
+		<-warmed
+	}
+	if r.options.CapturedAt != 0 && slices.ContainsFunc(r.state.Processes, func(p *state.Process) bool { return slices.ContainsFunc(p.Timers, isAlarm) }) {
+		awaitWarm() // before they are set
+	}
 	if err := r.each(r.finishProcess); err != nil {
 		return external, err
 	}
@@ -266,9 +276,7 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := errors.Join(r.remember(), r.countUnshared()); err != nil {
 		return external, err
 	}
-	defer phase.Enter(r.ctx, phase.Fetch)()
-	<-warmed
-	if r.options.Rebuilt != nil {
+	if awaitWarm(); r.options.Rebuilt != nil {
 		return external, r.options.Rebuilt()
 	}
 	return external, nil
@@ -458,6 +466,7 @@ func (r *restorer) finishProcess(p *state.Process, t *task) error {
 		pending |= signalSet(in.Pending)
 	}
 	ticking := r.takeTicks(p)
+	r.postponeAlarms(p)
 	for i, thread := range slices.Backward(t.threads) {
 		in, b := p.Threads[i], new(tracee.Batch)
 		thread.AvoidSignals(pending)

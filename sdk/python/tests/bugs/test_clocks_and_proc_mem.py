@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from .rig import PYTHON, control, expect, same_after_a_fork, verdict
+from .rig import PYTHON, begin, control, expect, finish, same_after_a_fork, verdict
 
 pytestmark = pytest.mark.known
 
@@ -83,3 +83,27 @@ signal.setitimer(signal.ITIMER_REAL, 0)
 print(failed)"""
     control(subprocess.check_output([sys.executable, "-c", PYTHON + program], text=True).strip(), "0")
     expect("calls that failed, of 20,000", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), "0")
+
+
+@pytest.mark.parametrize(
+    "watchdog",
+    [
+        pytest.param('["timeout", "4", *job]', id="timer"),
+        pytest.param(
+            "job, timeout=4", id="clock", marks=pytest.mark.bug("TC-11", "after a pause: timed out", sometimes=True)
+        ),
+    ],
+)
+def test_a_slow_restore_fires_no_timeout(yard, watchdog):
+    """A restore copies a file that is held open for writing."""
+    program = f"""
+job = ["sh", "-c", "touch /ready; until [ -e /go ]; do sleep 0.02; done; sleep 2"]
+try: print("timed out" if subprocess.call({watchdog}) else "passed")
+except subprocess.TimeoutExpired: print("timed out")"""
+    box = yard.create("base")
+    box.exec("head -c 1M /dev/urandom >/m; for i in {1..1400}; do cat /m; done >/db; sleep 999 3<>/db &>/dev/null &")
+    box.snapshot().delete()
+    command = begin(box, program)
+    box.pause()
+    yard.evict(box.id)
+    expect("after a pause", finish(box, command), "passed", "excused")
