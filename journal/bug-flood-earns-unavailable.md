@@ -11,8 +11,8 @@
 - The gate had no order, so a freeze could lose to one call after another. Whoever held it, init was blamed.
 - `MADV_FREE` is made as `MADV_DONTNEED`, which waits for the pager at every mapping, and only `SIGKILL` ends that. 200 such calls take longer than a freeze waits.
 
-**Fix.** A thread that waits for its turn gives way when it is to be stopped, and otherwise keeps its place in the queue. The list of mappings is read once, and after a second of converting the gate is given up and the call is made again.
-A freeze enters before any call. If a call keeps it out for 10 s, that call's process is named; another freeze is waited for. A process that is still in one `madvise` after 10 s, though it was answered many times meanwhile, is refused by name.
+**Fix.** A thread that waits for its turn gives way when it is to be stopped, and otherwise keeps its place in the queue. The list of mappings is read once, and after a second of converting the gate is given up to a freeze that waits, and the call is made again.
+A freeze enters before any call, which starves none that it would not have stopped anyway. If a call keeps it out for 10 s, that call's process is named; another freeze is waited for. A process that is still in one `madvise` after 10 s, though it was answered many times meanwhile, is refused by name.
 
 **Test.** In `TestMemorySurvivesSteps`: `flood_of_advice` and `flood_of_discards`, whose programs did not stop in time without the fix, and `wipe_of_many_mappings`, which had init blamed.
 `TestAFreezeEntersBeforeTheCallsThatWait`. Both rows of `test_a_flood_of_advice_is_paused_or_blamed` in [test_floods.py](../sdk/python/tests/bugs/test_floods.py) passed at a load of 86.

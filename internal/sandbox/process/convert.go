@@ -244,7 +244,7 @@ func (st *stopper) callFor(ctx context.Context, n *notice, t *thread, plan inter
 			return err
 		}
 	}
-	if err := (&converter{Thread: t.Thread, ip: n.ip - 2}).copyAll(plan.convert); err != nil {
+	if err := (&converter{Thread: t.Thread, ip: n.ip - 2}).copyAll(plan.convert, st.sandbox.gate.isWanted); err != nil {
 		return err
 	}
 	result, err := st.makeCall(n, t, plan)
@@ -315,8 +315,8 @@ func (c *converter) reserve(addr, size uint64) (free func()) {
 	return func() { _, _ = c.Syscall(c.ip, unix.SYS_MUNMAP, addr, size) }
 }
 
-// copyAll gives up with errUnsettled after a while, so that a capture can begin. What it has converted stays so.
-func (c *converter) copyAll(parts []tracee.Mapping) error {
+// copyAll gives up with errUnsettled after a while, if a capture is waiting to begin. What it has converted stays so.
+func (c *converter) copyAll(parts []tracee.Mapping, awaited func() bool) error {
 	const longest = time.Second
 	if parts == nil {
 		return nil
@@ -335,7 +335,7 @@ func (c *converter) copyAll(parts []tracee.Mapping) error {
 	}
 	began := time.Now()
 	for i, part := range parts {
-		if i > 0 && time.Since(began) > longest {
+		if i > 0 && time.Since(began) > longest && awaited() {
 			return errUnsettled
 		}
 		if c.copy(part, aside); c.err != nil {

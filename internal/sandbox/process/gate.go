@@ -70,6 +70,13 @@ func (g *gate) enterFor(ctx context.Context, tid int, giveWay func()) bool {
 	return true
 }
 
+// isWanted reports whether anybody waits who goes before calls.
+func (g *gate) isWanted() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.waiting > 0
+}
+
 // holder returns the thread for which the gate was last taken, or zero.
 func (g *gate) holder() int {
 	g.mu.Lock()

@@ -255,20 +255,30 @@ static char *restored_mappings(long pages) {
 	return a;
 }
 
-// The host makes the mappings plain one by one, and lets a stop in between.
+static char state_of(int pid) {
+	char path[32], state = 0;
+	sprintf(path, "/proc/%d/stat", pid);
+	FILE *stat = fopen(path, "r");
+	CHECK(stat && fscanf(stat, "%*d %*s %c", &state) == 1 && !fclose(stat));
+	return state;
+}
+
+// The host makes the mappings plain one by one, and lets a stop in between. The others make their list long.
 static void wipe_of_many_mappings_case(void) {
-	enum { PAGES = 2000 };
+	enum { PAGES = 1200, OTHERS = 20000 };
 	int status;
-	char *a = restored_mappings(PAGES), *others = mmap(0, FLOODED_PAGES * PAGE, RW, FRESH, -1, 0);
-	for (int i = 0; i < FLOODED_PAGES; i += 2)
+	char *a = restored_mappings(PAGES), *others = mmap(0, OTHERS * PAGE, RW, FRESH, -1, 0);
+	for (int i = 0; i < OTHERS; i += 2)
 		CHECK(!mprotect(others + i * PAGE, PAGE, PROT_READ));
-	if (!fork()) {
+	int pid = fork();
+	if (!pid) {
 		CHECK(!madvise(a, PAGES * PAGE, MADV_WIPEONFORK) && holds(a, PAGES, 1));
 		if (!fork())
 			_exit(!holds(a, PAGES, 0));
 		_exit(wait(&status) < 0 || status);
 	}
-	usleep(200000);
+	while (!strchr("tZ", state_of(pid)))
+		usleep(1000);
 	host("stop");
 	CHECK(wait(&status) > 0 && status == 0);
 }
