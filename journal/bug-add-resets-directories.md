@@ -12,6 +12,6 @@
 
 **Cost.** Every cached `COPY` and `ADD` runs once more, as their keys have changed.
 
-**Still open.** The same tester saw four smaller differences, and no fix has been tried. `Dockerfile.dockerignore` is not read. `COPY --from` drops extended attributes and capabilities. `COPY` onto a link to a file replaces the link.
-What a step leaves in `/dev/shm` or in System V segments reaches the later steps and the image. Each is expected to fail in [test_builds.py](../sdk/python/tests/bugs/test_builds.py), under `make known`.
-What Docker does there is from memory of BuildKit; no build was run with it.
+**Four smaller differences,** which the same tester saw, are fixed too. `Dockerfile.dockerignore` is read. `COPY --from` keeps extended attributes and capabilities. `COPY` onto a link to a file writes its target.
+What a step leaves in `/dev/shm` or in System V objects ends with it. Their tests, in [test_builds.py](../sdk/python/tests/bugs/test_builds.py), were expected failures. What Docker does there is from memory of BuildKit; no build was run with it.
+A stage whose `tar` is not GNU's gives no attributes, and fails a `COPY` that has some. System V objects stay in an image without `ipcrm`.

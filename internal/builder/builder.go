@@ -165,8 +165,9 @@ func (b *Builder) run(ctx context.Context, parent Layer, step Step, key string) 
 	return made, err
 }
 
-// endProcessesScript fails to signal only once every other process is gone.
-const endProcessesScript = `while kill -KILL -1 2>/dev/null; do :; done`
+// endProcessesScript fails to signal only once every other process is gone. Their shared memory goes with them, if the image has the tools.
+const endProcessesScript = `while kill -KILL -1 2>/dev/null; do :; done
+PATH=/usr/bin:/bin; { rm -rf /dev/shm/* /dev/shm/.[!.]*; ipcrm -a; } 2>/dev/null; :`
 
 func runStep(ctx context.Context, box *client.Sandbox, step Step) error {
 	if step.Run == nil {

@@ -22,6 +22,9 @@ import (
 // transferFile is where an archive lies in a sandbox on its way in or out.
 const transferFile = "/.forkyard-build.tar"
 
+// withXattrs are options of GNU's tar.
+var withXattrs = []string{"--xattrs", "--xattrs-include=*"}
+
 // A destination says where a COPY or an ADD puts its sources. It is part of the step's identity.
 type destination struct {
 	// Path is absolute and clean.
@@ -61,7 +64,11 @@ func (c *copier) copy(ctx context.Context, sources []source) (err error) {
 		case c.to.IsDir || existsAsDir:
 			err = c.extract(ctx, c.to.Path, map[string]*entry{from.name: from.entry()}, from.keepOwners)
 		default:
-			err = c.extract(ctx, path.Dir(c.to.Path), map[string]*entry{path.Base(c.to.Path): from.entry()}, from.keepOwners)
+			var target string
+			if target, err = followLinks(ctx, c.box, c.to.Path); err == nil {
+				dir, name := path.Split(target)
+				err = c.extract(ctx, dir, map[string]*entry{name: from.entry()}, from.keepOwners)
+			}
 		}
 		if err != nil {
 			return err
@@ -91,7 +98,14 @@ func (c *copier) extract(ctx context.Context, dir string, entries map[string]*en
 	if err := c.box.UploadFile(ctx, client.File{Path: transferFile, User: "0"}, archive); err != nil {
 		return err
 	}
-	if err := runTar(ctx, c.box, c.log, "-xpf", transferFile, "-C", dir); err != nil {
+	args := []string{"-xpf", transferFile, "-C", dir}
+	for _, e := range entries {
+		if e.xattrs != nil { // a tar that cannot keep them then says so
+			args = slices.Concat(withXattrs, args)
+			break
+		}
+	}
+	if err := runTar(ctx, c.box, c.log, args...); err != nil {
 		return err
 	}
 	return c.box.Remove(ctx, transferFile)
@@ -130,7 +144,7 @@ func (c *copier) writeTar(w io.Writer, entries map[string]*entry, keepOwners boo
 		e := entries[name]
 		header := &tar.Header{
 			Typeflag: e.header.Typeflag, Name: name, Linkname: e.header.Linkname,
-			Size: e.header.Size, Mode: e.header.Mode & 0o7777, ModTime: e.header.ModTime, Format: tar.FormatPAX,
+			Size: e.header.Size, Mode: e.header.Mode & 0o7777, ModTime: e.header.ModTime, Format: tar.FormatPAX, PAXRecords: e.xattrs,
 		}
 		if c.to.Mode != nil {
 			header.Mode = *c.to.Mode
@@ -172,6 +186,23 @@ func runTar(ctx context.Context, box *client.Sandbox, log io.Writer, args ...str
 		Argv: append([]string{"tar"}, args...), User: "0", Workdir: "/",
 		Env: map[string]string{"PATH": "/usr/local/bin:/usr/bin:/bin", "TAR_OPTIONS": ""},
 	}, log)
+}
+
+// followLinks returns a path that is no link itself, and may name nothing. It is not clean, as ".." may follow a link.
+func followLinks(ctx context.Context, box *client.Sandbox, name string) (string, error) {
+	for range maxLinks {
+		info, err := box.Stat(ctx, name)
+		if api.KindOf(err) == api.NotFound {
+			return name, nil
+		} else if err != nil || info.Link == "" {
+			return name, err
+		}
+		dir, _ := path.Split(name)
+		if name = info.Link; !path.IsAbs(name) {
+			name = dir + name
+		}
+	}
+	return "", invalid("the destination has too many links")
 }
 
 // isDirectory follows links.
@@ -254,13 +285,18 @@ func (d *dockerBuild) fetchSource(ctx context.Context, box *client.Sandbox, name
 	if name == "/" {
 		args = append([]string{"--exclude=./proc", "--exclude=./sys", "--exclude=./dev", "--exclude=." + transferFile}, args...)
 	}
+	if err := runTar(ctx, box, io.Discard, slices.Concat(withXattrs, []string{"--version"})...); err == nil {
+		args = slices.Concat(withXattrs, args)
+	} else if api.KindOf(err) != api.Invalid {
+		return source{}, err
+	}
 	if err := runTar(ctx, box, d.Log, args...); err != nil {
 		return source{}, err
 	}
 	archive, w := io.Pipe()
 	defer archive.Close()
 	go func() { w.CloseWithError(box.Download(ctx, transferFile, w)) }()
-	if fetched.files, err = readTar(archive, d.Context.account); err != nil {
+	if fetched.files, err = readTar(archive, d.Context.account, true); err != nil {
 		return source{}, err
 	}
 	if fetched.entry() == nil {

@@ -62,6 +62,8 @@ type entry struct {
 	open func() (io.ReadCloser, error)
 	// implied is set for a directory that is only known from what is in it. It changes none that exists.
 	implied bool
+	// xattrs are PAX records, of what comes from another stage.
+	xattrs map[string]string
 }
 
 func newFiles(a *account) *Files {
@@ -115,13 +117,16 @@ func (f *Files) add(name string, e *entry) error {
 	}
 }
 
-// ContextFromDir returns a directory as a build context, less what its .dockerignore names.
-func ContextFromDir(dir string) (*Files, error) {
+// ContextFromDir returns a directory as a build context, less what the .dockerignore of the Dockerfile at that path names, or else its own.
+func ContextFromDir(dir, dockerfile string) (*Files, error) {
 	dir, err := filepath.EvalSymlinks(dir)
 	if err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(filepath.Join(dir, ignoreFile))
+	text, err := os.ReadFile(dockerfile + ignoreFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		text, err = os.ReadFile(filepath.Join(dir, ignoreFile))
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -176,21 +181,35 @@ func (f *Files) addLocal(name, local string) error {
 	return f.add(name, e)
 }
 
-// ContextFromTar returns an uncompressed tar as a build context, less what its .dockerignore names.
-func ContextFromTar(r io.Reader) (*Files, error) {
-	files, err := readTar(r, newAccount())
+// ContextFromTar is ContextFromDir for an uncompressed tar, in which the Dockerfile is known by its text.
+func ContextFromTar(r io.Reader, dockerfile string) (*Files, error) {
+	files, err := readTar(r, newAccount(), false)
 	if err != nil {
 		return nil, err
 	}
-	if err := files.dropIgnored(); err != nil {
+	if err := files.dropIgnored(files.ignoreFileOf(dockerfile)); err != nil {
 		files.Close()
 		return nil, err
 	}
 	return files, nil
 }
 
-func (f *Files) dropIgnored() error {
-	list := f.entries[f.resolve(ignoreFile)]
+func (f *Files) ignoreFileOf(dockerfile string) string {
+	first := ""
+	for name := range f.entries {
+		owner, isList := strings.CutSuffix(name, ignoreFile)
+		if e := f.entries[owner]; isList && e != nil && e.header.Size == int64(len(dockerfile)) && (first == "" || name < first) {
+			var text strings.Builder
+			if e.writeTo(&text) == nil && text.String() == dockerfile {
+				first = name
+			}
+		}
+	}
+	return cmp.Or(first, ignoreFile)
+}
+
+func (f *Files) dropIgnored(listName string) error {
+	list := f.entries[f.resolve(listName)]
 	if list == nil || list.open == nil {
 		return nil
 	}
@@ -237,7 +256,7 @@ func parseIgnoreFile(r io.Reader) (*patternmatcher.PatternMatcher, error) {
 }
 
 // readTar copies an archive's contents to one nameless temporary file.
-func readTar(r io.Reader, a *account) (*Files, error) {
+func readTar(r io.Reader, a *account, withXattrs bool) (*Files, error) {
 	spool, err := os.CreateTemp("", "forkyard-build-")
 	if err != nil {
 		return nil, err
@@ -245,7 +264,7 @@ func readTar(r io.Reader, a *account) (*Files, error) {
 	files := newFiles(a)
 	files.spool = spool
 	if err = cmp.Or(os.Remove(spool.Name()), files.take(usage{memory: bytesPerArchive})); err == nil {
-		err = files.readEntries(tar.NewReader(r))
+		err = files.readEntries(tar.NewReader(r), withXattrs)
 	}
 	if err != nil {
 		files.Close()
@@ -264,7 +283,7 @@ func blameArchive(err error) error {
 	return invalid("the archive is not a whole tar: %v", err)
 }
 
-func (f *Files) readEntries(archive *tar.Reader) error {
+func (f *Files) readEntries(archive *tar.Reader, withXattrs bool) error {
 	var end int64
 	for {
 		h, err := archive.Next()
@@ -275,6 +294,11 @@ func (f *Files) readEntries(archive *tar.Reader) error {
 			return err
 		}
 		name, e := relative(h.Name), &entry{header: headerOf(h)}
+		if withXattrs {
+			if e.xattrs, err = f.keepXattrs(h); err != nil {
+				return err
+			}
+		}
 		switch h.Typeflag {
 		case tar.TypeDir, tar.TypeSymlink, tar.TypeFifo:
 		case tar.TypeLink:
@@ -306,6 +330,22 @@ func (f *Files) readEntries(archive *tar.Reader) error {
 	}
 }
 
+func (f *Files) keepXattrs(h *tar.Header) (records map[string]string, err error) {
+	for record, value := range h.PAXRecords {
+		if !strings.HasPrefix(record, "SCHILY.xattr.") {
+			continue
+		}
+		if err := f.take(usage{memory: 2*bytesPerEntry + int64(len(record)+len(value))}); err != nil {
+			return nil, err
+		}
+		if records == nil {
+			records = map[string]string{}
+		}
+		records[strings.Clone(record)] = strings.Clone(value)
+	}
+	return records, nil
+}
+
 // unpack returns the contents of a file if it is a tar, compressed or not, and otherwise nil.
 func (e *entry) unpack(a *account) (files *Files, err error) {
 	if e.open == nil {
@@ -325,7 +365,7 @@ func (e *entry) unpack(a *account) (files *Files, err error) {
 		return nil, err
 	}
 	err = e.decompress(a, func(plain io.Reader) (err error) {
-		files, err = readTar(plain, a)
+		files, err = readTar(plain, a, false)
 		return err
 	})
 	return files, err

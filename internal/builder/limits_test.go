@@ -33,7 +33,7 @@ func contextOf(count int, name func(int) string) (*Files, error) {
 		}
 		w.CloseWithError(archive.Close())
 	}()
-	return ContextFromTar(r)
+	return ContextFromTar(r, "")
 }
 
 // parsed carries out the global arguments, which needs no cluster.

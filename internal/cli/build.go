@@ -36,13 +36,14 @@ func buildCommand() *cobra.Command {
 		if len(*names) == 0 {
 			return errors.New("name the image with -t NAME")
 		}
-		text, err := os.ReadFile(cmp.Or(*file, filepath.Join(args[0], "Dockerfile")))
+		dockerfile := cmp.Or(*file, filepath.Join(args[0], "Dockerfile"))
+		text, err := os.ReadFile(dockerfile)
 		if err != nil {
 			return err
 		}
 		req.Dockerfile = string(text)
 		req.Log = s.err
-		if req.Context, err = builder.ContextFromDir(args[0]); err != nil {
+		if req.Context, err = builder.ContextFromDir(args[0], dockerfile); err != nil {
 			return err
 		}
 		b := builder.New(s.Client)

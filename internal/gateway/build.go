@@ -22,7 +22,7 @@ func (g *Gateway) BuildImage(ctx context.Context, in *connect.ClientStream[api.B
 		return nil, err
 	}
 	archive := &contextReader{in: in, unread: req.Tar}
-	files, err := builder.ContextFromTar(archive)
+	files, err := builder.ContextFromTar(archive, req.Dockerfile)
 	if err != nil {
 		return nil, err
 	}

@@ -1,35 +1,24 @@
-"""A build gives the image that Docker would, or an error."""
+"""A build gives the image that Docker would."""
 
 import pytest
 
-from forkyard import Invalid
-
 from .rig import expect, verdict
-
-pytestmark = pytest.mark.known
 
 
 def built(yard, context, dockerfile, script):
     (context / "Dockerfile").write_text(dockerfile)
-    try:
-        yard.build_image("it", context)
-    except Invalid:
-        return "refused"
+    yard.build_image("it", context)
     return verdict(yard.create("it").exec, script)
 
 
-@pytest.mark.parametrize(
-    "name",
-    [".dockerignore", pytest.param("Dockerfile.dockerignore", marks=pytest.mark.bug("TK-3", "was copied: solution"))],
-)
+@pytest.mark.parametrize("name", [".dockerignore", "Dockerfile.dockerignore"])
 def test_what_is_ignored_is_not_copied(yard, tmp_path, name):
     (tmp_path / "solution").touch()
     (tmp_path / name).write_text("solution\n")
     got = built(yard, tmp_path, "FROM base\nCOPY . /app", "ls /app | grep solution; :")
-    expect("was copied", got, "", "refused")
+    expect("was copied", got, "")
 
 
-@pytest.mark.bug("TK-3", r"its attributes: \[\]")
 def test_a_copy_from_a_stage_keeps_attributes_and_capabilities(yard, tmp_path):
     dockerfile = """FROM base AS first
 RUN <<EOF python3
@@ -44,14 +33,12 @@ COPY --from=first /f /f"""
     expect("its attributes", got, "['security.capability', 'user.a']")
 
 
-@pytest.mark.bug("TK-3", "the link's target: old")
 def test_a_copy_onto_a_link_writes_its_target(yard, tmp_path):
     (tmp_path / "conf").write_text("new")
     dockerfile = "FROM base\nRUN echo old >/real; ln -s /real /etc/conf\nCOPY conf /etc/conf"
-    expect("the link's target", built(yard, tmp_path, dockerfile, "cat /real"), "new", "refused")
+    expect("the link's target", built(yard, tmp_path, dockerfile, "cat /real"), "new")
 
 
-@pytest.mark.bug("TK-3", "in the image: file, 1 segments")
 def test_a_steps_shared_memory_ends_with_it(yard, tmp_path):
     dockerfile = "FROM base\nRUN touch /dev/shm/file; ipcmk -M 4096"
     got = built(yard, tmp_path, dockerfile, "echo $(ls /dev/shm), $(ipcs -m | grep -c ^0x) segments")
