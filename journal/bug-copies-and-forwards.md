@@ -11,3 +11,6 @@
 **Test.** [cp.sh](../internal/cli/testdata/cp.sh), `test_download_leaves_out_what_goes_meanwhile` and `test_a_forwarded_answer_that_is_cut_does_not_look_whole`, which failed without the fixes.
 
 **Cost.** An answer that was whole, but still unread at the pause, ends with a reset too.
+
+**Still open.** Python's `forward` ends a connection once the server has shut down its sending, so what the client sends later is dropped. No fix has been tried.
+`test_a_forwarded_client_can_send_after_its_server_has_shut_down` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.

@@ -16,3 +16,5 @@ Once `fsck` has found a cached step damaged, builds no longer reuse it (`TestFsc
 **Test.** `TestCompactionMovesNothingOntoADamagedCopy` in the janitor, and `TestGoodBytesAreNotGivenUpForAStrangersDamagedCopy` in [damaged_store_test.go](../test/bugs/damaged_store_test.go). All four cases failed without the fix.
 
 **Cost.** Those reads. A snapshot reads as much as it did not have to write, before it is answered, and an import all the stored layers that it begins with.
+
+**Still open.** Until `fsck` has run, a build reuses a cached step that is damaged, and its image is `Corrupt` (TO-7). `test_a_build_does_not_lean_on_a_damaged_step` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.

@@ -11,3 +11,5 @@
 **Test.** `test_state_never_goes_back_unnoticed`, which failed without the fix.
 
 **Cost.** A new field in the record, in `Sandbox` and in `UpdateRequest`. Once anybody has connected, the old object can fork too: nothing in its request tells it from the new one.
+
+**Still open.** That fork. `test_e2b_does_not_fork_an_earlier_state_once_another_has_connected` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.

@@ -13,3 +13,4 @@
 **Cost.** A gateway with such streams takes a second longer to stop. One who connects is excused for all that the command has lost, also before the call.
 
 **What no fix can reach.** A gateway that is killed or hangs says nothing, and the SDK raises its timeout by itself. That is part of [CL-13](bug-harbor-through-e2b.md).
+`test_e2b_does_not_call_a_killed_gateway_a_timeout` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.

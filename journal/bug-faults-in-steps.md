@@ -11,3 +11,5 @@
 **Test.** `test_a_steps_timeout_after_a_pause_leaves_no_valid_reward` and `test_a_scorer_that_never_calls_the_sandbox_scores_only_fair_samples`, which failed without the fixes.
 
 **Cost.** A fault after the last step's verifier also costs the trial its reward. With `--no-sandbox-cleanup` nothing of ours runs at a sample's end, so a fault that the solver has caught is still scored.
+
+**Still open.** That last case. One row of `test_a_fault_that_the_solver_has_caught_is_not_scored` in [test_rewards.py](../sdk/python/tests/frameworks/test_rewards.py) is expected to fail, under `make known`.

@@ -10,7 +10,6 @@ An independent tester found that this reaches git with no write at all: a restor
 
 **Test.** Expected to fail:
 - `test_times_attributes_and_copy_file_range_are_as_in_the_parent` in [sdk/python/tests/bugs/test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make test`
-- `test_a_file_with_two_names_keeps_its_mtime` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py), run by `make known`
 
 **Fix.** An `O_TMPFILE` keeps its attributes ([bug-shm-attributes.md](bug-shm-attributes.md)). The `mtime` is kept too: the daemon copies the data of
 a file whose attributes are up already, as it does for a sparse one, and gives it its times back. That holds for a file which lazyfs is

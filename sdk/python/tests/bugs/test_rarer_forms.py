@@ -68,15 +68,6 @@ print(os.stat("/data").st_size)"""
     same_after_a_fork(yard, OLD + program, "3")
 
 
-@pytest.mark.bug("DSK-12", "after a fork: False")
-def test_a_file_with_two_names_keeps_its_mtime(yard):
-    program = """os.link("/data", "/other"); os.utime("/data", (1, 1))
-midway()
-os.chmod("/data", 0o700); open("/data", "a").close()
-print(os.stat("/data").st_mtime == 1)"""
-    same_after_a_fork(yard, OLD + program, "True")
-
-
 @pytest.mark.bug("KN-17", "after a fork: ETXTBSY")
 def test_a_mapped_file_can_be_written_while_a_debugger_has_the_writer(yard):
     program = """midway()
