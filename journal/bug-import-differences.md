@@ -23,3 +23,5 @@ And `mv` copied a file that had 3,470 bytes of attributes and a path of 800, pro
 An independent tester reran the first cases, and imported ACLs as text and as attributes on a file, a hard link, a FIFO and directories, which held. A tar is
 wrongly refused for a name that it does define if its `/etc/passwd` is very large or is stored as a hard link (BP-4). GNU tar writes the names of the machine
 that packs, even with `--numeric-owner`, so an ACL changes in silence where the image has another number for that name. The room for long paths was only read.
+
+**Still open.** BP-4. `TestAnACLsNameIsFoundInALargePasswd` in [acl_names_test.go](../internal/image/acl_names_test.go) is expected to fail. The changed number has no test, as nothing in the tar says what it was.
