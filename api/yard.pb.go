@@ -2074,8 +2074,10 @@ func (x *BatchRequest) GetOrFilesOnly() bool {
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sandboxes found so far. It can rise while labels are being listed.
-	Total         uint64     `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
-	Outcomes      []*Outcome `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Total    uint64     `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
+	Outcomes []*Outcome `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// Of a drain, before any outcome: the sandboxes that it has found. If it is cut short, another may not find them again.
+	Found         []string `protobuf:"bytes,3,rep,name=found,proto3" json:"found,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2120,6 +2122,13 @@ func (x *Progress) GetTotal() uint64 {
 func (x *Progress) GetOutcomes() []*Outcome {
 	if x != nil {
 		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *Progress) GetFound() []string {
+	if x != nil {
+		return x.Found
 	}
 	return nil
 }
@@ -5895,10 +5904,11 @@ const file_api_yard_proto_rawDesc = "" +
 	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"h\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x120\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\"\xc6\x01\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\x12\x14\n" +
+	"\x05found\x18\x03 \x03(\tR\x05found\"\xc6\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +

@@ -33,6 +33,8 @@ type Batch struct {
 	Offload bool
 	// Progress, if set, hears of each sandbox once, when its outcome is final.
 	Progress func(outcome *api.Outcome, done, total int)
+	// found, if set, hears of each sandbox that a drain has begun on.
+	found func(id string)
 }
 
 // BatchError names the sandboxes that a batch failed for. The others are done.
@@ -97,10 +99,8 @@ func (c *Client) Resume(ctx context.Context, b Batch) ([]*api.Outcome, error) {
 // Drain pauses every sandbox on the batch's Host, and stops placing new ones there.
 func (c *Client) Drain(ctx context.Context, b Batch) ([]*api.Outcome, error) {
 	undecided := map[string]bool{}
-	outcomes, err := c.follow(ctx, func(ctx context.Context, req *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error) {
-		for _, id := range req.Ids {
-			undecided[id] = true
-		}
+	b.found = func(id string) { undecided[id] = true }
+	outcomes, err := c.follow(ctx, func(ctx context.Context, _ *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error) {
 		return c.Yard.Drain(ctx, &api.DrainRequest{Host: b.Host})
 	}, b)
 	whole := &BatchError{}
@@ -153,6 +153,9 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 		undecided := &BatchError{}
 		err = receive(stream, func(p *api.Progress) error {
 			total = max(total, int(p.Total))
+			for i := 0; i < len(p.Found) && b.found != nil; i++ {
+				b.found(p.Found[i])
+			}
 			for _, o := range p.Outcomes {
 				if kind := o.Failure.GetKind(); kind == api.Unavailable || kind == api.Moved {
 					undecided.Failed = append(undecided.Failed, o)

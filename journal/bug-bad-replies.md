@@ -15,7 +15,8 @@ A reply of 200 with bytes that fail the check, and without their MD5 as its ETag
 For `NoSuchKey`, `TestAMomentOfNoSuchKeyIsNotALostPack`, which was an expected failure, `TestALostPackIsWaitedForOnce` and `TestFsckDoesNotReportAMomentOfNoSuchKey`.
 
 **Cost.** True damage in S3 takes five seconds to find, for each chunk, and a pack that is truly missing as long. If every endpoint lies for longer, that is still believed.
-The wait counts as an outage of the store, so a command that spends over a second in it is `Interrupted`. An `fsck` that finds something takes five seconds more.
+The wait counts as an outage of the store, so a command that waits for data for over a second meanwhile is `Interrupted`, if its sandbox's saved state has that pack.
+It was first charged to all that waited, and an independent tester saw a neighbour interrupted for a stranger's lost pack (BC-7, `test_a_lost_pack_interrupts_no_neighbour`). An `fsck` that finds something takes five seconds more.
 
 **Attempts to break it.** A reviewer who did not write the fix found that an empty 200 is taken for an empty object, and so for damage. That reply is still accepted, as a true empty object may give it, but like any bad bytes
 it must now last five seconds. That wait came after their attempt, when three seconds of flipped bits from a single endpoint had lost a stopping host's sandbox.

@@ -1,13 +1,14 @@
 # A drain said nothing of its host's death
 
-**Ids:** TO-12. An independent tester found it.
+**Ids:** TO-12, BC-6. An independent tester found it.
 
 **How it showed.** A daemon was killed during `forkyard drain`. The drain printed "Paused 0 sandboxes" and exited with 0, although all were lost.
 
 **Cause.** The gateway ended the call without naming them, and the client's next try drained the host's new incarnation, which was empty.
 
-**Fix.** The gateway reports every sandbox that the host had named, if only as undecided. The client looks up those that its last try has not named, and fails for the lost ones.
+**Fix.** The gateway names every sandbox that it has found before it begins (`Progress.found`). The client looks up those that its last try has not reported, and fails for the lost ones.
+The first fix learnt them from a try's outcomes, and an independent tester broke it by killing the gateway too (BC-6).
 
-**Test.** `TestADrainNamesWhatItsHostsDeathHasLost` in [drain_test.go](../test/bugs/drain_test.go), which failed without the fix.
+**Test.** `TestADrainNamesWhatItsHostsDeathHasLost` in [drain_test.go](../test/bugs/drain_test.go), which kills both, and failed without either fix.
 
-**Cost.** One read for each such sandbox.
+**Cost.** A field in `Progress`, and one read for each such sandbox.

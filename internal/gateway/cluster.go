@@ -214,6 +214,9 @@ func (g *Gateway) Drain(ctx context.Context, req *api.DrainRequest, out *connect
 	case len(present.Ids) == 0:
 		return out.Send(&api.Progress{})
 	}
+	if err := out.Send(&api.Progress{Total: uint64(len(present.Ids)), Found: present.Ids}); err != nil {
+		return err
+	}
 	// Each is reported even if the host dies, as no later drain would name it.
 	return g.runBatch(ctx, &api.BatchRequest{Ids: present.Ids}, nil, g.drainRound(newest), listedOnce, g.goneWillDo(out))
 }

@@ -23,6 +23,7 @@ func TestADrainNamesWhatItsHostsDeathHasLost(t *testing.T) {
 	for len(packsOf(t, c)) == before && len(drained) == 0 {
 		time.Sleep(time.Millisecond)
 	}
+	check(t, syscall.Kill(c.PID("gateway"), syscall.SIGKILL))
 	check(t, syscall.Kill(daemon, syscall.SIGKILL))
 	err := <-drained
 	if info := must(box.Get(ctx))(t); info.State != api.Sandbox_PAUSED && api.KindOf(err) != api.SandboxLost {

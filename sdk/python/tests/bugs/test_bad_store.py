@@ -3,7 +3,7 @@
 import pytest
 
 from .bad_store import Endpoint, url
-from .rig import ASK, control, expect, keeper, outcome, verdict
+from .rig import ASK, answer, background, control, expect, keeper, outcome, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
 
@@ -63,6 +63,25 @@ def test_damage_to_one_snapshot_fails_no_other_sandbox(cluster):
     control(outcome(lambda: damaged.fork()[0].exec(ASK)).split(":")[0], "Corrupt")
     store.fail_for(3, "flipped")
     expect("after damage to another snapshot", outcome(box.exec, ASK, timeout=60), "done")
+
+
+def test_a_lost_pack_interrupts_no_neighbour(cluster):
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+
+    def task():
+        before = set(store.objects)
+        with yard.create("base") as box:
+            box.exec("mkdir /d; for i in $(seq 50); do head -c 300K /dev/urandom >/d/$i; done; sha1sum /d/* >/sum")
+            return cold_fork(yard, box.snapshot()), store.objects.keys() - before
+
+    (victim, packs), (neighbour, _) = task(), task()
+    del store.objects[max(packs, key=lambda name: len(store.objects.get(name, b"")))]
+    store.fault = "distant"
+    check = "shuf /sum | sha1sum --quiet -c"
+    lost = background(outcome, victim.exec, check)
+    assert "bad replies" not in outcome(neighbour.exec, check)
+    assert answer(lost, 100) != "done"
 
 
 def test_a_write_with_the_etag_of_other_bytes_is_not_acknowledged(cluster):
