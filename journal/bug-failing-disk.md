@@ -11,7 +11,7 @@ silent.
 **Fix.** - The daemon samples the tracepoint `block_rq_error` for loop devices, which a request passes before its program hears of the failure. That
 is looked at before a command gets its result and before a capture, and interrupts the sandbox's commands and its next one
 (`disk/failures_unsafe.go`). On a machine without tracefs or perf events it reads `/dev/kmsg` instead, where the kernel prints the same requests at the same
-moment (`disk/kernellog.go`). That prints ten in five seconds at most, so after ten every disk counts as having failed. With neither, the host warns, and so does `forkyard doctor`.
+moment (`disk/kernellog.go`). That prints ten in five seconds at most, so after ten every disk counts as having failed. Only a whole record of that form and priority counts: an independent tester forged one with the name of a program that crashed (BP-6). With neither, the host warns, and so does `forkyard doctor`.
 - The host's disk is a third kind of outage (`outage.go`). It has one while reads of scratch or of offloaded memory keep failing, or while its probe
   has waited for a second and its device has ended no write. A sandbox that only keeps the disk busy brings about neither. A shorter stall, or a disk
   that is only slow, is not reported.

@@ -52,6 +52,8 @@ func TestTheKernelsLogStandsInForTheTracepoint(t *testing.T) {
 		}
 	}
 	expect(0, "[loop7] false", "I/O error, dev loop7", "operation not supported error, dev loop8", "I/O error, dev vda")
+	must(unix.Write(ends[1], []byte("6,1,2,-;x error, dev loop7, sector 1 op 0x\n")))
+	expect(0, "[] false", "x[9]: segfault at 0 ip 0 sp 0 error 4 in x error, dev loop7")
 	expect(time.Second, "[] true", slices.Repeat([]string{"I/O error, dev vda"}, 7)...) // it prints no more for a while
 	expect(time.Minute, "[] true")
 	expect(0, "[] false")
