@@ -202,6 +202,7 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 			if n.dir.size = size; l.order != nil {
 				n.dir.listing.ordered = l
 			}
+			n.dir.listing.tabled = l.ranked && l.order == nil
 			add := func(name string, mode uint32, ino uint64) *fuse.EntryOut {
 				return out.AddDirLookupEntry(fuse.DirEntry{Name: name, Mode: mode, Ino: ino})
 			}

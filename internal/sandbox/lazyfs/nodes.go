@@ -45,6 +45,7 @@ type listing struct {
 	madeUp  map[string]*listing // the subdirectories that are made up too
 	layout  *layout             // nil until it is listed
 	ordered *layout             // the same once it is complete, if it has an order
+	tabled  bool                // it has been listed from a table, which shows the kernel no file
 	owners  []*attachment
 	files   map[string]*node // those shown so far; kept while the kernel has the directory
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// A directory is warmed after scanAfter misses of its files in the order of their names or of its listing. A second such scan, by the same thread or within
+// A directory is warmed after scanAfter misses of its files in the order of their names or of its listing, or in any if
+// that came from a table. A second such scan, by the same thread or within
 // scanGap, beneath the same directory and at most scanReach levels down, has all that is beneath that directory warmed.
 const (
 	scanAfter, scanReach = 4, 3
@@ -33,7 +34,7 @@ func (fs *filesystem) noteScanLocked(d *directory, src source, thread uint32, ev
 		place = l.places[l.start(int(src.page))+int(src.index)]
 	}
 	follows := func(step int32) bool { return step == 1 || step == 2 }
-	if follows(src.index-s.last) || follows(place-s.lastPlace) {
+	if src.listing.tabled || follows(src.index-s.last) || follows(place-s.lastPlace) {
 		s.length++
 	} else {
 		s.length = 1

@@ -134,7 +134,8 @@ func (f *fill) warmDir(a *attachment, dir string, wanted func(*snapshot.Entry) b
 	listed := d != nil && d.whole
 	f.mu.Unlock()
 	// The kernel takes pages only for files that it has looked up.
-	list := sync.OnceFunc(func() { f.await(Upcall{List: path.Join(volumes[f.volume].name, a.name, dir)}) })
+	where := path.Join(volumes[f.volume].name, a.name, dir)
+	list := sync.OnceFunc(func() { f.await(Upcall{List: where}) })
 	_ = c.each(ctx, 0, func(entries []snapshot.Entry) bool {
 		var files []*snapshot.Entry
 		for i := range entries {
@@ -142,7 +143,9 @@ func (f *fill) warmDir(a *attachment, dir string, wanted func(*snapshot.Entry) b
 				files = append(files, e)
 			}
 		}
-		if files != nil && !listed {
+		if names, tabled := f.unshown(tree, files); names != nil {
+			f.await(Upcall{List: where, Names: names})
+		} else if files != nil && !listed && !tabled {
 			list()
 		}
 		for ids, blobs := f.claim(tree, &files); ids != nil; ids, blobs = f.claim(tree, &files) {
@@ -150,6 +153,22 @@ func (f *fill) warmDir(a *attachment, dir string, wanted func(*snapshot.Entry) b
 		}
 		return len(files) == 0 // or else the fill is over
 	})
+}
+
+// unshown returns the names of files that the kernel lacks, if listing their directory would not give it them.
+func (f *fill) unshown(tree snapshot.Tree, files []*snapshot.Entry) (names []string, tabled bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l := f.shared[tree.Ref()]
+	if l == nil || !l.tabled {
+		return nil, false
+	}
+	for _, e := range files {
+		if n := l.files[e.Name]; (n == nil || n.lookups == 0) && f.bytesLeft > 0 && !f.crowdedLocked() {
+			names = append(names, e.Name)
+		}
+	}
+	return names, true
 }
 
 // claim takes from files the next piece of those that are cold, and that nobody else is warming.

@@ -3,6 +3,7 @@ package lazyfs_test
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -130,6 +131,22 @@ func TestTwoScansWarmATree(t *testing.T) {
 	if g.cached(leaf("b", 0, 1)) {
 		t.Error("another top directory was warmed too")
 	}
+}
+
+func TestALargeDirectoryThatIsReadInItsOwnOrderIsWarmed(t *testing.T) {
+	const count = 9000
+	g := &grove{t: t, env: lazyfstest.Start(t), data: map[string][]byte{}}
+	one, files := file(t, g.env.Sink, "", 0, []byte("x")), make([]snapshot.Entry, count)
+	for i := range files {
+		files[i] = one
+		files[i].Name, files[i].Ino, files[i].Rank = fmt.Sprintf("%04d", i), uint64(100+i), uint32(1+i*997%count)
+		g.data["d/"+files[i].Name] = []byte("x")
+	}
+	tree := must(snapshot.WriteDir(t.Context(), g.env.Sink, files))
+	g.Attachment = attach(t, g.env, g.env.Sink, snapshot.Entry{Name: "d", Mode: unix.S_IFDIR | 0o755, Dir: tree})
+	must(os.ReadDir(g.Path + "/d"))
+	g.cat("d/5000", "d/0100", "d/7000", "d/3000")
+	g.awaitWarm("d/0001", "d/4000", "d/8999")
 }
 
 // expect waits until the server has heard.

@@ -7,7 +7,9 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -22,6 +24,7 @@ type Upcall struct {
 	Stuck          *Stuck   // report this
 	List           string   // or read this directory
 	Subdirectories bool     // and those in it
+	Names          []string // or only look these up there
 	Pin            string   // or look this file up
 	CopyUp         *CopyUp  // or judge this
 	Fill           *Fill    // or take this on, and answer ENXIO
@@ -118,6 +121,11 @@ func (c *Client) runUpcalls() {
 				go c.fill(e)
 			case e.Warm != nil:
 				go func() { c.judge(e, c.prepareWarming(e.Warm)) }()
+			case e.Names != nil:
+				go func() {
+					lookUp(filepath.Join(c.dir, e.List), e.Names)
+					c.judge(e, 0)
+				}()
 			case e.Token != 0:
 				go func() {
 					listDir(filepath.Join(c.dir, e.List), false)
@@ -177,6 +185,19 @@ func (c *Client) unpinOldest() bool {
 	default:
 		return false
 	}
+}
+
+// lookUp is listDir for some of a directory's names.
+func lookUp(dir string, names []string) {
+	var group sync.WaitGroup
+	for part := range slices.Chunk(names, len(names)/4+1) {
+		group.Go(func() {
+			for _, name := range part {
+				_, _ = os.Lstat(filepath.Join(dir, name)) // it only stays cold
+			}
+		})
+	}
+	group.Wait()
 }
 
 // listDir reads a directory for the sake of the dentries that this makes.

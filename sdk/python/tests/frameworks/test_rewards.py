@@ -150,3 +150,25 @@ def test_inspects_own_time_limit_after_a_pause_is_not_scored(tmp_path):
 
     assert score(paused=0) == "C"
     assert (got := score(paused=8)) != "I", f"paused for 8 of its 10 s, the score is {got}"
+
+
+@pytest.mark.parametrize(
+    "cleanup", [True, pytest.param(False, marks=pytest.mark.bug("TK-16", "after a fault that was caught, 1 is scored"))]
+)
+def test_a_fault_that_the_solver_has_caught_is_not_scored(tmp_path, cleanup):
+    @solver
+    def catch():
+        async def solve(state, generate):
+            async with AsyncClient() as yard:
+                await yard.destroy([(await sandbox().connection()).container])
+            with contextlib.suppress(ForkyardError):
+                await sandbox().exec(["true"])
+            return state
+
+        return solve
+
+    task = inspect_ai.Task([Sample(input="-", target="solved")], solver=catch(), scorer=includes(), sandbox="forkyard")
+    options = {"display": "none", "fail_on_error": False, "sandbox_cleanup": cleanup}
+    (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path), **options)
+    scored = sum(score.scored_samples for score in log.results.scores)
+    assert scored == 0, f"after a fault that was caught, {scored} is scored"
