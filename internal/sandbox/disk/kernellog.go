@@ -14,7 +14,8 @@ import (
 // only printedBurst are in printedWindow, for the whole machine. After that many, any disk may have failed unseen.
 const printedBurst, printedWindow = 10, 5 * time.Second
 
-var failedRequest = regexp.MustCompile(`^[^;]*;(.*) error, dev (?:loop(\d+)|[^,]*), sector `)
+// failedRequest matches from a record's start, with its priority: others quote names that a sandbox chooses.
+var failedRequest = regexp.MustCompile(`^3,[^;]*;([A-Za-z/ ]+) error, dev (?:loop(\d+)|[^, ]+), sector \d+ op 0x`)
 
 type kernelLog struct {
 	fd      int
