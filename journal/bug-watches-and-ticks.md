@@ -17,3 +17,4 @@ Expected to fail: `test_a_watch_in_proc_is_saved` in [test_kernel_state.py](../s
 
 **Attempts to break it.** The first form made the other timers fire at once too. An independent tester showed (BP-2) that an hourly one then lost its phase, and that one which had been set again fired a period early.
 A signal too many is the lesser harm, so those are as before. `ticking_timers_keep_their_deadlines` failed with the first form.
+The same tester watched everything in `/sys`, and lost 13 watches of 139 (BP-3): handles repeat in that overlay. The program's own inotify is now asked which watch a file there has, and the test watches all of it.

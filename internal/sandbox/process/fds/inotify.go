@@ -193,7 +193,7 @@ func (c *Capture) linkWatches() error {
 		}
 		defer unix.Close(fd)
 		missing[st.Ino] = slices.DeleteFunc(missing[st.Ino], func(w watched) bool {
-			if hasHandle(fd, w.handle) {
+			if hasHandle(fd, w.handle) && (!strings.HasPrefix(path+"/", "/sys/") || w.isOn(fd)) {
 				w.watch.Path = []byte(path)
 			}
 			return w.watch.Path != nil
@@ -228,6 +228,21 @@ func (c *Capture) linkWatches() error {
 		}
 	}
 	return nil
+}
+
+// isOn asks the program's own inotify, as handles repeat in the overlay that is /sys. The request changes no watch that exists.
+// One that it makes is taken back, and restoreEvents drops the report of that.
+func (w watched) isOn(file int) (is bool) {
+	_ = w.by.borrow(func(fd int) error { // fails only if the process has been killed
+		number, err := unix.InotifyAddWatch(fd, slotPath(file), unix.IN_MASK_ADD|unix.IN_UNMOUNT)
+		is = err == nil && int32(number) == w.watch.Number
+		if err == nil && !strings.Contains(string(w.by.info), fmt.Sprintf("inotify wd:%x ", number)) {
+			_, _ = unix.InotifyRmWatch(fd, uint32(number))
+			_, _ = ioctlValue(fd, inotifySetNextWatch, number)
+		}
+		return nil
+	})
+	return is
 }
 
 func hasHandle(fd int, want string) bool {

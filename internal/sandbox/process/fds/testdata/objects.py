@@ -103,13 +103,17 @@ def keeps_inotify_watches():
 
 def keeps_inotify_watches_in_sys():
     fd, opened = libc.inotify_init1(os.O_NONBLOCK), 0x20
-    paths = b"/sys/fs/cgroup/memory.max", b"/sys/devices/system/cpu", b"/sys"
+    paths = [path for top, _, names in os.walk(b"/sys") for path in (top, *(top + b"/" + name for name in names))]
     watches = [libc.inotify_add_watch(fd, path, opened) for path in paths]
+    some = [libc.inotify_init1(os.O_NONBLOCK) for _ in range(3)]
+    for i, path in enumerate(paths):
+        libc.inotify_add_watch(some[i % 3], path, opened)
     yield
-    same(events(fd), 0)
+    same([events(f) for f in (fd, *some)], [0] * 4)
+    same(libc.inotify_add_watch(some[0], b".", 2), len(paths[::3]) + 1)
     for path, watch in zip(paths, watches, strict=True):
         os.close(os.open(path, os.O_RDONLY))
-        same(struct.unpack_from("i", os.read(fd, 999))[0], watch)
+        same((path, [number for number, _, _, name in read_events(fd) if not name]), (path, [watch]))
 
 
 def read_events(fd, size=1 << 22):
