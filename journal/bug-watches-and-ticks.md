@@ -21,3 +21,4 @@ A signal too many is the lesser harm, so those are as before. `ticking_timers_ke
 threads on three clocks, which each kept one signal. Two deadlines broke that were right before (BP-2): an absolute hourly timer on the wall clock came back
 1,801 s off its hour, and a monotonic one that was set again while its signal waited came due a whole period early. And of 139 watches on everything in `/sys`,
 a restore lost 13 in silence (BP-3), probably as its three mounts repeat inode numbers.
+The same tester watched everything in `/sys`, and lost 13 watches of 139 (BP-3): handles repeat in that overlay. The program's own inotify is now asked which watch a file there has, and the test watches all of it.
