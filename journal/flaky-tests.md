@@ -167,3 +167,13 @@ just allow it. And growth of the disk is not seen while it waits for the write-b
 | `test/programs` | Only Redis may be interrupted for the wall clock. With 20 pauses of 6 s for each of the 31 programs, no other was. |
 | Tests of `internal/sandbox` | An interruption for a silent file server passes only if the test has itself seen over half a second of real stalls, while that command ran or in the 3 s since. |
 | `GoWithTheCommandThatTheyAreOn` | It has `SIGKILL` again, beside the normal exit. |
+
+## Four failures of CI on 1994eb5, at a load of 90
+| Test | Cause | What was done |
+|---|---|---|
+| `TestACallThatAFenceCutShort…` | The system's: [a read was interrupted for ever](bug-background-time.md). | The system was fixed. |
+| `TestSandbox/SharedMemoryCounts` | A real stall of lazyfs interrupted a command that spans two pauses. The test's window for such stalls left out the time paused; that this was why is inferred. | The window includes it. |
+| `files.keeps_listings` | It took one `getdents` for the whole directory, before any capture, and got about half. Linux ends that call early when a thread is stopped or frozen; that this happened is inferred. | It reads to the end, both times. |
+| `wipe_of_many_mappings`, which is new | It made more mappings than a busy machine converts in a minute. | It was made lighter, and a conversion now gives the gate up only to a freeze that waits. |
+
+`Marks/StayWhenAnotherCommandReportsTheFault` failed once at a load of 240. A mark's time came from two clocks, read in an order that could put it before a command which had begun first. They are now read in the other order; that this was the cause is inferred.

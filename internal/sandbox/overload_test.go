@@ -45,7 +45,8 @@ func watchForStalls(ctx context.Context, env *lazyfstest.Env) {
 // machineStalled reports whether a command that has just ended was interrupted for such stalls.
 func machineStalled(exit *api.Exit) bool {
 	const delivery = 3 * time.Second // from its end to the test
-	began := time.Now().Add(-delivery - time.Duration(exit.GetTiming().GetRunUs())*time.Microsecond)
+	lasted := exit.GetTiming().GetRunUs() + exit.GetStalled().GetPauseUs() // its clock stands still in a pause
+	began := time.Now().Add(-delivery - time.Duration(lasted)*time.Microsecond)
 	var seen time.Duration
 	for asked, open := range slowAnswers.Range {
 		until := min(time.Since(began), open.(time.Time).Sub(began))

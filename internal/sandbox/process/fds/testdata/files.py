@@ -122,12 +122,13 @@ def keeps_listings():
     small = os.scandir()
     names = {next(small).name}
     lower, buffer = os.open("/usr/bin", os.O_RDONLY), ctypes.create_string_buffer(1 << 20)
-    whole = libc.syscall(217, os.open("/usr/bin", os.O_RDONLY), buffer, 1 << 20)
+    rest_of = lambda fd: sum(iter(lambda: libc.syscall(217, fd, buffer, 1 << 20), 0))  # any stop ends a call early
+    whole = rest_of(os.open("/usr/bin", os.O_RDONLY))
     first = libc.syscall(217, lower, buffer, 1000)
     yield
     rest = [entry.name for entry in small]
     same((len(rest), len(names | set(rest))), (49, 50))
-    same(first + libc.syscall(217, lower, buffer, 1 << 20), whole)
+    same(first + rest_of(lower), whole)
 
 
 def keeps_half_read_changed_directory():
