@@ -44,7 +44,7 @@ func watchForStalls(ctx context.Context, env *lazyfstest.Env) {
 
 // machineStalled reports whether a command that has just ended was interrupted for such stalls.
 func machineStalled(exit *api.Exit) bool {
-	const delivery = 3 * time.Second // from its end to the test
+	const delivery = 3 * time.Second                                       // from its end to the test
 	lasted := exit.GetTiming().GetRunUs() + exit.GetStalled().GetPauseUs() // its clock stands still in a pause
 	began := time.Now().Add(-delivery - time.Duration(lasted)*time.Microsecond)
 	var seen time.Duration
