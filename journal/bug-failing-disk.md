@@ -36,4 +36,4 @@ A disk that is only slow cannot be told from one that the sandbox keeps busy, so
 one down. Every command that was touched ended as `Interrupted`, but programs still read `EIO` three times.
 An independent tester reran the first case of a failed read, and the test without perf events, which passed. But a sandbox could forge the kernel's log (BP-6):
 the crash of a program named `x error, dev loop7, sector 1` prints that name. On a host without perf events that had its own failure excused, and a neighbour's
-command `Interrupted`, each in five tries of six.
+command `Interrupted`, each in five tries of six. That is fixed, and `TestTheKernelsLogStandsInForTheTracepoint` has such a line.

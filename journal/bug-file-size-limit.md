@@ -8,7 +8,7 @@
 
 **Fix.** If the file is larger than the limit, it goes the way of a sparse one (`process/sparse.go`): the call is called off, the daemon copies the attributes up, and then any data while the thread waits in its second try.
 At first the daemon opened the file for writing instead, which missed the calls that copy no data. Lifting the limit for a moment would take `CAP_SYS_RESOURCE`, which a host may lack. It does not help while a debugger has
-the thread or a process that maps the file, nor a file that is opened through a link in `/proc` or does not fit on the disk.
+the thread or a process that maps the file, nor a file that is opened through a link in `/proc` other than the thread's own `fd/N`, or does not fit on the disk. An independent tester found that `/dev/fd/N` was missed (BL-2).
 `FS_IOC_GETFLAGS` gave `ENOTTY` on an inherited file, so `lsattr` and `chattr` failed; lazyfs now answers as ext4 does for a file with no flags.
 
 **Still open.** A zombie that had dumped core comes back without that bit in its status: the kernel sets it only once it has written a core file, and that would be one of init's memory.

@@ -21,5 +21,5 @@ passed over, as container engines do with all, and the image is what they make o
 `user.*` on a link or a FIFO, and the name `user.` alone, made a file unchangeable; they are now left out (`TestAttributesThatLinuxCannotHaveAreLeftOut`). ACLs in the text form of `tar --acls` were dropped.
 And `mv` copied a file that had 3,470 bytes of attributes and a path of 800, probably for `EXDEV`, as overlayfs had no room to record that path. Both were fixed later.
 An independent tester reran the first cases, and imported ACLs as text and as attributes on a file, a hard link, a FIFO and directories, which held. A tar is
-wrongly refused for a name that it does define if its `/etc/passwd` is very large or is stored as a hard link (BP-4). GNU tar writes the names of the machine
+wrongly refused for a name that it does define if its `/etc/passwd` is very large or is stored as a hard link (BP-4); the refusal and [images.md](../docs/images.md) now say so. GNU tar writes the names of the machine
 that packs, even with `--numeric-owner`, so an ACL changes in silence where the image has another number for that name. The room for long paths was only read.

@@ -34,5 +34,5 @@ Medians in ms of three alternating runs, on four cores of a loaded machine, with
 
 **Attempts to break it.** An independent tester reran the first case, and compared the order of every directory across 24 forks and pauses of three sandboxes,
 between random renames, links, removals and new names, in `/` and `/usr` too, with over 256 names in each and with a directory that grew past 8,192. All held,
-as did five half-read listings and `diff`. The loss of read-ahead is large (BP-7): in a fork with an empty cache, on a loaded machine, `tar` of 9,000 small
+as did five half-read listings and `diff`. The loss of read-ahead was large until it was mended (BP-7): in a fork with an empty cache, on a loaded machine, `tar` of 9,000 small
 files took 5.3 and 5.9 s against 0.4 and 0.3, and of 30,000 took 21.5 and 18.3 s against 1.1. With 8,000 it took under a second.

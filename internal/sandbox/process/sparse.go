@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -168,6 +169,9 @@ func namesIn(c call) []fileName {
 	}
 }
 
+// ownDescriptor matches the paths that only their own thread could follow.
+var ownDescriptor = regexp.MustCompile(`^/(?:dev|proc/self|proc/thread-self)/(fd/\d+)$`)
+
 // path returns where a blocked thread's name leads, from the sandbox's root.
 func (n fileName) path(tid int) (string, bool) {
 	directory, address := n.fd, n.address
@@ -189,7 +193,9 @@ func (n fileName) path(tid int) (string, bool) {
 		name = append(name, more...)
 	}
 	name, _, _ = bytes.Cut(name, []byte{0})
-	if bytes.HasPrefix(name, []byte("/")) {
+	if own := ownDescriptor.FindSubmatch(name); own != nil {
+		link, name = string(own[1]), nil
+	} else if bytes.HasPrefix(name, []byte("/")) {
 		link = "root"
 	} else if directory == unix.AT_FDCWD {
 		link = "cwd"

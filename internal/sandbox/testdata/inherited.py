@@ -98,6 +98,7 @@ def limited():
     sh(": 3<>a; echo new 1<>b; echo new 1<>z; chmod 600 c; echo new 1<>c; mv d moved; ln e other; touch -h f")
     os.fchmod(os.open("g", os.O_RDONLY), 0o600)
     os.truncate("h", 4)
+    sh("exec 3<k 4<l; : 5<>/dev/fd/3; : 5<>/proc/self/fd/4")
     os.rename("i", "../w/i2", src_dir_fd=os.open(".", os.O_RDONLY))
     same((os.stat("a").st_mtime_ns, read(), os.stat("other").st_nlink, open("h").read()), (before, "new", 2, "old\n"))
     for name, start in dict(a="old", b="new", link="new", c="new", moved="old", other="old", g="old", i2="old").items():
