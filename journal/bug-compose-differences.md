@@ -10,4 +10,6 @@
 
 **Test.** [test_compose.py](../sdk/python/tests/test_compose.py), whose three tests failed without the fix.
 
-**Cost.** A `.env` with escapes, variables or values of several lines is refused by name.
+**Cost.** A value in `.env` with escapes, variables or several lines is refused by name, if the service uses it.
+
+**Bugs of the fix.** An independent tester found that `disable: no` then counted as true, and that an unused line of `.env` refused a task (BK-8). Both are fixed, with tests that failed before.

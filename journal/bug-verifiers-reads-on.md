@@ -11,3 +11,6 @@
 **Test.** `test_a_fault_sticks_to_a_frameworks_rollout` and `test_a_gateway_that_stops_times_no_command_out`, which failed without the fix.
 
 **Cost.** Such a rollout loses its sandbox at its first fault.
+
+**A bug of the fix.** Inspect takes "sandbox not found" for a timeout, so an independent tester's correct sample was scored as wrong (BK-7). The gateway that has ended a sample now answers its calls with 401, which Inspect neither
+repeats nor scores. `test_a_fault_sticks_to_a_frameworks_rollout` failed before. Another gateway still says "not found", as does any for a sandbox that is lost.

@@ -32,6 +32,8 @@ type guestFacts struct {
 	spoilt  atomic.Bool
 	// reconnects says that its framework gets over a stream that is dropped.
 	reconnects bool
+	// isSample says that Inspect has made it, to which a sandbox that is gone is a timeout.
+	isSample bool
 }
 
 func (f *guestFacts) noteToken(token string) {
@@ -49,12 +51,12 @@ func (f *guestFacts) knownTokens() []string {
 }
 
 func (h *Handler) remember(g grant, box *api.Sandbox) *guestFacts {
-	isVerifiers := box.Labels["runtime"] == "verifiers"
+	isVerifiers, isSample := box.Labels["runtime"] == "verifiers", box.Labels["created_by"] == "inspect-ai"
 	facts, _ := h.guests.SetIfAbsent(g, &guestFacts{
 		public:     box.Labels[labelPublic] == "true",
 		spec:       &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
-		isTrial:    harborTemplate.MatchString(box.Labels[labelTemplate]) || box.Labels["created_by"] == "inspect-ai" || isVerifiers,
-		reconnects: isVerifiers,
+		isTrial:    harborTemplate.MatchString(box.Labels[labelTemplate]) || isSample || isVerifiers,
+		reconnects: isVerifiers, isSample: isSample,
 	})
 	return facts
 }
@@ -99,8 +101,11 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 	if g.guestFacts, err = h.facts(r.Context(), granted); err != nil {
 		return g.explain(r.Context(), err)
 	}
-	if g.spoilt.Load() {
-		return gone("it was ended after a fault of the cluster, so that its trial is not scored")
+	const spoilt = "it was ended after a fault of the cluster, so that its trial is not scored"
+	if g.spoilt.Load() && g.isSample {
+		return unauthorized(spoilt)
+	} else if g.spoilt.Load() {
+		return gone(spoilt)
 	}
 	token := r.Header.Get("X-Access-Token")
 	if _, valid := h.checkToken(forEnvd, granted.sandbox, token); valid && token != "" {

@@ -18,11 +18,17 @@ def test_only_true_and_false_are_booleans_and_no_number_has_a_colon(tmp_path):
     assert list(environment(tmp_path, text).values()) == ["no", "on", "12:30", "true", "7", "2001-01-01"]
 
 
+def test_no_is_still_false_where_compose_wants_a_boolean(tmp_path):
+    compose = _compose.load("services: {main: {privileged: no, healthcheck: {disable: off, test: check}}}")
+    assert _compose.apply(compose, tmp_path, {}, Container()).healthcheck.script == "check"
+
+
 def test_the_env_file_beside_it_is_read_or_refused(tmp_path):
     (tmp_path / ".env").write_text("# a comment\nV=from file\nexport W='quoted'\n\nX=overridden\n")
     text = """{V: "${V:-default}", W: $W, X: $X}"""
     assert environment(tmp_path, text, X="own") == {"V": "from file", "W": "quoted", "X": "own"}
-    (tmp_path / ".env").write_text("V=$HOME\n")
+    (tmp_path / ".env").write_text("\ufeffV=$HOME\n")
+    assert environment(tmp_path, "{A: 1}") == {"A": "1"}
     with pytest.raises(Unsupported, match="env"):
         environment(tmp_path, text)
 

@@ -140,5 +140,8 @@ async def test_a_fault_sticks_to_a_frameworks_rollout(cluster, yard, metadata):
         await stall(cluster, yard.sandbox(theirs.sandbox_id))
         with pytest.raises(e2b.SandboxException, match="was interrupted"):
             await command
-        with pytest.raises(e2b.SandboxException):
+        with pytest.raises((e2b.SandboxException, e2b.AuthenticationException)):
             await theirs.files.read("/go")
+        if "created_by" in metadata:  # whose scorers take any kind of timeout for the program's
+            with pytest.raises(e2b.AuthenticationException):
+                await theirs.commands.run("true")

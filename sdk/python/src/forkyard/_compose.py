@@ -40,13 +40,18 @@ def load(text: str) -> Any:
     return yaml.load(text, _Loader)
 
 
-def _env_file(path: Path) -> dict[str, str]:
-    """Reads the lines whose meaning is plain."""
+def _is_set(value: Any) -> bool:
+    """Where Compose wants a boolean, it takes the words of YAML 1.1 too."""
+    return bool(value) and str(value).lower() not in ("no", "off", "n", "false")
+
+
+def _env_file(path: Path, used: set[str]) -> dict[str, str]:
+    """Reads the lines whose meaning is plain, and refuses any other that names what is used."""
     found = {}
-    for line in map(str.strip, path.read_text().splitlines() if path.is_file() else ()):
+    for line in map(str.strip, path.read_text("utf-8-sig").splitlines() if path.is_file() else ()):
         if match := _ASSIGNMENT.fullmatch(line):
             found[match[1]] = match[2] or match[3] or match[4] or ""
-        elif line and not line.startswith("#"):
+        elif "=" in line and line.removeprefix("export ").partition("=")[0].strip() in used:
             raise Unsupported(f"escapes, variables or several lines in a value of {path}")
     return found
 
@@ -58,8 +63,7 @@ def apply(compose: Mapping[str, Any], directory: Path, variables: Mapping[str, s
         raise Unsupported(f"a task of several containers ({', '.join(services)})")
     _check_used({key: compose[key] for key in compose.keys() - {"services", "version", "name"}}, "the compose file")
     ((name, given),) = services.items()
-    if "$" in repr(given) or "environment" in (given or {}):  # any other service has no use for the file
-        variables = {**_env_file(directory / ".env"), **variables}
+    variables = {**_env_file(directory / ".env", set(re.findall(r"\w+", repr(given)))), **variables}
     service = {key: _interpolate(value, variables) for key, value in (given or {}).items() if value is not None}
 
     container = _source(service, directory, base)
@@ -91,7 +95,7 @@ def apply(compose: Mapping[str, Any], directory: Path, variables: Mapping[str, s
 
 
 def _check_used(rest: Mapping[str, Any], where: str) -> None:
-    if keys := sorted(key for key, value in rest.items() if value and not key.startswith("x-")):
+    if keys := sorted(key for key, value in rest.items() if _is_set(value) and not key.startswith("x-")):
         raise Unsupported(f"{', '.join(f'`{key}`' for key in keys)} in {where}")
 
 
@@ -157,7 +161,7 @@ def _healthcheck(given: Mapping[str, Any]) -> Healthcheck | None:
         parts = re.findall(r"([\d.]+)(us|ms|s|m|h)", given.get(key) or default)
         return sum(float(number) * _SECONDS[unit] for number, unit in parts)
 
-    test = ["NONE"] if given.get("disable") else given.get("test")
+    test = ["NONE"] if _is_set(given.get("disable")) else given.get("test")
     if not test:
         return None
     kind, *words = ["CMD-SHELL", test] if isinstance(test, str) else test

@@ -67,6 +67,8 @@ async def upload(box: AsyncSandbox, source: Path, destination: str) -> None:
         elif stat.S_ISLNK(mode):
             commands.append(shlex.join(["ln", "-sfnT", "--", os.readlink(local), remote]))
         elif stat.S_ISDIR(mode):
+            if destination != "/":  # whose links, such as /bin, the system needs
+                await _free_name(box, remote)
             await box.mkdir(remote)
             if stat.S_IMODE(mode) != 0o755:
                 commands.append(shlex.join(["chmod", "--", f"{stat.S_IMODE(mode):o}", remote]))
@@ -77,11 +79,15 @@ async def upload(box: AsyncSandbox, source: Path, destination: str) -> None:
             raise Invalid(f"copying {source}: {result.stderr.strip()}")
 
 
-async def _replace_file(box: AsyncSandbox, source: Path, destination: str) -> None:
-    """As `docker cp` does. A write would go through a link that has the name, which the sandbox may have put there."""
+async def _free_name(box: AsyncSandbox, path: str) -> None:
+    """Removes anything but a directory. A write would go through a link, which the sandbox may have put there."""
     with contextlib.suppress(NotFound):
-        if not stat.S_ISDIR((await box.stat(destination)).mode):
-            await box.remove(destination)
+        if not stat.S_ISDIR((await box.stat(path)).mode):
+            await box.remove(path)
+
+
+async def _replace_file(box: AsyncSandbox, source: Path, destination: str) -> None:
+    await _free_name(box, destination)
     await _upload_file(box, source, destination)
 
 
