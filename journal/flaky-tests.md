@@ -167,3 +167,14 @@ just allow it. And growth of the disk is not seen while it waits for the write-b
 | `test/programs` | Only Redis may be interrupted for the wall clock. With 20 pauses of 6 s for each of the 31 programs, no other was. |
 | Tests of `internal/sandbox` | An interruption for a silent file server passes only if the test has itself seen over half a second of real stalls, while that command ran or in the 3 s since. |
 | `GoWithTheCommandThatTheyAreOn` | It has `SIGKILL` again, beside the normal exit. |
+
+A fourth reader, who wrote none of this, read these changes and ran nothing.
+
+| Test | Against 134a32f | Against 20b9ba7 |
+|---|---|---|
+| `TestWritersAreHeldWhileStorageIsSpent` | Stricter. | As strict. Its last command may be interrupted, but must be so exactly if the idle one was. Both verdicts are the host's, so wrong blame for both would pass. |
+| `test/programs` | Stricter. | **Less strict for Redis alone,** which may be interrupted for the wall clock after a pause of over a second. |
+| Tests of `internal/sandbox` | Stricter, but that a question which lazyfs never answers now excuses for as long as it is open, and not for 10 s. | **Less strict:** there was no excuse then. A stall of over half a second that a bug of lazyfs causes is taken for the machine's. |
+| `GoWithTheCommandThatTheyAreOn` | Stricter. | Stricter. |
+
+`test/faults` and `test/attack` have not changed since 134a32f.
