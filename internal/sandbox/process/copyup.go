@@ -49,13 +49,9 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 			defer unprepared.Close()
 		}
 	}
-	oversized := s.oversizedFile(up)
-	if oversized != nil {
-		defer oversized.Close()
-	}
 	status, _ := tracee.ReadFields(tid, "status") // empty if it was killed
 	signals := handledSignals(status)
-	stopsAll := held != notHeld || unprepared != nil || oversized != nil || signals == 0 && !up.Early && s.keepsRetrying(ino) || mayTick(signals, up.Size)
+	stopsAll := held != notHeld || unprepared != nil || signals == 0 && !up.Early && s.keepsRetrying(ino) || mayTick(signals, up.Size)
 	if !stopsAll && signals == 0 {
 		answer(0)
 		return
@@ -83,40 +79,18 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		if !stopsAll && f.shield(t) {
 			return nil
 		}
-		if err := f.copyUp(t, ino, held, unprepared, oversized); err != nil && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, errUnsettled) {
+		if err := f.copyUp(t, ino, held, unprepared); err != nil && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, errUnsettled) {
 			slog.Warn("cannot show a file's readers its new contents", "thread", tid, "error", err)
 		}
 		return nil
 	})
 }
 
-// oversizedFile returns the file that a thread is copying up, if it has more data than the thread's RLIMIT_FSIZE.
-// The kernel would take that copy for the thread's own writing.
-func (s *Sandbox) oversizedFile(up CopyUp) *os.File {
-	limit, _ := limitsOf(up.TID, "Max file size")
-	if up.Size <= limit {
-		return nil
-	}
-	return s.fileBeingCopied(up.TID, up.Ino)
-}
-
-// copyUpForThread leaves any failure for the thread to meet.
-func copyUpForThread(file *os.File) {
-	if fd, err := unix.Open("/proc/self/fd/"+strconv.Itoa(int(file.Fd())), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
-		_ = unix.Close(fd)
-	}
-}
-
-// empties reports whether the call opens a file with O_TRUNC, which copies no data.
-func (c call) empties() bool {
-	return c.nr == unix.SYS_CREAT || c.nr == unix.SYS_OPEN && c.args[1]&unix.O_TRUNC != 0 || c.nr == unix.SYS_OPENAT && c.args[2]&unix.O_TRUNC != 0
-}
-
 // tracedWithoutMapping picks the processes that a debugger has, and that the copy-up of a file leaves no old mapping.
 func tracedWithoutMapping(ino uint64) func(pid int) bool {
 	return func(pid int) bool {
 		tids, _ := tracee.ListNumbers(pid, "task") // it may have gone
-		return slices.ContainsFunc(tids, isTracedByAnother) && len(sharedReadOnly(pid, ".", ino)) == 0
+		return slices.ContainsFunc(tids, isTracedByAnother) && len(sharedReadOnly(liveThread(pid, "../", pid), ".", ino)) == 0
 	}
 }
 
@@ -147,7 +121,7 @@ func wasCalledOff(t *thread) bool {
 
 // copyUp makes the call of a thread that is on its way back from it. If it gives up early, the thread makes the
 // call again and we hear of it again.
-func (f *Frozen) copyUp(t *thread, ino uint64, held hold, unprepared, oversized *os.File) error {
+func (f *Frozen) copyUp(t *thread, ino uint64, held hold, unprepared *os.File) error {
 	ctx, cancel := context.WithTimeout(context.Background(), freezeTimeout)
 	defer cancel()
 	if err := f.await(ctx, []*thread{t}); err != nil {
@@ -171,9 +145,6 @@ func (f *Frozen) copyUp(t *thread, ino uint64, held hold, unprepared, oversized 
 			err = &tracee.CallError{Errno: held.refusal()}
 		} else {
 			f.sandbox.ownCalls.Store(true)
-			if oversized != nil && unstopped == nil && !c.empties() {
-				copyUpForThread(oversized)
-			}
 			result, err = t.Syscall(c.ip-2, c.nr, c.args[:]...)
 			f.sandbox.ownCalls.Store(false)
 		}
@@ -244,7 +215,7 @@ func (s *Sandbox) holdOn(ino uint64) (most hold) {
 		if pid == 1 {
 			continue
 		}
-		inner := "root/proc/" + strconv.Itoa(pid)
+		inner := "root/proc/" + strconv.Itoa(liveThread(s.init, "root/proc/", pid))
 		dir := tracee.Path(s.init, inner)
 		if len(sharedReadOnly(s.init, inner, ino)) > 0 {
 			return heldMapped
@@ -255,6 +226,23 @@ func (s *Sandbox) holdOn(ino uint64) (most hold) {
 		}
 	}
 	return most
+}
+
+// liveThread returns a thread whose directory shows a process's mappings and descriptors, as that of a first thread which
+// has exited does not. proc is the /proc that has the process, below the directory of another.
+func liveThread(other int, proc string, pid int) int {
+	lives := func(tid int) bool {
+		_, err := tracee.Readlink(other, proc+strconv.Itoa(tid)+"/root")
+		return err == nil
+	}
+	if lives(pid) {
+		return pid
+	}
+	tids, _ := tracee.ListNumbers(other, proc+strconv.Itoa(pid)+"/task") // it may have gone
+	if i := slices.IndexFunc(tids, lives); i >= 0 {
+		return tids[i]
+	}
+	return pid
 }
 
 // descriptorsOf returns the descriptors of a file of the disk, in the process with that directory of /proc.
