@@ -15,3 +15,4 @@
 **A bug of the fix.** An independent tester found that one who connected was excused for a pause before the call too (BK-1). That is now taken off; `test_an_earlier_pause_excuses_no_timeout_of_one_who_connects` failed before.
 
 **What no fix can reach.** A gateway that is killed or hangs says nothing, and the SDK raises its timeout by itself. That is part of [CL-13](bug-harbor-through-e2b.md).
+`test_e2b_does_not_call_a_killed_gateway_a_timeout` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.
