@@ -15,3 +15,5 @@
 **Four smaller differences,** which the same tester saw, are fixed too. `Dockerfile.dockerignore` is read. `COPY --from` keeps extended attributes and capabilities. `COPY` onto a link to a file writes its target.
 What a step leaves in `/dev/shm` or in System V objects ends with it. Their tests, in [test_builds.py](../sdk/python/tests/bugs/test_builds.py), were expected failures. What Docker does there is from memory of BuildKit; no build was run with it.
 A stage whose `tar` is not GNU's gives no attributes, and fails a `COPY` that has some. System V objects stay in an image without `ipcrm`.
+
+**Attempts to break it.** An independent tester reran the first script, and compared 15 builds with those of 134a32f: owners, modes, links, long and non-ASCII names, and dates in 1960 and 2300. Only the intended difference showed. The four smaller differences were tried once each after 92f9504, and were gone. But a `Dockerfile.dockerignore` is not read if the SDK is given a Dockerfile's text that is no file of the context.

@@ -11,3 +11,5 @@
 **Test.** [test_compose.py](../sdk/python/tests/test_compose.py), whose three tests failed without the fix.
 
 **Cost.** A `.env` with escapes, variables or values of several lines is refused by name.
+
+**Attempts to break it.** An independent tester reran the first script, which passes, and gave 17 small files to the reader alone. **Three things broke that had worked** (BK-8): a health check's `disable: no` disabled it, and `privileged: no` and `read_only: off` were refused. A `.env` with a `$`, a lone name or a byte order mark also refuses a task that has an `environment` and uses none of that file.

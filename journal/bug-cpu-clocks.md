@@ -24,3 +24,4 @@ Each page of stubs has 328 more bytes of header, which is part of version 5 of t
 
 **Attempts to break it.** A reviewer who did not write the fix checked threads' clocks, a new thread's and a child's, and a child's limit, over one and two moves. They held. But an absolute timer on a thread's clock
 is now late by what the thread had used, as one on the process's was already. That is the lesser harm, and is open.
+Another tester ran a shell's `time` across a pause, for a child, a pipeline, a job and an orphan, and for a child across a fork and across both. Each agreed with a run that was left alone.

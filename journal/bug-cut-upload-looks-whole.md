@@ -14,3 +14,5 @@
 
 **A bug of the fix.** An independent tester found that whole requests through E2B's proxy then ended with a reset too, which killed a plain socket server (BK-2). The Go client's `Close` now sends the end of the data, and
 `Abort` resets. Both forwarders now pass on their own client's reset (BK-5). `test_a_whole_request_to_a_port_ends_with_no_reset` and `test_a_forwarded_upload_that_is_reset_does_not_look_whole` failed before.
+
+**Attempts to break it.** An independent tester reran the first script, which passes. **One thing broke that had worked:** an ordinary request through E2B's port proxy ended with a reset, which killed a plain socket server (BK-2). And both forwarders passed a local client's reset on as a clean end (BK-5). All three scripts passed after 3d19b26, as did 20 MB sent just before a close.

@@ -13,3 +13,5 @@
 **Cost.** A new field in the record, in `Sandbox` and in `UpdateRequest`. Once anybody has connected, the old object can fork too: nothing in its request tells it from the new one.
 
 **Still open.** That fork. `test_e2b_does_not_fork_an_earlier_state_once_another_has_connected` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.
+
+**Attempts to break it.** An independent tester reran the first script, whose fork is now refused. So was one after a rollback, until a `connect`. Forks after a pause, a hold and a park, and of a child, were allowed. Nothing broke.

@@ -16,3 +16,4 @@
 A gateway now remembers four tokens for a sandbox, and signs with no key where there is none. `TestASignedURLHoldsWhoeverElseHasBeenGivenAToken` failed for both.
 **Attempts to break it.** An independent tester reran the first script, which passes. **Two things broke that had worked before the fix,** both under `E2B_SANDBOX_URL`: a signed URL was refused once a client with another key had called `get_info` on its sandbox (BC-4),
 and on a cluster without keys signed URLs were refused altogether (BC-5).
+Another tester reran the scripts of BC-4 and BC-5 after 8557f1e, and both passed.

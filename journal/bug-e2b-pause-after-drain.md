@@ -11,3 +11,5 @@
 **Test.** `test_a_sandbox_that_its_host_has_paused_counts_as_running` and `test_connecting_under_a_hold_shortens_no_life`, which failed without the fix.
 
 **Cost.** `Sandbox` has two new fields: `ttl`, and `displaced`, which an independent tester showed to be needed for one that pauses at its timeout (BK-6).
+
+**Attempts to break it.** An independent tester reran both first scripts, which pass. With `on_timeout: pause` a restart of the host still made the sandbox look paused, and `connect` cut a day to 15 s (BK-6). That script passed after 72874aa.

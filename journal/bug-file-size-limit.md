@@ -18,4 +18,4 @@ the thread or a process that maps the file, nor a file that is opened through a 
 
 **Cost.** Each copy-up reads the thread's limits. Such a one stops the sandbox for a moment, and an inotify watch sees one more `IN_ATTRIB`.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** An independent tester reran the first script, whose case of `ulimit -f` passes, as does that of `lsattr` after 8d91c05. Otherwise the first change was only read.

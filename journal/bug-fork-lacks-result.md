@@ -11,3 +11,5 @@
 **Test.** `test_a_fork_has_the_results_that_nobody_had_collected`, which failed without the fix.
 
 **Cost.** Each child holds those results, with as much of their output as the snapshot has.
+
+**Attempts to break it.** An independent tester reran the first script, which passes, and left 15 results of 900 kB uncollected in each of four generations of forks. Of eight that were asked for, the five newest were whole. The other three, beyond what a snapshot keeps, gave `LimitExceeded` with their exit codes.

@@ -11,3 +11,5 @@
 **Test.** `TestAPipeIsRefusedAsItCannotBeReadTwice`, which failed without the fix.
 
 **Cost.** That refusal.
+
+**Attempts to break it.** An independent tester reran the first script. Both pipes were refused, and a file and `-` were whole. An import from `-` whose gateway was killed failed, and left no image.

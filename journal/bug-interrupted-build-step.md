@@ -11,3 +11,5 @@
 **Test.** `test_a_step_that_was_interrupted_is_built_again`, which failed without the fix.
 
 **Cost.** A step can run more than once, and its effects outside the sandbox with it. Steps that were cached before the fix stay until they expire.
+
+**Attempts to break it.** An independent tester reran the first script. With a fence and with a drain the image had all 100 parts, and so had the next build. A step that leaves a job behind, or whose own `timeout` fires, was built as before. The change to E2B's start and ready commands was only read.

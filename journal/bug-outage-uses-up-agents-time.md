@@ -13,3 +13,5 @@ When the time limit has passed, the host is asked what each cancelled command ha
 
 **Cost.** One small request a second for each call that stays open. An agent that runs out of time is not scored if a second was lost in these ways, even if that made no difference, and a trainer whose own event loop stands still
 for over a second looks like a gateway that does. A sandbox that is held for its own writing delays its next command, and that is taken for our fault.
+
+**Attempts to break it.** An independent tester reran the first scripts for Harbor (a gateway that hangs or is down, and etcd away) and for Inspect. None was scored. A trial that ran out of time by one long command, many short ones, or beside 100 busy loops was still scored. One with 150 commands at once was not, as before the fix.

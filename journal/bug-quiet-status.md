@@ -11,3 +11,5 @@
 **Test.** `TestARestoredEtcdRollsNothingBackSilently` asks for the status. In `TestGoodBytesAreNotGivenUpForAStrangersDamagedCopy` an import's first try is `Unavailable`. Both failed without the fix, as does `TestStatusSaysThatTheCapacityIsSpent`.
 
 **Cost.** One more read of etcd for a status.
+
+**Attempts to break it.** An independent tester reran the first script, which passes, and killed the gateway during imports of a file by the SDK and by the command line. Both images had as many files as the original. The report of a full store was only read.

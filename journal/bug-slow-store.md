@@ -21,3 +21,4 @@ Expected to fail, under `make known`: `test_a_timer_that_falls_due_after_a_slow_
 only after the store has done, an alarm with no handler whose victim does not decide the exit code, and a sandbox whose neighbours take nearly all of a store that is fast enough.
 
 **Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.
+Another tester only read the later change for an alarm that kills.

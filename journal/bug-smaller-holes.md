@@ -17,3 +17,5 @@ anonymous requests can shut off public ports, and could signed URLs.
 **Fix.** A signed URL is now tried against its sandbox's first 32 generations, which needs no read of etcd and so none of the turns that strangers use up (`TestDenialsOfStrangersDoNotShutOutAValidSignature`, which failed before).
 A wrong signature costs up to 160 more HMACs for each API key. Only etcd knows whether a port is public, or a later generation; the first request for those can still get 429 during a flood, as hosts freeze if etcd is slow.
 Nothing else has been tried since it was listed. Earlier work is in [hogs.md](hogs.md).
+
+**Attempts to break it.** An independent tester used signed URLs after a hold, and at over 32 generations, and they worked. One with a changed signature or path, and one from before a rollback, were refused. No flood of strangers was tried.

@@ -11,3 +11,5 @@
 **Test.** `test_upload_replaces_what_has_a_files_name` and [cp.sh](../internal/cli/testdata/cp.sh), which failed without the fix.
 
 **Cost.** One or two more calls for each file. A file that is replaced gets the sandbox's user as its owner.
+
+**Attempts to break it.** An independent tester reran the first script, in which the agent now gets 0, and uploaded over a FIFO, a running program, `/etc/hosts` and `/bin`, and as a user other than root. Those held. **A link to a directory still earned a reward:** after `ln -s /app /tests/expected` the expected output was written over the agent's, and an unsolved task got 1 (BK-4). So it did with `/tests` itself as a link.

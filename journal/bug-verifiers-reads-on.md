@@ -11,3 +11,5 @@
 **Test.** `test_a_fault_sticks_to_a_frameworks_rollout` and `test_a_gateway_that_stops_times_no_command_out`, which failed without the fix.
 
 **Cost.** Such a rollout loses its sandbox at its first fault.
+
+**Attempts to break it.** An independent tester reran both first scripts, which pass. **One thing broke that had worked** (BK-7). To E2B's SDK an ended sandbox is a kind of timeout, so Inspect's second try raised `TimeoutError`. A scorer that takes that for the program's, as is usual, scored a correct sample as wrong in 2 of 2 runs.

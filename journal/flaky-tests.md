@@ -178,7 +178,6 @@ A fourth reader, who wrote none of this, read these changes and ran nothing.
 | `GoWithTheCommandThatTheyAreOn` | Stricter. | Stricter. |
 
 `test/faults` and `test/attack` have not changed since 134a32f.
-||||||| 92f9504
 
 ## Four failures of CI on 1994eb5, at a load of 90
 | Test | Cause | What was done |
@@ -189,3 +188,5 @@ A fourth reader, who wrote none of this, read these changes and ran nothing.
 | `wipe_of_many_mappings`, which is new | It made more mappings than a busy machine converts in a minute. | It was made lighter, and a conversion now gives the gate up only to a freeze that waits. |
 
 `Marks/StayWhenAnotherCommandReportsTheFault` failed once at a load of 240. A mark's time came from two clocks, read in an order that could put it before a command which had begun first. They are now read in the other order; that this was the cause is inferred.
+
+A reader who did not write them read the second and third of those changes. `keeps_listings` is as strict. The window for stalls is wider by a command's pauses, so it is wider than at 134a32f where those last over 7 s; half a second of real stalls is still needed.
