@@ -13,3 +13,4 @@
 **Cost.** A value in `.env` with escapes, variables or several lines is refused by name, if the service uses it.
 
 **Bugs of the fix.** An independent tester found that `disable: no` then counted as true, and that an unused line of `.env` refused a task (BK-8). Both are fixed, with tests that failed before.
+**Attempts to break it.** An independent tester reran the first script, which passes, and gave 17 small files to the reader alone. **Three things broke that had worked** (BK-8): a health check's `disable: no` disabled it, and `privileged: no` and `read_only: off` were refused. A `.env` with a `$`, a lone name or a byte order mark also refuses a task that has an `environment` and uses none of that file.

@@ -14,3 +14,4 @@
 
 **A bug of the fix.** Inspect takes "sandbox not found" for a timeout, so an independent tester's correct sample was scored as wrong (BK-7). The gateway that has ended a sample now answers its calls with 401, which Inspect neither
 repeats nor scores. `test_a_fault_sticks_to_a_frameworks_rollout` failed before. Another gateway still says "not found", as does any for a sandbox that is lost.
+**Attempts to break it.** An independent tester reran both first scripts, which pass. **One thing broke that had worked** (BK-7). To E2B's SDK an ended sandbox is a kind of timeout, so Inspect's second try raised `TimeoutError`. A scorer that takes that for the program's, as is usual, scored a correct sample as wrong in 2 of 2 runs.

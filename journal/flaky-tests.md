@@ -168,6 +168,17 @@ just allow it. And growth of the disk is not seen while it waits for the write-b
 | Tests of `internal/sandbox` | An interruption for a silent file server passes only if the test has itself seen over half a second of real stalls, while that command ran or in the 3 s since. |
 | `GoWithTheCommandThatTheyAreOn` | It has `SIGKILL` again, beside the normal exit. |
 
+A fourth reader, who wrote none of this, read these changes and ran nothing.
+
+| Test | Against 134a32f | Against 20b9ba7 |
+|---|---|---|
+| `TestWritersAreHeldWhileStorageIsSpent` | Stricter. | As strict. Its last command may be interrupted, but must be so exactly if the idle one was. Both verdicts are the host's, so wrong blame for both would pass. |
+| `test/programs` | Stricter. | **Less strict for Redis alone,** which may be interrupted for the wall clock after a pause of over a second. |
+| Tests of `internal/sandbox` | Stricter, but that a question which lazyfs never answers now excuses for as long as it is open, and not for 10 s. | **Less strict:** there was no excuse then. A stall of over half a second that a bug of lazyfs causes is taken for the machine's. |
+| `GoWithTheCommandThatTheyAreOn` | Stricter. | Stricter. |
+
+`test/faults` and `test/attack` have not changed since 134a32f.
+
 ## Four failures of CI on 1994eb5, at a load of 90
 | Test | Cause | What was done |
 |---|---|---|
@@ -177,3 +188,5 @@ just allow it. And growth of the disk is not seen while it waits for the write-b
 | `wipe_of_many_mappings`, which is new | It made more mappings than a busy machine converts in a minute. | It was made lighter, and a conversion now gives the gate up only to a freeze that waits. |
 
 `Marks/StayWhenAnotherCommandReportsTheFault` failed once at a load of 240. A mark's time came from two clocks, read in an order that could put it before a command which had begun first. They are now read in the other order; that this was the cause is inferred.
+
+A reader who did not write them read the second and third of those changes. `keeps_listings` is as strict. The window for stalls is wider by a command's pauses, so it is wider than at 134a32f where those last over 7 s; half a second of real stalls is still needed.
