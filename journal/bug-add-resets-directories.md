@@ -17,3 +17,7 @@ What a step leaves in `/dev/shm` or in System V objects ends with it. Their test
 A stage whose `tar` is not GNU's gives no attributes, and fails a `COPY` that has some. System V objects stay in an image without `ipcrm`.
 
 **Attempts to break it.** An independent tester reran the first script, and compared 15 builds with those of 134a32f: owners, modes, links, long and non-ASCII names, and dates in 1960 and 2300. Only the intended difference showed. The four smaller differences were tried once each after 92f9504, and were gone. But a `Dockerfile.dockerignore` is not read if the SDK is given a Dockerfile's text that is no file of the context.
+
+**Still open.** BL-4, which another independent tester found in those four fixes. The gateway knows a Dockerfile by its text. So one with CRLF line ends, which the SDK changes, has its ignore file passed over, and a twin's ignore file replaces the root's.
+`--chmod` is lost on a file with an ACL, which `tar` sets last. Root may not remove a System V segment that a `USER` made. The second and third came with the fixes.
+Each is expected to fail in [test_rarer_builds.py](../sdk/python/tests/bugs/test_rarer_builds.py), under `make known`. And `COPY` onto a link to `/dev/null` is now `Invalid`.

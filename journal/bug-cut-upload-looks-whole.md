@@ -16,3 +16,6 @@
 `Abort` resets. Both forwarders now pass on their own client's reset (BK-5). `test_a_whole_request_to_a_port_ends_with_no_reset` and `test_a_forwarded_upload_that_is_reset_does_not_look_whole` failed before.
 
 **Attempts to break it.** An independent tester reran the first script, which passes. **One thing broke that had worked:** an ordinary request through E2B's port proxy ended with a reset, which killed a plain socket server (BK-2). And both forwarders passed a local client's reset on as a clean end (BK-5). All three scripts passed after 3d19b26, as did 20 MB sent just before a close.
+
+**Still open.** BL-3, which an independent tester found. Since the fix of BK-2, E2B's port proxy again passes on its client's reset as a clean end, in an upload or on an upgraded connection, as it always closes with `Close` (`e2b/port.go`).
+HTTP and WebSockets have their own framing, so few programs are misled. `test_e2b_passes_on_the_reset_of_an_upload_to_a_port` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.

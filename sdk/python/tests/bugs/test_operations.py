@@ -5,8 +5,10 @@ import os
 import shutil
 import signal
 import socket
+import struct
 import time
 from unittest import mock
+from urllib.parse import urlsplit
 
 import pytest
 from e2b import Sandbox, SandboxException, TimeoutException
@@ -17,7 +19,11 @@ from .rig import ASK, BINARY, children, control, expect, keeper, outcome, sh, un
 pytestmark = [pytest.mark.known, pytest.mark.timeout(900)]
 
 
-@pytest.mark.bug("TC-9", r"after its host was shut down: .*No such file or directory \[exit 1\]")
+#: A host that is slow to stop lets the job finish.
+STILL_SCORED = pytest.mark.bug("TC-9", r"after its host was shut down: .*No such file.* \[exit 1\]", sometimes=True)
+
+
+@STILL_SCORED
 def test_a_job_that_sleeps_while_its_host_is_shut_down_is_not_scored(cluster):
     yard = cluster.start()
 
@@ -26,6 +32,32 @@ def test_a_job_that_sleeps_while_its_host_is_shut_down_is_not_scored(cluster):
         box.exec("(sleep 4; echo built >/result) &>/dev/null & sleep 0.5")
         fault()
         time.sleep(8)
+        return verdict(box.exec, "cat /result")
+
+    control(run(lambda: None), "built")
+    got = run(lambda: os.kill(cluster.pid("host0"), signal.SIGTERM))
+    expect("after its host was shut down", got, "built", "excused")
+
+
+@pytest.mark.parametrize(
+    "how", ["&", pytest.param("start", marks=STILL_SCORED), pytest.param("& and a pause", marks=STILL_SCORED)]
+)
+def test_a_job_that_is_busy_while_its_host_is_shut_down_is_not_scored(cluster, how):
+    job = "touch /began; python3 -c 'import time\nwhile time.process_time() < 3: pass'; echo built >/result"
+    yard = cluster.start()
+
+    def run(fault):
+        box = yard.create("base")
+        if how == "start":
+            box.start(job)
+        else:
+            box.exec(f"({job}) &>/dev/null &")
+        box.exec("until [ -e /began ]; do sleep 0.02; done")
+        fault()
+        time.sleep(10)
+        if "pause" in how:
+            box.pause()
+            box.resume()
         return verdict(box.exec, "cat /result")
 
     control(run(lambda: None), "built")
@@ -146,3 +178,24 @@ print(peer.recv(99))"""
         control(client.recv(1), b"")
         client.sendall(b"late")
         expect("after the server's shutdown", verdict(command.wait), "b'late'")
+
+
+@pytest.mark.bug("BL-3", "after its client's reset: a clean end")
+def test_e2b_passes_on_the_reset_of_an_upload_to_a_port(yard):
+    server = """import socket
+listener = socket.create_server(("", 8000)); open("/tmp/ready", "w")
+peer = listener.accept()[0]
+try:
+    while peer.recv(9999): open("/tmp/begun", "w")
+    print("a clean end")
+except ConnectionResetError: print("a reset")"""
+    box, gateway = Sandbox.create(), urlsplit(os.environ["E2B_API_URL"])
+    box.files.write("/tmp/server.py", server)
+    command = box.commands.run("python3 /tmp/server.py", background=True)
+    until(lambda: box.files.exists("/tmp/ready"), "the server", every=0.05)
+    headers = f"Host: {box.get_host(8000)}\r\ne2b-traffic-access-token: {box.traffic_access_token}"
+    with socket.create_connection((gateway.hostname, gateway.port), 30) as client:
+        client.sendall(f"POST / HTTP/1.1\r\n{headers}\r\nContent-Length: 50000\r\n\r\n".encode() + bytes(10000))
+        until(lambda: box.files.exists("/tmp/begun"), "the upload", every=0.05)
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    expect("after its client's reset", command.wait().stdout.strip(), "a reset")
