@@ -32,3 +32,5 @@ The author ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and file
 An independent tester reran the twelve first cases, which held or were refused by name, and tried spent watches on a FIFO with `O_ASYNC`, an inotify watch and a
 second epoll, on an unlinked one that is open both ways, and on a pipe in packet mode. Through forks, parks and a pause none fired, and the lent byte left no
 signal, event or new `mtime`.
+
+**Also expected to fail,** under `make known`: `test_a_spent_one_shot_watch_on_a_fifo_with_no_writer_stays_quiet` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).

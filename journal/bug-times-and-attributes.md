@@ -29,3 +29,5 @@ daemon, so a larger file waits for the disk. An unlinked file costs a capture on
 **Attempts to break it.** An independent tester reran the first case: the attributes and the `mtime` held, and the rest fails as is said above. An inherited
 file of 40 MiB with four names was mapped, changed in mode, renamed, and opened for writing by four threads under four names. Its `mtime`, attribute and bytes
 held, every name and the mapping saw a write, and a fork agreed. A set-user-id file with two names kept its mode and `mtime`.
+
+**Also expected to fail,** under `make known`: `test_a_file_keeps_its_mtime_after_thousands_of_other_changes` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).

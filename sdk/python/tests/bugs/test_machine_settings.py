@@ -92,12 +92,17 @@ assert libc.prctl(22, 2, struct.pack("HP", len(rules), ctypes.addressof(code)), 
 os.execv(sys.argv[1], sys.argv[1:])"""
 
 
-def test_a_failed_read_is_not_scored_on_a_host_without_perf_events(cluster):
+WITHOUT_LOG = "unshare", "--mount", "sh", "-c", 'mount --bind /dev/null /dev/kmsg && exec "$@"', "sh"
+SCORED = pytest.mark.bug("RS-3", r"while the disk fails: .*Input/output error \[exit 1\]", sometimes=True)
+
+
+@pytest.mark.parametrize("wrapper", [pytest.param((), id="log"), pytest.param(WITHOUT_LOG, id="no log", marks=SCORED)])
+def test_a_failed_read_is_not_scored_on_a_host_without_perf_events(cluster, wrapper):
     """If write-back meets the fault too, the sandbox is lost, which is not scored."""
     read = "dd if=/data of=/dev/null bs=1M iflag=direct status=none"
     volume = cluster.volume("host1", 6000)
     yard = cluster.start(memory="1GiB")
-    cluster.add_host(wrapper=[sys.executable, "-c", PYTHON + WITHOUT_PERF])
+    cluster.add_host(wrapper=[*wrapper, sys.executable, "-c", PYTHON + WITHOUT_PERF])
     box = yard.create("base", host="host1")
     control(verdict(box.exec, "head -c 8M /dev/urandom >/data; " + read), "")
     volume.fail_beyond(DATA_MIB)

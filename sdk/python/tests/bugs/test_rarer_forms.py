@@ -148,3 +148,35 @@ def test_e2b_does_not_call_a_hold_a_short_timeout(yard):
 
     control(error_of(5), "another")
     expect("with a timeout of 2 s", error_of(2), "another")
+
+
+@pytest.mark.bug("DSK-12", "after a fork: False")
+def test_a_file_keeps_its_mtime_after_thousands_of_other_changes(yard):
+    program = """os.system("mkdir /many; cd /many; seq 5000 | xargs touch"); os.utime("/data", (1, 1))
+midway()
+os.system("chmod 600 /data; chmod -R 700 /many"); open("/data", "a").close()
+print(os.stat("/data").st_mtime == 1)"""
+    same_after_a_fork(yard, OLD + program, "True")
+
+
+@pytest.mark.bug("KN-19", "after a fork: False")
+def test_times_counts_what_a_child_has_used(yard):
+    program = """
+if not os.fork():
+    while time.process_time() < 1: pass
+    midway(); os._exit(0)
+os.wait()
+print(sum(os.times()[2:4]) > 0.9)"""
+    same_after_a_fork(yard, program, "True")
+
+
+@pytest.mark.bug("ST-12", r"after a fork: \[\(\d+, 16\)\]$")
+def test_a_spent_one_shot_watch_on_a_fifo_with_no_writer_stays_quiet(yard):
+    body = """
+os.mkfifo("fifo"); both = os.open("fifo", os.O_RDWR); os.write(both, b"x"); old = os.open("fifo", os.O_NONBLOCK)
+os.close(both); r = os.open("fifo", os.O_NONBLOCK)
+e = select.epoll(); e.register(r, select.EPOLLIN | select.EPOLLONESHOT); e.poll(); os.read(r, 1)
+yield
+os.close(os.open("fifo", os.O_WRONLY)); return e.poll(0)
+"""
+    same(yard, body, "[]", rare=True)
