@@ -68,7 +68,7 @@ async def upload(box: AsyncSandbox, source: Path, destination: str) -> None:
             commands.append(shlex.join(["ln", "-sfnT", "--", os.readlink(local), remote]))
         elif stat.S_ISDIR(mode):
             if destination != "/":  # whose links, such as /bin, the system needs
-                await _free_name(box, remote)
+                await free_name(box, remote)
             await box.mkdir(remote)
             if stat.S_IMODE(mode) != 0o755:
                 commands.append(shlex.join(["chmod", "--", f"{stat.S_IMODE(mode):o}", remote]))
@@ -79,7 +79,7 @@ async def upload(box: AsyncSandbox, source: Path, destination: str) -> None:
             raise Invalid(f"copying {source}: {result.stderr.strip()}")
 
 
-async def _free_name(box: AsyncSandbox, path: str) -> None:
+async def free_name(box: AsyncSandbox, path: str) -> None:
     """Removes anything but a directory. A write would go through a link, which the sandbox may have put there."""
     with contextlib.suppress(NotFound):
         if not stat.S_ISDIR((await box.stat(path)).mode):
@@ -87,7 +87,7 @@ async def _free_name(box: AsyncSandbox, path: str) -> None:
 
 
 async def _replace_file(box: AsyncSandbox, source: Path, destination: str) -> None:
-    await _free_name(box, destination)
+    await free_name(box, destination)
     await _upload_file(box, source, destination)
 
 

@@ -18,7 +18,7 @@ from harbor.environments.options import EnvironmentOptions
 from harbor.models.task.config import HealthcheckConfig, NetworkMode, NetworkPolicy
 from pydantic import Field
 
-from . import _compose
+from . import _compose, _copy
 from ._container import IDLE, Container, Healthcheck, NotReady, Trial, Unsupported, is_fault
 from .errors import CommandTimeout, ForkyardError, Invalid, NotFound
 from .sandbox import AsyncSandbox, Egress
@@ -237,6 +237,9 @@ class ForkyardEnvironment(BaseEnvironment):
             await box.upload(source_path, target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
+        if target_dir.rstrip("/") == "/tests":  # the agent may have made that a link to its answer
+            async with self._sandbox() as box:
+                await _copy.free_name(box, "/tests")
         await self.upload_file(source_dir, target_dir)
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:

@@ -181,6 +181,15 @@ def test_a_timeout_between_commands_after_a_pause_is_not_scored(tmp_path, monkey
     assert trial.reward is None and trial.error.startswith("AgentTimeoutError")
 
 
+def test_an_agent_cannot_have_the_tests_written_over_its_answer(tmp_path):
+    task = write_task(
+        tmp_path / "task", solution="rm -rf /tests; mkdir /app; ln -s /app /tests", check="cmp /app/out /tests/out"
+    )
+    (task / "tests" / "out").write_text("right")
+    (trial,) = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "oracle")
+    assert trial.reward == 0
+
+
 def test_a_steps_timeout_after_a_pause_leaves_no_valid_reward(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
     task = write_task(tmp_path / "task", config='[agent]\ntimeout_sec = 3\n[[steps]]\nname = "one"\n', check="false")
