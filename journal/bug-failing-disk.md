@@ -11,7 +11,7 @@ silent.
 **Fix.** - The daemon samples the tracepoint `block_rq_error` for loop devices, which a request passes before its program hears of the failure. That
 is looked at before a command gets its result and before a capture, and interrupts the sandbox's commands and its next one
 (`disk/failures_unsafe.go`). On a machine without tracefs or perf events it reads `/dev/kmsg` instead, where the kernel prints the same requests at the same
-moment (`disk/kernellog.go`). That prints ten in five seconds at most, so after ten every disk counts as having failed. With neither, the host warns, and so does `forkyard doctor`.
+moment (`disk/kernellog.go`). That prints ten in five seconds at most, so after ten every disk counts as having failed. Only a whole record of that form and priority counts: an independent tester forged one with the name of a program that crashed (BP-6). With neither, the host warns, and so does `forkyard doctor`.
 - The host's disk is a third kind of outage (`outage.go`). It has one while reads of scratch or of offloaded memory keep failing, or while its probe
   has waited for a second and its device has ended no write. A sandbox that only keeps the disk busy brings about neither. A shorter stall, or a disk
   that is only slow, is not reported.
@@ -36,4 +36,4 @@ A disk that is only slow cannot be told from one that the sandbox keeps busy, so
 one down. Every command that was touched ended as `Interrupted`, but programs still read `EIO` three times.
 An independent tester reran the first case of a failed read, and the test without perf events, which passed. But a sandbox could forge the kernel's log (BP-6):
 the crash of a program named `x error, dev loop7, sector 1` prints that name. On a host without perf events that had its own failure excused, and a neighbour's
-command `Interrupted`, each in five tries of six.
+command `Interrupted`, each in five tries of six. That is fixed, and `TestTheKernelsLogStandsInForTheTracepoint` has such a line.
