@@ -1,6 +1,6 @@
 # Bad replies were taken for damage in the store
 
-**Ids:** RS-6. The review of 20b9ba7 found it, and an independent tester the passing `NoSuchKey`.
+**Ids:** RS-6, and BC-7, which is open. The review of 20b9ba7 found it, and an independent tester the passing `NoSuchKey`.
 
 **How it showed.** Three seconds of short replies from an intact store ended sandboxes as `Corrupt`. One endpoint of two that flipped bits failed most cold forks.
 
@@ -15,8 +15,8 @@ A reply of 200 with bytes that fail the check, and without their MD5 as its ETag
 For `NoSuchKey`, `TestAMomentOfNoSuchKeyIsNotALostPack`, which was an expected failure, `TestALostPackIsWaitedForOnce` and `TestFsckDoesNotReportAMomentOfNoSuchKey`.
 
 **Cost.** True damage in S3 takes five seconds to find, for each chunk, and a pack that is truly missing as long. If every endpoint lies for longer, that is still believed.
-The wait counts as an outage of the store, so a command that waits for data for over a second meanwhile is `Interrupted`, if its sandbox's saved state has that pack.
-It was first charged to all that waited, and an independent tester saw a neighbour interrupted for a stranger's lost pack (BC-7, `test_a_lost_pack_interrupts_no_neighbour`). An `fsck` that finds something takes five seconds more.
+The wait counts as an outage of the store, so a command that waits for data for over a second meanwhile is `Interrupted`, whichever pack it waits for (BC-7).
+An `fsck` that finds something takes five seconds more.
 
 **Attempts to break it.** A reviewer who did not write the fix found that an empty 200 is taken for an empty object, and so for damage. That reply is still accepted, as a true empty object may give it, but like any bad bytes
 it must now last five seconds. That wait came after their attempt, when three seconds of flipped bits from a single endpoint had lost a stopping host's sandbox.
@@ -31,4 +31,8 @@ and the pager takes a missing pack for permanent. That has been fixed since.
 Another tried replies of 204, 302 and 304 for 7 s, which held. One variant broke it: bad bytes for 0.7 s, 503 for 5.3 s and one more bad reply
 called an intact chunk `Corrupt`, as the outage counted towards the five seconds. Rounds are now counted, and not time (`TestAnOutageBetweenBadRepliesIsNoTimeOfDoubt`, which failed before; nobody else has tried that form). Five seconds of a 206 that gives the object a shorter length are `Corrupt` too, as a truncated object would be.
 An independent tester tried the wait for `NoSuchKey` on a real cluster. Two seconds of it interrupted a command and lost nothing; a pack that was truly lost was `Corrupt` after 5.6 s, and `fsck` named it.
-**One broke it (BC-7):** meanwhile a neighbour whose own cold reads were all answered was `Interrupted`, which it was not before the fix. That is fixed, as above. The exception for reads that can be done without was only read.
+**One broke it (BC-7):** meanwhile a neighbour whose own cold reads were all answered was `Interrupted`, which it was not before the fix. The exception for reads that can be done without was only read.
+
+**BC-7 is open.** Charging only the sandboxes whose saved state has the doubted pack cured it, and was undone: lazyfs reads a file through any sandbox that has the same one, so bad replies for a neighbour's copy
+were scored (BL-5, by another independent tester; `test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored`). A false excuse beside a lost pack is the lesser harm. A cure needs lazyfs to say whose files wait.
+`test_a_lost_pack_interrupts_no_neighbour` in [test_bad_store.py](../sdk/python/tests/bugs/test_bad_store.py) is expected to fail. Both are in `make known`.

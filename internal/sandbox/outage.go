@@ -9,7 +9,6 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/cache"
-	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
@@ -67,9 +66,6 @@ func (rt *Runtime) watchOutages(ctx context.Context) {
 		waiting := map[*Sandbox]outageWait{}
 		if !current.since.IsZero() {
 			for _, s := range rt.list() {
-				if !probe.concerns(s.origin) {
-					continue
-				}
 				sessions, awaits := s.awaitsHost()
 				if !awaits {
 					continue
@@ -124,19 +120,12 @@ type filesProbe struct {
 	// last is what the store's reads looked like at lastAt.
 	last   cache.StoreWaits
 	lastAt time.Time
-	// only has the packs that cannot be read, if the last look found an outage of those alone.
-	only []pack.ID
-}
-
-// concerns reports whether the last look's outage can hold up a sandbox that started from those packs.
-func (p *filesProbe) concerns(origin []pack.ID) bool {
-	return len(p.only) == 0 || slices.ContainsFunc(p.only, func(id pack.ID) bool { return slices.Contains(origin, id) })
 }
 
 // look returns the outage that has lasted longest, if any has for stall.LeastSilence.
 // Otherwise it returns how much time a slow store has cost since the last look.
 func (p *filesProbe) look(ctx context.Context) (_ outage, excess time.Duration) {
-	if p.only = nil; p.answers == nil {
+	if p.answers == nil {
 		answers := make(chan cache.StoreWaits, 1)
 		p.asked = time.Now()
 		p.answers = answers
@@ -160,7 +149,6 @@ func (p *filesProbe) look(ctx context.Context) (_ outage, excess time.Duration) 
 		return outage{time.Now().Add(-silence), stall.Store, "the store did not answer"}, 0
 	}
 	if waits.Doubted >= stall.LeastSilence {
-		p.only = waits.DoubtedPacks
 		return outage{time.Now().Add(-waits.Doubted), stall.Store, "the store gave bad replies"}, 0
 	}
 	return outage{}, excess

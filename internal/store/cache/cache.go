@@ -235,7 +235,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 		bad++
 		if blob.Replicated(c.store) && !blob.IsOptional(ctx) && !c.damage.believes(subject, bad) {
 			if bad == 1 {
-				defer c.storeReads.doubt(ref.Pack)()
+				defer c.storeReads.doubt()()
 			}
 			select {
 			case <-time.After(doubtPause):

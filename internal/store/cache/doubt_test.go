@@ -126,9 +126,7 @@ func TestAMomentOfNoSuchKeyIsNotALostPack(t *testing.T) {
 	s := newMoodyStore(t)
 	var doubted atomic.Int64
 	s.readThrough(t, 2*time.Second, func(w http.ResponseWriter, r *http.Request) {
-		if waits := s.StoreWaits(); slices.Equal(waits.DoubtedPacks, []pack.ID{s.intact.Pack}) {
-			doubted.Store(int64(waits.Doubted))
-		}
+		doubted.Store(int64(s.StoreWaits().Doubted))
 		noSuchKey(w, r)
 	})
 	if after := s.StoreWaits().Doubted; doubted.Load() == 0 || after != 0 {

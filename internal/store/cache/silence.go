@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/store/blob"
-	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 const (
@@ -28,9 +27,8 @@ type StoreWaits struct {
 	Silent time.Duration
 	// Answered is the longest wait that has ended with a byte in the last second.
 	Answered time.Duration
-	// Doubted is the longest that any read has been trying again after bad replies. DoubtedPacks are those of all that are.
-	Doubted      time.Duration
-	DoubtedPacks []pack.ID
+	// Doubted is the longest that any read has been trying again after bad replies.
+	Doubted time.Duration
 	// LinkFull says that reads have lately been competing for the way from the store.
 	LinkFull bool
 	// Oldest is the age of the oldest read that is under way.
@@ -44,7 +42,6 @@ func (w StoreWaits) Join(other StoreWaits) StoreWaits {
 	return StoreWaits{
 		Silent: max(w.Silent, other.Silent), Answered: max(w.Answered, other.Answered), LinkFull: w.LinkFull || other.LinkFull,
 		Oldest: max(w.Oldest, other.Oldest), Bytes: w.Bytes + other.Bytes, Doubted: max(w.Doubted, other.Doubted),
-		DoubtedPacks: slices.Concat(w.DoubtedPacks, other.DoubtedPacks),
 	}
 }
 
@@ -71,8 +68,8 @@ func (w StoreWaits) Outage() time.Duration {
 type storeReads struct {
 	mu   sync.Mutex
 	open map[*blob.Progress]time.Time // when each began
-	// doubts are the reads that are trying again after bad replies, oldest first.
-	doubts []*doubt
+	// doubts has when each read that is trying again after bad replies had its first.
+	doubts []time.Time
 	// bytes are those of the reads that have ended.
 	bytes int64
 	// Every read since failingSince has failed, the last one at lastFailure.
@@ -81,11 +78,6 @@ type storeReads struct {
 	answers []answer
 	// fullAt is when a slow transfer last moved.
 	fullAt time.Time
-}
-
-type doubt struct {
-	pack  pack.ID
-	began time.Time
 }
 
 type answer struct {
@@ -106,15 +98,15 @@ func (r *storeReads) begin() *blob.Progress {
 }
 
 // doubt counts a read as doubting until end is called.
-func (r *storeReads) doubt(id pack.ID) (end func()) {
+func (r *storeReads) doubt() (end func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	d := &doubt{id, time.Now()}
-	r.doubts = append(r.doubts, d)
+	began := time.Now()
+	r.doubts = append(r.doubts, began)
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		i := slices.Index(r.doubts, d)
+		i := slices.Index(r.doubts, began)
 		r.doubts = slices.Delete(r.doubts, i, i+1)
 	}
 }
@@ -157,10 +149,8 @@ func (c *Cache) StoreWaits() (waits StoreWaits) {
 	if time.Since(r.lastFailure) < failureLife {
 		waits.Silent = time.Since(r.failingSince)
 	}
-	for _, d := range r.doubts {
-		if waits.Doubted = max(waits.Doubted, time.Since(d.began)); !slices.Contains(waits.DoubtedPacks, d.pack) {
-			waits.DoubtedPacks = append(waits.DoubtedPacks, d.pack)
-		}
+	if len(r.doubts) > 0 {
+		waits.Doubted = time.Since(r.doubts[0])
 	}
 	waits.Bytes = r.bytes
 	for progress, began := range r.open {

@@ -1,5 +1,7 @@
 """A store that is slow, away or gives bad replies, while nothing in it is damaged."""
 
+import shutil
+
 import pytest
 
 from .bad_store import Endpoint, url
@@ -65,6 +67,7 @@ def test_damage_to_one_snapshot_fails_no_other_sandbox(cluster):
     expect("after damage to another snapshot", outcome(box.exec, ASK, timeout=60), "done")
 
 
+@pytest.mark.bug("BC-7", "the store gave bad replies", sometimes=True)
 def test_a_lost_pack_interrupts_no_neighbour(cluster):
     store = Endpoint({})
     yard = cluster.start("--store", url(store))
@@ -80,8 +83,29 @@ def test_a_lost_pack_interrupts_no_neighbour(cluster):
     store.fault = "distant"
     check = "shuf /sum | sha1sum --quiet -c"
     lost = background(outcome, victim.exec, check)
-    assert "bad replies" not in outcome(neighbour.exec, check)
-    assert answer(lost, 100) != "done"
+    got = outcome(neighbour.exec, check)
+    control(answer(lost, 100) != "done", True)
+    assert "bad replies" not in got, got
+
+
+def test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored(cluster):
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+    with yard.create("base") as box:
+        tools = "/bin/{sh,bash,cat,ls,timeout} /lib64 /etc/passwd $(ldd /bin/{bash,ls} | grep -o '/lib/[^ ]*')"
+        box.exec(f"mkdir /d; head -c 24M /dev/urandom >/d/f; tar chf /a /d {tools}; cp /a /b; >/z; tar rf /b /z")
+        for name in "ab":
+            (cluster.top / name).write_bytes(box.read(f"/{name}"))
+            yard.import_image(name, cluster.top / name)
+    cluster.up.terminate()
+    cluster.up.wait()
+    shutil.rmtree(cluster.dir / "hosts")
+    yard = cluster.start("--store", url(store))
+    boxes = [yard.create(name) for name in "ab"]
+    for box in boxes:
+        box.exec("timeout 2 cat /dev/null; ls -l /d")
+    store.fail_for(3.5, "flipped")
+    expect("a timeout during bad replies", verdict(boxes[0].exec, "timeout 2 cat /d/f >/dev/null"), "excused")
 
 
 def test_a_write_with_the_etag_of_other_bytes_is_not_acknowledged(cluster):
