@@ -28,10 +28,8 @@ An unread reply to a ping gets a new timestamp, in the original too. Older kerne
 a real error is lost if it ends a blocking call in the very moment of the stop.
 
 **Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: nine replies to pings, in both families and on `eth0`, which held.
-An independent tester broke the first form of the timeout's fix (BP-1). A C++ thread that was cancelled in the stub skipped its destructors, and one whose socket another thread closed then read whatever had that number.
-Both need a second thread, so such processes are left alone again. A lone thread's wait is still not ended with `EINTR` by `SIGSTOP` and `SIGCONT`, as it is on Linux.
-An independent tester tried the timeout for receiving through snapshots, forks, parks and a pause. Its expiry, six threads in `accept`, `shutdown`, a signal,
-and descriptors in a message held. Three things broke that were right before that fix (BP-1): a thread that is cancelled in our `ppoll` skips its C++
-destructors, so its mutex stays locked; if another thread closes the socket, the call gets `EBADF`, or reads the file that has taken the number; and a stop and
-continue no longer give `EINTR`. Sixteen stopped jobs that spin on the clock, with threads, blocked `SIGTRAP` and pending signals, held. The three calls that
+An independent tester tried the first form of the timeout for receiving through snapshots, forks, parks and a pause. Its expiry, six threads in `accept`, `shutdown`, a signal,
+and descriptors in a message held. Three things broke that were right before (BP-1): a thread that was cancelled in our `ppoll` skipped its C++
+destructors, so its mutex stayed locked; if another thread closed the socket, the call got `EBADF`, or read the file that had taken the number; and a stop and
+continue no longer gave `EINTR`. The first two need a second thread, so such processes are left alone again. The third remains for a lone thread, whose call just goes on. Sixteen stopped jobs that spin on the clock, with threads, blocked `SIGTRAP` and pending signals, held. The three calls that
 finish in the stub were only read.

@@ -18,4 +18,4 @@ the thread or a process that maps the file, nor a file that is opened through a 
 
 **Cost.** Each copy-up reads the thread's limits. Such a one stops the sandbox for a moment, and an inotify watch sees one more `IN_ATTRIB`.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** An independent tester made nineteen kinds of first change, also with two names and as another user, which held. An open through `/dev/fd` still got `SIGXFSZ` (BL-2), as said above.

@@ -15,4 +15,6 @@ Nor can they be told from a loop that ticks, so interrupting for them would inte
 
 **Cost.** After such a restore those timers are late by the clock, even one that was set for a time on it. With such a timer, the last steps of a restore no longer overlap the loading of its working set.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** An independent tester showed that the fix reorders timers (BL-1), **which is open**. After a restore of two seconds, `timeout 6 sleep 6.4` ends with 0, and a job that waits for its own alarm
+misses a timeout on the clock that it would have met. Putting sleeps off as well would mend the first, and make every sleep do the second. The fix stays, as the old bug was worse: it failed any real work under `timeout`,
+where this takes work that is all one sleep, or an alarm that is no timeout. `test_a_slow_restore_keeps_timers_in_order` is expected to fail.

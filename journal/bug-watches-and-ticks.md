@@ -15,10 +15,8 @@ Expected to fail: `test_a_watch_in_proc_is_saved` in [test_kernel_state.py](../s
 
 **Cost.** Such a signal comes back last among those of its number. Only a timer on `CLOCK_MONOTONIC`, or one that is known to be set for a time on the wall clock, can be set in that way. Any other still queues a second signal.
 
-**Attempts to break it.** The first form made the other timers fire at once too. An independent tester showed (BP-2) that an hourly one then lost its phase, and that one which had been set again fired a period early.
-A signal too many is the lesser harm, so those are as before. `ticking_timers_keep_their_deadlines` failed with the first form.
 **Attempts to break it.** An independent tester reran the first cases, which held but for the watch in `/proc`, and seven blocked timers of a process and its
-threads on three clocks, which each kept one signal. Two deadlines broke that were right before (BP-2): an absolute hourly timer on the wall clock came back
-1,801 s off its hour, and a monotonic one that was set again while its signal waited came due a whole period early. And of 139 watches on everything in `/sys`,
-a restore lost 13 in silence (BP-3), probably as its three mounts repeat inode numbers.
-The same tester watched everything in `/sys`, and lost 13 watches of 139 (BP-3): handles repeat in that overlay. The program's own inotify is now asked which watch a file there has, and the test watches all of it.
+threads on three clocks, which each kept one signal. But the first form made every timer fire at once, and two deadlines broke that were right before (BP-2): an absolute hourly timer on the wall clock came back
+1,801 s off its hour, and a monotonic one that was set again while its signal waited came due a whole period early. A signal too many is the lesser harm, so such timers are as
+before; `ticking_timers_keep_their_deadlines` failed with the first form. And of 139 watches on everything in `/sys`, a restore lost 13 in silence (BP-3), as handles repeat in that overlay.
+The program's own inotify is now asked which watch a file there has, and the test watches all of it.

@@ -95,15 +95,26 @@ print(failed)"""
     ],
 )
 def test_a_slow_restore_fires_no_timeout(yard, watchdog):
-    """A restore copies a file that is held open for writing."""
     program = f"""
 job = ["sh", "-c", "touch /ready; until [ -e /go ]; do sleep 0.02; done; sleep 2"]
 try: print("timed out" if subprocess.call({watchdog}) else "passed")
 except subprocess.TimeoutExpired: print("timed out")"""
-    box = yard.create("base")
-    box.exec("head -c 1M /dev/urandom >/m; for i in {1..1400}; do cat /m; done >/db; sleep 999 3<>/db &>/dev/null &")
-    box.snapshot().delete()
-    command = begin(box, program)
-    box.pause()
-    yard.evict(box.id)
-    expect("after a pause", finish(box, command), "passed", "excused")
+    expect("after a pause", across_a_slow_restore(yard, program), "passed", "excused")
+
+
+@pytest.mark.bug("TC-11", "after a pause: 0$", sometimes=True)
+def test_a_slow_restore_keeps_timers_in_order(yard):
+    program = 'print(subprocess.call(["timeout", "9", "sh", "-c", "(sleep 0.2; touch /ready) & sleep 9.3"]))'
+    expect("after a pause", across_a_slow_restore(yard, program), "124", "excused")
+
+
+def across_a_slow_restore(yard, program):
+    """A restore copies a file that is held open for writing."""
+    with yard.create("base") as box:
+        box.exec("head -c 1M /dev/urandom >/m; for i in {1..1400}; do cat /m; done >/db")
+        box.exec("sleep 999 3<>/db &>/dev/null &")
+        box.snapshot().delete()
+        command = begin(box, program)
+        box.pause()
+        yard.evict(box.id)
+        return finish(box, command)
