@@ -1,6 +1,6 @@
 # `ADD` reset the directories that its archive did not list
 
-**Ids:** TK-3. An independent tester found it.
+**Ids:** TK-3, BL-4. Independent testers found them.
 
 **How it showed.** After `ADD x.tgz /` of an archive with `tmp/data` and no `tmp/`, `/tmp` had the mode 0755. A home became root's, and a private directory was opened. `COPY` also cut times to whole seconds.
 
@@ -18,6 +18,5 @@ A stage whose `tar` is not GNU's gives no attributes, and fails a `COPY` that ha
 
 **Attempts to break it.** An independent tester reran the first script, and compared 15 builds with those of 134a32f: owners, modes, links, long and non-ASCII names, and dates in 1960 and 2300. Only the intended difference showed. The four smaller differences were tried once each after 92f9504, and were gone. But a `Dockerfile.dockerignore` is not read if the SDK is given a Dockerfile's text that is no file of the context.
 
-**Still open.** BL-4, which another independent tester found in those four fixes. The gateway knows a Dockerfile by its text. So one with CRLF line ends, which the SDK changes, has its ignore file passed over, and a twin's ignore file replaces the root's.
-`--chmod` is lost on a file with an ACL, which `tar` sets last. Root may not remove a System V segment that a `USER` made. The second and third came with the fixes.
-Each is expected to fail in [test_rarer_builds.py](../sdk/python/tests/bugs/test_rarer_builds.py), under `make known`. And `COPY` onto a link to `/dev/null` is now `Invalid`.
+**BL-4,** which another tester found in those four fixes, is fixed too, and nobody has tried that. The SDK changed a Dockerfile's CRLF line ends, and so its ignore file was passed over; a twin's ignore file replaced the root's;
+`--chmod` was lost on a file with an ACL; a `USER`'s System V segment stayed; and `COPY` onto a link to `/dev/null` was `Invalid`. The tests of the first four were expected failures.

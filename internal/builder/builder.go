@@ -167,7 +167,8 @@ func (b *Builder) run(ctx context.Context, parent Layer, step Step, key string) 
 
 // endProcessesScript fails to signal only once every other process is gone. Their shared memory goes with them, if the image has the tools.
 const endProcessesScript = `while kill -KILL -1 2>/dev/null; do :; done
-PATH=/usr/bin:/bin; { rm -rf /dev/shm/* /dev/shm/.[!.]*; ipcrm -a; } 2>/dev/null; :`
+PATH=/usr/bin:/bin; exec 2>/dev/null; rm -rf /dev/shm/* /dev/shm/.[!.]*
+ipcs | while read -r key id owner rest; do case $key in 0x*) setpriv --reuid "$owner" ipcrm -a || ipcrm -a;; esac; done; :`
 
 func runStep(ctx context.Context, box *client.Sandbox, step Step) error {
 	if step.Run == nil {

@@ -147,7 +147,8 @@ func (c *copier) writeTar(w io.Writer, entries map[string]*entry, keepOwners boo
 			Size: e.header.Size, Mode: e.header.Mode & 0o7777, ModTime: e.header.ModTime, Format: tar.FormatPAX, PAXRecords: e.xattrs,
 		}
 		if c.to.Mode != nil {
-			header.Mode = *c.to.Mode
+			header.Mode, header.PAXRecords = *c.to.Mode, maps.Clone(e.xattrs)
+			delete(header.PAXRecords, "SCHILY.xattr.system.posix_acl_access") // which would set the mode again
 		}
 		switch {
 		case c.owner != nil:
@@ -189,11 +190,14 @@ func runTar(ctx context.Context, box *client.Sandbox, log io.Writer, args ...str
 }
 
 // followLinks returns a path that is no link itself, and may name nothing. It is not clean, as ".." may follow a link.
-func followLinks(ctx context.Context, box *client.Sandbox, name string) (string, error) {
+func followLinks(ctx context.Context, box *client.Sandbox, first string) (string, error) {
+	name := first
 	for range maxLinks {
 		info, err := box.Stat(ctx, name)
 		if api.KindOf(err) == api.NotFound {
 			return name, nil
+		} else if api.KindOf(err) == api.Invalid { // it leads off the disk, as to /dev/null
+			return first, nil
 		} else if err != nil || info.Link == "" {
 			return name, err
 		}

@@ -195,14 +195,17 @@ func ContextFromTar(r io.Reader, dockerfile string) (*Files, error) {
 }
 
 func (f *Files) ignoreFileOf(dockerfile string) string {
-	first := ""
+	isIt := func(name string) bool {
+		var text strings.Builder
+		e := f.entries[name]
+		return e != nil && e.header.Size == int64(len(dockerfile)) && e.writeTo(&text) == nil && text.String() == dockerfile
+	}
+	const usual = "Dockerfile"
+	isUsual, first := isIt(usual), ""
 	for name := range f.entries {
 		owner, isList := strings.CutSuffix(name, ignoreFile)
-		if e := f.entries[owner]; isList && e != nil && e.header.Size == int64(len(dockerfile)) && (first == "" || name < first) {
-			var text strings.Builder
-			if e.writeTo(&text) == nil && text.String() == dockerfile {
-				first = name
-			}
+		if isList && (owner == usual || !isUsual) && (first == "" || name < first) && isIt(owner) {
+			first = name
 		}
 	}
 	return cmp.Or(first, ignoreFile)

@@ -195,7 +195,7 @@ class AsyncClient:
             network: What RUN may reach. It is open by default.
         """
         if dockerfile is None:
-            dockerfile = await asyncio.to_thread(Path(context or ".", "Dockerfile").read_text)
+            dockerfile = (await asyncio.to_thread(Path(context or ".", "Dockerfile").read_bytes)).decode()
         first = present(name=name, dockerfile=dockerfile, args=dict(args or {}), target=target, network=egress(network))
         with await asyncio.to_thread(_copy.archive, context) as file:
             file.seek(0)
