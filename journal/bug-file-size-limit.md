@@ -18,4 +18,5 @@ the thread or a process that maps the file, nor a file that is opened through a 
 
 **Cost.** Each copy-up reads the thread's limits. Such a one stops the sandbox for a moment, and an inotify watch sees one more `IN_ATTRIB`.
 
-**Attempts to break it.** An independent tester reran the first script, whose case of `ulimit -f` passes, as does that of `lsattr` after 8d91c05. Otherwise the first change was only read.
+**Attempts to break it.** An independent tester reran the first script, whose case of `ulimit -f` passes, as does that of `lsattr` after 8d91c05.
+Another made nineteen kinds of first change, also with two names and as another user, which held, but for an open through `/dev/fd` (BL-2).
