@@ -19,7 +19,6 @@ moment (`disk/kernellog.go`). That prints ten in five seconds at most, so after 
 
 **Test.** The tests of [test_failing_disk.py](../sdk/python/tests/bugs/test_failing_disk.py), all four of which failed before;
 `TestAFailedRequestIsReportedOnceToItsOwnDisk`; `TestABusyDiskIsNotSilent`. `test_a_failed_read_is_not_scored_on_a_host_without_perf_events` was scored before the
-Expected to fail, under `make known`: `test_a_failed_read_is_not_scored_on_a_host_without_perf_events` in [test_machine_settings.py](../sdk/python/tests/bugs/test_machine_settings.py), and `test_a_slow_disk_is_not_scored` in [test_slowness.py](../sdk/python/tests/bugs/test_slowness.py).
 kernel's log was read; its quick form is `TestTheKernelsLogStandsInForTheTracepoint`.
 
 **Still open.** The program still gets its `EIO`, against P7, though that command is `Interrupted`. `make promises` saw it three times (seed 23716).
@@ -38,4 +37,4 @@ An independent tester reran the first case of a failed read, and the test withou
 the crash of a program named `x error, dev loop7, sector 1` prints that name. On a host without perf events that had its own failure excused, and a neighbour's
 command `Interrupted`, each in five tries of six. That is fixed, and `TestTheKernelsLogStandsInForTheTracepoint` has such a line.
 
-**Also expected to fail,** under `make known`: the row `no log` of `test_a_failed_read_is_not_scored_on_a_host_without_perf_events` in [test_machine_settings.py](../sdk/python/tests/bugs/test_machine_settings.py).
+**Also expected to fail,** under `make known`: the row `no log` of `test_a_failed_read_is_not_scored_on_a_host_without_perf_events` in [test_machine_settings.py](../sdk/python/tests/bugs/test_machine_settings.py), and `test_a_slow_disk_is_not_scored` in [test_slowness.py](../sdk/python/tests/bugs/test_slowness.py).

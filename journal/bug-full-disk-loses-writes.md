@@ -24,7 +24,6 @@ and another written, it owed nothing by that account, and write-back then took 2
 
 **Test.** `TestFillingTheDiskLosesNoEarlierWrite` fails with a reserve of a fiftieth. `TestUsingUpTheReserveForExtentsIsReported`, and
 `test_filling_the_disk_loses_no_earlier_write` on a cluster. `TestWritesThatAFullDiskHasDroppedAreReported` lost 100 files with no error before the count was read. Expected to fail, under
-Expected to fail, under `make known`: [split_extents_test.go](../internal/sandbox/disk/split_extents_test.go) uses the reserve up and then frees room. It loses 100 other files of 100, and the disk reports nothing.
 `make known`: `TestWritingBackSinglePagesOnAFullDiskLosesNoOtherFile`.
 
 **Cost.** `df` shows a size that is a quarter larger; what is free is as before. A sandbox that keeps writing and deleting can take that much more of
@@ -35,3 +34,5 @@ random and descending pages with `sync_file_range`, and files of five extents. N
 An independent tester reran the first case, which held, and tried to make ext4 print a message that would end a sandbox falsely. Three processes kept disks of
 32 and 128 MiB full for 16 s with random direct, buffered and mapped writes, `fallocate` in eight modes, truncations, attributes, flags and `FIEMAP`. Neither
 sandbox was ended, and their snapshots succeeded.
+
+**Expected to fail,** under `make known`: [split_extents_test.go](../internal/sandbox/disk/split_extents_test.go) uses the reserve up. It loses other files, which the disk now reports.

@@ -10,7 +10,6 @@
 Four options stay the listener's, since they decide who can connect or cannot be taken back; `docs/process-state.md` lists them.
 
 **Test.** `keeps_the_options_that_a_waiting_connection_came_with` and `keeps_the_buffers_that_a_waiting_connection_came_with` in `fds/testdata/waiting.py`, which failed without the fix.
-The filter has no test: on the kernel that this was tried on, a sandbox gets `EPERM` when it attaches one to a TCP socket.
 `TestAListenerIsLentTheFilterThatAConnectionCameWith` uses sockets of its own, as Linux 7.3 lets no sandbox put a filter on one for TCP. The random test no longer avoids the case.
 
 **Cost.** About 130 more calls in a capture for each connection that waits. `TCPSocket.Pending` has a new field.
