@@ -51,3 +51,6 @@ caller, until an explicit `resume`, as after its host's death. The same test sho
 **Attempts to break it.** An independent tester tried the witnesses and TO-4's fix on real clusters. TO-4's first script now reports the loss to each old handle. Three restores in a row under two running hosts, with etcd down for 0 and 11 s and with or without
 an `fsck` between, were all noticed; with no time down, some live sandboxes first answered from their latest state. Two resumes in a row, and a pause between them, hid nothing from a Python handle. A resume, a rollback and a wake waited out 15 s of refused writes and lost nothing.
 **One broke it (BC-2):** E2B's `Sandbox.connect` took a paused sandbox back to the backup's state with no error or warning, as did a new handle that woke it with a command. That is fixed, as above.
+
+A snapshot of the last saved state that named no generation, as `forkyard fork` takes of a paused sandbox, still got the backup's if it had begun before the restore was declared (BL-7, by an independent tester).
+It is now `SandboxLost` until a resume (`TestAStateFromABackupIsNotHandedOutAsTheLastSaved`, which failed before).

@@ -178,7 +178,7 @@ func (g *Gateway) snapshotLastSaved(ctx context.Context, req *api.TakeSnapshotRe
 		if err != nil {
 			return nil, orNotFound(err, "sandbox", req.Target.Sandbox)
 		}
-		if seen := req.Target.Generation; seen != 0 && seen != record.Generation {
+		if seen := req.Target.Generation; seen != 0 && seen != record.Generation || record.WentBack() {
 			return nil, record.Check(seen)
 		}
 		snap := &ledger.Snapshot{

@@ -28,3 +28,15 @@ func TestNoSavedStateIsHandedOutBeforeARestoreCanBeNoticed(t *testing.T) {
 		t.Errorf("a snapshot of its last saved state gives %v", err)
 	}
 }
+
+func TestAStateFromABackupIsNotHandedOutAsTheLastSaved(t *testing.T) {
+	y, ctx := newYard(t), t.Context()
+	box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(ctx, 1, client.Options{}))[0]
+	must(0, box.Pause(ctx))
+	record := y.record(box)
+	record.FromBackup = true
+	y.commit(ledger.Commit{Put: []ledger.Record{record}})
+	if _, err := y.Yard.TakeSnapshot(ctx, &api.TakeSnapshotRequest{Target: y.Sandbox(box.ID).Target(), LastSaved: true}); api.KindOf(err) != api.SandboxLost {
+		t.Errorf("a caller with no generation gets %v", err)
+	}
+}

@@ -36,8 +36,8 @@ func (s *Sandbox) Lost(why string) error {
 	}).Err()
 }
 
-// wentBack reports whether a restore of etcd has left s paused, and nobody has resumed it since. It then counts as lost.
-func (s *Sandbox) wentBack() bool { return s.Paused() && s.FromBackup }
+// WentBack reports whether a restore of etcd has left s paused, and nobody has resumed it since. It then counts as lost.
+func (s *Sandbox) WentBack() bool { return s.Paused() && s.FromBackup }
 
 // Check returns what a call that carries generation must be told instead of
 // being made, as far as the record itself can say.
@@ -47,7 +47,7 @@ func (s *Sandbox) Check(generation uint64) error {
 		return s.Failed.Err()
 	case s.Failed != nil:
 		return s.Lost(s.Failed.Message)
-	case s.wentBack():
+	case s.WentBack():
 		return s.Lost("etcd was restored from a backup, which may lack its latest saves")
 	case generation != 0 && generation != s.Generation:
 		return (&api.Failure{
