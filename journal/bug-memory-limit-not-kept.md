@@ -11,6 +11,8 @@ one of its own. That errs towards too little, and two counts must agree. A sandb
 uses a processor. Page tables count in the choice of the victim.
 
 **Test.** `TestTheLimitIsKeptUnderADebugger` and `TestALateLimiterStillCounts`; both let the program live without the fix.
+The second still failed about one run in ten on a busy machine, for a real race: a limiter that was held up just after a count took the sandbox's CPU time only afterwards, and so never counted what had grown meanwhile.
+That time is now read as the count ends. With the limiter held at that point by hand, two runs of three failed before, and none of three since.
 `TestScatteredChangesAreNotCopied` measures after the heap has been read again, as it did before the pager came. It leaves out the pager's copies of changed pages, which reading must make.
 
 **Cost.** A pool of workers whose copies pass its limit is stopped for a count every two seconds, for at most a fifth of its time.

@@ -43,7 +43,7 @@ type limiter struct {
 	run     *run
 	// counted is the estimate just after the last exact count, if that found the sandbox within its limit.
 	counted uint64
-	// countedAt and countedMicros are the time then, and the sandbox's CPU time.
+	// countedAt and countedMicros are the time then, and the sandbox's CPU time as that count ended.
 	countedAt     time.Time
 	countedMicros uint64
 }
@@ -133,7 +133,7 @@ func (l *limiter) look() time.Duration {
 	}
 	l.counted = 0
 	if !killed {
-		l.counted, l.countedAt, l.countedMicros = l.estimate(limit), time.Now(), group.CPUMicros()
+		l.counted, l.countedAt = l.estimate(limit), time.Now()
 	}
 	return max((countShare-1)*time.Since(began), soonestLook)
 }
@@ -183,6 +183,7 @@ func (l *limiter) count(limit uint64) (killed bool, err error) {
 		s.limitKills.Add(1)
 	}
 	copied, err := r.processes.EnforceLimit(s.life, limit-shared, killing)
+	l.countedMicros = r.jail.Cgroup().CPUMicros() // at once: whatever runs from here on has not been counted
 	if err == nil {
 		lowerTo(copied)
 	} else if !killed && s.life.Err() == nil { // as under a debugger
