@@ -165,7 +165,7 @@ just allow it. And growth of the disk is not seen while it waits for the write-b
 |---|---|
 | `TestWritersAreHeldWhileStorageIsSpent` | Who is blamed for the hold depends on who has the most by then. So a command idles through it, and the job's loss must be reported exactly if that command was interrupted. During the write-back the disk may gain 32 KiB, for extents. |
 | `test/programs` | Only Redis may be interrupted for the wall clock. With 20 pauses of 6 s for each of the 31 programs, no other was. |
-| Tests of `internal/sandbox` | An interruption for a silent file server passes only if the test has itself seen over half a second of real stalls, while that command ran or in the 3 s since. |
+| Tests of `internal/sandbox` | An interruption for a silent file server passes only if the test has itself seen a real stall of 200 ms (at first half a second; see below), while that command ran or in the 3 s since. |
 | `GoWithTheCommandThatTheyAreOn` | It has `SIGKILL` again, beside the normal exit. |
 
 A fourth reader, who wrote none of this, read these changes and ran nothing.
@@ -186,6 +186,9 @@ A fourth reader, who wrote none of this, read these changes and ran nothing.
 | `TestSandbox/SharedMemoryCounts` | A real stall of lazyfs interrupted a command that spans two pauses. The test's window for such stalls left out the time paused; that this was why is inferred. | The window includes it. |
 | `files.keeps_listings` | It took one `getdents` for the whole directory, before any capture, and got about half. Linux ends that call early when a thread is stopped or frozen; that this happened is inferred. | It reads to the end, both times. |
 | `wipe_of_many_mappings`, which is new | It made more mappings than a busy machine converts in a minute. | It was made lighter, and a conversion now gives the gate up only to a freeze that waits. |
+
+`SharedMemoryCounts` failed again on c60b7bf, so that was not the cause, or not all of it. A silence was charged until the host had looked at every sandbox's threads, which on a busy machine can take a second more. It now
+ends with lazyfs's answer. That this was the cause is inferred, and no test forces it. So the test's bar went back too, from half a second of stalls to the 200 ms that it had at 134a32f; its window stays narrower than it was there.
 
 `Marks/StayWhenAnotherCommandReportsTheFault` failed once at a load of 240. A mark's time came from two clocks, read in an order that could put it before a command which had begun first. They are now read in the other order; that this was the cause is inferred.
 

@@ -28,11 +28,14 @@ type outage struct {
 	since  time.Time
 	cause  stall.Cause
 	reason string
+	// over, if set, ends with it. Looking at every sandbox may take longer than it lasts.
+	over context.Context
 }
 
 // An outageWait is one sandbox's wait during an outage.
 type outageWait struct {
 	since time.Time
+	over  context.Context
 	end   func()
 }
 
@@ -71,9 +74,11 @@ func (rt *Runtime) watchOutages(ctx context.Context) {
 					continue
 				}
 				w, known := waits[s]
-				if !known {
-					w.since = later(lastLook, current.since)
-					w.end = s.stalls.BeginAt(w.since, current.cause, current.reason)
+				if !known || w.over != nil && w.over.Err() != nil {
+					w.since, w.over = later(lastLook, current.since), current.over
+					if w.end = s.stalls.BeginAt(w.since, current.cause, current.reason); w.over != nil {
+						context.AfterFunc(w.over, w.end)
+					}
 				}
 				s.markHeldUp(w.since, sessions)
 				waiting[s] = w
@@ -102,7 +107,7 @@ func (rt *Runtime) diskOutage() outage {
 	if lasted == 0 {
 		return outage{}
 	}
-	return outage{time.Now().Add(-lasted), stall.Silence, reason}
+	return outage{since: time.Now().Add(-lasted), cause: stall.Silence, reason: reason}
 }
 
 func later(a, b time.Time) time.Time {
@@ -117,6 +122,8 @@ type filesProbe struct {
 	rt      *Runtime
 	asked   time.Time
 	answers chan cache.StoreWaits // nil unless a question is open
+	// answered ends with the last question.
+	answered context.Context
 	// last is what the store's reads looked like at lastAt.
 	last   cache.StoreWaits
 	lastAt time.Time
@@ -128,8 +135,10 @@ func (p *filesProbe) look(ctx context.Context) (_ outage, excess time.Duration) 
 	if p.answers == nil {
 		answers := make(chan cache.StoreWaits, 1)
 		p.asked = time.Now()
-		p.answers = answers
+		answered, done := context.WithCancel(ctx)
+		p.answers, p.answered = answers, answered
 		go func() {
+			defer done()
 			waits, _ := p.rt.cfg.Files.StoreWaits(ctx) // if lazyfs is gone, so is the host
 			answers <- waits
 		}()
@@ -141,15 +150,15 @@ func (p *filesProbe) look(ctx context.Context) (_ outage, excess time.Duration) 
 		waits = theirs.Join(p.rt.cfg.Chunks.StoreWaits())
 	case <-time.After(max(time.Until(p.asked.Add(stall.LeastSilence)), time.Millisecond)): // an answer that has come must win
 		p.lastAt = time.Now()
-		return outage{p.asked, stall.Silence, filesSilent}, 0
+		return outage{since: p.asked, cause: stall.Silence, reason: filesSilent, over: p.answered}, 0
 	}
 	excess = waits.Excess(p.last, time.Since(p.lastAt))
 	p.last, p.lastAt = waits, time.Now()
 	if silence := waits.Outage(); silence >= stall.LeastSilence {
-		return outage{time.Now().Add(-silence), stall.Store, "the store did not answer"}, 0
+		return outage{since: time.Now().Add(-silence), cause: stall.Store, reason: "the store did not answer"}, 0
 	}
 	if waits.Doubted >= stall.LeastSilence {
-		return outage{time.Now().Add(-waits.Doubted), stall.Store, "the store gave bad replies"}, 0
+		return outage{since: time.Now().Add(-waits.Doubted), cause: stall.Store, reason: "the store gave bad replies"}, 0
 	}
 	return outage{}, excess
 }
