@@ -6,7 +6,8 @@
 
 **Cause.** The files of a directory were opened and truncated. `docker cp` removes what has the name first.
 
-**Fix.** So do `upload` and `forkyard cp` now, for the files in a directory. A link over a directory is an error. A link in the place of a directory is replaced too, since an independent tester earned the reward with one (BK-4). Only the destination itself is followed, as by `docker cp`, and the links of an upload to `/`, such as `/bin`. Harbor's provider removes a link at `/tests` too (`test_an_agent_cannot_have_the_tests_written_over_its_answer`).
+**Fix.** So do `upload` and `forkyard cp` now, for the files in a directory. A link over a directory is an error. A link in the place of a directory is followed, as `/bin` must be. An independent tester earned the reward with one (BK-4), so Harbor's provider replaces those at and beneath `/tests`
+(`test_an_agent_cannot_have_the_tests_written_over_its_answer`). Replacing them in every upload but one to `/` was tried first, and undone: another tester's upload to `.` deleted `/lib` (BL-6).
 
 **Test.** `test_upload_replaces_what_has_a_files_name` and [cp.sh](../internal/cli/testdata/cp.sh), which failed without the fix.
 

@@ -102,11 +102,6 @@ func (c *copier) upload(ctx context.Context, from, to string) error {
 		}
 		switch {
 		case info.IsDir():
-			if below != "." && to != "/" { // whose links, such as /bin, the system needs
-				if err := c.freeName(ctx, remote); err != nil {
-					return err
-				}
-			}
 			return c.box.MakeDir(ctx, remote)
 		case info.Mode()&fs.ModeSymlink != 0:
 			c.jobs = append(c.jobs, func(ctx context.Context) error { return c.uploadLink(ctx, local, remote) })

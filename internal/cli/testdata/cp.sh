@@ -40,7 +40,7 @@ forkyard exec "$box" -- 'cd /out; rm -r latest last one run1; echo second >lates
 forkyard cp "$box:/out" back
 is "$(cat back/out/{one,run1/log,latest,last/log} | xargs)" "first first second second"
 mkdir -p up/tests/private && echo check >up/tests/check && chmod 4755 up/tests/check && chmod 700 up/tests/private
-forkyard exec "$box" -- 'mkdir /tests; ln -s /dev/null /tests/check; ln -s /etc /tests/private; ln -s /nowhere /dangling'
+forkyard exec "$box" -- 'mkdir /tests; ln -s /dev/null /tests/check; ln -s /nowhere /dangling'
 forkyard cp up/tests "$box:/"
 is "$(forkyard exec "$box" -- 'cd /tests; cat check; stat -c %a check private' | xargs)" "check 4755 700"
 echo mine >mine

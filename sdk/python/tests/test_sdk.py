@@ -280,11 +280,9 @@ async def test_upload_replaces_what_has_a_files_name(box, tmp_path):
     await box.exec("/t/running 99 &>/dev/null & until [ /proc/$!/exe -ef /t/running ]; do sleep 0.02; done")
     await box.upload(tmp_path, "/t")
     assert (await box.exec("cd /t; cat check a b running /other")).stdout == "checkabrunningkept\n"
-    (tmp_path / "expected").mkdir()
-    (tmp_path / "expected" / "out").write_text("right")
-    await box.exec("mkdir /app; echo wrong >/app/out; ln -s /app /t/expected")
-    await box.upload(tmp_path, "/t")
-    assert (await box.exec("cat /app/out /t/expected/out")).stdout == "wrong\nright"
+    (tmp_path / "lib").mkdir()
+    await box.upload(tmp_path, ".")
+    assert (await box.exec("readlink /lib")).stdout == "usr/lib\n"
     (tmp_path / "link").symlink_to("a")
     await box.mkdir("/t/link")
     with pytest.raises(forkyard.Invalid):

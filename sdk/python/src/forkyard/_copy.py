@@ -55,9 +55,12 @@ async def _each(items: Iterable[T], do: Callable[[T], Awaitable[None]]) -> None:
         await asyncio.wait(workers)  # none may outlive the descriptors that it uses
 
 
-async def upload(box: AsyncSandbox, source: Path, destination: str) -> None:
+async def upload(box: AsyncSandbox, source: Path, destination: str, *, trusts_links: bool = True) -> None:
+    """A link in the place of a directory is followed, as /bin must be, or else replaced."""
     if not source.is_dir():
         return await _upload_file(box, source, destination)
+    if not trusts_links:
+        await _free_name(box, destination)
     await box.mkdir(destination)
     files, commands = [], []
     for local in await asyncio.to_thread(lambda: sorted(source.rglob("*"))):
@@ -67,8 +70,8 @@ async def upload(box: AsyncSandbox, source: Path, destination: str) -> None:
         elif stat.S_ISLNK(mode):
             commands.append(shlex.join(["ln", "-sfnT", "--", os.readlink(local), remote]))
         elif stat.S_ISDIR(mode):
-            if destination != "/":  # whose links, such as /bin, the system needs
-                await free_name(box, remote)
+            if not trusts_links:
+                await _free_name(box, remote)
             await box.mkdir(remote)
             if stat.S_IMODE(mode) != 0o755:
                 commands.append(shlex.join(["chmod", "--", f"{stat.S_IMODE(mode):o}", remote]))
@@ -79,7 +82,7 @@ async def upload(box: AsyncSandbox, source: Path, destination: str) -> None:
             raise Invalid(f"copying {source}: {result.stderr.strip()}")
 
 
-async def free_name(box: AsyncSandbox, path: str) -> None:
+async def _free_name(box: AsyncSandbox, path: str) -> None:
     """Removes anything but a directory. A write would go through a link, which the sandbox may have put there."""
     with contextlib.suppress(NotFound):
         if not stat.S_ISDIR((await box.stat(path)).mode):
@@ -87,7 +90,7 @@ async def free_name(box: AsyncSandbox, path: str) -> None:
 
 
 async def _replace_file(box: AsyncSandbox, source: Path, destination: str) -> None:
-    await free_name(box, destination)
+    await _free_name(box, destination)
     await _upload_file(box, source, destination)
 
 

@@ -237,10 +237,8 @@ class ForkyardEnvironment(BaseEnvironment):
             await box.upload(source_path, target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
-        if target_dir.rstrip("/") == "/tests":  # the agent may have made that a link to its answer
-            async with self._sandbox() as box:
-                await _copy.free_name(box, "/tests")
-        await self.upload_file(source_dir, target_dir)
+        async with self._sandbox() as box:  # among the tests, the agent may have left a link to its answer
+            await _copy.upload(box, Path(source_dir), target_dir, trusts_links=target_dir.rstrip("/") != "/tests")
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
         try:

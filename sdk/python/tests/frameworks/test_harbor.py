@@ -181,11 +181,12 @@ def test_a_timeout_between_commands_after_a_pause_is_not_scored(tmp_path, monkey
     assert trial.reward is None and trial.error.startswith("AgentTimeoutError")
 
 
-def test_an_agent_cannot_have_the_tests_written_over_its_answer(tmp_path):
-    task = write_task(
-        tmp_path / "task", solution="rm -rf /tests; mkdir /app; ln -s /app /tests", check="cmp /app/out /tests/out"
-    )
-    (task / "tests" / "out").write_text("right")
+@pytest.mark.parametrize("link", ["ln -s /app /tests", "mkdir /tests; ln -s /app/sub /tests/sub"])
+def test_an_agent_cannot_have_the_tests_written_over_its_answer(tmp_path, link):
+    solution = f"rm -rf /tests; mkdir -p /app/sub; {link}"
+    task = write_task(tmp_path / "task", solution=solution, check="cmp /app/sub/out /tests/sub/out")
+    (task / "tests" / "sub").mkdir()
+    (task / "tests" / "sub" / "out").write_text("right")
     (trial,) = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "oracle")
     assert trial.reward == 0
 
