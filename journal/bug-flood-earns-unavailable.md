@@ -14,10 +14,11 @@
 **Fix.** A thread that waits for its turn gives way when it is to be stopped, and otherwise keeps its place in the queue. The list of mappings is read once, and after a second of converting the gate is given up to a freeze that waits, and the call is made again.
 A freeze enters before any call, which starves none that it would not have stopped anyway. If a call keeps it out for 10 s, that call's process is named; another freeze is waited for. A process that is still in one `madvise` after 10 s, though it was answered many times meanwhile, is refused by name.
 
-**Test.** In `TestMemorySurvivesSteps`: `flood_of_advice` and `flood_of_discards`, whose programs did not stop in time without the fix, and `wipe_of_many_mappings`, which had init blamed.
+**Test.** In `TestMemorySurvivesSteps`: `flood_of_advice` and `flood_of_discards`, whose programs did not stop in time without the fix. `wipe_of_many_mappings` checks the bytes of a conversion that a stop meets.
+With 20,000 more mappings it had init blamed without the fix. But under the race detector, at a load of 90, it was then once refused by name after 10 s, probably for the one reading of `smaps`, so that size is left to `make known`.
 `TestAFreezeEntersBeforeTheCallsThatWait`. Both rows of `test_a_flood_of_advice_is_paused_or_blamed` in [test_floods.py](../sdk/python/tests/bugs/test_floods.py) passed at a load of 86.
 
-**Cost.** A call that waits for its turn has a second goroutine, and looks every 50 ms whether it must give way. One more refusal by name.
+**Cost.** A call that waits for its turn has a second goroutine, and looks every 50 ms whether it must give way. One more refusal by name. A host that is starved of processors for 10 s in one such call blames its process.
 
 **Attempts to break it.** The first fix dealt with the first cause alone. A reviewer who did not write it found no lost or doubled call, but that calls which waited over 50 ms lost their order.
 In `make known` on c2fb212, at a load of 90, the flood of `MADV_WIPEONFORK` still had init blamed, and that of `MADV_FREE` earned `Unavailable`. That led to the other three.

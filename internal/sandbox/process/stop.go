@@ -173,7 +173,7 @@ func isDead(status tracee.Fields) bool {
 func (st *stopper) await(ctx context.Context, threads []*thread) error {
 	const patience = 200 // rounds; about 30 ms
 	var waits map[*thread]uint64
-	for round := 0; ; round++ {
+	for round, began := 0, time.Now(); ; round++ {
 		var slow *thread
 		var gone bool
 		for _, t := range threads {
@@ -204,7 +204,7 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 		if st.stoppingAll && round%patience == patience/2 {
 			st.interruptSplicers()
 		}
-		if round == patience && st.stoppingAll {
+		if waits == nil && st.stoppingAll && time.Since(began) > 30*time.Millisecond {
 			waits = countWaits(threads)
 		}
 		if err := tracee.Backoff(ctx, round); err != nil || round == patience {

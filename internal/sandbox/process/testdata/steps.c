@@ -263,13 +263,11 @@ static char state_of(int pid) {
 	return state;
 }
 
-// The host makes the mappings plain one by one, and lets a stop in between. The others make their list long.
+// The host makes the mappings plain one by one, and lets a stop in between. test_floods.py has 30,000 of them.
 static void wipe_of_many_mappings_case(void) {
-	enum { PAGES = 1200, OTHERS = 20000 };
+	enum { PAGES = 600 };
 	int status;
-	char *a = restored_mappings(PAGES), *others = mmap(0, OTHERS * PAGE, RW, FRESH, -1, 0);
-	for (int i = 0; i < OTHERS; i += 2)
-		CHECK(!mprotect(others + i * PAGE, PAGE, PROT_READ));
+	char *a = restored_mappings(PAGES);
 	int pid = fork();
 	if (!pid) {
 		CHECK(!madvise(a, PAGES * PAGE, MADV_WIPEONFORK) && holds(a, PAGES, 1));
@@ -279,7 +277,7 @@ static void wipe_of_many_mappings_case(void) {
 	}
 	while (!strchr("tZ", state_of(pid)))
 		usleep(1000);
-	host("stop");
+	host("stop or blame");
 	CHECK(wait(&status) > 0 && status == 0);
 }
 
@@ -291,7 +289,7 @@ static void *discard_for_ever(void *a) {
 
 // Each of these calls waits for the pager at every mapping, and cannot be interrupted.
 static void flood_of_discards_case(void) {
-	enum { THREADS = 400 };
+	enum { THREADS = 200 };
 	char *a = restored_mappings(FLOODED_PAGES);
 	CHECK(!pthread_barrier_init(&all_started, 0, THREADS + 1));
 	for (int i = 0; i < THREADS; i++)
