@@ -34,5 +34,3 @@ random and descending pages with `sync_file_range`, and files of five extents. N
 An independent tester reran the first case, which held, and tried to make ext4 print a message that would end a sandbox falsely. Three processes kept disks of
 32 and 128 MiB full for 16 s with random direct, buffered and mapped writes, `fallocate` in eight modes, truncations, attributes, flags and `FIEMAP`. Neither
 sandbox was ended, and their snapshots succeeded.
-
-**Expected to fail,** under `make known`: [split_extents_test.go](../internal/sandbox/disk/split_extents_test.go) uses the reserve up. It loses other files, which the disk now reports.
