@@ -1,6 +1,6 @@
 # A flood of `madvise` earns `Unavailable`, or has init blamed
 
-**Ids.** CHK-18. It is of the kind of SEC-13.
+**Ids.** CHK-18, and CHK-20, which is open and came with the fix. It is of the kind of SEC-13.
 
 **How it showed.** The reviewer of the fix of SEC-5 found it. In a restored process with 30,000 mappings, 200 threads repeated `MADV_WIPEONFORK`. Its pause was `Unavailable` for as long as the client tried:
 "flood did not stop in time, waiting in `__seccomp_filter`". With `MADV_FREE` the pause was refused, but for "process 1 (init)". Neighbours were not harmed.
@@ -14,8 +14,10 @@
 **Fix.** A thread that waits for its turn gives way when it is to be stopped, and otherwise keeps its place in the queue. The list of mappings is read once, and after a second of converting the gate is given up to a freeze that waits, and the call is made again.
 A freeze enters before any call, which starves none that it would not have stopped anyway. If a call keeps it out for 10 s, that call's process is named; another freeze is waited for. A process that is still in one `madvise` after 10 s, though it was answered many times meanwhile, is refused by name.
 
-**Test.** In `TestMemorySurvivesSteps`: `flood_of_advice` and `flood_of_discards`, whose programs did not stop in time without the fix. `wipe_of_many_mappings` checks the bytes of a conversion that a stop meets.
-With 20,000 more mappings it had init blamed without the fix. But under the race detector, at a load of 90, it was then once refused by name after 10 s, probably for the one reading of `smaps`, so that size is left to `make known`.
+**Test.** In `TestMemorySurvivesSteps`: `flood_of_advice` and `flood_of_discards`, whose programs did not stop in time without the fix. `wipe_keeps_the_bytes` checks the bytes of a conversion that a stop meets, and passes without the fix too.
+With 20,000 more mappings, as `wipe_of_many_mappings`, it had init blamed without the fix. But under the race detector, at a load of 90, it was then once refused by name after 10 s, probably for the one reading of `smaps`, which was not measured.
+That is CHK-20, which CI found. The case is unchanged, and **expected to fail** now and then under `make known`: [slow_conversion_test.go](../internal/sandbox/process/slow_conversion_test.go).
+No fix has been tried. The one to try is to count the 10 s in the host's processor time, or to read `maps` in place of `smaps`.
 `TestAFreezeEntersBeforeTheCallsThatWait`. Both rows of `test_a_flood_of_advice_is_paused_or_blamed` in [test_floods.py](../sdk/python/tests/bugs/test_floods.py) passed at a load of 86.
 
 **Cost.** A call that waits for its turn has a second goroutine, and looks every 50 ms whether it must give way. One more refusal by name. A host that is starved of processors for 10 s in one such call blames its process.

@@ -185,7 +185,7 @@ A fourth reader, who wrote none of this, read these changes and ran nothing.
 | `TestACallThatAFenceCutShort…` | The system's: [a read was interrupted for ever](bug-background-time.md). | The system was fixed. |
 | `TestSandbox/SharedMemoryCounts` | A real stall of lazyfs interrupted a command that spans two pauses. The test's window for such stalls left out the time paused; that this was why is inferred. | The window includes it. |
 | `files.keeps_listings` | It took one `getdents` for the whole directory, before any capture, and got about half. Linux ends that call early when a thread is stopped or frozen; that this happened is inferred. | It reads to the end, both times. |
-| `wipe_of_many_mappings`, which is new | It made more mappings than a busy machine converts in a minute. | It was made lighter, and a conversion now gives the gate up only to a freeze that waits. |
+| `wipe_of_many_mappings`, which is new | It made more mappings than a busy machine converts in a minute. | It was made lighter, and a conversion now gives the gate up only to a freeze that waits. The lighter form failed too, by a refusal: that is the open bug [CHK-20](bug-flood-earns-unavailable.md), whose marked test it now is. |
 
 `SharedMemoryCounts` failed again on c60b7bf, so that was not the cause, or not all of it. A silence was charged until the host had looked at every sandbox's threads, which on a busy machine can take a second more. It now
 ends with lazyfs's answer. That this was the cause is inferred, and no test forces it. So the test's bar went back too, from half a second of stalls to the 200 ms that it had at 134a32f; its window stays narrower than it was there.

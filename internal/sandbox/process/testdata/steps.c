@@ -263,11 +263,13 @@ static char state_of(int pid) {
 	return state;
 }
 
-// The host makes the mappings plain one by one, and lets a stop in between. test_floods.py has 30,000 of them.
-static void wipe_of_many_mappings_case(void) {
-	enum { PAGES = 600 };
+// The host makes the mappings plain one by one, and lets a stop in between. The others make their list long.
+static void wipe_among(int other_mappings, const char *step) {
+	enum { PAGES = 1200 };
 	int status;
-	char *a = restored_mappings(PAGES);
+	char *a = restored_mappings(PAGES), *others = mmap(0, other_mappings * PAGE, RW, FRESH, -1, 0);
+	for (int i = 0; i < other_mappings; i += 2)
+		CHECK(!mprotect(others + i * PAGE, PAGE, PROT_READ));
 	int pid = fork();
 	if (!pid) {
 		CHECK(!madvise(a, PAGES * PAGE, MADV_WIPEONFORK) && holds(a, PAGES, 1));
@@ -277,9 +279,12 @@ static void wipe_of_many_mappings_case(void) {
 	}
 	while (!strchr("tZ", state_of(pid)))
 		usleep(1000);
-	host("stop or blame");
+	host(step);
 	CHECK(wait(&status) > 0 && status == 0);
 }
+
+static void wipe_of_many_mappings_case(void) { wipe_among(20000, "stop"); }
+static void wipe_keeps_the_bytes_case(void) { wipe_among(0, "stop or blame"); }
 
 static pthread_barrier_t all_started;
 static void *discard_for_ever(void *a) {
@@ -289,7 +294,7 @@ static void *discard_for_ever(void *a) {
 
 // Each of these calls waits for the pager at every mapping, and cannot be interrupted.
 static void flood_of_discards_case(void) {
-	enum { THREADS = 200 };
+	enum { THREADS = 400 };
 	char *a = restored_mappings(FLOODED_PAGES);
 	CHECK(!pthread_barrier_init(&all_started, 0, THREADS + 1));
 	for (int i = 0; i < THREADS; i++)
@@ -494,9 +499,13 @@ static void cpu_limit_case(void) {
 	CHECK(!close(ends[1]) && wait(&status) > 0 && status == SIGKILL && read(ends[0], &c, 1) == 1);
 }
 
+#ifdef KNOWN
+MAIN(TEST(wipe_of_many_mappings))
+#else
 MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of_site), TEST(blocked_at_start_of_site),
 	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
 	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
-	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice), TEST(wipe_of_many_mappings),
+	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice), TEST(wipe_keeps_the_bytes),
 	TEST(flood_of_discards), TEST(socket_timeout), TEST(stopped_in_the_vdso), TEST(robust_mutex_in_a_file),
 	TEST(blocked_ticks), TEST(ticking_timers_keep_their_deadlines), TEST(children_times))
+#endif
