@@ -18,5 +18,6 @@ A stage whose `tar` is not GNU's gives no attributes, and fails a `COPY` that ha
 
 **Attempts to break it.** An independent tester reran the first script, and compared 15 builds with those of 134a32f: owners, modes, links, long and non-ASCII names, and dates in 1960 and 2300. Only the intended difference showed. The four smaller differences were tried once each after 92f9504, and were gone. But a `Dockerfile.dockerignore` is not read if the SDK is given a Dockerfile's text that is no file of the context.
 
-**BL-4,** which another tester found in those four fixes, is fixed too, and nobody has tried that. The SDK changed a Dockerfile's CRLF line ends, and so its ignore file was passed over; a twin's ignore file replaced the root's;
+**BL-4,** which another tester found in those four fixes, is fixed too. The SDK changed a Dockerfile's CRLF line ends, and so its ignore file was passed over; a twin's ignore file replaced the root's;
 `--chmod` was lost on a file with an ACL; a `USER`'s System V segment stayed; and `COPY` onto a link to `/dev/null` was `Invalid`. The tests of the first four were expected failures.
+The tester who found BL-4 reran its script after 5476aa3, and those five are right. `COPY` onto a link to a missing `/x/` still fails the build, and a name in `/dev/shm` that begins with two dots stays. A stage without GNU's `tar` was not tried.

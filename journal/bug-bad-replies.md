@@ -36,3 +36,4 @@ An independent tester tried the wait for `NoSuchKey` on a real cluster. Two seco
 **BC-7 is open.** Charging only the sandboxes whose saved state has the doubted pack cured it, and was undone: lazyfs reads a file through any sandbox that has the same one, so bad replies for a neighbour's copy
 were scored (BL-5, by another independent tester; `test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored`). A false excuse beside a lost pack is the lesser harm. A cure needs lazyfs to say whose files wait.
 `test_a_lost_pack_interrupts_no_neighbour` in [test_bad_store.py](../sdk/python/tests/bugs/test_bad_store.py) is expected to fail. Both are in `make known`.
+The tester who found BL-5 reran its script once that was undone, and all three commands were `Interrupted`.

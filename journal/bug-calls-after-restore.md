@@ -33,3 +33,4 @@ and descriptors in a message held. Three things broke that were right before (BP
 destructors, so its mutex stayed locked; if another thread closed the socket, the call got `EBADF`, or read the file that had taken the number; and a stop and
 continue no longer gave `EINTR`. The first two need a second thread, so such processes are left alone again. The third remains for a lone thread, whose call just goes on. Sixteen stopped jobs that spin on the clock, with threads, blocked `SIGTRAP` and pending signals, held. The three calls that
 finish in the stub were only read.
+Another tester reran BP-1's script after that, which passes. A lone thread's wait held through a snapshot, a fork, and a park and a pause, ended by data, a signal, `shutdown` at either end, or its timeout.

@@ -18,3 +18,4 @@
 **A bug of the fix.** An independent tester found that `cp` ran its `chmod` as a command and dropped the verdict, so that a harmed job went unreported (BK-3). It now fails with that; `test_command_lines_copy_swallows_no_jobs_fault` failed before.
 
 **Attempts to break it.** An independent tester reran the first script, and copied empty, setuid and mode-0 files both ways, and 300 directories. Those held. **One thing broke that had worked:** the `chmod` for a directory of mode 0775 swallowed the report of a background job's fault, so the next command was scored (BK-3). After 8ab4f06 that copy fails with the report.
+Another tester reran BK-3's script, in which `cp` now fails with the job's fault.

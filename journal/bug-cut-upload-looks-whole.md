@@ -19,3 +19,4 @@
 
 **Still open.** BL-3, which an independent tester found. Since the fix of BK-2, E2B's port proxy again passes on its client's reset as a clean end, in an upload or on an upgraded connection, as it always closes with `Close` (`e2b/port.go`).
 HTTP and WebSockets have their own framing, so few programs are misled. `test_e2b_passes_on_the_reset_of_an_upload_to_a_port` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.
+The tester who found BL-3 saw whole requests, a half-closed upgraded connection and 8 MB to a slow reader end cleanly through that proxy, and the scripts of BK-2 and BK-5 pass.

@@ -22,3 +22,5 @@ Once `fsck` has found a cached step damaged, builds no longer reuse it (`TestFsc
 **Attempts to break it.** An independent tester reran the three first scripts, and in none does the damage spread. Snapshots and imports that shared bytes, beside deletions and collections, met no false refusal in 45 s.
 **Two broke it.** A sandbox that had already borrowed from a pack borrowed that pack's damaged chunk unread, so its snapshot was acknowledged and `Corrupt` (BC-1). With the lowest of five layers damaged, an import failed five times before it succeeded (BC-3).
 The first is fixed, as above. For the second, the clients now [try an import again](bug-quiet-status.md) by themselves.
+Another tester damaged a stranger's copy under 14 snapshots, with files of four sizes, after an earlier snapshot, a pause or a fork. In 12 the pack also had files from the half that was written first. All stored their own copy, and their forks were right on a cold host.
+After `fsck` had found a cached step damaged, that step and the next were built again, and an intact build's step was still reused.

@@ -28,3 +28,4 @@ resumed or destroyed, and is listed as parked and not as lost.
 An independent tester reran the first case, which held, and damaged all of a host's scratch under parked sandboxes. One that was never saved, one that had been
 paused, a rollback and a host that stopped did right. But a sandbox that had taken a snapshot lost its latest files in six tries of seven (BP-5):
 `or_files_only` built on that capture's damaged scratch, succeeded, and the next command was `Corrupt`. With those packs spared, four of four kept their files. That is fixed, and their script now keeps all.
+Another tester reran that script, and all four sandboxes kept their latest files.

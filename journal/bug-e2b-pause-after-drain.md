@@ -13,3 +13,4 @@
 **Cost.** `Sandbox` has two new fields: `ttl`, and `displaced`, which an independent tester showed to be needed for one that pauses at its timeout (BK-6).
 
 **Attempts to break it.** An independent tester reran both first scripts, which pass. With `on_timeout: pause` a restart of the host still made the sandbox look paused, and `connect` cut a day to 15 s (BK-6). That script passed after 72874aa.
+Another tester tried `connect`, `set_timeout`, a pause, a command and expiry after a restart of the hosts, with both kinds of timeout. No life was shortened. Until it is woken, one that pauses at its timeout shows its end as the year 9999; one that is killed was still called running 7 s after its end.

@@ -18,3 +18,4 @@
 `test_e2b_does_not_call_a_killed_gateway_a_timeout` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.
 
 **Attempts to break it.** An independent tester reran both first scripts, which pass. **One thing broke that had worked:** after one pause, every later `commands.connect` that timed out was called interrupted, and a framework's sandbox was destroyed for it (BK-1). After 72874aa, 47 of 48 such calls were timeouts. Why one was still interrupted, at a load of about 80, is not known.
+Another tester connected with a timeout after no pause, after an earlier one, across one, and during one. Only the calls that a pause had taken time from were interrupted.

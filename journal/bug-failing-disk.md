@@ -38,3 +38,4 @@ the crash of a program named `x error, dev loop7, sector 1` prints that name. On
 command `Interrupted`, each in five tries of six. That is fixed, and `TestTheKernelsLogStandsInForTheTracepoint` has such a line.
 
 **Also expected to fail,** under `make known`: the row `no log` of `test_a_failed_read_is_not_scored_on_a_host_without_perf_events` in [test_machine_settings.py](../sdk/python/tests/bugs/test_machine_settings.py), and `test_a_slow_disk_is_not_scored` in [test_slowness.py](../sdk/python/tests/bugs/test_slowness.py).
+Another tester read that fix and reran the script, whose last tries, the only ones that they looked at, excused nobody and spared the neighbour.

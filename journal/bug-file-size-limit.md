@@ -20,3 +20,4 @@ the thread or a process that maps the file, nor a file that is opened through a 
 
 **Attempts to break it.** An independent tester reran the first script, whose case of `ulimit -f` passes, as does that of `lsattr` after 8d91c05.
 Another made nineteen kinds of first change, also with two names and as another user, which held, but for an open through `/dev/fd` (BL-2).
+After bcb64f6 all twenty held.

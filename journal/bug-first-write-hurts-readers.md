@@ -28,3 +28,4 @@ An independent tester found that a reader which has used up its `RLIMIT_AS` is k
 
 **Attempts to break it.** A reviewer who did not write the fix tried 700 locked descriptors at the soft limit, which held. A reader that has used up
 its hard limit too is still killed, and now has an expected failure.
+An independent tester saw the soft limit hold, and come back unchanged, after a fork and after a pause. Their machine lacked `CAP_SYS_RESOURCE`, so the reader at its hard limit was killed, and the raising of that limit was only read.

@@ -36,3 +36,4 @@ Medians in ms of three alternating runs, on four cores of a loaded machine, with
 between random renames, links, removals and new names, in `/` and `/usr` too, with over 256 names in each and with a directory that grew past 8,192. All held,
 as did five half-read listings and `diff`. The loss of read-ahead was large until it was mended (BP-7): in a fork with an empty cache, on a loaded machine, `tar` of 9,000 small
 files took 5.3 and 5.9 s against 0.4 and 0.3, and of 30,000 took 21.5 and 18.3 s against 1.1. With 8,000 it took under a second.
+After the fix, another tester's one run on a busy machine took 0.5, 2.0 and 3.8 s for 8,000, 9,000 and 30,000 files.

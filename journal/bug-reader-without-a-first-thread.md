@@ -12,4 +12,4 @@
 
 **Cost.** One more `readlink` for each process, at each first write.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** An independent tester reran the first script, which passes. Through a fork, and a pause and a fork, they tried such a reader that began before the capture, ran as another user, held only a descriptor, or kept making threads, and a writer that called `chmod` first or had a limit on file size. All held.

@@ -20,3 +20,4 @@ threads on three clocks, which each kept one signal. But the first form made eve
 1,801 s off its hour, and a monotonic one that was set again while its signal waited came due a whole period early. A signal too many is the lesser harm, so such timers are as
 before; `ticking_timers_keep_their_deadlines` failed with the first form. And of 139 watches on everything in `/sys`, a restore lost 13 in silence (BP-3), as handles repeat in that overlay.
 The program's own inotify is now asked which watch a file there has, and the test watches all of it.
+Another tester reran BP-2's script after that, which passes, and timers on three clocks kept their deadlines through forks and a pause. One thing differs: if a timer is set again or disarmed while its signal waits, this kernel drops that signal, but a restored process gets it.
