@@ -54,5 +54,5 @@ an `fsck` between, were all noticed; with no time down, some live sandboxes firs
 
 A snapshot of the last saved state that named no generation, as `forkyard fork` takes of a paused sandbox, still got the backup's if it had begun before the restore was declared (BL-7, by an independent tester).
 It is now `SandboxLost` until a resume (`TestAStateFromABackupIsNotHandedOutAsTheLastSaved`, which failed before).
-Another tester tried that fix with new handles. A command, a read, a snapshot, a rollback, a call under a hold or after a pause, and E2B's `connect` were refused. After a resume, by id or by label, a sandbox worked, also through pauses, a park and a restart.
+Another tester tried BC-2's fix with new handles. A command, a read, a snapshot, a rollback, a call under a hold or after a pause, and E2B's `connect` were refused. After a resume, by id or by label, a sandbox worked, also through pauses, a park and a restart.
 **One thing broke it (BL-7):** `forkyard fork` of a paused sandbox, begun before any host or janitor was up, waited and then forked the backup's state with no word. After dd2b334 their script is refused, in two tries of two.
