@@ -36,7 +36,7 @@ one down. Every command that was touched ended as `Interrupted`, but programs st
 An independent tester reran the first case of a failed read, and the test without perf events, which passed. But a sandbox could forge the kernel's log (BP-6):
 the crash of a program named `x error, dev loop7, sector 1` prints that name. On a host without perf events that had its own failure excused, and a neighbour's
 command `Interrupted`, each in five tries of six. That is fixed, and `TestTheKernelsLogStandsInForTheTracepoint` has such a line.
-Another tester reran the script. In one run all eight tries were right. In another, the neighbour was `Interrupted` in five tries in a row, after three that were right.
+Another tester reran the script. In one run, which was cut short, the control and seven tries were right. In another, the neighbour was `Interrupted` in five tries in a row, after three that were right.
 Other tests shared that machine, so real errors of their disks or overwritten records, which this fallback takes for any disk's failure, are the likely cause; the kernel's log was gone before that could be shown.
 
 **Also expected to fail,** under `make known`: the row `no log` of `test_a_failed_read_is_not_scored_on_a_host_without_perf_events` in [test_machine_settings.py](../sdk/python/tests/bugs/test_machine_settings.py), and `test_a_slow_disk_is_not_scored` in [test_slowness.py](../sdk/python/tests/bugs/test_slowness.py).
