@@ -43,3 +43,7 @@ inherited files under 5,000 `SIGCHLD` a second, and snapshotted and paused a thr
 call failed, and its mask stayed empty. After the two later fixes another had one thread open 300 files under a signal every
 0.3 ms, through eight snapshots and parks, which held. With three threads that opened the same files at the same moment, over 30 of the
 first 170 opens failed.
+
+**BL-8 is open, and its cause is not known.** An independent tester's `make promises` on 8c4e5a2, with seed 417263, saw `first_writes` get `EINTR` once, during an outage of the store of 30 s.
+That program has one thread, is not traced, and handles `SIGCHLD`. Its command was `Interrupted`, so nothing was scored. Six tries with outages of 2.5, 7 and 24 s did not repeat it, so it has no marked test, and no fix has been tried.
+The lead to follow: `ServeCopyUp` answers `EINTR` before its thread has stopped. If it then gives way, or its wait for the thread runs out, nothing makes the call restart past a pending signal.

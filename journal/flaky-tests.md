@@ -195,4 +195,4 @@ ends with lazyfs's answer. That this was the cause is inferred, and no test forc
 A reader who did not write them read the second and third of those changes. `keeps_listings` is as strict. The window for stalls is wider by a command's pauses, so it is wider than at 134a32f where those last over 7 s; half a second of real stalls is still needed.
 
 Another independent reader agrees of those two. `keeps_listings` compares the same sums, and an error from `getdents` now fails it by a timeout. The window is wider than it was just before, but only by time in which the command was under way.
-They also read the later return of the bar to 200 ms. **That is less strict than the half second before it,** and a stall of 200 ms may now excuse a report of over a second. With lazyfs stopped for 2.5 s, twice, a command was still `Interrupted` after that change, and with 0.15 s it was not.
+They also read the later return of the bar to 200 ms. **That is less strict than the half second before it,** though it is the bar of 134a32f in a narrower window, and a stall of 200 ms may now excuse a report of over a second. With lazyfs stopped for 2.5 s, twice, a command was still `Interrupted` after that change, and with 0.15 s it was not.
