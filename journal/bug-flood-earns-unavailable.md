@@ -26,3 +26,5 @@ No fix has been tried. The one to try is to count the 10 s in the host's process
 In `make known` on c2fb212, at a load of 90, the flood of `MADV_WIPEONFORK` still had init blamed, and that of `MADV_FREE` earned `Unavailable`. That led to the other three.
 An independent tester ran both rows of the test of floods on the last fix, which passed. Twelve threads that repeated `MADV_FREE`, `MADV_WIPEONFORK` and
 `MADV_DONTNEED`, and checked their bytes, held through snapshots, forks, parks, an offload and pauses.
+Another independent tester compared the marked test of CHK-20 with the case that failed: it has the same 1,200 and 20,000 mappings and the same stop, and `flood_of_discards` has its 400 threads. The marked test does run that case, which passed twice, in about a second.
+But `make known` does not use the race detector, without which CHK-20 has never shown, and CI no longer has the case that had init blamed. The change that counts a thread's waits after 30 ms, and not after 200 rounds, was only read; nothing was found.

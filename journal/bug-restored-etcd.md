@@ -56,3 +56,4 @@ A snapshot of the last saved state that named no generation, as `forkyard fork` 
 It is now `SandboxLost` until a resume (`TestAStateFromABackupIsNotHandedOutAsTheLastSaved`, which failed before).
 Another tester tried BC-2's fix with new handles. A command, a read, a snapshot, a rollback, a call under a hold or after a pause, and E2B's `connect` were refused. After a resume, by id or by label, a sandbox worked, also through pauses, a park and a restart.
 **One thing broke it (BL-7):** `forkyard fork` of a paused sandbox, begun before any host or janitor was up, waited and then forked the backup's state with no word. After dd2b334 their script is refused, in two tries of two.
+Another independent tester read the fix of BL-7 and reran its script: both forks were refused as lost.

@@ -23,3 +23,5 @@ Expected to fail: the row `two netlink replies` in [test_pauses.py](../sdk/pytho
 came from another port, and what `ip` asks was still refused; more requests are guessed since, and those held at a second try. The reviewer also found the bug above, and that a reply of `sock_diag` and a denial are still refused.
 An independent tester tried the second fix through a snapshot, forks, parks and a pause. Eighteen dumps of links, addresses and routes, unread or half read with
 five sizes of buffer, held, as did two threads in a loop of `getifaddrs`. A reply with its acknowledgement is refused, as is said above.
+Another read the changes to the tests, and ran nothing. Neither test existed at 20b9ba7, so no check of that commit is lost. They ask less than they did of the first fix: a refusal and an unharmed parent, where a fork was wanted.
+Two unread replies have a marked test; a reply with its acknowledgement has none.

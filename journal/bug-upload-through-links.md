@@ -16,3 +16,5 @@
 **Attempts to break it.** An independent tester reran the first script, in which the agent now gets 0, and uploaded over a FIFO, a running program, `/etc/hosts` and `/bin`, and as a user other than root. Those held. **A link to a directory still earned a reward:** after `ln -s /app /tests/expected` the expected output was written over the agent's, and an unsolved task got 1 (BK-4). So it did with `/tests` itself as a link.
 Another tester broke BK-4's first fix: an upload to `.` or `/.` removed the links `/bin` and `/lib`, and no command ran afterwards (BL-6). After e9b97d8 those uploads hold. With the option that Harbor's provider uses, but without Harbor, a link at `/tests` or beneath it and a hard link earned nothing.
 An agent that makes its answer a link to the expected file still passes such a test, whatever the upload does.
+Another independent tester reran the scripts of TK-5, BK-4 and BL-6 on the last fix. Under Harbor the agent got 0 with each of the three links, and uploads to `/`, `.` and `/.` left the system working.
+A plain `upload` to `/tests` still goes through a link to a directory, as is said above, so a trainer that uploads its tests without Harbor's provider is open to BK-4.

@@ -196,3 +196,9 @@ A reader who did not write them read the second and third of those changes. `kee
 
 Another independent reader agrees of those two. `keeps_listings` compares the same sums, and an error from `getdents` now fails it by a timeout. The window is wider than it was just before, but only by time in which the command was under way.
 They also read the later return of the bar to 200 ms. **That is less strict than the half second before it,** though it is the bar of 134a32f in a narrower window, and a stall of 200 ms may now excuse a report of over a second. With lazyfs stopped for 2.5 s, twice, a command was still `Interrupted` after that change, and with 0.15 s it was not.
+
+**Attempts to break it.** An independent tester read the change to the end of a silence, and the bar of 200 ms. **That bar is not as strict** as the half second before it, nor as 20b9ba7, which had no such excuse. A stall of 200 ms cannot justify an interruption,
+so these tests now let pass the overcharge that the change is meant to end. The change is also partial: a sandbox that the host looks at only after the answer is still charged until that look. That was read, and not reproduced.
+On a real cluster, with and without 1,021 idle threads, lazyfs was stopped nine times. Stops of 0.6 and 0.8 s were scored, those of 1.5 and 3 s were `Interrupted`, and none was charged for more than it lasted.
+
+The same tester compared the plant `any blocked thread passes for an outage` with that of 20b9ba7. It replaces the same return with the same outage, applies once, and passes `go vet`. Its scenario was not run.
