@@ -202,3 +202,5 @@ so these tests now let pass the overcharge that the change is meant to end. The 
 On a real cluster, with and without 1,021 idle threads, lazyfs was stopped nine times. Stops of 0.6 and 0.8 s were scored, those of 1.5 and 3 s were `Interrupted`, and none was charged for more than it lasted.
 
 The same tester compared the plant `any blocked thread passes for an outage` with that of 20b9ba7. It replaces the same return with the same outage, applies once, and passes `go vet`. Its scenario was not run.
+
+**The bar is therefore half a second again** (BZ-1), and the rest of the overcharge has [a fix and a test](bug-short-silence-overcharged.md).
