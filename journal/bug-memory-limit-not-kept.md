@@ -18,4 +18,4 @@ That time is now read as the count ends. With the limiter held at that point by 
 **Cost.** A pool of workers whose copies pass its limit is stopped for a count every two seconds, for at most a fifth of its time.
 
 **Attempts to break it.** A reviewer who did not write the fix held 180 MiB absent and took 120 more under a limit of 256: plainly, through a memfd, and with one or two processes traced. It was always killed within 6 s.
-An independent tester only read the later change to when the CPU time is taken. **The race is narrower, and not gone:** that time is read after `EnforceLimit` has thawed the processes, so a limiter that is held up just then still misses what grows meanwhile, until the sandbox runs again. This was not reproduced.
+An independent tester only read the later change to when the CPU time is taken. **The race is narrower, and not gone (BZ-3):** that time is read after `EnforceLimit` has thawed the processes, so a limiter that is held up just then still misses what grows meanwhile, until the sandbox runs again. This was not reproduced.
