@@ -203,4 +203,7 @@ On a real cluster, with and without 1,021 idle threads, lazyfs was stopped nine 
 
 The same tester compared the plant `any blocked thread passes for an outage` with that of 20b9ba7. It replaces the same return with the same outage, applies once, and passes `go vet`. Its scenario was not run.
 
-**The bar is therefore half a second again** (BZ-1), and the rest of the overcharge has [a fix and a test](bug-short-silence-overcharged.md).
+**The bar is still 200 ms, and should go back to half a second** (BZ-1). d840b03 did that, with [a fix and a test](bug-short-silence-overcharged.md) for the rest of the overcharge, and was taken out for want of a whole run of CI.
+
+**`TestFullHost` failed once, and is not mended.** That was in CI on d840b03, beside a second run of CI. It writes 16 MiB to a disk whose host has 8, and then expects no damage yet, as if nothing could write those pages back before it asks.
+The disk rightly reported the lost write. What wrote back early is not known; any `sync` on the machine could. The check for no damage belongs before the write.

@@ -30,21 +30,6 @@ type outage struct {
 	reason string
 	// over, if set, ends with it. Looking at every sandbox may take longer than it lasts.
 	over context.Context
-	// until is when it ended, and may be read once over has.
-	until *time.Time
-}
-
-// hold charges a sandbox from since until the outage is over, or end is called.
-func (o outage) hold(stalls *stall.Meter, since time.Time) (end func()) {
-	if o.over != nil && o.over.Err() != nil {
-		stalls.Held(since, *o.until, o.cause, o.reason)
-		return func() {}
-	}
-	end = stalls.BeginAt(since, o.cause, o.reason)
-	if o.over != nil {
-		context.AfterFunc(o.over, end)
-	}
-	return end
 }
 
 // An outageWait is one sandbox's wait during an outage.
@@ -91,7 +76,9 @@ func (rt *Runtime) watchOutages(ctx context.Context) {
 				w, known := waits[s]
 				if !known || w.over != nil && w.over.Err() != nil {
 					w.since, w.over = later(lastLook, current.since), current.over
-					w.end = current.hold(s.stalls, w.since)
+					if w.end = s.stalls.BeginAt(w.since, current.cause, current.reason); w.over != nil {
+						context.AfterFunc(w.over, w.end)
+					}
 				}
 				s.markHeldUp(w.since, sessions)
 				waiting[s] = w
@@ -135,9 +122,8 @@ type filesProbe struct {
 	rt      *Runtime
 	asked   time.Time
 	answers chan cache.StoreWaits // nil unless a question is open
-	// answered ends with the last question, at answeredAt.
-	answered   context.Context
-	answeredAt *time.Time
+	// answered ends with the last question.
+	answered context.Context
 	// last is what the store's reads looked like at lastAt.
 	last   cache.StoreWaits
 	lastAt time.Time
@@ -149,13 +135,11 @@ func (p *filesProbe) look(ctx context.Context) (_ outage, excess time.Duration) 
 	if p.answers == nil {
 		answers := make(chan cache.StoreWaits, 1)
 		p.asked = time.Now()
-		answered, done := context.WithCancel(context.Background()) // only the answer ends it
-		answeredAt := new(time.Time)
-		p.answers, p.answered, p.answeredAt = answers, answered, answeredAt
+		answered, done := context.WithCancel(ctx)
+		p.answers, p.answered = answers, answered
 		go func() {
 			defer done()
 			waits, _ := p.rt.cfg.Files.StoreWaits(ctx) // if lazyfs is gone, so is the host
-			*answeredAt = time.Now()
 			answers <- waits
 		}()
 	}
@@ -166,7 +150,7 @@ func (p *filesProbe) look(ctx context.Context) (_ outage, excess time.Duration) 
 		waits = theirs.Join(p.rt.cfg.Chunks.StoreWaits())
 	case <-time.After(max(time.Until(p.asked.Add(stall.LeastSilence)), time.Millisecond)): // an answer that has come must win
 		p.lastAt = time.Now()
-		return outage{since: p.asked, cause: stall.Silence, reason: filesSilent, over: p.answered, until: p.answeredAt}, 0
+		return outage{since: p.asked, cause: stall.Silence, reason: filesSilent, over: p.answered}, 0
 	}
 	excess = waits.Excess(p.last, time.Since(p.lastAt))
 	p.last, p.lastAt = waits, time.Now()

@@ -120,15 +120,6 @@ func (s *scope) BeginAt(since time.Time, cause Cause, reason string) (end func()
 	})
 }
 
-// Held is BeginAt for a wait that was noticed only when it was over.
-func (s *scope) Held(since, until time.Time, cause Cause, reason string) {
-	h := &hold{cause, reason}
-	s.tracker.lock()
-	defer s.tracker.mu.Unlock()
-	s.addLocked(h, since)
-	s.removeLocked(h, until)
-}
-
 func (s *scope) addLocked(h *hold, at time.Time) {
 	for a := range s.accounts {
 		a.chargeLocked(at)
