@@ -911,7 +911,9 @@ type Sandbox struct {
 	// The last that an Update has accepted, or zero.
 	AcceptedGeneration uint64 `protobuf:"varint,22,opt,name=accepted_generation,json=acceptedGeneration,proto3" json:"accepted_generation,omitempty"`
 	// It is paused though no client has asked for that, and its time to live has not run out.
-	Displaced     bool `protobuf:"varint,23,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	Displaced bool `protobuf:"varint,23,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// Starts at 1; raised by each resume, asked for or not.
+	Epoch         uint64 `protobuf:"varint,24,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1051,13 @@ func (x *Sandbox) GetDisplaced() bool {
 		return x.Displaced
 	}
 	return false
+}
+
+func (x *Sandbox) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type Usage struct {
@@ -3175,8 +3184,10 @@ type Load struct {
 	// A sketch of the stored chunks that it has needed since its caches were last
 	// emptied, for the benchmark. Only a full Status has it.
 	Needed []float32 `protobuf:"fixed32,20,rep,packed,name=needed,proto3" json:"needed,omitempty"`
-	// It cannot reach the store. This is all that a janitor reports.
+	// It cannot reach the store. A janitor reports only this, the next, and problems.
 	Stranded bool `protobuf:"varint,30,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// It has yet to look in the cluster's store for signs that etcd was restored.
+	StoreUnchecked bool `protobuf:"varint,82,opt,name=store_unchecked,json=storeUnchecked,proto3" json:"store_unchecked,omitempty"`
 	// What is wrong with the host, such as a stall, in sentences.
 	Problems []string `protobuf:"bytes,31,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The highest memory limit that it can honour for one sandbox.
@@ -3332,6 +3343,13 @@ func (x *Load) GetNeeded() []float32 {
 func (x *Load) GetStranded() bool {
 	if x != nil {
 		return x.Stranded
+	}
+	return false
+}
+
+func (x *Load) GetStoreUnchecked() bool {
+	if x != nil {
+		return x.StoreUnchecked
 	}
 	return false
 }
@@ -3610,10 +3628,12 @@ type FsckResponse struct {
 	Roots       uint64                 `protobuf:"varint,1,opt,name=roots,proto3" json:"roots,omitempty"`
 	StoredBytes uint64                 `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// Distinct reachable chunks, compressed.
-	LiveBytes     uint64   `protobuf:"varint,3,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	Missing       []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
-	Damaged       []string `protobuf:"bytes,5,rep,name=damaged,proto3" json:"damaged,omitempty"`
-	Leaked        []string `protobuf:"bytes,6,rep,name=leaked,proto3" json:"leaked,omitempty"`
+	LiveBytes uint64   `protobuf:"varint,3,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	Missing   []string `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
+	Damaged   []string `protobuf:"bytes,5,rep,name=damaged,proto3" json:"damaged,omitempty"`
+	Leaked    []string `protobuf:"bytes,6,rep,name=leaked,proto3" json:"leaked,omitempty"`
+	// The janitor's store is not the one that the cluster last used, so what is missing there may be safe in that one.
+	WrongStore    bool `protobuf:"varint,7,opt,name=wrong_store,json=wrongStore,proto3" json:"wrong_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3688,6 +3708,13 @@ func (x *FsckResponse) GetLeaked() []string {
 		return x.Leaked
 	}
 	return nil
+}
+
+func (x *FsckResponse) GetWrongStore() bool {
+	if x != nil {
+		return x.WrongStore
+	}
+	return false
 }
 
 type GuestResponse struct {
@@ -5793,7 +5820,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x12health_patience_ms\x18\x05 \x01(\rR\x10healthPatienceMs\x12\x14\n" +
 	"\x05shell\x18\x06 \x03(\tR\x05shell\x12 \n" +
 	"\fhas_on_build\x18\a \x01(\bR\n" +
-	"hasOnBuild\"\xc8\x05\n" +
+	"hasOnBuild\"\xde\x05\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.forkyard.v1.Sandbox.StateR\x05state\x12\x1e\n" +
@@ -5812,7 +5839,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aon_hold\x18\x14 \x01(\bR\x06onHold\x12+\n" +
 	"\x03ttl\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12/\n" +
 	"\x13accepted_generation\x18\x16 \x01(\x04R\x12acceptedGeneration\x12\x1c\n" +
-	"\tdisplaced\x18\x17 \x01(\bR\tdisplaced\x1a9\n" +
+	"\tdisplaced\x18\x17 \x01(\bR\tdisplaced\x12\x14\n" +
+	"\x05epoch\x18\x18 \x01(\x04R\x05epoch\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
@@ -6015,7 +6043,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03cpu\x18\x05 \x01(\tR\x03cpu\x12%\n" +
 	"\x04load\x18\x06 \x01(\v2\x11.forkyard.v1.LoadR\x04load\x12\x1c\n" +
 	"\tanswering\x18\a \x01(\bR\tanswering\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversion\"\x90\x05\n" +
+	"\aversion\x18( \x01(\tR\aversion\"\xb9\x05\n" +
 	"\x04Load\x12\x1a\n" +
 	"\bresident\x18\x01 \x01(\rR\bresident\x12\x16\n" +
 	"\x06parked\x18\x02 \x01(\rR\x06parked\x12!\n" +
@@ -6036,7 +6064,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x0emost_sandboxes\x18\x12 \x01(\rR\rmostSandboxes\x12\x1a\n" +
 	"\bslowness\x18\x13 \x01(\x04R\bslowness\x12\x16\n" +
 	"\x06needed\x18\x14 \x03(\x02R\x06needed\x12\x1a\n" +
-	"\bstranded\x18\x1e \x01(\bR\bstranded\x12\x1a\n" +
+	"\bstranded\x18\x1e \x01(\bR\bstranded\x12'\n" +
+	"\x0fstore_unchecked\x18R \x01(\bR\x0estoreUnchecked\x12\x1a\n" +
 	"\bproblems\x18\x1f \x03(\tR\bproblems\x12.\n" +
 	"\x13most_sandbox_memory\x18( \x01(\x04R\x11mostSandboxMemory\x12\x1d\n" +
 	"\n" +
@@ -6053,7 +6082,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x0frewritten_bytes\x18\x03 \x01(\x04R\x0erewrittenBytes\x12!\n" +
 	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\"#\n" +
 	"\vFsckRequest\x12\x14\n" +
-	"\x05quick\x18\x01 \x01(\bR\x05quick\"\xb2\x01\n" +
+	"\x05quick\x18\x01 \x01(\bR\x05quick\"\xd3\x01\n" +
 	"\fFsckResponse\x12\x14\n" +
 	"\x05roots\x18\x01 \x01(\x04R\x05roots\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x04R\vstoredBytes\x12\x1d\n" +
@@ -6061,7 +6090,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"live_bytes\x18\x03 \x01(\x04R\tliveBytes\x12\x18\n" +
 	"\amissing\x18\x04 \x03(\tR\amissing\x12\x18\n" +
 	"\adamaged\x18\x05 \x03(\tR\adamaged\x12\x16\n" +
-	"\x06leaked\x18\x06 \x03(\tR\x06leaked\"/\n" +
+	"\x06leaked\x18\x06 \x03(\tR\x06leaked\x12\x1f\n" +
+	"\vwrong_store\x18\a \x01(\bR\n" +
+	"wrongStore\"/\n" +
 	"\rGuestResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -64,7 +64,7 @@ func (e *BatchError) Unwrap() error { return e.Failed[0].Failure.Err() }
 // Pause saves sandboxes and takes them off their hosts. Like the other batches
 // it returns every final outcome, and a *BatchError if some are failures.
 func (c *Client) Pause(ctx context.Context, b Batch) ([]*api.Outcome, error) {
-	return c.batch(ctx, c.Yard.Pause, b)
+	return c.batch(ctx, c.Yard.Pause, b.telling((*Sandbox).paused))
 }
 
 // Park moves sandboxes' memory to their hosts' disks.
@@ -80,6 +80,11 @@ func (c *Client) Destroy(ctx context.Context, b Batch) ([]*api.Outcome, error) {
 // Resume does what Sandbox.Resume does for many. Only the handles in the batch
 // accept a new generation; any other handle still reports the loss.
 func (c *Client) Resume(ctx context.Context, b Batch) ([]*api.Outcome, error) {
+	return c.batch(ctx, c.Yard.Resume, b.telling((*Sandbox).resumed))
+}
+
+// telling returns a batch that also gives each of its handles the outcome, if that is a success.
+func (b Batch) telling(tell func(s *Sandbox, generation uint64, host string)) Batch {
 	handles := make(map[string]*Sandbox, len(b.Sandboxes))
 	for _, s := range b.Sandboxes {
 		handles[s.ID] = s
@@ -87,13 +92,13 @@ func (c *Client) Resume(ctx context.Context, b Batch) ([]*api.Outcome, error) {
 	progress := b.Progress
 	b.Progress = func(o *api.Outcome, done, total int) {
 		if s := handles[o.Id]; s != nil && o.Failure == nil {
-			s.resumed(o.Generation, o.Host)
+			tell(s, o.Generation, o.Host)
 		}
 		if progress != nil {
 			progress(o, done, total)
 		}
 	}
-	return c.batch(ctx, c.Yard.Resume, b)
+	return b
 }
 
 // Drain pauses every sandbox on the batch's Host, and stops placing new ones there.

@@ -22,7 +22,17 @@ type Conn struct {
 }
 
 // Dial connects to a port on the sandbox's loopback. The context bounds only the dialling.
-func (s *Sandbox) Dial(ctx context.Context, port uint16) (*Conn, error) {
+// While that is unavailable, it makes as many tries as there are gateways.
+func (s *Sandbox) Dial(ctx context.Context, port uint16) (conn *Conn, err error) {
+	for range s.client.pool.gateways {
+		if conn, err = s.dial(ctx, port); err == nil || api.KindOf(err) != api.Unavailable || ctx.Err() != nil {
+			break
+		}
+	}
+	return conn, err
+}
+
+func (s *Sandbox) dial(ctx context.Context, port uint16) (*Conn, error) {
 	life, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, cancel)()
 	stream, err := s.client.Guest.Dial(life)
@@ -33,6 +43,7 @@ func (s *Sandbox) Dial(ctx context.Context, port uint16) (*Conn, error) {
 	conn := &Conn{stream: stream, cancel: cancel, addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(port)}}
 	_ = stream.Send(&api.DialRequest{Target: s.Target(), Port: uint32(port)}) // if it fails, Receive says why
 	if _, err := stream.Receive(); err != nil {
+		s.noteLoss(err)
 		conn.Abort()
 		return nil, err
 	}

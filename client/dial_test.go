@@ -62,3 +62,36 @@ func TestClosingAConnEndsAWriteThatWaits(t *testing.T) {
 		t.Error("the other end still has the connection")
 	}
 }
+
+// firstFails is unavailable for one connection, and accepts the rest.
+type firstFails struct {
+	apiconnect.UnimplementedGuestHandler
+	failed atomic.Bool
+}
+
+func (p *firstFails) Dial(_ context.Context, stream *connect.BidiStream[api.DialRequest, api.DialResponse]) error {
+	if _, err := stream.Receive(); err != nil || !p.failed.Swap(true) {
+		return api.Errorf(api.Unavailable, "this gateway is stopping")
+	}
+	return stream.Send(&api.DialResponse{})
+}
+
+func TestDialTriesAnotherGateway(t *testing.T) {
+	_, handler := apiconnect.NewGuestHandler(&firstFails{})
+	web := httptest.NewUnstartedServer(handler)
+	web.Config.Protocols = new(http.Protocols)
+	web.Config.Protocols.SetUnencryptedHTTP2(true)
+	web.Start()
+	defer web.Close()
+	defer web.CloseClientConnections()
+	yard, err := client.New(web.URL+","+web.URL, "key")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer yard.Close()
+	conn, err := yard.Sandbox("sb-1").Dial(t.Context(), 80)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Abort()
+}

@@ -18,7 +18,9 @@ type Sandbox struct {
 	generation uint64
 	// heard says that a call has reported a loss since the generation last rose.
 	heard bool
-	host  string
+	// pausedIn is the generation that its last pause found.
+	pausedIn uint64
+	host     string
 }
 
 // Sandbox returns a handle, with no call.
@@ -68,16 +70,22 @@ func (s *Sandbox) adopt(generation uint64, host string) {
 // restoreLeap is more generations than anything but a restore of etcd passes at once.
 const restoreLeap = 1000
 
-// resumed is adopt, unless a restore of etcd may have undone a save and no call has said so. The next one then does.
+// resumed is adopt, unless a restore of etcd may have undone a save, or a pause has saved a later generation, and no call
+// has said so. The next one then does.
 func (s *Sandbox) resumed(generation uint64, host string) {
 	s.mu.Lock()
-	news := s.generation != 0 && generation > s.generation+restoreLeap && !s.heard
-	s.heard = s.heard || news
+	news := s.generation != 0 && (generation > s.generation+restoreLeap || s.pausedIn > s.generation) && !s.heard
 	s.mu.Unlock()
 	if news {
 		generation = 0
 	}
 	s.adopt(generation, host)
+}
+
+func (s *Sandbox) paused(generation uint64, _ string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pausedIn = generation
 }
 
 // noteLoss is given the error of a call that carried the generation.
@@ -117,7 +125,7 @@ func (s *Sandbox) Snapshot(ctx context.Context, options ...Options) (*Snapshot, 
 // Rollback replaces the sandbox's state with a snapshot's.
 func (s *Sandbox) Rollback(ctx context.Context, to *Snapshot) error {
 	info, err := Call(ctx, s.client, s.client.Yard.Rollback, &api.RollbackRequest{Target: s.Target(), Snapshot: to.ID})
-	if err == nil {
+	if s.noteLoss(err); err == nil {
 		s.adopt(info.Generation, info.Host)
 	}
 	return err
@@ -134,7 +142,8 @@ func (s *Sandbox) PauseAndHold(ctx context.Context) error {
 
 // Resume starts a paused sandbox, takes a lost one back to its last acknowledged
 // state, and leaves a live one as it is. Of the options it uses Host and Queue.
-// If etcd has been restored from a backup, and no call has yet failed for that, calls fail until a second Resume.
+// If etcd has been restored from a backup, or a Pause came after a loss, and no call has yet failed for that, the next one does. Resume again after that.
+// A raw call with Target does not count as that one.
 // Client.Resume also returns warnings about what the pause could not keep.
 func (s *Sandbox) Resume(ctx context.Context, options ...Options) error {
 	return s.alone(ctx, s.client.Resume, only(options))

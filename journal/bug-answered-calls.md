@@ -1,6 +1,6 @@
 # Calls that the host answers could be interrupted
 
-**Ids.** KN-15. Part of it is open.
+**Ids.** KN-15. Part of it is open. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** Under a fast timer, some in 1,000 of `sched_getaffinity`, `mremap` and `sysinfo` failed with `EINTR`, and `sysconf` then returned garbage. This needed no fork.
 
@@ -22,3 +22,5 @@ pages of code. A shell makes its call before it has a handler, and so gets none.
 
 **Attempts to break it.** Nobody else has tried. The author ran 1,800 short programs that made their first call under a 3 kHz timer, while other threads came and went, waited in `epoll_wait` or called `exec`, or
 while they were killed, and a `make -j8`. None failed. `strace` and `gdb` still attach, and start programs. Parity's CPython, Commons IO, fastify, pexpect and Tornado passed, left alone.
+
+**Also expected to fail,** under `make known`: `test_answered_calls_of_generated_code_are_not_interrupted` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).

@@ -1,6 +1,6 @@
 # Any reply with the status 200 counted as a stored pack
 
-**Ids.** RS-5
+**Ids.** RS-5. **Found by** the review of 20b9ba7.
 
 **How it showed.** A proxy answered every request with its maintenance page for three seconds. A snapshot was acknowledged, and then forked
 as `Corrupt`.

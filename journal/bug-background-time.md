@@ -42,3 +42,5 @@ an outage the threads of all sandboxes are looked at. The saved state has two ne
 A job in `pause()` or `sleep 1000` left no mark, after that fence or after the daemon had stood still for 2.5 s. Reading the result as a file got past it. They also read the two end-to-end tests
 whose last command may now be interrupted, for the one reason that their job was held, and found them as strict.
 Another tester stopped the hosts for 2.5 s under a job, before and after 45df484. The read of its result was interrupted, also in a fork and through E2B; older files, the caller's own and those of an idle sandbox were read. **A result that the job published by a symbolic link, or by renaming its directory, was read with no error,** as the file's own `ctime` is older.
+
+**Also expected to fail,** under `make known`: the three rows of `test_a_background_jobs_lost_time_is_reported_to_one_who_reads_an_older_file` in [test_faults_that_are_scored.py](../sdk/python/tests/bugs/test_faults_that_are_scored.py).

@@ -1,6 +1,6 @@
 # A full loopback connection's backlog crosses to the receiver at a restore
 
-**Ids:** ST-13.
+**Ids:** ST-13. **Found by** a reviewer of the fix of [ST-2](bug-parked-and-never-woken.md).
 
 **How it showed.** A sender whose peer does not read has 3.8 MB unsent. After a park it has none, so a blocked `send` goes on with no reader, and `TCP_USER_TIMEOUT` never fires. No byte is wrong.
 

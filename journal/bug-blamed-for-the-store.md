@@ -1,6 +1,6 @@
 # A sandbox was blamed for a store that others had filled
 
-**Ids:** HO-10.
+**Ids:** HO-10. **Found by** the review of 20b9ba7.
 
 **How it showed.** Others' snapshots took 1,362 of 1,600 MiB. A command of 3 s that wrote 250 MiB was held, and ended as `CommandTimeout` at 10 s.
 

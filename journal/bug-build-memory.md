@@ -1,6 +1,6 @@
 # A Dockerfile could use up a gateway's memory
 
-**Ids:** SEC-11, KN-9.
+**Ids:** SEC-11, KN-9. **Found by** the review of 20b9ba7.
 
 **How it showed.** Each of these took 1 to 1.5 GiB, with no limit: `ARG A=$A$A` 24 times; `COPY --chown` after a stage had made `/etc/passwd` 300 MB long; `ADD` of a small gzip
 of long-name records; and `COPY --from` a stage whose `tar` wrote names of 1 MB. Nested `${a:-` overflowed the stack.
@@ -20,4 +20,4 @@ of long-name records; and `COPY --from` a stage whose `tar` wrote names of 1 MB.
 
 **Attempts to break it.** A reviewer who did not write the fix tried nested replacements, replacements through a default and through a continued line, 30,000 by 30,000 characters, and a
 here-document of 40,000 variables; memory held. They found that a script with 4,200 `$` was refused, which is mended. They also found that 30,000 `ARG` lines gave no answer in 25 s, as each word
-copies all variables. That takes a core until the build's caller goes or its time is up, and is left as it is.
+copies all variables. That takes a core until the build's caller goes or its time is up, and is open, as a part of [KN-45](bug-smaller-holes.md).

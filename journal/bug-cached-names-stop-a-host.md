@@ -1,6 +1,6 @@
 # Cached file names stopped a host for good, and outlived their sandboxes
 
-**Ids:** HO-3.
+**Ids:** HO-3. **Found by** the review of 20b9ba7.
 
 **How it showed.** On cgroup v1, three sandboxes made 80,000 files each on a 1 GiB host. All were parked and never woke, and creates were refused. Names that destroyed
 sandboxes had looked for in vain did the same.

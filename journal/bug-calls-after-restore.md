@@ -1,6 +1,6 @@
 # Some calls begin again after a restore
 
-**Ids:** KN-33, which was among the known issues of 20b9ba7. Fixed: a ping's reply, `pwritev2`, `recvmmsg`, `sendmmsg` of datagrams, the timeout for receiving in a process with one thread, and a stopped job in the vDSO. The rest is open.
+**Ids:** KN-33, which was among the known issues of 20b9ba7. Fixed: a ping's reply, `pwritev2`, `recvmmsg`, `sendmmsg` of datagrams, the timeout for receiving in a process with one thread, and a stopped job in the vDSO. The rest is open. **Found** before 20b9ba7, whose review listed it.
 
 **How it shows.** After a restore a socket's timeout starts afresh, four calls may return short, a ping's reply is lost, and a thread in the vDSO may misread the clock.
 
@@ -20,7 +20,7 @@ A thread that job control has stopped in the vDSO is stepped out of it, and so r
 **Test.** `keeps_unread_replies_to_pings` and `keeps_calls_that_are_half_done` in `fds/testdata/waiting.py`, and `socket_timeout` and `stopped_in_the_vdso` in `TestMemorySurvivesSteps`. All failed without the fix.
 `keeps_a_read_with_a_timeout_on_its_own_socket` failed with the first form of the stub. Expected to fail, and run by `make known`:
 - the rows `threads` and `send` of `test_a_sockets_timeout_does_not_begin_again` in [test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py)
-- in [test_caught_midway.py](../sdk/python/tests/bugs/test_caught_midway.py): three rows of `test_a_call_that_is_half_done_finishes_whole`,
+- in [test_caught_midway.py](../sdk/python/tests/bugs/test_caught_midway.py): five rows of `test_a_call_that_is_half_done_finishes_whole`,
   and the row `handling` of `test_a_process_that_is_stopped_in_the_vdso_reads_the_clock_rightly`
 
 **Cost.** A stop reads two more files of `/proc` for each thread that waits in a `read`, a receive or an `accept`. A process that has a timeout there gets one more page of our code, and `/proc/PID/syscall` shows `ppoll`.
@@ -34,3 +34,5 @@ destructors, so its mutex stayed locked; if another thread closed the socket, th
 continue no longer gave `EINTR`. The first two need a second thread, so such processes are left alone again. The third remains for a lone thread, whose call just goes on. Sixteen stopped jobs that spin on the clock, with threads, blocked `SIGTRAP` and pending signals, held. The three calls that
 finish in the stub were only read.
 Another tester reran BP-1's script after that, which passes. A lone thread's wait held through a snapshot, a fork, and a park and a pause, ended by data, a signal, `shutdown` at either end, or its timeout.
+
+**Also expected to fail,** under `make known`: `test_a_stop_and_a_continue_still_end_a_receive_with_a_timeout` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).

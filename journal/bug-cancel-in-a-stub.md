@@ -1,6 +1,6 @@
 # Under musl, a cancellation could be lost
 
-**Ids.** MEM-12
+**Ids.** MEM-12. **Found by** the review of 20b9ba7.
 
 **How it showed.** Under musl, a `pthread_cancel` that arrived while its thread was in one of our stubs was lost.
 

@@ -1,6 +1,6 @@
 # Captures took memory that the budget did not count
 
-**Ids:** DSK-7.
+**Ids:** DSK-7. **Found by** the review of 20b9ba7.
 
 **How it showed.** The daemon was killed when 16 forks had each added a file to an inherited directory of 300,000 and were snapshotted together. So it was when one
 sandbox touched 6,000 inherited directories at the end of a path of 512 KB.

@@ -1,6 +1,6 @@
 # A capture copied what forked workers shared, got them killed, and succeeded
 
-**Ids.** MEM-1, HO-1
+**Ids.** MEM-1, HO-1. **Found by** the review of 20b9ba7.
 
 **How it showed.** A pool of 7 workers over 100 MiB used 121 MiB, and 856 after one snapshot. Under a limit of 512 the kernel killed the program
 during the capture, which tried again and was acknowledged without it. Pauses, parks and offloads did the same.

@@ -1,6 +1,6 @@
 # Captures of offloaded sandboxes deadlocked each other
 
-**Ids.** MEM-3
+**Ids.** MEM-3. **Found by** the review of 20b9ba7.
 
 **How it showed.** Snapshots of 12 sandboxes at once never ended, nor did any other on the host. Each had an offloaded process with a new child.
 

@@ -1,6 +1,6 @@
 # A process's child lost pages that its parent was freeing
 
-**Ids.** MEM-14
+**Ids.** MEM-14. **Found by** the review of 20b9ba7.
 
 **How it showed.** One thread discarded restored memory with `MADV_DONTNEED` while another forked. Up to one child in six kept a piece's present page and read zeros from its absent ones.
 

@@ -1,6 +1,6 @@
 # Children expire before their fork is answered
 
-**Ids:** CHK-9
+**Ids:** CHK-9. **Found by** the review of 20b9ba7.
 
 **How it showed.** A fork that waits out an outage ends as `NotFound` if its children's time to live has run meanwhile.
 

@@ -1,6 +1,6 @@
 # A fork succeeds with children that never ran
 
-**Ids:** PR-5, HO-14, KN-10, CHK-3
+**Ids:** PR-5, HO-14, KN-10, CHK-3. **Found by** the review of 20b9ba7.
 
 **How it showed.** Just after a host restarts, a fork can succeed with children that are lost from the start.
 

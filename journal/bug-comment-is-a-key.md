@@ -1,6 +1,6 @@
 # A comment among the API keys was a key
 
-**Ids:** TO-13. An independent tester found it.
+**Ids:** TO-13. An independent tester found it. It is open for a note of one word.
 
 **How it showed.** A key whose line was commented out still worked, and so did `#`.
 
@@ -12,4 +12,6 @@
 
 **Cost.** A gateway whose file has such a line does not start.
 
-**Attempts to break it.** An independent tester reran the first script, whose file is now refused. Blank lines and carriage returns were read rightly, and a key behind `//` no longer worked. **A note of one word with no `#`, such as `revoked:`, was still a key.**
+**Attempts to break it.** An independent tester reran the first script, whose file is now refused. Blank lines and carriage returns were read rightly, and a key behind `//` no longer worked. **A note of one word with no `#`, such as `revoked:`, was still a key.** Nothing tells it from one.
+
+**Still open.** That note. `TestANoteOfOneWordIsNoAPIKey` in [api_keys_test.go](../internal/wire/api_keys_test.go) is expected to fail. A least length for keys would catch most, and has not been tried: it would refuse short keys that work now.

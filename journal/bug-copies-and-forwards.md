@@ -13,6 +13,7 @@
 **Cost.** An answer that was whole, but still unread at the pause, ends with a reset too.
 
 **Still open.** Python's `forward` ends a connection once the server has shut down its sending, so what the client sends later is dropped. No fix has been tried.
+The cause is in `Guest.Dial`, whose host ends the whole stream at the server's end of data, so `forkyard forward` and the Go client do the same. A cure needs a new message, and changes how every ordinary connection ends.
 `test_a_forwarded_client_can_send_after_its_server_has_shut_down` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.
 
 **A bug of the fix.** An independent tester found that `cp` ran its `chmod` as a command and dropped the verdict, so that a harmed job went unreported (BK-3). It now fails with that; `test_command_lines_copy_swallows_no_jobs_fault` failed before.

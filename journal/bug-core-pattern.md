@@ -1,6 +1,6 @@
 # A core_pattern helper ran on a sandbox's bytes
 
-**Ids:** KN-46. Part of it is open.
+**Ids:** KN-46. Part of it is open. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** If the host's `core_pattern` named a helper, a sandbox could have it run as root on bytes of its choice.
 

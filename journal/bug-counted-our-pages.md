@@ -1,6 +1,6 @@
 # The limiter killed a program for the pages that we had taken
 
-**Ids.** None. It is of the kind of MEM-1.
+**Ids.** None. It is of the kind of MEM-1. **Found by** one of the project's tests.
 
 **How it showed.** `ASandboxAtItsLimitIsSaved` once never answered, on a busy machine. Its program starts again when it is killed, which hid the kills unless one came at the very end. That is
 the likely cause of that run. Given time to count after the offload, the limiter killed four to six times in every run, at 700839f too.

@@ -1,6 +1,6 @@
 # CPU clocks and limits began again
 
-**Ids.** KN-19. Part of it is open.
+**Ids.** KN-19. Part of it is open. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** A thread's CPU clock went backwards at a fork, a resume or a park. A judge's `RLIMIT_CPU` began again, and so did what `wait4` reports.
 
@@ -27,3 +27,5 @@ is now late by what the thread had used, as one on the process's was already. Th
 Another tester ran a shell's `time` across a pause, for a child, a pipeline, a job and an orphan, and for a child across a fork and across both. Each agreed with a run that was left alone.
 
 **Also expected to fail,** under `make known`: `test_times_counts_what_a_child_has_used` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
+
+**Also expected to fail,** under `make known`: `test_a_cpu_limit_that_is_set_after_a_fork_counts_from_the_start` in [test_clocks_and_proc_mem.py](../sdk/python/tests/bugs/test_clocks_and_proc_mem.py).

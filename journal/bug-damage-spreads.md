@@ -18,6 +18,7 @@ Once `fsck` has found a cached step damaged, builds no longer reuse it (`TestFsc
 **Cost.** Those reads. A snapshot reads as much as it did not have to write, before it is answered, and an import all the stored layers that it begins with.
 
 **Still open.** Until `fsck` has run, a build reuses a cached step that is damaged, and its image is `Corrupt` (TO-7). `test_a_build_does_not_lean_on_a_damaged_step` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.
+It was left so, as the only check is to read all of a step from the store, and every cached build would then take as long as that.
 
 **Attempts to break it.** An independent tester reran the three first scripts, and in none does the damage spread. Snapshots and imports that shared bytes, beside deletions and collections, met no false refusal in 45 s.
 **Two broke it.** A sandbox that had already borrowed from a pack borrowed that pack's damaged chunk unread, so its snapshot was acknowledged and `Corrupt` (BC-1). With the lowest of five layers damaged, an import failed five times before it succeeded (BC-3).

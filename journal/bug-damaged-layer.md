@@ -1,6 +1,6 @@
 # A damaged OCI layout was imported without an error
 
-**Ids:** RS-7.
+**Ids:** RS-7. **Found by** the review of 20b9ba7.
 
 **How it showed.** A changed byte in an uncompressed layer reached the sandbox, and a layer cut short lost its last files.
 

@@ -1,6 +1,6 @@
 # A host whose disk has died stays live
 
-**Ids:** RS-2
+**Ids:** RS-2. **Found by** the review of 20b9ba7.
 
 **How it showed.** A host whose disk has died stays `live`, and goes on taking forks and resumes that it cannot save.
 

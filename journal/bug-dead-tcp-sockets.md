@@ -1,6 +1,6 @@
 # Dead TCP sockets came back as something else
 
-**Ids.** ST-5.
+**Ids.** ST-5. **Found by** the review of 20b9ba7.
 
 **How it showed.** A probe that had been refused kept a server from the port that it had tried. A reset connection gave `ECONNREFUSED` after
 two captures. A read after a write to a closed peer gave `ECONNRESET` in place of the end.

@@ -13,3 +13,7 @@ A place is ext4's hash before a fork and overlayfs's index after it, and `fds/di
 **Why it stays.** No call sets a `ctime` ([DSK-12](bug-times-and-attributes.md)). Overlayfs itself writes the 1, and numbers the places of a directory that is in both layers from zero, whatever the layers
 say; it does both under Docker too. A directory now keeps its order ([KN-29](bug-listing-order.md)), so lazyfs could give ext4's hashes as places, at 8 bytes a name. But they would hold only until
 the directory is first changed, and a restore changes it if a file in it is open for writing.
+
+**Cost.** None, as there is no fix.
+
+**Attempts to break it.** None, for the same reason.

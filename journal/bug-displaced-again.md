@@ -1,6 +1,6 @@
 # A sandbox is displaced again and again
 
-**Ids:** KN-36
+**Ids:** KN-36. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** A sandbox whose open files do not fit a host is moved again and again.
 

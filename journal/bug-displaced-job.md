@@ -16,5 +16,6 @@
 upgrade would then spoil every rollout with a server that ticks, such as Redis. The whole cure is to resume such sandboxes elsewhere at once.
 `test_a_job_that_sleeps_while_its_host_is_shut_down_is_not_scored` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.
 So are two rows of `test_a_job_that_is_busy_while_its_host_is_shut_down_is_not_scored` (BK-9): the session of a running command is never marked, and a client's pause clears `Displaced`.
+Both were left so on purpose: marking the first would interrupt a plain `start`, drain and `wait`, which now goes through, and the second every busy job of a preemption in which hosts stop before the trainer pauses.
 
 **Attempts to break it.** An independent tester shut the hosts down under five jobs. A busy job under `&` was reported, and an idle server was not. **Three were still scored** (BK-9): the first script's loop of `sleep`, a busy job begun with `start` whose result the next command read, and a busy job whose sandbox the trainer then paused and resumed.

@@ -1,6 +1,6 @@
 # Denying F_NOTIFY fails one of CPython's tests
 
-**Ids:** PAR-2.
+**Ids:** PAR-2. **Found by** `make parity`.
 
 **How it showed.** `test_fcntl_64_bit` got `EINVAL` in a sandbox that is left alone, and passes in a container.
 

@@ -1,6 +1,6 @@
 # Dockerfiles built to another image than Docker's
 
-**Ids:** CL-11.
+**Ids:** CL-11. **Found by** the review of 20b9ba7.
 
 **How it showed.** A build ignored its base's `SHELL` and `ONBUILD`, let an inherited `ENV` beat an `ARG`, and had no `$PATH` on an image from `import_image`. Through E2B it expanded variables wrongly.
 

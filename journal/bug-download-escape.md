@@ -1,6 +1,6 @@
 # `download` wrote outside its destination
 
-**Ids:** SEC-1, DSK-2; and CL-20's name that is not UTF-8.
+**Ids:** SEC-1, DSK-2; and CL-20's name that is not UTF-8. **Found by** the review of 20b9ba7.
 
 **How it showed.** A sandbox chose the path, bytes and execute bits of any file on the caller's machine, and `download` returned normally.
 Harbor's `download_dir` is this call.

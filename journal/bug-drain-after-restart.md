@@ -1,6 +1,6 @@
 # A drain of a host that has just restarted pauses nothing
 
-**Ids:** CHK-2
+**Ids:** CHK-2. **Found by** the review of 20b9ba7.
 
 **How it showed.** From about 6 to 13 s after a host restarts, a drain reports success and has paused nothing.
 

@@ -1,6 +1,6 @@
 # Through E2B, a sample can read ARG values
 
-**Ids:** CL-14, KN-47. It is open.
+**Ids:** CL-14, KN-47. It is open. **Found by** the review of 20b9ba7.
 
 **How it shows.** Through E2B, an Inspect sample can read a Dockerfile's `ARG` values.
 
@@ -11,3 +11,7 @@
 
 **Fix.** None is possible here. With the pinned SDK, `Template.to_json` gives the same bytes for a Dockerfile with `ARG FLAG=hush` and for one with `ENV FLAG=hush`, and the template's name is only a hash of the text.
 Dropping every such variable would break the tasks that have an `ENV`, and so would refusing them. The type `forkyard` does not have this bug.
+
+**Cost.** None, as there is no fix.
+
+**Attempts to break it.** None, for the same reason.

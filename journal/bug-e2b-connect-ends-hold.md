@@ -1,6 +1,6 @@
 # E2B's `Sandbox.connect` ended a hold
 
-**Ids.** CL-18
+**Ids.** CL-18. It is open for a hold that begins during the call. **Found by** the review of 20b9ba7.
 
 **How it showed.** The usual way to get a handle resumed a sandbox that was paused with `hold`.
 
@@ -14,3 +14,5 @@
 
 **Attempts to break it.** A reviewer who did not write the fix tried `connect` with a timeout, E2B's own pause and then `connect`, commands, a terminal and a read. The sandbox
 stayed paused.
+
+**Expected to fail,** under `make known`: `test_e2b_connect_leaves_a_hold_that_begins_meanwhile` in [test_clients.py](../sdk/python/tests/bugs/test_clients.py).

@@ -1,6 +1,6 @@
 # E2B's `commands.connect` skipped output across a pause
 
-**Ids.** CL-7
+**Ids.** CL-7. **Found by** the review of 20b9ba7.
 
 **How it showed.** About 30 lines of 300 were missing from the middle, with exit code 0.
 

@@ -1,6 +1,6 @@
 # Through E2B, a gateway's first command in a held sandbox ended as a timeout
 
-**Ids.** CL-6
+**Ids.** CL-6. **Found by** the review of 20b9ba7.
 
 **How it showed.** `commands.run` in a sandbox that was paused with a hold raised `TimeoutException`, which is scored, unless that gateway had served it before.
 

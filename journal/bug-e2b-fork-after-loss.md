@@ -13,5 +13,6 @@
 **Cost.** A new field in the record, in `Sandbox` and in `UpdateRequest`. Once anybody has connected, the old object can fork too: nothing in its request tells it from the new one.
 
 **Still open.** That fork. `test_e2b_does_not_fork_an_earlier_state_once_another_has_connected` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.
+The two objects send the same bytes, so the only cure is to refuse both, and then no sandbox that has had a loss or a rollback could be forked through E2B.
 
 **Attempts to break it.** An independent tester reran the first script, whose fork is now refused. So was one after a rollback, until a `connect`. Forks after a pause, a hold and a park, and of a child, were allowed. Nothing broke.

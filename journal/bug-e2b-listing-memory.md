@@ -1,6 +1,6 @@
 # A sandbox's /etc/passwd made an E2B listing use up a gateway's memory
 
-**Ids:** SEC-8.
+**Ids:** SEC-8. **Found by** the review of 20b9ba7.
 
 **How it showed.** `files.list` of 100 empty files gave 286 MiB, and the gateway's peak grew by 1 GiB.
 

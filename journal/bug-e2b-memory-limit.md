@@ -1,6 +1,6 @@
 # Through E2B, a program that passed its own memory limit was not scored
 
-**Ids.** CL-12
+**Ids.** CL-12. **Found by** the review of 20b9ba7.
 
 **How it showed.** It raised the `SandboxException` that stands for a fault of ours.
 

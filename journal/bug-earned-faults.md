@@ -1,12 +1,12 @@
 # A pipeline that waited in `splice` could not be paused
 
-**Ids.** A part of SEC-13 and KN-7. The rest is in [bug-earned-memory-faults.md](bug-earned-memory-faults.md).
+**Ids.** A part of SEC-13 and KN-7. The rest is in [bug-earned-memory-faults.md](bug-earned-memory-faults.md). **Found by** the review of 20b9ba7.
 
 **How it showed.** `relay | consumer`, with the relay waiting on a quiet socket. Every snapshot and pause ended as `Unavailable`.
 
 **Cause.** `splice` waits with the pipe's lock held, and the reader's wait for that lock cannot be interrupted. Processes are stopped one after another, so a reader that came first never stopped.
 
-**Fix.** When a thread is slow to stop, all threads that are in `splice` or `sendfile` are interrupted out of their turn (`interruptSplicers`). Their calls restart as any other.
+**Fix.** When a thread is slow to stop, all threads that are in `splice` or `sendfile` are interrupted out of their turn (`interruptLockHolders`). Their calls restart as any other.
 
 **Test.** `keeps_a_pipeline_that_waits_in_splice` in `fds/testdata/waiting.py`, which gave `Unavailable` without the fix, and `test_a_pipeline_that_waits_in_splice_can_be_paused`.
 

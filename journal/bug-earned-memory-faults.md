@@ -1,6 +1,6 @@
 # A sandbox could earn a fault with its memory
 
-**Ids.** SEC-13, KN-7. The pipeline that waits in `splice` is in [bug-earned-faults.md](bug-earned-faults.md).
+**Ids.** SEC-13, KN-7. The pipeline that waits in `splice` is in [bug-earned-faults.md](bug-earned-faults.md). **Found by** the review of 20b9ba7.
 
 **How it showed.** `cat /dev/zero >>/dev/.shm/x`, repeated, ended as `SandboxLost`. A snapshot with a memfd of 7 EiB, or with all addresses reserved, was `Unavailable`. A trainer scores neither.
 

@@ -1,6 +1,6 @@
 # A list of names allowed any address
 
-**Ids:** SEC-12, KN-44.
+**Ids:** SEC-12, KN-44. **Found by** the review of 20b9ba7.
 
 **How it showed.** With some resolvers, such as unbound, a sandbox that may reach only listed names could reach any public address.
 

@@ -1,6 +1,6 @@
 # A capture that never ended wedged its pause group, `destroy` and the host's shutdown
 
-**Ids:** SEC-2.
+**Ids:** SEC-2. **Found by** the review of 20b9ba7.
 
 **How it showed.** A program with a timer that sends `SIGSTOP` every nanosecond, or an `exec` beside a traced thread that is never reaped, was paused
 with a neighbour. The pause never returned, the neighbour was stopped and not saved, and `destroy` hung.

@@ -1,6 +1,6 @@
 # A host's failing disk was scored
 
-**Ids.** RS-3, and the part of KN-35 about `O_DIRECT`.
+**Ids.** RS-3, and the part of KN-35 about `O_DIRECT`. **Found by** the review of 20b9ba7.
 
 **How it showed.** A disk that failed for a second gave `sha1sum` an I/O error, and its command exit code 1. One that stalled, or failed while a
 sandbox's memory was on it, gave `CommandTimeout`.

@@ -1,6 +1,6 @@
 # Failover is late after an outage of etcd
 
-**Ids:** PR-10, CHK-4, KN-39. It is fixed for one dead host, and open for several.
+**Ids:** PR-10, CHK-4, KN-39. It is fixed for one dead host, and open for several. **Found by** the review of 20b9ba7.
 
 **How it showed.** After an outage of etcd a failover takes up to 37 s.
 

@@ -1,6 +1,6 @@
 # Failover takes minutes beside a slow etcd
 
-**Ids:** PR-9
+**Ids:** PR-9. **Found by** the review of 20b9ba7.
 
 **How it showed.** If etcd takes over half a second to answer, a failover takes 325 s and not 20.
 

@@ -13,5 +13,6 @@
 **Cost.** A fault after the last step's verifier also costs the trial its reward. With `--no-sandbox-cleanup` nothing of ours runs at a sample's end, so a fault that the solver has caught is still scored.
 
 **Still open.** That last case. One row of `test_a_fault_that_the_solver_has_caught_is_not_scored` in [test_rewards.py](../sdk/python/tests/frameworks/test_rewards.py) is expected to fail, under `make known`.
+It was left so, as only a hook could run then, and Inspect calls hooks in every evaluation on the machine, whatever its sandbox.
 
 **Attempts to break it.** An independent tester reran the three first scripts. No fault left a valid reward or a score, but for the case of `--no-sandbox-cleanup` above. Otherwise the change was only read.

@@ -13,3 +13,9 @@
 **Attempts.** The kernel writes that text from the real numbers, which we cannot choose ([KN-18](bug-inode-numbers.md)), and nor can we those of a pipe or a socket. Mounting a file of ours over it was
 tried on Linux 7.3. For `fdinfo` the kernel refuses, with `ENOENT`. For `/proc/locks` it works, but processes from before and after a fork read the one file and need different numbers. What remains is a stub at
 every `read`, with a parser of that text in assembly. Earlier work is in [zdtm.md](zdtm.md), [parity.md](parity.md).
+
+**Also expected to fail,** under `make known`: `test_the_list_of_locks_names_a_file_as_stat_does` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
+
+**Cost.** None, as there is no fix.
+
+**Attempts to break it.** None, for the same reason.

@@ -1,6 +1,6 @@
 # The fence cut system calls short
 
-**Ids:** KN-1, and KN-26 for fences.
+**Ids:** KN-1, and KN-26 for fences. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** `python3 -uc 'print("x"*999999)' | slow-reader | wc -c` printed 65537 and exited with 0, after a fence of 0.06 s. A background job
 got that after a fence of any length.

@@ -1,6 +1,6 @@
 # A FIFO's new reader sees a hangup that only an older one should
 
-**Ids.** CHK-16
+**Ids.** CHK-16. **Found by** the authors' random test.
 
 **How it showed.** In the random test of descriptors (seed 571054156). One reader of a FIFO had seen its writer close, and another was opened afterwards. After a fork `poll` gave `POLLHUP` for both.
 

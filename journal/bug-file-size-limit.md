@@ -1,6 +1,6 @@
 # Under a limit on file size, a fork could not write to a larger inherited file
 
-**Ids.** TC-8. An independent tester found it. One trifle that came with it is open.
+**Ids.** TC-8. An independent tester found it. It is open under a debugger and through `/proc`, as is one trifle that came with it.
 
 **How it showed.** Under `ulimit -f`, as judges set, opening a larger inherited file for writing killed the process with `SIGXFSZ`, or gave `EFBIG`. SQLite then called its database read-only. It needed a fork or a resume.
 
@@ -21,3 +21,6 @@ the thread or a process that maps the file, nor a file that is opened through a 
 **Attempts to break it.** An independent tester reran the first script, whose case of `ulimit -f` passes, as does that of `lsattr` after 8d91c05.
 Another made nineteen kinds of first change, also with two names and as another user, which held, but for an open through `/dev/fd` (BL-2).
 After bcb64f6 all twenty held.
+
+**Also expected to fail,** under `make known`: both rows of `test_a_file_above_the_limit_on_size_can_be_opened_for_writing` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
+With a first form of that test, whose debugger swallowed `SIGXFSZ`, the program had not ended after three minutes. Why was not looked into.

@@ -1,6 +1,6 @@
 # A power cut during the first start
 
-**Ids:** RS-9
+**Ids:** RS-9. **Found by** the review of 20b9ba7.
 
 **How it showed.** A power cut in the first moments of a new `forkyard up` leaves a directory that cannot start.
 

@@ -1,6 +1,6 @@
 # The first write to an inherited file failed with `EINTR` when a signal came
 
-**Ids.** KN-6. It is fixed for the thread that copies and for one that opens the file later in that copy. It is open for a traced thread,
+**Ids.** KN-6, BL-8. It is fixed for the thread that copies and for one that opens the file later in that copy. It is open for a traced thread, for the child of a `vfork` that has to wait at the gate,
 and for threads that begin to open one file at the same moment. **Found by** the authors; the review of 20b9ba7 listed it.
 
 **How it showed.** In a fork, a program with a handler for `SIGCHLD` that lacks `SA_RESTART` started short children and opened inherited
@@ -31,6 +31,8 @@ Without the fix all eleven opens failed. `AMoveDuringAFirstWriteKeepsTheSignalMa
 `SignalsFailNoThreadThatWaitsForAFirstWrite`, fails with that fix undone. Expected to fail, in
 [test_files.py](../sdk/python/tests/bugs/test_files.py), run by `make known`: `test_a_signal_fails_no_first_write_of_a_traced_thread` and
 `test_a_signal_fails_no_thread_that_begins_a_first_write_with_another`.
+So is `test_a_signal_fails_no_chmod_that_waits_for_anothers_first_write` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
+So is `test_a_signal_fails_no_first_write_in_a_vfork_that_meets_another`, in the same file: such a child goes without the stub after 0.2 s at the gate, whose holder may be waiting for its parent. A capture holds the same gate, and has no test of its own.
 So is `test_a_signal_fails_no_thread_that_comes_late_to_a_slow_first_write` in [test_slowness.py](../sdk/python/tests/bugs/test_slowness.py): lazyfs watches a file for only as long as a copy at 16 MiB/s would take, and a second more.
 
 **Cost.** Shells and Python handle signals, so each of their first writes to an inherited file takes a second round trip and a short stop of
@@ -44,6 +46,23 @@ call failed, and its mask stayed empty. After the two later fixes another had on
 0.3 ms, through eight snapshots and parks, which held. With three threads that opened the same files at the same moment, over 30 of the
 first 170 opens failed.
 
-**BL-8 is open, and its cause is not known.** An independent tester's `make promises` on 8c4e5a2, with seed 417263, saw `first_writes` get `EINTR` once, during an outage of the store of 30 s.
-That program has one thread, is not traced, and handles `SIGCHLD`. Its command was `Interrupted`, so nothing was scored. Six tries with outages of 2.5, 7 and 24 s did not repeat it, so it has no marked test, and no fix has been tried.
-The lead to follow: `ServeCopyUp` answers `EINTR` before its thread has stopped. If it then gives way, or its wait for the thread runs out, nothing makes the call restart past a pending signal.
+## During an outage of the store (BL-8)
+**Who found it.** An independent tester's `make promises` on 8c4e5a2, with seed 417263.
+
+**How it showed.** `first_writes` got `EINTR` once, during an outage of 30 s. That program has one thread, is not traced, and handles `SIGCHLD`. Its command was `Interrupted`, so nothing was scored.
+
+**Cause.** Overlayfs ignores the error with which we call a copy off, and notices the stop only once it has read the start of the file. In an outage that outlasted our wait of 10 s. The thread was let go
+with its copy still to be aborted, and a signal that had come meanwhile made that `EINTR`.
+
+**Fix.** After those 10 s we wait on, for as long as nobody else wants the gate, and then have the call restart (`restartLate`).
+
+**What is left.** If somebody does want the gate, as a capture, a thaw or another thread's first write does, we give up as before: keeping them out for a whole outage would be worse. Reading the start of the file
+before the copy is announced would cover that. But every first write would then need the chunk cache, or the store, even for a file that is in the page cache.
+
+**Test.** `test_a_signal_fails_no_first_write_that_waits_out_an_outage_of_the_store` in [test_slowness.py](../sdk/python/tests/bugs/test_slowness.py), run by `make known`, failed twice of twice without the fix.
+For CI, `TestASignalFailsNoCopyUpThatStopsLate` and `TestACopyUpThatDoesNotStopKeepsNoCallOut`. `test_a_signal_fails_no_first_write_that_is_captured_in_an_outage_of_the_store` is **expected to fail**.
+
+**Cost.** One thread of the daemon for each such sandbox, which looks every 20 ms until the outage ends. Whoever wants the gate waits up to that much longer.
+
+**Attempts to break it.** An independent tester took the store away for 25 s under first writes to plain, mapped, sparse and changed files. All opened, where three of the four had failed before the fix, and a command, a file call, a kill and a destroy 13 s in were not held up.
+With a pause at that point the call still got `EINTR`, as is said above.

@@ -1,6 +1,6 @@
 # A flood of output pushed other commands' short results out
 
-**Ids:** HO-19. It came with the fix of HO-2.
+**Ids:** HO-19. It came with the fix of HO-2. **Found by** the check of the promises.
 
 **How it showed.** Once, in `make promises` on 9d637a9 with seed 457826. While 32 neighbours printed 7 MiB each on a host of 1 GiB, a command with 100 bytes of output was repeated with its key
 2 s after its answer, and ended as `Interrupted`: its output was no longer kept. That breaks P47 and P56. Nothing was scored, and nothing ran twice.

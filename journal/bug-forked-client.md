@@ -1,6 +1,6 @@
 # A client that a forked worker inherited stalled its parent
 
-**Ids.** CL-16
+**Ids.** CL-16. **Found by** the review of 20b9ba7.
 
 **How it showed.** The worker got `RuntimeError`, and the parent waited for a minute.
 

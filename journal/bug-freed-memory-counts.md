@@ -1,6 +1,6 @@
 # Lazily freed memory still counted
 
-**Ids.** KN-11
+**Ids.** KN-11. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** `MADV_FREE` on restored memory freed nothing, so a program within its limit was killed.
 

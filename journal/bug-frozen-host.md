@@ -1,6 +1,6 @@
 # Sandboxes that cannot be captured freeze their host
 
-**Ids:** HO-6, KN-5
+**Ids:** HO-6, KN-5. **Found by** the review of 20b9ba7.
 
 **How it showed.** Sandboxes that cannot be captured, and together fill a host, freeze it for good. No timeout fires.
 

@@ -1,6 +1,6 @@
 # fsck in parts cannot outlast etcd's history
 
-**Ids:** PR-14
+**Ids:** PR-14. **Found by** the review of 20b9ba7.
 
 **How it showed.** `fsck` with several janitors cannot finish once listing the store takes over three minutes.
 

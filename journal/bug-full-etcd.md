@@ -1,6 +1,6 @@
 # Nothing refuses the fork that fills etcd
 
-**Ids:** PR-6
+**Ids:** PR-6. **Found by** the review of 20b9ba7.
 
 **How it showed.** Nothing refuses the fork that fills etcd. Every host then freezes, and nothing can be deleted.
 

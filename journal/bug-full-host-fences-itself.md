@@ -1,6 +1,6 @@
 # On forkyard up, a full host fences itself
 
-**Ids:** CHK-10
+**Ids:** CHK-10. **Found by** the review of 20b9ba7.
 
 **How it showed.** On `forkyard up`, a full host can fence itself with no fault.
 

@@ -1,6 +1,6 @@
 # Some futex calls gave EFAULT
 
-**Ids.** KN-22. Part of it is open.
+**Ids.** KN-22. Part of it is open. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** The private forms of `FUTEX_WAKE_OP` and of the priority futexes gave `EFAULT` on restored memory that the program had not touched.
 
@@ -18,3 +18,5 @@ Expected to fail, under `make known`: `test_futex_wake_op_works_on_offloaded_mem
 **Cost.** One more system call for each such operation through `syscall()`.
 
 **Attempts to break it.** A reviewer who did not write the fix tried `WAKE_OP` on untouched, bad and misaligned words. Each gave Linux's answer.
+
+**Also expected to fail,** under `make known`: `test_a_priority_futex_works_on_offloaded_memory` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).

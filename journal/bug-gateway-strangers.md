@@ -1,6 +1,6 @@
 # A caller with no key could use up a gateway's memory
 
-**Ids:** SEC-7.
+**Ids:** SEC-7. **Found by** the review of 20b9ba7.
 
 **How it showed.** One HTTP/2 connection with no key sent 400 MiB, and the gateway held all of it. The limit was 1 GiB for each connection, and nothing limited connections.
 

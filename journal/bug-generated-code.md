@@ -14,3 +14,7 @@ stubs crashes.
 **Why it stays.** A capture cannot redirect code that is generated after it, and a jump in code that its program moves, copies or rewrites would crash that program. So the call would have to be caught
 as it is made. Both ways of doing that were measured ([stubs.md](stubs.md)): ptrace takes 101 us for each `stat` and shuts debuggers out, and seccomp failed 149 calls with `EINTR` in half a second of signals.
 The page of stubs is an ordinary mapping, and `MAP_FIXED` replaces any such; sealed with `mseal`, it would fail that `mmap` instead. Earlier work is in [stubs.md](stubs.md).
+
+**Cost.** None, as there is no fix.
+
+**Attempts to break it.** None, for the same reason.

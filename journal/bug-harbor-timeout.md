@@ -1,6 +1,6 @@
 # Harbor's own timeout after a pause was scored
 
-**Ids.** CL-15, KN-47
+**Ids.** CL-15, KN-47. **Found by** the review of 20b9ba7.
 
 **How it showed.** An agent that needed 8 of its 20 s was paused for 17, and got a valid 0.
 

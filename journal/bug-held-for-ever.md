@@ -1,6 +1,6 @@
 # A small writer was held for ever
 
-**Ids:** HO-13.
+**Ids:** HO-13. **Found by** the review of 20b9ba7.
 
 **How it showed.** Something else filled the disk. A command that had written 2 MiB was still held after 60 s, beside an empty host.
 

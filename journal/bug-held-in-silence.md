@@ -1,6 +1,6 @@
 # A held command waited with no error
 
-**Ids:** KN-37. It is open for a fast writer.
+**Ids:** KN-37. It is open for a fast writer. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** While the store was full, calls to a sandbox that was held had no answer after three minutes.
 

@@ -1,6 +1,6 @@
 # Neighbours used up the host's threads, and a bystander's failure was scored
 
-**Ids:** HO-9.
+**Ids:** HO-9. **Found by** the review of 20b9ba7.
 
 **How it showed.** Two neighbours held 1,000 threads each on a host with `--processes 2000`. A bystander's `fork` gave `EAGAIN`, and its exit code of 1 was scored.
 

@@ -1,6 +1,6 @@
 # A host that is cut from the store attracts work
 
-**Ids:** PR-2
+**Ids:** PR-2. **Found by** the review of 20b9ba7.
 
 **How it showed.** A host that is cut from the store attracts resumes and forks, which then hang.
 

@@ -1,6 +1,6 @@
 # A displaced sandbox never expires
 
-**Ids:** PR-15, HO-18
+**Ids:** PR-15, HO-18. **Found by** the review of 20b9ba7.
 
 **How it showed.** A sandbox that a drain or its host has paused never expires.
 

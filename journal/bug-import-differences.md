@@ -24,4 +24,5 @@ An independent tester reran the first cases, and imported ACLs as text and as at
 wrongly refused for a name that it does define if its `/etc/passwd` is very large or is stored as a hard link (BP-4); the refusal and [images.md](../docs/images.md) now say so. GNU tar writes the names of the machine
 that packs, even with `--numeric-owner`, so an ACL changes in silence where the image has another number for that name. The room for long paths was only read.
 
-**Still open.** BP-4. `TestAnACLsNameIsFoundInALargePasswd` in [acl_names_test.go](../internal/image/acl_names_test.go) is expected to fail. The changed number has no test, as nothing in the tar says what it was.
+**Still open.** BP-4. `TestAnACLsNameIsFoundInALargePasswd` and `TestAnACLsNameIsFoundInAPasswdThatIsAHardLink` in [acl_names_test.go](../internal/image/acl_names_test.go) are expected to fail. The changed number has no test, as nothing in the tar says what it was.
+The refusal was left, as it names its reason and a way round, and a larger buffer would only move it: what is stored cannot be read back until the import ends.

@@ -1,6 +1,6 @@
 # One import of a small tar killed its host
 
-**Ids:** SEC-10.
+**Ids:** SEC-10. **Found by** the review of 20b9ba7.
 
 **How it showed.** 8,300 entries, each 250 directories deep, in 12 MiB of tar, took the daemon past 2 GiB, and its sandboxes were lost.
 

@@ -1,6 +1,6 @@
 # Inspect's second run got the task as it was before an edit
 
-**Ids.** CL-8
+**Ids.** CL-8. **Found by** the review of 20b9ba7.
 
 **How it showed.** Two evaluations in one process, with a file of the context changed between them, saw the same file.
 

@@ -1,6 +1,6 @@
 # Three small gaps of the protocol
 
-**Ids:** KN-49
+**Ids:** KN-49. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** Janitors that restart more often than a time to live never end it. Two hosts can share a name after a cut. A high timer id is refused only at a restore
 on an older kernel.

@@ -1,6 +1,6 @@
 # Threads in large inherited directories killed lazyfs
 
-**Ids:** SEC-4, DSK-6.
+**Ids:** SEC-4, DSK-6. **Found by** the review of 20b9ba7.
 
 **How it showed.** 64 threads that each looked at one file of an inherited directory of 200,000 took lazyfs past 1.6 GiB, and the host died with all its sandboxes.
 With six directories of 50,000 files, one thread read 162 files in 15 s.

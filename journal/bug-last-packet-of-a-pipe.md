@@ -1,6 +1,6 @@
 # The last packet of a pipe came back as plain bytes
 
-**Ids.** ST-14
+**Ids.** ST-14. **Found by** the authors' random test.
 
 **How it showed.** In the random test of descriptors (seed 504147116). A pipe made with `O_DIRECT` held one packet, and its writer had closed. After a restore a short read no longer discarded the rest.
 

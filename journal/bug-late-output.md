@@ -1,6 +1,6 @@
 # Output that went through `tee` was cut off at random
 
-**Ids.** CL-3
+**Ids.** CL-3. **Found by** the review of 20b9ba7.
 
 **How it showed.** `exec > >(tee log) 2>&1; seq 2000` returned all, some or none of its output, with exit code 0.
 
@@ -25,3 +25,5 @@ Waiting for both would hold each such command for a minute, and still cut a filt
 **Attempts to break it.** A reviewer who did not write the fix broke its first form: `exec > >(sort -n)` of 11 MB and a slow `while read` loop were cut at its bounds. Filters are the answer to that (`AFilterIsWaitedFor`).
 `tee | tee`, `setsid tee`, `gzip | gunzip` and a filter that is slow to start held. In a second try a filter on a named FIFO was cut, which is now fixed, and
 `exec > >(sleep 3; cat)` gave nothing, which is fixed too.
+
+**Also expected to fail,** under `make known`: `test_the_output_of_a_filter_that_takes_over_a_minute_arrives` in [test_clients.py](../sdk/python/tests/bugs/test_clients.py).

@@ -1,6 +1,6 @@
 # A late timerfd was saved as not set
 
-**Ids.** KN-27, which was among the known issues of 20b9ba7. Earlier work is in [flaky-tests.md](flaky-tests.md).
+**Ids.** KN-27, which was among the known issues of 20b9ba7. Earlier work is in [flaky-tests.md](flaky-tests.md). **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** A timerfd that the kernel fired over a millisecond late was saved as not set, so an event loop in a fork waited for ever.
 

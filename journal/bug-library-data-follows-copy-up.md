@@ -1,6 +1,6 @@
 # Touching or overwriting a loaded library changed its paged data
 
-**Ids.** MEM-5
+**Ids.** MEM-5. **Found by** the review of 20b9ba7.
 
 **How it showed.** In a fork, `touch lib.so`, pause and resume turned 258,048 bytes of the library's data to zeros. After `cp other.so lib.so` they were the new file's at once.
 

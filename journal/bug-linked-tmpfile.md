@@ -1,6 +1,6 @@
 # An `O_TMPFILE` that had been linked and was still open made a save impossible to restore
 
-**Ids.** DSK-3
+**Ids.** DSK-3. **Found by** the review of 20b9ba7.
 
 **How it showed.** `open(O_TMPFILE)`, `linkat`, and a pause or a park before the `close`. Every restore said `not a directory`. Found beside
 it: one that was opened with `O_WRONLY` could no longer be linked after its second restore.

@@ -1,6 +1,6 @@
 # Locks on `/dev/null` and the limit files were shared by all sandboxes of a host
 
-**Ids.** KN-12. It is fixed for all files that have a path, and open for eventfds, epolls and the like.
+**Ids.** KN-12. It is fixed for all files that have a path, and open for eventfds, epolls and the like. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** One sandbox's `flock /dev/null` blocked a stranger's. A snapshot that held such a lock could not be forked twice on one
 host, and said `Refused`.

@@ -1,6 +1,6 @@
 # Three races of a capture
 
-**Ids.** KN-28
+**Ids.** KN-28. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** A capture could miss a lock that only a mapping holds, lose bytes of a very full terminal, or stall a TCP socket that has a filter.
 

@@ -1,6 +1,6 @@
 # Sandboxes could use up the machine's terminals
 
-**Ids:** KN-43.
+**Ids:** KN-43. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** About 24 sandboxes could use up the machine's terminals, and others' terminals and restores then failed.
 

@@ -1,6 +1,6 @@
 # One sandbox's MADV_FREE stopped its neighbours
 
-**Ids.** SEC-5
+**Ids.** SEC-5. **Found by** the review of 20b9ba7.
 
 **How it showed.** One sandbox's flood of `MADV_FREE` stopped every sandbox of its host, and their timeouts were scored.
 

@@ -1,6 +1,6 @@
 # A file that was mapped again at the same address made a save impossible to restore
 
-**Ids.** DSK-1
+**Ids.** DSK-1. **Found by** the review of 20b9ba7.
 
 **How it showed.** A process mapped a file for reading, was snapshotted, and then mapped one for writing in the same place. The next save
 was acknowledged, and every restore failed with `permission denied`. The other way round, a reader kept the old bytes after a copy-up.

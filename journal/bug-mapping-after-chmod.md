@@ -1,6 +1,6 @@
 # A shared mapping kept old bytes if a `chmod` came before the first write
 
-**Ids.** KN-16, and the second half of DSK-10. It is open for a descriptor in flight, and after thousands of other changes.
+**Ids.** KN-16, and the second half of DSK-10. It is open for a descriptor in flight, under a debugger, and after thousands of other changes.
 
 **Found by** the authors; the review of 20b9ba7 listed it.
 
@@ -29,3 +29,6 @@ at a load of 350, `os.stat` took 61 to 104 us against 4 to 6, and opening and re
 **Attempts to break it.** A reviewer who did not write the fix ran 144 combinations of a change (mode, owner, times, attribute, rename, link, rename
 of the directory) before or after the mapping, a kind of write, and one name or two, in a fork and with a park or a pause between. All showed the new
 bytes.
+
+**Also expected to fail,** under `make known`: both rows of `test_a_later_mapping_shows_a_write_that_was_made_under_a_debugger` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
+A traced process cannot be stopped, and so cannot be given a new descriptor ([KN-17](bug-first-write-hurts-readers.md)).

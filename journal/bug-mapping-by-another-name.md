@@ -1,6 +1,6 @@
 # A shared mapping missed writes through another name
 
-**Ids.** DSK-10. Its empty file is in [bug-mapping-after-chmod.md](bug-mapping-after-chmod.md).
+**Ids.** DSK-10. Its empty file is in [bug-mapping-after-chmod.md](bug-mapping-after-chmod.md). **Found by** the review of 20b9ba7.
 
 **How it showed.** A file was open for reading by one name and for writing by another. After a resume, a mapping through the first showed the old
 bytes.

@@ -1,6 +1,6 @@
 # The memory limit was not always kept
 
-**Ids.** KN-20, HO-17
+**Ids.** KN-20, HO-17, BZ-3. **Found by** the review of 20b9ba7, and BZ-3 by an independent tester.
 
 **How it showed.** Under a debugger a fork held 180 MiB with a limit of 128. And 400 MiB of page tables that replaced the pager's copies between two looks were never counted.
 
@@ -18,4 +18,16 @@ That time is now read as the count ends. With the limiter held at that point by 
 **Cost.** A pool of workers whose copies pass its limit is stopped for a count every two seconds, for at most a fifth of its time.
 
 **Attempts to break it.** A reviewer who did not write the fix held 180 MiB absent and took 120 more under a limit of 256: plainly, through a memfd, and with one or two processes traced. It was always killed within 6 s.
-An independent tester only read the later change to when the CPU time is taken. **The race is narrower, and not gone (BZ-3):** that time is read after `EnforceLimit` has thawed the processes, so a limiter that is held up just then still misses what grows meanwhile, until the sandbox runs again. This was not reproduced.
+
+## The CPU time was read after the thaw (BZ-3)
+**Who found it.** An independent tester, by reading the change above.
+
+**How it showed.** A limiter that was held up between the thaw and its reading took what grew meanwhile for counted. An idle sandbox then stayed over its limit until it ran again.
+
+**Fix.** `EnforceLimit` calls back while the processes are still stopped, and the time is read there. A count of running processes reads it before it begins.
+
+**Test.** `TestNothingRunsBetweenACountAndItsCPUTime` holds the limiter up for a second in that reading. Without the fix, 0.99 s of a busy loop passed for counted.
+
+**Cost.** The thaw's own CPU time, about 12 µs a thread, now counts towards the next count. So an idle sandbox of over 800 threads whose estimate is above its limit is counted every two seconds, as a busy one is.
+
+**Attempts to break it.** An independent tester grew a forked and a parked program past its limit, at once and in steps, and then let it idle. It was killed each time, and one within its limit, with three children and 900 idle threads, was not. The limiter was not held up at the thaw, so the race itself was only read.

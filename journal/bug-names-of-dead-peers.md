@@ -1,6 +1,6 @@
 # Sockets name another peer or address once theirs has gone
 
-**Ids.** CHK-13. The first of the three is open.
+**Ids.** CHK-13. The first of the three is open. **Found by** the authors' random test.
 
 **How it showed.** In the random test of descriptors (seeds 467093883, 467093884 and 467093888). After a fork:
 - `SO_PEERCRED` of a Unix connection that waited to be accepted names the process that now holds its client's socket, if the one that connected has exited.

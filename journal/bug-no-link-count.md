@@ -1,6 +1,6 @@
 # A failed write to a hard link prevented every capture
 
-**Ids.** DSK-8.
+**Ids.** DSK-8. **Found by** the review of 20b9ba7.
 
 **How it showed.** `echo new >a` met a full disk, where `a` was inherited and had two names. Every save then said `no link count`.
 

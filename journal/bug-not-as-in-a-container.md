@@ -1,6 +1,6 @@
 # Three things are shown otherwise than in a container
 
-**Ids:** PAR-1. It is open.
+**Ids:** PAR-1. It is open. **Found by** `make parity`.
 
 **How it shows.** `sched_getcpu`, `nproc --all` and `/proc/PID/stat` have the host's processors, where `sched_getaffinity` has the sandbox's. So six of psutil's tests fail that pass in a container.
 No memory is shown as shared, and root is subject to `RLIMIT_NPROC`; for each of those one test is skipped on one side only.
@@ -12,3 +12,7 @@ No memory is shown as shared, and root is subject to `RLIMIT_NPROC`; for each of
 **Fix.** None. Programs read their processor's number from the processor itself, through the vDSO or rseq, so it cannot be translated; and they index arrays by it, so the number of possible processors must stay the host's.
 `/proc/PID/status` and `stat` could be covered only by a mount for each process, made before it can look, and nothing tells us of a fork. Only a root without a user namespace would be exempt from the limit.
 Shared memory could be shown from the cgroup's count, which leaves out what a restore has put into the host's own files. That was not built.
+
+**Cost.** None, as there is no fix.
+
+**Attempts to break it.** None, for the same reason.

@@ -1,6 +1,6 @@
 # Notices piled up in the daemon
 
-**Ids.** SEC-6
+**Ids.** SEC-6. **Found by** the review of 20b9ba7.
 
 **How it showed.** A sandbox added thousands of goroutines a second to the daemon, until that died. Its `sysinfo` calls could also take a thread of the daemon each.
 

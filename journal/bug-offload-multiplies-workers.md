@@ -1,6 +1,6 @@
 # After an offload, workers that only read were killed
 
-**Ids.** MEM-7, HO-7
+**Ids.** MEM-7, HO-7. The time that such workers lose is still scored. **Found by** the review of 20b9ba7.
 
 **How it showed.** 15 workers shared 150 MiB under a limit of 512, on a host of 2 GiB. They were offloaded, all read, and one was killed as if by its own fault.
 
@@ -22,3 +22,6 @@ reported as lost.
 
 **Attempts to break it.** A reviewer who did not write the fix forked 12 readers after an offload, on a host of 1 GiB, and lost the sandbox. Dropping the copies came of that.
 Another offloaded 14 kinds of pool, which all held, and found by reading that the changed test is as strict.
+
+**Still open.** That lost time. On a host of 1 GiB, 12 workers that were forked after an offload each read 100 MiB 200 times. Left alone that took 0.4 s; offloaded, it ended as `CommandTimeout` after 60 s, on a loaded machine.
+No fix has been tried. `test_workers_that_read_offloaded_memory_again_and_again_are_not_scored` in [test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py) is expected to fail, under `make known`.

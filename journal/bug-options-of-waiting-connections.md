@@ -1,6 +1,6 @@
 # A connection that waits to be accepted takes its listener's later options
 
-**Ids.** CHK-15. The random test of descriptors found it.
+**Ids.** CHK-15. It is open for four options. The random test of descriptors found it.
 
 **How it showed.** In the random test of descriptors (seed 571054133). A listener's option was set while a TCP connection waited. After a fork, the accepted socket had the new value, where Linux gives it the old.
 
@@ -16,3 +16,5 @@ Four options stay the listener's, since they decide who can connect or cannot be
 
 **Attempts to break it.** An independent tester had four connections wait with 100 to 300 kB unread, while their listeners' buffers were made smaller and
 larger, through a snapshot, forks, parks and a pause. Sizes, locks and data held. The filter was only read.
+
+**Expected to fail,** under `make known`: `test_a_waiting_connection_does_not_take_its_listeners_later_reuseport` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).

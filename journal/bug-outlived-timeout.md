@@ -1,6 +1,6 @@
 # A command outlived its timeout
 
-**Ids.** SEC-9, HO-11, and the part of CL-20 on process groups
+**Ids.** SEC-9, HO-11, and the part of CL-20 on process groups. **Found by** the review of 20b9ba7.
 
 **How it showed.** `exec(timeout=2)` never returned if a tracer did not reap the command, or if its sandbox was held. With a lease on its program it ended with 0 after 45 s.
 A program under `timeout` ran on after its command had been killed.

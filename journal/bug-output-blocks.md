@@ -1,6 +1,6 @@
 # A command waited on its output for a caller that was away, while its timeout ran
 
-**Ids.** CL-2
+**Ids.** CL-2. **Found by** the review of 20b9ba7.
 
 **How it showed.** With its gateway away, or just after a long pause, a command of 2 s that wrote 3 MB ended as `CommandTimeout`, or with 124 under `timeout`.
 

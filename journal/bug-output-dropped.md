@@ -1,6 +1,6 @@
 # Output that a fault kept from its caller was dropped, and that was scored
 
-**Ids.** CL-1
+**Ids.** CL-1. **Found by** the review of 20b9ba7.
 
 **How it showed.** A command wrote over 128 KiB and exited with 0. After a gateway had hung for 30 s, or a pause, its caller got `LimitExceeded`, which the providers made exit code 137.
 

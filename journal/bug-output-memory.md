@@ -1,6 +1,6 @@
 # Ordinary output killed the daemon
 
-**Ids.** HO-2
+**Ids.** HO-2. **Found by** the review of 20b9ba7.
 
 **How it showed.** 48 sandboxes printed 7 MiB a command on a host of 1 GiB. The kernel killed the daemon, and every sandbox was lost.
 

@@ -1,6 +1,6 @@
 # A page that was gone failed every capture
 
-**Ids.** MEM-9
+**Ids.** MEM-9. **Found by** the review of 20b9ba7.
 
 **How it showed.** Every save failed with `EIO` once a privately mapped file had been cut short, or the kernel had reclaimed lazily freed memory that was paged and `PROT_NONE`.
 So did an offload, in the second case.

@@ -1,6 +1,6 @@
 # The pager's page tables had no bound for the host
 
-**Ids.** SEC-14, KN-42
+**Ids.** SEC-14, KN-42. **Found by** the review of 20b9ba7.
 
 **How it showed.** 16 siblings that each caused 150 MiB of page tables, within their limits, brought a host to its hard limit, and some were lost.
 

@@ -1,6 +1,6 @@
 # A batch resume could crash the daemon if one of its sandboxes was waking
 
-**Ids:** HO-15.
+**Ids:** HO-15. **Found by** the review of 20b9ba7.
 
 **How it showed.** A nil pointer in `LoadShared`, in a goroutine with no recovery.
 

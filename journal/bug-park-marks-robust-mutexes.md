@@ -1,6 +1,6 @@
 # A park marked robust mutexes in files as left by the dead
 
-**Ids.** TC-3. An independent tester found it.
+**Ids.** TC-3. That a park moves such a file's `mtime` is open. An independent tester found it.
 
 **How it showed.** A program held a robust mutex in a mapped file, or in `/dev/shm`, across a park. After the wake a second process could take the lock too, and the owner's unlock failed.
 LMDB crashed in 20 of 23 rounds under parks. Later saves kept the damaged file.
@@ -17,3 +17,5 @@ Taking the lists away before the kill would not cover a wake that is killed for 
 **Attempts to break it.** An independent tester reran the first case, which held. So did 30 mutexes in a file, half of them with priority inheritance, held by
 two threads with four processes waiting, beside one whose owner had truly died, through a snapshot, forks, parks, an offload and a pause. LMDB was not run
 again.
+
+**Expected to fail,** under `make known`: `test_a_park_keeps_the_mtime_of_a_file_with_a_held_robust_mutex` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).

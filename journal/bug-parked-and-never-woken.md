@@ -1,6 +1,6 @@
 # A parked sandbox with a running command never woke
 
-**Ids:** ST-2, HO-4.
+**Ids:** ST-2, HO-4. **Found by** the review of 20b9ba7.
 
 **How it showed.** A client and server on loopback, a terminal read with `VTIME`, or a command waiting for an HTTP answer was parked, stayed so on an empty host, and
 ended as `CommandTimeout`.
@@ -19,4 +19,4 @@ timeout. A sandbox whose loopback connection is full is never parked as idle. Th
 
 **Attempts to break it.** A reviewer who did not write the fix tried `TCP_CORK`, `SO_SNDTIMEO`, `accept` with `SO_RCVTIMEO`, a lingering `close`, `TCP_DEFER_ACCEPT`, `VTIME` with
 `readv` and `semtimedop`, in commands and background jobs. Those held. **One did not:** a loopback connection with a full window and `TCP_USER_TIMEOUT` times out in 4 s, and after a park had not in 20.
-That sandbox does wake: it is [another bug](bug-backlog-crosses-at-a-restore.md), and open.
+That sandbox does wake: it is [another bug](bug-backlog-crosses-at-a-restore.md), which has been fixed since.

@@ -1,6 +1,6 @@
 # A pause gave up on a sandbox for its size
 
-**Ids:** PR-1.
+**Ids:** PR-1. **Found by** the review of 20b9ba7.
 
 **How it showed.** With 420 MiB of files on a disk that read 3 MiB/s, a pause failed as `Uncapturable` after two minutes. A stopping host then killed the processes.
 

@@ -1,6 +1,6 @@
 # A pause by label missed the forks that were made during it
 
-**Ids.** CL-10
+**Ids.** CL-10. **Found by** the review of 20b9ba7.
 
 **How it showed.** It succeeded while those ran on, unsaved.
 

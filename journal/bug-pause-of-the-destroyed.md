@@ -1,6 +1,6 @@
 # A pause by label fails for the destroyed
 
-**Ids:** KN-23
+**Ids:** KN-23. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** A pause by label raises `NotFound` if one of its sandboxes is destroyed meanwhile.
 

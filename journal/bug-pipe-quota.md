@@ -1,6 +1,6 @@
 # A sandbox that had used up its quota of pipe buffers was lost
 
-**Ids.** ST-4
+**Ids.** ST-4. **Found by** the review of 20b9ba7.
 
 **How it showed.** With 64 pipes of 1 MiB, at the kernel's default quota, every restore said `sizing a pipe: operation not permitted`.
 

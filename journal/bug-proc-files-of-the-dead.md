@@ -1,6 +1,6 @@
 # An open `/proc` file of a process that had ended lost the sandbox
 
-**Ids.** ST-8, and the row of ST-12 on processes that are not dumpable
+**Ids.** ST-8, and the row of ST-12 on processes that are not dumpable. **Found by** the review of 20b9ba7.
 
 **How it showed.** Every restore failed if a program held a zombie's `io`, `fd` or `mountinfo`, watched a reaped process's file with epoll,
 or had called `chroot` since opening a file of `fdinfo`. A `mountinfo` whose opener had gone could no longer be read. Any open file in

@@ -1,6 +1,6 @@
 # /proc/PID/mem gave EIO
 
-**Ids.** KN-21, which was among the known issues of 20b9ba7. Part of it is open.
+**Ids.** KN-21, which was among the known issues of 20b9ba7. Part of it is open. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** `/proc/PID/mem` gave `EIO` for restored or offloaded memory, unless the reader had attached with `ptrace`.
 
@@ -24,3 +24,5 @@ Expected to fail, under `make known`: `test_a_core_file_has_restored_memory` and
 
 **Attempts to break it.** A reviewer who did not write the fix read and wrote `/proc/self/mem`, and `thread-self/mem` in a forked child, which held. But the first form reported offsets from 512 GiB,
 and `pread` and `lseek` in a sparse file of 1 TiB then failed 2,200 times in 40,000 under a timer. Hence 16 TiB, and `TestMemorySurvivesSteps/far_into_a_file`. The reviewer's cases then held.
+
+**Also expected to fail,** under `make known`: `test_a_restored_page_that_is_discarded_can_be_read_through_proc` in [test_clocks_and_proc_mem.py](../sdk/python/tests/bugs/test_clocks_and_proc_mem.py).

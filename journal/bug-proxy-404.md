@@ -1,6 +1,6 @@
 # A proxy's 404 was taken for a missing pack
 
-**Ids:** PR-4.
+**Ids:** PR-4. **Found by** the review of 20b9ba7.
 
 **How it showed.** Five seconds of plain 404 from a proxy before the store ended sandboxes as `Corrupt`, with their unsaved work. One endpoint with a wrong clock failed calls that the
 others could serve.

@@ -1,6 +1,6 @@
 # A queued fork is admitted without room
 
-**Ids:** PR-3
+**Ids:** PR-3. **Found by** the review of 20b9ba7.
 
 **How it showed.** A queued fork of over 32 is admitted where there is no room.
 

@@ -1,6 +1,6 @@
 # Six rare states lost the sandbox
 
-**Ids.** ST-11
+**Ids.** ST-11. **Found by** the review of 20b9ba7.
 
 **How it showed.** Saves never restored with: an abstract name that a client used again; `TCP_FASTOPEN` on a client; a UDP socket connected
 to one family and then the other; a message queue over its limit; terminal 127 beside one that had hung up. Urgent data on a Unix connection

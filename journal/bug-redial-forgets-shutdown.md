@@ -1,6 +1,6 @@
 # A snapshot undoes the parent's `shutdown` of a connection that waits to be accepted
 
-**Ids.** CHK-11
+**Ids.** CHK-11. **Found by** the authors' random test.
 
 **How it showed.** In the random test of descriptors (seed 467093887). A client shut its TCP connection down for reading before the server had accepted it.
 After a snapshot the parent's `recv` waited, where it had given the end. The child was right.

@@ -1,7 +1,7 @@
 # A debugger keeps its sandbox from being paused
 
 **Ids.** KN-4. gdb at a breakpoint is now captured; **a program that runs under a debugger is open.** So are captured a [stopped terminal, a full listen queue](bug-stopped-terminal-full-queue.md),
-an [unread netlink reply](bug-unread-netlink-reply.md) and a directory in `/dev/.shm`.
+an [unread netlink reply](bug-unread-netlink-reply.md) and a directory in `/dev/.shm`. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** A sandbox could not be paused while gdb or strace was attached.
 
@@ -24,3 +24,5 @@ So is `test_a_process_that_is_seized_as_by_strace_can_be_paused` in [test_rarer_
 **Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: a stop for a signal, with its registers and its injection; a stop after `exec`, with single steps and events afterwards;
 attaching in `usleep` and in `read`; a debugger that is not a first thread; `PTRACE_O_EXITKILL`; pending signals and a changed read-only page. All held. The same debuggers were refused by name while they set no options.
 The author had gdb step 240 times through a program with two threads, under 64 captures and moves and 153 refusals, and its sums were right.
+
+**Also expected to fail,** under `make known`: the row of `test_a_debugger_that_waits_can_be_paused` that has a watchpoint in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).

@@ -1,6 +1,6 @@
 # A repeated fork queues behind itself
 
-**Ids:** PR-12
+**Ids:** PR-12. **Found by** the review of 20b9ba7.
 
 **How it showed.** A fork that is repeated queues for the room that its own children have.
 

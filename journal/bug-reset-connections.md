@@ -1,6 +1,6 @@
 # We reset a command's outside connections, and its failure was scored
 
-**Ids:** KN-3 and HO-5.
+**Ids:** KN-3 and HO-5. **Found by** the review of 20b9ba7.
 
 **How it showed.** `curl: (56) Connection reset by peer`, as an ordinary result, after a drain, a move to storage or a fence of 0.17 s.
 

@@ -1,6 +1,6 @@
 # A restore needed more processes than the sandbox had, so one near its limit was lost
 
-**Ids.** ST-3
+**Ids.** ST-3. **Found by** the review of 20b9ba7.
 
 **How it showed.** With a limit of 64, 40 jobs that had outlived their commands made every restore say `Refused`. So did a fork bomb at the
 default limit.

@@ -1,6 +1,6 @@
 # A restore could need more room than the sandbox's disk had
 
-**Ids.** DSK-4
+**Ids.** DSK-4. **Found by** the review of 20b9ba7.
 
 **How it showed.** With `disk_mb=64`, twelve sparse files that were open for writing and used 1 MiB made every resume say `no space left on
 device`. So did an inherited file that was deleted while open, on a nearly full disk, even after a park.

@@ -1,6 +1,6 @@
 # A restore gave each forked process its own copy, and was killed at the limit
 
-**Ids.** MEM-8
+**Ids.** MEM-8. **Found by** the review of 20b9ba7.
 
 **How it showed.** 7 workers shared 100 MiB that their parent had written in a private mapping of a file. The save was acknowledged, and no restore fitted 512 MiB.
 

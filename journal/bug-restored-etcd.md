@@ -1,6 +1,6 @@
 # A restored etcd rolls paused sandboxes back in silence
 
-**Ids:** PR-8. The review of 20b9ba7 found it, and an independent tester the restores that went unnoticed.
+**Ids:** PR-8, UO-9. The review of 20b9ba7 found it, and an independent tester the restores that went unnoticed.
 
 **How it showed.** After etcd is restored from a backup, paused sandboxes go back to an earlier state with no error.
 
@@ -57,3 +57,12 @@ It is now `SandboxLost` until a resume (`TestAStateFromABackupIsNotHandedOutAsTh
 Another tester tried BC-2's fix with new handles. A command, a read, a snapshot, a rollback, a call under a hold or after a pause, and E2B's `connect` were refused. After a resume, by id or by label, a sandbox worked, also through pauses, a park and a restart.
 **One thing broke it (BL-7):** `forkyard fork` of a paused sandbox, begun before any host or janitor was up, waited and then forked the backup's state with no word. After dd2b334 their script is refused, in two tries of two.
 Another independent tester read the fix of BL-7 and reran its script: both forks were refused as lost.
+
+## With the store away (UO-9)
+An independent tester restored etcd while the store was away, and `forkyard fork` of a paused sandbox took the backup's state again. Hosts and janitors register even if they cannot look at the store, and their renewals counted as a sign that they had.
+Their `Load` now says `store_unchecked` until they have, and such renewals do not count. `TestAJanitorVouchesForEtcdOnlyOnceItHasSeenTheStore` failed without that, as did `test_a_fork_after_a_restore_of_etcd_does_not_go_back_in_silence`, under `make known`.
+
+**Cost.** A new field. If every host and janitor has started while the store is away or is the wrong one, a snapshot of a last saved state is `Unavailable` until one has reached it.
+
+**Attempts to break it.** An independent tester restored etcd while the store was away, once under running roles and once with the host and janitor restarted. Both forks were refused as lost, the second after a wait.
+With no restore, a fork after such a restart succeeded.

@@ -1,6 +1,6 @@
 # A long command's result was thrown away as it ended
 
-**Ids.** CL-4
+**Ids.** CL-4. **Found by** the review of 20b9ba7.
 
 **How it showed.** `start`, 70 polls and `wait` gave `NotFound`. An `exec` that ended just after a resume gave `LimitExceeded`, which is scored.
 

@@ -1,6 +1,6 @@
 # Waiting commands kept a resume from being sent
 
-**Ids:** CL-17.
+**Ids:** CL-17. **Found by** the review of 20b9ba7.
 
 **How it showed.** Commands that waited for a resume could hold all of a client's connections, so that it was never sent.
 

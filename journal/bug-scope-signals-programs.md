@@ -14,3 +14,5 @@
 
 **Still open.** A unit of the operator's own with the default `KillMode`, or anything else that signals every process, does the same as before. A program's death looks the same whoever sent the signal.
 `test_a_signal_to_every_process_of_a_cluster_is_not_scored` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.
+
+**Attempts to break it.** Nobody independent is recorded as having tried the fix.

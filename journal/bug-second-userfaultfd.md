@@ -1,6 +1,6 @@
 # Two offloads turned a buffer to zeros
 
-**Ids.** MEM-2
+**Ids.** MEM-2. **Found by** the review of 20b9ba7.
 
 **How it showed.** A program filled a buffer and was offloaded, freed it, filled another and was offloaded again. Saves then had zeros there, and
 after a third offload so had the running process. No error was reported.

@@ -1,6 +1,6 @@
 # `/dev/.shm` lost attributes, and a directory there refused every capture
 
-**Ids.** KN-25, and the part of KN-4 about `/dev/.shm`.
+**Ids.** KN-25, and the part of KN-4 about `/dev/.shm`. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** After a fork `/dev/.shm` had its first mode again, and its files had no extended attributes. With a directory in it, a pause was
 `Uncapturable`.

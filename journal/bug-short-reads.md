@@ -10,7 +10,7 @@
 
 **Still open.** Those two minimums and the peek in calls with iovecs, where the stub would go on through all of them; and `VMIN` together with `VTIME`, whose timer runs only once a call has its first byte, so that the rest could wait for ever.
 
-**Test.** `keeps_reads_that_wait_for_more` in `fds/testdata/waiting.py`, whose six reads were all short without the fix. Expected to fail: the row `readv` of
+**Test.** `keeps_reads_that_wait_for_more` in `fds/testdata/waiting.py`, whose six reads were all short without the fix. Expected to fail: the rows `readv`, `peek` and `vtime` of
 `test_a_call_that_is_half_done_finishes_whole` in [test_caught_midway.py](../sdk/python/tests/bugs/test_caught_midway.py).
 
 **Cost.** A few calls for each thread that a stop finds returning from a read.

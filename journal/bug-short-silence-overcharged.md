@@ -1,23 +1,24 @@
-# A short silence of lazyfs can interrupt a command
+# Short silences of lazyfs were overcharged, or missed
 
-**Ids.** BZ-2, which is half fixed, and BEND-1, which is open.
+**Ids.** BZ-2 and BEND-1. Independent testers found both, by attacking the fix before.
 
-**How it showed.** `TestSandbox/SharedMemoryCounts` was `Interrupted` in two runs of CI at a load of 90, though the test had seen lazyfs stall for under half a second.
-That this bug was the cause is inferred. An independent tester found its second half by reading the first fix.
+**How it showed.** BZ-2: `TestSandbox/SharedMemoryCounts` was `Interrupted` in two runs of CI at a load of 90, though the test had seen lazyfs stall for under half a second. That this bug was the cause is inferred.
 
-**Cause.** Once lazyfs has been silent for 300 ms, the host looks at each sandbox to see whether it waits. A sandbox was charged from the start of the silence until the next
-round of looks, however much sooner the answer had come.
+BEND-1, a wrong answer: lazyfs was stopped twelve times for 0.4 s, 30 ms apart, and so held a command for 4.8 s of 5.2. The command was scored in 5 runs of 5 once BZ-2 was fixed, and in 1 of 4 before, when the overcharge hid part of it.
 
-**Fix.** The charge ends with the answer. The first fix, 999a55f, does that only for sandboxes that are looked at before it. A second, d840b03, charges one that is looked at later up to the time of the answer.
-**The second is in the history, and not in the code.** It was taken out again because CI on it stopped at [another test](flaky-tests.md), before most of its stages. `internal/sandbox` had passed. It should be applied again.
+**Cause.** When lazyfs is silent, the host looks at each sandbox to see whether it waits. A sandbox was charged until the next round of looks, however much sooner the answer had come.
 
-**Test.** The first fix has none in the tree. d840b03 has one for both: `TestASilenceCostsWhatItLastedWheneverItsSandboxIsLookedAt`. Without the second fix, a silence of 0.5 s that was looked at after 2.5 s cost 2.5 s, and interrupted.
+And a silence counted once a question had been open for 300 ms. But the host asks only every 100 ms, and after a silence it spent one more round on reading the late answer. So a silence of up to 0.5 s could go unseen,
+and its time then paid off the others. The daemon's own silences had the same gap, of 50 ms.
 
-**Cost.** The overcharge hid part of an older hole, which is now wider: BEND-1, below.
+**Fix.** The charge ends with the answer, also for a sandbox that is looked at later. A question is overdue after 200 ms, a late answer is followed by a new question at once, and 300 ms without a beat are a silence of the daemon.
+A silence of lazyfs is still charged from the question, so never for more than it lasted.
 
-**Attempts to break it.** That tester stopped lazyfs nine times under the first fix: see [flaky-tests.md](flaky-tests.md).
-Another ran the second fix on a real cluster. Single stops were charged truly, stops of 0.45 to 0.7 s in quick succession added up, and a held background job was reported once. Those runs may not have reached a late look.
+**Test.** `TestASilenceCostsWhatItLastedWheneverItsSandboxIsLookedAt`, `TestEverySilenceOfTheFileServerIsSeenWhereverItFallsBetweenTwoQuestions`, and `TestCharges`. Each was seen to fail without its fix.
+The tester's script, on a real cluster: series of stops of 0.31, 0.36 and 0.4 s were `Interrupted` in 9 runs of 9. One stop of 0.8 s, three of 0.25 s and twelve of 0.1 s were scored.
 
-**Still open: BEND-1,** a wrong answer, which that tester found. lazyfs was stopped twelve times for 0.4 s, 30 ms apart, and so held a command for 4.8 s of 5.2. The command was scored in 5 runs of 5 with both fixes, and in 1 of 4 before the first fix.
-Stops of 0.36 s were scored before it too. By reading, a silence is timed from the question, which comes up to 100 ms after it began, so one of under 0.4 s can go unseen. It is [KN-8](bug-short-stalls.md) with a higher threshold than is promised.
-No fix has been tried, and this form has no marked test. The one to try is to time a silence from the last answer, or to ask more often. If that fails, these fixes should be undone, as a false `Interrupted` is the lesser bug.
+**Cost.** Some silences that are shorter than 0.3 s now count too: from 0.2 s for lazyfs, and from 0.25 s for the daemon. A starved host may so interrupt a little more often.
+
+**Attempts to break it.** An independent tester stopped lazyfs nine times under the first half of BZ-2's fix: see [flaky-tests.md](flaky-tests.md).
+Another ran the whole of it on a real cluster. Single stops were charged truly, stops of 0.45 to 0.7 s in quick succession added up, and a held background job was reported once. Those runs may not have reached a late look. They found BEND-1.
+A third stopped lazyfs or the daemon ten times for 0.31 to 0.33 s, at most 0.12 s apart. The command that waited was `Interrupted` in all three patterns, and had been scored before the fix of BEND-1. A command that only slept was not charged for lazyfs, and single or shorter stops interrupted nothing.

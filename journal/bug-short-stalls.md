@@ -1,6 +1,6 @@
 # Our slowness ended as a timeout
 
-**Ids:** KN-8.
+**Ids:** KN-8. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** With lazyfs standing still for 0.8 s at a time, a command with four times the time that it needed was killed. And 15 s of work beside four short jobs on two cores got 9 s of CPU in 55. Neither reported lost time.
 

@@ -1,6 +1,6 @@
 # In Python, a resume by label rolled rollouts back in silence
 
-**Ids.** CL-5
+**Ids.** CL-5. **Found by** the review of 20b9ba7.
 
 **How it showed.** After a host had died, `resume(labels=...)` took back rollouts that had made no call meanwhile, and their next command ran without their work. A command's handle joined the output of two generations.
 

@@ -1,6 +1,6 @@
 # A host is very slow before it refuses
 
-**Ids:** HO-8, KN-38
+**Ids:** HO-8, KN-38. **Found by** the review of 20b9ba7.
 
 **How it showed.** A host with too much work becomes very slow before it refuses any.
 

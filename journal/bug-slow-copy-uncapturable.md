@@ -1,6 +1,6 @@
 # A slow first write was called `Uncapturable`
 
-**Ids:** KN-14.
+**Ids:** KN-14. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** A snapshot that met the copy of a large inherited file from a slow store was refused as the program's doing. A stopping host would have killed its processes.
 

@@ -18,3 +18,5 @@ Nor can they be told from a loop that ticks, so interrupting for them would inte
 **Attempts to break it.** An independent tester showed that the fix reorders timers (BL-1), **which is open**. After a restore of two seconds, `timeout 6 sleep 6.4` ends with 0, and a job that waits for its own alarm
 misses a timeout on the clock that it would have met. Putting sleeps off as well would mend the first, and make every sleep do the second. The fix stays, as the old bug was worse: it failed any real work under `timeout`,
 where this takes work that is all one sleep, or an alarm that is no timeout. `test_a_slow_restore_keeps_timers_in_order` is expected to fail.
+
+**Also expected to fail,** under `make known`: `test_a_slow_restore_makes_no_alarm_late` in [test_clocks_and_proc_mem.py](../sdk/python/tests/bugs/test_clocks_and_proc_mem.py).

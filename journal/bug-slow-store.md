@@ -1,6 +1,6 @@
 # A slow store was scored
 
-**Ids:** CHK-1.
+**Ids:** CHK-1. **Found by** the review of 20b9ba7.
 
 **How it showed.** At 20 Mbit/s, `md5sum` of a cold file of 40 MiB ended as `CommandTimeout` after 8 s, or with 124 under its own `timeout 8`. Neither reported lost time.
 
@@ -22,3 +22,5 @@ only after the store has done, an alarm with no handler whose victim does not de
 
 **Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.
 Another tester only read the later change for an alarm that kills.
+
+**Also expected to fail,** under `make known`: `test_an_alarm_that_kills_a_child_is_not_scored_while_the_store_is_slow` in [test_slowness.py](../sdk/python/tests/bugs/test_slowness.py).

@@ -1,6 +1,6 @@
 # Small errors of the Python SDK
 
-**Ids:** CL-20.
+**Ids:** CL-20. **Found by** the review of 20b9ba7.
 
 **How it showed.** `read(length=-1)` gave nothing, `write(mode=0)` gave 0644, a timeout under a microsecond meant none, and a proxy's 404 was called `Invalid`. `build_image` waited a day for a gateway that hung.
 

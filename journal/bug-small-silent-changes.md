@@ -1,6 +1,6 @@
 # Small things change in silence
 
-**Ids.** ST-12. Eleven of its twelve are fixed, and one in part.
+**Ids.** ST-12. Eleven of its twelve are fixed, and one in part. **Found by** the review of 20b9ba7.
 
 **How it showed.** TCP data behind an urgent byte was lost. A process became dumpable. A UDP socket kept its address after a disconnect.
 Datagrams, and waiting connections, moved between sockets that share a port. An unlinked FIFO reported a hangup. A leader without its first
@@ -34,3 +34,5 @@ second epoll, on an unlinked one that is open both ways, and on a pipe in packet
 signal, event or new `mtime`.
 
 **Also expected to fail,** under `make known`: `test_a_spent_one_shot_watch_on_a_fifo_with_no_writer_stays_quiet` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).
+
+**Also expected to fail,** under `make known`: `test_a_spent_one_shot_watch_on_a_full_terminal_stays_quiet` in [test_rarer_forms.py](../sdk/python/tests/bugs/test_rarer_forms.py).

@@ -1,6 +1,6 @@
 # Copying a smaller library over a loaded one made a pause impossible to resume
 
-**Ids.** MEM-4
+**Ids.** MEM-4. **Found by** the review of 20b9ba7.
 
 **How it showed.** After `cp small.so lib.so` the program ran on and the pause succeeded. Every resume failed with `input/output error`.
 

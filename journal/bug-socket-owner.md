@@ -1,6 +1,6 @@
 # Every socket belonged to root after a restore
 
-**Ids.** ST-6
+**Ids.** ST-6. **Found by** the review of 20b9ba7.
 
 **How it showed.** A user's server that listened with `SO_REUSEPORT` got `EADDRINUSE` for its next worker.
 

@@ -1,6 +1,6 @@
 # A command that waited in `splice` on its stdout stopped its timeout, and every capture
 
-**Ids.** SEC-3
+**Ids.** SEC-3. **Found by** the review of 20b9ba7.
 
 **How it showed.** A relay from a quiet socket to stdout never timed out, and a pause of its sandbox never returned.
 

@@ -1,6 +1,6 @@
 # A pipe that was filled by `splice` lost most of its bytes
 
-**Ids.** ST-1
+**Ids.** ST-1. **Found by** the review of 20b9ba7.
 
 **How it showed.** Go's `io.Copy` from a connection to a slow reader gave 4,574,016 of 5,000,000 bytes after one park, with exit code 0.
 

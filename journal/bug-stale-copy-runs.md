@@ -1,6 +1,6 @@
 # A stale copy runs when its host wakes
 
-**Ids:** CHK-7, KN-41. It is open.
+**Ids:** CHK-7, KN-41. It is open. **Found by** the review of 20b9ba7.
 
 **How it shows.** A stale copy runs for a moment when its frozen host wakes, in 10 of 16 watched cases. None answered or saved.
 
@@ -12,3 +12,7 @@
 **Fix.** No whole one is possible without the kernel's help: whatever stops the copy must be scheduled first ([stale-copies.md](stale-copies.md)). That entry's second try, a real-time thread
 spinning on each core, was weighed again and not built. As goroutines those threads could spin on the runtime's locks above the ordinary threads that hold them, and so keep the warden from
 freezing at all. Threads outside the runtime need cgo or assembly in the one process that must not fail. And it would still leave 6 wakings in 30.
+
+**Cost.** None, as there is no fix.
+
+**Attempts to break it.** None, for the same reason.

@@ -1,6 +1,6 @@
 # A warden that stood still acted on stale deadlines
 
-**Ids:** HO-16.
+**Ids:** HO-16. **Found by** the review of 20b9ba7.
 
 **How it showed.** The warden was stopped for 9 s while renewals succeeded. When it went on it froze the sandboxes, and a program saw `EINTR`.
 

@@ -1,6 +1,6 @@
 # A stale hint makes a sandbox unreachable
 
-**Ids:** PR-7
+**Ids:** PR-7. **Found by** the review of 20b9ba7.
 
 **How it showed.** A handle cannot reach its healthy sandbox while the host that it last saw it on is cut off.
 

@@ -1,6 +1,6 @@
 # A stall could fail the first write to a mapped file
 
-**Ids:** KN-50. It came with the fix of KN-1.
+**Ids:** KN-50. It came with the fix of KN-1. **Found by** one of the project's tests.
 
 **How it showed.** `TestSandbox/AThreadThatIsSlowToStopFailsNoWriteToAMappedFile` failed once in a whole run of the tests: the write had not happened. Over 250 runs of it alone, or beside copies of itself, passed.
 

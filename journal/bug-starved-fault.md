@@ -1,6 +1,6 @@
 # Discards starved a page fault
 
-**Ids.** MEM-11
+**Ids.** MEM-11. **Found by** the review of 20b9ba7.
 
 **How it showed.** With four threads in a loop of `MADV_DONTNEED`, another read only a few of 1,000 offloaded pages in 20 s.
 

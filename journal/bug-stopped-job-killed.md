@@ -1,6 +1,6 @@
 # A restore killed a stopped process whose group had a zombie
 
-**Ids.** ST-10
+**Ids.** ST-10. **Found by** the review of 20b9ba7.
 
 **How it showed.** A job's leader had exited and was not yet reaped, and the rest was stopped. After a restore the rest was gone.
 

@@ -1,6 +1,6 @@
 # A stopped terminal or a full listen queue kept a sandbox from being paused
 
-**Ids.** Two parts of KN-4. The rest is in [bug-refused-pauses.md](bug-refused-pauses.md).
+**Ids.** Two parts of KN-4. The rest is in [bug-refused-pauses.md](bug-refused-pauses.md). **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** Every capture was refused while a terminal was stopped with ^S, naming "process 0", or while a server had more clients than its backlog.
 

@@ -1,6 +1,6 @@
 # A stopping host killed processes for a full disk, or a store that refused some reads
 
-**Ids:** HO-12, RS-4.
+**Ids:** HO-12, RS-4. **Found by** the review of 20b9ba7.
 
 **How it showed.** With 50 MiB of disk free for six seconds around SIGTERM, an idle sandbox was lost whole. With a store that answered 403 to some requests,
 most sandboxes came back without their processes.

@@ -1,6 +1,6 @@
 # The directory store acknowledged a pack whose write had failed
 
-**Ids.** RS-1
+**Ids.** RS-1. **Found by** the review of 20b9ba7.
 
 **How it showed.** The store's device failed its writes for a moment. The snapshot was acknowledged, and once the host's cache was evicted
 every fork gave an I/O error.

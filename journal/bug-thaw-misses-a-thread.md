@@ -1,6 +1,6 @@
 # A thaw could miss a thread, and nobody was told
 
-**Ids:** KN-26.
+**Ids:** KN-26. It is open for a hold that the sandbox has brought on itself. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** After a hold for memory or disk, a thread that was traced or slow to stop saw a short write or `EINTR`.
 
@@ -16,3 +16,5 @@ those on the sandboxes that are to blame.
 **Cost.** None. A traced thread can still see a short write after a hold for its own sandbox's growth, and that is scored.
 
 **Attempts to break it.** Nobody else has tried yet.
+
+**Expected to fail,** under `make known`: `TestASandboxsOwnHoldCutsNoTracedWriteShort` in [own_hold_test.go](../internal/sandbox/own_hold_test.go).

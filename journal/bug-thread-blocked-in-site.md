@@ -1,6 +1,6 @@
 # The first capture crashed a thread that waited next to a call site
 
-**Ids.** MEM-10
+**Ids.** MEM-10. **Found by** the review of 20b9ba7.
 
 **How it showed.** A thread waited in `read` through `mov %rcx,%rax; syscall; ret`. After a snapshot its process died of `SIGILL`.
 

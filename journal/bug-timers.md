@@ -1,6 +1,6 @@
 # A stopped timer was started by a restore, and two other kinds of timer lost the sandbox
 
-**Ids.** ST-7
+**Ids.** ST-7. **Found by** the review of 20b9ba7.
 
 **How it showed.** A program that had stopped `ITIMER_PROF`, and left its interval, died of `SIGPROF` after a restore. A timerfd set for the
 largest time, and a POSIX timer on the CPU clock of a process or thread that had ended, made every restore fail.

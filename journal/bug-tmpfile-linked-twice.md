@@ -11,3 +11,7 @@ exists, one that is too long, a removed directory and another mount. On a bare o
 succeeds does tell, and uses up the parent's one link. So a restore must guess, and it lets the link be made, as the other guess would lose a file.
 
 **Test.** Expected to fail, in [test_twins.py](../sdk/python/tests/bugs/test_twins.py): `test_a_temporary_file_is_linked_only_once`.
+
+**Cost.** None, as there is no fix.
+
+**Attempts to break it.** None, for the same reason.

@@ -1,6 +1,6 @@
 # `download` joined two versions of a file
 
-**Ids:** CL-19.
+**Ids:** CL-19. **Found by** the review of 20b9ba7.
 
 **How it showed.** A file of over 4 MiB that was replaced whole during a download arrived as parts of both versions, 8 or 9 times in 10.
 

@@ -1,6 +1,6 @@
 # A request that could never be decoded was repeated as an outage
 
-**Ids.** CL-9
+**Ids.** CL-9. **Found by** the review of 20b9ba7.
 
 **How it showed.** A command with a lone surrogate was tried for 90 s and raised `Unavailable`, so a model could keep a trial from being scored. The Go client repeated a string that is not UTF-8 for ever.
 

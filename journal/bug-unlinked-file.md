@@ -15,3 +15,7 @@ them fail with `EINTR` ([KN-15](bug-answered-calls.md)). Docker's overlay answer
 
 `getxattr` is exact on the mount that trees with attributes use. Moving every tree there was measured: overlayfs then asks lazyfs at each lookup, and `git status` took 120 ms against 55
 ([disk.md](disk.md)). That was not kept, since `EOPNOTSUPP` is an answer that programs must take from any file system without attributes.
+
+**Cost.** None, as there is no fix.
+
+**Attempts to break it.** None, for the same reason.

@@ -1,6 +1,6 @@
 # An unread netlink reply kept a sandbox from being paused
 
-**Ids.** A part of KN-4. The rest is in [bug-refused-pauses.md](bug-refused-pauses.md).
+**Ids.** A part of KN-4. The rest is in [bug-refused-pauses.md](bug-refused-pauses.md). **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** A program had asked for the list of links, and had not read it, or not its end. Every capture was refused.
 
@@ -15,7 +15,7 @@ The reviewer of that fix found it. It cannot be kept truly, as no socket can be 
 
 **Test.** `keeps_unread_netlink_replies` in `fds/testdata/waiting.py`, which was refused without the fix, and `refuses_a_netlink_reply_that_cannot_be_asked_for_again`.
 `refuses_a_netlink_denial_behind_a_reply` and `refuses_a_netlink_denial_within_a_dump` both failed with the first fix. Two of the sockets that the first test had, a reply with its acknowledgement and two replies, have left it since they are refused.
-Expected to fail: the row `two netlink replies` in [test_pauses.py](../sdk/python/tests/bugs/test_pauses.py).
+Expected to fail: the rows `two netlink replies` and `a netlink reply and its acknowledgement` in [test_pauses.py](../sdk/python/tests/bugs/test_pauses.py).
 
 **Cost.** The counters in such a reply are those of the restore. `NetlinkSocket` has a new field. A socket with two unread replies, or a reply and its acknowledgement, is refused, as at 20b9ba7, where the first fix kept most of those.
 
@@ -24,4 +24,4 @@ came from another port, and what `ip` asks was still refused; more requests are 
 An independent tester tried the second fix through a snapshot, forks, parks and a pause. Eighteen dumps of links, addresses and routes, unread or half read with
 five sizes of buffer, held, as did two threads in a loop of `getifaddrs`. A reply with its acknowledgement is refused, as is said above.
 Another read the changes to the tests, and ran nothing. Neither test existed at 20b9ba7, so no check of that commit is lost. They ask less than they did of the first fix: a refusal and an unharmed parent, where a fork was wanted.
-Two unread replies have a marked test; a reply with its acknowledgement has none.
+Both have a marked test.

@@ -1,6 +1,6 @@
 # No watchdog saw a restore that never ended
 
-**Ids:** KN-48.
+**Ids:** KN-48. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** A start or a wake whose jail stood still waited for ever, with the sandbox's gate and one of the host's places for starts.
 

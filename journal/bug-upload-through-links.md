@@ -1,6 +1,6 @@
 # An upload wrote through the links that a sandbox had left
 
-**Ids:** TK-5. An independent tester found it.
+**Ids:** TK-5, and BK-4, which is open without Harbor's provider. Independent testers found them.
 
 **How it showed.** Under Harbor, an agent that ran `ln -s /dev/null /tests/check.py` got 1 for an unsolved task. Hard links gave two uploaded files one content.
 
@@ -18,3 +18,5 @@ Another tester broke BK-4's first fix: an upload to `.` or `/.` removed the link
 An agent that makes its answer a link to the expected file still passes such a test, whatever the upload does.
 Another independent tester reran the scripts of TK-5, BK-4 and BL-6 on the last fix. Under Harbor the agent got 0 with each of the three links, and uploads to `/`, `.` and `/.` left the system working.
 A plain `upload` to `/tests` still goes through a link to a directory, as is said above, so a trainer that uploads its tests without Harbor's provider is open to BK-4.
+
+**Expected to fail,** under `make known`: both rows of `test_an_upload_does_not_go_through_a_sandboxs_link_to_a_directory` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py).

@@ -1,6 +1,6 @@
 # vmsplice kept evicted base pages alive
 
-**Ids.** MEM-6
+**Ids.** MEM-6. **Found by** the review of 20b9ba7.
 
 **How it showed.** 512 bytes in a sandbox's pipes held 1 GiB that was charged to the daemon, and that nothing counted.
 

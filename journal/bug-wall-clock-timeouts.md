@@ -1,6 +1,6 @@
 # A pause fired timeouts on the wall clock
 
-**Ids:** KN-13. It is open for programs that poll the clock, and for background jobs.
+**Ids:** KN-13. It is open for programs that poll the clock, and for background jobs. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** A `multiprocessing` lock with a timeout of 8 s, to be released after 3, timed out across a pause of 10 s, and that was scored.
 

@@ -11,3 +11,7 @@ After a fork, a write to the old file gave a watch on its directory an event nam
 `RENAME_EXCHANGE` and a rename. The unlinked file then had the right name, and the owner a new `ctime`. git and backup tools notice that with no watch at all, so it was not kept.
 
 **Test.** Expected to fail, in [test_twins.py](../sdk/python/tests/bugs/test_twins.py): `test_a_watch_names_a_log_that_was_replaced_as_before`.
+
+**Cost.** None, as there is no fix.
+
+**Attempts to break it.** None, for the same reason.

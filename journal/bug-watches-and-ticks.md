@@ -1,6 +1,6 @@
 # A watch in /sys refused every save, and a blocked timer's signals multiplied
 
-**Ids.** TC-6. An independent tester found both.
+**Ids.** TC-6. Parts of it are open. An independent tester found both.
 
 **How it showed.** A sandbox could never be paused while a program had an inotify watch on something like `/sys/fs/cgroup/memory.max`, and the error named no process.
 And each restore queued one more signal of a periodic POSIX timer whose signal was blocked: four after three parks, where Linux queues one.
@@ -21,3 +21,5 @@ threads on three clocks, which each kept one signal. But the first form made eve
 before; `ticking_timers_keep_their_deadlines` failed with the first form. And of 139 watches on everything in `/sys`, a restore lost 13 in silence (BP-3), as handles repeat in that overlay.
 The program's own inotify is now asked which watch a file there has, and the test watches all of it.
 Another tester reran BP-2's script after that, which passes, and timers on three clocks kept their deadlines through forks and a pause. One thing differs: if a timer is set again or disarmed while its signal waits, this kernel drops that signal, but a restored process gets it.
+
+**Also expected to fail,** under `make known`: two rows of `test_a_blocked_periodic_timer_queues_one_signal` and `test_the_waiting_signal_of_a_disarmed_timer_is_dropped` in [test_clocks_and_proc_mem.py](../sdk/python/tests/bugs/test_clocks_and_proc_mem.py).

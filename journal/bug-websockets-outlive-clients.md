@@ -1,6 +1,6 @@
 # WebSockets outlived their clients
 
-**Ids:** SEC-15, KN-24.
+**Ids:** SEC-15, KN-24. **Found by** the review of 20b9ba7.
 
 **How it showed.** A WebSocket to a port that was not read outlived its client, with its buffers.
 

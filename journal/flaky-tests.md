@@ -203,7 +203,83 @@ On a real cluster, with and without 1,021 idle threads, lazyfs was stopped nine 
 
 The same tester compared the plant `any blocked thread passes for an outage` with that of 20b9ba7. It replaces the same return with the same outage, applies once, and passes `go vet`. Its scenario was not run.
 
-**The bar is still 200 ms, and should go back to half a second** (BZ-1). d840b03 did that, with [a fix and a test](bug-short-silence-overcharged.md) for the rest of the overcharge, and was taken out for want of a whole run of CI.
+**The bar is half a second again** (BZ-1), and the rest of the overcharge has [a fix and a test](bug-short-silence-overcharged.md).
 
-**`TestFullHost` failed once, and is not mended.** That was in CI on d840b03, beside a second run of CI. It writes 16 MiB to a disk whose host has 8, and then expects no damage yet, as if nothing could write those pages back before it asks.
-The disk rightly reported the lost write. What wrote back early is not known; any `sync` on the machine could. The check for no damage belongs before the write.
+## `SharedMemoryCounts` again
+It and `LimitCountsAllMemory` failed once more, as `Interrupted` by a silent lazyfs, while the test's own questions had all been answered. The system was wrong: [it blamed lazyfs for its own wait](bug-false-silence.md). The test is unchanged.
+
+## `TestFullHost`
+It failed once, in CI on d840b03, beside a second run of CI. It wrote 16 MiB to a disk whose host has 8, and then expected no damage yet, as if nothing could write those pages back before it asks.
+The disk rightly reported the lost write. What wrote back early is not known; any `sync` on the machine could. The test was wrong, and now looks for no damage before the write.
+With an early write-back forced, the disk had that damage after the write in 12 runs of 12, and the new form passed them all.
+
+An independent tester checked that change. **It was less strict, and the test still failed now and then.**
+- A planted bug called a disk damaged as soon as it owed more than its host has, before any write was lost. The old form failed for it. The new one passed, as did the rest of the package.
+- On a busy machine 2 of about 250 runs failed. In the one whose output was kept, a write-back during the write had made the file system read-only, so the write itself failed.
+
+The test now allows an early error, of the write or of the disk, only if the host has really filled up. It fails for that planted bug, and for a capture that ignores damage.
+With write-backs forced during the write it passed 100 runs of 100: 47 had an early error, and 2 of those were the write's.
+Somebody who did not write that form read it. It keeps every check of the first form, and lets an early error pass only once the host is over half full.
+
+## The changes to tests since 4cffd5c
+An independent tester, who wrote none of them, read every line that was changed or removed in a test, and planted bugs.
+
+| Change | Verdict | How it was checked |
+|---|---|---|
+| `TestFullHost` (88e152d8) | **Less strict,** and mended. | Above. |
+| The bar for a stalled lazyfs (bac4c6e5) | Stricter than at 4cffd5c. It is still an excuse that 20b9ba7 did not have. | Stalls of 0.3 and 0.49 s excused an interruption before, and no longer do. One of 0.6 s does, for that one reason. |
+| The tests of silences (bac4c6e5, 3dcad25f) | They only add. | Each of the four parts of the fix was undone in turn, and each time one of them failed. |
+| `ASandboxAtItsLimitIsSaved` (081a68b1) | As strict. Its limiter gets the same reading of CPU time as the real one. | With no allowance for our own pages it failed 3 runs of 3. |
+| `TestScatteredChangesAreNotCopied` | As strict. It passes one more argument. | Read. |
+| `TestAHostsOwnSlownessInAConversion…` | Stricter: its mark is gone. | Read. |
+| `test_e2b_passes_on_the_reset_of_an_upload_to_a_port` | Stricter: the old case has lost its mark, and only a new one has it. | Read. |
+| `test_a_call_that_is_half_done_finishes_whole` | As strict. The same three old cases are marked, and two new ones. | Read. |
+| `test_futex_wake_op_works_on_offloaded_memory`, `test_a_gateway_that_stops_times_no_command_out`, `bad_store.py`, `busy.c`, `steps.c` | As strict. Code was moved, or cases were added. | Read. |
+| `number_taken_by_a_file`, whose thread now blocks signals (1318a9e6) | As strict. | Without UC-3's fix it failed 3 runs of 3. |
+| `TestAPauseAndAResumeHideNoLoss`, `TestSandboxes/full_disk` | As strict. The first makes two rounds where it made one, and the second's limit has only moved. | Read. |
+| `make promises` lets a read be `Interrupted` (b6360606) | **Less strict** than at 4cffd5c, where any such read broke P56. But that error is [promised](bug-background-time.md). It passes only after a fault, if the next command agrees, and the read is made again and checked. Both verdicts are the host's, so wrong blame for both would pass. | Read. |
+
+## A marked test of TO-3 passed
+In `make known` on 9cf7d7a9, all 16 forks of `test_a_fork_goes_to_a_host_that_can_read_its_snapshot` succeeded. The bug is still there, and the test was wrong. It counted on an eviction to send some fork to the newer host,
+but placement goes by load and by a snapshot's home. Waiting 11 s and forking 64 more showed the bug in only one run of two. The same 16 forks are now followed by one with a limit that only the newer host can honour, which placement prefers.
+A control shows that the older host does start such a fork. That showed the bug in 3 runs of 3, and passed with two older hosts.
+
+## Four failures of CI on 9cf7d7a, at a load of 200 to 320
+| Test | Cause | What was done |
+|---|---|---|
+| `TestSandboxes/full_disk` | The system's: [a wake lacked a block](bug-wake-on-a-full-disk.md). | The system was fixed. |
+| `number_taken_by_a_file`, which is new | Inferred: the `SIGCHLD` of its own `system()` woke the waiting thread, so that Linux itself made the call again, late enough to meet the file. | That thread blocks signals. |
+| `transfers` and `gathered_transfers` | A thread did not stop within 10 s. One was found stopped just afterwards and one was runnable, so it is inferred that they got no processor. The capture was `Unavailable`, as documented. | Nothing. They can fail on a machine that is ten times overloaded. |
+
+An independent tester checked the change to `number_taken_by_a_file`. With no sandbox, and the waiting thread given a low priority on one processor, that thread met the file in 30 runs of 30, and in none once it blocked signals. The changed test passed 5 runs of 5, and failed all 5 without UC-3's fix.
+
+`SignalsFailNoThreadThatWaitsForAFirstWrite` failed once outside CI, at a load of about 300, for one file of 26. It then passed 40 runs of 40 at a load of 70. That is probably the open part of [KN-6](bug-first-write-interrupted.md),
+a waiter that comes before lazyfs has heard of the copy. The test is unchanged, and can fail on such a machine.
+
+## Two failures of CI on 04bba64
+| Test | Cause | What was done |
+|---|---|---|
+| `TestAnImportThatDoesNotFitIsRefused` | The system's: [open packs were not counted](bug-import-passes-capacity.md). | The system was fixed. The test then passed 20 runs of 20. |
+| `TestAStoppingHostSavesOnAFullDisk` | Its first command was `Interrupted`, as the disk did not answer for 1.3 s. Three clusters of Ceph and several large imports shared that disk, so the report is taken to be true. | Nothing. |
+
+## A failure of `make faults-slow` on 04bba64
+`TestLongPauseOfAStoppingHostWithoutTheStore` failed with `-seed 640635`. The first command after the outage, a `cat` of 0.24 s, gave the right output and was `Interrupted`. The checker allows that only of a command that has itself lost a second.
+
+**The test was wrong.** Its background job waits seven minutes for the store, and the next command [must report that](bug-background-time.md), after a pause too. The test (ce5db6df) is older than that fix (5583878d).
+It now demands the report of a first command, which is not recorded, and has the checker judge a second (8ef8cec5). Limits, timing, workload before that command, and the checker are unchanged.
+
+An independent tester, who did not write the change, found the system right and **the replacement less strict, and mended it.** It took any reason and any exit code, an `Interrupted` in place of another error, and any claim of lost time, and its call had no time limit.
+The first command must now exit with 0, name the job and the store, and claim no more time than it took. No fault excuses the second. The mended test was run once, with the same seed and at a load of 100 to 215, and passed. No bug was planted to see it fail.
+
+## Two failures of CI on b159e53, and two more from repeating its package
+All four were faults of the system, and none of those tests has changed.
+
+| Test | How often | Cause |
+|---|---|---|
+| `AJobThatCouldNoticeAFault…/Serving` | About 1 in 150 | [A thread that left the freezer seemed to wait](bug-sleeper-taken-for-busy.md). |
+| `StopsDoNotInterruptCopyUps` | 1 in 250, under load | [A freeze gave up on a fill](bug-capture-during-a-fill.md). |
+| `TestAPauseWaitsForACopyThatMoves/OfAFileCall` | 2 in 27 | [The daemon's signals restarted a copy](bug-file-call-copies-afresh.md). |
+| `AHostBelowTheLimitLosesTheSandbox` | Once | [A result outlived the loss of its sandbox](bug-result-outlives-a-loss.md). |
+
+## Two failures of CI on b947dcb8, at a load of 100 to 160
+`CopiesAreDroppedInTime` and `gathered_transfers` failed. Both are [open bugs](bug-late-on-a-crowded-machine.md), and neither the tests nor the system has changed for them.

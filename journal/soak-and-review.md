@@ -63,7 +63,7 @@ is shed, parked, forked and resumed in any order, found none in 3,600 rounds
 Seen and left, the first by a test and the others only by reading:
 - Shedding names gives a directory that nothing holds another inode number, in a running sandbox.
 - A copy-up that keeps the gate for 10 s makes a capture `Uncapturable`, though it will pass. One made by the child of a `vfork`,
-  of a file that somebody is reading, waits 10 s for the parent and then goes on as under a debugger.
+  of a file that somebody is reading, waits 10 s for the parent and then goes on as under a debugger. It [no longer waits](bug-first-write-in-a-vfork.md).
 - If lazyfs is killed while it puts pages into the cache, its thread may wait for a page that it was to fill. We took that to cost a minute.
   It could keep a host down for good, and has [since been fixed](host-processes.md#a-lazyfs-that-cannot-die).
 

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -59,8 +60,16 @@ func (c *copier) copy(ctx context.Context, sources []source) (err error) {
 			return err
 		}
 		switch {
+		case from.unpacked:
+			plain := *c
+			plain.to.Mode = nil
+			err = plain.extract(ctx, c.to.Path, from.contents(), from.keepOwners)
 		case from.isDir():
-			err = c.extract(ctx, c.to.Path, from.contents(), from.keepOwners)
+			contents := from.contents()
+			if c.to.Mode != nil && !existsAsDir { // --chmod holds for the new directory too
+				contents["."] = &entry{header: header{Typeflag: tar.TypeDir, ModTime: time.Now()}}
+			}
+			err = c.extract(ctx, c.to.Path, contents, from.keepOwners)
 		case c.to.IsDir || existsAsDir:
 			err = c.extract(ctx, c.to.Path, map[string]*entry{from.name: from.entry()}, from.keepOwners)
 		default:

@@ -440,9 +440,15 @@ func (f *Files) match(pattern string) ([]source, error) {
 	pattern = relative(pattern)
 	names := []string{pattern}
 	if hasWildcard(pattern) {
+		// As in BuildKit, links are followed up to the first wildcard.
+		dir, prefix := path.Dir(pattern[:strings.IndexAny(pattern, "*?[")+1]), ""
+		if resolved := f.resolve(dir); resolved != dir && resolved != "" {
+			pattern, prefix = pattern[len(dir)+1:], strings.TrimPrefix(resolved+"/", "./")
+		}
 		names = slices.DeleteFunc(slices.Sorted(maps.Keys(f.entries)), func(name string) bool {
-			matched, _ := path.Match(pattern, name)
-			return !matched || name == "."
+			below, isBelow := strings.CutPrefix(name, prefix)
+			matched, _ := path.Match(pattern, below)
+			return !isBelow || !matched || name == "."
 		})
 	}
 	var sources []source
@@ -464,6 +470,8 @@ type source struct {
 	name string
 	// keepOwners is for what comes from an archive or another stage. The context's files belong to root.
 	keepOwners bool
+	// unpacked says that it is an archive's contents, to which --chmod does not apply.
+	unpacked bool
 }
 
 func (s source) entry() *entry { return s.files.entries[s.path] }
@@ -485,7 +493,7 @@ func (s source) contents() map[string]*entry {
 	return contents
 }
 
-// digest covers names, modes and contents. As in Docker, it leaves out times.
+// digest covers names, modes, hard links and contents. As in Docker, it leaves out times.
 func (s source) digest() (string, error) {
 	entries := map[string]*entry{s.name: s.entry()}
 	if s.isDir() {
@@ -493,8 +501,14 @@ func (s source) digest() (string, error) {
 	}
 	hash := sha256.New()
 	fmt.Fprintln(hash, s.isDir())
+	firstNames := map[*entry]string{}
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		e := entries[name]
+		if first, isLink := firstNames[e]; isLink {
+			fmt.Fprintf(hash, "%q is %q\n", name, first)
+			continue
+		}
+		firstNames[e] = name
 		fmt.Fprintf(hash, "%q %d %o %q %d %t\n", name, e.header.Typeflag, e.header.Mode&0o7777, e.header.Linkname, e.header.Size, e.implied)
 		if err := e.writeTo(hash); err != nil {
 			return "", err

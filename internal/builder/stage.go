@@ -132,7 +132,7 @@ func (s *stage) argv(line instructions.ShellDependantCmdLine) []string {
 // step adds a layer.
 func (s *stage) step(ctx context.Context, identity any, network *api.Network, run func(context.Context, *client.Sandbox) error) (err error) {
 	s.layer, err = s.build.Apply(ctx, s.layer, Step{
-		Identity: identity, Run: run, NoCache: s.build.NoCache, Log: s.build.Log,
+		Identity: identity, Run: keepingEngineFiles(run), NoCache: s.build.NoCache, Log: s.build.Log,
 		Spec: &api.Spec{Limits: StepLimits(s.limits), Network: network},
 	})
 	return err
@@ -183,7 +183,7 @@ func (s *stage) run(ctx context.Context, c *instructions.RunCommand) error {
 	}
 
 	return s.step(ctx, identity, network, func(ctx context.Context, box *client.Sandbox) error {
-		if err := s.makeDirsIn(ctx, box, s.user, caches); err != nil {
+		if err := s.makeDirsIn(ctx, box, s.user, append([]string{req.Workdir}, caches...)); err != nil {
 			return err
 		}
 		if script == "" {
@@ -260,6 +260,18 @@ func (s *stage) contextSources(named instructions.SourcesAndDest) (sources []sou
 	return sources, digests, nil
 }
 
+// checkUnchanged comes after a copy, which is cached under the digests from before it. A context that is a directory is read anew each time.
+func (s *stage) checkUnchanged(named instructions.SourcesAndDest, digests []string) error {
+	if s.build.Context.spool != nil {
+		return nil
+	}
+	_, now, err := s.contextSources(named)
+	if err == nil && !slices.Equal(now, digests) {
+		err = invalid("a file of the build context has changed while it was being copied; build again")
+	}
+	return err
+}
+
 func (s *stage) copyInto(ctx context.Context, box *client.Sandbox, sources []source, to destination) error {
 	c := copier{yard: s.build.yard, box: box, log: s.build.Log, to: to}
 	return c.copy(ctx, sources)
@@ -278,7 +290,7 @@ func (s *stage) copy(ctx context.Context, c *instructions.CopyCommand) error {
 		return err
 	}
 	return s.step(ctx, []any{"copy", digests, to}, &api.Network{}, func(ctx context.Context, box *client.Sandbox) error {
-		return s.copyInto(ctx, box, sources, to)
+		return cmp.Or(s.copyInto(ctx, box, sources, to), s.checkUnchanged(c.SourcesAndDest, digests))
 	})
 }
 
@@ -326,6 +338,7 @@ func (s *stage) add(ctx context.Context, c *instructions.AddCommand) error {
 	}
 	unpacks := c.Unpack == nil || *c.Unpack
 	return s.step(ctx, []any{"add", digests, to, unpacks}, &api.Network{}, func(ctx context.Context, box *client.Sandbox) error {
+		sources := slices.Clone(sources) // a step that is interrupted is begun again
 		for i := 0; unpacks && i < len(sources); i++ {
 			contents, err := sources[i].entry().unpack(s.build.Context.account)
 			if err != nil {
@@ -333,9 +346,9 @@ func (s *stage) add(ctx context.Context, c *instructions.AddCommand) error {
 			}
 			if contents != nil {
 				defer contents.Close()
-				sources[i] = source{files: contents, path: ".", keepOwners: true}
+				sources[i] = source{files: contents, path: ".", keepOwners: true, unpacked: true}
 			}
 		}
-		return s.copyInto(ctx, box, sources, to)
+		return cmp.Or(s.copyInto(ctx, box, sources, to), s.checkUnchanged(c.SourcesAndDest, digests))
 	})
 }

@@ -112,7 +112,9 @@ func fsckCommand() *cobra.Command {
 		for _, what := range res.Damaged {
 			rows = append(rows, row("damaged", what))
 		}
-		if len(rows) > 0 {
+		if res.WrongStore {
+			err = errors.New("the janitor's store is not the one that the cluster last used: check every janitor's --store before you delete anything")
+		} else if len(rows) > 0 {
 			err = errors.New("acknowledged data is missing or damaged: restore these objects from the store's replicas or backups")
 		}
 		rows = append(rows, row(fmt.Sprintf("Checked %s: %s live of %s stored; %d missing, %d damaged, %d awaiting collection",

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -84,7 +85,7 @@ func (c *copier) upload(ctx context.Context, from, to string) error {
 		return err
 	}
 	if info.GetMode()&syscall.S_IFMT == syscall.S_IFDIR || strings.HasSuffix(to, "/") {
-		to = path.Join(to, filepath.Base(from))
+		to = path.Join(to, path.Join("/", filepath.Base(from))) // ".." goes inside it, as "." does
 	}
 	if from, err = filepath.EvalSymlinks(from); err != nil {
 		return err
@@ -120,6 +121,8 @@ func (c *copier) upload(ctx context.Context, from, to string) error {
 				}
 				return c.box.Upload(ctx, remote, io.TeeReader(f, c.bar), mode)
 			})
+		case below == ".":
+			return errSpecial(local)
 		}
 		return nil
 	})
@@ -131,6 +134,9 @@ func (c *copier) upload(ctx context.Context, from, to string) error {
 	}
 	return err
 }
+
+// errSpecial is for a source that is asked for by name. Those in a directory are left out.
+func errSpecial(name string) error { return fmt.Errorf("%s is neither a file nor a directory", name) }
 
 // freeName removes anything but a directory. A write would go through a link.
 func (c *copier) freeName(ctx context.Context, remote string) error {
@@ -171,6 +177,9 @@ func (c *copier) download(ctx context.Context, from, to string) error {
 			info = &api.FileInfo{Mode: syscall.S_IFREG | 0o644}
 		}
 	}
+	if kind := info.Mode & syscall.S_IFMT; kind != syscall.S_IFREG && kind != syscall.S_IFDIR {
+		return errSpecial(from)
+	}
 	dir, name := filepath.Dir(to), filepath.Base(to)
 	if local, err := os.Stat(to); err == nil && local.IsDir() || strings.HasSuffix(to, "/") {
 		// An earlier copy may have left a link of this name.
@@ -199,6 +208,9 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 	perm := fs.FileMode(info.Mode).Perm()
 	switch info.Mode & syscall.S_IFMT {
 	case syscall.S_IFLNK:
+		if strings.ContainsRune(info.Link, utf8.RuneError) { // which stands for any bytes that are not UTF-8
+			return fmt.Errorf("the target of the link %s is not UTF-8; copy a tar of it", remote)
+		}
 		_ = root.Remove(local)
 		return root.Symlink(info.Link, local)
 	case syscall.S_IFREG:

@@ -34,8 +34,8 @@ func execCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "exec ID -- COMMAND [ARG...]", Short: "Run a command in a sandbox",
 		Long: "Run a command in a sandbox. One argument is a bash script, and several are run as they are.\n" +
-			"A pipe or file on stdin is passed on. The exit status is the command's, or 125 if Forkyard failed\n" +
-			"or a fault of the cluster interrupted the command.",
+			"A pipe or file on stdin is passed on, but not with --detach. The exit status is the command's, or 125 if\n" +
+			"Forkyard failed or a fault of the cluster interrupted the command.",
 		Example: "  forkyard exec $box -- python3 -V\n  forkyard exec $box -- 'cd /task && pytest -q | tail'",
 		Args:    cobra.MinimumNArgs(2), ValidArgsFunction: complete(sandboxIDs), Annotations: passesStatus,
 	}

@@ -55,7 +55,8 @@ func runStartup(ctx context.Context, box *client.Sandbox) error {
 	if len(argv) == 0 {
 		return errors.New("the image has no ENTRYPOINT or CMD to start")
 	}
-	_, err = box.Exec(ctx, &api.ExecRequest{Argv: argv, Background: true}, client.Output{})
+	// Docker has no limit on a container's log.
+	_, err = box.Exec(ctx, &api.ExecRequest{Argv: argv, Background: true, MaxOutput: 1 << 62}, client.Output{})
 	return err
 }
 

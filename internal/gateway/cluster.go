@@ -109,6 +109,9 @@ func (g *Gateway) statusFromEtcd(ctx context.Context) (*api.StatusResponse, []le
 		if s.Role == ledger.Janitor && g.state(s) == "live" {
 			res.Janitors++
 			res.JanitorVersions[s.Name] = s.Version
+			for _, problem := range s.Load.GetProblems() {
+				res.Problems = append(res.Problems, "janitor "+s.Name+": "+problem)
+			}
 		}
 	}
 	return res, hosts, nil

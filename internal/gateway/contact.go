@@ -23,9 +23,25 @@ const (
 	// lostAfter is when hosts freeze too, if etcd is away for everybody. So giving up costs no call that could be served.
 	lostAfter    = ledger.DefaultTerm
 	pingInterval = 250 * time.Millisecond
+	// clusterInterval is how often the gateway asks whose etcd it is.
+	clusterInterval = 500 * time.Millisecond
 	// passOverFor is how many seconds clients are asked to prefer other gateways.
 	passOverFor = "2"
 )
+
+// watchCluster notes whether etcd has come back empty, or as another cluster's. Reads would find nothing there, and say so.
+func (g *Gateway) watchCluster(ctx context.Context) {
+	for sleep(ctx, clusterInterval) == nil {
+		asking, cancel := context.WithTimeout(ctx, lostAfter)
+		_, err := g.ledger.GetMark(asking)
+		cancel()
+		if wrong := errors.Is(err, ledger.ErrWrongCluster); wrong || err == nil {
+			g.wrongCluster.Store(wrong)
+		}
+	}
+}
+
+var errWrongCluster = errors.New("the gateway's etcd holds another cluster, or none; restore etcd or, if it is right, restart the gateway")
 
 func (g *Gateway) watchContact(ctx context.Context) {
 	var hostHeard atomic.Pointer[time.Time]
@@ -33,6 +49,8 @@ func (g *Gateway) watchContact(ctx context.Context) {
 	for heard(); sleep(ctx, pingInterval) == nil; {
 		g.pingHosts(ctx, heard)
 		switch {
+		case g.wrongCluster.Load():
+			g.contact.set(errWrongCluster)
 		case g.ledger.Silence() > lostAfter:
 			g.contact.set(errors.New("the gateway cannot reach etcd"))
 		case time.Since(*hostHeard.Load()) > lostAfter:

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -50,5 +51,96 @@ func TestOnlyAPauseThatAClientAsksForStopsATimeToLive(t *testing.T) {
 	}
 	if !y.outlives(renewed, 2*time.Hour) || y.outlives(renewed, 4*time.Hour) {
 		t.Error("one that was given longer does not keep to that")
+	}
+}
+
+// A host holds a sandbox's lock for as long as a save takes, and one that has died answers nothing.
+func TestARenewalDoesNotWaitForTheHost(t *testing.T) {
+	y := newYard(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(ctx, 1, client.Options{Host: "a", TTL: time.Hour}))[0]
+	y.hosts["a"].deaf.Store(true)
+	renewal := &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(3 * time.Hour)}
+	if _, err := y.Yard.Update(ctx, renewal); err != nil {
+		t.Fatal(err)
+	}
+	if !y.outlives(box, 2*time.Hour) || y.outlives(box, 4*time.Hour) {
+		t.Error("it does not keep to its new time")
+	}
+	expires := y.record(box).Expires
+	renewal.Target = box.Target()
+	if _, err := y.Yard.Update(ctx, renewal); api.KindOf(err) != api.NotFound || !y.record(box).Expires.Equal(expires) {
+		t.Errorf("renewing a tombstone: %v", err)
+	}
+}
+
+func TestARenewalOfALostSandboxSaysSoAndKeepsIt(t *testing.T) {
+	for name, lose := range map[string]func(*yard, *ledger.Sandbox){
+		"its host is gone": func(y *yard, s *ledger.Sandbox) {
+			must(0, y.ledger.Retire(y.t.Context(), s.Incarnation))
+			must(0, y.gateway.members.Refresh(y.t.Context()))
+		},
+		"it has failed": func(y *yard, s *ledger.Sandbox) {
+			s.Failed = &api.Failure{Kind: api.SandboxLost}
+			y.commit(ledger.Commit{By: y.hosts["a"].self, Put: []ledger.Record{s}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			y, ctx := newYard(t), t.Context()
+			box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(ctx, 1, client.Options{Host: "a", TTL: time.Hour}))[0]
+			s := y.record(box)
+			s.Expires = time.Now().Add(time.Minute)
+			y.commit(ledger.Commit{Put: []ledger.Record{s}})
+			lose(y, s)
+			if _, err := y.Yard.Update(ctx, &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(time.Second)}); api.KindOf(err) != api.SandboxLost {
+				t.Errorf("got %v", err)
+			}
+			if !y.outlives(box, 30*time.Minute) || y.outlives(box, 2*time.Hour) {
+				t.Error("the time to live that it had has not begun afresh")
+			}
+		})
+	}
+}
+
+// A write past the host spoils whatever it is about to commit.
+func TestARenewalIsLeftToAHostThatAnswers(t *testing.T) {
+	y, ctx := newYard(t), t.Context()
+	box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(ctx, 1, client.Options{Host: "a", TTL: time.Hour}))[0]
+	y.hosts["a"].updatesWell.Store(true)
+	renew := func() (rev int64, err error) {
+		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+		defer cancel()
+		_, err = y.Yard.Update(ctx, &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(time.Hour)})
+		return y.record(box).Rev, err
+	}
+	s := y.record(box)
+	if rev, err := renew(); err != nil || rev != s.Rev {
+		t.Errorf("the gateway has written it (%v)", err)
+	}
+
+	// The janitor may be pausing it, and the caller must see that.
+	s.Spec, s.Expires = &api.Spec{PauseOnExpiry: new(true)}, time.Now()
+	y.commit(ledger.Commit{Put: []ledger.Record{s}})
+	y.hosts["a"].deaf.Store(true)
+	s = y.record(box)
+	if rev, _ := renew(); rev != s.Rev {
+		t.Error("the gateway has written one that is due for a pause")
+	}
+
+	s.Failed, s.Expires = &api.Failure{Kind: api.SandboxLost}, time.Now().Add(59*time.Minute)
+	y.commit(ledger.Commit{By: y.hosts["a"].self, Put: []ledger.Record{s}})
+	s = y.record(box)
+	if rev, _ := renew(); rev != s.Rev {
+		t.Error("the gateway has written one that is lost, and has most of its time left")
+	}
+}
+
+func TestAHostCannotApplyARenewalThatWentPastIt(t *testing.T) {
+	y, ctx := newYard(t), t.Context()
+	box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(ctx, 1, client.Options{Host: "a", TTL: time.Hour}))[0]
+	must(y.Yard.Update(ctx, &api.UpdateRequest{Target: &api.Target{Sandbox: box.ID}, Ttl: durationpb.New(time.Minute)}))
+	if !must(y.ledger.Spent(ctx, ledger.OnceFor("update", y.hosts["a"].lastUpdate.Load().Target))) {
+		t.Error("the host could still commit it, over a later one")
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -50,6 +51,8 @@ type Gateway struct {
 	self    *client.Client
 	builder *builder.Builder
 	contact contact
+	// wrongCluster is what watchCluster last found.
+	wrongCluster atomic.Bool
 	// routes remembers each sandbox's host, so that a call needs no etcd read.
 	routes *otter.Cache[string, *peer]
 
@@ -91,6 +94,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		return nil, err
 	}
 	go g.buryDead(ctx)
+	go g.watchCluster(ctx)
 	go g.watchContact(ctx)
 	return g, prometheus.Register(fleet{g})
 }

@@ -67,6 +67,9 @@ func (g *Gateway) statusWithoutEtcd() *api.StatusResponse {
 	}
 	res.Problems = []string{fmt.Sprintf("the gateway cannot reach etcd, and shows the hosts as they were %v ago",
 		time.Since(g.members.Refreshed()).Round(time.Second))}
+	if g.wrongCluster.Load() {
+		res.Problems = []string{errWrongCluster.Error()}
+	}
 	return res
 }
 

@@ -86,12 +86,24 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 	if err := cmp.Or(checkTarget(req.Target), checkDuration("ttl", req.Ttl, maxTTL), checkNetwork(req.Network)); err != nil {
 		return nil, err
 	}
+	req.Target.Key = cmp.Or(req.Target.Key, newKey()) // or a host that has been passed could apply it again, later
+	pastHost := false
 	// A crashed daemon's successor says Moved until the daemon is marked dead.
 	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, longestWait(0)) {
 		if err := sleep(ctx, delay); err != nil {
 			return nil, err
 		}
-		record, p, err := g.locate(ctx, req.Target.Sandbox)
+		record, owner, err := g.read(ctx, req.Target.Sandbox)
+		if err != nil {
+			return nil, err
+		}
+		if req.Ttl != nil && record.API(owner).State == api.Sandbox_LOST {
+			g.keepLost(ctx, req.Target)
+		}
+		record, p, err := g.follow(ctx, record, owner)
+		if err == nil && record.Destroyed {
+			err = orNotFound(ledger.ErrNotFound, "sandbox", record.ID)
+		}
 		if err == nil {
 			err = record.Check(req.Target.Generation)
 		}
@@ -100,14 +112,15 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 		}
 		switch {
 		case err != nil:
-		case p == nil:
+		case p == nil || pastHost:
 			record.Update(req)
 			err = g.ledger.Commit(ctx, ledger.Commit{Once: ledger.OnceFor("update", req.Target), Put: []ledger.Record{record}})
+		case req.Ttl != nil && req.Network == nil && !record.Spec.GetPauseOnExpiry():
+			if pastHost, err = renewAtHost(ctx, p, record, req); pastHost {
+				continue
+			}
 		default:
-			err = p.do(ctx, func(ctx context.Context, p *peer) error {
-				_, err := p.host.Update(ctx, req)
-				return err
-			})
+			err = updateAtHost(ctx, p, req)
 		}
 		if err == nil || errors.Is(err, ledger.ErrRepeated) {
 			return g.GetSandbox(ctx, &api.GetRequest{Id: record.ID})
@@ -116,6 +129,36 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 			return nil, err
 		}
 	}
+}
+
+func updateAtHost(ctx context.Context, p *peer, req *api.UpdateRequest) error {
+	return p.do(ctx, func(ctx context.Context, p *peer) error {
+		_, err := p.host.Update(ctx, req)
+		return err
+	})
+}
+
+// renewAtHost gives up on a host that is saving or silent, before the sandbox can expire. The gateway must then write the
+// record itself. It does so no sooner, since each such write spoils what the host is about to commit.
+func renewAtHost(ctx context.Context, p *peer, record *ledger.Sandbox, req *api.UpdateRequest) (gaveUp bool, err error) {
+	patience := 5 * time.Second
+	if !record.Expires.IsZero() {
+		patience = min(patience, time.Until(record.Expires)/4)
+	}
+	brief, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err = updateAtHost(brief, p, req)
+	kind := api.KindOf(err)
+	return err != nil && (brief.Err() != nil || kind == api.Unavailable || kind == api.Moved), err
+}
+
+// keepLost gives a lost sandbox the time to live that it had, from now. Its owner's renewal is about to fail, and it needs time to resume it.
+func (g *Gateway) keepLost(ctx context.Context, target *api.Target) {
+	// If this fails, the loss is still what the caller must hear.
+	_ = g.ledger.Prolong(ctx, []string{target.Sandbox}, func(s *ledger.Sandbox) bool {
+		// Not at every try, which would spoil the claim of that resume.
+		return (target.Generation == 0 || target.Generation == s.Generation) && time.Until(s.Expires) < s.TTL/2
+	})
 }
 
 // admitUpdate fails with ErrRepeated, and not with ErrFull, if an earlier try had room.
@@ -204,7 +247,7 @@ func (g *Gateway) snapshotLastSaved(ctx context.Context, req *api.TakeSnapshotRe
 func (g *Gateway) awaitVouched(ctx context.Context) error {
 	for began := time.Now(); !g.members.Vouched(); {
 		if time.Since(began) > 2*ledger.RenewInterval {
-			return api.Errorf(api.Unavailable, "no host or janitor is running")
+			return api.Errorf(api.Unavailable, "no host or janitor is running that has reached the store")
 		}
 		if err := sleep(ctx, ledger.RenewInterval/10); err != nil {
 			return err
@@ -219,6 +262,12 @@ func (g *Gateway) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.
 		return nil, err
 	}
 	req.Target.Key = cmp.Or(req.Target.Key, newKey())
+	// If the record cannot be read, asking the host says why.
+	if record, err := g.ledger.GetSandbox(ctx, req.Target.Sandbox); err == nil && !record.Destroyed && !record.RolledBackBy(req.Target.Key) {
+		if err := g.ledger.AdmitRewrite(record); err != nil {
+			return nil, err
+		}
+	}
 	// The host checks the generation, after it has looked for the key: a retry
 	// carries the generation that its own first try has raised.
 	done, err := ask(ctx, g, &api.Target{Sandbox: req.Target.Sandbox}, func(ctx context.Context, p *peer) (*api.GuestResponse, error) {

@@ -195,9 +195,17 @@ func longestWait(waited time.Duration) time.Duration {
 // locate reads a sandbox's record and finds its host, which is nil if it is paused.
 func (g *Gateway) locate(ctx context.Context, id string) (*ledger.Sandbox, *peer, error) {
 	record, owner, err := g.read(ctx, id)
-	if err == nil && owner.State == ledger.Dead {
+	if err != nil {
+		return nil, nil, err
+	}
+	return g.follow(ctx, record, owner)
+}
+
+// follow is locate for a record that has just been read.
+func (g *Gateway) follow(ctx context.Context, record *ledger.Sandbox, owner ledger.Status) (_ *ledger.Sandbox, _ *peer, err error) {
+	if owner.State == ledger.Dead {
 		if g.sendAhead(record, owner); g.awaitFence(ctx, owner) {
-			record, owner, err = g.read(ctx, id)
+			record, owner, err = g.read(ctx, record.ID)
 		}
 	}
 	if err != nil {

@@ -156,6 +156,9 @@ func (h *Host) ensureWithinLocked(ctx, life context.Context, b *box) error {
 	if err := h.witnessClaim(ctx, life, b.record); err != nil {
 		return err
 	}
+	if err := h.checkStillStored(life, b.record.Root); err != nil {
+		return err
+	}
 	defer phase.Enter(ctx, phase.Queue)()
 	if err := take(ctx, h.working); err != nil {
 		return err
@@ -201,6 +204,9 @@ func (b *box) cannotRestore(err error) bool {
 // state is left alone, and after an error so is all else.
 func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error) {
 	root, options := b.record.Root, startOptions(b.record)
+	if err := h.checkStillStored(ctx, root); err != nil {
+		return err
+	}
 	if old := b.live.Load(); old != nil { // it does not wake, and its files are newer
 		capture, err := h.stop(ctx, old, pause{}, old.StopForFiles)
 		if err != nil {

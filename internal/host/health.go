@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -32,9 +33,39 @@ func (h *Host) probeStore() {
 			continue
 		}
 		h.storeProblem.Store(nil)
+		h.recheckStore()
 		if delay = probeInterval; h.checkStore(h.life, h.life) != nil {
 			delay = failingInterval
+		} else if h.writesDenied.Load() {
+			h.probeWrites()
 		}
+	}
+}
+
+// A notingStore keeps writesDenied up to date.
+type notingStore struct {
+	blob.Store
+	denied *atomic.Bool
+}
+
+func (s notingStore) Put(ctx context.Context, name string, data []byte) error {
+	err := s.Store.Put(ctx, name, data)
+	if err == nil || blob.IsDenied(err) {
+		s.denied.Store(err != nil)
+	}
+	return err
+}
+
+// writer is the store, for whoever writes to it.
+func (h *Host) writer() blob.Store { return notingStore{h.config.Store, &h.writesDenied} }
+
+// probeWrites is for a host whose writes are denied. It gets no work, so nothing else would show that they are taken again.
+func (h *Host) probeWrites() {
+	const name = "write-probe"
+	ctx, cancel := context.WithTimeout(h.life, blob.ProbeTimeout)
+	defer cancel()
+	if h.writer().Put(ctx, name, nil) == nil {
+		_ = h.config.Store.Delete(ctx, name) // it is empty
 	}
 }
 
@@ -47,6 +78,9 @@ func (h *Host) problems() (all []string) {
 		if problem != nil {
 			all = append(all, *problem)
 		}
+	}
+	if h.writesDenied.Load() {
+		all = append(all, "the store refuses its writes, so it can save nothing")
 	}
 	if h.storeRefusal() != nil {
 		all = append(all, wrongStoreProblem)

@@ -105,10 +105,17 @@ type Host struct {
 	renewals atomic.Uint64
 	// storageShort says that the ledger has refused to reserve more of the store.
 	storageShort atomic.Bool
+	// reservedAsOf is a time at which all that was unsaved had its room in the store.
+	reservedAsOf atomic.Pointer[time.Time]
 	// storeProblem says why the store cannot be reached, and egressProblem why egress is closed for every sandbox. Both are usually nil.
 	storeProblem, egressProblem atomic.Pointer[string]
 	// storeUnchecked says that checkStore has yet to succeed, and storeDiffered that it has found another store.
 	storeUnchecked, storeDiffered atomic.Bool
+	// writesDenied says that the store has denied a write, and taken none since.
+	writesDenied atomic.Bool
+	// afterRestore says that etcd was restored, and fsck had not accepted that when last asked. stillStored then has the pack.IDs that were found.
+	afterRestore atomic.Bool
+	stillStored  sync.Map
 	// diskProblem says how the host's own disk fails, if it does.
 	diskProblem atomic.Pointer[string]
 	diskWatch   diskWatch
@@ -245,6 +252,11 @@ func (h *Host) join(ctx context.Context) (err error) {
 	if err := h.ledger.ConfirmName(ctx, h.self, checked); err != nil {
 		return err
 	}
+	mark, err := h.ledger.GetMark(ctx) // a later restore ends this incarnation
+	if err != nil {
+		return err
+	}
+	h.afterRestore.Store(mark.Restored)
 	h.load.Store(h.governedLoad())
 	return h.given.Fence.Extend(sent, h.self.Term)
 }
@@ -255,6 +267,7 @@ func (h *Host) renew() {
 		sent := warden.Now()
 		load := proto.CloneOf(h.load.Load())
 		load.Problems, load.Stranded, load.DiskFails = h.problems(), h.stranded(), h.diskProblem.Load() != nil
+		load.StoreUnchecked = h.storeUnchecked.Load()
 		if h.storageShort.Load() { // the host itself is healthy
 			load.Problems = append(load.Problems, "the store's capacity is spoken for, so it refuses new sandboxes and snapshots")
 		}

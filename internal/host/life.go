@@ -102,9 +102,12 @@ const leastSiblings = 2
 // Resume implements Host. If it is refused, it has claimed nothing.
 func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
 	ctx = phase.Begin(ctx)
+	// Not the caller's context: a start goes on without it, and the next try waits for that.
+	unanswered, answered := context.WithTimeout(h.life, resumeGrace)
+	defer answered()
 	admitted := h.absent(req.Ids)
 	if len(admitted) < leastSiblings {
-		return h.resume(ctx, req, admitted)
+		return h.resume(ctx, unanswered, req, admitted)
 	}
 
 	// A batch that has waited already, for room or for a dead host's term, neither waits for others nor is waited for.
@@ -120,7 +123,7 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	if err := h.resuming.Acquire(ctx, n); err != nil {
 		return nil, err
 	}
-	res, err := h.resume(ctx, req, admitted)
+	res, err := h.resume(ctx, unanswered, req, admitted)
 	h.resuming.Release(n)
 	if err != nil {
 		return nil, err
@@ -146,7 +149,8 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 }
 
 // resume starts the sandboxes of req. admitted has those that are not running here yet.
-func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[string]bool) (*api.HostOutcomes, error) {
+// Those that it claims do not expire until unanswered ends.
+func (h *Host) resume(ctx, unanswered context.Context, req *api.HostBatch, admitted map[string]bool) (*api.HostOutcomes, error) {
 	if len(admitted) > 0 {
 		if err := h.unfit(req.Elsewhere); err != nil {
 			return nil, err
@@ -165,6 +169,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 	}
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
 		claimed := h.claimLocked(ctx, boxes, req, admitted)
+		h.keepAliveLocked(unanswered, claimed)
 		h.prefetchResumedLocked(claimed)
 		fit, done := h.whileFit(req.Elsewhere)
 		defer done()
@@ -200,6 +205,30 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			return err
 		}), nil
 	})
+}
+
+// resumeGrace is the longest that a resume keeps its sandboxes from expiring.
+const resumeGrace = 10 * time.Minute
+
+// keepAliveLocked renews the claimed sandboxes in the background until ctx ends. A claim
+// starts the time to live, but the start then takes as long as the store does.
+func (h *Host) keepAliveLocked(ctx context.Context, claimed map[*box]error) {
+	byTTL := map[time.Duration][]string{}
+	for b, err := range claimed {
+		if err == nil && b.record.TTL > 0 {
+			byTTL[b.record.TTL] = append(byTTL[b.record.TTL], b.id)
+		}
+	}
+	for ttl, ids := range byTTL {
+		go func() {
+			for sleep(ctx, max(ttl/2, time.Second)) {
+				err := h.ledger.Prolong(ctx, ids, func(s *ledger.Sandbox) bool { return s.Incarnation == h.self.ID })
+				if err != nil && ctx.Err() == nil {
+					slog.Warn("cannot renew sandboxes that are being resumed", "count", len(ids), "error", err)
+				}
+			}
+		}()
+	}
 }
 
 // prefetchResumedLocked fetches whole the packs of many small siblings, images' aside.
@@ -378,12 +407,16 @@ func (h *Host) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Gue
 				return err
 			}
 		}
-		if !b.record.RolledBackBy(req.Target.Key) {
+		repeat := b.record.RolledBackBy(req.Target.Key)
+		if !repeat {
 			if err := h.rollbackLocked(ctx, b, req); err != nil {
 				return err
 			}
 		}
 		res.Generation = b.record.Generation
+		if repeat && req.Target.Generation != 0 { // a loss since then is still news to the caller
+			res.Generation = min(res.Generation, req.Target.Generation+1)
+		}
 		// It has happened, so it cannot be refused. The next call tries to start it again.
 		if err := h.ensureLocked(ctx, b); api.KindOf(err) != api.Refused {
 			return err
@@ -397,6 +430,9 @@ func (h *Host) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Gue
 }
 
 func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequest) error {
+	if err := h.checkRollback(ctx, req.Snapshot); err != nil {
+		return err
+	}
 	// From the commit on, the old instance's packs may be collected and its
 	// generation is stale, so no new call may reach it.
 	old := b.live.Swap(nil)

@@ -56,7 +56,7 @@ func (h *Host) newUpload(ctx context.Context, uploader func(blob.Store, pack.Upl
 			return nil, err
 		}
 	}
-	up.Uploader = uploader(h.config.Store, up.id, h.keep)
+	up.Uploader = uploader(h.writer(), up.id, h.keep)
 	up.rewriter = snapshot.NewRewriter(h.chunks, up.Uploader, pack.ID.IsScratch)
 	return up, nil
 }
@@ -95,7 +95,7 @@ func (h spillStore) OpenUpload(ctx context.Context) (pack.UploadID, error) {
 
 func (h spillStore) Put(ctx context.Context, name string, data []byte) error {
 	h.written.Add(uint64(len(data)))
-	return h.config.Store.Put(ctx, name, data)
+	return h.writer().Put(ctx, name, data)
 }
 
 func (h spillStore) CloseUpload(id pack.UploadID) {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -23,10 +24,11 @@ const (
 // guardStorage keeps room in the store for all that a pause would write (rule 7).
 func (h *Host) guardStorage() {
 	var asked, granted uint64 // both include what has been written
-	var askedAt time.Time
+	var askedAt, askedAsOf time.Time
 	var state policy.Store
 	var answer chan bool // nil unless a reservation is under way
 	for sleep(h.life, h.storageCheck()) {
+		now := time.Now()
 		load, written := h.governor.Load(), h.written.Load()
 		// Parked memory and captured files are in scratch. Nothing is taken off for compression.
 		unsaved := load.MemoryUsed + h.scratch.Bytes()
@@ -36,7 +38,7 @@ func (h *Host) guardStorage() {
 		want := (unsaved/storageStep + 2) * storageStep
 		mayFitNow := want+written < asked && h.storageShort.Load()
 		if answer == nil && (want+written > asked || mayFitNow || time.Since(askedAt) > reserveEvery) {
-			asked, answer = want+written, make(chan bool, 1)
+			asked, askedAsOf, answer = want+written, now, make(chan bool, 1)
 			go func(answer chan<- bool) { answer <- h.reserveStorage(want, written) }(answer)
 		}
 		if answer != nil {
@@ -44,9 +46,13 @@ func (h *Host) guardStorage() {
 			case ok := <-answer:
 				if answer, askedAt = nil, time.Now(); ok {
 					granted = asked
+					h.reservedAsOf.Store(new(askedAsOf))
 				}
 			case <-time.After(checkShortStorage): // writers do not wait for a slow etcd, so neither may their hold
 			}
+		}
+		if want+written <= granted {
+			h.reservedAsOf.Store(&now)
 		}
 		// The measure of memory wavers by a few MiB, and falls as soon as a writer is held. That must not let it go again.
 		if state == policy.StoreSpent {
@@ -77,6 +83,29 @@ func (h *Host) storageRefusal() error {
 		return governor.ErrStorageShort
 	}
 	return nil
+}
+
+// awaitReserved returns nil once the store has room for all that is in scratch by now, beside the room for pauses.
+func (h *Host) awaitReserved(ctx context.Context) error {
+	began := time.Now()
+	storage, err := h.ledger.GetStorage(ctx)
+	if err != nil || storage.Capacity == 0 {
+		return err
+	}
+	if storage.Stored+h.written.Load() == 0 {
+		return nil // before the first image there is nothing to pause, and its size in scratch says little
+	}
+	for {
+		if asOf := h.reservedAsOf.Load(); asOf != nil && asOf.After(began) {
+			return nil
+		}
+		if err := cmp.Or(h.storageRefusal(), h.mayAnswer(ctx)); err != nil {
+			return err
+		}
+		if !sleep(ctx, checkShortStorage) {
+			return ctx.Err()
+		}
+	}
 }
 
 func (h *Host) reserveStorage(unsaved, written uint64) bool {

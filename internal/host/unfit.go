@@ -95,9 +95,9 @@ func (h *Host) watchDisk() {
 	}
 }
 
-// stranded reports whether the store does not answer this host. It never waits.
+// stranded reports whether the store does not answer this host, or denies its writes. It never waits.
 func (h *Host) stranded() bool {
-	return h.storeProblem.Load() != nil || h.storeRefusal() != nil || h.chunks.StoreWaits().Outage() > strandedAfter
+	return h.storeProblem.Load() != nil || h.writesDenied.Load() || h.storeRefusal() != nil || h.chunks.StoreWaits().Outage() > strandedAfter
 }
 
 // unfit returns why this host should not start sandboxes, or nil. elsewhere says that another has the store, and would do.
@@ -109,7 +109,7 @@ func (h *Host) unfit(elsewhere bool) error {
 		return err
 	}
 	if elsewhere && h.stranded() {
-		return api.Errorf(api.Unavailable, "host %s takes no sandboxes, as it cannot reach the store", h.config.Name)
+		return api.Errorf(api.Unavailable, "host %s takes no sandboxes, as it cannot use the store", h.config.Name)
 	}
 	return nil
 }

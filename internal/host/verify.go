@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"math"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -66,4 +69,65 @@ func verifyPack(ctx context.Context, store blob.Store, id pack.ID, refs map[pack
 		}
 	}
 	return nil
+}
+
+// checkStillStored comes before a start from root. A restored etcd names packs that have been collected since its backup. A cache may
+// still have them, but every later save would lean on them. Nothing more is collected until fsck has found nothing missing.
+func (h *Host) checkStillStored(ctx context.Context, root snapshot.Root) error {
+	if !h.afterRestore.Load() {
+		return nil
+	}
+	if mark, err := h.ledger.GetMark(ctx); err == nil && !mark.Restored {
+		h.afterRestore.Store(false)
+		h.stillStored.Clear()
+		return nil
+	}
+	ctx = blob.WithCheck(ctx, func([]byte) bool { return true })
+	for _, id := range root.Packs {
+		if _, found := h.stillStored.Load(id); found {
+			continue
+		}
+		if err := lookFor(ctx, h.config.Store, id); errors.Is(err, blob.ErrNotFound) {
+			return api.Errorf(api.Corrupt, "etcd was restored from a backup, and the store no longer has %v, which this state needs", id)
+		} else if err != nil {
+			return api.Errorf(api.Unavailable, "host %s cannot look for %v in the store: %v", h.config.Name, id, err)
+		}
+		h.stillStored.Store(id, true)
+	}
+	return nil
+}
+
+// lookFor asks the store for a pack. Like the cache, it believes that one across a network lacks it only after cache.DoubtFor.
+func lookFor(ctx context.Context, store blob.Store, id pack.ID) error {
+	const pause = 250 * time.Millisecond
+	for doubted := time.Duration(0); ; doubted += pause {
+		_, err := store.Get(ctx, id.String(), 0, 1)
+		if !errors.Is(err, blob.ErrNotFound) || !blob.Replicated(store) || doubted >= cache.DoubtFor {
+			return err
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// checkRollback refuses a snapshot whose manifest is missing or damaged, or that checkStillStored would refuse, while the
+// sandbox still has its state. Every other error is left for the rollback itself to meet.
+func (h *Host) checkRollback(ctx context.Context, id string) error {
+	snap, err := h.ledger.GetSnapshot(ctx, id)
+	if err != nil {
+		return nil
+	}
+	if err = h.checkStillStored(ctx, snap.Root); err == nil {
+		_, err = snapshot.OpenGuarded(ctx, h.chunks, snap.Root, func() error { return errors.ErrUnsupported }) // a large state is not read twice
+	}
+	if api.KindOf(err) != api.Corrupt && !errors.Is(err, chunk.ErrCorrupt) && !errors.Is(err, blob.ErrNotFound) {
+		return nil
+	}
+	if now, err := h.ledger.GetSnapshot(ctx, id); err != nil || !now.Root.Equal(snap.Root) {
+		return nil // it has been compacted or deleted meanwhile
+	}
+	return api.Errorf(api.Corrupt, "snapshot %s cannot be read, so the sandbox is as it was: %s", id, api.FailureOf(err).Message)
 }

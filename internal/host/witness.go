@@ -83,7 +83,7 @@ func (h *Host) storeWitness() error {
 	if err != nil {
 		return err
 	}
-	if err := h.config.Store.Put(h.life, next.Name(), nil); err != nil {
+	if err := h.writer().Put(h.life, next.Name(), nil); err != nil {
 		return err
 	}
 	if last := w.last; last != "" {
@@ -122,6 +122,29 @@ func (h *Host) checkStore(ctx, listing context.Context) error {
 	}
 	return nil
 }
+
+// recheckStore notices that the cluster has moved to another store since checkStore succeeded. Without every answer it changes nothing.
+func (h *Host) recheckStore() {
+	ctx, cancel := context.WithTimeout(h.life, recheckTimeout)
+	defer cancel()
+	before, err := h.ledger.GetMark(ctx)
+	if err != nil || before.Stored == 0 {
+		return
+	}
+	if _, err := h.config.Store.Get(ctx, ledger.MarkName(before.Stored), 0, 1); !errors.Is(err, blob.ErrNotFound) {
+		return
+	}
+	names, err := blob.Names(ctx, h.config.Store, ledger.MarkPrefix)
+	if _, top := ledger.MarkCounts(names); err != nil || top >= before.Stored {
+		return
+	}
+	if after, err := h.ledger.GetMark(ctx); err == nil && after.Count == before.Count && after.Stored == before.Stored {
+		h.storeDiffered.Store(true)
+		h.storeUnchecked.Store(true)
+	}
+}
+
+const recheckTimeout = 2 * time.Second
 
 // storeRefusal returns an error while the store is known to be the wrong one.
 func (h *Host) storeRefusal() error {

@@ -3,7 +3,11 @@ package janitor
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 )
 
 func TestALifeEndsOnTimeThoughJanitorsKeepRestarting(t *testing.T) {
@@ -20,6 +24,59 @@ func TestALifeEndsOnTimeThoughJanitorsKeepRestarting(t *testing.T) {
 		}
 		if lived := time.Since(began); lived < testLife || lived >= 2*testLife {
 			t.Errorf("they lived for %v, of %v", lived, testLife)
+		}
+	})
+}
+
+// away is an etcd that answers nothing for a time.
+type away struct {
+	kv.Store
+	from, until time.Time
+}
+
+func (a away) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
+	if time.Now().After(a.from) {
+		select {
+		case <-time.After(time.Until(a.until)):
+		case <-ctx.Done():
+			return kv.Result{}, ctx.Err()
+		}
+	}
+	return a.Store.Txn(ctx, txn)
+}
+
+func TestAnOutageOfEtcdUsesUpNoLife(t *testing.T) {
+	runSkewed(t, func(t *testing.T, s *skewed) {
+		left, from := s.mortals("key"), time.Now().Add(time.Minute)
+		j := newJanitor(t, away{s.etcd, from, from.Add(testLife)}, s.bucket)
+		j.clock = newClock(j.members, time.Now)
+		go j.Run(t.Context())
+		if time.Sleep(2*testLife - 10*time.Second); left() != 2 {
+			t.Errorf("only %d of 2 have had their time", left())
+		}
+		if time.Sleep(20 * time.Second); left() != 0 {
+			t.Errorf("%d have outlived their time", left())
+		}
+	})
+}
+
+func TestAFullEtcdUsesUpNoLife(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		etcd := &link{Store: kvtest.New()}
+		j := newJanitor(t, etcd, newBucket())
+		j.clock = newClock(j.members, time.Now)
+		go j.Run(t.Context())
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		rev := must(j.ledger.Revision(t.Context()))
+		time.Sleep(time.Minute)
+		etcd.full.Store(true)
+		time.Sleep(testLife)
+		etcd.full.Store(false)
+		if time.Sleep(testLife - time.Minute - 10*time.Second); j.clock.Over(rev, testLife, time.Time{}) {
+			t.Error("a life is over that has not had its time")
+		}
+		if time.Sleep(20 * time.Second); !j.clock.Over(rev, testLife, time.Time{}) {
+			t.Error("a life has outlasted its time")
 		}
 	})
 }

@@ -13,11 +13,15 @@ import (
 // A sighting is dropped once that blurs ages by less than one part in blur. Fewer are handed on.
 const blur, handedOnBlur = 1000, 20
 
+// longestGap is the most that counts of the time from one sighting to the next.
+const longestGap = 4 * failoverInterval
+
 // clock is a ledger.Clock that no jump of a wall clock can make early, which would
 // delete what is still wanted. Times to live end by the wall clock of whoever set
 // them, so it also asks etcd's revisions, timed on the monotonic clock, how old they
 // really are. Janitors hand those ages on, but the time for which none ran does not count:
-// no clock can tell a cluster that was off from one whose clocks were wrong.
+// no clock can tell a cluster that was off from one whose clocks were wrong. Nor does an outage of etcd,
+// in which nobody can renew or pause anything, or one of the store, for which saves and starts wait.
 type clock struct {
 	members *ledger.Members
 	wall    func() time.Time
@@ -58,12 +62,32 @@ func (c *clock) note() {
 		c.hostedSince = at
 	}
 	if rev != 0 {
+		if blind := c.blindLocked(at); blind > 0 {
+			for i := range c.seen {
+				c.seen[i].at = c.seen[i].at.Add(blind)
+			}
+		}
 		c.seen = append(c.seen, sighting{rev, at})
 	}
 	if len(c.seen) > c.thinAt {
 		c.seen = thinned(c.seen, blur)
 		c.thinAt = 2 * len(c.seen)
 	}
+}
+
+// noteOutage is for when nobody can resume anything, whatever hosts there are.
+func (c *clock) noteOutage() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hostedSince = time.Time{}
+}
+
+// blindLocked returns how much of the time from the last sighting until then does not count.
+func (c *clock) blindLocked(then time.Time) time.Duration {
+	if len(c.seen) == 0 {
+		return 0
+	}
+	return max(then.Sub(c.seen[len(c.seen)-1].at)-longestGap, 0)
 }
 
 func thinned(seen []sighting, blur time.Duration) (kept []sighting) {
@@ -80,7 +104,7 @@ func (c *clock) ages() (ages []ledger.Age) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range thinned(c.seen, handedOnBlur) {
-		ages = append(ages, ledger.Age{Rev: s.rev, Least: time.Since(s.at)})
+		ages = append(ages, ledger.Age{Rev: s.rev, Least: time.Since(s.at) - c.blindLocked(time.Now())})
 	}
 	return ages
 }
@@ -129,6 +153,12 @@ func (c *clock) Hosted() time.Duration {
 	return time.Since(c.hostedSince)
 }
 
+// IsLive implements ledger.Clock.
+func (c *clock) IsLive(incarnation string) bool {
+	status, _ := c.members.Get(ledger.IncarnationID(incarnation))
+	return status.State == ledger.Live
+}
+
 // Over implements ledger.Clock.
 func (c *clock) Over(rev int64, life time.Duration, end time.Time) bool {
 	c.mu.Lock()
@@ -138,5 +168,5 @@ func (c *clock) Over(rev int64, life time.Duration, end time.Time) bool {
 	}
 	// It was written no later than the first sighting that includes it.
 	after, _ := slices.BinarySearchFunc(c.seen, rev, func(s sighting, rev int64) int { return cmp.Compare(s.rev, rev) })
-	return after < len(c.seen) && time.Since(c.seen[after].at) >= life
+	return after < len(c.seen) && time.Since(c.seen[after].at)-c.blindLocked(time.Now()) >= life
 }

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"strconv"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +20,9 @@ import (
 // storeCalls is how many deletions or whole-pack reads run at once.
 const storeCalls = 32
 
+// recheckInterval is how long a sweep goes on without a look for a restore of etcd. A restore takes longer.
+const recheckInterval = 2 * time.Second
+
 var (
 	errRestored = api.Errorf(api.Corrupt,
 		"etcd was restored from a backup, so nothing is collected until `forkyard fsck` finds nothing missing")
@@ -27,8 +30,13 @@ var (
 		"this is not the store that the cluster last used, so nothing is collected; correct it, or run `forkyard fsck` to accept a whole copy")
 )
 
-// measure lists the store, and tells the ledger's storage account.
+// measure lists the store, and tells the ledger's storage account unless it is the wrong store.
 func (j *Janitor) measure(ctx context.Context) (packs listing, err error) {
+	if j.wrongStore.Load() || j.storeUnchecked.Load() {
+		if _, err := j.checkMark(ctx); errors.Is(err, errWrongStore) {
+			return j.list(ctx)
+		}
+	}
 	err = j.ledger.Measure(ctx, func() (_ uint64, err error) {
 		packs, err = j.list(ctx)
 		return packs.bytes(), err
@@ -47,8 +55,6 @@ type marks struct {
 	stored uint64
 }
 
-func markName(count uint64) string { return ledger.MarkPrefix + strconv.FormatUint(count, 10) }
-
 func (j *Janitor) readMarks(ctx context.Context) (m marks, err error) {
 	// Both rise while this runs, so each is read before the one that it must not pass.
 	before, err := j.ledger.GetMark(ctx)
@@ -60,9 +66,13 @@ func (j *Janitor) readMarks(ctx context.Context) (m marks, err error) {
 		return m, err
 	}
 	m.inStore, m.top = ledger.MarkCounts(m.names)
-	m.Mark, err = j.ledger.GetMark(ctx)
+	if m.Mark, err = j.ledger.GetMark(ctx); err == nil {
+		j.wrongStore.Store(m.isWrongStore())
+	}
 	return m, err
 }
+
+func (m marks) isWrongStore() bool { return m.top < m.stored && m.Stored == m.stored }
 
 // checkMark fails unless the ledger and the store belong together. If it finds
 // that etcd was restored, it declares that.
@@ -91,14 +101,14 @@ func (j *Janitor) raiseMark(ctx context.Context, m marks) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if err := j.store.Put(ctx, markName(raised.Count), nil); err != nil {
+	if err := j.store.Put(ctx, ledger.MarkName(raised.Count), nil); err != nil {
 		return 0, err
 	}
 	if err := j.ledger.ConfirmMark(ctx, raised); err != nil {
 		return 0, err
 	}
 	for _, count := range m.inStore {
-		if err := j.store.Delete(ctx, markName(count)); err != nil {
+		if err := j.store.Delete(ctx, ledger.MarkName(count)); err != nil {
 			return 0, err
 		}
 	}
@@ -163,21 +173,36 @@ func (j *Janitor) collect(ctx context.Context, res *api.CollectResponse) (left l
 // were read. If neither that upload nor any record holds the pack then, no
 // commit can ever refer to it again.
 func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResponse) (deleted listing, err error) {
+	first, err := j.ledger.GetMark(ctx)
+	if err != nil {
+		return nil, err
+	}
 	rev, err := j.safeRevision(ctx)
 	if err != nil {
 		return nil, err
 	}
+	checked := time.Now()
 	roots, err := j.roots.Read(ctx, rev, nil)
 	if err != nil {
 		return nil, fmt.Errorf("reading roots: %w", err)
 	}
 	deleted = listing{}
 	defer j.stock.forget(deleted)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go j.stopWithoutEtcd(ctx, stop)
 	deletions, deleting := errgroup.WithContext(ctx)
 	deletions.SetLimit(storeCalls)
 	for id, info := range packs {
 		if roots.Reach(id) || deleting.Err() != nil {
 			continue
+		}
+		if time.Since(checked) > recheckInterval {
+			if err := j.checkEra(ctx, first); err != nil {
+				stop(err)
+				break
+			}
+			checked = time.Now()
 		}
 		deleted[id] = info
 		delete(packs, id)
@@ -190,19 +215,51 @@ func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResp
 			return nil
 		})
 	}
-	return deleted, deletions.Wait()
+	err = deletions.Wait()
+	return deleted, cmp.Or(context.Cause(ctx), err)
+}
+
+// stopWithoutEtcd calls stop once etcd has been away for a term, as it is in a restore. A deletion that the store
+// has not answered would otherwise be tried again for minutes.
+func (j *Janitor) stopWithoutEtcd(ctx context.Context, stop func(error)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(recheckInterval):
+		}
+		asking, cancel := context.WithTimeout(ctx, ledger.DefaultTerm)
+		_, err := j.ledger.GetMark(asking)
+		if cancel(); err != nil {
+			stop(api.Errorf(api.Unavailable, "the collection was ended, as etcd does not answer: %v", err))
+			return
+		}
+	}
+}
+
+// checkEra fails if etcd has been restored since first was read, even if fsck has accepted that.
+func (j *Janitor) checkEra(ctx context.Context, first ledger.Mark) error {
+	m, err := j.checkMark(ctx)
+	if err == nil && m.Era() != first.Era() {
+		return errRestored
+	}
+	return err
 }
 
 // removeGhosts deals with deleted packs that are still listed. After a storage
 // fault Ceph can keep the index entry of an object that is gone, and deleting the
 // object again leaves that entry alone. Writing it first does not.
+// One that can be read is left to the next sweep, as an operator may have put it back.
 func (j *Janitor) removeGhosts(ctx context.Context, packs, deleted listing) error {
 	for id, info := range packs {
 		if _, ghost := deleted[id]; !ghost {
 			continue
 		}
-		slog.Warn("janitor: a deleted pack is still listed", "pack", info.Name)
 		_, err := j.store.Get(ctx, info.Name, 0, 1)
+		if err == nil {
+			continue
+		}
+		slog.Warn("janitor: a deleted pack is still listed", "pack", info.Name)
 		if errors.Is(err, blob.ErrNotFound) {
 			err = j.store.Put(ctx, info.Name, nil)
 		}

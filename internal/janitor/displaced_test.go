@@ -47,3 +47,50 @@ func TestWhatStoppingHostsHaveSavedOutlastsTheirAbsence(t *testing.T) {
 		})
 	}
 }
+
+func TestALostSandboxOutlastsTheAbsenceOfHosts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, etcd, store := t.Context(), kvtest.New(), newBucket()
+		y := newYard(t, etcd, store)
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		check(t, y.ledger.Retire(ctx, y.self.Load().ID))
+		go newJanitor(t, etcd, store).Run(ctx)
+		children, _, err := y.ledger.Fork(ctx, "key", y.image, []*ledger.Sandbox{{Incarnation: y.host.ID, TTL: time.Minute}})
+		check(t, err)
+		time.Sleep(10 * time.Minute) // its host never renews
+
+		host := must(y.ledger.Register(ctx, ledger.Member{Name: "morning", Role: ledger.Host}))
+		go y.ledger.KeepRenewing(ctx, host, func() (*api.Load, func(error)) { return nil, func(error) {} })
+		for i, want := range []bool{true, false} {
+			time.Sleep(50 * time.Second)
+			if _, err := y.ledger.GetSandbox(ctx, children[0].ID); (err == nil) != want {
+				t.Errorf("%d s after a host has come: %v", 50*(i+1), err)
+			}
+		}
+	})
+}
+
+func TestAnOutageOfTheStoreUsesUpNoGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, etcd, store := t.Context(), kvtest.New(), newBucket()
+		y, far := newYard(t, etcd, store), &farSide{bucket: store}
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		check(t, y.ledger.Retire(ctx, y.self.Load().ID))
+		go newJanitor(t, etcd, far).Run(ctx)
+		children, _, err := y.ledger.Fork(ctx, "key", y.image, []*ledger.Sandbox{{Incarnation: y.host.ID, TTL: time.Minute}})
+		check(t, err)
+		time.Sleep(10 * time.Minute) // its host never renews
+		host := must(y.ledger.Register(ctx, ledger.Member{Name: "morning", Role: ledger.Host}))
+		go y.ledger.KeepRenewing(ctx, host, func() (*api.Load, func(error)) { return nil, func(error) {} })
+		time.Sleep(5 * time.Second)
+		far.cut.Store(true)
+		time.Sleep(10 * time.Minute)
+		far.cut.Store(false)
+		for i, want := range []bool{true, false} {
+			time.Sleep(50 * time.Second)
+			if _, err := y.ledger.GetSandbox(ctx, children[0].ID); (err == nil) != want {
+				t.Errorf("%d s after the store's return: %v", 50*(i+1), err)
+			}
+		}
+	})
+}

@@ -24,6 +24,8 @@ const (
 	// maxFindings bounds each list in a report.
 	maxFindings   = 1000
 	chunksAtATime = 1 << 16 // in one message
+	// unlistedAsked is how many of the packs that a listing lacks are asked for.
+	unlistedAsked = 16
 )
 
 // Fsck reads every root. Leaked packs are those that the next collection will
@@ -42,6 +44,7 @@ func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResp
 	if err != nil {
 		return nil, err
 	}
+	res.WrongStore = marks.isWrongStore() && len(res.Missing)+len(res.Damaged) > 0
 	if stopped && len(res.Missing)+len(res.Damaged) == 0 {
 		if err := j.ledger.VoidRestored(ctx); err != nil {
 			return nil, err
@@ -120,8 +123,27 @@ func (j *Janitor) readView(ctx context.Context, rev int64) (v view, err error) {
 
 // listView completes a view that has been read.
 func (j *Janitor) listView(ctx context.Context, v view) (_ view, err error) {
-	v.after, err = j.list(ctx)
-	return v, err
+	if v.after, err = j.list(ctx); err != nil {
+		return v, err
+	}
+	// A proxy's page can pass for an empty listing, and an operator deletes what is reported. So some of what it lacks is asked for.
+	asked := 0
+	for id := range v.roots.Packs {
+		if _, listed := v.after[id]; listed {
+			continue
+		}
+		_, err := j.store.Get(blob.WithCheck(ctx, func([]byte) bool { return true }), id.String(), 0, 1)
+		if err == nil {
+			err = api.Errorf(api.Unavailable, "the store's listing has left out %v, which it has", id)
+		}
+		if !errors.Is(err, blob.ErrNotFound) {
+			return v, err
+		}
+		if asked++; asked == unlistedAsked {
+			break
+		}
+	}
+	return v, nil
 }
 
 // checkPart checks one part of the records. All parts read one revision, so between them they miss none.

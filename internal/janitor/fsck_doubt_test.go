@@ -2,6 +2,7 @@ package janitor
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
+	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -36,4 +38,21 @@ func TestFsckDoesNotReportAMomentOfNoSuchKey(t *testing.T) {
 			t.Error(res)
 		}
 	})
+}
+
+// unlisted lists no packs, as when a proxy's page is taken for a listing.
+type unlisted struct{ *bucket }
+
+func (u unlisted) List(ctx context.Context, prefix string, fn func(blob.Info) error) error {
+	if strings.HasPrefix(prefix, pack.Prefix) {
+		return nil
+	}
+	return u.bucket.List(ctx, prefix, fn)
+}
+
+func TestFsckDoesNotReportWhatAListingHasLeftOut(t *testing.T) {
+	y := newYard(t, kvtest.New(), unlisted{newBucket()})
+	if res, err := y.Fsck(y.ctx, new(api.FsckRequest)); api.KindOf(err) != api.Unavailable {
+		t.Error(res, err)
+	}
 }

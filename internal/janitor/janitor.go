@@ -71,6 +71,10 @@ type Janitor struct {
 	self    atomic.Pointer[ledger.Incarnation]
 	// stranded says that the store did not answer when it was last probed.
 	stranded atomic.Bool
+	// wrongStore says that the store lacked the cluster's mark when that was last read.
+	wrongStore atomic.Bool
+	// storeUnchecked says that checkStore has not succeeded since the janitor last registered.
+	storeUnchecked atomic.Bool
 	// chunks returns a new reader for each job, which cannot hide damage in the store.
 	chunks func() (snapshot.Reader, error)
 	// doubt is cache.DoubtFor, but in tests.
@@ -131,8 +135,14 @@ func (j *Janitor) Run(parent context.Context) error {
 	failover := newFailover(j.ledger, j.members)
 	failover.renews = true
 	every("failover", failoverInterval, 0, func(ctx context.Context) error {
-		defer j.clock.note()
-		return failover.step(ctx)
+		err := failover.step(ctx)
+		// An etcd that takes no writes renews no life, and a store that is away keeps owners waiting in their calls.
+		if time.Since(failover.written) < lateAfter && !j.stranded.Load() {
+			j.clock.note()
+		} else {
+			j.clock.noteOutage()
+		}
+		return err
 	})
 	every("handing on ages", expiryInterval, 0, j.handOnAges())
 	every("expiry", expiryInterval, 0, j.ifFirst(j.expire))
@@ -164,14 +174,15 @@ func (j *Janitor) Run(parent context.Context) error {
 // renew keeps the janitor registered. Its incarnation guards only its uploads.
 func (j *Janitor) renew(ctx context.Context) error {
 	if self := j.self.Load(); self != nil {
-		if err := j.ledger.Renew(ctx, self, &api.Load{Stranded: j.stranded.Load()}); !errors.Is(err, ledger.ErrDead) {
+		if err := j.ledger.Renew(ctx, self, j.load()); !errors.Is(err, ledger.ErrDead) {
 			return err
 		}
 	}
 	// Before registering, so that a restore does not void the new incarnation too.
 	checking, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	if _, err := j.checkMark(checking); err != nil && ctx.Err() == nil {
+	j.storeUnchecked.Store(true)
+	if err := j.checkStore(checking); err != nil && ctx.Err() == nil {
 		slog.Warn("janitor: checking the store", "err", err)
 	}
 	if err := j.ledger.SetCapacity(ctx, j.config.Capacity); err != nil {
@@ -184,10 +195,32 @@ func (j *Janitor) renew(ctx context.Context) error {
 	return err
 }
 
+// checkStore declares any restore of etcd that the cluster's store shows.
+func (j *Janitor) checkStore(ctx context.Context) error {
+	_, err := j.checkMark(ctx)
+	if err == nil || errors.Is(err, errRestored) {
+		j.storeUnchecked.Store(false)
+	}
+	return err
+}
+
+func (j *Janitor) load() *api.Load {
+	load := &api.Load{Stranded: j.stranded.Load(), StoreUnchecked: j.storeUnchecked.Load()}
+	if j.wrongStore.Load() {
+		load.Problems = []string{api.FailureOf(errWrongStore).Message}
+	}
+	return load
+}
+
 // probeStore notes whether the store answers. If it does not, other janitors take this one's tasks.
 func (j *Janitor) probeStore(ctx context.Context) error {
 	err := blob.Probe(ctx, j.store)
 	j.stranded.Store(err != nil)
+	if err == nil && (j.storeUnchecked.Load() || j.wrongStore.Load()) { // which may have been accepted since
+		ctx, cancel := context.WithTimeout(ctx, blob.ProbeTimeout)
+		defer cancel()
+		return j.checkStore(ctx)
+	}
 	return err
 }
 

@@ -278,6 +278,19 @@ func TestWrongBucketDeletesNothing(t *testing.T) {
 	wantNothingDeleted(t, newJanitor(t, etcd, stale), stale, errWrongStore)
 }
 
+func TestAJanitorWithTheWrongBucketSaysSo(t *testing.T) {
+	etcd := kvtest.New()
+	y := newYard(t, etcd, newBucket())
+	y.snapshot("s", y.image, nil)
+	y.settle()
+	for j, wrong := range map[*Janitor]bool{y.Janitor: false, newJanitor(t, etcd, newBucket()): true} {
+		report := must(j.Fsck(y.ctx, &api.FsckRequest{Quick: true}))
+		if report.WrongStore != wrong || (len(report.Missing) > 0) != wrong || (len(j.load().Problems) > 0) != wrong {
+			t.Errorf("where the store is wrong: %v, the report is %v, and the load %v", wrong, report, j.load())
+		}
+	}
+}
+
 func TestUnreadableRootDeletesNothing(t *testing.T) {
 	etcd, store := kvtest.New(), newBucket()
 	y := newYard(t, etcd, store)

@@ -82,6 +82,11 @@ func (j *Janitor) compactTogether(ctx context.Context, packs listing, before tim
 
 // Check implements api.Janitor.
 func (j *Janitor) Check(ctx context.Context, req *api.CheckRequest, out *connect.ServerStream[api.CheckResponse]) error {
+	if marks, err := j.readMarks(ctx); err != nil {
+		return err
+	} else if marks.isWrongStore() {
+		return errWrongStore // the janitor that has asked then checks this part itself
+	}
 	v, err := j.readView(ctx, req.Revision)
 	if err == nil {
 		v, err = j.listView(ctx, v)

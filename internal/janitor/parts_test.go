@@ -50,9 +50,11 @@ func TestThePartsOfACompactionCoverEveryRecord(t *testing.T) {
 }
 
 // colleagues gives y two more janitors, and one that is registered but does not answer.
-func (y *yard) colleagues(etcd kv.Store) {
+func (y *yard) colleagues(etcd kv.Store) { y.colleaguesOn(etcd, y.store) }
+
+func (y *yard) colleaguesOn(etcd kv.Store, store blob.Store) {
 	for _, answers := range []bool{true, true, false} {
-		j := newJanitor(y.t, etcd, y.store)
+		j := newJanitor(y.t, etcd, store)
 		_, handler := apiconnect.NewJanitorHandler(j)
 		server := httptest.NewServer(handler)
 		y.t.Cleanup(server.Close)
@@ -90,6 +92,20 @@ func TestFsckInPartsFindsWhatItFindsAlone(t *testing.T) {
 		data[len(data)/2] ^= 1
 		check(t, store.Put(y.ctx, name, data))
 		compare(i + 1)
+	}
+}
+
+func TestFsckDoesNotBelieveAJanitorWithTheWrongStore(t *testing.T) {
+	etcd, store := kvtest.New(), newBucket()
+	y := newYard(t, etcd, store)
+	for i := range uint64(12) {
+		y.snapshot(fmt.Sprint("task", i), y.image, map[string][]byte{"own": noise(i+2, 40<<10)})
+	}
+	must(y.collect(y.ctx, new(api.CollectResponse))) // which marks the store
+	y.colleaguesOn(etcd, newBucket())
+	y.partBytes = 1
+	if res := must(y.Fsck(y.ctx, new(api.FsckRequest))); len(y.helpers(res.StoredBytes)) != 4 || len(res.Missing)+len(res.Damaged) > 0 {
+		t.Error(res)
 	}
 }
 

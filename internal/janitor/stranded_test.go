@@ -54,3 +54,22 @@ func TestAJanitorWithoutTheStoreLeavesItsTasksToAnother(t *testing.T) {
 		}
 	})
 }
+
+// Calls wait for the store, so their callers can neither finish a pause nor go on to renew.
+func TestAnOutageOfTheStoreUsesUpNoLife(t *testing.T) {
+	runSkewed(t, func(t *testing.T, s *skewed) {
+		far := &farSide{bucket: s.bucket}
+		go newJanitor(t, s.etcd, far).Run(t.Context())
+		time.Sleep(3 * time.Second)
+		left := s.mortals("key")
+		far.cut.Store(true)
+		time.Sleep(2 * testLife)
+		far.cut.Store(false)
+		if time.Sleep(testLife - 30*time.Second); left() != 2 {
+			t.Errorf("only %d of 2 have lived their time", left())
+		}
+		if time.Sleep(time.Minute); left() != 0 {
+			t.Errorf("%d have outlived their time", left())
+		}
+	})
+}

@@ -34,22 +34,14 @@ var errPassed = errors.New("the test passes: if the bug is fixed, remove its mar
 // process, where it reports false, and fails unless the child fails with output that matches the regular expression.
 func Shows(t *testing.T, bug, failure string) bool {
 	t.Helper()
-	return expect(t, bug, failure, false)
-}
-
-func expect(t *testing.T, bug, failure string, mayPass bool) bool {
-	t.Helper()
 	if os.Getenv(variable) == t.Name() {
 		return false
 	}
 	output, exit := rerun(t)
-	switch seen, err := judge(t.Name(), regexp.MustCompile(failure), output, exit); {
-	case err == nil:
-		t.Logf("%s shows: %s", bug, seen)
-	case err == errPassed && mayPass:
-		t.Logf("%s did not show this time", bug)
-	default:
+	if seen, err := judge(t.Name(), regexp.MustCompile(failure), output, exit); err != nil {
 		t.Errorf("%s: %v\n%s", bug, err, output)
+	} else {
+		t.Logf("%s shows: %s", bug, seen)
 	}
 	return true
 }

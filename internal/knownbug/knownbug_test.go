@@ -12,11 +12,10 @@ const behaviour = "FORKYARD_KNOWN_BUG_BEHAVIOUR"
 
 func TestMarked(t *testing.T) {
 	t.Run("a case (of one)", func(t *testing.T) {
-		how, mayPass := strings.CutPrefix(os.Getenv(behaviour), "sometimes ")
-		if expect(t, "XX-1", `\d+ bytes are missing`, mayPass) {
+		if Shows(t, "XX-1", `\d+ bytes are missing`) {
 			return
 		}
-		switch how {
+		switch os.Getenv(behaviour) {
 		case "":
 			t.Fatal("7 bytes are missing")
 		case "passes":
@@ -41,15 +40,13 @@ func TestOnlyTheExpectedFailureIsGreen(t *testing.T) {
 		green bool
 		says  string
 	}{
-		"":                          {true, "XX-1 shows: knownbug_test.go"},
-		"panics":                    {true, "XX-1 shows: panic: 7 bytes are missing"},
-		"passes":                    {false, "XX-1: the test passes"},
-		"fails otherwise":           {false, "XX-1: the test fails for another reason"},
-		"panics otherwise":          {false, "XX-1: the test fails for another reason"},
-		"races":                     {false, "XX-1: the test has a data race"},
-		"skips":                     {false, "XX-1: the test did not run"},
-		"sometimes passes":          {true, "XX-1 did not show this time"},
-		"sometimes fails otherwise": {false, "XX-1: the test fails for another reason"},
+		"":                 {true, "XX-1 shows: knownbug_test.go"},
+		"panics":           {true, "XX-1 shows: panic: 7 bytes are missing"},
+		"passes":           {false, "XX-1: the test passes"},
+		"fails otherwise":  {false, "XX-1: the test fails for another reason"},
+		"panics otherwise": {false, "XX-1: the test fails for another reason"},
+		"races":            {false, "XX-1: the test has a data race"},
+		"skips":            {false, "XX-1: the test did not run"},
 	} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()

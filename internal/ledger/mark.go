@@ -33,6 +33,9 @@ type Mark struct {
 	eraRev      int64
 }
 
+// Era changes whenever a restore is declared.
+func (m Mark) Era() uint64 { return m.witness.era }
+
 // GetMark reads the mark.
 func (l *Ledger) GetMark(ctx context.Context) (Mark, error) {
 	res, err := l.read(ctx, kv.Get(markKey), kv.Get(storedMarkKey), kv.Get(restoredKey), kv.Get(clusterKey), kv.Get(eraKey), kv.Get(witnessKey))
@@ -74,6 +77,9 @@ func (l *Ledger) ConfirmMark(ctx context.Context, m Mark) error {
 // MarkPrefix starts the name of an empty object in the store, which ends in a mark's count or is a Witness.
 // Each count has a name of its own, so a slow janitor cannot lower it.
 const MarkPrefix = "mark/"
+
+// MarkName is that of a count's object.
+func MarkName(count uint64) string { return MarkPrefix + strconv.FormatUint(count, 10) }
 
 // MarkCounts returns the counts in the names that the store has under MarkPrefix, and the highest.
 func MarkCounts(names []string) (counts []uint64, top uint64) {

@@ -104,7 +104,7 @@ func (s *Sandbox) NeverRan() bool {
 // API describes s to clients. host is its incarnation's status, unless it is paused.
 func (s *Sandbox) API(host Status) *api.Sandbox {
 	out := &api.Sandbox{
-		Id: s.ID, State: api.Sandbox_PAUSED, Generation: s.Generation, Spec: s.Spec, Labels: s.Labels,
+		Id: s.ID, State: api.Sandbox_PAUSED, Generation: s.Generation, Epoch: s.Epoch, Spec: s.Spec, Labels: s.Labels,
 		Parent: s.Parent, Saved: s.Saved, Created: timestamp(s.Created), OnHold: s.Paused() && s.OnHold,
 	}
 	if !s.Paused() {

@@ -12,7 +12,7 @@ import (
 
 // At its quota etcd refuses every write, renewals and our deletions too, so all hosts freeze. And each change to a record
 // keeps another version of it in etcd's history, for minutes. So new records are refused above a third of the quota,
-// and updates and resumes above two thirds. The last third is for pausing everything.
+// and updates, resumes and rollbacks above two thirds. The last third is for pausing everything.
 
 const (
 	// These are in thirds of the quota.

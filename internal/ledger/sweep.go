@@ -13,7 +13,7 @@ import (
 // sweepPage is how many index entries a sweep takes at a time.
 const sweepPage = 2000
 
-// displacedGrace is the longest that a displaced sandbox outlives its time once the cluster has hosts again.
+// displacedGrace is the longest that a displaced or lost sandbox outlives its time once the cluster has hosts again.
 const displacedGrace = time.Hour
 
 // A Clock says which lifetimes are over. Their ends are by the wall clocks of other machines.
@@ -24,6 +24,8 @@ type Clock interface {
 	Over(rev int64, life time.Duration, end time.Time) bool
 	// Hosted is for how long some host has been taking sandboxes, without a break.
 	Hosted() time.Duration
+	// IsLive reports whether the incarnation with that id was live when it was last looked at.
+	IsLive(incarnation string) bool
 }
 
 // due reads the entries of a time index that are due at now.
@@ -75,7 +77,8 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, pause func(*Sandbox)) 
 		page := revisions(pairs)
 		_, err := l.destroyIf(ctx, suffixes(pairs, sandboxExpiryPrefix, timeLen), func(s *Sandbox) bool {
 			due := s.mortal() && over(page, sandboxExpiryPrefix, s.ID, s.life(), s.Expires)
-			if s.Paused() && clock.Hosted() < min(s.TTL, displacedGrace) { // its owner has had no chance to use it
+			needsHost := s.Paused() || s.Failed != nil || !clock.IsLive(string(s.Incarnation))
+			if needsHost && clock.Hosted() < min(s.TTL, displacedGrace) { // its owner has had no chance to use it
 				return false
 			}
 			if due && s.Spec.GetPauseOnExpiry() {
@@ -103,6 +106,40 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, pause func(*Sandbox)) 
 		}
 		return unlessConflict(l.CommitEach(ctx, commits))
 	})
+}
+
+// Prolong counts afresh the time to live of those sandboxes that are wanted. It is for
+// when the cluster keeps their owners waiting. It shortens no life, and ignores unknown ids.
+func (l *Ledger) Prolong(ctx context.Context, ids []string, wanted func(*Sandbox) bool) error {
+	for len(ids) > 0 {
+		records, err := l.GetSandboxes(ctx, ids)
+		if err != nil {
+			return err
+		}
+		records = slices.DeleteFunc(records, func(s *Sandbox) bool {
+			return s == nil || s.Destroyed || !s.mortal() || time.Until(s.Expires) >= s.TTL || !wanted(s)
+		})
+		if len(records) == 0 {
+			return nil
+		}
+		if err := l.AdmitRewrite(records...); err != nil {
+			return err
+		}
+		commits := make([]Commit, len(records))
+		for i, s := range records {
+			s.RestartTTL()
+			commits[i].Put = []Record{s}
+		}
+		ids = nil
+		for i, err := range l.CommitEach(ctx, commits) {
+			if errors.Is(err, ErrConflict) {
+				ids = append(ids, records[i].ID)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Tombstones deletes those whose incarnation is fenced, and returns the ids of

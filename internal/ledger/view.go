@@ -127,15 +127,17 @@ func (v *view) setBeats(old *view, beats []kv.Pair) error {
 			continue
 		}
 		s := &v.list[i]
-		if j, ok := old.index[s.ID]; ok && old.list[j].Beat == p.Rev {
+		j, known := old.index[s.ID]
+		if known && old.list[j].Beat == p.Rev {
 			s.Load, s.Beat, s.Heard = old.list[j].Load, p.Rev, old.list[j].Heard
 			continue
-		} else if ok && old.list[j].Beat < p.Rev {
-			v.renewed = v.at
 		}
 		s.Load, s.Beat, s.Heard = new(api.Load), p.Rev, v.at
 		if err := unmarshal(p, s.Load); err != nil {
 			return err
+		}
+		if known && old.list[j].Beat < p.Rev && !s.Load.StoreUnchecked {
+			v.renewed = v.at
 		}
 	}
 	return nil
@@ -144,13 +146,13 @@ func (v *view) setBeats(old *view, beats []kv.Pair) error {
 // List returns the members in order of name, and of each name the newest live one last. Callers must not change the slice.
 func (m *Members) List() []Status { return m.view.Load().list }
 
-// Janitors returns the live janitors that can reach the store, in order of name, or all live ones if none can.
+// Janitors returns the live janitors that can reach the right store, in order of name, or all live ones if none can.
 func (m *Members) Janitors() []Status {
 	var able, stranded []Status
 	for _, s := range m.List() {
 		switch {
 		case s.Role != Janitor || s.State != Live:
-		case s.Load.GetStranded():
+		case s.Load.GetStranded(), len(s.Load.GetProblems()) > 0:
 			stranded = append(stranded, s)
 		default:
 			able = append(able, s)
@@ -167,7 +169,7 @@ func (m *Members) Janitors() []Status {
 func (m *Members) Refreshed() time.Time { return m.view.Load().at }
 
 // Vouched reports whether some member has been seen to renew within a term. None does while a restore of etcd is
-// undeclared, as each looks for one before it registers, and finds out from its renewals.
+// undeclared, as each counts only once it has looked for one in the store, and finds out of a later one from its renewals.
 func (m *Members) Vouched() bool { return time.Since(m.view.Load().renewed) < DefaultTerm }
 
 // Revision returns etcd's revision as of the last refresh, and when that was.

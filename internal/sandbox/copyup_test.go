@@ -39,7 +39,10 @@ func inherit(t *testing.T, y *yard) (b box, run string) {
 }
 
 var copyUpTests = map[string]func(*testing.T, *yard){
-	"LoadedLibrariesKeepTheirBytes": testLoadedLibrariesKeepTheirBytes,
+	"LoadedLibrariesKeepTheirBytes":        testLoadedLibrariesKeepTheirBytes,
+	"FillsExcuseNoOtherThread":             testFillsExcuseNoOtherThread,
+	"TheDaemonsSignalsLeaveItsCopyUpAlone": testTheDaemonsSignalsLeaveItsCopyUpAlone,
+	"ACaptureWaitsForASlowFill":            testACaptureWaitsForASlowFill,
 	"ReadersSeeWritesToInheritedFiles": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)
 		for _, name := range []string{"mappings", "descriptors", "locks", "traced", "ticking", "attributes"} {
@@ -70,6 +73,42 @@ var copyUpTests = map[string]func(*testing.T, *yard){
 		b, run := inherit(t, y)
 		b.sh(run + "numerous")
 		b.sh(run + "bystander")
+	},
+	"TheChildOfAVforkMakesAFirstWriteBesideAReader": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.sh(run + "spawned")
+	},
+	"TwoFirstWritesPassAReaderThatSeeks": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.sh(run + "seeker")
+	},
+	"AReaderThatComesDuringAFillSeesWrites": func(t *testing.T, y *yard) {
+		b, run := inherit(t, y)
+		b.sh("cd /w; cp large sparse; truncate -s 1G sparse")
+		b = b.move(y)
+		b.sh("chmod 600 /w/large")
+		b.sh(run + "latecomer large")
+		b.sh(run + "latecomer sparse")
+	},
+	"AChildThatOnlySharesMemoryWritesToAMappedFile": func(t *testing.T, y *yard) {
+		b, _ := inherit(t, y)
+		check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/w/cloned.c", Data: []byte(clonedProgram)}))
+		equal(t, b.sh("cd /w; gcc -o cloned cloned.c && ./cloned a waits && ./cloned b spins"), "new\nnew\n")
+	},
+	"ACaptureWaitsForTheFirstWriteOfAVforksChild": func(t *testing.T, y *yard) {
+		b := startVfork(t, y, `open("a", O_WRONLY)`)
+		b.snapshot()
+	},
+	"AVforksChildThatSplicesEarnsNoExcuse": func(t *testing.T, y *yard) {
+		b := startVfork(t, y, `splice(ends[0], 0, open("/dev/null", O_WRONLY), 0, 1, 0)`)
+		_, err := b.Snapshot(t.Context())
+		wantKind(t, err, api.Uncapturable)
+	},
+	"SignalsFailNoFirstWriteOfAVforksChild": func(t *testing.T, y *yard) {
+		b := buildVfork(t, y, `({ int child = getpid();
+			if (!fork()) { while (!kill(child, SIGUSR1)) usleep(2000); _exit(0); }
+			open("large", O_WRONLY) < 0; })`)
+		b.sh("cd /w; ./vfork")
 	},
 	"SignalsFailNoFirstWrite": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)
@@ -196,4 +235,50 @@ input()'`})
 		check(t, <-done)
 		equal(t, r.out()+r.stderr.String(), "copying\n[]\n")
 	},
+}
+
+// clonedProgram maps a file, and has it written by a child that shares its memory but is no vfork.
+const clonedProgram = `#define _GNU_SOURCE
+#include <fcntl.h>
+#include <sched.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+static char stack[1 << 16];
+static volatile int done;
+static int writer(void *name) { return done = 1 + (write(open(name, O_WRONLY), "new", 3) == 3); }
+int main(int argc, char **argv) {
+	char *mapping = mmap(0, 4096, PROT_READ, MAP_SHARED, open(argv[1], O_RDONLY), 0);
+	int child = clone(writer, stack + sizeof stack, CLONE_VM | SIGCHLD, argv[1]);
+	while (argv[2][0] == 's' && !done) {}
+	waitpid(child, 0, 0);
+	printf("%.3s\n", mapping);
+}`
+
+// buildVfork returns a sandbox with the program /w/vfork. Its child has a signal handler, and exits with the value of call.
+func buildVfork(t *testing.T, y *yard, call string) box {
+	b, _ := inherit(t, y)
+	check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/w/vfork.c", Data: []byte(`#define _GNU_SOURCE
+#include <fcntl.h>
+#include <signal.h>
+#include <sys/wait.h>
+#include <unistd.h>
+static void handle(int number) {}
+int main(void) {
+	int ends[2], status;
+	sigaction(SIGUSR1, &(struct sigaction){.sa_handler = handle}, 0);
+	if (!pipe(ends) && !vfork())
+		_exit(` + call + `);
+	return wait(&status) < 0 || status != 0;
+}`)}))
+	b.sh("cd /w; gcc -o vfork vfork.c")
+	return b
+}
+
+// startVfork returns a sandbox in which that child makes the call in a second.
+func startVfork(t *testing.T, y *yard, call string) box {
+	b := buildVfork(t, y, `(write(1, "x", 1), sleep(1), `+call+`)`)
+	b.inFlight(&api.ExecRequest{Script: "cd /w; ./vfork"})
+	return b
 }

@@ -326,15 +326,16 @@ func resize(terminal *os.File, size *api.Window) (err error) {
 }
 
 // Input queues bytes for a command's standard input, and waits if much is queued already.
-// Closing a terminal's input types control-D.
+// Closing a terminal's input types control-D, and twice after part of a line, which the first only sends.
 func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
 	return s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) (err error) {
-		t := s.commands
+		t, key := s.commands, keyOf("input", req.Target)
 		err = s.AwaitWith(ctx, &req.Data, func() error {
 			err := s.Wake(ctx)
 			t.mu.Lock()
 			defer t.mu.Unlock()
-			for err == nil && c.unfed() >= maxPendingInput {
+			// A repeat must not wait behind its own bytes, as its key may be forgotten meanwhile.
+			for err == nil && c.unfed() >= maxPendingInput && !slices.Contains(t.keys, hashKey(key)) {
 				err = t.awaitProgramLocked(ctx)
 			}
 			return err
@@ -342,7 +343,7 @@ func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
 		if err != nil {
 			return err
 		}
-		return s.once(ctx, keyOf("input", req.Target), func(*run) error {
+		return s.once(ctx, key, func(*run) error {
 			s.rt.spool.MakeRoom()
 			defer s.rt.spool.MakeRoom()
 			t.mu.Lock()
@@ -351,8 +352,14 @@ func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
 				return api.Errorf(api.Invalid, "the input of command %s is closed", req.Command)
 			}
 			c.pending.Append(req.Data)
+			if len(req.Data) > 0 {
+				c.midLine = req.Data[len(req.Data)-1] >= ' '
+			}
 			if req.Close && c.Info.Pty && !c.Stdin.Closing {
-				c.pending.Append([]byte{endOfFile})
+				if c.pending.Append([]byte{endOfFile}); c.midLine {
+					c.pending.Append([]byte{endOfFile})
+				}
+				c.midLine = false
 			} else if req.Close {
 				c.Stdin.Closing = true
 			}

@@ -29,6 +29,17 @@ func numbers(n int) string {
 }
 
 var execTests = map[string]func(*testing.T, *yard){
+	"RepeatedInputDoesNotWaitBehindItself": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.must(&api.ExecRequest{Target: key("k"), Script: "until [ -e /go ]; do sleep 0.1; done; wc -c", KeepStdin: true, Background: true})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for range 2 {
+			check(t, b.Input(ctx, &api.InputRequest{Target: key("input"), Command: "k", Data: make([]byte, 6<<20), Close: true}))
+		}
+		b.sh("touch /go")
+		equal(t, b.attach("k").out(), "6291456\n")
+	},
 	"ExecReportsOutputAndStatus": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		r, err := b.exec(&api.ExecRequest{Script: "echo out; echo err >/dev/stderr; exit 3"})
@@ -89,6 +100,17 @@ dpkg-deb -Znone -b p >&2; apt-get install -y ./p.deb >&2; su agent -c 'as-mail -
 		check(t, b.Resize(t.Context(), &api.ResizeRequest{Command: "tty", Window: &api.Window{Rows: 30, Cols: 100}}))
 		check(t, b.Input(t.Context(), &api.InputRequest{Command: "tty", Data: []byte("hi\n")}))
 		equal(t, b.attach("tty").out(), "hi\r\n/dev/pts/0\r\n30 100\r\n")
+	},
+	"ClosingATerminalEndsItsInputOnce": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		for id, text := range map[string]string{"whole": "abc\n", "partial": "abc"} {
+			b.must(&api.ExecRequest{Target: key(id), Script: "cat >/first; cat >/second", Pty: &api.Window{Rows: 5, Cols: 6}, Background: true})
+			check(t, b.Input(t.Context(), &api.InputRequest{Command: id, Data: []byte(text)}))
+			check(t, b.Input(t.Context(), &api.InputRequest{Command: id, Close: true}))
+			check(t, b.Input(t.Context(), &api.InputRequest{Command: id, Data: []byte("more\n"), Close: true}))
+			eventually(t, "cat has read more", func() bool { return strings.Contains(b.sh("cat /first /second 2>/dev/null; true"), "more") })
+			equal(t, b.sh("cat /first; echo -; cat /second; rm /first /second"), text+"-\nmore\n")
+		}
 	},
 	"TimeoutKillsTheGroup": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)

@@ -84,6 +84,20 @@ var failureTests = map[string]func(*testing.T, *yard){
 		wantKind(t, err, api.OutOfMemory)
 		equal(t, small.sh("echo fine"), "fine\n")
 	},
+	"ASlowCallerGetsNoResultFromASandboxThatIsLost": func(t *testing.T, y *yard) {
+		y = y.another(t, 256<<20, Config{})
+		for range 3 { // the loss may be noticed before the command's end
+			b := y.create(t, nil)
+			err := b.Exec(t.Context(), &api.ExecRequest{Script: `exec 2>/dev/null; python3 -c 'x = b"x" * (400 << 20)' || exit 1`}, func(e *api.ExecEvent) error {
+				if e.GetExit() != nil {
+					t.Errorf("it ended with %v", e.GetExit())
+				}
+				eventually(t, "the sandbox has been freed", func() bool { return b.Err() != nil && b.current() == nil })
+				return nil
+			})
+			wantKind(t, err, api.SandboxLost)
+		}
+	},
 	"AFullHostDiskFailsTheSandbox": func(t *testing.T, y *yard) {
 		dir := t.TempDir()
 		check(t, unix.Mount("small", dir, "tmpfs", 0, ""))

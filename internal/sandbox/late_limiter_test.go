@@ -58,3 +58,24 @@ func TestALateLimiterStillCounts(t *testing.T) {
 		})
 	}
 }
+
+// A limiter may be held up as it reads the CPU time. Whatever ran meanwhile would pass for counted, and might never be.
+func TestNothingRunsBetweenACountAndItsCPUTime(t *testing.T) {
+	b := newYard(t).create(t, nil)
+	b.must(&api.ExecRequest{Script: "touch /ready; while :; do :; done", Background: true})
+	b.sh("until [ -e /ready ]; do sleep 0.01; done")
+	group := b.current().jail.Cgroup()
+	l := &limiter{sandbox: b.Sandbox, run: b.current(), cpuMicros: func() uint64 {
+		before := group.CPUMicros()
+		time.Sleep(time.Second)
+		after := group.CPUMicros()
+		if after >= before+countAfterMicros {
+			t.Errorf("the sandbox ran for %d microseconds that pass for counted", after-before)
+		}
+		return after
+	}}
+	killed, err := l.count(b.memoryLimit())
+	check(t, err)
+	equal(t, killed, false)
+	equal(t, l.countedMicros > 0, true)
+}

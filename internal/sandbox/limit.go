@@ -41,9 +41,11 @@ func (r *run) lookAtLimit() {
 type limiter struct {
 	sandbox *Sandbox
 	run     *run
+	// cpuMicros reads the sandbox's CPU time.
+	cpuMicros func() uint64
 	// counted is the estimate just after the last exact count, if that found the sandbox within its limit.
 	counted uint64
-	// countedAt and countedMicros are the time then, and the sandbox's CPU time as that count ended.
+	// countedAt and countedMicros are the time then, and the sandbox's CPU time before that count let it run on.
 	countedAt     time.Time
 	countedMicros uint64
 }
@@ -51,7 +53,7 @@ type limiter struct {
 // watchLimit returns when the run has ended. It does nothing for as long as the kernel knows of all its memory.
 func (s *Sandbox) watchLimit(r *run) {
 	defer panics.Recover(s.loseTo)
-	l := &limiter{sandbox: s, run: r}
+	l := &limiter{sandbox: s, run: r, cpuMicros: r.jail.Cgroup().CPUMicros}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var wait time.Duration
@@ -72,7 +74,7 @@ func (s *Sandbox) watchLimit(r *run) {
 		if next < latestLook && !s.inCall() {
 			// A sandbox that does not run does not grow.
 			before := used
-			if used = r.jail.Cgroup().CPUMicros(); used == before {
+			if used = l.cpuMicros(); used == before {
 				next = max(next, 2*wait)
 			}
 		}
@@ -101,7 +103,7 @@ func (l *limiter) dropCopies() {
 
 // look returns how soon the sandbox could be over its limit.
 func (l *limiter) look() time.Duration {
-	limit, group := l.sandbox.memoryLimit(), l.run.jail.Cgroup()
+	limit := l.sandbox.memoryLimit()
 	if l.run.allowance.inUse() {
 		lowerTo := l.run.allowance.beginMeasuring()
 		lowerTo(l.processBytes())
@@ -120,7 +122,7 @@ func (l *limiter) look() time.Duration {
 	since := time.Since(l.countedAt)
 	changed := estimate >= l.counted+countAfter || estimate+countAfter <= l.counted
 	switch {
-	case since >= latestLook && (changed || group.CPUMicros() >= l.countedMicros+countAfterMicros):
+	case since >= latestLook && (changed || l.cpuMicros() >= l.countedMicros+countAfterMicros):
 	// Within a restore's raise there is no hurry: the count only finds out whether that is still needed.
 	case !changed, estimate <= limit+unshared:
 		return next
@@ -182,11 +184,12 @@ func (l *limiter) count(limit uint64) (killed bool, err error) {
 		killed = true
 		s.limitKills.Add(1)
 	}
-	copied, err := r.processes.EnforceLimit(s.life, limit-shared, killing)
-	l.countedMicros = r.jail.Cgroup().CPUMicros() // at once: whatever runs from here on has not been counted
+	noteCPUTime := func() { l.countedMicros = l.cpuMicros() } // whatever runs from then on has not been counted
+	copied, err := r.processes.EnforceLimit(s.life, limit-shared, killing, noteCPUTime)
 	if err == nil {
 		lowerTo(copied)
 	} else if !killed && s.life.Err() == nil { // as under a debugger
+		noteCPUTime()
 		err = r.processes.EnforceLimitRunning(limit, l.ownBytes, killing)
 	}
 	return killed, err

@@ -55,7 +55,8 @@ func TestFaultsThatJobsMeet(t *testing.T) {
 	y := newYard(t)
 	for name, test := range map[string]func(*testing.T, *yard){
 		"AJobThatCouldNoticeAFaultInterruptsTheNextCommand": testJobsNoticeFaults,
-		"Marks": testMarks,
+		"Marks":                        testMarks,
+		"EveryThawFindsASleeperAtRest": testEveryThawFindsRest,
 		"APauseInterruptsOnlyAWaitOnTheWallClockThatItEnded": testWallClockWaits,
 		"AHoldCutsNoTracedWriteShort":                        testHeldDebugger,
 		"ADebuggerEarnsNothingFromItsOwnHold":                testDebuggerEarnsNothing,
@@ -297,5 +298,21 @@ def ready(): open("/ready", "w")
 			equal(t, state.Commands.Commands[0].Stalled.Interrupted, test.interrupted)
 			equal(t, state.Commands.Commands[1].Stalled.Interrupted, false)
 		})
+	}
+}
+
+// Under cgroup v1 a thread that leaves the freezer shows as waiting for an instant, which about one thaw in a hundred meets.
+func testEveryThawFindsRest(t *testing.T, y *yard) {
+	b := y.create(t, nil)
+	b.leave(`server = socket.create_server(("", 7000))`, "server.accept()")
+	r := b.current()
+	for i := range 1500 {
+		b.settle()
+		check(t, r.jail.Cgroup().Freeze())
+		eventually(t, "it is frozen", func() bool { return !r.jail.Cgroup().Freezing() })
+		thaw := func() { _ = r.jail.Cgroup().Thaw() } // or else it is not found at rest
+		if rested := r.processes.HideFreeze(thaw, func() {}, time.Now()); len(rested) != 1 {
+			t.Fatalf("thaw %d took a thread that waits for a connection for one that has work", i)
+		}
 	}
 }

@@ -21,6 +21,9 @@ import (
 
 const outageInterval = 100 * time.Millisecond
 
+// answerOverdue is how long a question must be open. A silence of stall.LeastSilence may have begun just after the one before.
+const answerOverdue = stall.LeastSilence - outageInterval
+
 const filesSilent = "its host's file server did not answer"
 
 // An outage is a request that has had no answer so far. The zero value is none.
@@ -30,6 +33,21 @@ type outage struct {
 	reason string
 	// over, if set, ends with it. Looking at every sandbox may take longer than it lasts.
 	over context.Context
+	// until is when it ended, and may be read once over has.
+	until *time.Time
+}
+
+// hold charges a sandbox from since until the outage is over, or end is called.
+func (o outage) hold(stalls *stall.Meter, since time.Time) (end func()) {
+	if o.over != nil && o.over.Err() != nil {
+		stalls.Held(since, *o.until, o.cause, o.reason)
+		return func() {}
+	}
+	end = stalls.BeginAt(since, o.cause, o.reason)
+	if o.over != nil {
+		context.AfterFunc(o.over, end)
+	}
+	return end
 }
 
 // An outageWait is one sandbox's wait during an outage.
@@ -41,7 +59,7 @@ type outageWait struct {
 
 // watchOutages reports the sandboxes that wait for the store or for lazyfs while those do not answer (rule 9).
 func (rt *Runtime) watchOutages(ctx context.Context) {
-	probe := &filesProbe{rt: rt, lastAt: time.Now()}
+	probe := &filesProbe{theirs: rt.cfg.Files.StoreWaits, ours: rt.cfg.Chunks.StoreWaits, lastAt: time.Now()}
 	waits := map[*Sandbox]outageWait{}
 	var lastLook time.Time
 	var standstills int
@@ -76,9 +94,7 @@ func (rt *Runtime) watchOutages(ctx context.Context) {
 				w, known := waits[s]
 				if !known || w.over != nil && w.over.Err() != nil {
 					w.since, w.over = later(lastLook, current.since), current.over
-					if w.end = s.stalls.BeginAt(w.since, current.cause, current.reason); w.over != nil {
-						context.AfterFunc(w.over, w.end)
-					}
+					w.end = current.hold(s.stalls, w.since)
 				}
 				s.markHeldUp(w.since, sessions)
 				waiting[s] = w
@@ -119,38 +135,67 @@ func later(a, b time.Time) time.Time {
 
 // A filesProbe asks lazyfs about the store, one question at a time, and so also notices if lazyfs itself is silent.
 type filesProbe struct {
-	rt      *Runtime
-	asked   time.Time
-	answers chan cache.StoreWaits // nil unless a question is open
-	// answered ends with the last question.
-	answered context.Context
+	// theirs asks lazyfs about its reads from the store, and ours tells of the daemon's.
+	theirs func(context.Context) (cache.StoreWaits, error)
+	ours   func() cache.StoreWaits
+	// questions is nil before the first.
+	questions chan func()
+	asked     time.Time
+	answers   chan cache.StoreWaits // nil unless a question is open
+	// answered ends with the last question, at answeredAt.
+	answered   context.Context
+	answeredAt *time.Time
 	// last is what the store's reads looked like at lastAt.
 	last   cache.StoreWaits
 	lastAt time.Time
 }
 
-// look returns the outage that has lasted longest, if any has for stall.LeastSilence.
+// ask has every question put by the same goroutine. A new one must help the garbage collector before it may allocate.
+// On a busy machine that takes seconds, for which lazyfs would be blamed.
+func (p *filesProbe) ask(ctx context.Context, question func()) {
+	if p.questions == nil {
+		p.questions = make(chan func(), 1)
+		go func() {
+			for {
+				select {
+				case question := <-p.questions:
+					question()
+				case <-ctx.Done():
+					return
+				}
+			}
+		}()
+	}
+	select {
+	case p.questions <- question:
+	case <-ctx.Done():
+	}
+}
+
+// look returns the outage that has lasted longest, if any may have for stall.LeastSilence.
 // Otherwise it returns how much time a slow store has cost since the last look.
 func (p *filesProbe) look(ctx context.Context) (_ outage, excess time.Duration) {
-	if p.answers == nil {
+	if p.answers == nil || p.answered.Err() != nil { // an answer from before this look says nothing of now
 		answers := make(chan cache.StoreWaits, 1)
 		p.asked = time.Now()
-		answered, done := context.WithCancel(ctx)
-		p.answers, p.answered = answers, answered
-		go func() {
+		answered, done := context.WithCancel(context.Background()) // only the answer ends it
+		answeredAt := new(time.Time)
+		p.answers, p.answered, p.answeredAt = answers, answered, answeredAt
+		p.ask(ctx, func() {
 			defer done()
-			waits, _ := p.rt.cfg.Files.StoreWaits(ctx) // if lazyfs is gone, so is the host
+			waits, _ := p.theirs(ctx) // if lazyfs is gone, so is the host
+			*answeredAt = time.Now()
 			answers <- waits
-		}()
+		})
 	}
 	var waits cache.StoreWaits
 	select {
 	case theirs := <-p.answers:
 		p.answers = nil
-		waits = theirs.Join(p.rt.cfg.Chunks.StoreWaits())
-	case <-time.After(max(time.Until(p.asked.Add(stall.LeastSilence)), time.Millisecond)): // an answer that has come must win
+		waits = theirs.Join(p.ours())
+	case <-time.After(max(time.Until(p.asked.Add(answerOverdue)), time.Millisecond)): // an answer that has come must win
 		p.lastAt = time.Now()
-		return outage{since: p.asked, cause: stall.Silence, reason: filesSilent, over: p.answered}, 0
+		return outage{since: p.asked, cause: stall.Silence, reason: filesSilent, over: p.answered, until: p.answeredAt}, 0
 	}
 	excess = waits.Excess(p.last, time.Since(p.lastAt))
 	p.last, p.lastAt = waits, time.Now()

@@ -15,7 +15,7 @@ import (
 )
 
 // Here lazyfs has no more weight than anything else, so an overloaded machine can really keep it from answering.
-// A test lets that one interruption pass, and only if it has seen for itself such a stall while that command ran.
+// A test lets that one interruption pass, and only if it has seen for itself stalls that add up to it, while that command ran.
 
 // slowAnswers has the questions that lazyfs was slow to answer, each with the time until which it was open.
 var slowAnswers sync.Map // of time.Time to time.Time
@@ -52,7 +52,7 @@ func machineStalled(exit *api.Exit) bool {
 		until := min(time.Since(began), open.(time.Time).Sub(began))
 		seen += max(until-max(asked.(time.Time).Sub(began), 0), 0)
 	}
-	return exit.GetStalled().GetReason() == filesSilent && seen > stall.LeastSilence*2/3
+	return exit.GetStalled().GetReason() == filesSilent && seen > stall.Tolerated/2
 }
 
 // wantInterrupted is for a command that has just ended.

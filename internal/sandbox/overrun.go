@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -13,22 +14,23 @@ import (
 // Its sandbox must then end as a whole (rule 6): a shell that has lost a child would go on to a wrong answer.
 
 // checkOverrun ends a sandbox that has lost a process for want of memory, unless that was at its own limit.
-// Call it between making a result and giving it out.
+// Call it between making a result and giving it out. It also fails for a sandbox that has failed meanwhile,
+// as that takes the evidence with it.
 func (s *Sandbox) checkOverrun() error {
 	r := s.current()
 	switch {
 	case r == nil:
-		return nil
 	case r.kills.FromOutside():
 		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as its host ran out of memory and killed one of its processes"))
 	case s.hostIsTooSmall() && r.jail.Cgroup().OOMKills()+s.limitKills.Load() > 0:
 		s.end(s.outgrewHost())
 	case r.allowance.fellShort():
 		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as its host ran out of memory for the copies that it gave to forked processes"))
-	default:
-		return nil
 	}
-	return s.Err()
+	if err := s.Err(); !errors.Is(err, ErrClosed) {
+		return err
+	}
+	return nil
 }
 
 // watchFrozen is for a sandbox whose processes have just been stopped. It gives them headroom, and returns a function,

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -76,7 +78,7 @@ func (root rootFS) openRegular(name string, flags int) (*os.File, error) {
 		return nil, api.Errorf(api.Invalid, "%s is not a regular file", name)
 	}
 	// O_NONBLOCK keeps a program's lease from making us wait.
-	fd, err := unix.Open("/proc/self/fd/"+strconv.Itoa(handle), flags|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	fd, err := openUndisturbed("/proc/self/fd/"+strconv.Itoa(handle), flags|unix.O_CLOEXEC|unix.O_NONBLOCK)
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +88,19 @@ func (root rootFS) openRegular(name string, flags int) (*os.File, error) {
 		return nil, err
 	}
 	return os.NewFile(uintptr(fd), name), nil
+}
+
+// openUndisturbed keeps signals from its thread, as each would make the copy-up of an inherited file start afresh.
+func openUndisturbed(name string, flags int) (int, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var all, before unix.Sigset_t
+	all.Val[0] = math.MaxUint64
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &all, &before); err != nil {
+		return -1, err
+	}
+	defer func() { _ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil) }() // it took the same arguments just now
+	return unix.Open(name, flags, 0)
 }
 
 // inParent calls f with the directory that holds name, and name's last part.

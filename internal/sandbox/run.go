@@ -173,6 +173,11 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 		return nil, err
 	}
 	defer closeFile(options.Spare)
+	takeBack := func() error { return nil }
+	if options.Occasion == process.Waking { // unlinked files may need a few blocks more than their park has freed
+		takeBack = s.disk.Lend()
+		defer func() { _ = takeBack() }() // the restore has failed, unless that has been done
+	}
 	r.allowance.setHeadroom(headroomFor(min(limit, manyThreads)))
 	options.Unsharing = r.allowance.setUnshared
 	// A restore waits in the kernel, where no context reaches.
@@ -181,6 +186,9 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 	options.Rebuilt = func() error {
 		if !keepJail() {
 			return ctx.Err()
+		}
+		if err := takeBack(); err != nil {
+			return err
 		}
 		if spare := r.spare.Load(); spare != nil {
 			if err := spare.Shrink(0); err != nil {

@@ -139,7 +139,7 @@ func testASandboxAtItsLimitIsSaved(t *testing.T, y *yard) {
 	// The limiter may count it at any time from now on.
 	count := func() {
 		t.Helper()
-		_, err := (&limiter{sandbox: b.Sandbox, run: b.current()}).count(b.memoryLimit())
+		_, err := (&limiter{sandbox: b.Sandbox, run: b.current(), cpuMicros: b.current().jail.Cgroup().CPUMicros}).count(b.memoryLimit())
 		check(t, err)
 		equal(t, b.limitKills.Load(), 0)
 	}

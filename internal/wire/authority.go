@@ -38,6 +38,13 @@ func Generate(dir string, names []string) error {
 	if _, err := os.Stat(filepath.Join(dir, APIKeyFile)); err == nil {
 		return fmt.Errorf("%s already holds keys", dir)
 	}
+	if _, err := OpenAuthority(dir); err != nil { // an earlier try that was cut short has written that first
+		for _, name := range []string{AuthorityFile, CAFile, CertFile, KeyFile} {
+			if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+				return fmt.Errorf("new keys would replace %s; move it, or choose another directory", filepath.Join(dir, name))
+			}
+		}
+	}
 	first, err := newSigner(1)
 	if err != nil {
 		return err

@@ -131,3 +131,18 @@ func TestErrorsOfTLSNameTheirCause(t *testing.T) {
 	plain.Close()
 	check(t, wire.TryHandshake(t.Context(), plain.Listener.Addr().String(), ours.Mutual())) // an outage
 }
+
+func TestGenerateReplacesNobodyElsesKeys(t *testing.T) {
+	for _, name := range []string{wire.CAFile, wire.CertFile, wire.KeyFile, wire.AuthorityFile} {
+		dir := t.TempDir()
+		check(t, os.WriteFile(filepath.Join(dir, name), []byte("mine"), 0o600))
+		err := wire.Generate(dir, nil)
+		if kept, _ := os.ReadFile(filepath.Join(dir, name)); err == nil || string(kept) != "mine" {
+			t.Errorf("%s begins with %.10q after a Generate that gave %v", name, kept, err)
+		}
+	}
+	cutShort := t.TempDir()
+	check(t, wire.Generate(cutShort, nil))
+	check(t, os.Remove(filepath.Join(cutShort, wire.APIKeyFile)))
+	check(t, wire.Generate(cutShort, nil))
+}

@@ -31,11 +31,7 @@ func etcdWithQuota(t *testing.T, bytes int64) string {
 // 300,000 sandboxes with 28 KiB of labels and variables fill 8 GiB. Here 130 with twice that fill 8 MiB.
 func TestAFullEtcdRefusesForksAndStopsNothingElse(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "2GiB", "--host-cache", "256MiB", "--etcd", etcdWithQuota(t, 8<<20)).AcceptInterrupted()
-	t.Cleanup(func() { // or the host would wait for etcd
-		if host := c.PID("host0"); host > 0 {
-			_ = syscall.Kill(host, syscall.SIGQUIT)
-		}
-	})
+	t.Cleanup(func() { quitHost(c) })
 	within := func(d time.Duration, call func(context.Context) error) error {
 		ctx, cancel := context.WithTimeout(t.Context(), d)
 		defer cancel()
@@ -73,7 +69,7 @@ func TestAFullEtcdRefusesForksAndStopsNothingElse(t *testing.T) {
 // Each of these calls leaves another version of one large record in etcd's history.
 func TestChangesToOneSandboxDoNotFillEtcd(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB", "--etcd", etcdWithQuota(t, 8<<20))
-	t.Cleanup(func() { _ = syscall.Kill(c.PID("host0"), syscall.SIGQUIT) }) // or it would wait for an etcd that is full
+	t.Cleanup(func() { quitHost(c) })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	box := must(c.Create(ctx, "base", client.Options{Spec: &api.Spec{Env: map[string]string{"TASK": strings.Repeat("x", 30<<10)}}}))(t)
@@ -85,5 +81,27 @@ func TestChangesToOneSandboxDoNotFillEtcd(t *testing.T) {
 	}
 	for range 300 {
 		check(t, box.Pause(ctx))
+	}
+}
+
+func TestRollbacksDoNotFillEtcd(t *testing.T) {
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB", "--etcd", etcdWithQuota(t, 8<<20))
+	t.Cleanup(func() { quitHost(c) })
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	box := must(c.Create(ctx, "base", client.Options{Spec: &api.Spec{Env: map[string]string{"TASK": strings.Repeat("x", 30<<10)}}}))(t)
+	snapshot := must(box.Snapshot(ctx))(t)
+	for range 300 {
+		if err := box.Rollback(ctx, snapshot); api.KindOf(err) != api.Refused {
+			check(t, err)
+		}
+	}
+	check(t, box.Pause(ctx))
+}
+
+// quitHost keeps it from waiting for an etcd that is full.
+func quitHost(c *clustertest.Cluster) {
+	if host := c.PID("host0"); host > 0 {
+		_ = syscall.Kill(host, syscall.SIGQUIT)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
@@ -114,4 +115,17 @@ func TestALateRepeatUndoesNothing(t *testing.T) {
 			t.Errorf("the deleted snapshot %s is back, with another state", again.Id)
 		}
 	})
+}
+
+func TestARepeatedRollbackHidesNoLaterLoss(t *testing.T) {
+	c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
+	box := must(c.Create(ctx, "base"))(t)
+	req := &api.RollbackRequest{Snapshot: must(box.Snapshot(ctx))(t).ID, Target: box.Target()}
+	first := must(c.Yard.Rollback(ctx, req))(t).Generation
+	c.Kill()
+	c.Start()
+	check(t, c.Sandbox(box.ID).Resume(ctx, client.Options{Queue: time.Minute}))
+	if again := must(c.Yard.Rollback(ctx, req))(t).Generation; again != first {
+		t.Errorf("the rollback made generation %d, and its repeat answers %d", first, again)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -89,5 +90,76 @@ func TestARestoreIsNoticedFromAResumeAlone(t *testing.T) {
 		}
 		box = c.Sandbox(box.ID)
 		check(t, box.Resume(ctx))
+	}
+}
+
+// The host still has in its cache what was collected after the backup. A save that leant on that could be restored nowhere else.
+func TestNothingStartsFromWhatWasCollectedSinceABackup(t *testing.T) {
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB")
+	ctx := t.Context()
+	live, backup := filepath.Join(c.Dir, "etcd"), filepath.Join(t.TempDir(), "etcd")
+	gone, kept := must(c.Create(ctx, "base"))(t), must(c.Create(ctx, "base"))(t)
+	sh(t, kept, "echo kept >/data")
+	check(t, kept.Pause(ctx))
+	sh(t, gone, "head -c 1M /dev/urandom >/data")
+	snap := must(gone.Snapshot(ctx))(t)
+	check(t, gone.Pause(ctx))
+	c.Stop()
+	check(t, exec.Command("cp", "-a", live, backup).Run())
+
+	c.Start()
+	sh(t, c.Sandbox(gone.ID), "cat /data >/dev/null")
+	check(t, c.Sandbox(gone.ID).Destroy(ctx))
+	check(t, c.Snapshot(snap.ID).Delete(ctx))
+	must(c.Collect(ctx))(t)
+	c.Stop()
+	check(t, os.RemoveAll(live))
+	check(t, os.Rename(backup, live))
+
+	c.Start()
+	for _, orFiles := range []bool{false, true} {
+		batch := client.Batch{Sandboxes: []*client.Sandbox{c.Sandbox(gone.ID)}, OrFilesOnly: orFiles}
+		if _, err := c.Resume(ctx, batch); api.KindOf(err) != api.Corrupt {
+			t.Errorf("a resume with OrFilesOnly %v gives %v", orFiles, err)
+		}
+	}
+	if _, err := c.Snapshot(snap.ID).Fork(ctx, 1); api.KindOf(err) != api.Corrupt {
+		t.Errorf("a fork gives %v", err)
+	}
+	kept = c.Sandbox(kept.ID)
+	check(t, kept.Resume(ctx))
+	if got := sh(t, kept, "cat /data"); got != "kept" {
+		t.Errorf("a sandbox whose packs are all there reads %q", got)
+	}
+}
+
+func TestARollbackToASnapshotThatHasLostItsPacksChangesNothing(t *testing.T) {
+	c := clustertest.Start(t, "--hosts", "2", "--host-memory", "1GiB", "--host-cache", "256MiB")
+	ctx := t.Context()
+	packs := func() (all []string) {
+		check(t, filepath.WalkDir(filepath.Join(c.Dir, "store"), func(name string, d os.DirEntry, err error) error {
+			if err == nil && !d.IsDir() && strings.Contains(name, "/packs/") {
+				all = append(all, name)
+			}
+			return nil
+		}))
+		return all
+	}
+	source := must(c.Create(ctx, "base", client.Options{Host: "host0"}))(t)
+	before := packs()
+	sh(t, source, "echo theirs >/data")
+	snap := must(source.Snapshot(ctx))(t)
+	for _, name := range packs() {
+		if !slices.Contains(before, name) {
+			check(t, os.Remove(name))
+		}
+	}
+	box := must(c.Create(ctx, "base", client.Options{Host: "host1"}))(t)
+	sh(t, box, "echo precious >/data")
+	if err := box.Rollback(ctx, snap); api.KindOf(err) != api.Corrupt {
+		t.Errorf("the rollback gives %v", err)
+	}
+	if got := sh(t, box, "cat /data"); got != "precious" {
+		t.Errorf("afterwards the sandbox reads %q", got)
 	}
 }

@@ -78,3 +78,20 @@ until [ -e /full ]; do sleep 0.1; done`)
 		}
 	}
 }
+
+func TestAPauseAndAResumeHideNoLoss(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB")
+	ctx := t.Context()
+	box := must(c.Create(ctx, "base"))(t)
+	check(t, c.Sandbox(box.ID).Rollback(ctx, must(box.Snapshot(ctx))(t))) // to the first handle, that is a loss
+	for range 2 {
+		check(t, box.Pause(ctx))
+		check(t, box.Resume(ctx))
+	}
+	if _, err := box.Run(ctx, "true"); api.KindOf(err) != api.SandboxLost {
+		t.Errorf("its first command gets %v", err)
+	}
+	check(t, box.Resume(ctx))
+	wantOutput(t, box, "echo on", "on")
+}

@@ -3,11 +3,13 @@
 package faults
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/test/faults/record"
 	"github.com/forkyard/forkyard/test/faults/rig"
 )
@@ -77,7 +79,21 @@ func TestLongPauseOfAStoppingHostWithoutTheStore(t *testing.T) {
 		t.rig.Boot(host)
 		t.rig.Settle()
 		verify()
-		grade(reader, []graded{{script: "cat /file", want: record.Outcome{Output: "kept"}}}, func() {})
+		// Its job has waited for the store, which the next command must say, and only that one.
+		// The checker knows only of time that a command has lost itself, so this one is not recorded.
+		ctx, cancel := context.WithTimeout(t.tb.Context(), t.Patience)
+		defer cancel()
+		began := time.Now()
+		res, err := reader[0].Run(ctx, "cat /file")
+		stalled := res.Exit.GetStalled()
+		if api.Uninterrupted(err) != nil || res.Exit.GetCode() != 0 || string(res.Stdout) != "kept\n" {
+			t.tb.Errorf("the first command after the outage gave %v, %v", res, err)
+		}
+		const reason = "a background job may have been harmed: the store did not answer"
+		if api.KindOf(err) != api.Interrupted || stalled.GetReason() != reason || stalled.Total() > time.Since(began) {
+			t.tb.Errorf("the first command after the outage reported %v, %v", stalled, err)
+		}
+		grade(reader, []graded{{script: "cat /file", want: record.Outcome{Output: "kept", Unaffected: true}}}, func() {})
 		b.Prove()
 	})
 }

@@ -350,6 +350,8 @@ func (k *checker) errorType(c *Call) {
 		ok = c.Op == "graded" || c.Op == "next" || c.Op == "offend"
 	case "UNCAPTURABLE":
 		ok = c.For == "P11"
+	case "INTERRUPTED": // a command's is not in Err
+		ok = c.Op == "read" && k.jobWasHarmed(c)
 	case "INVALID": // it takes a while to hear that a host is back
 		ok = find(k.faults, func(f *Call) bool {
 			return c.Host != "" && f.Start < c.End && f.End+15 > c.Start && (f.Host == c.Host || f.Host == "" || !strings.HasPrefix(f.Host, "host") && !strings.HasPrefix(f.Host, "store"))
@@ -362,6 +364,28 @@ func (k *checker) errorType(c *Call) {
 		}
 	}
 	k.hold(promise, ok, "the promises do not allow this error here", c)
+}
+
+// jobWasHarmed says whether the record bears out a read that was Interrupted for a background job. A command reports such harm
+// once, and so does the first read, which leaves it for the command. So a fault must have come since the last of those,
+// and the next command must be Interrupted too.
+func (k *checker) jobWasHarmed(read *Call) bool {
+	since, reported, denied := 0.0, math.Inf(1), math.Inf(1) // with no command before it, the harm may be inherited
+	for _, c := range k.ofBox[read.Box] {
+		command := c.Op != "read" && c.Want == "ok" && c.Err == "" && !c.Again
+		switch {
+		case c.Gen != read.Gen || c == read:
+		case c.End <= read.Start && (command || c.Key == read.Key):
+			since = max(since, c.Start)
+		case command && c.End > read.Start && c.Interrupted:
+			reported = min(reported, c.Start)
+		case command && c.Start > read.End:
+			denied = min(denied, c.End)
+		}
+	}
+	return reported <= denied && find(k.faults, func(f *Call) bool {
+		return f.Start < read.End && f.End+5 > since && !strings.HasPrefix(f.Host, "gateway") && !strings.HasPrefix(f.Host, "janitor")
+	}) != nil
 }
 
 // saves judges whether a sandbox could be paused and brought back, and what its program found then.

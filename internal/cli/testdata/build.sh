@@ -101,6 +101,15 @@ is "$(forkyard inspect "$box" --json | json '*j["spec"]["startup"]["entrypoint"]
 forkyard rm "$box"
 forkyard image rm built
 
+# As under Docker, what --start runs is not killed for its log.
+printf 'FROM base\nCMD head -c 300M /dev/zero; touch /logged\n' >Dockerfile
+forkyard image build . -t loud
+box=$(forkyard create loud --start)
+inside 'while pgrep -f "[h]ead -c" >/dev/null; do sleep 0.05; done'
+is "$(inside 'ls /logged')" '/logged|'
+forkyard rm "$box"
+forkyard image rm loud
+
 refused() {
 	printf "FROM base\n$2\n" >Dockerfile
 	fails 1 "$1" forkyard image build . -t never

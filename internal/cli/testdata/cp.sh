@@ -47,5 +47,13 @@ echo mine >mine
 fails 1 "no such file" forkyard cp "$box:/dangling" mine
 is "$(cat mine)" mine
 
+# Nothing is written above the destination, and what cannot be copied is an error.
+mkdir -p upper/lower && echo local >upper/data && mkfifo pipe
+forkyard exec "$box" -- 'mkdir -p /keep/in; echo precious >/keep/data; mkfifo /pipe'
+(cd upper/lower && forkyard cp .. "$box:/keep/in")
+is "$(forkyard exec "$box" -- cat /keep/data /keep/in/data | xargs)" "precious local"
+fails 1 "neither a file nor a directory" forkyard cp pipe "$box:/other"
+fails 1 "neither a file nor a directory" forkyard cp "$box:/pipe" other
+
 fails 1 "ID:PATH" forkyard cp tree back
 forkyard rm "$box"

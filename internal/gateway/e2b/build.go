@@ -248,6 +248,7 @@ func (b *build) boot(ctx context.Context, box *client.Sandbox) error {
 		start := b.shell(b.recipe.StartCmd, b.spec.User)
 		start.Background = true
 		start.Unlogged = true
+		start.MaxOutput = 1 << 62 // a server is not killed for its log
 		started, err := box.Exec(ctx, start, client.Output{})
 		if err != nil {
 			return err

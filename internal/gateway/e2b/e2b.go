@@ -3,7 +3,7 @@
 //
 // It is a client of the public API and keeps no state, so any gateway can
 // answer any request. What must be remembered lies in labels, in signed tokens,
-// or in files inside sandboxes.
+// or in files inside sandboxes. Only spoiltTrials is one gateway's own.
 //
 // E2B has two planes, which share our one port: the control plane, behind the
 // API key, and each sandbox's agent ("envd"), behind that sandbox's token.
@@ -72,6 +72,8 @@ type Handler struct {
 	// guests caches what never changes of the sandboxes lately served, and accounts their users and groups.
 	guests   *otter.Cache[grant, *guestFacts]
 	accounts *otter.Cache[*guestFacts, *accounts]
+	// spoiltTrials has the ids of Harbor's trials that have lately met a fault. Other gateways do not learn of them.
+	spoiltTrials *otter.Cache[string, struct{}]
 	// guarded counts the streams of commands. Those that Stop has ended stay counted.
 	guarded  atomic.Int64
 	stopping context.Context
@@ -87,6 +89,7 @@ func New(ctx context.Context, config Config) *Handler {
 		accounts: otter.Must(&otter.Options[*guestFacts, *accounts]{
 			MaximumWeight: maxCachedAccounts, Weigher: func(_ *guestFacts, a *accounts) uint32 { return a.bytes() },
 		}),
+		spoiltTrials: otter.Must(&otter.Options[string, struct{}]{MaximumSize: 100_000}),
 	}
 	h.stopping, h.stop = context.WithCancel(ctx)
 	for pattern, serve := range map[string]endpoint{

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,8 @@ type guestFacts struct {
 	// isTrial says that Harbor, Inspect or verifiers has made it, and spoilt is set once that trial has met a fault.
 	isTrial bool
 	spoilt  atomic.Bool
+	// trialID is empty unless Harbor has made it.
+	trialID string
 	// reconnects says that its framework gets over a stream that is dropped.
 	reconnects bool
 	// isSample says that Inspect has made it, to which a sandbox that is gone is a timeout.
@@ -50,14 +53,19 @@ func (f *guestFacts) knownTokens() []string {
 	return nil
 }
 
-func (h *Handler) remember(g grant, box *api.Sandbox) *guestFacts {
+func factsOf(box *api.Sandbox) *guestFacts {
 	isVerifiers, isSample := box.Labels["runtime"] == "verifiers", box.Labels["created_by"] == "inspect-ai"
-	facts, _ := h.guests.SetIfAbsent(g, &guestFacts{
+	trialID := box.Labels[harborTrialID]
+	return &guestFacts{
 		public:     box.Labels[labelPublic] == "true",
 		spec:       &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
-		isTrial:    harborTemplate.MatchString(box.Labels[labelTemplate]) || isSample || isVerifiers,
-		reconnects: isVerifiers, isSample: isSample,
-	})
+		isTrial:    trialID != "" || harborTemplate.MatchString(box.Labels[labelTemplate]) || isSample || isVerifiers,
+		reconnects: isVerifiers, isSample: isSample, trialID: trialID,
+	}
+}
+
+func (h *Handler) remember(g grant, box *api.Sandbox) *guestFacts {
+	facts, _ := h.guests.SetIfAbsent(g, factsOf(box))
 	return facts
 }
 
@@ -98,8 +106,19 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 	wire.Trust(r)
 	g := &guest{Handler: h, box: h.yard.SandboxAt(granted.sandbox, granted.generation), memory: answers.Open()}
 	defer g.memory.Close()
+	token := r.Header.Get("X-Access-Token")
 	if g.guestFacts, err = h.facts(r.Context(), granted); err != nil {
-		return g.explain(r.Context(), err)
+		if api.KindOf(err) == api.NotFound && strings.HasPrefix(token, sampleMark) {
+			return unauthorized("the sandbox was ended, perhaps after a fault of the cluster, so its sample is not scored")
+		}
+		if api.KindOf(err) == api.SandboxLost { // how that is said depends on whose it is
+			if box, err := h.yard.Sandbox(granted.sandbox).Get(r.Context()); err == nil {
+				g.guestFacts = factsOf(box)
+			}
+		}
+		if g.guestFacts == nil || !g.diedOfItsLimit(r.Context()) { // or else the call itself will say so
+			return g.explain(r.Context(), err)
+		}
 	}
 	const spoilt = "it was ended after a fault of the cluster, so that its trial is not scored"
 	if g.spoilt.Load() && g.isSample {
@@ -107,7 +126,6 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 	} else if g.spoilt.Load() {
 		return gone(spoilt)
 	}
-	token := r.Header.Get("X-Access-Token")
 	if _, valid := h.checkToken(forEnvd, granted.sandbox, token); valid && token != "" {
 		g.noteToken(token)
 	}
@@ -123,23 +141,43 @@ func gone(why string) error {
 	return statusError{http.StatusBadGateway, "The sandbox was not found: " + why}
 }
 
+// hasGone is gone, but for one of Inspect's samples.
+func (g *guest) hasGone(why string) error {
+	if g.guestFacts == nil || !g.isSample {
+		return gone(why)
+	}
+	g.spoilt.Store(true)
+	return api.Errorf(api.Interrupted, "%s", why)
+}
+
 // explain tells a missing sandbox from a missing file or process.
 func (g *guest) explain(ctx context.Context, err error) error {
 	g.endSpoiltTrial(ctx, err)
 	if api.KindOf(err) == api.NotFound {
 		if _, missing := g.find(ctx, g.box.ID); api.KindOf(missing) == api.NotFound {
-			return gone("the sandbox was killed or reached its end of life")
+			return g.hasGone("the sandbox was killed or reached its end of life")
 		}
 	}
 	if failure := api.FailureOf(err); failure.GetKind() == api.SandboxLost {
-		return gone(failure.Message)
+		return g.hasGone(failure.Message)
 	}
 	return err
+}
+
+// diedOfItsLimit reports whether a sandbox that find calls lost has only run out of its own memory, which is no fault.
+// Only a call to it tells them apart. That needs no host then, but would wait for a dead one to be fenced.
+func (g *guest) diedOfItsLimit(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	_, err := g.box.Stat(ctx, "/")
+	return api.KindOf(err) == api.OutOfMemory
 }
 
 func (g *guest) health(w http.ResponseWriter, r *http.Request) error {
 	box, err := g.find(r.Context(), g.box.ID)
 	switch {
+	case api.KindOf(err) == api.SandboxLost && g.diedOfItsLimit(r.Context()):
+		return gone("it was stopped at its memory limit")
 	case err != nil:
 		return err
 	case isPaused(box):

@@ -49,10 +49,11 @@ type pathRequest struct {
 func isDir(info *api.FileInfo) bool  { return info.GetMode()&syscall.S_IFMT == syscall.S_IFDIR }
 func isLink(info *api.FileInfo) bool { return info.GetMode()&syscall.S_IFMT == syscall.S_IFLNK }
 
-// follow returns where the link at name finally leads. A dangling link has no info.
+// follow returns where the link at name finally leads. A dangling link has no info. The path is not clean, as ".." may follow a link.
 func (g *guest) follow(ctx context.Context, name string, info *api.FileInfo) (string, *api.FileInfo) {
 	for hops := 0; isLink(info) && hops < 40; hops++ {
-		if name = path.Join(path.Dir(name), info.Link); path.IsAbs(info.Link) {
+		dir, _ := path.Split(strings.TrimRight(name, "/"))
+		if name = dir + info.Link; path.IsAbs(info.Link) {
 			name = info.Link
 		}
 		info, _ = g.box.Stat(ctx, name)
@@ -86,7 +87,7 @@ func (g *guest) entry(ctx context.Context, name string, info *api.FileInfo) (obj
 	if isDir(info) {
 		mode |= fs.ModeDir
 	} else if isLink(info) {
-		mode, entry["symlinkTarget"] = mode|fs.ModeSymlink, target
+		mode, entry["symlinkTarget"] = mode|fs.ModeSymlink, path.Clean(target)
 		texts = append(texts, target)
 	}
 	entry["permissions"] = mode.String()
@@ -176,7 +177,10 @@ func (g *guest) directory(ctx context.Context, name string) (string, error) {
 	if !isDir(info) {
 		return "", invalid("path is not a directory: %s", name)
 	}
-	return dir, nil
+	if slices.Contains(strings.Split(dir, "/"), "..") { // cleaning it might name another
+		return name, nil
+	}
+	return path.Clean(dir), nil
 }
 
 // walk appends what is in dir, to the given depth and parents first, naming each by its path below root.

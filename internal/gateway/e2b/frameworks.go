@@ -22,6 +22,24 @@ var dockerTaskTemplate = regexp.MustCompile(`^(harbor-[0-9a-f]{32}|inspect-[0-9a
 
 var harborTemplate = regexp.MustCompile(`^harbor-[0-9a-f]{32}\b`)
 
+// harborTrialID is the metadata that all the sandboxes of one attempt at a trial of Harbor's share.
+const harborTrialID = "harbor.context_id"
+
+// noteFault is for a trial's sandbox. Harbor would go on to a separate verifier without it, which then finds no answer.
+func (g *guest) noteFault() {
+	if g.trialID != "" {
+		g.spoiltTrials.Set(g.trialID, struct{}{})
+	}
+}
+
+// checkTrial refuses a further sandbox to a trial that has met a fault at this gateway.
+func (h *Handler) checkTrial(metadata map[string]string) error {
+	if _, spoilt := h.spoiltTrials.GetIfPresent(metadata[harborTrialID]); spoilt {
+		return invalid("this trial has met a fault of the cluster, and gets no further sandbox, so that it is not scored")
+	}
+	return nil
+}
+
 // endSpoiltTrial destroys a framework's sandbox if err is a fault of ours, and waits for that while ctx lasts.
 //
 // Harbor goes on to its verifier after any exception of E2B's SDK, and an agent may catch one. Only a trial whose
@@ -33,6 +51,10 @@ func (g *guest) endSpoiltTrial(ctx context.Context, err error) {
 	}
 	switch api.KindOf(err) {
 	case api.Interrupted, api.Unavailable, api.Corrupt, api.Refused:
+		g.noteFault()
+	case api.SandboxLost:
+		g.noteFault()
+		return
 	default:
 		return
 	}

@@ -21,16 +21,33 @@ const sortedRun = 1000
 
 // listed is one item of a list, with a key that sorts by age.
 type listed struct {
-	key   string
-	value object
+	key, id string
+	value   object
 }
 
 func newListed(created time.Time, id string, value object) listed {
-	return listed{fmt.Sprintf("%020d%s", created.UnixNano(), id), value}
+	return listed{fmt.Sprintf("%020d%s", created.UnixNano(), id), id, value}
 }
 
-// page answers with the next items of a list. read returns the wanted items among one run of records.
-func page(w http.ResponseWriter, r *http.Request, labels map[string]string, read func(*api.ListRequest) ([]listed, string, error)) error {
+// A runReader returns the wanted items among one run of records, and the id at which that ends, which is empty for the last.
+type runReader func(*api.ListRequest) (items []listed, end string, err error)
+
+// again returns what now lies between the ids of a run that was read before. Records may have come and gone since.
+func (read runReader) again(labels map[string]string, run, end string) (all []listed, err error) {
+	for {
+		items, next, err := read(&api.ListRequest{Labels: labels, Limit: sortedRun, Page: run})
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, slices.DeleteFunc(items, func(item listed) bool { return end != "" && item.id > end })...)
+		if run = next; next == "" || end != "" && next >= end {
+			return all, nil
+		}
+	}
+}
+
+// page answers with the next items of a list. Its token holds the last key that was given, and both ends of that key's run.
+func page(w http.ResponseWriter, r *http.Request, labels map[string]string, read runReader) error {
 	query := r.URL.Query()
 	limit, _ := strconv.Atoi(query.Get("limit"))
 	if limit <= 0 {
@@ -41,13 +58,19 @@ func page(w http.ResponseWriter, r *http.Request, labels map[string]string, read
 		return invalid("nextToken is not one of ours")
 	}
 	after, run, _ := strings.Cut(string(token), " ")
+	run, end, _ := strings.Cut(run, " ")
 	direction := -1
 	if query.Get("order") == "asc" {
 		direction = 1
 	}
 	values := []object{}
 	for {
-		items, next, err := read(&api.ListRequest{Labels: labels, Limit: sortedRun, Page: run})
+		var items []listed
+		if after == "" {
+			items, end, err = read(&api.ListRequest{Labels: labels, Limit: sortedRun, Page: run})
+		} else {
+			items, err = read.again(labels, run, end)
+		}
 		if err != nil {
 			return err
 		}
@@ -57,12 +80,12 @@ func page(w http.ResponseWriter, r *http.Request, labels map[string]string, read
 				continue
 			}
 			if len(values) == limit {
-				w.Header().Set("X-Next-Token", base64.RawURLEncoding.EncodeToString([]byte(after+" "+run)))
+				w.Header().Set("X-Next-Token", base64.RawURLEncoding.EncodeToString([]byte(after+" "+run+" "+end)))
 				return reply(w, http.StatusOK, values)
 			}
 			values, after = append(values, item.value), item.key
 		}
-		if run, after = next, ""; next == "" {
+		if run, after = end, ""; end == "" {
 			return reply(w, http.StatusOK, values)
 		}
 	}

@@ -3,14 +3,18 @@ package e2b
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/wire"
 )
 
@@ -44,6 +48,48 @@ func (c impatientConn) CloseWrite() error {
 	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 }
 
+// An upload is a request's body, which notes whether there is more of it to come.
+type upload struct {
+	io.ReadCloser
+	midway atomic.Bool
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	n, err := u.ReadCloser.Read(p)
+	u.midway.Store(err != io.EOF)
+	return n, err
+}
+
+// requestConn ends with a reset if its request was cut, so that the program does not take a part for the whole.
+type requestConn struct {
+	*client.Conn
+	wasCut func() bool
+}
+
+func (c requestConn) Close() error {
+	if c.wasCut() {
+		c.Abort()
+		return nil
+	}
+	return c.Conn.Close()
+}
+
+// removeSecrets keeps our keys and tokens from a sandbox. Any other value of their headers is the sandbox's business.
+func (h *Handler) removeSecrets(header http.Header) {
+	header.Del(trafficHeader)
+	isSecret := func(value string) bool {
+		words := strings.FieldsFunc(value, func(r rune) bool { return r == ',' || r == ' ' || r == '\t' }) // it may have a scheme, or be several
+		return slices.ContainsFunc(append(words, value, strings.TrimPrefix(value, "Bearer ")), func(word string) bool {
+			return tokenForm.MatchString(word) || slices.ContainsFunc(h.keys, func(key string) bool { return same(key, word) })
+		})
+	}
+	for _, name := range []string{"X-Access-Token", api.KeyHeader, "Authorization"} {
+		if slices.ContainsFunc(header.Values(name), isSecret) {
+			header.Del(name)
+		}
+	}
+}
+
 // proxy passes a request, or a WebSocket, to a port inside a sandbox.
 func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 	id, text := addressee(r)
@@ -69,16 +115,17 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	g := &guest{Handler: h, box: h.yard.SandboxAt(id, granted.generation)}
+	var body upload
+	var answered atomic.Bool
+	wasCut := func() bool { return r.Context().Err() != nil && body.midway.Load() && !answered.Load() }
 	(&httputil.ReverseProxy{
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Scheme, p.Out.URL.Host = "http", "sandbox"
-			for _, secret := range []string{trafficHeader, "X-Access-Token", api.KeyHeader} {
-				p.Out.Header.Del(secret)
+			p.Out.URL.RawQuery = p.In.URL.RawQuery // ReverseProxy has dropped what Go would not parse
+			if p.Out.Body != nil {
+				body.ReadCloser, p.Out.Body = p.Out.Body, &body
 			}
-			// The gateway takes its key here too. Any other value is the sandbox's business.
-			if len(h.keys) > 0 && h.allows(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")) {
-				p.Out.Header.Del("Authorization")
-			}
+			h.removeSecrets(p.Out.Header)
 		},
 		// A connection that stayed open would keep the sandbox from being parked.
 		Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
@@ -86,8 +133,12 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 			if err != nil {
 				return nil, err
 			}
-			return impatientConn{conn}, nil
+			return impatientConn{requestConn{conn, wasCut}}, nil
 		}},
+		ModifyResponse: func(*http.Response) error {
+			answered.Store(true)
+			return nil
+		},
 		FlushInterval: -1,
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 			if explained, ok := g.explain(r.Context(), err).(statusError); ok { //nolint:errorlint // explain does not wrap

@@ -123,7 +123,7 @@ func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
 	}
 	req.Network.AllowInternetAccess = req.AllowInternetAccess
 	network, err := req.Network.network()
-	if err = cmp.Or(err, keepsMemory(req.AutoPauseMemory)); err != nil {
+	if err = cmp.Or(err, keepsMemory(req.AutoPauseMemory), h.checkTrial(req.Metadata)); err != nil {
 		return err
 	}
 	template, err := templateFor(req.TemplateID, req.Metadata)
@@ -253,8 +253,11 @@ func summary(box *api.Sandbox) object {
 // describe is a sandbox with its tokens.
 func (h *Handler) describe(r *http.Request, box *api.Sandbox) object {
 	all, g := summary(box), grant{box.Id, box.Generation}
-	token := h.token(r, forEnvd, g)
-	h.remember(g, box).noteToken(token)
+	token, facts := h.token(r, forEnvd, g), h.remember(g, box)
+	if facts.isSample {
+		token = sampleMark + token
+	}
+	facts.noteToken(token)
 	all["envdAccessToken"], all["trafficAccessToken"] = token, h.token(r, forTraffic, g)
 	// Without a domain the SDKs would give out addresses at E2B's own service.
 	all["domain"] = cmp.Or(h.options.Domain, domainOf(r))
@@ -318,22 +321,35 @@ func (h *Handler) expireIn(ctx context.Context, box *client.Sandbox, d time.Dura
 
 // needsLife reports whether a connect is to give the sandbox that long to live.
 func needsLife(box *api.Sandbox, life time.Duration) bool {
-	if box.OnHold || box.Displaced { // a resume gives it all of its own again
+	if box.OnHold || box.Displaced || isPaused(box) { // a resume gives it all of its own again
 		return box.Ttl != nil && box.Ttl.AsDuration() < life
 	}
-	return isPaused(box) || box.Expires != nil && time.Until(box.Expires.AsTime()) < life
+	return box.Expires != nil && time.Until(box.Expires.AsTime()) < life
 }
 
 // isAccepted is false from a loss or a rollback until the next connect.
 func isAccepted(box *api.Sandbox) bool { return box.Generation == max(box.AcceptedGeneration, 1) }
 
 // openToCopy is open for a fork or a snapshot. Those carry no token, and so no generation.
-func (h *Handler) openToCopy(r *http.Request, body any) (*client.Sandbox, error) {
-	box, handle, err := h.open(r, body)
+func (h *Handler) openToCopy(r *http.Request, body any) (*api.Sandbox, error) {
+	box, _, err := h.open(r, body)
 	if err == nil && !isAccepted(box) {
 		err = api.Errorf(api.SandboxLost, "sandbox %s has gone back to an earlier state; connect to it again", box.Id)
 	}
-	return handle, err
+	return box, err
+}
+
+// takeSnapshot leaves a paused sandbox paused. A resume would start its timeout again, which would destroy it. A hold is waited out.
+func (h *Handler) takeSnapshot(ctx context.Context, box *api.Sandbox, labels map[string]string, ttl *durationpb.Duration) (*client.Snapshot, error) {
+	info, err := client.Call(ctx, h.yard, h.yard.Yard.TakeSnapshot, &api.TakeSnapshotRequest{
+		Target: h.yard.SandboxAt(box.Id, box.Generation).Target(), Labels: labels, Ttl: ttl, LastSaved: isPaused(box) && !box.OnHold,
+	})
+	if err != nil {
+		return nil, err
+	}
+	snap := h.yard.Snapshot(info.Id)
+	snap.Info = info
+	return snap, nil
 }
 
 // connect resumes a sandbox if need be, and never shortens its life.
@@ -426,7 +442,7 @@ func (h *Handler) fork(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	// The time to live removes the snapshot if this gateway dies first.
-	snap, err := box.Snapshot(r.Context(), client.Options{TTL: 10 * time.Minute, Labels: map[string]string{labelSource: ""}})
+	snap, err := h.takeSnapshot(r.Context(), box, map[string]string{labelSource: ""}, durationpb.New(10*time.Minute))
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ func (h *Handler) snapshot(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	name := imageName(req.Name)
-	snap, err := box.Snapshot(r.Context(), client.Options{Labels: map[string]string{labelSource: box.ID, labelName: name}})
+	snap, err := h.takeSnapshot(r.Context(), box, map[string]string{labelSource: box.Id, labelName: name}, nil)
 	if err != nil {
 		return err
 	}

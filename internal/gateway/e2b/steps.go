@@ -7,6 +7,7 @@ import (
 	"context"
 	"io"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -36,19 +37,27 @@ echo "$name:x:$id:" >>/etc/group
 echo "$name ALL=(ALL) NOPASSWD: ALL" >"/etc/sudoers.d/$name"`
 
 // copyScript copies what the pattern $2 matches in the archive $1 to $3, by Docker's rules, with owner $4 and mode $5.
+// With $6, one file that a wildcard matches takes the name $3, as in Docker. Templates that were written for E2B may expect a directory.
 const copyScript = `stage=$1.d; mkdir "$stage"; trap 'rm -rf "$1" "$stage"' EXIT
 tar -xf "$1" -C "$stage"; cd "$stage"
 case $4 in *:*) owner=$4 ;; *) owner=$4:$(id -g "$4" 2>/dev/null || echo "$4") ;; esac
 chown -hR "$owner" .; [ -z "$5" ] || chmod -R "$5" .
 make_dir() { [ -d "$1" ] || { mkdir -p "$1"; chown "$owner" "$1"; }; }
 pattern=$2 to=$3; IFS=
-for from in $pattern; do
-	[ -e "$from" ] || [ -L "$from" ] || { echo "nothing matches $pattern" >&2; exit 1; }
+last=${pattern##*/} hidden= found=
+case $last in \**) hidden=${pattern%"$last"}.$last ;; esac # which the shell's * leaves out
+matches=0
+for from in $hidden $pattern; do if [ -e "$from" ] || [ -L "$from" ]; then matches=$((matches + 1)); fi; done
+for from in $hidden $pattern; do
+	[ -e "$from" ] || [ -L "$from" ] || continue
+	case ${hidden:+/$from} in */. | */..) continue ;; esac
+	found=yes
 	if [ -d "$from" ]; then make_dir "$to"; find "./$from/." -mindepth 1 -maxdepth 1 -exec sh -c 'cp -a "$@" "$0"' "$to/" {} +
-	elif [ "$from" != "$pattern" ] || [ "${to%/}" != "$to" ]; then make_dir "$to"; cp -a "./$from" "$to/"
+	elif { [ "$from" != "$pattern" ] && { [ -z "$6" ] || [ $matches -gt 1 ]; }; } || [ "${to%/}" != "$to" ]; then make_dir "$to"; cp -a "./$from" "$to/"
 	else make_dir "$(dirname "$to")"; cp -a "./$from" "$to"
 	fi
-done`
+done
+[ -n "$found" ] || { echo "nothing matches $pattern" >&2; exit 1; }`
 
 // shell is a command of the user's. Without a working directory it starts at home, as E2B's do.
 func (b *build) shell(script, user string) *api.ExecRequest {
@@ -155,10 +164,14 @@ func (b *build) apply(ctx context.Context, s step) error {
 		if err != nil {
 			return err
 		}
-		if to = who.resolve(to); strings.HasSuffix(args[1], "/") {
+		if to = who.resolve(to); strings.HasSuffix(args[1], "/") || path.Base(args[1]) == "." {
 			to += "/"
 		}
-		return b.runStep(ctx, "COPY", asRoot("COPY", copyScript, archiveFile, args[0], to, cmp.Or(args[2], b.spec.User), args[3]), s.FilesHash)
+		asDocker := ""
+		if template, _, _ := b.request.names(); dockerTaskTemplate.MatchString(template) {
+			asDocker = "yes"
+		}
+		return b.runStep(ctx, "COPY", asRoot("COPY", copyScript, archiveFile, args[0], to, cmp.Or(args[2], b.spec.User), args[3], asDocker), s.FilesHash)
 	}
 	return unsupported("the build step " + s.Type)
 }

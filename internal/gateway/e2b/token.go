@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -82,8 +83,15 @@ func tokenUntil(expiry int64, key, purpose string, g grant) string {
 	return claims + "." + signWith(key, []string{purpose, g.sandbox, claims})
 }
 
+// sampleMark begins the envd token of one of Inspect's samples, as no record says so once that has been destroyed.
+// It only chooses the form of an error, and is not signed.
+const sampleMark = "sample_"
+
+// tokenForm matches any token of ours, whatever its sandbox, purpose or age.
+var tokenForm = regexp.MustCompile(`^(` + sampleMark + `)?\d+-\d+\.[\w-]{43}$`)
+
 func (h *Handler) checkToken(purpose, sandbox, token string) (grant, bool) {
-	claims, signature, _ := strings.Cut(token, ".")
+	claims, signature, _ := strings.Cut(strings.TrimPrefix(token, sampleMark), ".")
 	g := grant{sandbox: sandbox}
 	var expiry int64
 	_, _ = fmt.Sscanf(claims, "%d-%d", &g.generation, &expiry) // what cannot be read has expired
@@ -136,7 +144,10 @@ func (h *Handler) authorize(r *http.Request, id string) (grant, error) {
 			keys = []string{""}
 		}
 		return slices.ContainsFunc(keys, func(key string) bool {
-			return slices.ContainsFunc(h.expiries(), func(at int64) bool { return matches(tokenUntil(at, key, forEnvd, g)) })
+			return slices.ContainsFunc(h.expiries(), func(at int64) bool {
+				token := tokenUntil(at, key, forEnvd, g)
+				return matches(token) || matches(sampleMark+token)
+			})
 		})
 	}
 	// Under E2B_SANDBOX_URL it does not even name its sandbox. Only the last tokens that each was used with are tried.

@@ -217,6 +217,23 @@ func (d *Disk) Shrink(room int64) error {
 	return d.upper.tune("reserved_clusters", st.Bfree-min(st.Bavail, uint64(room)/blockSize))
 }
 
+// Lend makes half of the disk's reserve free until takeBack, which may be called again. No program may run meanwhile.
+func (d *Disk) Lend() (takeBack func() error) {
+	reserve := func(blocks func(now uint64) uint64) error {
+		d.mu.RLock()
+		defer d.mu.RUnlock()
+		if d.upper == nil {
+			return ErrClosed
+		}
+		return d.upper.tune("reserved_clusters", blocks(d.upper.count("reserved_clusters")))
+	}
+	var before uint64
+	if reserve(func(now uint64) uint64 { before = now; return now / 2 }) != nil { // as where /sys is read-only
+		return func() error { return nil }
+	}
+	return sync.OnceValue(func() error { return reserve(func(uint64) uint64 { return before }) })
+}
+
 // Err returns ErrDamaged or ErrExhausted from the first lost write on. The sandbox may then read
 // wrong bytes, so it must be ended. Err takes microseconds, and writes nothing.
 func (d *Disk) Err() error {

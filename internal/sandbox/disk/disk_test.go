@@ -42,8 +42,14 @@ func TestFullHost(t *testing.T) {
 	h.pool = must(disk.NewPool(disk.Config{Dir: dir, Files: h.Files, Chunks: h.Chunks, Warm: 1}))
 	t.Cleanup(func() { check(h.pool.Close()) })
 	b := h.attach(snapshot.Tree{})
-	b.write("f", random(16<<20))
 	check(b.Err())
+	// The kernel may write some of it back at any time. But nothing fails until the host is full.
+	if err := errors.Join(os.WriteFile(b.path("f"), []byte(random(16<<20)), 0o644), b.Err()); err != nil {
+		var host unix.Statfs_t
+		if check(unix.Statfs(dir, &host)); host.Bfree > host.Blocks/2 {
+			t.Fatalf("with %d of the host's %d blocks free: %v", host.Bfree, host.Blocks, err)
+		}
+	}
 	// Nothing else makes a volatile overlay write back at once.
 	f := must(os.Open(b.path("f")))
 	defer f.Close()

@@ -133,6 +133,10 @@ func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	// Even a thread that has been killed must wait: its lock keeps other writers away from the client's copy.
 	if status.Ok() && fill != nil {
 		status = fuse.Status(fs.await(Upcall{Fill: fill}))
+		// Readers may have come meanwhile, and overlayfs asks nothing more. After a refusal it would copy the holes too.
+		if !status.Ok() && fs.announceCopyUp(req, CopyUp{}) == fuse.EINTR {
+			status = fuse.EINTR
+		}
 	}
 	if !status.Ok() {
 		return status

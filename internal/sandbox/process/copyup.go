@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -30,7 +31,8 @@ type CopyUp struct {
 // A description that was opened before a copy-up reads the new bytes, but maps the old ones for good. So if anybody
 // has the file open or mapped, we call the copy off, stop the sandbox, make the thread's call for it, and give the
 // readers new descriptions (see reopen). If a debugger has the writer, or a reader with a shared mapping, and the file is
-// mapped, the call fails with ETXTBSY. If nobody has the file, the thread is only kept from its own signals (see shield).
+// mapped, the call fails with ETXTBSY. A writer that is the child of a vfork is as one that a debugger has.
+// If nobody has the file, the thread is only kept from its own signals (see shield).
 //
 // This is no security check. A program that outruns it can see only its own old file.
 func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
@@ -56,11 +58,29 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		answer(0)
 		return
 	}
-	done, ok := s.enterUnstalled(context.Background(), tid, func() {
+	// The parent of a vfork cannot stop while we hold its child.
+	if stopsAll && isVforked(tid, time.Second) {
+		answer(held.refusal())
+		return
+	}
+	// Nor while that waits at the gate, so it then goes without its shield.
+	ctx := context.Background()
+	if !stopsAll && sharesParentsMemory(tid, status) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, vforkPatience)
+		defer cancel()
+		defer context.AfterFunc(ctx, s.gate.wake)()
+	}
+	var gaveWay bool
+	done, ok := s.enterUnstalled(ctx, tid, func() {
 		s.calledOff.Store(tid, nil)
 		answer(unix.EINTR)
+		gaveWay = true
 	})
 	if !ok {
+		if !gaveWay {
+			answer(0)
+		}
 		return
 	}
 	defer done()
@@ -76,6 +96,7 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 			return nil
 		}
 		answer(unix.EINTR)
+		defer f.restartLate(t)
 		if !stopsAll && f.shield(t) {
 			return nil
 		}
@@ -84,6 +105,48 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		}
 		return nil
 	})
+}
+
+// vforkPatience is how long the child of a vfork waits at the gate, whose holder may be waiting for its parent.
+const vforkPatience = 200 * time.Millisecond
+
+func sharesParentsMemory(tid int, status tracee.Fields) bool {
+	return compareKernel(tid, int(status.Uint("PPid", 10)), sameMemory) == 0
+}
+
+// isVforked reports whether a thread's parent waits for it in a vfork. One that runs may be on its way there, and is given that long.
+func isVforked(tid int, patience time.Duration) bool {
+	status, _ := tracee.ReadFields(tid, "status") // empty if it was killed
+	if !sharesParentsMemory(tid, status) {
+		return false
+	}
+	threads, _ := tracee.ListNumbers(int(status.Uint("PPid", 10)), "task") // it may have gone
+	for _, thread := range threads {
+		if children, _ := childrenOf(thread); !slices.Contains(children, tid) {
+			continue
+		}
+		for began := time.Now(); ; time.Sleep(time.Millisecond) {
+			if o := observe(thread); o.blocked || time.Since(began) >= patience {
+				return o.blocked && o.call.makesChild()
+			}
+		}
+	}
+	return true
+}
+
+// restartLate is for a thread whose copy-up has been called off, if it has not stopped in time. It first reads the start of
+// its file, which lasts as long as an outage of the store, and a signal would then fail its call. So we wait on while that keeps nobody out.
+func (st *stopper) restartLate(t *thread) {
+	const interval = 20 * time.Millisecond
+	for ; t.status == ""; time.Sleep(interval) {
+		stopped, err := t.Poll()
+		if stopped && wasCalledOff(t) {
+			t.Regs.Rax = restartAlways
+		}
+		if stopped || err != nil || st.sandbox.gate.isAwaited() {
+			return
+		}
+	}
 }
 
 // tracedWithoutMapping picks the processes that a debugger has, and that the copy-up of a file leaves no old mapping.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -49,8 +50,18 @@ func (s *Sandbox) freeze(ctx context.Context, toMove bool) (*Frozen, error) {
 	return s.freezeSparing(ctx, toMove, nil)
 }
 
+// freezeSparing outlasts a fill, whose pace is the store's and the disk's.
 func (s *Sandbox) freezeSparing(ctx context.Context, toMove bool, spares func(pid int) bool) (*Frozen, error) {
-	if err := s.enterToFreeze(ctx); err != nil {
+	for {
+		f, err := s.freezeOnce(ctx, toMove, spares)
+		if !errors.Is(err, errFilling) || ctx.Err() != nil {
+			return f, err
+		}
+	}
+}
+
+func (s *Sandbox) freezeOnce(ctx context.Context, toMove bool, spares func(pid int) bool) (*Frozen, error) {
+	if err := s.enterToFreeze(ctx, freezeTimeout); err != nil {
 		return nil, err
 	}
 	f := &Frozen{stopper: newStopper(s), spares: spares}
@@ -80,22 +91,33 @@ func (s *Sandbox) standStill(ctx context.Context, work func()) {
 }
 
 // enterToFreeze takes the gate. It waits out a copy-up, whose pace is the store's and the disk's, and another freeze.
-func (s *Sandbox) enterToFreeze(ctx context.Context) error {
+// Any other call is blamed once it has kept the gate for patience, unless our work for it was starved of a processor.
+func (s *Sandbox) enterToFreeze(ctx context.Context, patience time.Duration) error {
 	for began := time.Now(); ; {
 		copying := s.ownCalls.Load()
-		entering, cancel := context.WithTimeout(ctx, freezeTimeout)
+		queued := s.holdersQueueTime()
+		entering, cancel := context.WithTimeout(ctx, patience)
 		err := s.gate.enter(entering)
 		if cancel(); err == nil || ctx.Err() != nil {
 			return err
 		}
 		switch status, gone := tracee.ReadFields(s.gate.holder(), "status"); {
 		case copying || s.ownCalls.Load():
-		case gone == nil:
+		case gone == nil && s.holdersQueueTime()-queued < patience/4:
 			return uncapturable(status, "it took too long to open an inherited file, or to move or discard its memory")
 		case time.Since(began) > longestFreeze+freezeTimeout:
 			return fmt.Errorf("an earlier stop has not ended: %w", err)
 		}
 	}
+}
+
+// holdersQueueTime returns how long the OS thread that works for the gate's holder has ever waited for a processor, or zero.
+func (s *Sandbox) holdersQueueTime() time.Duration {
+	status, _ := tracee.ReadFields(s.gate.holder(), "status") // empty if there is none
+	text, _ := tracee.ReadFile(os.Getpid(), fmt.Sprintf("task/%d/schedstat", status.Uint("TracerPid", 10)))
+	var ran, queued time.Duration
+	_, _ = fmt.Sscan(text, &ran, &queued)
+	return queued
 }
 
 // stopAll walks the tree until two walks agree. By then nothing runs that could change it.

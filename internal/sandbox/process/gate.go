@@ -2,6 +2,7 @@ package process
 
 import (
 	"context"
+	"slices"
 	"sync"
 )
 
@@ -14,8 +15,9 @@ type gate struct {
 	mu          sync.Mutex
 	changed     sync.Cond
 	held        bool
-	heldFor     int // a thread, if the holder acts for one
-	waiting     int // in enter and enterOr
+	heldFor     int   // a thread, if the holder acts for one
+	waiting     int   // in enter and enterOr
+	waitingFor  []int // the threads of those in enterFor
 	interrupted map[int]bool
 	// caughtAll says that no thread can run an instruction of its own before the holder has restarted its call.
 	caughtAll bool
@@ -56,6 +58,11 @@ func (g *gate) enterOr(ctx context.Context, thaw func()) (entered bool, err erro
 func (g *gate) enterFor(ctx context.Context, tid int, giveWay func()) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.waitingFor = append(g.waitingFor, tid)
+	defer func() {
+		i := slices.Index(g.waitingFor, tid)
+		g.waitingFor = slices.Delete(g.waitingFor, i, i+1)
+	}()
 	for g.held || g.waiting > 0 {
 		if g.held && g.interrupted[tid] {
 			giveWay()
@@ -75,6 +82,20 @@ func (g *gate) isWanted() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.waiting > 0
+}
+
+// isAwaited reports whether anybody waits at all.
+func (g *gate) isAwaited() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.waiting+len(g.waitingFor) > 0
+}
+
+// isAwaitedFor reports whether somebody waits on behalf of a thread.
+func (g *gate) isAwaitedFor(tid int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Contains(g.waitingFor, tid)
 }
 
 // holder returns the thread for which the gate was last taken, or zero.

@@ -19,10 +19,10 @@ const oursInEach = 96 << 10
 
 // EnforceLimit does what the kernel would if it knew of the absent memory: it kills the largest process if all of them
 // together have more than limit and UnsharedBytes. It calls killing first. The processes stand still meanwhile, and init must not
-// start commands. It returns how much of their memory is copies that the pager has made, and they have not written.
+// start commands. It calls counted while they still do. It returns how much of their memory is copies that the pager has made, and they have not written.
 //
 // In doubt it counts too little. Pages that the pager holds, and that were at the same address, count once, as they would after a fork.
-func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing func()) (copied uint64, err error) {
+func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing, counted func()) (copied uint64, err error) {
 	f, err := s.freeze(ctx, false)
 	if err != nil {
 		return 0, err
@@ -50,6 +50,7 @@ func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing func()
 	if err != nil {
 		return 0, err
 	}
+	counted()
 	s.absent.Store(less(count.held.bytes(), count.copied))
 	total := count.total() + pageTables
 	s.unshared.Store(min(s.unshared.Load(), less(total, largest))) // no process shares anything with itself

@@ -180,7 +180,7 @@ func TestScatteredChangesAreNotCopied(t *testing.T) {
 			t.Fatalf("the heap changed on occasion %d", occasion)
 		}
 		// Reading it all adds only the pager's copies, which are not the program's and can be dropped.
-		copied, err := b.EnforceLimit(t.Context(), 1<<40, nil)
+		copied, err := b.EnforceLimit(t.Context(), 1<<40, nil, func() {})
 		check(t, err)
 		if own := b.sum("Anonymous") - copied; own > 6<<20 {
 			t.Errorf("on occasion %d it holds %d bytes after reading", occasion, own)

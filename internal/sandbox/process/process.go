@@ -108,6 +108,7 @@ type Sandbox struct {
 	machine  atomic.Pointer[Machine]
 	// calledOff has the threads whose copy-up has given way to a stop, until they have stopped.
 	calledOff sync.Map
+	filling   sync.Map   // the threads whose files are being filled, or just were
 	scanning  sync.Mutex // keeps holdOn to one processor, however many threads copy
 	disk      *Disk
 	searched  searchedFiles

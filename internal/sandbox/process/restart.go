@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,6 +20,7 @@ var le = binary.LittleEndian
 const (
 	interrupted     = ^uint64(unix.EINTR) + 1
 	notPermitted    = ^uint64(unix.EPERM) + 1
+	badDescriptor   = ^uint64(unix.EBADF) + 1
 	restartSys      = ^uint64(512) + 1
 	restartAlways   = ^uint64(513) + 1
 	restartNoHand   = ^uint64(514) + 1 // unless a handler runs
@@ -169,11 +172,14 @@ func prepareRestart(t *thread, known sleep, clock *schedClock) sleep {
 		r.Orig_rax, r.Rax, r.Rip = r.Rax, restartViaBlock, known.ip
 	}
 	c := callIn(r)
-	if r.Rax == interrupted && failsWhenStopped[c.nr] && t.StopSignal == 0 {
+	if r.Rax == interrupted && (failsWhenStopped[c.nr] || c.drainsTerminal()) && t.StopSignal == 0 {
 		r.Rax = restartNoHand
 	}
 	if r.Rax == interrupted && copiesUp[c.nr] || r.Rax == notPermitted && c.startsToTrace() {
 		r.Rax = restartAlways
+	}
+	if r.Rax == restartSys && t.status.Uint("Threads", 10) > 1 && c.meetsAnotherFile(t.TID) {
+		r.Rax = badDescriptor
 	}
 	finishConnect(t.Thread)
 	if c.nr < 0 || (r.Rax != restartSys && r.Rax != restartAlways && r.Rax != restartNoHand && r.Rax != restartViaBlock) {
@@ -211,6 +217,19 @@ func prepareRestart(t *thread, known sleep, clock *schedClock) sleep {
 	return s
 }
 
+// meetsAnotherFile reports whether an interrupted read or write would be made again on a regular file of the disk. No wait for
+// one of those ends so. Its descriptor has been closed, then, and the number given out again. Standard streams are replaced on purpose.
+func (c call) meetsAnotherFile(tid int) bool {
+	number := int(int32(c.args[0]))
+	if number <= unix.Stderr || !slices.Contains([]int{unix.SYS_READ, unix.SYS_READV, unix.SYS_WRITE, unix.SYS_WRITEV}, c.nr) {
+		return false
+	}
+	var stat unix.Statx_t
+	link := tracee.Path(tid, "fd/"+strconv.Itoa(number))
+	err := unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &stat)
+	return err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && isOnDisk(link)
+}
+
 // noteAsleepSince is for a thread that was stopped in a call.
 func (t *thread) noteAsleepSince(c call, clock *schedClock) {
 	// The observation is of this very sleep only if the stop is all that the thread has blocked for since.
@@ -225,6 +244,11 @@ func (t *thread) deadlineOf(whole int64) int64 {
 		return min(monotonic(), t.asleepSince) + whole
 	}
 	return monotonic() + whole
+}
+
+// drainsTerminal reports whether the call is tcdrain or sends a break, which are as those of failsWhenStopped.
+func (c call) drainsTerminal() bool {
+	return c.nr == unix.SYS_IOCTL && slices.Contains([]uint32{unix.TCSBRK, unix.TCSBRKP, unix.TIOCSBRK}, uint32(c.args[1]))
 }
 
 // startsToTrace reports whether the call is one that fails if we have begun to trace the thread or its target. It is

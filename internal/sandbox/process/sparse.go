@@ -48,11 +48,24 @@ func ServeFill(tid int, ino uint64, data snapshot.Blob) bool {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go cancelWhenKilled(ctx, cancel, tid)
+	s.filling.Store(tid, file)
+	defer time.AfterFunc(freezeTimeout/2, func() { s.filling.CompareAndDelete(tid, file) })
+	if s.disk.Copying != nil {
+		defer s.disk.Copying()()
+	}
 	err := s.disk.Filler.Fill(ctx, int(file.Fd()), data)
 	if err != nil && !errors.Is(err, unix.ENOSPC) && ctx.Err() == nil {
 		slog.Warn("a sparse file is copied up with its holes", "thread", tid, "error", err)
 	}
 	return err == nil
+}
+
+var errFilling = errors.New("its file is being filled")
+
+// awaitsFill reports whether a thread may not have been able to stop yet, as it cannot while its file is being filled.
+func (s *Sandbox) awaitsFill(tid int) bool {
+	_, ok := s.filling.Load(tid)
+	return ok
 }
 
 func cancelWhenKilled(ctx context.Context, cancel func(), tid int) {

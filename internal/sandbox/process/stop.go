@@ -202,7 +202,7 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 			st.interruptAll(ctx)
 		}
 		if st.stoppingAll && round%patience == patience/2 {
-			st.interruptSplicers()
+			st.interruptLockHolders()
 		}
 		if waits == nil && st.stoppingAll && time.Since(began) > 30*time.Millisecond {
 			waits = countWaits(threads)
@@ -223,6 +223,9 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 			case err != nil && keepDiscarding(waits):
 				return uncapturable(status, "it did not stop in time, as it is discarding very many mappings")
 			case err != nil: // for storage, memory or a processor: the host's trouble, which passes
+				if st.sandbox.awaitsFill(slow.TID) {
+					err = fmt.Errorf("%w: %w", errFilling, err)
+				}
 				return fmt.Errorf("%s did not stop in time, waiting in %s: %w", status.Get("Name"), wchan, err)
 			}
 		}
@@ -253,9 +256,9 @@ func keepDiscarding(waits map[*thread]uint64) bool {
 	return false
 }
 
-// interruptSplicers interrupts, out of their turn, the threads that may be waiting with a pipe's lock held. Whoever
-// reads, writes or closes that pipe cannot stop before they do.
-func (st *stopper) interruptSplicers() {
+// interruptLockHolders interrupts, out of their turn, the threads that may be waiting with a lock held: a pipe's in a splice,
+// or a file's in a copy-up that waits at the gate. Whoever needs that lock cannot stop before they do. The child of a vfork must go on.
+func (st *stopper) interruptLockHolders() {
 	pids, _ := childrenOf(st.sandbox.init)
 	for i := 0; i < len(pids); i++ {
 		tids, _ := tracee.ListNumbers(pids[i], "task")
@@ -264,7 +267,9 @@ func (st *stopper) interruptSplicers() {
 			if pids = append(pids, children...); st.threads[tid] != nil {
 				continue
 			}
-			if nr := observe(tid).call.nr; (nr == unix.SYS_SPLICE || nr == unix.SYS_SENDFILE) && st.refuseTraced(tids) == nil {
+			nr := observe(tid).call.nr
+			mayHold := nr == unix.SYS_SPLICE || nr == unix.SYS_SENDFILE || copiesUp[nr] && st.sandbox.gate.isAwaitedFor(tid)
+			if mayHold && !isVforked(tid, 0) && st.refuseTraced(tids) == nil {
 				_, _ = st.interrupt(tid) // its turn will say why not
 			}
 		}
@@ -276,11 +281,15 @@ func (st *stopper) interruptSplicers() {
 func (st *stopper) waitsForChild(tid int) bool {
 	children, _ := childrenOf(tid)
 	o := observe(tid)
-	return o.blocked && slices.Contains([]int{unix.SYS_VFORK, unix.SYS_CLONE, unix.SYS_CLONE3}, o.call.nr) &&
+	return o.blocked && o.call.makesChild() &&
 		slices.ContainsFunc(children, func(child int) bool {
 			stat, err := tracee.ReadStat(child)
 			return err == nil && st.threads[child] == nil && stat.State != 'D' && stat.State != 'R' && !waitsForPager(child) && compareKernel(tid, child, sameMemory) == 0
 		})
+}
+
+func (c call) makesChild() bool {
+	return c.nr == unix.SYS_VFORK || c.nr == unix.SYS_CLONE || c.nr == unix.SYS_CLONE3
 }
 
 // settle works out how a thread that has just stopped is to carry on.

@@ -215,5 +215,12 @@ func hasExited(tid int) bool {
 // isRunnable tells a thread that is about to stop, or just has, from one that waits for a file system or for memory.
 func isRunnable(tid int) bool {
 	stat, err := tracee.ReadStat(tid)
+	// A thread shows as waiting for an instant as it leaves the freezer of cgroup v1. Only syscall asks the scheduler.
+	if err == nil && stat.State == 'D' {
+		if text, _ := tracee.ReadFile(tid, "syscall"); strings.HasPrefix(text, "running") {
+			return true
+		}
+		stat, err = tracee.ReadStat(tid) // it may have stopped since
+	}
 	return err == nil && (stat.State == 'R' || stat.State == 't')
 }

@@ -202,7 +202,8 @@ func goesOn(tid int, c call, number int) bool {
 	switch flags := uint32(c.args[3]); {
 	case c.nr == unix.SYS_GETRANDOM:
 		return true
-	case c.nr == unix.SYS_WRITE, c.nr == unix.SYS_READ, c.nr == unix.SYS_SENDFILE, c.nr == unix.SYS_SPLICE, c.nr == unix.SYS_COPY_FILE_RANGE:
+	case c.nr == unix.SYS_WRITE, c.nr == unix.SYS_READ, c.nr == unix.SYS_PREAD64:
+	case c.nr == unix.SYS_SENDFILE, c.nr == unix.SYS_SPLICE, c.nr == unix.SYS_COPY_FILE_RANGE:
 	case (c.nr == unix.SYS_SENDTO || c.nr == unix.SYS_SENDMMSG) && flags&unix.MSG_DONTWAIT == 0:
 	case c.nr == unix.SYS_RECVMMSG && flags&(unix.MSG_DONTWAIT|unix.MSG_WAITFORONE) == 0:
 	case c.nr == unix.SYS_RECVFROM && flags&receiveModes == unix.MSG_WAITALL:
@@ -214,8 +215,8 @@ func goesOn(tid int, c call, number int) bool {
 		return false
 	}
 	switch format := stat.Mode & unix.S_IFMT; c.nr {
-	case unix.SYS_READ:
-		return format == unix.S_IFCHR && unix.Major(stat.Rdev) == 1 // /dev/zero and /dev/urandom
+	case unix.SYS_READ, unix.SYS_PREAD64:
+		return format == unix.S_IFCHR && unix.Major(stat.Rdev) == 1 // /dev/zero and /dev/urandom, which ignore the offset
 	case unix.SYS_RECVFROM:
 		return socketOption(tid, number, unix.SO_TYPE) == unix.SOCK_STREAM
 	case unix.SYS_SENDMMSG: // on a stream the last that it counts may be half sent

@@ -120,6 +120,15 @@ func (s *scope) BeginAt(since time.Time, cause Cause, reason string) (end func()
 	})
 }
 
+// Held is BeginAt for a wait that was noticed only when it was over.
+func (s *scope) Held(since, until time.Time, cause Cause, reason string) {
+	h := &hold{cause, reason}
+	s.tracker.lock()
+	defer s.tracker.mu.Unlock()
+	s.addLocked(h, since)
+	s.removeLocked(h, until)
+}
+
 func (s *scope) addLocked(h *hold, at time.Time) {
 	for a := range s.accounts {
 		a.chargeLocked(at)
@@ -167,7 +176,7 @@ func (t *Tracker) Beat() {
 func (t *Tracker) lock() time.Time {
 	t.mu.Lock()
 	now := time.Now()
-	if !t.lastBeat.IsZero() && now.Sub(t.lastBeat) > LeastSilence+BeatInterval {
+	if !t.lastBeat.IsZero() && now.Sub(t.lastBeat) > LeastSilence {
 		silence := &hold{Silence, "its host stood still"}
 		t.standstills++
 		for a := range t.accounts {

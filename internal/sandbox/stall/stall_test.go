@@ -107,6 +107,13 @@ func TestCharges(t *testing.T) {
 			},
 			by{Store: 500 * ms}, false,
 		},
+		"a silence counts though it began just after a beat": {
+			func(host *Tracker, _ *Meter) {
+				host.Beat()
+				time.Sleep(LeastSilence + ms)
+			},
+			by{Host: LeastSilence + ms}, false,
+		},
 		"missing beats are a stall, before the next beat comes": {
 			func(host *Tracker, _ *Meter) {
 				host.Beat()

@@ -197,6 +197,60 @@ def traced():
     same(read(), "new")
 
 
+def spawned():
+    """The writer is the child of a vfork, whose parent cannot be stopped meanwhile."""
+    reader = os.open("a", os.O_RDONLY)
+    redirect = (os.POSIX_SPAWN_OPEN, 1, "a", os.O_WRONLY, 0)
+    same(os.waitpid(os.posix_spawn("/bin/echo", ["echo", "new"], {}, file_actions=[redirect]), 0)[1], 0)
+    same(os.read(reader, 3), b"new")
+
+
+def seeker():
+    """Two processes make first writes at once, while an older one waits for the lock that either may hold."""
+    at = mmap.mmap(-1, 1)
+
+    def start(work):
+        if (child := os.fork()) == 0:
+            work()
+            os._exit(0)
+        return child
+
+    def seek():
+        files = [os.open(f"many/{n}", os.O_RDONLY) for n in range(20)]
+        while at[0] < len(files):
+            for fd in files[at[0] :][:2]:
+                os.lseek(fd, 0, os.SEEK_END)
+
+    def write(name, when):
+        time.sleep(max(when - time.monotonic(), 0))
+        os.open(name, os.O_WRONLY)
+
+    reader = start(seek)
+    for first in range(0, 20, 2):
+        at[0], when = first, time.monotonic() + 0.05
+        for child in [start(lambda: write(f"many/{n}", when)) for n in (first, first + 1)]:
+            same(os.waitpid(child, 0)[1], 0)
+    at[0] = 20
+    same(os.waitpid(reader, 0)[1], 0)
+
+
+def latecomer():
+    """A reader maps a file whose attributes are up, while its data is being copied."""
+    name, opened = sys.argv[2], []
+    modified, free = os.stat(name).st_mtime_ns, os.statvfs(".").f_bfree
+    writer = threading.Thread(target=lambda: opened.append(os.open(name, os.O_RDWR)))
+    writer.start()
+    while writer.is_alive() and free - os.statvfs(".").f_bfree < 256:
+        pass
+    # One that comes just as the copy of these 16,384 blocks ends is not seen.
+    read, in_time = view(name), free - os.statvfs(".").f_bfree < 12_000
+    writer.join()
+    same((os.stat(name).st_mtime_ns, os.stat(name).st_blocks < 150_000), (modified, True))
+    os.write(opened[0], b"new")
+    if in_time:
+        same(read(), "new")
+
+
 def ticking():
     signal.signal(signal.SIGALRM, lambda *_: None)
     signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)

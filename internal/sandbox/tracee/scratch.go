@@ -188,7 +188,11 @@ func (s *Scratch) Run(t *Thread, b *Batch) error {
 	if err := t.resume(unix.PTRACE_CONT); err != nil {
 		return err
 	}
-	return s.finish(t, b)
+	err := s.finish(t, b)
+	if err != nil && t.rebuilding() { // it may have cloned a thread that we trace, and never heard of
+		t.tracer.lost = true
+	}
+	return err
 }
 
 // finish waits for the doorbell, and reads the results back.

@@ -3,11 +3,14 @@ package blob
 import (
 	"bytes"
 	"crypto/md5"
+	"encoding/xml"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -85,5 +88,23 @@ func TestS3DoesNotAcknowledgeAnObjectDamagedInTheMiddle(t *testing.T) {
 	defer mu.Unlock()
 	if !bytes.Equal(stored, data) {
 		t.Error("the object was acknowledged, and the store has other bytes")
+	}
+}
+
+func TestS3DoesNotTakeAPageForAnEmptyListing(t *testing.T) {
+	var listings atomic.Int64
+	s := openHosts(t, gateway(t, nil, func(w http.ResponseWriter, r *http.Request) bool {
+		switch {
+		case !r.URL.Query().Has("list-type"):
+		case listings.Add(1) <= 2:
+			fmt.Fprint(w, "<html><body>Back soon</body></html>")
+		default:
+			fmt.Fprint(w, xml.Header, `<ListBucketResult xmlns="http://s3.amazonaws.com/doc/2006-03-01/">`,
+				strings.Repeat("<Contents><Key>x</Key></Contents>", 100), "</ListBucketResult>")
+		}
+		return true
+	}))
+	if names, err := Names(t.Context(), s, ""); len(names) != 100 || err != nil {
+		t.Errorf("it lists %d objects of 100: %v", len(names), err)
 	}
 }

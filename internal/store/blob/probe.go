@@ -3,7 +3,12 @@ package blob
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"net/http"
+	"syscall"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 )
 
 // ProbeTimeout is how long a store may leave a probe unanswered before it counts as unreachable.
@@ -17,6 +22,12 @@ func Probe(ctx context.Context, store Store) error {
 		return err
 	}
 	return nil
+}
+
+// IsDenied reports whether err is the store's answer that the caller may not do that.
+func IsDenied(err error) bool {
+	reply, _ := errors.AsType[minio.ErrorResponse](err)
+	return reply.StatusCode == http.StatusForbidden || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
 }
 
 // Names lists the objects under a prefix that has few.

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -97,7 +98,7 @@ func openS3(ctx context.Context, rest string) (Store, error) {
 	}
 	for _, host := range cfg.hosts {
 		client, err := minio.NewCore(host, &minio.Options{
-			Creds: cfg.credentials, Secure: cfg.tls, Region: cfg.region, Transport: transport, MaxRetries: 1,
+			Creds: cfg.credentials, Secure: cfg.tls, Region: cfg.region, Transport: checkListings{transport}, MaxRetries: 1,
 		})
 		if err != nil {
 			return nil, fmt.Errorf("S3 endpoint: %w", err)
@@ -299,6 +300,28 @@ func (s *s3Store) List(ctx context.Context, prefix string, fn func(Info) error) 
 			return nil
 		}
 	}
+}
+
+// checkListings fails a try that is answered with a proxy's own page, which minio would take for an empty listing.
+type checkListings struct{ http.RoundTripper }
+
+func (c checkListings) RoundTrip(req *http.Request) (*http.Response, error) {
+	res, err := c.RoundTripper.RoundTrip(req)
+	if err != nil || res.StatusCode != http.StatusOK || !req.URL.Query().Has("list-type") {
+		return res, err
+	}
+	body := bufio.NewReader(res.Body)
+	start, _ := body.Peek(1024) // a shorter reply is there whole
+	// S3 calls it ListBucketResult, and some of its imitations ListBucketV2Result or ListObjectsV2Output.
+	if !bytes.Contains(start, []byte("ListBucket")) && !bytes.Contains(start, []byte("ListObjects")) {
+		res.Body.Close()
+		return nil, errors.New("the reply is not a listing")
+	}
+	res.Body = struct {
+		io.Reader
+		io.Closer
+	}{body, res.Body}
+	return res, nil
 }
 
 func (s *s3Store) Delete(ctx context.Context, name string) error {

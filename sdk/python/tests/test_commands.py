@@ -32,6 +32,20 @@ async def test_resume_by_label_hides_no_loss(yard, box, labels):
     assert (await box.exec("cat /work")).exit_code == 1
 
 
+async def test_a_pause_and_a_resume_hide_no_loss(box):
+    snapshot = await box.snapshot()
+    await box.write("/work", "solved")
+    async with AsyncClient() as other:  # to this handle, that is a loss
+        await other.sandbox(box.id).rollback(snapshot.id)
+    await box.pause()
+    await box.resume()
+    with pytest.raises(forkyard.SandboxLost):
+        await box.exec("cat /work")
+    await box.pause()
+    await box.resume()
+    assert (await box.exec("cat /work")).exit_code == 1
+
+
 async def test_resume_after_a_restore_of_etcd_hides_no_loss(box):
     box._accept({"generation": 2})  # as after a host's death
     box._accept({"generation": 1 << 40})

@@ -2,6 +2,9 @@
 
 import asyncio
 import os
+import tempfile
+
+import pytest
 
 # A listing shows both b"\xff" and U+FFFD as U+FFFD.
 TWINS = r"""
@@ -71,3 +74,15 @@ async def test_a_file_that_is_replaced_meanwhile_is_copied_whole(box, tmp_path):
     for _ in range(8):
         await box.download("/file", tmp_path / "file")
         assert len(set((tmp_path / "file").read_bytes())) == 1 and (tmp_path / "file").stat().st_size == 9 << 20
+
+
+async def test_an_upload_fails_for_a_directory_that_it_cannot_read(box):
+    with tempfile.TemporaryDirectory(dir="/tmp") as top:
+        os.chmod(top, 0o755)
+        os.mkdir(f"{top}/private", 0o700)
+        os.seteuid(65534)
+        try:
+            with pytest.raises(PermissionError, match="private"):
+                await box.upload(top, "/task")
+        finally:
+            os.seteuid(0)

@@ -6,9 +6,11 @@ import json
 import os
 import signal
 import socket
+import struct
 import subprocess
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,8 +18,9 @@ from pathlib import Path
 import e2b
 import pytest
 from e2b import AsyncSandbox, Sandbox, SandboxQuery, SandboxState, Template
+from hosts import daemon_of
 
-from forkyard import Client, NotFound
+from forkyard import Client, NotFound, OutOfMemory
 
 
 @pytest.fixture
@@ -257,6 +260,29 @@ def test_unchanged_builds_are_reused_and_leave_no_sandbox(tmp_path):
         assert [box.labels for box in yard.sandboxes() if box.labels.get("e2b.helper")] == []
 
 
+def test_a_wildcard_copies_hidden_files_too(tmp_path):
+    (tmp_path / "src").mkdir()
+    for name in ".env", "a.py", "src/.b.py", "src/.c":
+        (tmp_path / name).touch()
+    template = Template(file_context_path=tmp_path).from_base_image().copy("*", "/all/").copy("src/*.py", "/some/")
+    Template.build(template, "hidden")
+    with Sandbox.create("hidden") as sandbox:
+        assert sandbox.commands.run("LC_ALL=C; echo $(ls -A /all /some)").stdout.split() == [
+            *("/all:", ".b.py", ".c", ".env", "a.py"),
+            *("/some:", ".b.py"),
+        ]
+
+
+def test_a_link_leads_up_from_where_it_really_is(sandbox):
+    sandbox.commands.run(
+        "mkdir -p app/releases/v1 app/shared shared; touch app/shared/right shared/wrong;"
+        "ln -s releases/v1 app/current; ln -s ../../shared app/releases/v1/data"
+    )
+    for path in "app/current/data", "app/releases/v1/data":
+        assert [entry.name for entry in sandbox.files.list(path)] == ["right"]
+    assert sandbox.files.get_info("app/releases/v1/data").symlink_target == "/home/user/app/shared"
+
+
 def test_template_tags(tmp_path):
     def build(name, note):
         Template.build(Template().from_base_image().run_cmd(f"echo {note} | tee stamp >note"), name)
@@ -323,12 +349,41 @@ def test_a_whole_request_to_a_port_ends_with_no_reset(sandbox):
     assert command.wait().exit_code == 0
 
 
+@pytest.mark.parametrize("sent", [10, 5])
+def test_only_an_upload_that_is_cut_ends_with_a_reset(sandbox, sent):
+    server = "import socket; s = socket.create_server(('', 8000)); print(flush=True); c = s.accept()[0]\n"
+    server += f"got = b''\nwhile got.count(0) < {sent}: got += c.recv(9999)\nprint(flush=True)\n"
+    server += "try: print(c.recv(9999))\nexcept ConnectionResetError: print('a reset')"
+    sandbox.files.write("/tmp/server.py", server)
+    command = sandbox.commands.run("python3 /tmp/server.py", background=True)
+    events, gateway = iter(command), urllib.parse.urlsplit(os.environ["E2B_API_URL"])
+    next(events)
+    headers = f"Host: {sandbox.get_host(8000)}\r\ne2b-traffic-access-token: {sandbox.traffic_access_token}"
+    with socket.create_connection((gateway.hostname, gateway.port), 30) as client:
+        client.sendall(f"POST / HTTP/1.1\r\n{headers}\r\nContent-Length: 10\r\n\r\n".encode() + bytes(sent))
+        next(events)
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    assert command.wait().stdout.strip() == ("b''" if sent == 10 else "a reset")
+
+
 def test_an_earlier_pause_excuses_no_timeout_of_one_who_connects(sandbox):
     pid = sandbox.commands.run("sleep 999", background=True, timeout=0).pid
     sandbox.pause()
     time.sleep(1.5)
     with pytest.raises(e2b.TimeoutException):
         Sandbox.connect(sandbox.sandbox_id).commands.connect(pid, timeout=3).wait()
+
+
+def test_copies_of_a_paused_sandbox_leave_it_paused(sandbox):
+    sandbox.commands.run("echo work >/tmp/work; sleep 999 &>/dev/null &")
+    sandbox.pause()
+    (child,), snapshot = sandbox.fork(), sandbox.create_snapshot()
+    assert sandbox.get_info().state == SandboxState.PAUSED  # or its timeout would run again
+    with child, Sandbox.create(snapshot.snapshot_id) as other:
+        for copy in child, other:
+            assert copy.commands.run("cat /tmp/work; pgrep -cx sleep").stdout == "work\n1\n"
+    assert [found.snapshot_id for found in sandbox.list_snapshots().next_items()] == [snapshot.snapshot_id]
+    Sandbox.delete_snapshot(snapshot.snapshot_id)
 
 
 def test_port_addresses_are_our_own(sandbox):
@@ -357,7 +412,13 @@ def second_gateway(cluster, gateway_flags):
 
 
 @pytest.mark.parametrize(
-    ("metadata", "stays"), [({}, True), ({"runtime": "verifiers"}, True), ({"created_by": "inspect-ai"}, False)]
+    ("metadata", "stays"),
+    [
+        ({}, True),
+        ({"runtime": "verifiers"}, True),
+        ({"created_by": "inspect-ai"}, False),
+        ({"harbor.context_id": "of any template"}, False),
+    ],
 )
 def test_a_gateway_that_stops_times_no_command_out(second_gateway, metadata, stays):
     with Sandbox.create(sandbox_url=second_gateway, metadata=metadata) as sandbox, Client() as yard:
@@ -371,6 +432,98 @@ def test_a_gateway_that_stops_times_no_command_out(second_gateway, metadata, sta
             command.wait()
         assert not isinstance(caught.value, e2b.TimeoutException)
         assert (sandbox.sandbox_id in [box.id for box in yard.sandboxes()]) == stays
+
+
+@pytest.mark.parametrize("elsewhere", [False, pytest.param(True, marks=pytest.mark.bug("UK-1", "DID NOT RAISE"))])
+def test_a_harbor_trial_that_has_met_a_fault_gets_no_sandbox_for_its_verifier(labels, request, elsewhere):
+    template = "harbor-" + labels["test"]
+
+    def create(trial, **options):
+        return Sandbox.create(template, metadata={**labels, "harbor.context_id": trial + labels["test"]}, **options)
+
+    with Client() as yard:
+        yard.build_image(template, dockerfile="FROM base")
+        with create("sound") as sound, create("spoilt") as spoilt:
+            box = yard.sandbox(spoilt.sandbox_id)
+            box.rollback(box.snapshot())
+            for sandbox in sound, spoilt:
+                with pytest.raises((e2b.SandboxException, e2b.NotFoundException)):
+                    sandbox.files.read("/missing")
+    options = {"api_url": request.getfixturevalue("second_gateway")} if elsewhere else {}
+    create("sound", **options).kill()
+    with pytest.raises(e2b.SandboxException, match="has met a fault"):
+        create("spoilt", **options).kill()
+
+
+@pytest.mark.parametrize("elsewhere", [False, True])
+def test_a_loss_is_no_timeout_to_one_of_inspects_samples(request, elsewhere):
+    options = {"sandbox_url": request.getfixturevalue("second_gateway")} if elsewhere else {}
+    with Sandbox.create(metadata={"created_by": "inspect-ai"}, **options) as sandbox, Client() as yard:
+        box = yard.sandbox(sandbox.sandbox_id)
+        calls = [] if elsewhere else [sandbox.commands.run("sleep 99", background=True).wait]
+        box.rollback(box.snapshot())
+        for call in *calls, lambda: sandbox.commands.run("true"), lambda: sandbox.files.read("/etc/hostname"):
+            with pytest.raises((e2b.SandboxException, e2b.AuthenticationException)) as caught:
+                call()
+            assert not isinstance(caught.value, e2b.TimeoutException)
+
+
+@pytest.mark.parametrize("knows_it", [False, True])
+def test_a_sample_that_has_been_ended_is_no_timeout_at_another_gateway(second_gateway, knows_it):
+    sandbox = Sandbox.create(metadata={"created_by": "inspect-ai"}, sandbox_url=second_gateway)
+    if knows_it:
+        sandbox.commands.run("true")
+        assert fetch(sandbox.download_url("/etc/hostname")) == (200, b"sandbox\n")
+    sandbox.kill()  # as the first gateway does after a fault
+    with pytest.raises((e2b.SandboxException, e2b.AuthenticationException)) as caught:
+        sandbox.commands.run("true")
+    assert not isinstance(caught.value, e2b.TimeoutException)
+
+
+def die_of_memory(box):
+    """No kill frees this memory, so the kernel kills init at last. That can take minutes, unless it prefers init."""
+    fill = "exec cat /dev/zero >>/dev/.shm/x"
+    command = box.start(["sh", "-c", f"read line; {fill}", f"filler of {box.id}"], keep_stdin=True)
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if f"filler of {box.id}".encode() in (process / "cmdline").read_bytes():
+                init = (process / "status").read_text().split("PPid:")[1].split()[0]
+                Path(f"/proc/{init}/oom_score_adj").write_text("1000")
+    with contextlib.suppress(OutOfMemory):
+        command.send("\n")
+        command.wait()
+    while box.info().state != "lost":
+        with contextlib.suppress(OutOfMemory):
+            box.exec(fill)
+
+
+@pytest.mark.parametrize("framework", [{}, {"created_by": "inspect-ai"}])
+@pytest.mark.parametrize("elsewhere", [False, True])
+def test_a_death_at_a_trials_own_memory_limit_is_no_fault(labels, request, framework, elsewhere):
+    metadata = {**labels, **framework, "harbor.context_id": labels["test"]}
+    Template.build(Template().from_base_image(), "small", memory_mb=128)
+    with Sandbox.create("small", metadata=metadata) as sandbox, Client() as yard:
+        die_of_memory(yard.sandbox(sandbox.sandbox_id))
+        url = request.getfixturevalue("second_gateway") if elsewhere else os.environ["E2B_API_URL"]
+        headers = {"E2b-Sandbox-Id": sandbox.sandbox_id, "X-Access-Token": sandbox._envd_access_token}
+        assert fetch(f"{url}/health", **headers)[0] == 502  # which is_running takes for False
+        assert b"memory" in fetch(f"{url}/files?path=/etc/passwd", **headers)[1]
+        Sandbox.create("small", metadata=metadata, api_url=url).kill()
+
+
+@pytest.mark.known
+@pytest.mark.bug("ZK-4", "SandboxLost")
+def test_a_death_at_its_own_memory_limit_is_remembered_when_its_host_dies(cluster, labels):
+    with Client() as yard:
+        box = yard.create("base", labels=labels, memory_mb=128)
+        host = box.info().host
+        die_of_memory(box)
+        with pytest.raises(OutOfMemory):
+            box.stat("/")
+        os.kill(daemon_of(cluster, host), signal.SIGKILL)
+        time.sleep(12)  # for its term to end
+        with pytest.raises(OutOfMemory):
+            yard.sandbox(box.id).stat("/")
 
 
 def test_any_gateway_answers(second_gateway):

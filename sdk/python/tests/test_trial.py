@@ -60,6 +60,15 @@ async def is_scored(trial):
     return True
 
 
+async def test_a_later_snapshot_hides_no_pause(trial):
+    await trial.box.snapshot(ttl=60)
+    assert await is_scored(trial)
+    await trial.box.pause()
+    await trial.box.resume()
+    await trial.box.snapshot(ttl=60)
+    assert not await is_scored(trial)
+
+
 async def running(trial, script):
     task = asyncio.create_task(trial.exec(f"touch /running; {script}"))
     await trial.box.exec("until [ -e /running ]; do sleep 0.02; done")

@@ -16,3 +16,6 @@ func (at At) Over(_ int64, _ time.Duration, end time.Time) bool { return !end.Af
 
 // Hosted implements ledger.Clock. There have always been hosts.
 func (At) Hosted() time.Duration { return math.MaxInt64 }
+
+// IsLive implements ledger.Clock.
+func (At) IsLive(string) bool { return true }

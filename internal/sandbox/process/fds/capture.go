@@ -47,6 +47,7 @@ type Capture struct {
 	idleTimers []*description       // for recountTimers
 	unaccepted []*unixSocket        // listeners, for Consume
 	aborted    []*unixSocket        // with messages behind an error, for Consume
+	refused    []*description       // UDP sockets with datagrams behind an error, for Consume
 	locked     map[inode][]heldLock // through descriptors, and leases aside
 	leased     map[inode]bool       // for writing
 	programs   map[inode]int32      // on the disk, each with a process that runs it

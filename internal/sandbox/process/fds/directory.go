@@ -123,7 +123,7 @@ func (c *Capture) search(near string, done func(path string, st *unix.Stat_t) bo
 			starts = append(starts, cwd)
 		}
 	}
-	seen := map[string]bool{"/proc": true, "/sys": true, "/dev": true}
+	seen := map[string]bool{"/proc": true, "/sys": true}
 	for _, start := range append(starts, "/tmp", "/dev/shm", devices.MemoryDir, "/") {
 		if st, err := c.statInside(start); err == nil && done(start, &st) {
 			return nil
@@ -137,10 +137,15 @@ func (c *Capture) search(near string, done func(path string, st *unix.Stat_t) bo
 			if finished || c.ctx.Err() != nil {
 				return c.ctx.Err()
 			}
-			queue = append(queue, below...)
+			queue = append(queue, slices.DeleteFunc(below, isMountInDev)...)
 		}
 	}
 	return nil
+}
+
+// isMountInDev tells what is not on the disk, as the rest of /dev is.
+func isMountInDev(path string) bool {
+	return parent(path) == "/dev" && devices.IsMountPoint(path[len("/dev/"):])
 }
 
 // searchDirectory stats every entry, since the inode numbers in an overlay's listing are not those of its files.

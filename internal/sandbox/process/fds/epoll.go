@@ -64,8 +64,11 @@ func (r *Restorer) fillEpolls() {
 			continue
 		}
 		// A signalfd wakes the epoll for the signals of the process that added it.
-		if slices.ContainsFunc(watches, func(w *Epoll_Watch) bool { return r.file(w.File).GetSignalfd() != 0 }) {
-			r.in(file.Holder)
+		add := func(w *Epoll_Watch, events uint32) {
+			if r.file(w.File).GetSignalfd() != 0 {
+				r.in(cmp.Or(r.holderOfBoth(ID(slot-r.base), w.File), file.Holder))
+			}
+			r.control(slot, unix.EPOLL_CTL_ADD, w, events)
 		}
 		// The only way to spend a one-shot is to let it fire, so those go first.
 		spent := 0
@@ -73,7 +76,7 @@ func (r *Restorer) fillEpolls() {
 		for _, w := range watches {
 			if w.spent() {
 				undo = append(undo, r.makeReady(w.File))
-				r.control(slot, unix.EPOLL_CTL_ADD, w, w.Events|unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLPRI)
+				add(w, w.Events|unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLPRI)
 				spent++
 			}
 		}
@@ -85,10 +88,23 @@ func (r *Restorer) fillEpolls() {
 		}
 		for _, w := range watches {
 			if !w.spent() {
-				r.control(slot, unix.EPOLL_CTL_ADD, w, w.Events)
+				add(w, w.Events)
 			}
 		}
 	}
+}
+
+// holderOfBoth returns the first process that has two descriptions open, or zero. The kernel does not show who added a watch.
+func (r *Restorer) holderOfBoth(a, b ID) int32 {
+	for _, table := range r.state.Tables {
+		holds := func(id ID) bool {
+			return slices.ContainsFunc(table.Descriptors, func(d *Descriptor) bool { return d.File == id })
+		}
+		if holds(a) && holds(b) {
+			return table.Pid
+		}
+	}
+	return 0
 }
 
 // makeReady gives an empty pipe a byte, and a full pipe or socket more room, until undo.

@@ -35,18 +35,24 @@ func TestSandboxes(t *testing.T) {
 		run(name, func(t *testing.T, b box) { testCase(t, b, name) })
 	}
 	run("empty datagram seen before", testEmptyDatagramSeenBefore)
+	run("datagrams behind an error", testDatagramsBehindAnError)
+	run("error queue", testErrorQueueIsLeftAlone)
 	run("outside connection", testOutsideConnection)
 	run("mapped again", testMappedAgain)
 	run("watched stat", testWatchedStatOfReapedProcess)
 	for script, cycles := range map[string]int{"streams.py": *cycles, "requests.py": *cycles, "connects.py": 8 * *cycles} {
 		run("busy "+script, func(t *testing.T, b box) { testBusy(t, b, script, cycles) })
 	}
+	small := *y
+	small.spec = proto.CloneOf(y.spec)
+	small.spec.Limits = &api.Limits{DiskMb: 64}
 	t.Run("full disk", func(t *testing.T) {
 		t.Parallel()
-		small := *y
-		small.spec = proto.CloneOf(y.spec)
-		small.spec.Limits = &api.Limits{DiskMb: 64}
 		testWakeOnFullDisk(t, small.start(t, y.root))
+	})
+	t.Run("full directory", func(t *testing.T) {
+		t.Parallel()
+		testWakeInFullDirectory(t, small.start(t, y.root))
 	})
 }
 
@@ -110,6 +116,35 @@ func testEmptyDatagramSeenBefore(t *testing.T, b box) {
 	}
 }
 
+func testDatagramsBehindAnError(t *testing.T, b box) {
+	command := b.background("python3 /guest/guest.py strays.refuses_a_snapshot_of_datagrams_behind_an_error")
+	b.await("test -e /tmp/ready")
+	check(t, b.Park(t.Context()))
+	check(t, b.Wake(t.Context()))
+	c, err := b.Stop(t.Context())
+	check(t, err)
+	defer c.Release()
+	b.Destroy()
+	b = b.yard.start(t, c.Root)
+	b.sh("mkdir /tmp/go")
+	if got := b.wait(command); got != "passed" {
+		t.Error(got)
+	}
+}
+
+// No restore could fill it again.
+func testErrorQueueIsLeftAlone(t *testing.T, b box) {
+	command := b.background("python3 /guest/guest.py strays.refuses_datagrams_behind_an_error_queue")
+	b.await("test -e /tmp/ready")
+	if err := b.Park(t.Context()); api.KindOf(err) != api.Uncapturable {
+		t.Errorf("park gave %v", err)
+	}
+	b.sh("mkdir /tmp/go")
+	if got := b.wait(command); got != "passed" {
+		t.Error(got)
+	}
+}
+
 func testWakeOnFullDisk(t *testing.T, b box) {
 	b.background(`python3 -c '
 import os, socket, tempfile, time
@@ -123,6 +158,15 @@ time.sleep(999)'`)
 	b.sh("cd /tmp; ! cat /dev/zero >filler; for ((i = 0; ; i++)); do mkdir d$i || break; done")
 	check(t, b.Park(t.Context()))
 	b.sh("pgrep python3")
+}
+
+// An unlinked file is made again under a name, for which its directory needs one more block than the park has freed.
+func testWakeInFullDirectory(t *testing.T, b box) {
+	b.background("mkdir /tmp/own; cd /tmp/own; exec 3>a-long-name; head -c 99999 /dev/urandom >&3; rm a-long-name; mkdir /tmp/ready; exec sleep 999")
+	b.await("test -e /tmp/ready")
+	b.sh("cd /tmp; ! cat /dev/zero >filler; for ((i = 0; ; i++)); do mkdir d$i || break; done; for ((i = 0; ; i++)); do true >own/$i || break; done")
+	check(t, b.Park(t.Context()))
+	b.sh("test $(wc -c </proc/$(pgrep -fx 'sleep 999')/fd/3) = 99999; ! mkdir /tmp/more")
 }
 
 func testOutsideConnection(t *testing.T, b box) {

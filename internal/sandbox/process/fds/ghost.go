@@ -26,6 +26,7 @@ func (c *Capture) captureGhost(file *File, via, name string, st *unix.Stat_t) (e
 		}
 		switch st.Mode & unix.S_IFMT {
 		case unix.S_IFDIR:
+			c.keepRemovedParents(ghost, via, name, st)
 		case unix.S_IFLNK:
 			if ghost.Target, err = linkTarget(via); err != nil {
 				return err
@@ -86,6 +87,30 @@ func (c *Capture) ghostDirectory(name string) string {
 		return "/"
 	}
 	return parent(name)
+}
+
+// keepRemovedParents is for a removed directory whose parents may have gone too. Its ".." must lead neither to the root,
+// nor to what has a parent's name now.
+func (c *Capture) keepRemovedParents(ghost *Ghost, via, name string, st *unix.Stat_t) {
+	const mostParents = 32
+	top := name // the highest that has gone
+	for range mostParents + 1 {
+		via += "/.."
+		var above unix.Stat_t
+		dir := parent(top)
+		if unix.Stat(via, &above) != nil || !c.leadsTo(dir, inode{above.Dev, above.Ino}) {
+			top = dir
+			continue
+		}
+		first := path.Base(top)
+		if _, err := c.statInside(top); err != unix.ENOENT {
+			first = temporaryName()
+		}
+		if rest := first + name[len(top):]; above.Dev == st.Dev && len(dir+"/"+rest+deleted) < unix.PathMax {
+			ghost.Directory, ghost.Name = []byte(dir), []byte(rest)
+		}
+		return
+	}
 }
 
 // describeMemfd fills in the name and seals if the file is one of the kernel's own, and not on the disk.
@@ -151,6 +176,12 @@ func (r *Restorer) makeGhost(ghost *Ghost) (slot int) {
 	v, name := r.enter(string(ghost.Directory)), cmp.Or(string(ghost.Name), temporaryName())
 	defer r.leave(v)
 	if ghost.isDirectory() {
+		for i := range len(name) {
+			if name[i] == '/' { // a parent that has been removed too
+				r.call(unix.SYS_MKDIRAT, v.dir, name[:i], 0o755)
+				defer r.call(unix.SYS_UNLINKAT, v.dir, name[:i], unix.AT_REMOVEDIR)
+			}
+		}
 		r.call(unix.SYS_MKDIRAT, v.dir, name, 0o700)
 		slot = r.hold(r.call(unix.SYS_OPENAT, v.dir, name, unix.O_RDONLY))
 		r.setAttributes(slot, ghost.Attributes)

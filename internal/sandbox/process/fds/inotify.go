@@ -10,8 +10,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/forkyard/forkyard/internal/sandbox/devices"
 )
 
 const inotifySetNextWatch = 0x40044900 // INOTIFY_IOC_SETNEXTWD
@@ -206,13 +204,13 @@ func (c *Capture) linkWatches() error {
 	if err := c.search("", match); err != nil || len(missing) == 0 {
 		return err
 	}
-	// A search passes over the few files of /sys, and over /dev, though that is on the disk but for its mounts.
+	// A search passes over the few files of /sys.
 	if st, err := c.statInside("/sys"); err == nil {
 		match("/sys", &st)
 	}
-	for queue := []string{"/dev", "/sys"}; len(queue) > 0 && len(missing) > 0; queue = queue[1:] {
+	for queue := []string{"/sys"}; len(queue) > 0 && len(missing) > 0; queue = queue[1:] {
 		below, _ := c.searchDirectory(queue[0], match)
-		queue = append(queue, slices.DeleteFunc(below, func(dir string) bool { return parent(dir) == "/dev" && devices.IsMountPoint(dir[len("/dev/"):]) })...)
+		queue = append(queue, below...)
 	}
 	root, err := c.statInside("/")
 	if err := cmp.Or(err, c.ctx.Err()); err != nil {

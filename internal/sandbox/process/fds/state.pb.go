@@ -1380,7 +1380,7 @@ type Ghost struct {
 	Linkable  bool   `protobuf:"varint,5,opt,name=linkable,proto3" json:"linkable,omitempty"`
 	Size      int64  `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
 	Blob      uint32 `protobuf:"varint,7,opt,name=blob,proto3" json:"blob,omitempty"` // index plus one
-	// Its old name in the directory, unless another file has taken that.
+	// Its old name in the directory, unless another file has taken that. A directory's may begin with removed parents.
 	Name   []byte `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
 	Target []byte `protobuf:"bytes,9,opt,name=target,proto3" json:"target,omitempty"` // of a symbolic link
 	// Its contents took no room on the sandbox's disk.
@@ -2230,6 +2230,7 @@ type Packet struct {
 	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"` // a sockaddr
 	Rights        []uint32               `protobuf:"varint,3,rep,packed,name=rights,proto3" json:"rights,omitempty"`
 	Credentials   *Credentials           `protobuf:"bytes,4,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	To            []byte                 `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`           // the IPv4 sockaddr that it was sent to, if its UDP socket is bound to every address
 	Urgent        bool                   `protobuf:"varint,15,opt,name=urgent,proto3" json:"urgent,omitempty"` // it is the one byte that MSG_OOB reads
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2289,6 +2290,13 @@ func (x *Packet) GetRights() []uint32 {
 func (x *Packet) GetCredentials() *Credentials {
 	if x != nil {
 		return x.Credentials
+	}
+	return nil
+}
+
+func (x *Packet) GetTo() []byte {
+	if x != nil {
+		return x.To
 	}
 	return nil
 }
@@ -3313,6 +3321,7 @@ type TCPSocket_Pending struct {
 	Remote        []byte                 `protobuf:"bytes,3,opt,name=remote,proto3" json:"remote,omitempty"`
 	UnreadBlob    uint32                 `protobuf:"varint,4,opt,name=unread_blob,json=unreadBlob,proto3" json:"unread_blob,omitempty"`
 	Finished      bool                   `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`   // the client has sent its FIN
+	Aborted       bool                   `protobuf:"varint,6,opt,name=aborted,proto3" json:"aborted,omitempty"`     // the client has closed with a reset
 	Inherited     []*Option              `protobuf:"bytes,56,rep,name=inherited,proto3" json:"inherited,omitempty"` // the listener's options when it came, where they have changed since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3379,6 +3388,13 @@ func (x *TCPSocket_Pending) GetUnreadBlob() uint32 {
 func (x *TCPSocket_Pending) GetFinished() bool {
 	if x != nil {
 		return x.Finished
+	}
+	return false
+}
+
+func (x *TCPSocket_Pending) GetAborted() bool {
+	if x != nil {
+		return x.Aborted
 	}
 	return false
 }
@@ -3701,12 +3717,13 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x04 \x03(\rR\x06groups\"\x9d\x01\n" +
+	"\x06groups\x18\x04 \x03(\rR\x06groups\"\xad\x01\n" +
 	"\x06Packet\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x16\n" +
 	"\x06rights\x18\x03 \x03(\rR\x06rights\x12;\n" +
-	"\vcredentials\x18\x04 \x01(\v2\x19.forkyard.fds.CredentialsR\vcredentials\x12\x16\n" +
+	"\vcredentials\x18\x04 \x01(\v2\x19.forkyard.fds.CredentialsR\vcredentials\x12\x0e\n" +
+	"\x02to\x18\x05 \x01(\fR\x02to\x12\x16\n" +
 	"\x06urgent\x18\x0f \x01(\bR\x06urgent\"\xdd\x05\n" +
 	"\n" +
 	"UnixSocket\x12\x12\n" +
@@ -3737,7 +3754,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x04IDLE\x10\x00\x12\r\n" +
 	"\tLISTENING\x10\x01\x12\r\n" +
 	"\tCONNECTED\x10\x02\x12\v\n" +
-	"\aPENDING\x10\x03\"\xa4\x06\n" +
+	"\aPENDING\x10\x03\"\xbe\x06\n" +
 	"\tTCPSocket\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x05R\x06family\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.forkyard.fds.TCPSocket.PhaseR\x05phase\x12\x14\n" +
@@ -3757,14 +3774,15 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\apending\x18\t \x03(\v2\x1f.forkyard.fds.TCPSocket.PendingR\apending\x12.\n" +
 	"\aoptions\x18\n" +
 	" \x03(\v2\x14.forkyard.fds.OptionR\aoptions\x12\x1a\n" +
-	"\breported\x18\x19 \x01(\bR\breported\x1a\xc0\x01\n" +
+	"\breported\x18\x19 \x01(\bR\breported\x1a\xda\x01\n" +
 	"\aPending\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\rR\x06client\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\fR\x05local\x12\x16\n" +
 	"\x06remote\x18\x03 \x01(\fR\x06remote\x12\x1f\n" +
 	"\vunread_blob\x18\x04 \x01(\rR\n" +
 	"unreadBlob\x12\x1a\n" +
-	"\bfinished\x18\x05 \x01(\bR\bfinished\x122\n" +
+	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x18\n" +
+	"\aaborted\x18\x06 \x01(\bR\aaborted\x122\n" +
 	"\tinherited\x188 \x03(\v2\x14.forkyard.fds.OptionR\tinherited\"d\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\r\n" +

@@ -57,11 +57,7 @@ func (c *Capture) captureTCP(d *description, fd int, k socketKind) (err error) {
 	if s.Options, err = captureOptions(fd, k); err != nil {
 		return err
 	}
-	// Unlike getpeername, this remembers the peer of a connection that has ended. It wants the exact size.
-	remote := make([]byte, len(s.Local))
-	if _, err := getsockopt(fd, unix.SOL_SOCKET, unix.SO_PEERNAME, remote); err == nil {
-		s.Remote = remote
-	}
+	s.Remote = lastPeer(fd, len(s.Local))
 	s.route = route{parseAddress(s.Local), parseAddress(s.Remote)}
 	b := readBuffers(fd)
 	s.SendBuffer, s.ReceiveBuffer = uint32(b.send), uint32(b.receive)
@@ -95,6 +91,15 @@ func (c *Capture) captureTCP(d *description, fd int, k socketKind) (err error) {
 		s.ReadShut = events&unix.POLLRDHUP != 0
 	}
 	return nil
+}
+
+// lastPeer, unlike getpeername, remembers the peer of a connection that has ended. It wants the exact size.
+func lastPeer(fd, size int) []byte {
+	remote := make([]byte, size)
+	if _, err := getsockopt(fd, unix.SOL_SOCKET, unix.SO_PEERNAME, remote); err != nil {
+		return nil
+	}
+	return remote
 }
 
 // hidesDataBehindMark reports whether data follows an urgent byte that has been read. A peek stops at that byte's place.

@@ -98,10 +98,20 @@ func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSoc
 				return errors.Join(failed, fmt.Errorf("accepting: %w", err))
 			}
 			p := &TCPSocket_Pending{Local: sockname(unix.SYS_GETSOCKNAME, accepted), Remote: sockname(unix.SYS_GETPEERNAME, accepted)}
-			if p.Remote != nil { // else it was reset, and there is nothing to serve
-				t := taken{pending: p, client: byRoute[p.route()]}
+			if p.Remote == nil {
+				p.Remote, p.Aborted = lastPeer(accepted, len(p.Local)), true
+			}
+			// What was reset from outside cannot be made again.
+			if way := p.route(); !p.Aborted || egress.IsLocal(way.local.Addr()) && egress.IsLocal(way.remote.Addr()) {
+				t := taken{pending: p}
+				if !p.Aborted { // or its route may be another's by now
+					t.client = byRoute[way]
+				}
 				p.Inherited = inheritedOptions(accepted, fd, s.Family)
 				t.data, err = takePending(p, accepted, t.client)
+				if p.Aborted {
+					p.makeRoom(accepted, len(t.data))
+				}
 				queue, failed = append(queue, t), errors.Join(failed, err)
 			}
 			abort(accepted)
@@ -113,6 +123,9 @@ func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSoc
 	for _, t := range queue {
 		undo := lendOptions(fd, t.pending.Inherited)
 		if t.client == nil {
+			if t.pending.Aborted {
+				c.avoidTakenRoute(t.pending, s.Family)
+			}
 			err = errors.Join(err, t.pending.redialClosed(c.sandbox.InitPID, t.data))
 		} else {
 			t.client.Phase, t.pending.Client = TCPSocket_PENDING, t.client.id
@@ -133,6 +146,22 @@ func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSoc
 		}
 	}
 	return err
+}
+
+// makeRoom lends a connection that was reset a buffer that takes its data at once, since no client stays to send the rest.
+func (p *TCPSocket_Pending) makeRoom(accepted, size int) {
+	if b := readBuffers(accepted); 4*size > b.receive {
+		p.Inherited = append(p.Inherited, &Option{Level: unix.SOL_SOCKET, Name: unix.SO_BUF_LOCK, Value: ints(b.send, 4*size, b.locks)})
+	}
+}
+
+// avoidTakenRoute leaves the client's port to the kernel, if another connection has had the same one since the reset.
+func (c *Capture) avoidTakenRoute(p *TCPSocket_Pending, family int32) {
+	for _, way := range []route{p.route(), p.route().reverse()} {
+		if other, err := c.findTCP(way); other != nil || err != nil {
+			p.Remote = rawAddress(family, netip.AddrPortFrom(p.route().local.Addr(), 0))
+		}
+	}
 }
 
 // staysWithListener reports whether an option decides who can connect, or cannot be taken back.
@@ -246,7 +275,9 @@ func (c *Capture) pendingAreInside(s *tcpSocket, byRoute map[route]*tcpSocket) (
 }
 
 func takePending(p *TCPSocket_Pending, accepted int, client *tcpSocket) (data []byte, err error) {
-	if p.Finished = client == nil || client.SentFin; client == nil && !hasReceivedFin(accepted) {
+	if p.Aborted {
+		p.Finished = readsAsEnded(accepted)
+	} else if p.Finished = client == nil || client.SentFin; client == nil && !hasReceivedFin(accepted) {
 		err = pullRest(accepted)
 	}
 	data, _, failed := unread(accepted, client)
@@ -294,14 +325,26 @@ func (p *TCPSocket_Pending) redialClosed(initPID int, data []byte) error {
 	if err != nil {
 		return err
 	}
-	defer unix.Close(fd)
-	return p.redial(fd, family, data)
+	if !p.Aborted {
+		defer unix.Close(fd)
+		return p.redial(fd, family, data)
+	}
+	defer abort(fd)
+	if err = p.redial(fd, family, data); err == nil {
+		await(func() bool { // the reset drops what has not been sent; an acknowledgement would take 40 ms
+			unsent, _ := ioctlInt(fd, unix.SIOCOUTQNSD)
+			return unsent <= 0
+		})
+	}
+	return err
 }
 
 func (r *Restorer) restorePending(p *TCPSocket_Pending) {
 	data, err := r.loadBytes(p.UnreadBlob)
 	r.fail(err)
-	r.claim(p.route())
+	if !p.Aborted {
+		r.claim(p.route())
+	}
 	if p.Client == 0 {
 		r.do(func() error { return p.redialClosed(r.initPID, data) })
 		return

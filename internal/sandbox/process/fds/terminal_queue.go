@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -70,15 +71,14 @@ func (t *Terminal) drainQueues(master, slave int) (err error) {
 		t.Flow = Terminal_STOPPED
 	}
 	if t.canonical() {
-		if err := t.quiet(slave, 0, true); err != nil {
+		if err := t.drainLines(slave); err != nil {
 			return err
 		}
-		t.Lines = drain(slave)
 	}
 	if err := t.quiet(slave, 0, false); err != nil {
 		return err
 	}
-	t.Input = slices.Concat(drain(slave)...)
+	t.Input = append(t.Input, slices.Concat(drain(slave)...)...)
 	if t.MasterSuspended = isStopped(master); t.MasterSuspended {
 		err = setFlow(master, unix.TCOON)
 	}
@@ -92,6 +92,27 @@ func (t *Terminal) drainQueues(master, slave int) (err error) {
 	_, failed := unix.Write(slave, nil) // lets out the echo
 	t.Echo = slices.Concat(drain(master)...)
 	return errors.Join(err, failed)
+}
+
+// drainLines leaves what follows the last line in Input. Reading lets in the input that was waiting, and the kernel drops
+// the end of a line that is longer than lineBuffer. So a return ends a line here too, and such pieces are joined again.
+func (t *Terminal) drainLines(slave int) error {
+	edited, err := ioctlInt(slave, unix.TIOCINQ)
+	if err != nil {
+		return err
+	}
+	keys := map[int]byte{unix.VEOF: endOfFile, unix.VLNEXT: literalNext, unix.VEOL: '\r'}
+	if err := t.setMode(slave, 0, unix.ICANON|unix.IEXTEN, keys); err != nil {
+		return err
+	}
+	var taken int
+	for _, piece := range drain(slave) {
+		t.Input = append(t.Input, piece...)
+		if taken += len(piece); taken <= edited || !bytes.HasSuffix(piece, []byte("\r")) {
+			t.Lines, t.Input = append(t.Lines, t.Input), nil
+		}
+	}
+	return nil
 }
 
 func isStopped(fd int) bool { return ready(fd)&unix.POLLOUT == 0 }

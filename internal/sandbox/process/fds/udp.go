@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,29 +34,78 @@ func (c *Capture) captureUDP(d *description, fd int, k socketKind) (err error) {
 		return err
 	}
 	if events&unix.POLLERR != 0 {
-		// Peeking would report the error, and so clear it.
-		if events&unix.POLLIN != 0 {
-			return notNow("a UDP socket with both data and an error to report")
-		}
 		s.Refused = egress.IsLocal(parseAddress(s.Remote).Addr())
 	}
 	if err := c.refuseEmpties(d, fd); err != nil || events&unix.POLLIN == 0 {
 		return err
 	}
+	if events&unix.POLLERR != 0 {
+		return c.putOffRefused(d, fd)
+	}
+	return c.peekUDP(d, fd)
+}
+
+// putOffRefused leaves the queue of a socket that has an error to report for Consume, since a peek would take the error.
+func (c *Capture) putOffRefused(d *description, fd int) error {
+	corks, _ := unix.GetsockoptInt(fd, unix.SOL_UDP, unix.UDP_CORK)
+	canRaiseAgain := d.file.GetUdp().Refused && corks == 0 && !hasErrorQueue(fd)
+	// A snapshot does not park for it: the parent's datagrams would lose their timestamps, TTL and TOS.
+	if !c.sandbox.Ends || !canRaiseAgain || d.file.Holder == 0 {
+		return notNow("a UDP socket with both data and an error to report")
+	}
+	c.refused = append(c.refused, d)
+	return c.spend(readBuffers(fd).receive)
+}
+
+// hasErrorQueue reports whether POLLERR may stand for something that only MSG_ERRQUEUE reads.
+func hasErrorQueue(fd int) bool {
+	return slices.ContainsFunc([][2]int{
+		{unix.SOL_IP, unix.IP_RECVERR}, {unix.SOL_IPV6, unix.IPV6_RECVERR},
+		{unix.SOL_SOCKET, unix.SO_TIMESTAMPING}, {unix.SOL_SOCKET, unix.SO_ZEROCOPY},
+	}, func(option [2]int) bool {
+		on, err := unix.GetsockoptInt(fd, option[0], option[1])
+		return err == nil && on != 0
+	})
+}
+
+func (c *Capture) peekUDP(d *description, fd int) error {
+	s := d.file.GetUdp()
+	var control []byte
+	if parseAddress(s.Local).Addr().IsUnspecified() {
+		old, err := unix.GetsockoptInt(fd, unix.SOL_IP, unix.IP_RECVORIGDSTADDR)
+		if err := cmp.Or(err, unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_RECVORIGDSTADDR, 1)); err != nil {
+			return err
+		}
+		defer func() { _ = unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_RECVORIGDSTADDR, old) }() // it has just worked
+		control = make([]byte, 4096)
+	}
 	return withPeekOffset(fd, func(seek func(int) error) error {
 		buf := make([]byte, 64<<10)
 		for offset := 0; seek(peekOffset(s.Queue, offset)) == nil; {
-			n, from, _, _, err := recvmsg(fd, buf, nil, unix.MSG_PEEK)
+			n, from, got, _, err := recvmsg(fd, buf, control, unix.MSG_PEEK)
 			if err == unix.EAGAIN || err == nil && len(from) == 0 {
 				return nil
 			} else if err != nil {
 				return err
 			}
 			c.notePeeked(d, len(s.Queue), n)
-			s.Queue, offset = append(s.Queue, &Packet{Data: slices.Clone(buf[:n]), From: from}), offset+n
+			s.Queue, offset = append(s.Queue, &Packet{Data: slices.Clone(buf[:n]), From: from, To: destination(got)}), offset+n
 		}
 		return refuse("a UDP queue, on a kernel that cannot peek at one")
 	})
+}
+
+var loopbackBroadcast = netip.AddrFrom4([4]byte{127, 255, 255, 255})
+
+// destination returns the IPv4 address that a datagram was sent to, if its control messages tell.
+func destination(control []byte) []byte {
+	parts, _ := unix.ParseSocketControlMessage(control) // it comes from the kernel
+	for _, part := range parts {
+		if part.Header.Level == unix.SOL_IP && part.Header.Type == unix.IP_ORIGDSTADDR {
+			return slices.Clone(part.Data)
+		}
+	}
+	return nil
 }
 
 // captureEchoes empties a ping socket and fills it again, since it cannot be peeked at past its first reply.
@@ -99,16 +149,18 @@ func (c *Capture) udpShutdown(d *description, s *UDPSocket) (uint32, error) {
 func (r *Restorer) openUDP() {
 	// An error is provoked again, before anything can be listening.
 	for _, refused := range []bool{true, false} {
-		var connects []func()
+		var connects, ends []func()
 		for slot, file := range r.files {
 			if s := file.GetUdp(); s != nil && s.Refused == refused {
 				defer r.openUDPSocket(slot, s)()
 				connects = append(connects, func() { r.connectUDP(slot, s) })
+				ends = append(ends, func() { r.settleUDP(slot, s) })
 			}
 		}
 		// Not before all are filled: one that is connected would take its neighbours' datagrams.
-		for _, connect := range connects {
-			connect()
+		// And no error before all are connected: one that is not would take the datagram that provokes it.
+		for _, step := range append(connects, ends...) {
+			step()
 		}
 	}
 }
@@ -157,6 +209,8 @@ func (s *UDPSocket) fill(fd, initPID int, sharesPort bool) (err error) {
 		to := local
 		if steers {
 			to = parseAddress(sockname(unix.SYS_GETSOCKNAME, fd))
+		} else if asked := parseAddress(packet.To).Addr(); !sharesPort && egress.IsLocal(asked) && asked != loopbackBroadcast {
+			to = netip.AddrPortFrom(asked, local.Port())
 		}
 		if err = inject(initPID, int(s.Protocol), packet, to); steers {
 			err = errors.Join(err, sockcall(unix.SYS_CONNECT, fd, make([]byte, len(packet.From)))) // AF_UNSPEC disconnects
@@ -177,6 +231,9 @@ func (r *Restorer) connectUDP(slot int, s *UDPSocket) {
 			call.MayFail() // there may be no way out any more
 		}
 	}
+}
+
+func (r *Restorer) settleUDP(slot int, s *UDPSocket) {
 	if s.Refused {
 		r.call(unix.SYS_SENDTO, slot, nil, 0, 0, nil, 0)
 	}

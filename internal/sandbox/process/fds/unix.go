@@ -333,7 +333,10 @@ func (c *Capture) locateSocketFile(s *unixSocket, fd int) error {
 	if err == nil && !c.leadsTo(path, inode{st.Dev, st.Ino}) {
 		path, err = c.otherName(ours.path(), path, &st)
 	}
-	if s.Path = []byte(path); err != nil || path == "" || st.Nlink < 2 {
+	if s.Path = []byte(path); err != nil || path == "" {
+		return err
+	}
+	if s.Attributes, err = c.allAttributes(ours.path(), &st, unix.Listxattr, unix.Getxattr); err != nil || st.Nlink < 2 {
 		return err
 	}
 	seen := map[string]bool{path: true}

@@ -93,5 +93,6 @@ func (u *unixRestore) bindHere(slot int, name string) {
 	addr := unixAddress([]byte(name))
 	u.call(unix.SYS_BIND, slot, addr, len(addr)).Label("binding to " + name)
 	u.nodes[slot] = u.hold(u.call(unix.SYS_OPEN, name, unix.O_PATH))
+	u.call(unix.SYS_REMOVEXATTR, name, aclPrefix+"access").MayFail() // the directory's default, if it has one
 	u.call(unix.SYS_CHMOD, name, 0o777)
 }

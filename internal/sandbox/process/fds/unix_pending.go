@@ -74,7 +74,7 @@ func (c *Capture) putOffAborted(s *unixSocket, fd int) error {
 }
 
 // Consumes reports whether the State is incomplete until Consume.
-func (c *Capture) Consumes() bool { return len(c.unaccepted)+len(c.aborted) > 0 }
+func (c *Capture) Consumes() bool { return len(c.unaccepted)+len(c.aborted)+len(c.refused) > 0 }
 
 // Consume completes the State with what cannot be put back, so the processes must never run again. It may follow Close.
 // taken says whether anything was lost to them, even after a failure.
@@ -119,6 +119,16 @@ func (c *Capture) Consume() (taken bool, err error) {
 		})
 		if s.Aborted = true; err != nil {
 			return taken, s.blame(err)
+		}
+	}
+	for _, d := range c.refused {
+		err := d.borrow(func(fd int) error {
+			_, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+			taken = true
+			return cmp.Or(err, c.peekUDP(d, fd))
+		})
+		if err != nil {
+			return taken, d.blame(err)
 		}
 	}
 	return taken, nil

@@ -10,13 +10,14 @@ import (
 // unixRestore is the state of restoring all Unix sockets.
 type unixRestore struct {
 	*Restorer
-	peers    map[int]int    // the slot of each socket's peer, or of the stand-in for one that has closed
-	nodes    map[int]int    // for each socket that is bound to a path, a slot with an O_PATH of its file
-	named    map[string]int // datagram sockets by name
-	closed   []int          // the stand-ins
-	orphaned map[int]bool   // the sockets whose stand-ins have been closed already
-	bound    map[int]bool   // the sockets that have their own names already
-	hideout  int            // a slot with a directory in memory, or zero
+	peers    map[int]int     // the slot of each socket's peer, or of the stand-in for one that has closed
+	nodes    map[int]int     // for each socket that is bound to a path, a slot with an O_PATH of its file
+	named    map[string]int  // datagram sockets by name
+	closed   []int           // the stand-ins
+	orphaned map[int]bool    // the sockets whose stand-ins have been closed already
+	bound    map[int]bool    // the sockets that have their own names already
+	handles  map[string][]ID // the O_PATH descriptions by path: binding replaces a socket's file under them
+	hideout  int             // a slot with a directory in memory, or zero
 }
 
 func (r *Restorer) openUnix() {
@@ -24,6 +25,12 @@ func (r *Restorer) openUnix() {
 		return
 	}
 	u := &unixRestore{Restorer: r, peers: map[int]int{}, nodes: map[int]int{}, named: map[string]int{}, orphaned: map[int]bool{}, bound: map[int]bool{}}
+	u.handles = map[string][]ID{}
+	for i, file := range r.state.Files {
+		if name := string(file.GetPath().GetName()); name != "" && file.Flags&unix.O_PATH != 0 {
+			u.handles[name] = append(u.handles[name], ID(i+1))
+		}
+	}
 	// Connections come before binding, since the listeners that stand in for the real ones need the same names.
 	// Clients are bound last, since one that has closed and still waits to be accepted may have had the same name.
 	// Queues come after every socket exists, since any may be in flight.
@@ -232,6 +239,11 @@ func (u *unixRestore) bind(slot int, s *UnixSocket) {
 		u.bindName(slot, s.Name, s.Path)
 		for _, link := range s.Links {
 			u.relink(string(s.Path), string(link))
+		}
+		for _, name := range append([][]byte{s.Path}, s.Links...) {
+			for _, id := range u.handles[string(name)] {
+				u.keep(u.open(string(name), u.file(id).Flags), u.FD(id))
+			}
 		}
 		if s.Type == unix.SOCK_DGRAM {
 			u.named[string(s.Name)] = slot

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sched.h>
 #include <spawn.h>
+#include <termios.h>
 #include <sys/epoll.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
@@ -178,6 +179,20 @@ static void gathered_transfers_case(void) {
 	in_threads(10, gatherer);
 }
 
+// The kernel ends these at any stop, and does not restart them.
+static void devices_case(void) {
+	enum { SIZE = 16 << 20 };
+	static char got[SIZE];
+	int zero = open("/dev/zero", O_RDONLY), terminal = open("/dev/ptmx", O_RDWR | O_NOCTTY);
+	for (int round = 0; round < 100; round++) {
+		CHECK(pread(zero, got, SIZE, 0) == SIZE);
+		for (int i = 0; i < 20000; i++)
+			CHECK(!tcdrain(terminal));
+		for (int i = 0; i < 10000; i++)
+			CHECK(!tcsendbreak(terminal, 1));
+	}
+}
+
 static void dawdle(int signal) { usleep(500); }
 
 // A handler that has interrupted the vDSO returns into it.
@@ -195,4 +210,4 @@ __attribute__((constructor)) static void be_child(int argc, char **argv) {
 		in_threads(3, exit_all);
 }
 
-MAIN(TEST(sleeps), TEST(churn), TEST(shuffle), TEST(clocks), TEST(transfers), TEST(gathered_transfers), TEST(handlers))
+MAIN(TEST(sleeps), TEST(churn), TEST(shuffle), TEST(clocks), TEST(transfers), TEST(gathered_transfers), TEST(handlers), TEST(devices))

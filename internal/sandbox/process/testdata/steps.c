@@ -340,6 +340,34 @@ static void socket_timeout_case(void) {
 	CHECK(status == 0);
 }
 
+static void *read_or_write(void *end) {
+	static char buffer[PAGE];
+	sigset_t all; // the SIGCHLD of system() would have the kernel itself make the call again
+	sigfillset(&all);
+	pthread_sigmask(SIG_BLOCK, &all, 0);
+	long result = end == blocked_ends ? read(*(int *)end, buffer, PAGE) : write(*(int *)end, buffer, PAGE);
+	return (void *)(result < 0 ? -errno : result);
+}
+
+// A thread waits for a pipe whose descriptor is closed, and a file gets its number.
+static void number_taken_by_a_file_case(void) {
+	for (int end = 0; end < 2; end++) {
+		static char filler[PAGE];
+		pthread_t thread;
+		void *result;
+		CHECK(!pipe(blocked_ends) && fcntl(blocked_ends[1], F_SETPIPE_SZ, PAGE) == PAGE);
+		CHECK(end == 0 || write(blocked_ends[1], filler, PAGE) == PAGE);
+		CHECK(!pthread_create(&thread, 0, read_or_write, blocked_ends + end));
+		CHECK(!system("until grep -qs pipe /proc/$PPID/task/*/wchan; do sleep 0.01; done"));
+		CHECK(!close(blocked_ends[end]));
+		int file = open("/var/tmp", O_TMPFILE | O_RDWR, 0600);
+		CHECK(file == blocked_ends[end] && pwrite(file, "kept", 4, 0) == 4);
+		host(end ? "fork" : "snapshot");
+		CHECK(!pthread_join(thread, &result));
+		CHECK(lseek(file, 0, SEEK_CUR) == 0 && result == (void *)-EBADF);
+	}
+}
+
 // Leaves a child stopped at each of the first instructions of the vDSO's clock_gettime.
 static void stopped_in_the_vdso_case(void) {
 	enum { CHILDREN = 120 };
@@ -507,5 +535,5 @@ MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of
 	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
 	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice), TEST(wipe_keeps_the_bytes),
 	TEST(flood_of_discards), TEST(socket_timeout), TEST(stopped_in_the_vdso), TEST(robust_mutex_in_a_file),
-	TEST(blocked_ticks), TEST(ticking_timers_keep_their_deadlines), TEST(children_times))
+	TEST(blocked_ticks), TEST(ticking_timers_keep_their_deadlines), TEST(children_times), TEST(number_taken_by_a_file))
 #endif

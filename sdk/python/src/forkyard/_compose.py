@@ -21,6 +21,7 @@ _HARMLESS = {
 }
 _VARIABLE = re.compile(r"\$(?:(\$)|(\w+)|\{(\w+)(?:(:?-)([^${}]*))?\}|(\{))")
 _ASSIGNMENT = re.compile(r"""(?:export +)?([\w.-]+) *= *(?:'([^'\\]*)'|"([^"\\$]*)"|(?!['"])([^$]*?))(?: +#.*)?""")
+_NO_LIMIT = "-1"
 _BYTES = {"": 1, "k": 1 << 10, "m": 1 << 20, "g": 1 << 30}
 _SECONDS = {"us": 1e-6, "ms": 1e-3, "s": 1, "m": 60, "h": 3600}
 
@@ -66,13 +67,14 @@ def apply(compose: Mapping[str, Any], directory: Path, variables: Mapping[str, s
     variables = {**_env_file(directory / ".env", set(re.findall(r"\w+", repr(given)))), **variables}
     service = {key: _interpolate(value, variables) for key, value in (given or {}).items() if value is not None}
 
-    container = _source(service, directory, base)
+    container = _source(service, directory, variables, base)
     limits = service.get("deploy", {}).get("resources", {}).pop("limits", {})
     if not any(service.get("deploy", {}).pop("resources", {}).values()) and not service.get("deploy"):
         service.pop("deploy", None)
     else:
         raise Unsupported(f"`deploy`, beyond its limits, in the service {name}")
-    cpus, memory = service.pop("cpus", limits.get("cpus")), service.pop("mem_limit", limits.get("memory"))
+    cpus, memory = service.pop("cpus", limits.pop("cpus", None)), service.pop("mem_limit", limits.pop("memory", None))
+    _check_used({key: value for key, value in limits.items() if str(value) != _NO_LIMIT}, "`deploy`'s limits")
     network = container.network
     if service.get("network_mode") in ("none", "bridge") and service.pop("network_mode") == "none":
         network = False
@@ -85,8 +87,8 @@ def apply(compose: Mapping[str, Any], directory: Path, variables: Mapping[str, s
         env={**_environment(service.pop("environment", {}), variables), **container.env},
         user=str(service.pop("user")) if "user" in service else container.user,
         workdir=service.pop("working_dir", container.workdir),
-        cpus=container.cpus or (cpus and math.ceil(float(cpus))) or None,
-        memory_mb=container.memory_mb or (memory and _megabytes(str(memory))) or None,
+        cpus=(cpus and math.ceil(float(cpus))) or container.cpus,
+        memory_mb=(memory and _megabytes(str(memory))) or container.memory_mb,
         healthcheck=_healthcheck(service.pop("healthcheck", {})) or container.healthcheck,
         network=network,
     )
@@ -99,10 +101,12 @@ def _check_used(rest: Mapping[str, Any], where: str) -> None:
         raise Unsupported(f"{', '.join(f'`{key}`' for key in keys)} in {where}")
 
 
-def _source(service: dict[str, Any], directory: Path, base: Container) -> Container:
+def _source(service: dict[str, Any], directory: Path, variables: Mapping[str, str], base: Container) -> Container:
     image, build = service.pop("image", None), service.pop("build", None)
     if build is None:
-        return replace(base, image=image, dockerfile=None, context=None) if image else base
+        # Harbor's own file, beneath the task's, says to build. Then `image` only names the result.
+        builds = base.dockerfile and base.dockerfile.exists() and service.get("pull_policy") != "always"
+        return replace(base, image=image, dockerfile=None, context=None) if image and not builds else base
     build = {"context": build} if isinstance(build, str) else build
     context = directory / (build.pop("context", None) or ".")
     container = replace(
@@ -110,7 +114,7 @@ def _source(service: dict[str, Any], directory: Path, base: Container) -> Contai
         image=None,
         context=context,
         dockerfile=context / (build.pop("dockerfile", None) or "Dockerfile"),
-        args=_environment(build.pop("args", {}), {}),
+        args=_environment(build.pop("args", {}), variables),
         target=build.pop("target", None),
     )
     _check_used(build, "`build`")
@@ -150,7 +154,9 @@ def _environment(given: Any, variables: Mapping[str, str]) -> dict[str, str]:
     return {name: str(v).lower() if isinstance(v, bool) else str(v) for name, v in values.items() if v is not None}
 
 
-def _megabytes(size: str) -> int:
+def _megabytes(size: str) -> int | None:
+    if size == _NO_LIMIT:
+        return None
     if not (match := re.fullmatch(r"([\d.]+) ?([kmg]?)i?b?", size.lower())):
         raise Unsupported(f"the size {size!r}")
     return math.ceil(float(match[1]) * _BYTES[match[2]] / (1 << 20))

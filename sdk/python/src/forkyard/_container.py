@@ -127,6 +127,7 @@ class Trial:
         self._labels = {name: value[:200] for name, value in labels.items()}
         self._delays = Delays()
         self._was_cancelled = False
+        self._first_epoch = 0
 
     async def start(
         self,
@@ -226,7 +227,8 @@ class Trial:
 
     async def _startup(self) -> tuple[list[str], list[Healthcheck]]:
         """Returns what the container runs, unless that only idles, and the checks that say when it is ready."""
-        c, image = self.container, (await self.box.info()).spec.startup
+        info = await self.box.info()
+        c, image, self._first_epoch = self.container, info.spec.startup, info.epoch
         if c.entrypoint is None:
             argv = [*image.entrypoint, *(image.cmd if c.command is None else c.command)]
         else:
@@ -302,8 +304,10 @@ class Trial:
 
     async def _check_timeout(self) -> None:
         """A framework's own time limit does not stop for us, so it says nothing about a trial that we have held up."""
+        asked = time.monotonic()
         info, abandoned = await self.box.info(), self._delays.abandoned
-        was_paused = info.state != "live" or not info.saved.snapshot
+        self._delays.waited_since(asked)  # the gateway gives a host that it cannot reach just over a second
+        was_paused = info.state != "live" or not info.saved.snapshot or info.epoch != self._first_epoch
         while abandoned and not was_paused:
             await self._count_abandoned(abandoned.pop())
         if was_paused or self._delays.seconds > 1:

@@ -55,27 +55,51 @@ async def _each(items: Iterable[T], do: Callable[[T], Awaitable[None]]) -> None:
         await asyncio.wait(workers)  # none may outlive the descriptors that it uses
 
 
-async def upload(box: AsyncSandbox, source: Path, destination: str, *, trusts_links: bool = True) -> None:
-    """A link in the place of a directory is followed, as /bin must be, or else replaced."""
+def _tree(directory: Path) -> Iterator[Path]:
+    """Unlike rglob, it fails for a directory that it cannot read."""
+    for path in sorted(directory.iterdir()):
+        yield path
+        if stat.S_ISDIR(path.lstat().st_mode):
+            yield from _tree(path)
+
+
+async def upload(
+    box: AsyncSandbox,
+    source: Path,
+    destination: str,
+    *,
+    trusts_links: bool = True,
+    owner: str | None = None,
+    public: bool = False,
+) -> None:
+    """A link in the place of a directory is followed, as /bin must be, or else replaced.
+
+    With `public`, everybody may read and run what its owner may.
+    """
+
+    def permissions(path: Path) -> int:
+        mode = stat.S_IMODE(path.stat().st_mode)
+        return mode | (mode & 0o500) >> 3 | (mode & 0o500) >> 6 if public else mode
+
     if not source.is_dir():
-        return await _upload_file(box, source, destination)
+        return await _upload_file(box, source, destination, permissions(source), owner)
     if not trusts_links:
         await _free_name(box, destination)
-    await box.mkdir(destination)
+    await box._call("Guest/MakeDir", path=destination, user=owner)
     files, commands = [], []
-    for local in await asyncio.to_thread(lambda: sorted(source.rglob("*"))):
+    for local in await asyncio.to_thread(lambda: list(_tree(source))):
         remote, mode = posixpath.join(destination, local.relative_to(source).as_posix()), local.lstat().st_mode
         if stat.S_ISREG(mode):
-            files.append((local, remote))
+            files.append((local, remote, permissions(local)))
         elif stat.S_ISLNK(mode):
             commands.append(shlex.join(["ln", "-sfnT", "--", os.readlink(local), remote]))
         elif stat.S_ISDIR(mode):
             if not trusts_links:
                 await _free_name(box, remote)
-            await box.mkdir(remote)
-            if stat.S_IMODE(mode) != 0o755:
-                commands.append(shlex.join(["chmod", "--", f"{stat.S_IMODE(mode):o}", remote]))
-    await _each(files, lambda pair: _replace_file(box, *pair))
+            await box._call("Guest/MakeDir", path=remote, user=owner)
+            if permissions(local) != 0o755:
+                commands.append(shlex.join(["chmod", "--", f"{permissions(local):o}", remote]))
+    await _each(files, lambda file: _replace_file(box, *file, owner))
     for at in range(0, len(commands), _COMMANDS_AT_ONCE):
         result = await box.exec(" && ".join(commands[at : at + _COMMANDS_AT_ONCE]), user="0", logged=False)
         if result.exit_code != 0:
@@ -89,17 +113,19 @@ async def _free_name(box: AsyncSandbox, path: str) -> None:
             await box.remove(path)
 
 
-async def _replace_file(box: AsyncSandbox, source: Path, destination: str) -> None:
+async def _replace_file(box: AsyncSandbox, source: Path, destination: str, mode: int, owner: str | None) -> None:
     await _free_name(box, destination)
-    await _upload_file(box, source, destination)
+    await _upload_file(box, source, destination, mode, owner)
 
 
-async def _upload_file(box: AsyncSandbox, source: Path, destination: str) -> None:
-    mode, offset = stat.S_IMODE(source.stat().st_mode), 0
+async def _upload_file(box: AsyncSandbox, source: Path, destination: str, mode: int, owner: str | None) -> None:
+    offset = 0
     with source.open("rb") as file:
         while (data := await asyncio.to_thread(file.read, _PIECE)) or offset == 0:
             piece = _wire.encode(data)
-            await box._call("Guest/WriteFile", path=destination, data=piece, offset=offset, keep=offset > 0, mode=mode)
+            await box._call(
+                "Guest/WriteFile", path=destination, data=piece, offset=offset, keep=offset > 0, mode=mode, user=owner
+            )
             if len(data) < _PIECE:
                 break
             offset += len(data)

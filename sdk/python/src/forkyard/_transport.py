@@ -13,6 +13,7 @@ import struct
 import sys
 import time
 import uuid
+import weakref
 from collections.abc import AsyncGenerator, AsyncIterator
 from typing import Any
 
@@ -28,6 +29,7 @@ _BROKEN = (aiohttp.ClientError, asyncio.TimeoutError, asyncio.IncompleteReadErro
 _SHUN_SECONDS = 10
 #: How long `close` waits for calls that were given up to be undone.
 _CLOSE_PATIENCE = 3
+_USER_TIMEOUT_MS = 15_000
 #: Only the sandbox knows whether these have happened, and a refusal to resume it does not ask.
 _CHANGES = {
     "Yard/Rollback",
@@ -118,6 +120,7 @@ class Transport:
         self._patience = patience
         self._max_connections = max_connections
         self._sessions: dict[str, aiohttp.ClientSession] = {}
+        self._websockets: weakref.WeakSet[aiohttp.ClientWebSocketResponse] = weakref.WeakSet()
         self._pid = os.getpid()
         self._undoing: set[asyncio.Task[None]] = set()
         #: If this is set, a call that is open asks once a second whether its gateway still answers.
@@ -129,6 +132,8 @@ class Transport:
             for task in late:
                 task.cancel()
         self._disown_after_fork()
+        for opened in self._websockets:  # closing waits for what they have yet to send
+            _wait_for_reader(opened.get_extra_info("socket"), _USER_TIMEOUT_MS)
         while self._sessions:
             await self._sessions.popitem()[1].close()
 
@@ -149,7 +154,11 @@ class Transport:
                         return answer
                 except Unavailable as error:
                     undecided = True
-                    await attempts.failed(error)
+                    is_silent = isinstance(error.__cause__, aiohttp.SocketTimeoutError)
+                    if is_silent and method == "Guest/Input" and slow < VERY_SLOW:
+                        slow = VERY_SLOW  # it may be waiting for the command to read
+                    else:
+                        await attempts.failed(error)
                 except Refused as error:
                     if not (undecided and method in _CHANGES):
                         raise
@@ -188,10 +197,19 @@ class Transport:
             raise _wire.error(message["error"])
 
     async def websocket(self, path: str) -> aiohttp.ClientWebSocketResponse:
-        """Makes one try at opening a WebSocket."""
+        """Opens a WebSocket, in as many tries as there are gateways."""
+        for _ in self._urls[1:]:
+            with contextlib.suppress(Unavailable):
+                return await self._try_websocket(path)
+        return await self._try_websocket(path)
+
+    async def _try_websocket(self, path: str) -> aiohttp.ClientWebSocketResponse:
         url = self._pick()
         try:
-            return await self._open().ws_connect(url + path, max_msg_size=0)
+            opened = await self._open().ws_connect(url + path, max_msg_size=0)
+            _wait_for_reader(opened.get_extra_info("socket"), 0)
+            self._websockets.add(opened)
+            return opened
         except _BROKEN as error:
             if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == 401:
                 raise Unauthenticated("the API key is missing or wrong; set FORKYARD_API_KEY") from error
@@ -272,6 +290,7 @@ class Transport:
         if self._pid != os.getpid():
             _inherited.append((self._sessions, self._undoing))
             self._sessions, self._undoing, self._pid = {}, set(), os.getpid()
+            self._websockets = weakref.WeakSet()
 
     def _open(self, pool: str = "") -> aiohttp.ClientSession:
         self._disown_after_fork()
@@ -305,8 +324,16 @@ def _socket(address: Any) -> socket.socket:
     if sys.platform == "linux":
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 5)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 15_000)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _USER_TIMEOUT_MS)
     return sock
+
+
+def _wait_for_reader(sock: socket.socket | None, milliseconds: int) -> None:
+    """Zero leaves only keepalives. TCP_USER_TIMEOUT also cuts off a peer that answers but does not read."""
+    if sock is not None and sys.platform == "linux":
+        with contextlib.suppress(OSError):  # it is closed already
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 5)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
 
 
 def _allow_connections(wanted: int) -> int:

@@ -308,6 +308,8 @@ class AsyncClient:
                             failures.pop(id, None)
                             if method == "Resume" and (handle := self._sandboxes.get(id)):
                                 (handle._offer if labels else handle._accept)(outcome)
+                            if method == "Pause" and (handle := self._sandboxes.get(id)):
+                                handle._paused_in = done[id].generation
                         total = max(total, int(page.get("total", 0)))
                         if on_progress and page:
                             on_progress(len(done), total)

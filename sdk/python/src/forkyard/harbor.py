@@ -237,8 +237,15 @@ class ForkyardEnvironment(BaseEnvironment):
             await box.upload(source_path, target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
-        async with self._sandbox() as box:  # among the tests, the agent may have left a link to its answer
-            await _copy.upload(box, Path(source_dir), target_dir, trusts_links=target_dir.rstrip("/") != "/tests")
+        async with self._sandbox() as box:
+            if target_dir.rstrip("/") != "/tests":
+                return await box.upload(source_dir, target_dir)
+            # The agent may have left a link to its answer there. It must not own them, yet the verifier must read them.
+            verifier = self._resolve_user(None)
+            if verifier is None:
+                verifier = (await box.info()).spec.user
+            is_root = str(verifier).partition(":")[0] in ("", "0", "root")
+            await _copy.upload(box, Path(source_dir), target_dir, trusts_links=False, owner="0", public=not is_root)
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
         try:

@@ -122,8 +122,8 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
         return ExecResult(result.exit_code == 0, result.exit_code, stdout, stderr)
 
     async def write_file(self, file: str, contents: str | bytes, *, user: str | None = None) -> None:
-        command = ["/bin/sh", "-c", _WRITE, file]
-        _check_file(await self._trial.exec(command, stdin=_bytes(contents), env=_FILE_ENV, user=user), file)
+        command, cwd = ["/bin/sh", "-c", _WRITE, file], _cwd_for(file)
+        _check_file(await self._trial.exec(command, stdin=_bytes(contents), env=_FILE_ENV, cwd=cwd, user=user), file)
 
     @overload
     async def read_file(self, file: str, text: Literal[True] = True, *, user: str | None = None) -> str: ...
@@ -132,9 +132,9 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
     async def read_file(self, file: str, text: Literal[False], *, user: str | None = None) -> bytes: ...
 
     async def read_file(self, file: str, text: bool = True, *, user: str | None = None) -> str | bytes:
-        limit = SandboxEnvironmentLimits.MAX_READ_FILE_SIZE
+        limit, cwd = SandboxEnvironmentLimits.MAX_READ_FILE_SIZE, _cwd_for(file)
         try:
-            result = await self._trial.exec(["cat", "--", file], env=_FILE_ENV, user=user, max_output=limit)
+            result = await self._trial.exec(["cat", "--", file], env=_FILE_ENV, cwd=cwd, user=user, max_output=limit)
         except LimitExceeded as error:
             raise OutputLimitExceededError(SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR, None) from error
         _check_file(result, file)
@@ -154,7 +154,7 @@ async def _fail_unless_fair(trial: Trial) -> None:
             pass
     except ForkyardError:
         # Inspect would count the scores of a sample that fails this late. NaN is its word for "not scored".
-        for event in events:
+        for event in transcript().history.resident_events:  # `events` may be copies
             if event.event == "score":
                 event.score.value = math.nan
         if "error" not in kinds:  # or it has failed already
@@ -186,6 +186,11 @@ def _container(config: SandboxEnvironmentConfigType | None, variables: Mapping[s
 
 def _bytes(data: str | bytes | None) -> bytes:
     return data.encode() if isinstance(data, str) else data or b""
+
+
+def _cwd_for(file: str) -> str | None:
+    """The working directory may be gone, or closed to the user."""
+    return "/" if file.startswith("/") else None
 
 
 def _check_file(result: Result, file: str) -> None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import os
+import time
 import warnings
 from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from contextlib import aclosing, contextmanager
@@ -28,6 +29,8 @@ Egress = bool | Sequence[str]
 _WRITE_SIZE = 4 << 20
 # A host gives a save this long. Leaving sooner would cancel a large one at every try.
 _SAVE_SECONDS = 300
+#: A healthy cluster answers these at once. A sandbox can make the others slow, by a large tree or an unread pipe.
+_PROMPT_CALLS = ("Guest/MakeDir", "Guest/ReadFile", "Guest/Stat", "Guest/WriteFile")
 
 
 class AsyncSandbox:
@@ -48,6 +51,8 @@ class AsyncSandbox:
         # The generation whose loss a call has raised, and a later one that waits for that.
         self._lost = 0
         self._offered = 0
+        # The generation that this client's last pause found.
+        self._paused_in = 0
 
     def __repr__(self) -> str:
         return f"<Sandbox {self.id}>"
@@ -115,7 +120,9 @@ class AsyncSandbox:
 
     async def commands(self) -> list[CommandInfo]:
         """Lists the commands that are still running."""
-        answer = await self._transport.call("Guest/ListCommands", self._target())
+        target = self._target()
+        with self._noting_loss(target):
+            answer = await self._transport.call("Guest/ListCommands", target)
         self._observe(answer)
         return [decode(CommandInfo, command) for command in answer.get("commands", ())]
 
@@ -163,13 +170,15 @@ class AsyncSandbox:
             try:
                 with self._noting_loss(target):
                     async with aclosing(self._transport.stream("Guest/ReadFile", request)) as pieces:
-                        async for piece in pieces:
+                        while True:
+                            with self._counting_delay("Guest/ReadFile"):
+                                if (piece := await anext(pieces, None)) is None:
+                                    return
                             attempts.progressed()
                             target["generation"] = self._observe(piece) or target["generation"]
                             data = base64.b64decode(piece.get("data", ""))
                             done, checksum = done + len(data), piece.get("checksum", 0)
                             yield data
-                break
             except Unavailable as error:
                 await attempts.failed(error)
 
@@ -253,7 +262,7 @@ class AsyncSandbox:
 
     async def _call(self, method: str, slow: float = 0, /, **fields: Any) -> Message:
         target = self._target()
-        with self._noting_loss(target):
+        with self._noting_loss(target), self._counting_delay(method):
             answer = await self._transport.call(method, present(target=target, **fields), slow=slow)
         self._observe(answer)
         return answer
@@ -268,9 +277,12 @@ class AsyncSandbox:
         self.host = answer.get("host", "")
 
     def _accept(self, answer: Message) -> None:
-        """Adopts a resume that named this sandbox. Only a restore of etcd leaps so many generations: it is news."""
+        """Adopts a resume that named this sandbox, unless it has news.
+
+        Only a restore of etcd leaps so many generations. And a pause of a later one has not saved this handle's work.
+        """
         leapt = int(answer.get("generation", 0)) > self.generation + 1000
-        (self._offer if leapt else self._adopt)(answer)
+        (self._offer if leapt or self._paused_in > self.generation else self._adopt)(answer)
 
     def _offer(self, answer: Message) -> None:
         """Adopts a resume, but a loss that nobody has heard of is raised once first."""
@@ -278,6 +290,15 @@ class AsyncSandbox:
             self._adopt(answer)
         else:
             self._offered, self.host = int(answer.get("generation", 0)), answer.get("host", "")
+
+    @contextmanager
+    def _counting_delay(self, method: str) -> Iterator[None]:
+        began = time.monotonic()
+        try:
+            yield
+        finally:
+            if self._transport.delays and method in _PROMPT_CALLS:
+                self._transport.delays.waited_since(began)
 
     @contextmanager
     def _noting_loss(self, target: Message) -> Iterator[None]:

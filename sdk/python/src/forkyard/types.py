@@ -89,6 +89,8 @@ class SandboxInfo:
     usage: Usage | None
     #: It was paused with `hold=True`, and has not been resumed.
     on_hold: bool
+    #: Raised by each resume, asked for or not.
+    epoch: int
 
 
 @dataclass(frozen=True)

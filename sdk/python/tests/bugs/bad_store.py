@@ -45,12 +45,16 @@ class Handler(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(size)
         if self.server.fault == "distant":
             time.sleep(0.15)
+        if self.server.fault == "slow to write" and self.command == "PUT":
+            time.sleep(self.server.put_delay)
         if len(body) < size:
             self.close_connection = True
-        elif self.server.fault == "away":
+        elif self.server.fault == "away" or (self.server.fault == "away but for HEAD" and self.command != "HEAD"):
             self.error(503, "SlowDown")
         elif self.command == "HEAD":
             self.reply(200)
+        elif self.command == "PUT" and self.server.fault == "read-only":
+            self.error(403, "AccessDenied")
         elif self.command == "PUT":
             if self.server.fault == "damaging":  # it ignores Content-MD5, but its ETag is that of what it has kept
                 middle = len(body) // 2
@@ -97,6 +101,7 @@ class Endpoint(http.server.ThreadingHTTPServer):
     def __init__(self, objects):
         super().__init__(("127.0.0.1", 0), Handler)
         self.objects, self.fault, self.link = objects, None, threading.Lock()
+        self.put_delay = 15  # in seconds, while it is slow to write
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def fail_for(self, seconds, fault):

@@ -1,11 +1,15 @@
 """A store that is slow, away or gives bad replies, while nothing in it is damaged."""
 
+import os
 import shutil
+import time
 
 import pytest
 
+from forkyard import Client
+
 from .bad_store import Endpoint, url
-from .rig import ASK, answer, background, control, expect, keeper, outcome, verdict
+from .rig import ASK, answer, background, control, expect, keeper, outcome, until, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
 
@@ -32,6 +36,30 @@ def test_short_replies_end_no_sandbox(cluster):
     fault.join()
     expect("after 3 s of short replies", outcome(box.read, "/unsaved"), "done")
     assert verdict(box.exec, ASK, timeout=60) == total
+
+
+def test_a_store_that_refuses_writes_is_a_problem(cluster):
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+    box = yard.create("base")
+    store.fault = "read-only"
+    control(outcome(Client(patience=2).pause, [box.id]) == "done", False)
+    time.sleep(12)  # for a probe
+    problems, store.fault = yard.status().problems, None
+    expect("status names", "a problem" if problems else "no problem", "a problem")
+    until(lambda: "refuses" not in str(yard.status().problems), "the host to notice the cure", 30, 0.2)
+
+
+@pytest.mark.bug("UO-7", "before any save: no problem")
+def test_a_store_that_refuses_writes_is_a_problem_before_any_save(cluster):
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+    yard.create("base")
+    time.sleep(2)  # for the import's witness
+    store.fault = "read-only"
+    time.sleep(12)  # for a probe
+    problems, store.fault = yard.status().problems, None
+    expect("before any save", "a problem" if problems else "no problem", "a problem")
 
 
 def test_one_endpoint_that_flips_bits_fails_no_fork(cluster):
@@ -153,3 +181,34 @@ def test_children_do_not_expire_before_their_fork_is_answered(cluster):
     yard.evict()
     store.fail_for(40, "away")
     expect("across an outage", outcome(lambda: snapshot.fork(ttl=15)[0].exec("true")), "done")
+
+
+@pytest.mark.parametrize("fault", [None, "away but for HEAD"])
+def test_a_fork_after_a_restore_of_etcd_does_not_go_back_in_silence(cluster, fault):
+    """`up` starts no role until the store has answered HEAD. A role that outlives the restore needs no such answer."""
+
+    def stop():
+        cluster.up.terminate()
+        cluster.up.wait(120)
+
+    store, etcd, backup = Endpoint({}), cluster.dir / "etcd", cluster.top / "backup"
+    box = cluster.start("--store", url(store)).create("base")
+    flags = "--store", url(store), "--listen", os.environ["FORKYARD_URL"].removeprefix("http://")
+    box.write("/step", "step 1")
+    box.snapshot()  # which keeps this state's packs
+    box.pause()
+    stop()
+    shutil.copytree(etcd, backup)
+    cluster.start(*flags)
+    box.write("/step", "step 2")
+    box.pause()
+    stop()
+    shutil.rmtree(etcd)
+    backup.rename(etcd)
+    store.fail_for(15, fault)
+    starting = background(cluster.start, *flags)
+    fork = cluster.cli("fork", box.id)
+    yard = starting.result()
+    if "restored from a backup" not in fork.stderr:
+        control(fork.returncode, 0)
+        expect("a fork after the restore", verdict(yard.sandbox(fork.stdout.strip()).exec, "cat /step"), "step 2")

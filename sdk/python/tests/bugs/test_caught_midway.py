@@ -45,6 +45,18 @@ other_side = lambda: b.send(b"y")""",
 a, b = socket.socketpair(); a.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 2); b.send(b"x")
 call = lambda: os.readv(a.fileno(), [bytearray(2)]) == 2
 other_side = lambda: b.send(b"y")""",
+    "peek": """
+a, b = socket.socket(), socket.create_server(("127.0.0.1", 0))
+a.connect(b.getsockname()); b = b.accept()[0]; b.send(b"x")
+call = lambda: len(a.recvmsg(2, 0, socket.MSG_WAITALL | socket.MSG_PEEK)[0]) == 2
+other_side = lambda: b.send(b"y")""",
+    "vtime": """
+import termios, tty
+master, slave = os.openpty(); tty.setraw(slave); modes = termios.tcgetattr(slave)
+modes[6][termios.VMIN], modes[6][termios.VTIME] = 2, 255
+termios.tcsetattr(slave, termios.TCSANOW, modes); os.write(master, b"x")
+call = lambda: len(os.read(slave, 2)) == 2
+other_side = lambda: os.write(master, b"y")""",
     "recvmmsg": """
 a, b = socket.socketpair(type=socket.SOCK_DGRAM); b.send(b"")
 call = lambda: libc.recvmmsg(a.fileno(), ctypes.create_string_buffer(64 * 2), 2, 0, None) == 2
@@ -71,7 +83,10 @@ STILL_SHORT = pytest.mark.bug("KN-33", "after a fork: short")
 
 @pytest.mark.parametrize(
     "name",
-    [pytest.param(name, marks=STILL_SHORT) if name in ("recvmsg", "readv", "stream") else name for name in HALF_DONE],
+    [
+        name if name in ("recvmmsg", "sendmmsg", "pwritev2") else pytest.param(name, marks=STILL_SHORT)
+        for name in HALF_DONE
+    ],
 )
 def test_a_call_that_is_half_done_finishes_whole(yard, name):
     program = """
@@ -176,3 +191,30 @@ print("all there" if drain() == queued else "bytes are missing")"""
     command = begin(box, program)
     print(outcome(box.snapshot))
     expect("after a capture", finish(box, command), "all there")
+
+
+@pytest.mark.bug("UC-3", "after a fork: old")
+def test_a_thread_that_waits_on_a_closed_listener_takes_no_client_of_the_next(yard):
+    program = """
+def serve(listener, name):
+    def answer():
+        with listener.accept()[0] as client: client.send(name)
+    threading.Thread(target=answer, daemon=True).start(); time.sleep(0.5)
+with socket.create_server(("127.0.0.1", 7001)) as old: serve(old, b"old")
+new = socket.create_server(("127.0.0.1", 7002))
+midway(); time.sleep(0.5)
+serve(new, b"new")
+print(socket.create_connection(("127.0.0.1", 7002)).recv(9).decode())"""
+    same_after_a_fork(yard, program, "new")
+
+
+@pytest.mark.bug("UC-4", "after a fork: b'abc' b''")
+def test_a_half_done_receive_leaves_a_reset_for_the_next(yard):
+    program = """
+listener = socket.create_server(("127.0.0.1", 7001))
+client, server = socket.create_connection(("127.0.0.1", 7001)), listener.accept()[0]
+receive = lambda: error_of(lambda: client.recv(100, socket.MSG_WAITALL))
+server.send(b"abc"); threading.Thread(target=lambda: print(receive(), receive())).start(); time.sleep(0.5)
+midway(); time.sleep(0.5)
+server.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)); server.close()"""
+    same_after_a_fork(yard, program, "b'abc' ECONNRESET")

@@ -172,6 +172,13 @@ def test_the_output_of_a_filter_that_idles_after_reading_arrives(yard):
     expect("through a filter that is idle after reading", got, "written")
 
 
+@known
+@pytest.mark.bug("CL-3", "through a filter that takes 65 s: $")
+def test_the_output_of_a_filter_that_takes_over_a_minute_arrives(yard):
+    got = verdict(yard.create("base", memory_mb=256).exec, "exec > >(sleep 65; cat); echo written", timeout=120)
+    expect("through a filter that takes 65 s", got, "written")
+
+
 def built(yard, name, dockerfile, script="cat /seen"):
     try:
         yard.build_image(name, dockerfile=dockerfile)
@@ -250,3 +257,17 @@ def test_e2b_connect_leaves_a_hold(yard):
     with contextlib.suppress(SandboxException):
         Sandbox.connect(box.id, request_timeout=10)
     expect("on hold after connect", box.info().on_hold, True)
+
+
+@known
+@pytest.mark.bug("CL-18", "after a connect and a hold at once: live", sometimes=True)
+def test_e2b_connect_leaves_a_hold_that_begins_meanwhile(yard):
+    box = yard.sandbox(Sandbox.create().sandbox_id)
+    for attempt in range(200):
+        box.resume()
+        box.pause()
+        connecting = background(Sandbox.connect, box.id)
+        time.sleep(attempt % 20 / 2000)
+        box.pause(hold=True)
+        connecting.result()
+        expect("after a connect and a hold at once", box.info().state, "paused")

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from .rig import PYTHON, begin, control, expect, finish, same_after_a_fork, verdict
+from .test_memory_and_clocks import HEAP
 
 pytestmark = pytest.mark.known
 
@@ -50,6 +51,54 @@ assert libc.timer_settime(timer, 1, struct.pack("4q", 0, 0, *divmod(due, 10**9))
 while not signal.sigpending(): pass
 print("late" if time.clock_gettime_ns(clock) > due + 500_000_000 else "on time")"""
     same_after_a_fork(yard, program, "on time")
+
+
+@pytest.mark.bug("KN-19", "after a fork: passed")
+def test_a_cpu_limit_that_is_set_after_a_fork_counts_from_the_start(yard):
+    program = """
+while time.process_time() < 2: pass
+midway()
+resource.setrlimit(resource.RLIMIT_CPU, (3, 3))
+while time.process_time() < 4: pass
+print("passed")"""
+    same_after_a_fork(yard, program, "[exit 137]")
+
+
+BLOCKED_TIMER = """
+signal.pthread_sigmask(signal.SIG_BLOCK, [34]); timer = ctypes.c_void_p()
+assert libc.timer_create(time.CLOCK_%s, struct.pack("qii48x", 0, 34, 0), ctypes.byref(timer)) == 0
+def arm(period, first): assert libc.timer_settime(timer, 0, struct.pack("4q", 0, period, 0, first), None) == 0
+def signals(): return len(list(iter(lambda: signal.sigtimedwait([34], 0), None)))
+"""
+SECOND_SIGNAL = pytest.mark.bug("TC-6", "after a fork: 2$")
+
+
+@pytest.mark.parametrize(
+    "clock", ["MONOTONIC", *[pytest.param(c, marks=SECOND_SIGNAL) for c in ("REALTIME", "BOOTTIME")]]
+)
+def test_a_blocked_periodic_timer_queues_one_signal(yard, clock):
+    program = """arm(900_000_000, 1); time.sleep(0.1)
+midway()
+time.sleep(1); print(signals())"""
+    same_after_a_fork(yard, BLOCKED_TIMER % clock + program, "1")
+
+
+@pytest.mark.bug("TC-6", "after a fork: 1$")
+def test_the_waiting_signal_of_a_disarmed_timer_is_dropped(yard):
+    """Older kernels deliver it, and there the control fails."""
+    program = """arm(0, 1); time.sleep(0.1); arm(0, 0)
+midway()
+print(signals())"""
+    same_after_a_fork(yard, BLOCKED_TIMER % "MONOTONIC" + program, "0")
+
+
+@pytest.mark.bug("KN-21", "after a fork: EIO")
+def test_a_restored_page_that_is_discarded_can_be_read_through_proc(yard):
+    program = """read = lambda: error_of(lambda: os.pread(os.open("/proc/self/mem", 0), 1, address + 4).hex())
+assert read() == "6e"
+heap.madvise(mmap.MADV_DONTNEED)
+print(read())"""
+    same_after_a_fork(yard, HEAP + program, "00")
 
 
 @pytest.mark.bug("KN-21", r"after a fork: \d+ pages are missing")
@@ -106,6 +155,14 @@ except subprocess.TimeoutExpired: print("timed out")"""
 def test_a_slow_restore_keeps_timers_in_order(yard):
     program = 'print(subprocess.call(["timeout", "9", "sh", "-c", "(sleep 0.2; touch /ready) & sleep 9.3"]))'
     expect("after a pause", across_a_slow_restore(yard, program), "124", "excused")
+
+
+@pytest.mark.bug("TC-11", "after a pause: late$", sometimes=True)
+def test_a_slow_restore_makes_no_alarm_late(yard):
+    program = """
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM]); signal.alarm(15); open("/ready", "w")
+print("on time" if signal.sigtimedwait([signal.SIGALRM], 15.3) else "late")"""
+    expect("after a pause", across_a_slow_restore(yard, program), "on time", "excused")
 
 
 def across_a_slow_restore(yard, program):

@@ -66,6 +66,25 @@ def test_a_background_jobs_lost_time_is_reported_to_one_who_only_looks_for_its_f
         expect("looked for after a fence", "there" if len(box.listdir("/out")) == 2 else "missing", "there")
 
 
+@pytest.mark.bug("KN-2", "read after a fence: failed")
+@pytest.mark.parametrize(
+    "publish",
+    ["ln -s $verdict /out", "mv /$verdict /out", "[ $verdict = failed ] || cp /passed/result /out"],
+    ids=["link", "rename", "unchanged"],
+)
+def test_a_background_jobs_lost_time_is_reported_to_one_who_reads_an_older_file(cluster, publish):
+    box = cluster.start().create("base")
+    box.exec("for verdict in passed failed; do mkdir /$verdict; echo $verdict >/$verdict/result; done; sleep 1")
+    if "cp" in publish:
+        box.exec("cp -r /failed /out; sleep 1")
+    job = "timeout 16 bash -c 'for i in $(seq 80); do sleep 0.1; done' && verdict=passed || verdict=failed"
+    box.exec(f"({job}; {publish}; touch /done) &>/dev/null </dev/null &")
+    cluster.fence(box.host, 15)
+    until(lambda: outcome(box.stat, "/done") == "done", "the job", every=0.1)
+    with contextlib.suppress(*EXCUSES):
+        expect("read after a fence", box.read("/out/result").decode().strip(), "passed")
+
+
 class SlowDownload(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         self.send_response(200)

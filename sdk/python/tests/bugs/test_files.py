@@ -93,6 +93,16 @@ print(error_of(lambda: open("/data", "r+") and "opened"))"""
 
 
 @known
+@pytest.mark.bug("UC-1", "after a fork: ETXTBSY")
+def test_posix_spawn_can_send_output_to_a_file_that_is_mapped(yard):
+    program = """midway()
+with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
+redirect = [(os.POSIX_SPAWN_OPEN, 1, "/data", os.O_WRONLY, 0)]
+print(error_of(lambda: os.posix_spawn("/bin/true", ["true"], {}, file_actions=redirect) and "opened"))"""
+    same_after_a_fork(yard, OLD + program, "opened")
+
+
+@known
 @(known if MAY_RAISE_LIMITS else pytest.mark.bug("KN-17", r"after a fork: \[exit 137\]"))
 def test_a_reader_at_its_hard_limit_survives_a_first_write(yard):
     program = """midway()

@@ -231,3 +231,23 @@ more = fill(140)
 time.sleep(4)
 print("holds 200 MiB", flush=True); os._exit(0)"""
     same_after_a_fork(yard, FILL + program, "OutOfMemory", memory_mb=128)
+
+
+@pytest.mark.timeout(400)
+@pytest.mark.bug("HO-7", "after an offload: CommandTimeout", sometimes=True)
+def test_workers_that_read_offloaded_memory_again_and_again_are_not_scored(cluster):
+    program = """heap = os.urandom(100 << 20)
+midway()
+workers = [os.fork() or (sum(sum(heap[::4096]) for _ in range(200)), os._exit(0)) for _ in range(12)]
+assert not any(os.waitpid(worker, 0)[1] for worker in workers); open("/done", "w")"""
+    yard = cluster.start(memory="1GiB")
+
+    def run(offload):
+        with yard.create("base", memory_mb=256) as box:
+            begin(box, program)
+            if offload:
+                forkyard.sync._run(yard._inner._batch("Park", [box.id], None, None, {"offload": True}))
+            return verdict(box.exec, "touch /go; until [ -e /done ]; do sleep 0.05; done", timeout=20)
+
+    control(run(offload=False), "")  # which takes under a second
+    expect("after an offload", run(offload=True), "", "excused")

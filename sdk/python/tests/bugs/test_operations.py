@@ -11,7 +11,7 @@ from unittest import mock
 from urllib.parse import urlsplit
 
 import pytest
-from e2b import Sandbox, SandboxException, TimeoutException
+from e2b import Sandbox, SandboxException, Template, TimeoutException
 
 from . import rig
 from .rig import ASK, BINARY, children, control, expect, keeper, outcome, sh, until, verdict
@@ -107,10 +107,16 @@ def test_processes_survive_an_upgrade(cluster, older):
 def test_a_fork_goes_to_a_host_that_can_read_its_snapshot(cluster, older):
     with mock.patch.object(rig, "BINARY", older), keeper(cluster.start(), 1, 1) as box:
         snapshot = box.snapshot()
-    cluster.add_host(wrapper=["sh", "-c", 'shift; exec "$0" "$@"', BINARY])
-    for _ in range(16):
-        cluster.yard.evict()  # or the host that has the data is preferred
-        expect("beside a host that can read it", outcome(lambda: snapshot.fork()[0].exec(ASK)), "done")
+
+    def fork(**limits):
+        return outcome(lambda: snapshot.fork(**limits)[0].exec(ASK))
+
+    control(fork(memory_mb=2500), "done")
+    cluster.add_host("--memory", "4GiB", wrapper=["sh", "-c", 'shift; exec "$0" "$@"', BINARY])
+    until(lambda: all(host.load.memory_limit for host in cluster.yard.status().hosts), "both reports", every=0.2)
+    for limits in [{}] * 16 + [{"memory_mb": 2500}]:  # the first may all stay at home; the last prefers the larger host
+        cluster.yard.evict()
+        expect("beside a host that can read it", fork(**limits), "done")
 
 
 @pytest.mark.bug("TO-7", "built again: Corrupt")
@@ -151,6 +157,74 @@ def test_e2b_does_not_call_a_killed_gateway_a_timeout(cluster):
     expect("when its gateway is killed", got, "another")
 
 
+@pytest.mark.bug("CL-13", "when its gateway hangs: TimeoutException")
+def test_e2b_does_not_call_a_hung_gateway_a_timeout(cluster):
+    cluster.start()
+    box = Sandbox.create()
+    control(box.commands.run("sleep 1", timeout=6).exit_code, 0)
+    command = box.commands.run("sleep 1", background=True, timeout=6)
+    with rig.stopped(cluster.pid("gateway")), pytest.raises(SandboxException) as raised:
+        command.wait()
+    got = "TimeoutException" if isinstance(raised.value, TimeoutException) else "another"
+    expect("when its gateway hangs", got, "another")
+
+
+@pytest.mark.bug("UK-4", "in the template built on it: no server")
+def test_an_e2b_template_keeps_the_start_command_of_its_base(yard):
+    def served(template, name):
+        Template.build(template, name)
+        with Sandbox.create(name) as box:
+            return box.commands.run("curl -so /dev/null localhost:8000 && echo -n a server || echo -n no server").stdout
+
+    server = Template().from_base_image().set_start_cmd("python3 -m http.server 8000", "curl -s localhost:8000")
+    control(served(server, "server"), "a server")
+    expect(
+        "in the template built on it", served(Template().from_template("server").run_cmd("true"), "more"), "a server"
+    )
+
+
+@pytest.mark.bug("UK-10", "after it has delayed its own start: excused")
+def test_a_sandbox_earns_no_excuse_by_delaying_its_commands_start(yard):
+    lease = """import fcntl, os, signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO]); time.sleep(1)
+fcntl.fcntl(os.open("/usr/bin/bash", os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK); open("/leased", "w")
+signal.sigwait([signal.SIGIO]); time.sleep(1.5)"""
+    box = Sandbox.create()
+    box.commands.run(f"cp -p /usr/bin/bash /b; mv /b /usr/bin/bash; python3 -c '{lease}' &>/dev/null &", user="root")
+    until(lambda: box.files.exists("/leased"), "the lease", every=0.05)
+    with pytest.raises(SandboxException) as raised:
+        box.commands.run("sleep 100", timeout=6)
+    got = "a timeout" if isinstance(raised.value, TimeoutException) else "excused"
+    expect("after it has delayed its own start", got, "a timeout")
+
+
+@pytest.mark.parametrize(
+    "client", ["ours", pytest.param("e2b", marks=pytest.mark.bug("UO-6", "its renewal: .*NotFound"))]
+)
+def test_an_outage_of_etcd_uses_up_no_time_to_live(cluster, client):
+    yard, theirs = cluster.start(), Sandbox.create(timeout=12)
+    cluster.fence("host0", 10)
+    time.sleep(2)  # for the janitor
+    try:
+        theirs.set_timeout(60) if client == "e2b" else yard.sandbox(theirs.sandbox_id).update(ttl=60)
+    except Exception as error:
+        expect("its renewal", type(error).__name__, "done")
+    assert theirs.commands.run("echo on").stdout == "on\n"
+
+
+@pytest.mark.bug("UK-14", "the scorer's call: done")
+def test_a_rollout_whose_caller_gave_up_during_a_hold_is_not_scored(yard):
+    theirs = Sandbox.create(metadata={"runtime": "verifiers"})
+    command = theirs.commands.run("sleep 3", background=True, timeout=0)
+    (box := yard.sandbox(theirs.sandbox_id)).pause(hold=True)
+    time.sleep(2)
+    command.disconnect()  # as when verifiers' own timeout passes
+    box.resume()
+    with contextlib.suppress(SandboxException):
+        theirs.files.exists("/answer")
+        expect("the scorer's call", "done", "an error")
+
+
 @pytest.mark.bug("TK-13", "the old object's fork: lacks the file")
 def test_e2b_does_not_fork_an_earlier_state_once_another_has_connected(yard):
     old = Sandbox.create()
@@ -180,11 +254,15 @@ print(peer.recv(99))"""
         expect("after the server's shutdown", verdict(command.wait), "b'late'")
 
 
-@pytest.mark.bug("BL-3", "after its client's reset: a clean end")
-def test_e2b_passes_on_the_reset_of_an_upload_to_a_port(yard):
+@pytest.mark.parametrize(
+    "upgraded", [False, pytest.param(True, marks=pytest.mark.bug("BL-3", "after its client's reset: a clean end"))]
+)
+def test_e2b_passes_on_the_reset_of_an_upload_to_a_port(yard, upgraded):
     server = """import socket
 listener = socket.create_server(("", 8000)); open("/tmp/ready", "w")
 peer = listener.accept()[0]
+if b"Upgrade" in peer.recv(4096):
+    peer.sendall(b"HTTP/1.1 101 Switching Protocols\\r\\nConnection: Upgrade\\r\\nUpgrade: x\\r\\n\\r\\n")
 try:
     while peer.recv(9999): open("/tmp/begun", "w")
     print("a clean end")
@@ -195,7 +273,71 @@ except ConnectionResetError: print("a reset")"""
     until(lambda: box.files.exists("/tmp/ready"), "the server", every=0.05)
     headers = f"Host: {box.get_host(8000)}\r\ne2b-traffic-access-token: {box.traffic_access_token}"
     with socket.create_connection((gateway.hostname, gateway.port), 30) as client:
-        client.sendall(f"POST / HTTP/1.1\r\n{headers}\r\nContent-Length: 50000\r\n\r\n".encode() + bytes(10000))
+        if upgraded:
+            client.sendall(f"GET / HTTP/1.1\r\n{headers}\r\nConnection: Upgrade\r\nUpgrade: x\r\n\r\n".encode())
+            control(client.recv(12), b"HTTP/1.1 101")
+            client.sendall(bytes(10000))
+        else:
+            client.sendall(f"POST / HTTP/1.1\r\n{headers}\r\nContent-Length: 50000\r\n\r\n".encode() + bytes(10000))
         until(lambda: box.files.exists("/tmp/begun"), "the upload", every=0.05)
         client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     expect("after its client's reset", command.wait().stdout.strip(), "a reset")
+
+
+@pytest.mark.bug("BK-4", "through a link, the tests' upload: wrote the answer")
+@pytest.mark.parametrize("by", ["upload", "cp"])
+def test_an_upload_does_not_go_through_a_sandboxs_link_to_a_directory(yard, tmp_path, by):
+    (tmp_path / "expected").mkdir()
+    (tmp_path / "expected/out").write_text("42")
+
+    def run(agent):
+        box = yard.create("base")
+        box.exec(f"mkdir /app /tests; {agent}")
+        if by == "upload":
+            box.upload(tmp_path, "/tests")
+        else:
+            sh('"$1" cp "$2/expected" "$3:/tests"', BINARY, tmp_path, box.id)
+        return verdict(
+            box.exec, "cmp -s /app/out /tests/expected/out && echo wrote the answer || cat /tests/expected/out"
+        )
+
+    control(run("true"), "42")
+    expect("through a link, the tests' upload", run("ln -s /app /tests/expected"), "42")
+
+
+@pytest.mark.bug("UO-10", "after both were restored: 1")
+def test_a_backup_of_etcd_and_the_store_together_rolls_nothing_back_in_silence(cluster):
+    def restart(script):
+        cluster.up.terminate()
+        cluster.up.wait(120)
+        sh(f'cd "$1"; {script}', cluster.dir)
+        cluster.start("--listen", address)
+
+    box = cluster.start().create("base")
+    address = urlsplit(os.environ["FORKYARD_URL"]).netloc
+    box.write("/step", "1")
+    box.pause()
+    restart("cp -a etcd store ..")
+    box.write("/step", "2")
+    box.pause()
+    restart("rm -r etcd store; mv ../etcd ../store .")
+    expect("after both were restored", verdict(box.exec, "cat /step"), "excused")
+
+
+@pytest.mark.bug("UO-10", "after a rollback that failed: Corrupt")
+def test_a_rollback_to_damaged_memory_keeps_the_sandboxs_state(cluster):
+    def packs():
+        return {path for path in (cluster.dir / "store").rglob("*") if "packs" in path.parts and path.is_file()}
+
+    yard = cluster.start(hosts=2)
+    source, before = yard.create("base", host="host0"), packs()
+    source.start(["python3", "-c", "import time; time.sleep(999)"])
+    time.sleep(1)
+    snapshot = source.snapshot()
+    for path in packs() - before:  # the manifest is at the end
+        data = path.read_bytes()
+        path.write_bytes(bytes(len(data) * 3 // 4) + data[len(data) * 3 // 4 :])
+    box = yard.create("base", host="host1")
+    box.write("/mine", "kept")
+    control(outcome(box.rollback, snapshot).split(":")[0], "Corrupt")
+    expect("after a rollback that failed", verdict(box.exec, "cat /mine"), "kept")

@@ -25,6 +25,10 @@ link.send(struct.pack("IHHII4x", 20, 18, 0x301, 1, 0))"""
 ANOTHER_REQUEST = """
 link.send(struct.pack("IHHII4xi8x", 32, 18, 1, 2, 0, 1))"""
 
+ACKNOWLEDGED = """
+link = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, 0)
+link.send(struct.pack("IHHII4xi8x", 32, 18, 5, 1, 0, 1))"""
+
 
 def refused(name, program, why):
     return pytest.param(program, id=name, marks=pytest.mark.bug("KN-4", f"a pause: Uncapturable: .*{why}"))
@@ -38,6 +42,7 @@ def refused(name, program, why):
         pytest.param(CROWDED, id="a full listen queue"),
         pytest.param(NETLINK, id="an unread netlink reply"),
         refused("two netlink replies", NETLINK + ANOTHER_REQUEST, "netlink"),
+        refused("a netlink reply and its acknowledgement", ACKNOWLEDGED, "netlink"),
         pytest.param('os.mkdir("/dev/.shm/d")', id="a directory in shm"),
     ],
 )

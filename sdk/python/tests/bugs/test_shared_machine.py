@@ -150,3 +150,15 @@ def test_a_host_that_parks_to_a_slow_disk_keeps_its_lease(cluster):
         for _ in range(60):
             time.sleep(1)
             expect("while it parks its sandboxes", lease(), "kept")
+
+
+@pytest.mark.bug("KN-45", "a Dockerfile of 30,000 ARGs: no answer", sometimes=True)
+def test_a_dockerfile_of_many_variables_does_not_keep_a_gateway_busy(cluster):
+    yard = cluster.start()
+
+    def build(count):
+        dockerfile = "FROM base\n" + "".join(f"ARG A{i}=x\n" for i in range(count))
+        return answer(background(outcome, yard.build_image, "it", dockerfile=dockerfile), 20).partition(":")[0]
+
+    control(build(1000), "done")
+    expect("a Dockerfile of 30,000 ARGs", build(30000), "done", "Invalid", "LimitExceeded")

@@ -7,7 +7,7 @@ import pytest
 from forkyard import Interrupted
 
 from .bad_store import Endpoint, url
-from .rig import background, begin, control, expect, repeating, stopped, verdict
+from .rig import background, begin, control, expect, outcome, repeating, stopped, verdict
 from .test_shared_machine import slowed
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
@@ -51,6 +51,14 @@ def test_an_alarm_with_no_handler_is_not_scored_while_the_store_is_slow(cluster)
     read = reader(
         cluster, ["python3", "-Sc", "import signal; signal.alarm(5); open('/data', 'rb').read(); print('read')"]
     )
+    control(read(None), "read")
+    expect("at 20 Mbit/s", read("slow"), "read", "excused")
+
+
+@pytest.mark.bug("CHK-1", "at 20 Mbit/s: failed")
+def test_an_alarm_that_kills_a_child_is_not_scored_while_the_store_is_slow(cluster):
+    child = "import signal; signal.alarm(5); open('/data', 'rb').read(); print('read')"
+    read = reader(cluster, f'exec 2>/dev/null; python3 -Sc "{child}" || echo failed')
     control(read(None), "read")
     expect("at 20 Mbit/s", read("slow"), "read", "excused")
 
@@ -124,3 +132,86 @@ print("EINTR" if min(got) < 0 else "opened")"""
 
     control(write(None), "opened")
     expect("at 20 Mbit/s", write("slow"), "opened")
+
+
+def first_writer(cluster):
+    """Returns a function that makes a first write under signals, while the store is away for that many seconds."""
+    program = """midway()
+signal.signal(signal.SIGUSR1, lambda *_: None)
+sender = subprocess.Popen(["sh", "-c", "while kill -USR1 $PPID; do sleep 0.1; done"])
+for name in b"/ready", b"/data":  # the first only brings in the code
+    os.stat(name); time.sleep(0.5)
+    if name == b"/data":
+        open("/warm", "w").close()
+        while not os.path.exists("/away"): time.sleep(0.02)
+    fd = libc.open(name, os.O_WRONLY)
+sender.kill(); sender.wait()
+print("EINTR" if fd < 0 else "opened")"""
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+
+    def write(seconds, meanwhile=lambda _: None):
+        (box,) = with_cold_files(yard, 20)
+        command = begin(box, program)
+        box.write("/go", "")
+        box.exec("until [ -e /warm ]; do sleep 0.02; done")
+        store.fail_for(seconds, "away")
+        box.write("/away", "")
+        meanwhile(box)
+        try:
+            return box.command(command).wait().stdout.strip()
+        except Interrupted as error:
+            return error.result.stdout.strip()
+
+    control(write(3), "opened")
+    return write
+
+
+def test_a_signal_fails_no_first_write_that_waits_out_an_outage_of_the_store(cluster):
+    expect("after 14 s", first_writer(cluster)(14), "opened")
+
+
+@pytest.mark.bug("KN-6", "after 30 s: EINTR")
+def test_a_signal_fails_no_first_write_that_is_captured_in_an_outage_of_the_store(cluster):
+    def capture(box):
+        time.sleep(12)
+        print(outcome(box.snapshot))
+
+    expect("after 30 s", first_writer(cluster)(30, capture), "opened")
+
+
+@pytest.mark.bug("UC-9", r"beside a stranger's conversion: \[exit 124\]")
+def test_a_conversion_of_memory_holds_up_no_strangers_first_write(cluster):
+    """The conversion takes 8 s to read its memory from a sound store. A first write of that sandbox waits for it."""
+    program = """area = mmap.mmap(-1, 320 << 20, mmap.MAP_PRIVATE)
+for _ in range(320): area.write(os.urandom(1 << 20))
+midway()
+if not os.fork():
+    open("/warm", "w").close()
+    while not os.path.exists("/write"): time.sleep(0.02)
+    os.open(open("/write").read(), os.O_WRONLY); os._exit(0)
+while not os.path.exists("/convert"): time.sleep(0.02)
+area.madvise(18); os.wait()  # MADV_WIPEONFORK"""
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store), memory="3GiB")
+
+    def write(theirs):
+        with yard.create("base", memory_mb=1024) as parent:
+            command = begin(parent, program)
+            snapshot = parent.snapshot()
+        yard.evict()
+        with snapshot.fork()[0] as stranger, yard.create("base") as victim:
+            stranger.exec("cat /etc/passwd /etc/group; touch /go; until [ -e /warm ]; do sleep 0.02; done")
+            victim.exec("timeout 3 sh -c 'cat /etc/passwd; : >>/etc/profile'")
+            store.fault = "limited"
+            stranger.write("/convert", "")
+            time.sleep(1)
+            stranger.write("/write", theirs)
+            time.sleep(1)
+            got = verdict(victim.exec, "timeout 3 sh -c ': >>/etc/passwd'")
+            store.fault = None
+            print(verdict(stranger.command(command).wait))
+            return got
+
+    control(write("/etc/group"), "")
+    expect("beside a stranger's conversion", write("/etc/passwd"), "", "excused")

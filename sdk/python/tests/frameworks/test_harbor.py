@@ -191,6 +191,35 @@ def test_an_agent_cannot_have_the_tests_written_over_its_answer(tmp_path, link):
     assert trial.reward == 0
 
 
+def test_the_tests_do_not_belong_to_the_images_user(tmp_path):
+    check = '[ "$(stat -c %U /tests /tests/sub /tests/sub/out | sort -u)" = root ]'
+    task = write_task(tmp_path / "task", dockerfile="FROM base\nUSER user\n", check=check)
+    (task / "tests" / "sub").mkdir()
+    (task / "tests" / "sub" / "out").write_text("right")
+    (trial,) = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "oracle")
+    assert trial.reward == 1
+
+
+@pytest.mark.parametrize(
+    ("image_user", "config", "modes"),
+    [
+        ("user", "", "755 644"),
+        ("root", '[verifier]\nuser = "user"\n', "755 644"),
+        ("user", '[verifier]\nuser = "root"\n', "700 600"),
+        ("root", "", "700 600"),
+    ],
+)
+def test_private_tests_are_opened_only_for_a_verifier_that_is_not_root(tmp_path, image_user, config, modes):
+    check = f'grep right /tests/sub/out && [ "$(stat -c %a /tests/sub /tests/sub/out | xargs)" = "{modes}" ]'
+    task = write_task(tmp_path / "task", dockerfile=f"FROM base\nUSER {image_user}\n", config=config, check=check)
+    (task / "tests" / "sub").mkdir(0o700)
+    (task / "tests" / "sub" / "out").write_text("right")
+    (task / "tests" / "sub" / "out").chmod(0o600)
+    (task / "tests" / "test.sh").chmod(0o750)
+    (trial,) = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "oracle")
+    assert trial.reward == 1
+
+
 def test_a_steps_timeout_after_a_pause_leaves_no_valid_reward(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
     task = write_task(tmp_path / "task", config='[agent]\ntimeout_sec = 3\n[[steps]]\nname = "one"\n', check="false")

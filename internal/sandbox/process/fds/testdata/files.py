@@ -116,6 +116,24 @@ def keeps_deleted_directory_and_program():
     same((os.listdir("/tmp/case"), os.stat("/tmp/case").st_mtime_ns), ([], before))
 
 
+def keeps_the_removed_parents_of_a_removed_directory():
+    os.makedirs("stays/a/b/c")
+    write("stays/mark", b"")
+    parent = os.open("stays/a/b", os.O_RDONLY)
+    os.chdir("stays/a/b/c")
+    shutil.rmtree("/tmp/case/stays/a")
+    os.makedirs("/dev/shm/a/b")
+    in_memory = os.open("/dev/shm/a/b", os.O_RDONLY)
+    shutil.rmtree("/dev/shm/a")
+    before = os.stat("/tmp/case/stays").st_mtime_ns
+    yield
+    same(os.listdir(f"/proc/self/fd/{in_memory}/.."), [])
+    same([os.listdir(up) for up in ("..", "../..", "../../..", parent)], [[], [], ["mark"], []])
+    fails(errno.ENOENT, os.mkdir, "../out")
+    same(os.readlink("/proc/self/cwd"), "/tmp/case/stays/a/b/c (deleted)")
+    same(os.stat("/tmp/case/stays").st_mtime_ns, before)
+
+
 def keeps_listings():
     for n in range(50):
         write(f"f{n}", b"")

@@ -17,12 +17,13 @@ import procfiles
 import rare
 import reopening
 import sockets
+import strays
 import terminals
 import waiting
 
 CASES = {
     f"{module.__name__}.{name}": case
-    for module in (files, leftovers, memorydir, objects, pipes, procfiles, rare, reopening, sockets, terminals, waiting)
+    for module in (files, leftovers, memorydir, objects, pipes, procfiles, rare, reopening, sockets, strays, terminals, waiting)
     for name, case in vars(module).items()
     if name.startswith(("keeps_", "refuses_"))
 }

@@ -58,6 +58,23 @@ def keeps_full_queues():
         same((events(master), events(slave)), (select.POLLOUT, select.POLLOUT))
 
 
+def keeps_pasted_lines():
+    """What waits behind the line discipline is as it was typed, so its lines end in a return."""
+    master, slave = os.openpty()
+    modes = termios.tcgetattr(slave)
+    modes[3] &= ~termios.ECHO
+    termios.tcsetattr(slave, termios.TCSANOW, modes)
+    lines = [b"line %04d\n" % i for i in range(1100)]
+    typed = b"own\x16\r\x04" + b"".join(lines).replace(b"\n", b"\r") + b"last\r\x04"
+    same(os.write(master, typed), len(typed))
+    while struct.unpack("i", fcntl.ioctl(slave, termios.FIONREAD, bytes(4)))[0] < 4084:
+        time.sleep(0.01)
+    time.sleep(0.1)
+    yield
+    for line in [b"own\r", *lines, b"last\n", b""]:
+        same((bool(select.select([slave], [], [], 5)[0]) and os.read(slave, 99)), line)
+
+
 def keeps_hangups_and_packets():
     (gone, orphan), (master, closed), (packets, slave) = os.openpty(), os.openpty(), os.openpty()
     os.close(gone)
