@@ -51,9 +51,11 @@ linters:
           allow:
             - github.com/forkyard/forkyard/api
         cpuclass:
-          files: ["**/internal/{cpuclass,version}/**", "!$test"]
+          files: ["**/internal/{cpuclass,level,version}/**", "!$test"]
           list-mode: lax
           deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/internal/level
         pagecache:
           files: ["**/internal/store/pagecache/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -100,6 +102,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/level
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/store/chunk
             - github.com/forkyard/forkyard/internal/store/pack
@@ -148,6 +151,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/level
             - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/sandbox/budget
@@ -165,6 +169,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/level
             - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat
             - github.com/forkyard/forkyard/internal/wire/phase
@@ -184,6 +189,8 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/level
+            - github.com/forkyard/forkyard/internal/cpuclass
             - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire/phase
@@ -204,6 +211,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/level
             - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/api
@@ -233,6 +241,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/level
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/internal/wire
             - github.com/forkyard/forkyard/internal/store
@@ -243,6 +252,7 @@ linters:
           list-mode: lax
           deny: *upwards
           allow:
+            - github.com/forkyard/forkyard/internal/level
             - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/api
             - github.com/forkyard/forkyard/client

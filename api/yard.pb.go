@@ -2930,8 +2930,11 @@ type StatusResponse struct {
 	// The version of each live janitor, by name; and of each gateway that has run in the last day, by address.
 	JanitorVersions map[string]string `protobuf:"bytes,40,rep,name=janitor_versions,json=janitorVersions,proto3" json:"janitor_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	GatewayVersions map[string]string `protobuf:"bytes,41,rep,name=gateway_versions,json=gatewayVersions,proto3" json:"gateway_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The level of the formats in use, and the one to which RaiseLevel would raise it.
+	Level         uint32 `protobuf:"varint,42,opt,name=level,proto3" json:"level,omitempty"`
+	TopLevel      uint32 `protobuf:"varint,43,opt,name=top_level,json=topLevel,proto3" json:"top_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -3055,6 +3058,110 @@ func (x *StatusResponse) GetGatewayVersions() map[string]string {
 	return nil
 }
 
+func (x *StatusResponse) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetTopLevel() uint32 {
+	if x != nil {
+		return x.TopLevel
+	}
+	return 0
+}
+
+type RaiseLevelRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Shuts out roles that run an older build, instead of failing. Off by default, as such a host loses what it has not saved.
+	// Turn it on for a role that cannot be stopped, or a gateway that has stopped within the last day. See journal/cluster-level.md.
+	Force         bool `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseLevelRequest) Reset() {
+	*x = RaiseLevelRequest{}
+	mi := &file_api_yard_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseLevelRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseLevelRequest) ProtoMessage() {}
+
+func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
+func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *RaiseLevelRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type RaiseLevelResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Level         uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseLevelResponse) Reset() {
+	*x = RaiseLevelResponse{}
+	mi := &file_api_yard_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseLevelResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseLevelResponse) ProtoMessage() {}
+
+func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
+func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *RaiseLevelResponse) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 type HostStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3074,7 +3181,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3193,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3206,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HostStatus) GetName() string {
@@ -3200,7 +3307,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3319,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3332,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -3386,7 +3493,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3505,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3518,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -3437,7 +3544,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3556,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3569,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DrainRequest) GetHost() string {
@@ -3480,7 +3587,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3599,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3612,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 type CollectResponse struct {
@@ -3520,7 +3627,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3639,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3652,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -3588,7 +3695,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3707,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3720,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -3640,7 +3747,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3759,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3772,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -3726,7 +3833,7 @@ type GuestResponse struct {
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3845,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3858,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -3806,7 +3913,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +3925,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +3938,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -3970,7 +4077,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3982,7 +4089,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3995,7 +4102,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -4032,7 +4139,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4151,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4164,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -4150,7 +4257,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4269,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4282,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Started) GetCommand() string {
@@ -4245,7 +4352,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4364,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4377,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -4336,7 +4443,7 @@ type CommandLog struct {
 
 func (x *CommandLog) Reset() {
 	*x = CommandLog{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4348,7 +4455,7 @@ func (x *CommandLog) String() string {
 func (*CommandLog) ProtoMessage() {}
 
 func (x *CommandLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +4468,7 @@ func (x *CommandLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
 func (*CommandLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CommandLog) GetEntries() []*LogEntry {
@@ -4407,7 +4514,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4419,7 +4526,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4432,7 +4539,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -4523,7 +4630,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4535,7 +4642,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4548,7 +4655,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -4627,7 +4734,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4746,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4759,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -4716,7 +4823,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4728,7 +4835,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4741,7 +4848,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -4783,7 +4890,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4902,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4915,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -4843,7 +4950,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4855,7 +4962,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4868,7 +4975,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -4907,7 +5014,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4919,7 +5026,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4932,7 +5039,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -4995,7 +5102,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5114,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +5127,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -5057,7 +5164,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5069,7 +5176,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5082,7 +5189,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -5147,7 +5254,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5159,7 +5266,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5172,7 +5279,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -5218,7 +5325,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5230,7 +5337,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5243,7 +5350,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -5313,7 +5420,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5325,7 +5432,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5338,7 +5445,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -5373,7 +5480,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5385,7 +5492,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5398,7 +5505,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -5440,7 +5547,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5452,7 +5559,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5465,7 +5572,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *FileInfo) GetName() string {
@@ -5534,7 +5641,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5546,7 +5653,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5559,7 +5666,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -5586,7 +5693,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5598,7 +5705,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5611,7 +5718,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -5640,7 +5747,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5652,7 +5759,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5665,7 +5772,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -5699,7 +5806,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5711,7 +5818,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5724,7 +5831,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -6011,7 +6118,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rStatusRequest\x12\x14\n" +
 	"\x05quick\x18\x01 \x01(\bR\x05quick\x12\x18\n" +
 	"\ameasure\x18\x02 \x01(\bR\ameasure\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"\xa3\x05\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\xd6\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12-\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x17.forkyard.v1.HostStatusR\x05hosts\x12\x1c\n" +
@@ -6027,13 +6134,19 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05store\x18\x15 \x01(\tR\x05store\x12\x1a\n" +
 	"\bproblems\x18\x16 \x03(\tR\bproblems\x12[\n" +
 	"\x10janitor_versions\x18( \x03(\v20.forkyard.v1.StatusResponse.JanitorVersionsEntryR\x0fjanitorVersions\x12[\n" +
-	"\x10gateway_versions\x18) \x03(\v20.forkyard.v1.StatusResponse.GatewayVersionsEntryR\x0fgatewayVersions\x1aB\n" +
+	"\x10gateway_versions\x18) \x03(\v20.forkyard.v1.StatusResponse.GatewayVersionsEntryR\x0fgatewayVersions\x12\x14\n" +
+	"\x05level\x18* \x01(\rR\x05level\x12\x1b\n" +
+	"\ttop_level\x18+ \x01(\rR\btopLevel\x1aB\n" +
 	"\x14JanitorVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +
 	"\x14GatewayVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +
+	"\x11RaiseLevelRequest\x12\x14\n" +
+	"\x05force\x18\x01 \x01(\bR\x05force\"*\n" +
+	"\x12RaiseLevelResponse\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"\xdf\x01\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
@@ -6275,7 +6388,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\"\n" +
 	"\fDialResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\x9a\x0e\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xe9\x0e\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
 	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +
@@ -6308,7 +6421,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"ForgetHost\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12D\n" +
 	"\aCollect\x12\x1b.forkyard.v1.CollectRequest\x1a\x1c.forkyard.v1.CollectResponse\x12;\n" +
-	"\x04Fsck\x12\x18.forkyard.v1.FsckRequest\x1a\x19.forkyard.v1.FsckResponse2\xa2\a\n" +
+	"\x04Fsck\x12\x18.forkyard.v1.FsckRequest\x1a\x19.forkyard.v1.FsckResponse\x12M\n" +
+	"\n" +
+	"RaiseLevel\x12\x1e.forkyard.v1.RaiseLevelRequest\x1a\x1f.forkyard.v1.RaiseLevelResponse2\xa2\a\n" +
 	"\x05Guest\x12:\n" +
 	"\x04Exec\x12\x18.forkyard.v1.ExecRequest\x1a\x16.forkyard.v1.ExecEvent0\x01\x12>\n" +
 	"\x06Attach\x12\x1a.forkyard.v1.AttachRequest\x1a\x16.forkyard.v1.ExecEvent0\x01\x12>\n" +
@@ -6338,7 +6453,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),             // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),            // 1: forkyard.v1.Sandbox.State
@@ -6379,142 +6494,144 @@ var file_api_yard_proto_goTypes = []any{
 	(*ListImagesResponse)(nil),    // 36: forkyard.v1.ListImagesResponse
 	(*StatusRequest)(nil),         // 37: forkyard.v1.StatusRequest
 	(*StatusResponse)(nil),        // 38: forkyard.v1.StatusResponse
-	(*HostStatus)(nil),            // 39: forkyard.v1.HostStatus
-	(*Load)(nil),                  // 40: forkyard.v1.Load
-	(*EvictRequest)(nil),          // 41: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),          // 42: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),        // 43: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),       // 44: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),           // 45: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),          // 46: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),         // 47: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),           // 48: forkyard.v1.ExecRequest
-	(*Window)(nil),                // 49: forkyard.v1.Window
-	(*ExecEvent)(nil),             // 50: forkyard.v1.ExecEvent
-	(*Started)(nil),               // 51: forkyard.v1.Started
-	(*Exit)(nil),                  // 52: forkyard.v1.Exit
-	(*CommandLog)(nil),            // 53: forkyard.v1.CommandLog
-	(*LogEntry)(nil),              // 54: forkyard.v1.LogEntry
-	(*Stalled)(nil),               // 55: forkyard.v1.Stalled
-	(*AttachRequest)(nil),         // 56: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),          // 57: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),         // 58: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),         // 59: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),           // 60: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),  // 61: forkyard.v1.ListCommandsResponse
-	(*ReadFileRequest)(nil),       // 62: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),      // 63: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),      // 64: forkyard.v1.WriteFileRequest
-	(*PathRequest)(nil),           // 65: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),           // 66: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),              // 67: forkyard.v1.FileInfo
-	(*StatResponse)(nil),          // 68: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),       // 69: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),           // 70: forkyard.v1.DialRequest
-	(*DialResponse)(nil),          // 71: forkyard.v1.DialResponse
-	nil,                           // 72: forkyard.v1.Spec.EnvEntry
-	nil,                           // 73: forkyard.v1.Sandbox.LabelsEntry
-	nil,                           // 74: forkyard.v1.Snapshot.LabelsEntry
-	nil,                           // 75: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                           // 76: forkyard.v1.ListRequest.LabelsEntry
-	nil,                           // 77: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                           // 78: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                           // 79: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                           // 80: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                           // 81: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                           // 82: forkyard.v1.ExecRequest.EnvEntry
-	nil,                           // 83: forkyard.v1.CommandInfo.EnvEntry
-	nil,                           // 84: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                           // 85: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),   // 86: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 87: google.protobuf.Timestamp
+	(*RaiseLevelRequest)(nil),     // 39: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),    // 40: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),            // 41: forkyard.v1.HostStatus
+	(*Load)(nil),                  // 42: forkyard.v1.Load
+	(*EvictRequest)(nil),          // 43: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),          // 44: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),        // 45: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),       // 46: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),           // 47: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),          // 48: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),         // 49: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),           // 50: forkyard.v1.ExecRequest
+	(*Window)(nil),                // 51: forkyard.v1.Window
+	(*ExecEvent)(nil),             // 52: forkyard.v1.ExecEvent
+	(*Started)(nil),               // 53: forkyard.v1.Started
+	(*Exit)(nil),                  // 54: forkyard.v1.Exit
+	(*CommandLog)(nil),            // 55: forkyard.v1.CommandLog
+	(*LogEntry)(nil),              // 56: forkyard.v1.LogEntry
+	(*Stalled)(nil),               // 57: forkyard.v1.Stalled
+	(*AttachRequest)(nil),         // 58: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),          // 59: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),         // 60: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),         // 61: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),           // 62: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),  // 63: forkyard.v1.ListCommandsResponse
+	(*ReadFileRequest)(nil),       // 64: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),      // 65: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),      // 66: forkyard.v1.WriteFileRequest
+	(*PathRequest)(nil),           // 67: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),           // 68: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),              // 69: forkyard.v1.FileInfo
+	(*StatResponse)(nil),          // 70: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),       // 71: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),           // 72: forkyard.v1.DialRequest
+	(*DialResponse)(nil),          // 73: forkyard.v1.DialResponse
+	nil,                           // 74: forkyard.v1.Spec.EnvEntry
+	nil,                           // 75: forkyard.v1.Sandbox.LabelsEntry
+	nil,                           // 76: forkyard.v1.Snapshot.LabelsEntry
+	nil,                           // 77: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                           // 78: forkyard.v1.ListRequest.LabelsEntry
+	nil,                           // 79: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                           // 80: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                           // 81: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                           // 82: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                           // 83: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                           // 84: forkyard.v1.ExecRequest.EnvEntry
+	nil,                           // 85: forkyard.v1.CommandInfo.EnvEntry
+	nil,                           // 86: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                           // 87: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),   // 88: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 89: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	86,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	88,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	5,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
-	52,  // 3: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	54,  // 3: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	4,   // 4: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	87,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	89,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	7,   // 6: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	8,   // 7: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	72,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	74,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
 	10,  // 9: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
 	1,   // 10: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
 	9,   // 11: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	73,  // 12: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	75,  // 12: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
 	5,   // 13: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	87,  // 14: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	87,  // 15: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	89,  // 14: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	89,  // 15: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
 	12,  // 16: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	86,  // 17: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	88,  // 17: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
 	9,   // 18: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	74,  // 19: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	87,  // 20: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	87,  // 21: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	76,  // 19: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	89,  // 20: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	89,  // 21: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
 	6,   // 22: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
 	9,   // 23: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	87,  // 24: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	89,  // 24: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
 	9,   // 25: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	75,  // 26: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	86,  // 27: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	86,  // 28: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	77,  // 26: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	88,  // 27: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	88,  // 28: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
 	11,  // 29: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	6,   // 30: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	76,  // 31: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	78,  // 31: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
 	11,  // 32: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	13,  // 33: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
 	15,  // 34: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	86,  // 35: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	88,  // 35: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
 	8,   // 36: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	77,  // 37: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	86,  // 38: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	79,  // 37: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	88,  // 38: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
 	26,  // 39: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
 	4,   // 40: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
 	6,   // 41: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
 	15,  // 42: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	78,  // 43: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	86,  // 44: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	80,  // 43: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	88,  // 44: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
 	15,  // 45: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
 	31,  // 46: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
 	2,   // 47: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
 	9,   // 48: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	79,  // 49: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	81,  // 49: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
 	8,   // 50: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
 	14,  // 51: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	39,  // 52: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	80,  // 53: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	81,  // 54: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	40,  // 55: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	41,  // 52: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	82,  // 53: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	83,  // 54: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	42,  // 55: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
 	15,  // 56: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	82,  // 57: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	86,  // 58: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	49,  // 59: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	51,  // 60: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	52,  // 61: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	55,  // 62: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	84,  // 57: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	88,  // 58: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	51,  // 59: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	53,  // 60: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	54,  // 61: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	57,  // 62: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
 	13,  // 63: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
 	6,   // 64: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	55,  // 65: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	54,  // 66: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	87,  // 67: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	52,  // 68: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	57,  // 65: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	56,  // 66: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	89,  // 67: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	54,  // 68: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
 	15,  // 69: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
 	15,  // 70: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
 	15,  // 71: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
 	15,  // 72: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	49,  // 73: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	83,  // 74: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	60,  // 75: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	51,  // 73: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	85,  // 74: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	62,  // 75: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
 	15,  // 76: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
 	15,  // 77: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	84,  // 78: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	86,  // 78: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
 	15,  // 79: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
 	15,  // 80: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	87,  // 81: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	85,  // 82: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	67,  // 83: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	67,  // 84: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	89,  // 81: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	87,  // 82: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	69,  // 83: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	69,  // 84: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
 	15,  // 85: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
 	17,  // 86: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
 	18,  // 87: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
@@ -6539,69 +6656,71 @@ var file_api_yard_proto_depIdxs = []int32{
 	35,  // 106: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
 	16,  // 107: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
 	37,  // 108: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	41,  // 109: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	42,  // 110: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	43,  // 109: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	44,  // 110: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
 	16,  // 111: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	43,  // 112: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	45,  // 113: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	48,  // 114: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	56,  // 115: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	57,  // 116: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	58,  // 117: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	59,  // 118: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	15,  // 119: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	62,  // 120: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	64,  // 121: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	65,  // 122: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	65,  // 123: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	65,  // 124: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	65,  // 125: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	66,  // 126: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	70,  // 127: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	19,  // 128: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	3,   // 129: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	11,  // 130: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	21,  // 131: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	11,  // 132: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	25,  // 133: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	25,  // 134: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	25,  // 135: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	25,  // 136: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	13,  // 137: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	11,  // 138: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	13,  // 139: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	22,  // 140: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	3,   // 141: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	30,  // 142: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	53,  // 143: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	14,  // 144: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	14,  // 145: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	14,  // 146: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	14,  // 147: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	36,  // 148: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	3,   // 149: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	38,  // 150: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	3,   // 151: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	25,  // 152: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	3,   // 153: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	44,  // 154: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	46,  // 155: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	50,  // 156: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	50,  // 157: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	47,  // 158: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	47,  // 159: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	47,  // 160: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	61,  // 161: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	63,  // 162: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	47,  // 163: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	68,  // 164: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	69,  // 165: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	47,  // 166: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	47,  // 167: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	47,  // 168: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	71,  // 169: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	128, // [128:170] is the sub-list for method output_type
-	86,  // [86:128] is the sub-list for method input_type
+	45,  // 112: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	47,  // 113: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	39,  // 114: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	50,  // 115: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	58,  // 116: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	59,  // 117: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	60,  // 118: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	61,  // 119: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	15,  // 120: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	64,  // 121: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	66,  // 122: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	67,  // 123: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	67,  // 124: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	67,  // 125: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	67,  // 126: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	68,  // 127: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	72,  // 128: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	19,  // 129: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	3,   // 130: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	11,  // 131: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	21,  // 132: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	11,  // 133: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	25,  // 134: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	25,  // 135: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	25,  // 136: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	25,  // 137: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	13,  // 138: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	11,  // 139: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	13,  // 140: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	22,  // 141: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	3,   // 142: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	30,  // 143: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	55,  // 144: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	14,  // 145: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	14,  // 146: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	14,  // 147: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	14,  // 148: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	36,  // 149: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	3,   // 150: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	38,  // 151: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	3,   // 152: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	25,  // 153: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	3,   // 154: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	46,  // 155: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	48,  // 156: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	40,  // 157: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	52,  // 158: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	52,  // 159: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	49,  // 160: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	49,  // 161: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	49,  // 162: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	63,  // 163: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	65,  // 164: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	49,  // 165: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	70,  // 166: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	71,  // 167: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	49,  // 168: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	49,  // 169: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	49,  // 170: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	73,  // 171: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	129, // [129:172] is the sub-list for method output_type
+	86,  // [86:129] is the sub-list for method input_type
 	86,  // [86:86] is the sub-list for extension type_name
 	86,  // [86:86] is the sub-list for extension extendee
 	0,   // [0:86] is the sub-list for field type_name
@@ -6617,7 +6736,7 @@ func file_api_yard_proto_init() {
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[47].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[49].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
@@ -6629,7 +6748,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   83,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

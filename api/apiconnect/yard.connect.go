@@ -98,6 +98,8 @@ const (
 	YardCollectProcedure = "/forkyard.v1.Yard/Collect"
 	// YardFsckProcedure is the fully-qualified name of the Yard's Fsck RPC.
 	YardFsckProcedure = "/forkyard.v1.Yard/Fsck"
+	// YardRaiseLevelProcedure is the fully-qualified name of the Yard's RaiseLevel RPC.
+	YardRaiseLevelProcedure = "/forkyard.v1.Yard/RaiseLevel"
 	// GuestExecProcedure is the fully-qualified name of the Guest's Exec RPC.
 	GuestExecProcedure = "/forkyard.v1.Guest/Exec"
 	// GuestAttachProcedure is the fully-qualified name of the Guest's Attach RPC.
@@ -179,6 +181,9 @@ type YardClient interface {
 	// Collect runs one whole cycle of expiry, compaction and collection.
 	Collect(context.Context, *api.CollectRequest) (*api.CollectResponse, error)
 	Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error)
+	// RaiseLevel turns on the formats of this gateway's build, and shuts older builds out of the cluster for good.
+	// It fails with INCOMPATIBLE while a role runs one. It does nothing if the level is at the top already.
+	RaiseLevel(context.Context, *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error)
 }
 
 // NewYardClient constructs a client for the forkyard.v1.Yard service. By default, it uses the
@@ -360,6 +365,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("Fsck")),
 			connect.WithClientOptions(opts...),
 		),
+		raiseLevel: connect.NewClient[api.RaiseLevelRequest, api.RaiseLevelResponse](
+			httpClient,
+			baseURL+YardRaiseLevelProcedure,
+			connect.WithSchema(yardMethods.ByName("RaiseLevel")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -393,6 +404,7 @@ type yardClient struct {
 	forgetHost     *connect.Client[api.GetRequest, api.Empty]
 	collect        *connect.Client[api.CollectRequest, api.CollectResponse]
 	fsck           *connect.Client[api.FsckRequest, api.FsckResponse]
+	raiseLevel     *connect.Client[api.RaiseLevelRequest, api.RaiseLevelResponse]
 }
 
 // Fork calls forkyard.v1.Yard.Fork.
@@ -615,6 +627,15 @@ func (c *yardClient) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckR
 	return nil, err
 }
 
+// RaiseLevel calls forkyard.v1.Yard.RaiseLevel.
+func (c *yardClient) RaiseLevel(ctx context.Context, req *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error) {
+	response, err := c.raiseLevel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // YardHandler is an implementation of the forkyard.v1.Yard service.
 type YardHandler interface {
 	// Fork starts sandboxes from a snapshot or an image: all of them or none.
@@ -666,6 +687,9 @@ type YardHandler interface {
 	// Collect runs one whole cycle of expiry, compaction and collection.
 	Collect(context.Context, *api.CollectRequest) (*api.CollectResponse, error)
 	Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error)
+	// RaiseLevel turns on the formats of this gateway's build, and shuts older builds out of the cluster for good.
+	// It fails with INCOMPATIBLE while a role runs one. It does nothing if the level is at the top already.
+	RaiseLevel(context.Context, *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error)
 }
 
 // NewYardHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -843,6 +867,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(yardMethods.ByName("Fsck")),
 		connect.WithHandlerOptions(opts...),
 	)
+	yardRaiseLevelHandler := connect.NewUnaryHandlerSimple(
+		YardRaiseLevelProcedure,
+		svc.RaiseLevel,
+		connect.WithSchema(yardMethods.ByName("RaiseLevel")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/forkyard.v1.Yard/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case YardForkProcedure:
@@ -901,6 +931,8 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardCollectHandler.ServeHTTP(w, r)
 		case YardFsckProcedure:
 			yardFsckHandler.ServeHTTP(w, r)
+		case YardRaiseLevelProcedure:
+			yardRaiseLevelHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1020,6 +1052,10 @@ func (UnimplementedYardHandler) Collect(context.Context, *api.CollectRequest) (*
 
 func (UnimplementedYardHandler) Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.Fsck is not implemented"))
+}
+
+func (UnimplementedYardHandler) RaiseLevel(context.Context, *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.RaiseLevel is not implemented"))
 }
 
 // GuestClient is a client for the forkyard.v1.Guest service.

@@ -32,7 +32,7 @@ func AddCommands(root *cobra.Command) {
 	AddGroup(root, "Snapshots and images",
 		snapshotCommand(), forkCommand(), debugCommand(), rollbackCommand(), treeCommand(), diffCommand(), imageCommand())
 	AddGroup(root, "Operating a cluster",
-		statusCommand(), gcCommand(), fsckCommand(), drainCommand(), forgetCommand(), parkCommand(), evictCommand())
+		statusCommand(), gcCommand(), fsckCommand(), drainCommand(), forgetCommand(), raiseLevelCommand(), parkCommand(), evictCommand())
 }
 
 // AddGroup adds commands that the help lists under one title, in this order.

@@ -38,7 +38,7 @@ func statusCommand() *cobra.Command {
 		if status.Etcd != "ok" {
 			summary = "Cluster " + status.Cluster
 		}
-		rows := [][]string{row(summary), row("etcd: " + status.Etcd + "; store: " + status.Store), nil, row("HOST", "STATE", "CORES", "RESIDENT", "PARKED", "MEMORY", "DISK FREE", "VERSION")}
+		rows := [][]string{row(summary), row("etcd: " + status.Etcd + "; store: " + status.Store + describeLevel(status)), nil, row("HOST", "STATE", "CORES", "RESIDENT", "PARKED", "MEMORY", "DISK FREE", "VERSION")}
 		for _, host := range status.Hosts {
 			load := host.Load
 			memory := size(load.GetMemoryUsed()) + " of " + size(load.GetMemoryLimit())

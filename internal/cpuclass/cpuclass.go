@@ -1,7 +1,8 @@
 // Package cpuclass says which hosts can run the processes of a snapshot. Hosts and gateways share it.
 //
 // A host's class and a snapshot's needs have one form, "VDSO-FEATURES": the build of the kernel's vDSO, and a
-// set of processor features in hexadecimal. Needs leave the first part empty unless a thread is tied to it.
+// set of features in hexadecimal: the processor's, the kernel's, and the levels that the build reads.
+// Needs leave the first part empty unless a thread is tied to it.
 //
 // Invariants:
 //   - A feature keeps its bit for ever, as needs are stored with snapshots.
@@ -14,6 +15,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 // CPUID executes that instruction.
@@ -39,7 +42,22 @@ var features = []struct {
 	{0x80000001, 0, 3, "rdtscp:27"},
 	{0, 0, 1, "intel" + signalFrames + ":1 amd" + signalFrames + ":12"}, // bits in which the vendors' names differ
 	{7, 0, 1, "mpx:14"},
-	{0, 0, 0, TimerIDs + ":0"},
+	{notCPUID, 0, 0, TimerIDs + ":0"},
+	{notCPUID, 0, 0, levelPrefix + "2:0"},
+}
+
+// notCPUID is the leaf of features that the processor does not report.
+const notCPUID = 1<<32 - 1
+
+// levelPrefix begins the name of a feature that stands for the formats of a level.
+const levelPrefix = "level_"
+
+// WithLevel adds the formats of every level up to l to a class, or to needs. Level 1 has no feature, as every host reads it.
+func WithLevel(class string, l level.Level) string {
+	for ; l > level.One; l-- {
+		class = With(class, fmt.Sprint(levelPrefix, l))
+	}
+	return class
 }
 
 // TimerIDs is a feature of the kernel, which CPUID does not report: it lets a timer's id be chosen.
@@ -84,7 +102,7 @@ var list = sync.OnceValue(func() (all []feature) {
 
 func (f feature) present() bool {
 	const firstExtendedLeaf = 1 << 31
-	if highest, _, _, _ := CPUID(0, 0); f.name == TimerIDs || f.leaf > highest && f.leaf < firstExtendedLeaf {
+	if highest, _, _, _ := CPUID(0, 0); f.leaf == notCPUID || f.leaf > highest && f.leaf < firstExtendedLeaf {
 		return false
 	}
 	a, b, c, d := CPUID(f.leaf, f.subleaf)
@@ -134,8 +152,12 @@ func Compatible(needs, class string) error {
 	}
 
 	var missing, added []string
+	runs := false // needs that name no feature of a processor are those of files alone
 	for index, f := range list() {
+		runs = runs || f.leaf != notCPUID && needed.Bit(index) != 0
 		switch {
+		case needed.Bit(index) > offered.Bit(index) && strings.HasPrefix(f.name, levelPrefix):
+			return &IncompatibleError{"a newer Forkyard, for the formats of level " + strings.TrimPrefix(f.name, levelPrefix)}
 		case needed.Bit(index) > offered.Bit(index) && f.name != unused:
 			missing = append(missing, f.name)
 		case needed.Bit(index) < offered.Bit(index) && slices.Contains(registerSets, f.name):
@@ -143,14 +165,14 @@ func Compatible(needs, class string) error {
 		}
 	}
 	if new(big.Int).AndNot(needed, offered).BitLen() > len(list()) {
-		missing = append(missing, "features that this version does not know")
+		return &IncompatibleError{"a newer Forkyard, for features that this version does not know"}
 	}
 	switch {
 	case slices.Contains(missing, TimerIDs):
 		return &IncompatibleError{"Linux 6.15, as a process has made very many timers"}
 	case len(missing) > 0:
 		return &IncompatibleError{"a processor with " + strings.Join(missing, " ")}
-	case len(added) > 0:
+	case len(added) > 0 && runs:
 		return &IncompatibleError{"a processor without " + strings.Join(added, " ") + ", as its programs have left no room to save those registers"}
 	}
 	return nil

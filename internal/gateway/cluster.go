@@ -114,7 +114,7 @@ func (g *Gateway) statusFromEtcd(ctx context.Context) (*api.StatusResponse, []le
 			}
 		}
 	}
-	return res, hosts, nil
+	return res, hosts, g.addLevel(ctx, res)
 }
 
 // askForStatus adds to res what the hosts and a janitor say now.

@@ -216,6 +216,7 @@ func (h *Host) open() (err error) {
 	config.AdmitWake, config.AdmitCapture, config.AdmitTrial = h.governor.AdmitWake, h.governor.AdmitCapture, h.governor.AdmitTrial
 	config.Keeper, config.DiskSilence = h.given.Keeper, h.diskWatch.silence
 	h.diskWatch.stats = statsOf(h.config.Dir)
+	config.Level = h.ledger.Level
 	config.Fenced = func() bool { return !h.given.Fence.Open() }
 	if h.runtime, err = sandbox.NewRuntime(h.life, config); err != nil {
 		return err

@@ -109,7 +109,7 @@ func New(config Config) (*Janitor, error) {
 }
 
 // Run registers the janitor and does its tasks until ctx ends, when it returns
-// nil. It rides out any outage, and fails only if etcd holds another cluster.
+// nil. It rides out any outage, and fails only if etcd holds another cluster, or one whose level this build lacks.
 func (j *Janitor) Run(parent context.Context) error {
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
@@ -118,7 +118,7 @@ func (j *Janitor) Run(parent context.Context) error {
 		tasks.Go(func() {
 			for ctx.Err() == nil {
 				began := time.Now()
-				if err := do(ctx); errors.Is(err, ledger.ErrWrongCluster) {
+				if err := do(ctx); errors.Is(err, ledger.ErrWrongCluster) || errors.Is(err, ledger.ErrTooOld) {
 					stop(err)
 				} else if err != nil && ctx.Err() == nil {
 					slog.Warn("janitor: "+name, "err", err)

@@ -199,7 +199,8 @@ func (w *world) checkTheEnd() {
 		check(t, l.ForgetHost(ctx, name))
 	}
 	for _, p := range must(w.etcd.Txn(ctx, kv.Txn{Then: []kv.Op{kv.Prefix("fy/")}})).Replies[0].Pairs {
-		if parts := strings.Split(p.Key, "/"); len(parts) > 2 && parts[1] != "i" && parts[1] != "w" {
+		bar := strings.HasPrefix(p.Key, "fy/m/ ") // it keeps builds of level 1 out, for good
+		if parts := strings.Split(p.Key, "/"); len(parts) > 2 && parts[1] != "i" && parts[1] != "w" && !bar {
 			t.Errorf("etcd still holds %s", p.Key)
 		}
 	}

@@ -15,6 +15,8 @@ func FailureOf(err error) *api.Failure {
 		return &api.Failure{Kind: api.Invalid, Message: err.Error()}
 	case errors.Is(err, ErrDamaged):
 		return &api.Failure{Kind: api.Corrupt, Message: err.Error()}
+	case errors.Is(err, ErrTooOld):
+		return &api.Failure{Kind: api.Unavailable, Message: err.Error()} // another role of its kind may serve
 	case errors.Is(err, ErrFull):
 		return &api.Failure{Kind: api.Refused, Message: err.Error()}
 	}

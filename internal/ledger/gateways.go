@@ -3,11 +3,13 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"strings"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/version"
 )
 
@@ -16,12 +18,15 @@ import (
 const (
 	announceEvery = time.Hour
 	announcedFor  = 24 * time.Hour
+	// levelSeparator comes before the highest level that a gateway knows. To level 1, both are part of its version.
+	levelSeparator = "/level-"
 )
 
 // AnnounceGateway lists address in Gateways from now until at least a day after ctx ends.
 // If it is only the machine's name for itself, ips are the machine's addresses.
 func (l *Ledger) AnnounceGateway(ctx context.Context, address string, ips []string) error {
-	value := []byte(strings.Join(append([]string{version.String()}, ips...), " "))
+	build := fmt.Sprint(version.String(), levelSeparator, level.Top)
+	value := []byte(strings.Join(append([]string{build}, ips...), " "))
 	seen, err := l.announce(ctx, address, value, nil)
 	if err != nil {
 		return err
@@ -77,7 +82,14 @@ func (l *Ledger) GatewayVersions(ctx context.Context) (map[string]string, error)
 	}
 	versions := map[string]string{}
 	for _, p := range res.Replies[0].Pairs {
-		versions[strings.TrimPrefix(p.Key, gatewayPrefix)], _, _ = strings.Cut(string(p.Value), " ")
+		versions[strings.TrimPrefix(p.Key, gatewayPrefix)], _ = decodeGatewayBuild(p)
 	}
 	return versions, nil
+}
+
+// decodeGatewayBuild returns a gateway's version, and the highest level that it knows.
+func decodeGatewayBuild(p kv.Pair) (string, level.Level) {
+	build, _, _ := strings.Cut(string(p.Value), " ")
+	name, top, _ := strings.Cut(build, levelSeparator)
+	return name, parseLevel(top)
 }

@@ -49,6 +49,7 @@ const (
 	lanePrefix        = "fy/w/" // + a random name
 
 	clusterKey    = "fy/cluster"
+	levelKey      = "fy/level"  // absent at level 1
 	rosterKey     = "fy/roster" // put whenever a member record may have changed
 	capacityKey   = "fy/capacity"
 	usageKey      = "fy/usage"

@@ -10,6 +10,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 // Writes go through a few lanes. A lane is a key of this process's own, which
@@ -91,7 +92,7 @@ func (l *Ledger) sendUntilAnswered(ctx context.Context, txn kv.Txn) (res kv.Resu
 }
 
 func (ln *lane) value() []byte {
-	return mustMarshal(&recordpb.Lane{Batch: ln.batch, Used: encodeTime(ln.used)})
+	return mustMarshal(&recordpb.Lane{Batch: ln.batch, Used: encodeTime(ln.used), Level: uint32(level.Top)})
 }
 
 func (ln *lane) txn(batch []*request) kv.Txn {
@@ -121,8 +122,8 @@ func (l *Ledger) openLane(ctx context.Context, ln *lane) error {
 	if err != nil {
 		return err
 	}
-	if string(res.Replies[1].One().Value) != l.cluster {
-		return ErrWrongCluster
+	if err := l.checkCluster(res.Replies[1].One()); err != nil {
+		return err
 	}
 	ln.key, ln.rev = key, res.Replies[0].One().Rev
 	if res.Succeeded {

@@ -9,6 +9,7 @@
 //  3. A sandbox leaves an incarnation only by that incarnation's own act, or
 //     once it is fenced. Incarnations go from live to dead to fenced, never back.
 //  4. A fork's children appear together or not at all, and once for each key.
+//  5. No build can write once the cluster's level is above its own (level.go).
 //
 // Every read is linearizable. Every call retries, with a timeout for each try,
 // until it has a definite outcome or its context ends. A write is applied at
@@ -44,6 +45,7 @@ type Ledger struct {
 
 	store   kv.Store
 	cluster string
+	level   atomic.Uint32
 	lanes   lanes
 	space   space
 	// reading counts the records that a host is reading in bulk. It is nil for any other role.
@@ -58,7 +60,7 @@ type Ledger struct {
 	close  context.CancelFunc
 }
 
-// Open waits until etcd answers. In an empty one it starts a new cluster.
+// Open waits until etcd answers. In an empty one it starts a new cluster, at the top level.
 func Open(ctx context.Context, config Config) (*Ledger, error) {
 	store, err := kv.Dial(config.Endpoints, config.TLS)
 	if err != nil {
@@ -71,15 +73,21 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 func OpenStore(ctx context.Context, store kv.Store) (*Ledger, error) {
 	l := &Ledger{BatchBytes: maxBytes, store: store, lanes: lanes{name: randomName()}, opened: time.Now()}
 	l.closed, l.close = context.WithCancel(context.Background())
+	reads := []kv.Op{kv.Get(clusterKey), kv.Get(levelKey)}
 	res, err := l.retry(ctx, kv.Txn{
 		If:   []kv.Cmp{kv.Absent(clusterKey)},
-		Then: []kv.Op{kv.Put(clusterKey, []byte(randomName())), kv.Get(clusterKey)},
-		Else: []kv.Op{kv.Get(clusterKey)},
+		Then: slices.Concat(bar(randomName()), []kv.Op{putTopLevel()}, reads),
+		Else: reads,
 	})
+	if err == nil {
+		found := res.Replies[len(res.Replies)-len(reads):]
+		l.cluster, _ = decodeCluster(found[0].One())
+		l.noteLevel(found[1].One())
+		err = l.checkCluster(found[0].One())
+	}
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
-	l.cluster = string(res.Replies[len(res.Replies)-1].One().Value)
 	return l, nil
 }
 

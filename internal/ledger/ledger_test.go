@@ -279,7 +279,7 @@ func TestForkHappensOncePerKey(t *testing.T) {
 			t.Fatalf("after destroying them: repeated %v, %v, %d records", repeated, err, f.count(sandboxPrefix))
 		}
 		wantErr(t, "tidying much later", f.Tidy(f.ctx, kvtest.At(time.Now().Add(2*ForkMemory))), nil)
-		if left := f.count("fy/") - f.count(lanePrefix); left != 5 { // cluster, roster, image, and b's two
+		if left := f.count("fy/") - f.count(lanePrefix); left != 7 { // cluster, level, bar, roster, image, and b's two
 			t.Fatalf("%d keys are left", left)
 		}
 	}

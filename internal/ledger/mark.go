@@ -42,8 +42,8 @@ func (l *Ledger) GetMark(ctx context.Context) (Mark, error) {
 	if err != nil {
 		return Mark{}, err
 	}
-	if string(res.Replies[3].One().Value) != l.cluster {
-		return Mark{}, ErrWrongCluster
+	if err := l.checkCluster(res.Replies[3].One()); err != nil {
+		return Mark{}, err
 	}
 	var m recordpb.Mark
 	err = unmarshal(res.Replies[0].One(), &m)
@@ -128,7 +128,7 @@ func (l *Ledger) declareRestored(ctx context.Context, after uint64, guard kv.Cmp
 // restore, if there is one, and then raises the generations. It finishes a
 // declaration that was cut short. Nobody can register until it has, so no sandbox runs meanwhile.
 func (l *Ledger) VoidRestored(ctx context.Context) error {
-	res, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(floorKey)}, Then: []kv.Op{kv.Get(floorKey), kv.Prefix(memberPrefix)}})
+	res, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(floorKey)}, Then: []kv.Op{kv.Get(floorKey), readMembers()}})
 	if err != nil || !res.Succeeded {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/version"
 )
@@ -45,8 +46,9 @@ type Member struct {
 	Cores uint32
 	// Class says which snapshots it can run.
 	Class string
-	// Version is that of its program. Register fills it in.
+	// Version is that of its program, and Level the highest that it knows. Register fills them in.
 	Version string
+	Level   level.Level
 }
 
 // Incarnation is a member's own handle on its registration.
@@ -95,6 +97,7 @@ type Status struct {
 func (m Member) encode(dead bool) ([]byte, error) {
 	return marshal(&recordpb.Member{
 		Name: m.Name, Role: string(m.Role), Address: m.Address, TermNs: int64(m.Term), Cores: m.Cores, Class: m.Class, Version: m.Version, Dead: dead,
+		Level: uint32(m.Level),
 	})
 }
 
@@ -105,6 +108,7 @@ func decodeStatus(p kv.Pair) (Status, error) {
 		ID: IncarnationID(suffix(p.Key, memberPrefix, 0)), State: Live, rev: p.Rev,
 		Member: Member{Name: m.Name, Role: Role(m.Role), Address: m.Address, Term: time.Duration(m.TermNs), Cores: m.Cores, Class: m.Class, Version: m.Version},
 	}
+	s.Level = max(level.Level(m.Level), level.One)
 	if m.Dead {
 		s.State = Dead
 	}
@@ -116,7 +120,7 @@ func (l *Ledger) Register(ctx context.Context, m Member) (*Incarnation, error) {
 	if m.Term <= 0 {
 		m.Term = DefaultTerm
 	}
-	m.Version = version.String()
+	m.Version, m.Level = version.String(), level.Top
 	value, err := m.encode(false)
 	if err != nil {
 		return nil, err
@@ -180,7 +184,7 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 	// makes inc look alive for longer.
 	txn := kv.Txn{
 		If:   inc.remembered(),
-		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys()},
+		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey)},
 		Else: []kv.Op{kv.Get(key).Keys()},
 	}
 	for _, id := range abandoned {
@@ -193,6 +197,7 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 	if !res.Succeeded {
 		return l.forgotten(ctx, inc, res.Replies[0].One())
 	}
+	l.noteLevel(res.Replies[2].One())
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
 	inc.beats = max(inc.beats, res.Replies[1].One().Version)

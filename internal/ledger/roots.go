@@ -70,8 +70,8 @@ func (l *Ledger) readUnfinished(ctx context.Context, rev int64) (roots *Roots, h
 	if err != nil {
 		return nil, nil, err
 	}
-	if string(res.Replies[0].One().Value) != l.cluster {
-		return nil, nil, ErrWrongCluster
+	if err := l.checkCluster(res.Replies[0].One()); err != nil {
+		return nil, nil, err
 	}
 	if rev == 0 {
 		rev = res.Rev

@@ -172,7 +172,7 @@ func (l *Ledger) Tidy(ctx context.Context, clock Clock) error {
 		l.eachPage(ctx, kv.Prefix(lanePrefix), func(pairs []kv.Pair) error {
 			return l.deleteUnchanged(ctx, slices.DeleteFunc(pairs, func(p kv.Pair) bool {
 				var m recordpb.Lane
-				return unmarshal(p, &m) != nil || !clock.Over(p.Rev, laneLifetime, decodeTime(m.Used).Add(laneLifetime))
+				return unmarshal(p, &m) != nil && string(p.Value) != barValue || !clock.Over(p.Rev, laneLifetime, decodeTime(m.Used).Add(laneLifetime))
 			}))
 		}))
 }

@@ -76,7 +76,7 @@ func (m *Members) Refresh(ctx context.Context) error {
 	res, err := m.ledger.retry(ctx, kv.Txn{
 		If:   []kv.Cmp{kv.Unchanged(rosterKey, old.roster)},
 		Then: beats,
-		Else: append(slices.Clone(beats), kv.Get(rosterKey), kv.Prefix(memberPrefix), kv.Prefix(missingPrefix).Keys()),
+		Else: append(slices.Clone(beats), kv.Get(rosterKey), readMembers(), kv.Prefix(missingPrefix).Keys(), kv.Get(levelKey)),
 	})
 	if err != nil {
 		return err
@@ -87,6 +87,7 @@ func (m *Members) Refresh(ctx context.Context) error {
 			return err
 		}
 		next.setMissing(res.Replies[len(beats)+2].Pairs)
+		m.ledger.noteLevel(res.Replies[len(beats)+3].One())
 	}
 	m.ledger.lanes.members.Store(int64(len(next.list)))
 	if m.loads {
@@ -147,11 +148,12 @@ func (v *view) setBeats(old *view, beats []kv.Pair) error {
 func (m *Members) List() []Status { return m.view.Load().list }
 
 // Janitors returns the live janitors that can reach the right store, in order of name, or all live ones if none can.
+// It leaves out those that are too old for the cluster's level.
 func (m *Members) Janitors() []Status {
 	var able, stranded []Status
 	for _, s := range m.List() {
 		switch {
-		case s.Role != Janitor || s.State != Live:
+		case s.Role != Janitor || s.State != Live || s.Level < m.ledger.Level():
 		case s.Load.GetStranded(), len(s.Load.GetProblems()) > 0:
 			stranded = append(stranded, s)
 		default:

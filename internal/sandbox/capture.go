@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/cpuclass"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
@@ -437,7 +438,7 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 	}
 	state, err := proto.MarshalOptions{Deterministic: true}.Marshal(&State{
 		Warnings: warnings,
-		Version:  stateVersion, Processes: at.image.State, Needs: at.image.Needs, Commands: at.commands, Agenda: at.agenda,
+		Version:  uint32(s.level), Processes: at.image.State, Needs: at.image.Needs, Commands: at.commands, Agenda: at.agenda,
 		MonotonicNs: int64(at.clocks.Monotonic), BoottimeNs: int64(at.clocks.Boottime), Disk: s.growth.after(s.disk.Used(), at.tree),
 		Room: &DiskRoom{Own: at.image.Room.Own, Inherited: at.image.Room.Inherited, Free: at.image.Room.Free},
 	})
@@ -455,7 +456,7 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 	scratch := s.rt.cfg.Scratch
 	scratch.Hold(root.Packs)
 	return &Capture{
-		Root: root, Stopped: at.stopped, Needs: at.image.Needs, LogicalBytes: uint64(manifest.DataBytes()),
+		Root: root, Stopped: at.stopped, Needs: cpuclass.WithLevel(at.image.Needs, s.level), LogicalBytes: uint64(manifest.DataBytes()),
 		OpenFileBytes: uint64(at.image.Room.Own + at.image.Room.Inherited),
 		release:       sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated, trialRoom: trialRoomFor(at.image),
 	}, nil

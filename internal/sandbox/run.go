@@ -109,6 +109,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	}
 	j.WrapThaws(func(thaw func()) { s.hideFreeze(r, thaw) })
 	j.Network().OnFenceReset(func() { s.harm("its host could not reach etcd, and reset its outside connections") })
+	r.processes.SetLevel(s.level)
 	r.processes.SetFreezer(j)
 	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten, Filler: s.disk, Copying: s.watchCopy})
 	r.processes.ShowMachine(process.Machine{

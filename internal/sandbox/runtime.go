@@ -36,6 +36,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/cpuclass"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
@@ -87,6 +89,8 @@ type Config struct {
 	AllowServices []netip.AddrPort
 	// Fenced, if set, reports whether the host has lost the right to run sandboxes. No byte leaves them while it has.
 	Fenced func() bool
+	// Level, if set, returns the cluster's level, for the sandboxes that start from then on. Otherwise that is level.Top.
+	Level func() level.Level
 }
 
 // A Runtime starts sandboxes. It is safe for concurrent use.
@@ -213,8 +217,8 @@ func (rt *Runtime) Alone(ctx context.Context) (_ context.Context, done func(), e
 	return rt.budget.Alone(ctx)
 }
 
-// Class describes this machine's CPU and kernel, for cpuclass.Compatible.
-func (rt *Runtime) Class() string { return process.Class() }
+// Class describes this machine's CPU and kernel, and the levels that this build reads, for cpuclass.Compatible.
+func (rt *Runtime) Class() string { return cpuclass.WithLevel(process.Class(), level.Top) }
 
 // Slowness is the CPU time, in microseconds, of one fixed step of a start.
 func (rt *Runtime) Slowness() uint64 { return rt.jails.Cost() }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
@@ -26,7 +27,6 @@ import (
 )
 
 const (
-	stateVersion = 1
 	// wholeGate is the weight that holds a gate alone.
 	wholeGate = 1 << 30
 	// firstUptime is where the clocks of a sandbox made from an image begin.
@@ -54,6 +54,7 @@ type Options struct {
 type Sandbox struct {
 	rt       *Runtime
 	id       string
+	level    level.Level
 	growth   *DiskGrowth // as of Start
 	spec     *api.Spec
 	limits   *api.Limits
@@ -184,7 +185,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	}
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
 	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
-	s.warnings = state.Warnings
+	s.warnings, s.level = state.Warnings, rt.levelFor(state)
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stuck, s.getStuck = context.WithCancel(context.Background())
 	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda
@@ -280,8 +281,8 @@ func decodeState(data []byte) (*State, error) {
 	if err := proto.Unmarshal(data, state); err != nil {
 		return nil, api.Errorf(api.Corrupt, "the snapshot's state: %v", err)
 	}
-	if state.Version != stateVersion {
-		return nil, api.Errorf(api.Incompatible, "the snapshot's state has version %d, and this host reads %d", state.Version, stateVersion)
+	if state.Version == 0 || level.Level(state.Version) > level.Top {
+		return nil, api.Errorf(api.Incompatible, "the snapshot's state has version %d, and this host reads 1 to %d", state.Version, level.Top)
 	}
 	for _, c := range state.Commands.GetCommands() {
 		if c.Info == nil || c.Stdout == nil || c.Stderr == nil || c.Stdin == nil || c.Exit == nil && c.Info.Pid < 2 {

@@ -25,8 +25,9 @@ const (
 )
 
 type State struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The level that it was saved at.
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// A process.Image, less its memory.
 	Processes   []byte        `protobuf:"bytes,2,opt,name=processes,proto3" json:"processes,omitempty"`
 	Needs       string        `protobuf:"bytes,3,opt,name=needs,proto3" json:"needs,omitempty"`

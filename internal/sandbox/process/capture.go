@@ -79,7 +79,7 @@ type capture struct {
 // Capture copies the sandbox's state out. The caller should Thaw or Kill it, and must then Draft or Finish the
 // result before the next capture. ctx must last until then.
 func (f *Frozen) Capture(ctx context.Context, options CaptureOptions) (*Pending, error) {
-	c := &capture{Frozen: f, ctx: ctx, options: options, state: &state.State{Version: stateVersion}}
+	c := &capture{Frozen: f, ctx: ctx, options: options, state: &state.State{Version: stateVersions[f.sandbox.level]}}
 	c.descendants = map[*state.Process][]stubs.Descendant{}
 	c.store = newStore(ctx, f.sandbox, options)
 	pending := &Pending{capture: c}

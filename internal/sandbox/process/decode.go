@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/internal/cpuclass"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -29,7 +30,7 @@ func decode(image *Image, capabilities uint64) (*state.State, error) {
 		return nil, &IncompatibleError{What: fmt.Sprintf("a newer Forkyard, for process state of version %d", s.Version)}
 	}
 	// Versions since firstPlainVersion differ only in what processes have in them.
-	if s.Version != 0 && s.Version < stateVersion && (s.Version < firstPlainVersion || len(s.Processes) > 0) {
+	if s.Version != 0 && s.Version < stateVersions[level.One] && (s.Version < firstPlainVersion || len(s.Processes) > 0) {
 		return nil, &IncompatibleError{What: fmt.Sprintf("an older Forkyard, for process state of version %d", s.Version)}
 	}
 	if s.Version == 0 || s.Files == nil || int(s.FileBlobs) > len(image.Memory) {

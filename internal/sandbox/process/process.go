@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
@@ -30,7 +31,7 @@ import (
 )
 
 const (
-	stateVersion = 5
+	stateVersion = 6 // the newest; see stateVersions
 	pageSize     = tracee.PageSize
 )
 
@@ -97,7 +98,8 @@ func transient(status tracee.Fields, what string) *UncapturableError {
 // A Sandbox is the processes under one init, and what we remember about them between calls.
 type Sandbox struct {
 	init      int
-	namespace uint64 // inode of the pid namespace
+	level     level.Level // see SetLevel
+	namespace uint64      // inode of the pid namespace
 	gate      gate
 	memory    *pager.Group
 	absent    atomic.Uint64 // see AbsentBytes
@@ -164,7 +166,7 @@ func Open(initPID int, memory *pager.Group) (*Sandbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Sandbox{init: initPID, namespace: namespace, memory: memory, empties: map[uint64]bool{},
+	s := &Sandbox{init: initPID, level: level.Top, namespace: namespace, memory: memory, empties: map[uint64]bool{},
 		trackers: map[int]*tracker{}, sleeps: map[int]sleep{}, tracings: map[int]tracing{}, notices: map[*notice]func(){},
 		planning: make(turn, 1), preparing: make(turn, 1), stubbing: make(turn, 1),
 		offering: make(turn, 1), describing: make(turn, 4)}

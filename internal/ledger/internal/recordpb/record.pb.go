@@ -633,15 +633,17 @@ func (x *Pending) GetAborted() bool {
 }
 
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	TermNs        int64                  `protobuf:"varint,4,opt,name=term_ns,json=termNs,proto3" json:"term_ns,omitempty"`
-	Cores         uint32                 `protobuf:"varint,5,opt,name=cores,proto3" json:"cores,omitempty"`
-	Class         string                 `protobuf:"bytes,6,opt,name=class,proto3" json:"class,omitempty"`
-	Dead          bool                   `protobuf:"varint,7,opt,name=dead,proto3" json:"dead,omitempty"`
-	Version       string                 `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role    string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	TermNs  int64                  `protobuf:"varint,4,opt,name=term_ns,json=termNs,proto3" json:"term_ns,omitempty"`
+	Cores   uint32                 `protobuf:"varint,5,opt,name=cores,proto3" json:"cores,omitempty"`
+	Class   string                 `protobuf:"bytes,6,opt,name=class,proto3" json:"class,omitempty"`
+	Dead    bool                   `protobuf:"varint,7,opt,name=dead,proto3" json:"dead,omitempty"`
+	Version string                 `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	// The highest level that its build knows. Level 1 leaves it out.
+	Level         uint32 `protobuf:"varint,40,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,10 +734,19 @@ func (x *Member) GetVersion() string {
 	return ""
 }
 
+func (x *Member) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 type Lane struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batch         uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Used          int64                  `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Used  int64                  `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
+	// As in Member.
+	Level         uint32 `protobuf:"varint,40,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +791,13 @@ func (x *Lane) GetBatch() uint64 {
 func (x *Lane) GetUsed() int64 {
 	if x != nil {
 		return x.Used
+	}
+	return 0
+}
+
+func (x *Lane) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -1024,7 +1042,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\"Q\n" +
 	"\aPending\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x18\n" +
-	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xbd\x01\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xd3\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1033,10 +1051,12 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x05cores\x18\x05 \x01(\rR\x05cores\x12\x14\n" +
 	"\x05class\x18\x06 \x01(\tR\x05class\x12\x12\n" +
 	"\x04dead\x18\a \x01(\bR\x04dead\x12\x18\n" +
-	"\aversion\x18\b \x01(\tR\aversion\"0\n" +
+	"\aversion\x18\b \x01(\tR\aversion\x12\x14\n" +
+	"\x05level\x18( \x01(\rR\x05level\"F\n" +
 	"\x04Lane\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x12\n" +
-	"\x04used\x18\x02 \x01(\x03R\x04used\"?\n" +
+	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x14\n" +
+	"\x05level\x18( \x01(\rR\x05level\"?\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
 	"\fetcd_cluster\x18\x02 \x01(\x04R\vetcdCluster\"[\n" +
