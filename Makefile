@@ -7,6 +7,7 @@ SHELL := bash
 
 TOOLS := $(CURDIR)/.cache/bin
 VENV := $(CURDIR)/.cache/venv
+HARBOR_VENV := $(CURDIR)/.cache/frameworks/pinned-harbor
 E2B_JS := sdk/python/tests/e2b_js
 export PATH := $(TOOLS):$(PATH)
 
@@ -16,14 +17,13 @@ GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 google.golang.org/protobuf
 
 RUN_PACKAGES := mmdebstrap debian-archive-keyring e2fsprogs
 TEST_PACKAGES := $(RUN_PACKAGES) chromium gcc libc6-dev git python3 python3-venv postgresql redis-tools tmux vim make nodejs default-jdk-headless
-TEST_PACKAGES += iproute2 maven python3-pip runc unzip
+TEST_PACKAGES += fakeroot iproute2 maven nftables openssh-client python3-pip runc unzip
 TEST_PACKAGES += gdb valgrind musl-tools python3-psutil python3-pytest python3-ipykernel python3-numpy $(if $(shell command -v npm),,npm)
-TORTURE_PACKAGES := $(TEST_PACKAGES) bzip2 cargo inotify-tools junit4 jupyter-notebook libsurefire-java openssh-client screen strace
-FAULT_PACKAGES := $(TEST_PACKAGES) nftables
+TORTURE_PACKAGES := $(TEST_PACKAGES) bzip2 cargo inotify-tools junit4 jupyter-notebook libsurefire-java screen strace
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock upgrade quick test test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm model lint generate clean run-deps test-deps
+.PHONY: build release stock upgrade quick test test-changed test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm model lint lint-providers generate clean linter venv npm run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -35,42 +35,47 @@ demo: run-deps build
 quick: lint
 	go test $$(go list ./... | grep -vE '/test/|/internal/sandbox|/internal/host/warden') ./internal/sandbox/budget ./internal/sandbox/egress
 
-test: lint test-go test-python test-frameworks
+# The suites of test/lanes/suites.go, side by side. SUITES chooses among them: `all` is what CI runs. RUN chooses tests by name.
+LANES = go run ./test/lanes -run '$(RUN)' $(LANE_FLAGS)
+test:
+	$(LANES) $(SUITES)
 
-# Each package under test/ keeps every core busy by itself. Together they would also fill a small disk.
-test-go: test-deps build
-	go test -race -timeout 60m $$(go list ./... | grep -v /test/)
-	go test -race -timeout 60m -p 1 ./test/...
+# What the changes since SINCE can affect, of all that CI runs.
+SINCE ?= main
+test-changed:
+	$(LANES) -since '$(SINCE)' all
 
-test-python: test-deps build $(VENV)/ready $(E2B_JS)/node_modules
-	cd sdk/python && PATH="$(CURDIR)/$(E2B_JS)/node_modules/.bin:$$PATH" $(VENV)/bin/pytest -q
+test-go:
+	$(LANES) sandbox process kernel cli units e2e attack programs bugs
+
+test-python:
+	$(LANES) python
 
 # Harbor, Inspect and verifiers, unmodified, against a running cluster.
-test-frameworks: test-deps build
-	scripts/test-frameworks.sh pinned
+test-frameworks:
+	$(LANES) frameworks verifiers
 
 test-frameworks-newest: test-deps build
 	scripts/test-frameworks.sh newest
 
 faults: build
-	@scripts/install.sh debian $(FAULT_PACKAGES)
+	@scripts/install.sh debian $(TEST_PACKAGES)
 	go test -tags ceph -count=1 -v -timeout 30m ./test/faults $(FAULT_FLAGS)
 
 # What takes too long for CI: the chain 1,000 deep, a bug planted for each promise, clocks that jump, double faults, twelve hours later, and the S3 client on Ceph.
 faults-slow: build
-	@scripts/install.sh debian $(FAULT_PACKAGES)
+	@scripts/install.sh debian $(TEST_PACKAGES)
 	go test -tags ceph,slow -count=1 -v -timeout 90m ./test/faults -run 'ClocksJump|SecondFault|SlowingTheStore|LongPause|DeepChain|Planted|TwelveHours'
 	go test -tags ceph -count=1 -timeout 30m ./internal/store/blob/...
 
-# The expected failures that CI leaves out. KNOWN chooses among them by name, and JOBS run at once.
-known: test-deps build $(VENV)/ready
-	@scripts/install.sh debian fakeroot
-	scripts/test-frameworks.sh pinned install
-	scripts/known.sh '$(KNOWN)'
+# The tests of open bugs that CI leaves out. KNOWN chooses among them by name.
+known: RUN = $(KNOWN)
+known:
+	$(LANES) known
 
 # Every promise of docs/promise-list.md that a client can see, under faults, with a new seed. It takes too long for CI.
 promises:
-	@scripts/install.sh debian $(FAULT_PACKAGES)
+	@scripts/install.sh debian $(TEST_PACKAGES)
 	go run -tags ceph ./test/promises $(PROMISE_FLAGS)
 
 # The .deb on Debian 13's own kernels, with systemd and cgroup v2, under QEMU. STOCK=all adds every test of internal/sandbox.
@@ -114,10 +119,14 @@ model:
 	test/model/check.sh
 	test/model/simulate.sh
 
-lint: $(VENV)/ready
-	@scripts/install.sh go $(TOOLS) $(GOLANGCI_LINT)
+lint: linter venv
 	golangci-lint run
 	cd sdk/python && $(VENV)/bin/ruff check && $(VENV)/bin/ruff format --check && $(VENV)/bin/mypy
+
+# The providers can be checked only beside their frameworks.
+lint-providers:
+	scripts/test-frameworks.sh pinned install
+	cd sdk/python && $(HARBOR_VENV)/bin/mypy --cache-dir $(HARBOR_VENV)/mypy src/forkyard/{harbor,inspect}.py
 
 generate:
 	@scripts/install.sh go $(TOOLS) $(GENERATORS)
@@ -125,6 +134,13 @@ generate:
 
 clean:
 	rm -rf bin dist .cache $(E2B_JS)/node_modules
+
+linter:
+	@scripts/install.sh go $(TOOLS) $(GOLANGCI_LINT)
+
+venv: $(VENV)/ready
+
+npm: $(E2B_JS)/node_modules
 
 run-deps:
 	@scripts/install.sh debian $(RUN_PACKAGES)

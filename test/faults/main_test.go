@@ -5,6 +5,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -37,7 +38,7 @@ var repo, _ = filepath.Abs("../..")
 func TestMain(m *testing.M) {
 	// The rig has no network, so whatever may download comes first.
 	if os.Getppid() != 1 {
-		const script = "make -s build; deploy/etcd.sh build; deploy/ceph.sh fetch >/dev/null"
+		const script = `[ "$FORKYARD_BINARY" ] || make -s build; deploy/etcd.sh build; deploy/ceph.sh fetch >/dev/null`
 		prepare := exec.Command("sh", "-ec", script)
 		prepare.Dir, prepare.Stdout, prepare.Stderr = repo, os.Stdout, os.Stderr
 		err := prepare.Run()
@@ -56,7 +57,7 @@ func TestMain(m *testing.M) {
 var shared = sync.OnceValue(func() *rig.Rig {
 	logs, _ := filepath.Abs(filepath.Join(*out, time.Now().Format("20060102-150405")))
 	fmt.Printf("seed %d; records and logs are in %s\n", *seed, logs)
-	r := rig.Start(repo, filepath.Join(repo, "bin/forkyard"), logs)
+	r := rig.Start(repo, cmp.Or(os.Getenv("FORKYARD_BINARY"), filepath.Join(repo, "bin/forkyard")), logs)
 	r.Found()
 	return r
 })

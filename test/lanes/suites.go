@@ -1,0 +1,154 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A tier says when a suite runs.
+type tier int
+
+const (
+	inTest tier = iota // in `make test`, and so in CI
+	inCI
+	byName
+)
+
+// A suite is a set of tests that run in the same way. It has one of packages, markers and script.
+type suite struct {
+	name string
+	tier tier
+	// Each of its lanes has this many cores.
+	lanes, cores int
+	// needs names the steps that prepare it.
+	needs []string
+	// reads has the paths that it depends on, beside its own packages and what they import.
+	reads []string
+
+	// packages chooses Go tests by directory, where "/..." takes those beneath too, among files with that build constraint.
+	packages   []string
+	constraint string
+	// open chooses the tests that are marked with an open bug, among those with the constraint `known`.
+	open  bool
+	flags []string
+
+	// markers chooses Python tests, among the files under python. They run in the virtual environment venv.
+	markers, python, venv string
+
+	script []string
+
+	// apart gives each test a process of its own.
+	apart bool
+}
+
+// laneLimit is for a lane that has all the cores that it asks for. It is meant to end a hang, and not to time the machine.
+const laneLimit = 30 * time.Minute
+
+const (
+	// product stands in reads for every package of the binary.
+	product = "cmd/forkyard"
+	sdk     = "sdk/python"
+
+	sdkVenv       = ".cache/venv"
+	harborVenv    = ".cache/frameworks/pinned-harbor"
+	verifiersVenv = ".cache/frameworks/pinned-verifiers"
+)
+
+var (
+	race = []string{"-race"}
+
+	goNeeds        = []string{"race", "binary", "base"}
+	knownNeeds     = []string{"compile", "binary", "base"}
+	pythonNeeds    = []string{"binary", "base", "venv", "npm"}
+	frameworkNeeds = []string{"binary", "base", "frameworks"}
+
+	clusterReads   = []string{product}
+	pythonReads    = []string{product, sdk}
+	frameworkReads = []string{product, sdk, "docs/harbor.md", "docs/inspect.md", "docs/verifiers.md"}
+)
+
+// A test belongs to the first suite that takes it.
+var suites = []*suite{
+	{name: "lint", lanes: 1, cores: 4, needs: []string{"linter", "venv", "frameworks"}, reads: []string{"."}, script: []string{"make", "lint", "lint-providers"}},
+
+	{name: "sandbox", lanes: 3, cores: 3, needs: goNeeds, packages: []string{"internal/sandbox"}, flags: race},
+	{name: "process", lanes: 1, cores: 4, needs: goNeeds, packages: []string{"internal/sandbox/process/..."}, flags: race},
+	{name: "kernel", lanes: 1, cores: 3, needs: goNeeds, packages: []string{"internal/sandbox/..."}, flags: race},
+	{name: "cli", lanes: 1, cores: 2, needs: goNeeds, reads: clusterReads, packages: []string{"internal/cli", "internal/bench/..."}, flags: race},
+	{name: "units", lanes: 2, cores: 2, needs: goNeeds, packages: []string{"api/...", "client/...", "cmd/...", "internal/...", "test/faults/...", "test/lanes"}, flags: race},
+	{name: "e2e", lanes: 2, cores: 4, needs: goNeeds, reads: clusterReads, packages: []string{"test/e2e"}, flags: race},
+	{name: "attack", lanes: 1, cores: 4, needs: goNeeds, reads: clusterReads, packages: []string{"test/attack"}, flags: race},
+	{name: "programs", lanes: 2, cores: 4, needs: goNeeds, reads: []string{product, "docs/process-state.md", "docs/known-issues.md"}, packages: []string{"test/programs", "test/parity", "test/random"}, flags: race},
+	{name: "bugs", lanes: 2, cores: 2, needs: goNeeds, reads: clusterReads, packages: []string{"test/bugs", "test/device", "test/soak"}, flags: race},
+
+	{name: "verifiers", lanes: 1, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/test_verifiers.py", markers: "not known", venv: verifiersVenv},
+	{name: "frameworks", lanes: 2, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/", markers: "not known", venv: harborVenv},
+	{name: "python", lanes: 3, cores: 2, needs: pythonNeeds, reads: pythonReads, python: "tests/", markers: "not known", venv: sdkVenv},
+
+	{name: "fixed-go", tier: inCI, lanes: 3, cores: 2, needs: knownNeeds, reads: clusterReads, packages: []string{"..."}, constraint: "known", flags: []string{"-tags", "known"}, apart: true},
+	{name: "fixed-frameworks", tier: inCI, lanes: 3, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/", markers: "known and not bug", venv: harborVenv},
+	{name: "fixed-python", tier: inCI, lanes: 12, cores: 2, needs: pythonNeeds, reads: pythonReads, python: "tests/", markers: "known and not bug", venv: sdkVenv},
+	{name: "faults", tier: inCI, lanes: 2, cores: 6, needs: []string{"compile", "binary", "base", "etcd", "ceph"}, reads: []string{product, "deploy"}, packages: []string{"test/faults"}, constraint: "ceph", flags: []string{"-tags", "ceph"}},
+	{name: "stock", tier: inCI, lanes: 1, cores: 8, needs: []string{"guest"}, reads: []string{product, "deploy", "test/stock", "internal/sandbox"}, script: []string{"test/stock/run.sh"}},
+	{name: "demo", tier: inCI, lanes: 1, cores: 4, needs: []string{"binary", "base"}, reads: clusterReads, script: []string{"make", "demo"}},
+
+	{name: "known-go", tier: byName, lanes: 2, cores: 2, needs: knownNeeds, packages: []string{"..."}, constraint: "known", open: true, flags: []string{"-tags", "known"}, apart: true},
+	{name: "known-frameworks", tier: byName, lanes: 2, cores: 2, needs: frameworkNeeds, python: "tests/frameworks/", markers: "known and bug", venv: harborVenv, apart: true},
+	{name: "known-python", tier: byName, lanes: 12, cores: 2, needs: pythonNeeds, python: "tests/", markers: "known and bug", venv: sdkVenv, apart: true},
+}
+
+// elsewhere has the Go tests that a script or another target of the Makefile runs, as "DIRECTORY: CONSTRAINT".
+var elsewhere = map[string]string{
+	"test/stock: stock":         "the suite stock",
+	"test/faults: ceph && slow": "make faults-slow",
+	"internal/store/blob: ceph": "make faults-slow",
+	"test/zdtm: slow":           "make zdtm",
+}
+
+// choose returns the suites with those names. "known" stands for known-go, known-python and the like.
+func choose(names []string) (chosen []*suite, err error) {
+	if len(names) == 0 {
+		names = []string{"test"}
+	}
+	for _, name := range names {
+		before := len(chosen)
+		for _, s := range suites {
+			if name == s.name || strings.HasPrefix(s.name, name+"-") || name == "test" && s.tier == inTest || name == "all" && s.tier <= inCI {
+				chosen = append(chosen, s)
+			}
+		}
+		if len(chosen) == before {
+			return nil, fmt.Errorf("there is no suite %q: see test/lanes/suites.go", name)
+		}
+	}
+	return chosen, nil
+}
+
+// goSuite returns the suite of a Go test, or nil.
+func goSuite(dir, constraint string, open bool) *suite {
+	for _, s := range suites {
+		if s.constraint == constraint && s.open == (open && constraint == "known") && slices.ContainsFunc(s.packages, func(pattern string) bool {
+			root, tree := strings.CutSuffix(pattern, "...")
+			return dir == pattern || tree && strings.HasPrefix(dir+"/", root)
+		}) {
+			return s
+		}
+	}
+	return nil
+}
+
+// pythonSuites returns the suites among which a file's tests are shared out by their markers.
+func pythonSuites(file string) (found []*suite) {
+	for _, s := range suites {
+		taken := slices.ContainsFunc(found, func(other *suite) bool { return other.markers == s.markers })
+		if s.python != "" && !taken && strings.HasPrefix(file, sdk+"/"+s.python) {
+			found = append(found, s)
+		}
+	}
+	// A file is collected in one environment only: that of its first suite.
+	first := cmp.Or(found...)
+	return slices.DeleteFunc(found, func(s *suite) bool { return s.venv != first.venv })
+}
