@@ -3,6 +3,7 @@ package clustertest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -26,14 +27,15 @@ var Binary = sync.OnceValues(func() (string, error) {
 		return path, nil
 	}
 	build := exec.Command("make", "-s", "build")
-	build.Dir = checkout()
+	build.Dir = Checkout()
 	if out, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w: %s", err, out)
 	}
 	return filepath.Join(build.Dir, "bin/forkyard"), nil
 })
 
-func checkout() string {
+// Checkout returns the root of this source tree.
+func Checkout() string {
 	_, file, _, _ := runtime.Caller(0)
 	return filepath.Join(filepath.Dir(file), "../..")
 }
@@ -52,6 +54,8 @@ type Cluster struct {
 	Dir, URL, Key string
 	// Env is what DIR/env exports.
 	Env []string
+	// Build is the binary that the next Start runs, if that is not Binary.
+	Build string
 
 	t     testing.TB
 	flags []string
@@ -67,6 +71,12 @@ type Cluster struct {
 func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
 	return start(&Cluster{t: t, Dir: t.TempDir(), flags: flags})
+}
+
+// StartBuild is Start with another binary.
+func StartBuild(t testing.TB, build string, flags ...string) *Cluster {
+	t.Helper()
+	return start(&Cluster{t: t, Dir: t.TempDir(), Build: build, flags: flags})
 }
 
 // StartOnSmallDisk is Start with the hosts on a file system of that size, which only the cluster sees.
@@ -113,7 +123,7 @@ func (c *Cluster) Start() {
 	}
 	_ = os.Remove(filepath.Join(c.Dir, "env")) // a killed cluster leaves it
 	var output bytes.Buffer
-	args := slices.Concat(c.wrapper, []string{binary, "up", "--dir", c.Dir, "--listen", "127.0.0.1:0"}, c.flags)
+	args := slices.Concat(c.wrapper, []string{cmp.Or(c.Build, binary), "up", "--dir", c.Dir, "--listen", "127.0.0.1:0"}, c.flags)
 	up := exec.Command(args[0], args[1:]...)
 	up.Stdout, up.Stderr = &output, &output
 	up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -291,7 +301,7 @@ func (c *Cluster) Command(ctx context.Context, args ...string) *exec.Cmd {
 
 // Goroutines returns the stacks of every role.
 func (c *Cluster) Goroutines() string {
-	out, err := exec.Command(filepath.Join(checkout(), "scripts/goroutines.sh"), c.Dir).CombinedOutput()
+	out, err := exec.Command(filepath.Join(Checkout(), "scripts/goroutines.sh"), c.Dir).CombinedOutput()
 	if err != nil {
 		return fmt.Sprintf("%sno goroutines: %v\n", out, err)
 	}
