@@ -179,7 +179,9 @@ type StartRequest struct {
 	// Many hosts are starting from the same snapshot, so they read it through each other.
 	Shared bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
 	// As in ReserveRequest. A host that cannot start a child then pauses it as it is, and says MOVED.
-	Elsewhere     bool `protobuf:"varint,44,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Elsewhere bool `protobuf:"varint,44,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	// As in ForkRequest.
+	OrFilesOnly   bool `protobuf:"varint,40,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +240,13 @@ func (x *StartRequest) GetShared() bool {
 func (x *StartRequest) GetElsewhere() bool {
 	if x != nil {
 		return x.Elsewhere
+	}
+	return false
+}
+
+func (x *StartRequest) GetOrFilesOnly() bool {
+	if x != nil {
+		return x.OrFilesOnly
 	}
 	return false
 }
@@ -551,12 +560,13 @@ const file_api_host_proto_rawDesc = "" +
 	"\telsewhere\x186 \x01(\bR\telsewhere\"G\n" +
 	"\x0fReserveResponse\x12 \n" +
 	"\vreservation\x18\x01 \x01(\tR\vreservation\x12\x12\n" +
-	"\x04busy\x18\x02 \x01(\x01R\x04busy\"x\n" +
+	"\x04busy\x18\x02 \x01(\x01R\x04busy\"\x9c\x01\n" +
 	"\fStartRequest\x12 \n" +
 	"\vreservation\x18\x01 \x01(\tR\vreservation\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x16\n" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x1c\n" +
-	"\telsewhere\x18, \x01(\bR\telsewhere\"2\n" +
+	"\telsewhere\x18, \x01(\bR\telsewhere\x12\"\n" +
+	"\ror_files_only\x18( \x01(\bR\vorFilesOnly\"2\n" +
 	"\fFetchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +

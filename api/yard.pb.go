@@ -1490,7 +1490,11 @@ type ForkRequest struct {
 	Ttl  *durationpb.Duration `protobuf:"bytes,7,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	Host string               `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
 	// How long to wait for room before the call is refused.
-	Queue         *durationpb.Duration `protobuf:"bytes,9,opt,name=queue,proto3" json:"queue,omitempty"`
+	Queue *durationpb.Duration `protobuf:"bytes,9,opt,name=queue,proto3" json:"queue,omitempty"`
+	// If the source's processes cannot be restored, the children start with its files alone, at generation 2.
+	// Off, as losing processes must be the caller's choice. Turn it on after a fork has said Incompatible, to rescue the files.
+	// See journal/earlier-saves.md.
+	OrFilesOnly   bool `protobuf:"varint,40,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1597,6 +1601,13 @@ func (x *ForkRequest) GetQueue() *durationpb.Duration {
 		return x.Queue
 	}
 	return nil
+}
+
+func (x *ForkRequest) GetOrFilesOnly() bool {
+	if x != nil {
+		return x.OrFilesOnly
+	}
+	return false
 }
 
 type isForkRequest_Source interface {
@@ -5997,7 +6008,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04host\x18\x04 \x01(\tR\x04host\"\x1c\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x87\x03\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xab\x03\n" +
 	"\vForkRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
 	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
@@ -6007,7 +6018,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06labels\x18\x06 \x03(\v2$.forkyard.v1.ForkRequest.LabelsEntryR\x06labels\x12+\n" +
 	"\x03ttl\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x12\n" +
 	"\x04host\x18\b \x01(\tR\x04host\x12/\n" +
-	"\x05queue\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05queue\x1a9\n" +
+	"\x05queue\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12\"\n" +
+	"\ror_files_only\x18( \x01(\bR\vorFilesOnly\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +

@@ -30,6 +30,8 @@ type Options struct {
 	Spec  *api.Spec
 	Host  string
 	Queue time.Duration // how long to wait for room before being refused
+	// OrFilesOnly has a fork start with the files alone, if the processes cannot be restored.
+	OrFilesOnly bool
 }
 
 // only returns the one optional argument of a call.
@@ -66,7 +68,7 @@ func (s *Snapshot) Fork(ctx context.Context, n int, options ...Options) ([]*Sand
 
 func (c *Client) fork(ctx context.Context, req *api.ForkRequest, o Options) ([]*Sandbox, error) {
 	req.Key, req.Spec, req.Labels, req.Host = NewKey(), o.Spec, o.Labels, o.Host
-	req.Ttl, req.Queue = duration(o.TTL), duration(o.Queue)
+	req.Ttl, req.Queue, req.OrFilesOnly = duration(o.TTL), duration(o.Queue), o.OrFilesOnly
 	var res *api.ForkResponse
 	undecided := false
 	err := c.retry(ctx, func(func()) (err error) {

@@ -88,6 +88,8 @@ func startFlags(cmd *cobra.Command) func() client.Options {
 	flags.StringVarP(&spec.Workdir, "workdir", "w", "", "the directory that its commands start in")
 	// Off by default: Spec.still_between_calls in api/yard.proto says why.
 	still := flags.Bool("still", false, "let it stand still between calls, so that it can always be parked")
+	// Off by default: ForkRequest.or_files_only in api/yard.proto says why.
+	flags.BoolVar(&o.OrFilesOnly, "or-files-only", false, "start without the saved processes if they cannot be restored")
 	placementFlags(cmd, &o)
 	return func() client.Options {
 		if proto.Size(limits) > 0 {

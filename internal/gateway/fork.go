@@ -117,7 +117,7 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 	for at := 0; at < len(children); at += groupSize {
 		groups = append(groups, &group{children: children[at:min(at+groupSize, len(children))]})
 	}
-	from.wish.limits = spec.GetLimits()
+	from.wish.limits, from.wish.orFilesOnly = spec.GetLimits(), req.OrFilesOnly
 	err = g.reserve(ctx, req.Key, groups, from.wish, deadline)
 	timing.QueueUs += lap(&began)
 	repeated := false
@@ -327,11 +327,12 @@ func (g *Gateway) regroup(ctx context.Context, req *api.ForkRequest, children []
 func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Try, groups []*group, deadline time.Time, timing *api.Timing) (*api.ForkResponse, error) {
 	var mu sync.Mutex
 	var slowest *api.Timing
-	moved := map[string]bool{}
+	moved, generations := map[string]bool{}, map[string]uint64{}
 	err := eachGroup(groups, func(group *group) error {
 		return group.peer.do(ctx, func(ctx context.Context, p *peer) error {
 			res, err := p.host.Start(ctx, &api.StartRequest{
 				Reservation: group.reservation, Ids: idsOf(group.children), Shared: len(groups) >= sharedAbove, Elsewhere: group.elsewhere,
+				OrFilesOnly: req.OrFilesOnly,
 			})
 			for _, outcome := range res.GetOutcomes() {
 				mu.Lock()
@@ -339,6 +340,7 @@ func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Tr
 					slowest = outcome.Timing
 				}
 				moved[outcome.Id] = outcome.Failure.GetKind() == api.Moved
+				generations[outcome.Id] = outcome.Generation
 				mu.Unlock()
 				switch outcome.Failure.GetKind() {
 				case 0:
@@ -371,6 +373,7 @@ func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Tr
 	res := &api.ForkResponse{Timing: timing}
 	for _, child := range children {
 		owner, _ := g.members.Get(child.Incarnation)
+		child.Generation = max(child.Generation, generations[child.ID]) // it has risen if the child has its files alone
 		res.Sandboxes = append(res.Sandboxes, child.API(owner))
 	}
 	if kind := api.KindOf(err); err != nil && kind != api.Unavailable {
@@ -415,7 +418,7 @@ func (g *Gateway) startStrays(ctx context.Context, req *api.ForkRequest, strays 
 		all.SetLimit(fanOut)
 		for siblings := range slices.Chunk(unstarted, groupSize) {
 			all.Go(func() error {
-				for _, outcome := range g.resumeGroup(ctx, siblings, wish{host: req.Host}, "", false, deadline) {
+				for _, outcome := range g.resumeGroup(ctx, siblings, wish{host: req.Host, orFilesOnly: req.OrFilesOnly}, "", false, deadline) {
 					if kind := outcome.Failure.GetKind(); kind != 0 && kind != api.Moved && kind != api.NotFound {
 						return outcome.Failure.Err()
 					}

@@ -22,7 +22,7 @@ const (
 // wish describes one group of siblings that needs a host.
 type wish struct {
 	count int
-	// orFilesOnly is passed on to the host that resumes them.
+	// orFilesOnly is passed on to the host that starts them. Any host will do then, if none meets their needs.
 	orFilesOnly bool
 	// parent is their snapshot, if any; needs is what its CPU and kernel must offer.
 	parent, needs string
@@ -143,6 +143,9 @@ func (g *Gateway) candidates(w wish) (hosts []ledger.Status, err error) {
 	case named == 0 && w.host != "":
 		// NotFound would say that the sandbox or snapshot is gone. A fenced host leaves no trace, so it is as unknown as any.
 		return nil, invalid("there is no host %.80q, or no longer; name one that `forkyard status` lists, or none", w.host)
+	case named > 0 && able == 0 && w.orFilesOnly:
+		w.needs = ""
+		return g.candidates(w)
 	case named > 0 && able == 0:
 		return nil, api.Errorf(api.Incompatible, "%v", mismatch)
 	}

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/cpuclass"
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -80,7 +79,11 @@ func (h *Host) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutco
 			if refusal != nil && b.live.Load() == nil && h.ownLocked(b) == nil {
 				return h.handBackLocked(b)
 			}
-			return h.startOrHandBackLocked(ctx, fit, b)
+			err := h.startOrHandBackLocked(ctx, fit, b)
+			if req.OrFilesOnly && b.cannotRestore(err) {
+				err = h.salvageLocked(ctx, b, err)
+			}
+			return err
 		}), nil
 	})
 }
@@ -253,6 +256,7 @@ func (h *Host) prefetchResumedLocked(claimed map[*box]error) {
 // claimLocked makes the paused sandboxes among boxes this host's, and the lost
 // ones too if asked. It returns how each try ended.
 func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch, admitted map[string]bool) map[*box]error {
+	unreadable := h.unreadableLocked(ctx, boxes, req)
 	defer phase.Enter(ctx, phase.Etcd)()
 	results := map[*box]error{}
 	var commits []ledger.Commit
@@ -277,7 +281,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 			results[b] = errMoved
 			continue
 		}
-		if err := h.checkClass(r.Needs); err != nil {
+		if err := unreadable[b]; err != nil {
 			results[b] = err
 			continue
 		}
@@ -443,7 +447,7 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 			if err != nil {
 				return ledger.Commit{}, err
 			}
-			if err := h.checkClass(snap.Needs); err != nil {
+			if err := h.checkReadable(ctx, snap.Root, snap.Needs); err != nil {
 				return ledger.Commit{}, err
 			}
 			next.Root, next.Running, next.Needs, next.Line = snap.Root, snap.Root.Packs, snap.Needs, snap.ID
@@ -508,12 +512,4 @@ func (h *Host) Drain(ctx context.Context, _ *api.Empty) (*api.HostBatch, error) 
 	}
 	ids, err := h.ledger.OwnedBy(ctx, h.self.ID)
 	return &api.HostBatch{Ids: ids, Incarnation: string(h.self.ID)}, err
-}
-
-// checkClass says why this host cannot run a snapshot with those needs, or returns nil.
-func (h *Host) checkClass(needs string) error {
-	if err := cpuclass.Compatible(needs, h.self.Class); err != nil {
-		return api.Errorf(api.Incompatible, "%v", err)
-	}
-	return nil
 }

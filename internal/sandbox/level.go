@@ -1,6 +1,12 @@
 package sandbox
 
-import "github.com/forkyard/forkyard/internal/level"
+import (
+	"context"
+
+	"github.com/forkyard/forkyard/internal/level"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
 
 // Level says which formats the sandbox may use, in its saves and in its processes. It is the same all its life on a host.
 // Every save is marked as needing it, so nothing else need say what a save holds.
@@ -13,4 +19,18 @@ func (rt *Runtime) levelFor(state *State) level.Level {
 		cluster = rt.cfg.Level()
 	}
 	return max(cluster, level.Level(state.Version))
+}
+
+// CheckReadable fails with Incompatible if Start would refuse a save for its formats. Any other error says nothing of that.
+func (rt *Runtime) CheckReadable(ctx context.Context, root snapshot.Root) error {
+	manifest, done, err := rt.open(ctx, root)
+	defer done()
+	if err != nil {
+		return classify(err)
+	}
+	state, err := decodeState(manifest.State)
+	if err != nil {
+		return err
+	}
+	return classify(process.CheckReadable(ctx, &process.Image{State: state.Processes, Memory: manifest.Memory}, rt.cfg.Chunks))
 }

@@ -278,11 +278,15 @@ func decodeState(data []byte) (*State, error) {
 		return &State{MonotonicNs: int64(firstUptime), BoottimeNs: int64(firstUptime)}, nil
 	}
 	state := &State{}
-	if err := proto.Unmarshal(data, state); err != nil {
+	unknown, err := level.Unmarshal(data, state)
+	if err != nil {
 		return nil, api.Errorf(api.Corrupt, "the snapshot's state: %v", err)
 	}
 	if state.Version == 0 || level.Level(state.Version) > level.Top {
 		return nil, api.Errorf(api.Incompatible, "the snapshot's state has version %d, and this host reads 1 to %d", state.Version, level.Top)
+	}
+	if unknown != "" {
+		return nil, api.Errorf(api.Incompatible, "the snapshot needs a newer Forkyard, for %s", unknown)
 	}
 	for _, c := range state.Commands.GetCommands() {
 		if c.Info == nil || c.Stdout == nil || c.Stderr == nil || c.Stdin == nil || c.Exit == nil && c.Info.Pid < 2 {

@@ -4,10 +4,7 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/forkyard/forkyard/internal/cpuclass"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -15,29 +12,17 @@ import (
 const (
 	maxPID    = 1 << 22
 	landmarks = 11
-
-	firstPlainVersion = 3
 )
 
 // decode checks whatever the kernel will not: that the restore cannot crash, hang or hand out privilege.
 // capabilities are those that a program may hold.
 func decode(image *Image, capabilities uint64) (*state.State, error) {
-	s := new(state.State)
-	if err := proto.Unmarshal(image.State, s); err != nil {
-		return nil, corrupt("%v", err)
-	}
-	if s.Version > stateVersion {
-		return nil, &IncompatibleError{What: fmt.Sprintf("a newer Forkyard, for process state of version %d", s.Version)}
-	}
-	// Versions since firstPlainVersion differ only in what processes have in them.
-	if s.Version != 0 && s.Version < stateVersions[level.One] && (s.Version < firstPlainVersion || len(s.Processes) > 0) {
-		return nil, &IncompatibleError{What: fmt.Sprintf("an older Forkyard, for process state of version %d", s.Version)}
+	s, err := parse(image)
+	if err != nil {
+		return nil, err
 	}
 	if s.Version == 0 || s.Files == nil || int(s.FileBlobs) > len(image.Memory) {
 		return nil, corrupt("malformed header")
-	}
-	if err := cpuclass.Compatible(s.Needs, Class()); err != nil {
-		return nil, err
 	}
 	for _, file := range s.Searched {
 		if file.GetFindings() == nil || file.Findings.Validate() != nil {

@@ -120,6 +120,9 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	if r.state, err = decode(image, r.init.Uint("CapBnd", 16)); err != nil {
 		return nil, err
 	}
+	if err := checkStubs(ctx, r.state, image.Memory, options.Reader); err != nil {
+		return nil, err
+	}
 	if r.disk, err = s.mountedDisk(); err != nil {
 		return nil, err
 	}
