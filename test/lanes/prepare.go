@@ -22,6 +22,7 @@ var steps = []step{
 	{"binary", true, []string{"make", "build"}},
 	{"linter", true, []string{"make", "linter"}},
 	{"etcd", true, []string{"deploy/etcd.sh", "build"}},
+	{"released", true, []string{"scripts/released.sh"}},
 	{"compile", true, []string{"go", "test", "-c", "-o", os.DevNull, "-vet=off", "-tags", "ceph,known", "./..."}},
 	{"race", false, []string{"go", "test", "-c", "-o", os.DevNull, "-vet=off", "-race", "./..."}},
 	{"base", false, nil},
