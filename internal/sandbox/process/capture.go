@@ -184,7 +184,7 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 	}
 	smaps := c.startSmaps(c.ctx)
 	live := fds.Sandbox{InitPID: s.init, External: c.options.External, Empties: s.empties, Run: c.runIn, Ends: c.options.Ends}
-	live.FailedReads = c.options.FailedReads
+	live.FailedReads, live.Level = c.options.FailedReads, s.level
 	s.mu.Lock()
 	live.Previous = s.lastFiles
 	s.mu.Unlock()

@@ -27,6 +27,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -67,6 +68,8 @@ type Sandbox struct {
 	FailedReads func(context.Context) (int64, error)
 	// Ends says that the caller will Consume, and then kill the processes.
 	Ends bool
+	// Level is the highest whose formats the State may use.
+	Level level.Level
 }
 
 // A Task is a stopped thread that can run system calls.
