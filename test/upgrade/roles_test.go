@@ -165,11 +165,13 @@ func startMixed(t *testing.T) *mixed {
 }
 
 // counter leaves a server that counts in its memory, and notices if a file that it holds seems to have been replaced.
+// It also holds a directory whose parent has gone too, which only level 2 saves as that.
 const counter = `cat >/counter.py <<'END'
 import itertools, os, resource, socket
 listener, held = socket.create_server(("127.0.0.1", 7000)), open("/held", "w")
 identity = lambda s: (s.st_dev, s.st_ino)
 first = identity(os.stat("/held"))
+os.makedirs("/gone/inner"); inner = os.open("/gone/inner", os.O_RDONLY); os.removedirs("/gone/inner")
 open("/ready", "w").close()
 for n in itertools.count(1):
     with listener.accept()[0] as caller:
