@@ -50,13 +50,7 @@ func (root rootFS) open(name string, flags int, mode uint32) (int, error) {
 		Flags: uint64(flags | unix.O_CLOEXEC), Mode: uint64(mode),
 		Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS | unix.RESOLVE_NO_XDEV,
 	}
-	// A rename or mount anywhere on the machine spoils a lookup that passes "..".
-	for tries := 0; ; tries++ {
-		fd, err := unix.Openat2(root.fd, name, &how)
-		if tries == 1000 || !isAny(err, unix.EAGAIN, unix.EINTR) {
-			return fd, err
-		}
-	}
+	return tracee.OpenConfined(root.fd, name, &how)
 }
 
 // openRegular looks before it opens, since merely opening a FIFO has effects.

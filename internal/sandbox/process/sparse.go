@@ -146,7 +146,7 @@ func (s *Sandbox) openInherited(path string, ino uint64) *os.File {
 	}
 	defer unix.Close(root)
 	how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT}
-	fd, err := unix.Openat2(root, path, how)
+	fd, err := tracee.OpenConfined(root, path, how)
 	if err != nil {
 		return nil
 	}

@@ -1,0 +1,25 @@
+# CI in lanes
+
+## Problem
+CI ran its suites in turn. It took 54 minutes here, and once passed its limit of 90 on the machine that counts, so nothing landed.
+Most of that was waiting: `make faults` sits out its faults for 15 minutes, and the Python tests use one core. And the mark `known` hid
+every slow test, also once its bug was fixed: 200 Python tests and some 20 in Go by the time we counted, which guard the capture and the restore.
+
+## Options
+| | Result |
+|---|---|
+| `go test ./...` with everything at once | Tried earlier ([flaky-tests.md](flaky-tests.md)): a load of 460, and a full disk. The product calls a starved machine a fault, so tests fail that are right. |
+| Share clusters between tests | Not built. Starting one costs 8 core-seconds, and most tests break theirs. |
+| A fixed plan of stages and cores in a shell script | Not built. It wastes the end of each stage, fits one size of machine, and cannot tell that a test is in no lane. |
+| **A pool of cores, from which lanes take theirs, longest first** | Built, as `test/lanes`. `taskset` sizes `GOMAXPROCS`, `-parallel` and each cluster to its lane. |
+
+Suites are cut into runs of neighbouring tests, by recorded times, as neighbours share a process and often a cluster. A wrong time costs only balance.
+The tests are found by parsing the files, and not by `go test -list`, which would run each `TestMain` and miss those behind an unknown build tag.
+A fixed bug's test joins CI when its mark is removed, with no second marker to forget.
+
+`internal/sandbox` now imports the base image once for a process, and not once for each test. Alone, that took five small tests under the race detector from 70 s to 26.
+
+## What running side by side found
+| Failure | Cause |
+|---|---|
+| `TestOnlyTheDataOfASparseFileIsCopied`: `ENOSPC` | The system's. `openat2` with `RESOLVE_IN_ROOT` gives `EAGAIN` for a path with `..` if anything on the machine is renamed or mounted meanwhile. The file calls knew that, and the lookup of a file that is being copied up did not, so the holes were copied too. Beside a loop of renames it failed 3 of 3, and now 0 of 6. |
