@@ -91,8 +91,11 @@ func join(t *testing.T, c *clustertest.Cluster, role, name string) *oldRole {
 	check(t, err)
 	defer log.Close()
 	r.cmd = exec.Command(buildOf(t, release), args...)
-	// A host that is told to quit kills its sandboxes and cleans up, without waiting for etcd.
-	r.cmd.Stdout, r.cmd.Stderr, r.cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGQUIT}
+	end := syscall.SIGKILL
+	if role == "host" {
+		end = syscall.SIGQUIT // it then kills its sandboxes and cleans up, without waiting for etcd
+	}
+	r.cmd.Stdout, r.cmd.Stderr, r.cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: end}
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // the death signal follows the thread
@@ -105,8 +108,7 @@ func join(t *testing.T, c *clustertest.Cluster, role, name string) *oldRole {
 		if text := r.said(); t.Failed() {
 			t.Logf("the old %s %s:\n%s", role, name, text[max(0, len(text)-4000):])
 		}
-		r.signal(syscall.SIGQUIT)
-		r.signal(syscall.SIGCONT)
+		r.signal(end)
 		<-r.ended
 	})
 	return r
