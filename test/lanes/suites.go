@@ -72,7 +72,7 @@ var (
 
 // A test belongs to the first suite that takes it.
 var suites = []*suite{
-	{name: "lint", lanes: 1, cores: 4, needs: []string{"linter", "venv", "frameworks"}, reads: []string{"."}, script: []string{"make", "lint", "lint-providers"}},
+	{name: "lint", lanes: 1, cores: 2, needs: []string{"linter", "venv", "frameworks"}, reads: []string{"."}, script: []string{"make", "lint", "lint-providers"}},
 
 	{name: "sandbox", lanes: 3, cores: 3, needs: goNeeds, packages: []string{"internal/sandbox"}, flags: race},
 	{name: "process", lanes: 1, cores: 4, needs: goNeeds, packages: []string{"internal/sandbox/process/..."}, flags: race},
@@ -90,10 +90,10 @@ var suites = []*suite{
 
 	{name: "fixed-go", tier: inCI, lanes: 3, cores: 2, needs: knownNeeds, reads: clusterReads, packages: []string{"..."}, constraint: "known", flags: []string{"-tags", "known"}, apart: true},
 	{name: "fixed-frameworks", tier: inCI, lanes: 3, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/", markers: "known and not bug", venv: harborVenv},
-	{name: "fixed-python", tier: inCI, lanes: 12, cores: 2, needs: pythonNeeds, reads: pythonReads, python: "tests/", markers: "known and not bug", venv: sdkVenv},
-	{name: "faults", tier: inCI, lanes: 2, cores: 6, needs: []string{"compile", "binary", "base", "etcd", "ceph"}, reads: []string{product, "deploy"}, packages: []string{"test/faults"}, constraint: "ceph", flags: []string{"-tags", "ceph"}},
+	{name: "fixed-python", tier: inCI, lanes: 20, cores: 2, needs: pythonNeeds, reads: pythonReads, python: "tests/", markers: "known and not bug", venv: sdkVenv},
+	{name: "faults", tier: inCI, lanes: 2, cores: 5, needs: []string{"compile", "binary", "base", "etcd", "ceph"}, reads: []string{product, "deploy"}, packages: []string{"test/faults"}, constraint: "ceph", flags: []string{"-tags", "ceph"}},
 	{name: "stock", tier: inCI, lanes: 1, cores: 8, needs: []string{"guest"}, reads: []string{product, "deploy", "test/stock", "internal/sandbox"}, script: []string{"test/stock/run.sh"}},
-	{name: "demo", tier: inCI, lanes: 1, cores: 4, needs: []string{"binary", "base"}, reads: clusterReads, script: []string{"make", "demo"}},
+	{name: "demo", tier: inCI, lanes: 1, cores: 2, needs: []string{"binary", "base"}, reads: clusterReads, script: []string{"make", "demo"}},
 
 	{name: "known-go", tier: byName, lanes: 2, cores: 2, needs: knownNeeds, packages: []string{"..."}, constraint: "known", open: true, flags: []string{"-tags", "known"}, apart: true},
 	{name: "known-frameworks", tier: byName, lanes: 2, cores: 2, needs: frameworkNeeds, python: "tests/frameworks/", markers: "known and bug", venv: harborVenv, apart: true},
