@@ -2,23 +2,21 @@ package stubs
 
 import (
 	"errors"
+	"math"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
-// PageSize is the size of a Page. Each starts with a header, and holds whole stubs.
-const PageSize = 4096
-
 // The header of a page. The devices come in pairs: as stat has them, and then as statx does.
 const (
-	magic          = "fy stubs"
 	deviceNowAt    = 8
 	deviceBirthAt  = 24
 	statxVariant   = 8
 	highestInodeAt = 40
+	takenInodesAt  = 44 // see setApartIfTaken
 	usedAt         = 48
 	descendantsAt  = usedAt + usedSize
-	headerSize     = descendantsAt + descendantsSize
 )
 
 // A Disk is the mount that holds a sandbox's files.
@@ -30,14 +28,19 @@ type Disk struct {
 
 // Header returns what the start of a page must hold while the process runs on a disk.
 func Header(page *Page, disk Disk, used Used) []byte {
-	header := []byte(magic)
+	edition := Edition(page.Edition)
+	header := []byte(edition.magic())
 	for _, device := range []uint64{disk.Device, page.BirthDevice} {
 		header = le.AppendUint64(header, device)
 		header = le.AppendUint64(header, uint64(unix.Minor(device))<<32|uint64(unix.Major(device)))
 	}
 	// When the newest files have been deleted, their numbers are given to new ones.
-	header = le.AppendUint64(header, uint64(min(page.HighestInode, disk.HighestInode)))
-	return append(append(header, used.encode()...), used.encodeDescendants()...)
+	header = le.AppendUint32(header, min(page.HighestInode, disk.HighestInode))
+	var taken uint32
+	if page.BirthDevice == ConstantDevice && disk.HighestInode != math.MaxUint32 {
+		taken = disk.HighestInode
+	}
+	return slices.Concat(le.AppendUint32(header, taken), used.encode(), used.encodeDescendants(edition))
 }
 
 // An answer says where a call leaves the numbers of files, or CPU times.
@@ -60,6 +63,7 @@ type assembler struct {
 	address uint64
 	code    []byte
 	tooFar  bool
+	edition Edition
 }
 
 func (a *assembler) here() uint64 { return a.address + uint64(len(a.code)) }
@@ -154,42 +158,41 @@ func (a *assembler) emitCopy(code []byte, from uint64) error {
 //	       the call and the site's instructions after it
 type stub struct {
 	code []byte
-	// movedCall is the address of the copy of the call, if the original has been replaced.
+	// movedCall is the address of the copy of the call, if the original has been replaced; or of a sequel's copy.
 	movedCall uint64
 	// repeated are the stretches from an "again" to the end of its translation, for the calls that change nothing.
 	repeated []extent
 }
 
-// assemble returns the stub at an address for a site whose code is at another.
-func assemble(site *Site, original, address uint64) (*stub, error) {
+// assemble returns the stub at an address in a page, for a site whose code is at another.
+func assemble(site *Site, original uint64, page *Page, address uint64) (*stub, error) {
 	a := &assembler{address: address}
+	if site.Sequel != nil {
+		return a.sequelStub(site, original, page)
+	}
 	s := new(stub)
-	header := address &^ (PageSize - 1)
 	if err := a.emitCopy(site.Code[:site.Call], original); err != nil {
 		return nil, err
 	}
 	var returns []int // where the jumps to the instruction after the call end
-	for i, call := range translated {
-		if site.Calls&(1<<i) == 0 {
-			continue
-		}
-		a.emit(le.AppendUint32([]byte{0x3d}, call.number)...) // cmp eax, number
-		next := a.skipFar(0x0f, farIfNotEqual)
-		again := a.here()
-		if call.answer == usageInRSI || call.answer == ticksInRDI {
-			s.repeated = append(s.repeated, a.callForCPU(call, header+usedAt)) // before the stretch that holds it
-		} else {
-			a.callAndTranslate(call, header)
-		}
-		if call.answer != neverInterrupted && call.answer != entriesInRSI {
-			s.repeated = append(s.repeated, extent{again, a.here()})
-		}
-		a.emit(jumpOpcode, 0, 0, 0, 0)
+	if Edition(page.Edition) == Second {
+		a.callRoutine(page.Address + routines.dispatch)
+		a.emit(0x0f, farIfEqual, 0, 0, 0, 0)
 		returns = append(returns, len(a.code))
-		next()
-	}
-	if callSet(site.Calls) == anyCall {
-		a.touchFutex()
+	} else {
+		for i, call := range translated {
+			if site.Calls&(1<<i) == 0 {
+				continue
+			}
+			next := a.unlessNumber(call.number)
+			s.repeated = append(s.repeated, a.callTranslated(call, page.Address)...)
+			a.emit(jumpOpcode, 0, 0, 0, 0)
+			returns = append(returns, len(a.code))
+			next()
+		}
+		if callSet(site.Calls) == anyCall {
+			a.touchFutex()
+		}
 	}
 	afterCall := original + uint64(site.Call) + syscallLength
 	if site.Replaced > site.Call {
@@ -206,11 +209,35 @@ func assemble(site *Site, original, address uint64) (*stub, error) {
 	for _, end := range returns {
 		le.PutUint32(a.code[end-4:], a.distance(address+uint64(end), afterCall))
 	}
+	return a.finish(s)
+}
+
+func (a *assembler) finish(s *stub) (*stub, error) {
 	if a.tooFar {
 		return nil, errors.New("no room near enough to its code")
 	}
 	s.code = a.code
 	return s, nil
+}
+
+// unlessNumber emits a jump that is taken for any other call.
+func (a *assembler) unlessNumber(number uint32) (land func()) {
+	a.emit(le.AppendUint32([]byte{0x3d}, number)...) // cmp eax, number
+	return a.skipFar(0x0f, farIfNotEqual)
+}
+
+// callTranslated returns the stretches that are repeated, the innermost first.
+func (a *assembler) callTranslated(call translatedCall, header uint64) (repeated []extent) {
+	again := a.here()
+	if call.answer == usageInRSI || call.answer == ticksInRDI {
+		repeated = append(repeated, a.callForCPU(call, header+usedAt))
+	} else {
+		a.callAndTranslate(call, header)
+	}
+	if call.answer != neverInterrupted && call.answer != entriesInRSI {
+		repeated = append(repeated, extent{again, a.here()})
+	}
+	return repeated
 }
 
 func (a *assembler) callAndTranslate(call translatedCall, header uint64) {
@@ -330,14 +357,31 @@ func (a *assembler) translateStat(header uint64, where answer) {
 	onDisk()
 	a.emitRelative(birth, 0x48, 0x8b, 0x0d) // mov rcx, [birth]
 	moveRCX(wide, store, device)
+	setApart := func() {}
+	if a.edition == Second {
+		moveRCX(wide, load, inode)
+		setApart = a.setApartIfTaken(header)
+	}
 	moveRCX(narrow, load, inode)
 	a.emitRelative(header+highestInodeAt, 0x3b, 0x0d) // cmp ecx, [highest]
 	older := a.skip(shortIfNotAbove)
+	setApart()
 	moveRCX(wide, store, inode)
 	failed()
 	elsewhere()
 	renamed()
 	older()
+}
+
+// setApartIfTaken is for a disk that has had to give a new file the number of an inherited one. Constant numbers would
+// make the two look like links. It sets bit 32 of such a number in rcx, and jumps.
+func (a *assembler) setApartIfTaken(header uint64) (land func()) {
+	a.emitRelative(header+takenInodesAt, 0x44, 0x8b, 0x1d) // mov r11d, [taken]
+	a.emit(0x4c, 0x39, 0xd9)                               // cmp rcx, r11
+	free := a.skip(shortIfAbove)
+	a.emit(0x48, 0x0f, 0xba, 0xe9, 32) // bts rcx, 32
+	defer free()
+	return a.skip(shortJump)
 }
 
 // translateEntries emits the same for each entry of a listing. Only an overlay's lower layer sets one of a number's top two bits.

@@ -35,17 +35,16 @@ type Descendant struct {
 
 // A descendant is encoded as its two pids and two timevals. A pid of zero ends the list.
 const (
-	MaxDescendants  = 8
-	descendantSize  = 8 + 2*timeSize
-	descendantsSize = MaxDescendants*descendantSize + 8
+	MaxDescendants = 64
+	descendantSize = 8 + 2*timeSize
 )
 
-func (u Used) encodeDescendants() (b []byte) {
-	for _, d := range u.Descendants {
+func (u Used) encodeDescendants(edition Edition) (b []byte) {
+	for _, d := range u.Descendants[:min(len(u.Descendants), edition.descendants())] {
 		b = le.AppendUint32(le.AppendUint32(b, uint32(d.PID)), uint32(d.Child))
 		b = appendTime(appendTime(b, d.Times[0], time.Microsecond), d.Times[1], time.Microsecond)
 	}
-	return append(b, make([]byte, descendantsSize-len(b))...)
+	return append(b, make([]byte, edition.headerSize()-descendantsAt-len(b))...)
 }
 
 func appendTime(b []byte, d, unit time.Duration) []byte {
@@ -66,8 +65,9 @@ const (
 	timeSize = 16
 )
 
+const tick = 10 * time.Millisecond
+
 func (u Used) encode() []byte {
-	const tick = 10 * time.Millisecond
 	b := le.AppendUint64(nil, uint64(u.PID))
 	for _, d := range u.Times {
 		b = appendTime(b, d, time.Microsecond)

@@ -12,9 +12,9 @@ import (
 type Process interface {
 	ReadMemory(address uint64, p []byte) error
 	WriteMemory(address uint64, p []byte) error
-	// MapPage maps a private, executable page near some code, or fails with ErrNoRoom. There is a system call
+	// MapPage maps that much private, executable memory near some code, or fails with ErrNoRoom. There is a system call
 	// instruction at syscallAt.
-	MapPage(near, syscallAt uint64) (uint64, error)
+	MapPage(size, near, syscallAt uint64) (uint64, error)
 	// MoveThreads gives every place where a thread will carry on to move, and has the thread carry on at the result.
 	MoveThreads(move func(address uint64) uint64) error
 }
@@ -42,15 +42,23 @@ type Obstacle struct {
 	Why  string
 }
 
+// Options say which stubs new sites get.
+type Options struct {
+	Edition Edition
+	Disk    Disk
+	// Constant is for code that has seen no file's numbers yet, and needs the second edition.
+	Constant bool
+}
+
 // Redirect gives a stub to every site that has none, and returns all pages that the process's sites lead to. If some
 // site cannot have one, it does what it can for the others, and returns the first obstacle too.
-func Redirect(process Process, code []Code, disk Disk) ([]*Page, *Obstacle, error) {
-	r := &redirection{process: process, disk: disk, pages: map[uint64]*Page{}}
+func Redirect(process Process, code []Code, options Options) ([]*Page, *Obstacle, error) {
+	r := &redirection{process: process, Options: options, pages: map[uint64]*Page{}}
 	var obstacle *Obstacle
 	sites := 0
 	for _, c := range code {
 		why := c.Obstacle
-		for _, site := range c.sitesWithin() {
+		for _, site := range c.sitesWithin(options.Edition) {
 			if sites++; sites > maxProcessSites {
 				why = fmt.Sprintf("the process has over %d system calls that may be stat", maxProcessSites)
 				break
@@ -78,23 +86,32 @@ func Redirect(process Process, code []Code, disk Disk) ([]*Page, *Obstacle, erro
 	return pages, obstacle, nil
 }
 
-func (c Code) sitesWithin() []*Site {
-	byOffset := func(site *Site, offset uint64) int { return cmp.Compare(site.Offset, offset) }
-	first, _ := slices.BinarySearchFunc(c.Sites, c.Offset, byOffset)
-	last, _ := slices.BinarySearchFunc(c.Sites, c.Offset+c.End-c.Start, byOffset)
-	return c.Sites[first:last]
+func (c Code) sitesWithin(edition Edition) []*Site {
+	within := func(sites []*Site) []*Site {
+		first, _ := slices.BinarySearchFunc(sites, c.Offset, byOffset)
+		last, _ := slices.BinarySearchFunc(sites, c.Offset+c.End-c.Start, byOffset)
+		return sites[first:last]
+	}
+	if edition == First {
+		return within(c.Sites)
+	}
+	return slices.Concat(within(c.Sites), within(c.LaterSites))
 }
+
+func byOffset(site *Site, offset uint64) int { return cmp.Compare(site.Offset, offset) }
 
 // Validate checks Findings that come from a snapshot.
 func (f *Findings) Validate() error {
-	var end uint64
-	for _, site := range f.GetSites() {
-		size := uint64(len(site.GetCode()))
-		if size > maxSiteCode || uint64(site.GetCall())+syscallLength > size || site.Replaced < jumpLength || uint64(site.Replaced) > size ||
-			site.Offset < end || site.Offset > 1<<62 {
-			return errors.New("a malformed call site")
+	for later, sites := range [][]*Site{f.GetSites(), f.GetLaterSites()} {
+		var end uint64
+		for _, site := range sites {
+			size := uint64(len(site.GetCode()))
+			if size > maxSiteCode || uint64(site.GetCall())+syscallLength > size || site.Replaced < jumpLength || uint64(site.Replaced) > size ||
+				site.Offset < end || site.Offset > 1<<62 || site.Sequel != nil && later == 0 {
+				return errors.New("a malformed call site")
+			}
+			end = site.end()
 		}
-		end = site.end()
 	}
 	return nil
 }
@@ -111,17 +128,25 @@ func (e *siteError) Error() string {
 
 type redirection struct {
 	process Process
-	disk    Disk
-	pages   map[uint64]*Page
+	Options
+	pages map[uint64]*Page
 	// fresh are the pages that have been mapped just now, with what they are to hold.
 	fresh  []*assembler
 	placed []placement
+	// edits are made before any jump leads to a stub.
+	edits []edit
+}
+
+type edit struct {
+	address uint64
+	code    []byte
 }
 
 // A placement is a site of the process and its stub.
 type placement struct {
 	*Site
 	*stub
+	page              *Page
 	original, address uint64
 	fresh             bool
 }
@@ -142,32 +167,46 @@ func (r *redirection) plan(site *Site, c Code) error {
 	if !bytes.Equal(present, site.Code) {
 		return r.recognise(site, original, present)
 	}
-	for {
-		var page *assembler
+	call := original + uint64(site.Call)
+	if site.Sequel != nil {
+		call = c.Start + site.Sequel.CallOffset - c.Offset
+		if err := r.prepareSequel(site, c, call); err != nil {
+			return err
+		}
+	}
+	for isNew := false; ; isNew = true {
 		if n := len(r.fresh); n > 0 && max(r.fresh[n-1].address, original)-min(r.fresh[n-1].address, original) < Reach {
-			page = r.fresh[n-1]
-			s, err := assemble(site, original, page.here())
+			text := r.fresh[n-1]
+			page := r.pages[text.address]
+			s, err := assemble(site, original, page, text.here())
 			if err != nil {
 				return &siteError{site, err.Error()}
 			}
-			if len(page.code)+len(s.code) < PageSize {
-				r.placed = append(r.placed, placement{site, s, original, page.here(), true})
-				page.emit(s.code...)
+			if uint64(len(text.code)+len(s.code)) < r.Edition.size() {
+				r.placed = append(r.placed, placement{site, s, page, original, text.here(), true})
+				text.emit(s.code...)
 				return nil
 			}
-			if len(page.code) == headerSize {
-				return &siteError{site, "its stub is too large"}
-			}
 		}
-		address, err := r.process.MapPage(original, original+uint64(site.Call))
+		if isNew {
+			return &siteError{site, "its stub is too large"}
+		}
+		address, err := r.process.MapPage(r.Edition.size(), original, call)
 		if errors.Is(err, ErrNoRoom) {
 			return &siteError{site, err.Error()}
 		} else if err != nil {
 			return err
 		}
-		r.pages[address] = &Page{Address: address, BirthDevice: r.disk.Device, HighestInode: r.disk.HighestInode}
-		r.fresh = append(r.fresh, &assembler{address: address, code: Header(r.pages[address], r.disk, Used{})})
+		r.pages[address] = r.newPage(address)
+		r.fresh = append(r.fresh, &assembler{address: address, code: append(Header(r.pages[address], r.Disk, Used{}), r.Edition.sharedCode()...)})
 	}
+}
+
+func (r *redirection) newPage(address uint64) *Page {
+	if r.Constant {
+		return &Page{Address: address, BirthDevice: ConstantDevice, Edition: uint32(r.Edition)}
+	}
+	return &Page{Address: address, BirthDevice: r.Disk.Device, HighestInode: r.Disk.HighestInode, Edition: uint32(r.Edition)}
 }
 
 // recognise checks that a site which differs from its file leads to a stub of ours.
@@ -177,15 +216,37 @@ func (r *redirection) recognise(site *Site, original uint64, present []byte) err
 	if !bytes.Equal(present, patched(site, original, address)) {
 		return changed
 	}
-	start := address &^ (PageSize - 1)
-	if r.pages[start] == nil {
-		header := make([]byte, headerSize)
-		if r.process.ReadMemory(start, header) != nil || !bytes.HasPrefix(header, []byte(magic)) {
-			return changed
-		}
-		r.pages[start] = &Page{Address: start, BirthDevice: le.Uint64(header[deviceBirthAt:]), HighestInode: le.Uint32(header[highestInodeAt:])}
+	page := r.pageOf(address)
+	if page == nil {
+		return changed
 	}
-	r.placed = append(r.placed, placement{Site: site, original: original, address: address})
+	r.placed = append(r.placed, placement{Site: site, page: page, original: original, address: address})
+	return nil
+}
+
+// pageOf returns the page that holds a stub, or nil.
+func (r *redirection) pageOf(stub uint64) *Page {
+	for start := stub &^ (memoryPage - 1); stub-start < Second.size(); start -= memoryPage {
+		if known := r.pages[start]; known != nil && known.holds(stub) {
+			return known
+		}
+		header := make([]byte, usedAt)
+		if r.process.ReadMemory(start, header) != nil {
+			return nil
+		}
+		for _, edition := range []Edition{First, Second} {
+			page := &Page{Address: start, BirthDevice: le.Uint64(header[deviceBirthAt:]), HighestInode: le.Uint32(header[highestInodeAt:]), Edition: uint32(edition)}
+			if !bytes.HasPrefix(header, []byte(edition.magic())) || !page.holds(stub) {
+				continue
+			}
+			if r.Constant && edition == Second { // a capture has met the program before it began
+				page = r.newPage(start)
+				r.edits = append(r.edits, edit{start, Header(page, r.Disk, Used{})[:usedAt]})
+			}
+			r.pages[start] = page
+			return page
+		}
+	}
 	return nil
 }
 
@@ -211,6 +272,11 @@ func (r *redirection) apply() error {
 	if err := r.process.MoveThreads(r.move); err != nil {
 		return err
 	}
+	for _, e := range r.edits {
+		if err := r.process.WriteMemory(e.address, e.code); err != nil {
+			return err
+		}
+	}
 	for _, p := range r.placed {
 		if !p.fresh {
 			continue
@@ -229,18 +295,18 @@ func (r *redirection) move(address uint64) uint64 {
 		offset := address - p.original
 		switch {
 		case offset == 0: // the jump is there, and a call that ends here restarts outside the site
+		case p.fresh && p.Sequel != nil:
+			if offset < uint64(p.Replaced) {
+				return p.movedCall + offset
+			}
 		case p.fresh && offset < uint64(len(p.Code)) && offset <= uint64(p.Call):
 			return p.address + offset
 		// A thread that waits in the call is just past it, and the kernel will take it back into the jump.
 		case p.fresh && (offset < uint64(p.Replaced) || p.Replaced > p.Call && offset == uint64(p.Call)+syscallLength):
 			return p.movedCall + offset - uint64(p.Call)
-		case !p.fresh && address > p.address && address/PageSize == p.address/PageSize:
+		case !p.fresh && p.page.holds(address):
 			// It may hold an answer about this mount, which it would translate as one about the next.
-			if p.stub == nil {
-				known, _ := assemble(p.Site, p.original, p.address) // if that fails, it is no stub of ours
-				p.stub = cmp.Or(known, new(stub))
-			}
-			for _, call := range p.repeated {
+			for _, call := range p.repeatedAround(address) {
 				if call.start <= address && address < call.end {
 					return call.start
 				}
@@ -248,4 +314,22 @@ func (r *redirection) move(address uint64) uint64 {
 		}
 	}
 	return address
+}
+
+// repeatedAround returns stretches of a stub that was there before, among them any that holds the address.
+func (p *placement) repeatedAround(address uint64) (repeated []extent) {
+	if Edition(p.page.Edition) == Second {
+		for _, e := range routines.repeated {
+			repeated = append(repeated, extent{p.page.Address + e.start, p.page.Address + e.end})
+		}
+		return repeated
+	}
+	if address <= p.address {
+		return nil
+	}
+	if p.stub == nil {
+		known, _ := assemble(p.Site, p.original, p.page, p.address) // if that fails, it is no stub of ours
+		p.stub = cmp.Or(known, new(stub))
+	}
+	return p.repeated
 }

@@ -31,8 +31,7 @@ const (
 var syscallOpcode = []byte{0x0f, 0x05}
 
 // beforeCancellable leads up to the call that musl makes for every cancellation point, as glibc does since 2.41. Their
-// signal handlers cancel a thread only at those addresses, so it must not go through a stub. No call that stubs translate is
-// made there.
+// signal handlers cancel a thread only at those addresses, so it must not go through a stub. Its callers get sequels instead.
 var beforeCancellable = []byte{
 	0x49, 0x89, 0xfb, 0x48, 0x89, 0xf0, 0x48, 0x89, 0xd7, // mov r11, rdi; mov rax, rsi; mov rdi, rdx
 	0x48, 0x89, 0xce, 0x4c, 0x89, 0xc2, 0x4d, 0x89, 0xca, // mov rsi, rcx; mov rdx, r8; mov r10, r9
@@ -45,35 +44,48 @@ var beforeCancellable = []byte{
 func Search(ctx context.Context, file io.ReaderAt, size int64, budget *Budget) (found *Findings, err error) {
 	defer func() {
 		if recover() != nil { // x86asm is not hardened against arbitrary bytes
-			found, err = &Findings{Obstacle: "its code cannot be decoded"}, nil
+			found, err = &Findings{Obstacle: "its code cannot be decoded", Edition: uint32(Second)}, nil
 		}
 	}()
 	reader := &blockReader{file: file, size: uint64(size), budget: budget, blocks: map[uint64][]byte{}}
-	s := &search{program: openProgram(reader), found: new(Findings)}
+	s := &search{program: openProgram(reader), found: &Findings{Edition: uint32(Second)}}
 	if s.program == nil {
 		return s.found, reader.err
 	}
+	if err := s.scan(ctx, syscallOpcode, s.consider); err != nil {
+		return nil, err
+	}
+	if s.cancellable != 0 {
+		if err := s.scan(ctx, []byte{callOpcode}, s.considerCaller); err != nil {
+			return nil, err
+		}
+	}
+	s.found.dropOverlaps()
+	return s.found, nil
+}
+
+// scan calls consider wherever the text has an opcode, with the bytes from there on.
+func (s *search) scan(ctx context.Context, opcode []byte, consider func(offset uint64, code []byte, text extent)) error {
 	for _, text := range s.text() {
-		// Each piece has one byte of the next, for an opcode that lies across them.
 		for start := text.start; start < text.end; start += blockSize {
-			piece := s.read(start, min(blockSize+1, text.end-start))
+			// Each piece has the start of the next, for an instruction that lies across them.
+			piece := s.read(start, min(blockSize+jumpLength, text.end-start))
 			for i := 0; ; i++ {
-				if err := cmp.Or(reader.err, ctx.Err()); err != nil {
-					return nil, err
+				if err := cmp.Or(s.err, ctx.Err()); err != nil {
+					return err
 				}
-				next := bytes.Index(piece[i:], syscallOpcode)
-				if next < 0 {
+				next := bytes.Index(piece[i:], opcode)
+				if i += next; next < 0 || i >= blockSize {
 					break
 				}
-				i += next
-				s.consider(start+uint64(i), text)
-				if budget.Instructions < 0 {
-					return nil, ErrTooMuchCode
+				consider(start+uint64(i), piece[i:], text)
+				if s.budget.Instructions < 0 {
+					return ErrTooMuchCode
 				}
 			}
 		}
 	}
-	return s.found, reader.err
+	return s.err
 }
 
 type search struct {
@@ -81,17 +93,28 @@ type search struct {
 	found *Findings
 	// latest is kept because a function's candidates come one after another.
 	latest *listing
+	// cancellable is the offset of the call that follows beforeCancellable, if there is one.
+	cancellable uint64
 }
 
 // consider looks at two bytes that would be a system call, if an instruction starts there.
-func (s *search) consider(offset uint64, text extent) {
+func (s *search) consider(offset uint64, _ []byte, text extent) {
 	l := s.listingAround(offset, text)
 	call, isInstruction := l.indexOf(int32(offset - l.start))
-	if !isInstruction || l.all[call].op != x86asm.SYSCALL || bytes.HasSuffix(l.code[:l.all[call].at], beforeCancellable) {
+	if !isInstruction || l.all[call].op != x86asm.SYSCALL {
 		return
 	}
-	calls, evident := l.callsAt(call, s.budget)
-	if calls == 0 || !l.wholeFunction && !evident && !l.looksCompiled(call) {
+	if bytes.HasSuffix(l.code[:l.all[call].at], beforeCancellable) {
+		s.cancellable = offset
+		return
+	}
+	numbers := l.numbersAt(call, s.budget)
+	calls := callsAmong(numbers)
+	if calls == 0 {
+		s.considerForLater(l, call, numbers)
+		return
+	}
+	if !l.wholeFunction && numbers == nil && !l.looksCompiled(call) {
 		return
 	}
 	var floor int32
@@ -186,16 +209,15 @@ func (l *listing) fallsInto(i int) bool {
 	return i > 0 && l.all[i-1].flow <= branches
 }
 
-// callsAt follows the number of a system call back to the constants that it comes from. If any path leads elsewhere,
-// the number is not evident and it may be any call.
-func (l *listing) callsAt(call int, budget *Budget) (calls callSet, evident bool) {
+// numbersAt follows the number of a system call back to the constants that it comes from. If any path leads elsewhere,
+// it may be any call, and the result is nil.
+func (l *listing) numbersAt(call int, budget *Budget) (numbers []uint32) {
 	// A question is what a register holds on entry to an instruction.
 	type question struct {
 		instruction int
 		register    register
 	}
 	asked := map[question]bool{}
-	constants := 0
 	for open := []question{{call, rax}}; len(open) > 0; {
 		q := open[len(open)-1]
 		open = open[:len(open)-1]
@@ -211,29 +233,26 @@ func (l *listing) callsAt(call int, budget *Budget) (calls callSet, evident bool
 		// Nothing leads to the padding after a jump. But without tables a function may start after it, with arguments.
 		deadEnd := here.isPadding() && (l.wholeFunction || callerSaved&(1<<q.register) == 0)
 		if q.instruction == 0 || len(previous) == 0 && !deadEnd || len(asked) > maxQuestions {
-			return anyCall, false
+			return nil
 		}
 		budget.Instructions -= int64(len(previous))
 		for _, i := range previous {
 			switch in := &l.all[i]; {
 			case in.flow == callsOut && i != q.instruction-1:
-				return anyCall, false
+				return nil
 			case in.changes&(1<<q.register) == 0:
 				open = append(open, question{i, q.register})
 			case in.loads == loadsConstant:
-				calls |= callsNumbered(in.constant)
-				constants++
+				numbers = append(numbers, in.constant)
 			case in.loads == loadsRegister:
 				open = append(open, question{i, in.source})
 			default:
-				return anyCall, false
+				return nil
 			}
 		}
 	}
-	if constants == 0 {
-		return anyCall, false
-	}
-	return calls, true
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
 }
 
 // siteFor chooses the instructions that give way to the jump, none of them before floor. No branch may lead

@@ -10,14 +10,19 @@
 // Stubs also repeat the calls that the host answers, when a signal has made one fail with EINTR before the host heard
 // of it. Elsewhere those calls never give that error. And they keep CPU times from beginning again (cpu.go).
 //
+// There are two editions (edition.go). The second also repeats the calls that a copy-up has failed with EINTR, and counts
+// a child's earlier time in what a wait reports. A program gets it as it starts, before it has seen any number, and is then
+// shown constant ones, so that all processes of all generations agree.
+//
 // Search finds the sites of an ELF file. Redirect installs the stubs in a stopped process. A restore then writes
 // Header at the start of each Page, and nowhere else but in the vDSO.
 //
 // Invariants:
 //
-//   - Until the first restore a stub changes no answer, so a live process and its snapshot agree.
-//   - A stub uses no stack, and leaves no register changed but the flags, rcx and r11 (and the unused half of an int). So it is safe on a goroutine's stack and in a
-//     signal handler.
+//   - Code that has run without stubs goes on seeing the numbers that it saw, so a live process and its snapshot agree.
+//   - A stub leaves no register changed but the flags, rcx and r11 (and the unused half of an int). The first edition uses no stack,
+//     and the second at most 200 bytes below the red zone. So it is safe on a goroutine's stack and in a signal handler.
+//   - The bytes of an edition never change, since saved processes hold them.
 //   - After every step of Redirect the process is fit to run, so a capture may fail at any point.
 //   - No thread is captured between a stat and the end of its translation: it makes the call again instead.
 //   - A site that may be a stat or a getdents, and cannot be redirected, is reported. It is never passed over in silence.
@@ -44,7 +49,7 @@ type translatedCall struct {
 	answer answer
 }
 
-// translated lists the calls that stubs translate. Only ever append.
+// translated lists the calls that both editions translate. Saved stubs rest on it, so it never changes.
 var translated = []translatedCall{
 	{unix.SYS_NEWFSTATAT, statInRDX},
 	{unix.SYS_STATX, statxInR8},
@@ -71,6 +76,17 @@ func callsNumbered(number uint32) callSet {
 		}
 	}
 	return 0
+}
+
+// callsAmong takes nil for any number.
+func callsAmong(numbers []uint32) (calls callSet) {
+	if numbers == nil {
+		return anyCall
+	}
+	for _, number := range numbers {
+		calls |= callsNumbered(number)
+	}
+	return calls
 }
 
 // namesFiles reports whether any of the calls answers with numbers of files.

@@ -27,7 +27,11 @@ type Findings struct {
 	// In order, without overlaps.
 	Sites []*Site `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
 	// Why some of its calls cannot be redirected, if that is so.
-	Obstacle      string `protobuf:"bytes,2,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Obstacle string `protobuf:"bytes,2,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// The sites that only the second edition redirects. In order, and overlapping no other.
+	LaterSites []*Site `protobuf:"bytes,45,rep,name=later_sites,json=laterSites,proto3" json:"later_sites,omitempty"`
+	// The latest Edition whose sites were looked for.
+	Edition       uint32 `protobuf:"varint,46,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,14 +80,30 @@ func (x *Findings) GetObstacle() string {
 	return ""
 }
 
+func (x *Findings) GetLaterSites() []*Site {
+	if x != nil {
+		return x.LaterSites
+	}
+	return nil
+}
+
+func (x *Findings) GetEdition() uint32 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
 // A Site is a system call instruction with the straight-line code around it that moves to a stub.
 type Site struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"` // of code, in the file
-	Code          []byte                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
-	Call          uint32                 `protobuf:"varint,3,opt,name=call,proto3" json:"call,omitempty"`         // where in code the system call instruction is
-	Replaced      uint32                 `protobuf:"varint,4,opt,name=replaced,proto3" json:"replaced,omitempty"` // how many bytes at the start of code give way to the jump
-	Calls         uint32                 `protobuf:"varint,5,opt,name=calls,proto3" json:"calls,omitempty"`       // the translated calls that it may make
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Offset   uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"` // of code, in the file
+	Code     []byte                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	Call     uint32                 `protobuf:"varint,3,opt,name=call,proto3" json:"call,omitempty"`         // where in code the system call instruction is
+	Replaced uint32                 `protobuf:"varint,4,opt,name=replaced,proto3" json:"replaced,omitempty"` // how many bytes at the start of code give way to the jump
+	Calls    uint32                 `protobuf:"varint,5,opt,name=calls,proto3" json:"calls,omitempty"`       // the translated calls that it may make
+	// If set, code is what follows a call that stays where it is.
+	Sequel        *Sequel `protobuf:"bytes,45,opt,name=sequel,proto3" json:"sequel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +173,75 @@ func (x *Site) GetCalls() uint32 {
 	return 0
 }
 
+func (x *Site) GetSequel() *Sequel {
+	if x != nil {
+		return x.Sequel
+	}
+	return nil
+}
+
+// A Sequel says which call a Site follows.
+type Sequel struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	CallOffset uint64                 `protobuf:"varint,1,opt,name=call_offset,json=callOffset,proto3" json:"call_offset,omitempty"` // of the system call instruction, in the file
+	// The call's number, unless the site follows the function that makes every cancellable call.
+	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Cancellable   bool   `protobuf:"varint,3,opt,name=cancellable,proto3" json:"cancellable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sequel) Reset() {
+	*x = Sequel{}
+	mi := &file_internal_sandbox_process_stubs_stubs_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sequel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sequel) ProtoMessage() {}
+
+func (x *Sequel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_process_stubs_stubs_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sequel.ProtoReflect.Descriptor instead.
+func (*Sequel) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_process_stubs_stubs_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Sequel) GetCallOffset() uint64 {
+	if x != nil {
+		return x.CallOffset
+	}
+	return 0
+}
+
+func (x *Sequel) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Sequel) GetCancellable() bool {
+	if x != nil {
+		return x.Cancellable
+	}
+	return false
+}
+
 // A Page is a page of stubs in a process.
 type Page struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -161,13 +250,14 @@ type Page struct {
 	BirthDevice uint64 `protobuf:"varint,2,opt,name=birth_device,json=birthDevice,proto3" json:"birth_device,omitempty"`
 	// Files with numbers up to this have been in the lower layer ever since then.
 	HighestInode  uint32 `protobuf:"varint,3,opt,name=highest_inode,json=highestInode,proto3" json:"highest_inode,omitempty"`
+	Edition       uint32 `protobuf:"varint,45,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_sandbox_process_stubs_stubs_proto_msgTypes[2]
+	mi := &file_internal_sandbox_process_stubs_stubs_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +269,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_stubs_stubs_proto_msgTypes[2]
+	mi := &file_internal_sandbox_process_stubs_stubs_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +282,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_stubs_stubs_proto_rawDescGZIP(), []int{2}
+	return file_internal_sandbox_process_stubs_stubs_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Page) GetAddress() uint64 {
@@ -216,24 +306,41 @@ func (x *Page) GetHighestInode() uint32 {
 	return 0
 }
 
+func (x *Page) GetEdition() uint32 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
 var File_internal_sandbox_process_stubs_stubs_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_stubs_stubs_proto_rawDesc = "" +
 	"\n" +
-	"*internal/sandbox/process/stubs/stubs.proto\x12\x0eforkyard.stubs\"R\n" +
+	"*internal/sandbox/process/stubs/stubs.proto\x12\x0eforkyard.stubs\"\xa3\x01\n" +
 	"\bFindings\x12*\n" +
 	"\x05sites\x18\x01 \x03(\v2\x14.forkyard.stubs.SiteR\x05sites\x12\x1a\n" +
-	"\bobstacle\x18\x02 \x01(\tR\bobstacle\"x\n" +
+	"\bobstacle\x18\x02 \x01(\tR\bobstacle\x125\n" +
+	"\vlater_sites\x18- \x03(\v2\x14.forkyard.stubs.SiteR\n" +
+	"laterSites\x12\x18\n" +
+	"\aedition\x18. \x01(\rR\aedition\"\xa8\x01\n" +
 	"\x04Site\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\fR\x04code\x12\x12\n" +
 	"\x04call\x18\x03 \x01(\rR\x04call\x12\x1a\n" +
 	"\breplaced\x18\x04 \x01(\rR\breplaced\x12\x14\n" +
-	"\x05calls\x18\x05 \x01(\rR\x05calls\"h\n" +
+	"\x05calls\x18\x05 \x01(\rR\x05calls\x12.\n" +
+	"\x06sequel\x18- \x01(\v2\x16.forkyard.stubs.SequelR\x06sequel\"c\n" +
+	"\x06Sequel\x12\x1f\n" +
+	"\vcall_offset\x18\x01 \x01(\x04R\n" +
+	"callOffset\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12 \n" +
+	"\vcancellable\x18\x03 \x01(\bR\vcancellable\"\x82\x01\n" +
 	"\x04Page\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x04R\aaddress\x12!\n" +
 	"\fbirth_device\x18\x02 \x01(\x04R\vbirthDevice\x12#\n" +
-	"\rhighest_inode\x18\x03 \x01(\rR\fhighestInodeB=Z;github.com/forkyard/forkyard/internal/sandbox/process/stubsb\x06proto3"
+	"\rhighest_inode\x18\x03 \x01(\rR\fhighestInode\x12\x18\n" +
+	"\aedition\x18- \x01(\rR\aeditionB=Z;github.com/forkyard/forkyard/internal/sandbox/process/stubsb\x06proto3"
 
 var (
 	file_internal_sandbox_process_stubs_stubs_proto_rawDescOnce sync.Once
@@ -247,19 +354,22 @@ func file_internal_sandbox_process_stubs_stubs_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_process_stubs_stubs_proto_rawDescData
 }
 
-var file_internal_sandbox_process_stubs_stubs_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_sandbox_process_stubs_stubs_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_sandbox_process_stubs_stubs_proto_goTypes = []any{
 	(*Findings)(nil), // 0: forkyard.stubs.Findings
 	(*Site)(nil),     // 1: forkyard.stubs.Site
-	(*Page)(nil),     // 2: forkyard.stubs.Page
+	(*Sequel)(nil),   // 2: forkyard.stubs.Sequel
+	(*Page)(nil),     // 3: forkyard.stubs.Page
 }
 var file_internal_sandbox_process_stubs_stubs_proto_depIdxs = []int32{
 	1, // 0: forkyard.stubs.Findings.sites:type_name -> forkyard.stubs.Site
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 1: forkyard.stubs.Findings.later_sites:type_name -> forkyard.stubs.Site
+	2, // 2: forkyard.stubs.Site.sequel:type_name -> forkyard.stubs.Sequel
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_stubs_stubs_proto_init() }
@@ -273,7 +383,7 @@ func file_internal_sandbox_process_stubs_stubs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_process_stubs_stubs_proto_rawDesc), len(file_internal_sandbox_process_stubs_stubs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
