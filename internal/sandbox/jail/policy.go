@@ -42,6 +42,7 @@ func policy(key uint64, supervised bool) filter {
 		namespaces = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |
 			unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP
 		madvGuardInstall = 102
+		archSetFS        = 0x1002
 		archRequestAMX   = 0x1023
 		archShadowStack  = 0x5001
 		fileExtents      = 0xc020660b // FS_IOC_FIEMAP
@@ -80,7 +81,8 @@ func policy(key uint64, supervised bool) filter {
 		is(socketOptions(), unix.SYS_SETSOCKOPT),
 		is(choose(arg(0), allow, is(fail(unix.EINVAL), unix.PR_SET_SECCOMP, unix.PR_SET_SYSCALL_USER_DISPATCH,
 			unix.PR_SET_MDWE, unix.PR_SCHED_CORE, unix.PR_SET_MEMORY_MERGE)), unix.SYS_PRCTL),
-		is(choose(arg(0), allow, is(fail(unix.EINVAL), archRequestAMX, archShadowStack)), unix.SYS_ARCH_PRCTL),
+		// A program sets its first thread's storage as it starts, and is then given its stubs.
+		is(choose(arg(0), allow, is(report, archSetFS), is(fail(unix.EINVAL), archRequestAMX, archShadowStack)), unix.SYS_ARCH_PRCTL),
 		is(fail(unix.EINVAL), unix.SYS_SECCOMP),
 		// sync would flush every disk of the host. A sandbox's own is durable only by snapshot.
 		is(fail(0), unix.SYS_SYNC),

@@ -12,8 +12,9 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-// A signal handler can fail a call that we answer, until we have heard of it. Stubs make the call again. So a process
-// that has any handler gets those stubs at its first such call, and need not wait for a capture.
+// A signal handler can fail a call that we answer, until we have heard of it. Stubs make the call again. Some code
+// gets none as its program starts: a library that is loaded later, and any below level 2. If its process has a handler, it gets those
+// stubs at its first such call, and need not wait for a capture.
 
 const (
 	// stubbingPatience bounds how long that call is held up. After a failure the process is as it was.
@@ -101,7 +102,7 @@ func (s *Sandbox) giveStubs(n *notice) (restarted bool) {
 		}
 		resumeTransfers(threads)
 		p := &frozenProcess{pid: threads[0].TID, threads: threads}
-		_, _, err = stubs.Redirect(&patient{frozenProcess: p, budget: searcher.budget}, code, disk)
+		_, _, err = stubs.Redirect(&patient{frozenProcess: p, budget: searcher.budget}, code, stubs.Options{Edition: s.edition(), Disk: disk})
 		return err
 	})
 	if err != nil {

@@ -104,7 +104,11 @@ type searcher struct {
 	sandbox *Sandbox
 	budget  *stubs.Budget
 	seen    map[fileID]*stubs.Findings
+	// onlyRecalls makes it fail with errNotSearched for a file whose findings the sandbox lacks.
+	onlyRecalls bool
 }
+
+var errNotSearched = errors.New("its code has yet to be searched")
 
 func (s *Sandbox) newSearcher(ctx context.Context) *searcher {
 	return &searcher{ctx: ctx, sandbox: s, budget: stubs.NewBudget(), seen: map[fileID]*stubs.Findings{}}
@@ -145,7 +149,7 @@ func (s *searcher) codeOf(dir string) (code []stubs.Code, err error) {
 				return nil, err
 			}
 		}
-		s.budget.Instructions -= int64(len(s.seen[id].Sites)) * stubs.SiteCost
+		s.budget.Instructions -= int64(len(s.seen[id].Sites)+len(s.seen[id].LaterSites)) * stubs.SiteCost
 		next := stubs.Code{Start: m.Start, End: m.End, Offset: m.Offset, Shared: m.Shared, Findings: s.seen[id]}
 		if n := len(code); n > 0 && continues(code[n-1], next) {
 			code[n-1].End = next.End
@@ -175,8 +179,11 @@ func (s *searcher) findingsOf(link string) (*stubs.Findings, error) {
 		return new(stubs.Findings), nil
 	}
 	key := stampOf(&st)
-	if found := s.sandbox.searched.get(key); found != nil {
+	if found := s.sandbox.searched.get(key); found != nil && stubs.Edition(found.Edition) >= s.sandbox.edition() {
 		return found, nil
+	}
+	if s.onlyRecalls {
+		return nil, errNotSearched
 	}
 	found, err := s.search(fmt.Sprintf("/proc/self/fd/%d", fd), &st)
 	if errors.Is(err, stubs.ErrTooMuchCode) {
@@ -196,7 +203,7 @@ func (s *searcher) search(link string, st *unix.Statx_t) (*stubs.Findings, error
 		if found, ok := searchedContents.GetIfPresent(blob.Hash()); ok {
 			return found, nil
 		}
-		found, err := stubs.Search(s.ctx, blobReader{s, *blob}, blob.Size(), s.budget)
+		found, err := stubs.Search(s.ctx, &blobReader{searcher: s, blob: *blob}, blob.Size(), s.budget)
 		if err == nil {
 			searchedContents.Set(blob.Hash(), found)
 		}
@@ -250,8 +257,24 @@ func (s *searcher) locate(link string, st *unix.Statx_t) (*os.File, *snapshot.Bl
 type blobReader struct {
 	*searcher
 	blob snapshot.Blob
+	// fetched is the latest part that was fetched ahead, and ends has where reads have ended.
+	fetched snapshot.Range
+	ends    map[int64]bool
 }
 
-func (r blobReader) ReadAt(p []byte, offset int64) (int, error) {
-	return r.blob.ReadAt(r.ctx, r.sandbox.disk.Reader, p, offset)
+// ReadAt fetches ahead once reads follow each other, since a program that starts may be waiting.
+func (r *blobReader) ReadAt(p []byte, offset int64) (int, error) {
+	const leastAhead, mostAhead = 2 << 20, 16 << 20
+	reader := r.sandbox.disk.Reader
+	if cache, ok := reader.(snapshot.Prefetcher); ok && r.ends[offset] && (offset < r.fetched.Offset || offset >= r.fetched.End()) {
+		r.fetched = snapshot.Range{Offset: offset, Length: min(max(2*r.fetched.Length, leastAhead), mostAhead, r.blob.Size()-offset)}
+		r.blob.LoadNodes(r.ctx, reader, []snapshot.Range{r.fetched})
+		refs, _ := r.blob.Refs(r.ctx, reader, offset, r.fetched.Length) // the read meets any error again
+		_ = cache.Prefetch(r.ctx, refs)
+	}
+	if r.ends == nil {
+		r.ends = map[int64]bool{}
+	}
+	r.ends[offset+int64(len(p))] = true
+	return r.blob.ReadAt(r.ctx, reader, p, offset)
 }

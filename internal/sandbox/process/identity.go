@@ -70,8 +70,8 @@ func (c *capture) installStubs() error {
 			code = onlyFileAt(code, entry)
 		}
 		patient := &patient{frozenProcess: p, budget: searcher.budget}
-		var obstacle *stubs.Obstacle
-		p.stubs, obstacle, err = stubs.Redirect(patient, code, disk)
+		patient.undoDetour(&c.sandbox.detours)
+		obstacle, err := patient.redirect(code, stubs.Options{Edition: c.sandbox.edition(), Disk: disk})
 		if err = cmp.Or(err, patient.moveClockReaders()); err != nil {
 			return fmt.Errorf("redirecting the calls of process %d: %w", p.pid, err)
 		}
@@ -82,6 +82,23 @@ func (c *capture) installStubs() error {
 	}
 	c.state.Searched = c.sandbox.searched.save()
 	return nil
+}
+
+// redirect gives each file pages of its own if the program has yet to begin. Some of them are then to show constant numbers.
+func (p *patient) redirect(code []stubs.Code, options stubs.Options) (first *stubs.Obstacle, err error) {
+	together := max(len(code), 1)
+	if options.Edition == stubs.Second && p.threads[0].Regs.Fs_base == 0 {
+		together = 1
+	}
+	p.stubs = nil
+	for part := range slices.Chunk(code, together) {
+		pages, obstacle, err := stubs.Redirect(p, part, options)
+		if err != nil {
+			return nil, err
+		}
+		p.stubs, first = append(p.stubs, pages...), cmp.Or(first, obstacle)
+	}
+	return first, nil
 }
 
 // emulatorEntry recognises a program such as Valgrind, which loads another by hand and runs a translation of it: it
@@ -137,7 +154,7 @@ func (p *patient) WriteMemory(address uint64, data []byte) error {
 	return tracee.WriteMemory(p.pid, address, data)
 }
 
-func (p *patient) MapPage(near, syscallAt uint64) (uint64, error) {
+func (p *patient) MapPage(size, near, syscallAt uint64) (uint64, error) {
 	if p.budget.Instructions < 0 {
 		return 0, stubs.ErrNoRoom
 	}
@@ -149,7 +166,7 @@ func (p *patient) MapPage(near, syscallAt uint64) (uint64, error) {
 		}
 	}
 	p.budget.Instructions -= pageCost + int64(len(p.taken))
-	address, found := roomNear(p.taken, near)
+	address, found := roomNear(p.taken, size, near)
 	if !found || leader.Regs.Cs != longMode {
 		return 0, stubs.ErrNoRoom
 	}
@@ -158,27 +175,30 @@ func (p *patient) MapPage(near, syscallAt uint64) (uint64, error) {
 		return 0, err
 	}
 	abortSequence(leader.Thread, rseq)
-	const flags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_FIXED_NOREPLACE
-	_, err = leader.Syscall(syscallAt, unix.SYS_MMAP, address, stubs.PageSize, unix.PROT_READ|unix.PROT_EXEC, flags, ^uint64(0), 0)
+	_, err = leader.Syscall(syscallAt, unix.SYS_MMAP, address, size, unix.PROT_READ|unix.PROT_EXEC, stubs.MapFlags, ^uint64(0), 0)
 	if errors.As(err, new(*tracee.CallError)) {
 		return 0, stubs.ErrNoRoom
 	} else if err != nil {
 		return 0, err
 	}
-	i, _ := slices.BinarySearchFunc(p.taken, address, func(m tracee.Mapping, address uint64) int { return cmp.Compare(m.Start, address) })
-	p.taken = slices.Insert(p.taken, i, tracee.Mapping{Range: span{Start: address, End: address + stubs.PageSize}})
+	p.taken = withMapping(p.taken, address, size)
 	return address, nil
 }
 
-// roomNear returns a free page within reach of an address, with another on either side so that no neighbour joins it.
+func withMapping(taken []tracee.Mapping, address, size uint64) []tracee.Mapping {
+	i, _ := slices.BinarySearchFunc(taken, address, func(m tracee.Mapping, address uint64) int { return cmp.Compare(m.Start, address) })
+	return slices.Insert(taken, i, tracee.Mapping{Range: span{Start: address, End: address + size}})
+}
+
+// roomNear returns free memory within reach of an address, with a free page on either side so that no neighbour joins it.
 // It prefers the top of a gap, since the heap grows up from the bottom of one. Only the stack grows down.
-func roomNear(taken []tracee.Mapping, near uint64) (uint64, bool) {
-	const needed = stubs.PageSize + 2*pageSize
+func roomNear(taken []tracee.Mapping, size, near uint64) (uint64, bool) {
+	needed := size + 2*pageSize
 	var tops, bottoms []uint64
 	below := tracee.Mapping{Range: span{End: shieldAddr + pageSize}}
 	for _, m := range taken {
 		if m.Start >= below.End+needed && m.Path != "[stack]" {
-			tops = append(tops, m.Start-pageSize-stubs.PageSize)
+			tops = append(tops, m.Start-pageSize-size)
 		}
 		if m.Start >= below.End+needed && below.Path != "[heap]" {
 			bottoms = append(bottoms, below.End+pageSize)

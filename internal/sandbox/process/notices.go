@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -26,6 +27,7 @@ import (
 //   - ptrace, when it starts to trace. A debugger cannot wait for the pager, so we first bring every page in.
 //   - lseek, pread and their like at a high offset, which may be in /proc/PID/mem. We do the same.
 //
+// arch_prctl(ARCH_SET_FS) tells it that a program is starting, and is to have its stubs (starting.go).
 // It notes the options that a debugger sets, for captures. It also answers the calls that report the size of the machine; see Machine.
 //
 // All sandboxes share the listener, so a receiver does no work whose size one of them chooses.
@@ -33,13 +35,13 @@ import (
 // The filter must have SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, so that a caller stays put meanwhile.
 // This is no security check. A program that outruns it can see only its own old memory.
 func ServeNotices(listener int) {
-	const receivers = 4
+	const receivers = 6
 	_ = unix.IoctlSetInt(listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	var serving sync.WaitGroup
-	// A receiver runs on its caller's core, so it answers soonest by itself. Only one may: the caller's page may have to be fetched.
-	var answering sync.Mutex
+	// A receiver runs on its caller's core, so it answers soonest by itself. Only some may: the caller's page may have to be fetched.
+	answering := make(turn, receivers/2)
 	for range receivers {
-		serving.Go(func() { receiveNotices(listener, &serving, &answering) })
+		serving.Go(func() { receiveNotices(listener, &serving, answering) })
 	}
 	serving.Wait()
 	_ = unix.Close(listener)
@@ -57,7 +59,7 @@ type notice struct {
 	ctx context.Context
 }
 
-func receiveNotices(listener int, serving *sync.WaitGroup, answering *sync.Mutex) {
+func receiveNotices(listener int, serving *sync.WaitGroup, answering turn) {
 	for {
 		n := &notice{listener: listener, ctx: context.Background()}
 		if _, err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, n); err != nil {
@@ -87,14 +89,20 @@ func receiveNotices(listener int, serving *sync.WaitGroup, answering *sync.Mutex
 	}
 }
 
-func (s *Sandbox) dispatch(n *notice, serving *sync.WaitGroup, answering *sync.Mutex) {
+func (s *Sandbox) dispatch(n *notice, serving *sync.WaitGroup, answering turn) {
 	later := func(answer func()) { serving.Go(func() { s.attend(n, answer) }) }
 	switch {
-	case n.asksOfMachine() && answering.TryLock():
-		s.contain(func() { s.answerForMachine(n) })
-		answering.Unlock()
+	case n.nr == unix.SYS_ARCH_PRCTL && s.edition() == stubs.First:
+		n.proceed()
+	case n.nr == unix.SYS_ARCH_PRCTL:
+		var answered bool
+		if answering.try(func() { answered = s.answerStartAtOnce(n) }); !answered {
+			later(func() { s.answerStartInTurn(n) })
+		}
 	case n.asksOfMachine():
-		later(func() { s.describing.take(n, func() { s.answerForMachine(n) }) })
+		if !answering.try(func() { s.contain(func() { s.answerForMachine(n) }) }) {
+			later(func() { s.describing.take(n, func() { s.answerForMachine(n) }) })
+		}
 	case n.nr == unix.SYS_PTRACE && n.args[0] == unix.PTRACE_SETOPTIONS:
 		s.noteTracing(n)
 		n.proceed()
@@ -164,6 +172,18 @@ func (t turn) take(n *notice, work func()) bool {
 	select {
 	case t <- struct{}{}:
 	case <-n.ctx.Done():
+		return false
+	}
+	defer func() { <-t }()
+	work()
+	return true
+}
+
+// try is take, if there is room now.
+func (t turn) try(work func()) bool {
+	select {
+	case t <- struct{}{}:
+	default:
 		return false
 	}
 	defer func() { <-t }()

@@ -16,6 +16,7 @@
 package process
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -119,6 +120,12 @@ type Sandbox struct {
 	planning, preparing, stubbing turn
 	// offering is for PTRACE_TRACEME, and describing for answers about the machine, each of which may block a thread of ours.
 	offering, describing turn
+	// starting is for programs that get their stubs, which may block one too.
+	starting turn
+	detours  detours
+	// life ends with Close.
+	life    context.Context
+	endLife func()
 	// seizing keeps a thread from making a PTRACE_TRACEME between our attaching to it and our interrupting it.
 	seizing sync.Mutex
 	// coverings are by the host's pids, and are not changed after Restore.
@@ -169,7 +176,8 @@ func Open(initPID int, memory *pager.Group) (*Sandbox, error) {
 	s := &Sandbox{init: initPID, level: level.Top, namespace: namespace, memory: memory, empties: map[uint64]bool{},
 		trackers: map[int]*tracker{}, sleeps: map[int]sleep{}, tracings: map[int]tracing{}, notices: map[*notice]func(){},
 		planning: make(turn, 1), preparing: make(turn, 1), stubbing: make(turn, 1),
-		offering: make(turn, 1), describing: make(turn, 4)}
+		offering: make(turn, 1), describing: make(turn, 4), starting: make(turn, 4)}
+	s.life, s.endLife = context.WithCancel(context.Background())
 	s.gate.changed.L = &s.gate.mu
 	memory.StopWith(s.standStill)
 	sandboxes.Store(namespace, s)
@@ -182,6 +190,7 @@ func (s *Sandbox) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
+	s.endLife()
 	if s.endWatch != nil {
 		s.endWatch()
 	}

@@ -22,7 +22,7 @@ func TestTheStubsOfLevelOneKeepTheirBytes(t *testing.T) {
 			{Code: []byte{0xb8, 6, 1, 0, 0, 0x0f, 0x05}, Call: 5, Replaced: 5, Calls: calls},
 			{Code: []byte{0x0f, 0x05, 0x48, 0x3d, 0, 0xf0, 0xff, 0xff, 0x77, 0x10}, Replaced: 8, Calls: calls},
 		} {
-			s, err := assemble(site, original, page+496)
+			s, err := assemble(site, original, &Page{Address: page}, page+496)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -120,7 +120,7 @@ func TestSitesAgreeWithObjdump(t *testing.T) {
 			if !bytes.Contains(listed, fmt.Appendf(nil, " %x:\t", address-uint64(site.Call))) {
 				t.Errorf("%s: the site of %#x starts in the middle of an instruction", path, address)
 			}
-			if _, err := assemble(site, 1<<32, 1<<32-PageSize+headerSize); err != nil {
+			if err := assembleBoth(site); err != nil {
 				t.Errorf("%s: %#x: %v", path, address, err)
 			}
 		}
@@ -139,6 +139,15 @@ func TestSitesAgreeWithObjdump(t *testing.T) {
 			t.Logf("%s: %d sites among %d system calls, in %v", path, len(found.Sites), calls, took)
 		}
 	}
+}
+
+func assembleBoth(site *Site) (err error) {
+	for _, edition := range []Edition{First, Second} {
+		page := &Page{Address: 1<<32 - edition.size(), Edition: uint32(edition)}
+		_, failed := assemble(site, 1<<32, page, page.Address+uint64(edition.headerSize()+len(edition.sharedCode())))
+		err = errors.Join(err, failed)
+	}
+	return err
 }
 
 // systemCalls returns their numbers by address, or -1 where the few instructions before one do not show it.
@@ -182,7 +191,7 @@ func FuzzSearch(f *testing.F) {
 			t.Error("the search panicked")
 		}
 		for _, site := range found.Sites {
-			_, _ = assemble(site, 1<<32, 1<<32-PageSize+headerSize)
+			_ = assembleBoth(site)
 		}
 	})
 }
@@ -193,8 +202,8 @@ func FuzzAssemble(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, code []byte, call, replaced, calls uint32) {
 		site := &Site{Code: code, Call: call, Replaced: replaced, Calls: calls}
 		if (&Findings{Sites: []*Site{site}}).Validate() == nil {
-			patched(site, 1<<32, 1<<32-PageSize)
-			_, _ = assemble(site, 1<<32, 1<<32-PageSize+headerSize)
+			patched(site, 1<<32, 1<<32-memoryPage)
+			_ = assembleBoth(site)
 		}
 	})
 }

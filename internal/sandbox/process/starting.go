@@ -1,0 +1,235 @@
+package process
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/level"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// A program gets its stubs as it starts, with no ptrace and no stop. The filter reports arch_prctl(ARCH_SET_FS), which
+// a program makes once its libraries are mapped, and before it has a second thread or a handler that could fail the call.
+//
+// That takes two notices. At the first we plan the stubs, and put a detour after the call, which maps their pages and makes
+// the call again. At the second we take the detour out and write the plan. A capture that comes between the two undoes
+// the first. If anything fails, the program runs as it is until a capture. journal/stubs-at-exec.md has the alternatives.
+
+func (s *Sandbox) edition() stubs.Edition {
+	if s.level >= level.Two {
+		return stubs.Second
+	}
+	return stubs.First
+}
+
+// A write is bytes for a program's memory.
+type write struct {
+	address uint64
+	data    []byte
+}
+
+// A detour is what lies between the two notices.
+type detour struct {
+	call           call
+	code, original []byte
+	plan           []write
+	weight         int
+}
+
+// detours are a sandbox's, by thread. The lock is a leaf.
+type detours struct {
+	mu       sync.Mutex
+	byThread map[int]*detour
+	weight   int
+}
+
+// maxDetourWeight is enough for some hundreds of programs that start at the same moment.
+const maxDetourWeight = 16 << 20
+
+// add reports whether there was room. Programs that were killed on their way make it.
+func (all *detours) add(tid int, d *detour) bool {
+	all.mu.Lock()
+	var tids []int
+	if all.weight+d.weight > maxDetourWeight {
+		tids = slices.Collect(maps.Keys(all.byThread))
+	}
+	all.mu.Unlock()
+	for _, other := range tids {
+		if hasExited(other) {
+			all.take(other)
+		}
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.weight+d.weight > maxDetourWeight {
+		return false
+	}
+	if all.byThread == nil {
+		all.byThread = map[int]*detour{}
+	}
+	all.byThread[tid], all.weight = d, all.weight+d.weight
+	return true
+}
+
+func (all *detours) take(tid int) *detour {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	d := all.byThread[tid]
+	if d != nil {
+		delete(all.byThread, tid)
+		all.weight -= d.weight
+	}
+	return d
+}
+
+// takeOut reports whether the detour was there. Otherwise its thread is dead, and another has its id.
+func (d *detour) takeOut(read, write func(uint64, []byte) error) bool {
+	present := make([]byte, len(d.code))
+	return read(d.call.ip, present) == nil && bytes.Equal(present, d.code) && write(d.call.ip, d.original) == nil
+}
+
+// undoDetour has a program that is between its two notices begin with the first again.
+func (p *patient) undoDetour(all *detours) {
+	const syscallLength = 2
+	t := p.threads[0]
+	d := all.take(t.TID)
+	if d == nil || !d.takeOut(p.ReadMemory, p.WriteMemory) {
+		return
+	}
+	r, a := &t.Regs, d.call.args
+	r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9 = a[0], a[1], a[2], a[3], a[4], a[5]
+	r.Rip, r.Rax, r.Orig_rax = d.call.ip-syscallLength, uint64(d.call.nr), ^uint64(0)
+	t.sleep = sleep{}
+}
+
+// answerStart answers either notice, and reports that it has, unless the searcher would have to search. It may wait for a page of code.
+func (s *Sandbox) answerStart(n *notice, searcher *searcher) bool {
+	tid := int(n.tid)
+	mem, err := tracee.Open(tid, "mem", unix.O_RDWR)
+	if err != nil {
+		n.proceed() // it has been killed
+		return true
+	}
+	defer unix.Close(mem)
+	b := &beginner{tid: tid, mem: mem, ip: n.ip, pages: map[uint64]*draftPage{}}
+	if err = n.check(); err != nil {
+		return true
+	}
+	d := s.detours.take(tid)
+	if d == nil || !d.takeOut(b.read, b.write) {
+		if d, err = s.planStart(n, b, searcher); errors.Is(err, errNotSearched) {
+			return false
+		}
+		if d != nil && d.code != nil {
+			if s.detours.add(tid, d) && b.write(n.ip, d.code) == nil {
+				n.succeed(0) // the call is made at the second notice, so a capture can tell that the program has not begun
+				return true
+			}
+			d, err = nil, errors.New("no detour could be made")
+		}
+	}
+	for i := 0; d != nil && err == nil && i < len(d.plan); i++ {
+		err = b.write(d.plan[i].address, d.plan[i].data)
+	}
+	if err != nil && n.check() == nil {
+		slog.Debug("a program starts without stubs", "thread", tid, "error", err)
+	}
+	n.proceed()
+	return true
+}
+
+// answerStartAtOnce is answerStart for a receiver.
+func (s *Sandbox) answerStartAtOnce(n *notice) (answered bool) {
+	searcher := s.newSearcher(n.ctx)
+	searcher.onlyRecalls = true
+	s.contain(func() { answered = s.answerStart(n, searcher) })
+	return answered
+}
+
+// answerStartInTurn gives way to a stop while it searches, as that lasts as long as an outage of the store.
+func (s *Sandbox) answerStartInTurn(n *notice) {
+	const interval = 20 * time.Millisecond
+	var answered bool
+	if !s.starting.take(n, func() { answered = s.answerStartAtOnce(n) }) || answered {
+		return
+	}
+	// The search goes on after a stop, or frequent ones would keep it from ever ending.
+	searcher := s.newSearcher(s.life)
+	searched := make(chan struct{})
+	go s.contain(func() {
+		defer close(searched)
+		s.stubbing.take(n, func() { _, _ = searcher.codeOf(tracee.Path(int(n.tid), "")) }) // answerStart meets any error again
+	})
+	for ticks := time.Tick(interval); !s.gate.giveWayFor(int(n.tid), n.restart); {
+		select {
+		case <-searched:
+			s.starting.take(n, func() { s.answerStart(n, searcher) })
+			return
+		case <-n.ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
+}
+
+// planStart returns nil for a call that is not a program's first.
+func (s *Sandbox) planStart(n *notice, b *beginner, searcher *searcher) (*detour, error) {
+	status, err := tracee.ReadFields(b.tid, "status")
+	if err != nil || status.Uint("Threads", 10) != 1 || status.Uint("SigCgt", 16) != 0 {
+		return nil, err
+	}
+	code, err := searcher.codeOf(tracee.Path(b.tid, ""))
+	i := slices.IndexFunc(code, func(c stubs.Code) bool { return c.Start < n.ip && n.ip < c.End })
+	if i < 0 { // the call comes from a stub
+		return nil, err
+	}
+	caller := code[i]
+	disk, err := s.mountedDisk()
+	if err != nil {
+		return nil, err
+	}
+	_, obstacle, err := stubs.Redirect(b, withoutLoader(code, caller), stubs.Options{Edition: stubs.Second, Disk: disk, Constant: true})
+	if obstacle != nil { // all of its code must agree
+		err = errors.New(obstacle.Why)
+	}
+	if err != nil {
+		return nil, err
+	}
+	d := &detour{call: call{nr: int(n.nr), args: n.args, ip: n.ip}, plan: b.plan()}
+	for _, w := range d.plan {
+		d.weight += cap(w.data)
+	}
+	if b.fresh == nil {
+		return d, nil
+	}
+	d.code = stubs.Detour(n.nr, n.args, b.fresh)
+	if d.original = make([]byte, len(d.code)); n.ip+uint64(len(d.code)) > caller.End {
+		return nil, errors.New("no room for a detour")
+	}
+	if err := b.read(n.ip, d.original); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// withoutLoader leaves out the file that makes the call if it has loaded a library. It has noted that library's real
+// numbers, and would load it a second time. A capture gives it stubs that keep them.
+func withoutLoader(code []stubs.Code, caller stubs.Code) []stubs.Code {
+	const programAndLoader = 2
+	files := map[*stubs.Findings]bool{}
+	for _, c := range code {
+		files[c.Findings] = true
+	}
+	if len(files) <= programAndLoader {
+		return code
+	}
+	return slices.DeleteFunc(code, func(c stubs.Code) bool { return c.Findings == caller.Findings })
+}
