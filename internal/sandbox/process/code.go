@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -108,7 +110,10 @@ type searcher struct {
 	onlyRecalls bool
 }
 
-var errNotSearched = errors.New("its code has yet to be searched")
+var (
+	errNotSearched = errors.New("its code has yet to be searched")
+	errUnread      = errors.New("the store has not given its code") // which may pass
+)
 
 func (s *Sandbox) newSearcher(ctx context.Context) *searcher {
 	return &searcher{ctx: ctx, sandbox: s, budget: stubs.NewBudget(), seen: map[fileID]*stubs.Findings{}}
@@ -198,14 +203,14 @@ func (s *searcher) findingsOf(link string) (*stubs.Findings, error) {
 // search avoids reading through the sandbox's mount. Its inotify watches would report that, and all of an inherited
 // file's code would join its working set.
 func (s *searcher) search(link string, st *unix.Statx_t) (*stubs.Findings, error) {
-	file, blob := s.locate(link, st)
-	if blob != nil {
-		if found, ok := searchedContents.GetIfPresent(blob.Hash()); ok {
+	file, data := s.locate(link, st)
+	if data != nil {
+		if found, ok := searchedContents.GetIfPresent(data.Hash()); ok {
 			return found, nil
 		}
-		found, err := stubs.Search(s.ctx, &blobReader{searcher: s, blob: *blob}, blob.Size(), s.budget)
+		found, err := stubs.Search(s.ctx, &blobReader{searcher: s, blob: *data}, data.Size(), s.budget)
 		if err == nil {
-			searchedContents.Set(blob.Hash(), found)
+			searchedContents.Set(data.Hash(), found)
 		}
 		return found, err
 	}
@@ -276,5 +281,9 @@ func (r *blobReader) ReadAt(p []byte, offset int64) (int, error) {
 		r.ends = map[int64]bool{}
 	}
 	r.ends[offset+int64(len(p))] = true
-	return r.blob.ReadAt(r.ctx, reader, p, offset)
+	n, err := r.blob.ReadAt(r.ctx, reader, p, offset)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, chunk.ErrCorrupt) && !errors.Is(err, blob.ErrNotFound) {
+		err = fmt.Errorf("%w: %w", errUnread, err)
+	}
+	return n, err
 }

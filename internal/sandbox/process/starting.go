@@ -166,7 +166,12 @@ func (s *Sandbox) answerStartInTurn(n *notice) {
 	searched := make(chan struct{})
 	go s.contain(func() {
 		defer close(searched)
-		s.stubbing.take(n, func() { _, _ = searcher.codeOf(tracee.Path(int(n.tid), "")) }) // answerStart meets any error again
+		var err error // answerStart meets any other again
+		search := func() { _, err = searcher.codeOf(tracee.Path(int(n.tid), "")) }
+		for s.stubbing.take(n, search) && errors.Is(err, errUnread) && n.check() == nil {
+			time.Sleep(10 * interval)
+			searcher.budget = stubs.NewBudget()
+		}
 	})
 	for ticks := time.Tick(interval); !s.gate.giveWayFor(int(n.tid), n.restart); {
 		select {
