@@ -76,9 +76,9 @@ for line in reversed(list(open("/maps"))):
     for at in range(start, end, 4096) if line.split()[1][0] == "r" and "[v" not in line else ():
         memory.seek(at)
         page = memory.read(4096)
-        if page.startswith(b"fy stubs"):
-            print(hex(at), "header", page[:496].hex())
-            page = page[496:]
+        if page.startswith(b"fy stub2"):
+            print(hex(at), "header", page[:2736].hex())
+            page = page[2736:]
         print(hex(at), hashlib.md5(page).hexdigest())'`
 
 const untranslatable = `

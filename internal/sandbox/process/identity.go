@@ -84,11 +84,15 @@ func (c *capture) installStubs() error {
 	return nil
 }
 
-// redirect gives each file pages of its own if the program has yet to begin. Some of them are then to show constant numbers.
+// redirect leaves room for what a program that has yet to begin will get when it does (starting.go). Each of its files has
+// pages of its own, as only some are to show constant numbers, and the call with which it begins stays where it is.
 func (p *patient) redirect(code []stubs.Code, options stubs.Options) (first *stubs.Obstacle, err error) {
 	together := max(len(code), 1)
 	if options.Edition == stubs.Second && p.threads[0].Regs.Fs_base == 0 {
 		together = 1
+		for i, c := range code {
+			code[i].Findings = &stubs.Findings{Sites: c.Sites, Obstacle: c.Obstacle}
+		}
 	}
 	p.stubs = nil
 	for part := range slices.Chunk(code, together) {

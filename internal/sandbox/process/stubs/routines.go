@@ -194,9 +194,9 @@ func (a *assembler) addToWait() {
 	ends := []func(){a.skipFar(0x0f, farIfNotEqual)}
 	a.emit(0x48, 0x85, 0xc0) // test rax, rax
 	ends = append(ends, a.skipFar(0x0f, farIfNotEqual))
-	a.emit(0x48, 0x85, 0xf6) // test rsi, rsi
+	a.emit(0x48, 0x85, 0xd2) // test rdx, rdx
 	ends = append(ends, a.skipFar(0x0f, farIfEqual))
-	a.emit(0x8b, 0x4e, pidInSiginfo, 0x4d, 0x89, 0xc3) // mov ecx, [rsi+pid]; mov r11, r8
+	a.emit(0x8b, 0x4a, pidInSiginfo, 0x4d, 0x89, 0xc3) // mov ecx, [rdx+pid]; mov r11, r8
 	known()
 	const farIfNotMore = 0x8e
 	a.emit(0x85, 0xc9) // test ecx, ecx

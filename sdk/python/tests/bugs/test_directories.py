@@ -46,7 +46,6 @@ print("dirty" if subprocess.call("git diff-index --quiet HEAD", shell=True, cwd=
     same_after_a_fork(yard, program, "clean")
 
 
-@pytest.mark.bug("KN-18", "after a fork: 0$")
 def test_fakeroot_remembers_an_owner(yard):
     """It is this machine's, since the tests' sandboxes can download nothing."""
     script = "touch /f; chown 7 /f; touch /ready; until [ -e /go ]; do sleep 0.02; done; stat -c %u /f"

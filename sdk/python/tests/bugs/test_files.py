@@ -8,7 +8,7 @@ import pytest
 
 import forkyard
 
-from .rig import ASK, KEEPER, begin, control, expect, finish, outcome, same_after_a_fork, verdict
+from .rig import ASK, KEEPER, PYTHON, begin, control, expect, finish, outcome, same_after_a_fork, verdict
 
 known = pytest.mark.known
 
@@ -128,7 +128,6 @@ print(view[:].decode())"""
 
 
 @known
-@pytest.mark.bug("KN-6", "after a fork: EINTR", sometimes=True)
 def test_a_signal_fails_no_thread_that_begins_a_first_write_with_another(yard):
     program = """for i in range(100):
     with open(f"/tmp/{i}", "wb") as f: f.write(os.urandom(256 << 10))
@@ -148,7 +147,6 @@ print("EINTR" if failed else "opened")"""
 
 
 @known
-@pytest.mark.bug("KN-6", "after a fork: EINTR", sometimes=True)
 def test_a_signal_fails_no_first_write_of_a_traced_thread(yard):
     program = """with open("/large", "wb") as f: f.write(os.urandom(200 << 20))
 midway()
@@ -160,7 +158,6 @@ print("EINTR" if status else "opened")"""
     same_after_a_fork(yard, program, "opened")
 
 
-@pytest.mark.bug("KN-18", "after a fork: no such queue")
 def test_old_and_new_processes_agree_on_ftok(yard):
     program = """libc.msgget(libc.ftok(b"/data", 1), 0o1600)
 midway()
@@ -169,7 +166,6 @@ print("no such queue" if subprocess.call(["python3", "-c", client]) else "found"
     same_after_a_fork(yard, OLD + program, "found")
 
 
-@pytest.mark.bug("KN-18", "after a fork: False")
 def test_an_inode_number_that_was_recorded_still_holds(yard):
     program = """number = lambda: subprocess.check_output(["stat", "-c", "%i", "/data"])
 before = number()
@@ -207,15 +203,14 @@ print(look() == before)"""
     same_after_a_fork(yard, program, "True")
 
 
-@pytest.mark.bug("KN-30", "after a fork: False")
+@pytest.mark.bug("KN-30", "it is there: False")
 def test_fdinfo_names_a_locked_file_as_stat_does(yard):
     program = """f = open("/lock", "w")
 fcntl.flock(f, fcntl.LOCK_EX)
-midway()
 s = os.fstat(f.fileno())
 name = f"{os.major(s.st_dev):02x}:{os.minor(s.st_dev):02x}:{s.st_ino} "
 print(name in open(f"/proc/self/fdinfo/{f.fileno()}").read())"""
-    same_after_a_fork(yard, program, "True")
+    expect("it is there", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), "True")
 
 
 @pytest.mark.bug("KN-31", "after a fork: 1 EEXIST")

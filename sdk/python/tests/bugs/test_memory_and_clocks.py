@@ -129,14 +129,12 @@ print("getaffinity %d, mremap %d, sysconf %d" % tuple(wrong))"""
     expect("wrong, of 30,000", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), right)
 
 
-@pytest.mark.bug("KN-15", r"first calls that failed: \d+$", sometimes=True)
 def test_a_processs_first_answered_call_is_not_interrupted(yard):
     box = yard.create("base")
     compile_c(box, "first", FIRST_CALLS)
     expect("first calls that failed", verdict(box.exec, "/first"), "0")
 
 
-@pytest.mark.bug("KN-19", "after a fork: thread True wait4 False")
 def test_a_threads_clock_and_a_childs_usage_carry_on(yard):
     program = """
 r, w = os.pipe()

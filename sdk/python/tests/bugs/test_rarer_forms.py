@@ -105,6 +105,7 @@ def code():
 before = code()
 midway()
 for start, end in code() - before: libc.mmap(start, end - start, 3, 0x32, -1, 0)  # MAP_FIXED, private and anonymous
+ctypes.CDLL("libbz2.so.1")  # the loader has no stubs until a capture
 print(os.stat("/data").st_size)"""
     same_after_a_fork(yard, OLD + program, "3")
 
@@ -120,7 +121,6 @@ os.waitpid(child, 0)"""
     same_after_a_fork(yard, OLD + program, "opened")
 
 
-@pytest.mark.bug("KN-22", "after an offload: EFAULT")
 def test_futex_wake_op_works_on_offloaded_memory(yard):
     program = """word = ctypes.c_void_p(address)
 failed = libc.syscall(202, word, 5 | 128, 1, ctypes.c_long(1), word, 0) < 0
@@ -164,15 +164,14 @@ int main(int traced) {
     ualarm(0, 0), printf("%d", failed);
 }
 """
-STILL_FAILS = pytest.mark.bug("KN-15", r"later calls that failed: \d+$", sometimes=True)
 
 
 @pytest.mark.parametrize(
     ("padding", "argument"),
     [
         pytest.param(1, "", id="plain"),
-        pytest.param(1, "traced", id="under a debugger", marks=STILL_FAILS),
-        pytest.param(9 << 20, "", id="from 9 MiB of code", marks=STILL_FAILS),
+        pytest.param(1, "traced", id="under a debugger"),
+        pytest.param(9 << 20, "", id="from 9 MiB of code"),
     ],
 )
 def test_later_answered_calls_are_not_interrupted(yard, padding, argument):
@@ -204,7 +203,6 @@ print(os.stat("/data").st_mtime == 1)"""
     same_after_a_fork(yard, OLD + program, "True")
 
 
-@pytest.mark.bug("KN-19", "after a fork: False")
 def test_times_counts_what_a_child_has_used(yard):
     program = """
 if not os.fork():
@@ -314,13 +312,12 @@ os.close(master); return e.poll(0)
     same(yard, body, "[]", rare=True)
 
 
-@pytest.mark.bug("KN-30", "after a fork: False")
+@pytest.mark.bug("KN-30", "it is there: False")
 def test_the_list_of_locks_names_a_file_as_stat_does(yard):
     program = """fcntl.lockf(f := open("/lock", "w"), fcntl.LOCK_EX)
-midway()
 s = os.fstat(f.fileno())
 print(f"{os.major(s.st_dev):02x}:{os.minor(s.st_dev):02x}:{s.st_ino} " in open("/proc/locks").read())"""
-    same_after_a_fork(yard, program, "True")
+    expect("it is there", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), "True")
 
 
 @pytest.mark.bug("TC-8", "after a fork: SIGXFSZ")
@@ -354,7 +351,6 @@ os.wait(); os.wait()"""
     same_after_a_fork(yard, OLD + program, "new")
 
 
-@pytest.mark.bug("KN-6", "after a fork: EINTR", sometimes=True)
 def test_a_signal_fails_no_chmod_that_waits_for_anothers_first_write(yard):
     program = """with open("/large", "wb") as f: f.write(os.urandom(400 << 20))
 midway()
@@ -391,7 +387,6 @@ int main() {
 """
 
 
-@pytest.mark.bug("KN-6", "beside another first write: EINTR")
 def test_a_signal_fails_no_first_write_in_a_vfork_that_meets_another(yard):
     """The other write is to a file that has a reader, so it stops the sandbox, and waits for the vfork's parent."""
     script = """exec 3</etc/passwd; /vforks & until [ -e /vforked ]; do sleep 0.01; done
@@ -404,7 +399,7 @@ def test_a_signal_fails_no_first_write_in_a_vfork_that_meets_another(yard):
     expect("beside another first write", verdict(beside.exec, script.format("/etc/passwd")), "opened")
 
 
-@STILL_FAILS
+@pytest.mark.bug("KN-15", r"later calls that failed: \d+$", sometimes=True)
 def test_answered_calls_of_generated_code_are_not_interrupted(yard):
     program = """code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, 7)
 code.write(bytes.fromhex("b863000000 0f05 c3"))  # mov $SYS_sysinfo, %eax; syscall; ret
@@ -417,7 +412,6 @@ print(failed)"""
     expect("later calls that failed", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), "0")
 
 
-@pytest.mark.bug("KN-22", "after an offload: EFAULT")
 def test_a_priority_futex_works_on_offloaded_memory(yard):
     program = """failed = libc.syscall(202, ctypes.c_void_p(address), 6 | 128, 0, None) < 0  # FUTEX_LOCK_PI_PRIVATE
 print(errno.errorcode[ctypes.get_errno()] if failed else "locked")"""

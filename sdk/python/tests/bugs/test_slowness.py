@@ -109,7 +109,6 @@ def test_a_slow_disk_is_not_scored(cluster):
     expect("on a slow disk", got, "", "excused")
 
 
-@pytest.mark.bug("KN-6", "at 20 Mbit/s: EINTR")
 def test_a_signal_fails_no_thread_that_comes_late_to_a_slow_first_write(cluster):
     program = """midway()
 signal.signal(signal.SIGUSR1, lambda *_: None); got = []
@@ -171,7 +170,6 @@ def test_a_signal_fails_no_first_write_that_waits_out_an_outage_of_the_store(clu
     expect("after 14 s", first_writer(cluster)(14), "opened")
 
 
-@pytest.mark.bug("KN-6", "after 30 s: EINTR")
 def test_a_signal_fails_no_first_write_that_is_captured_in_an_outage_of_the_store(cluster):
     def capture(box):
         time.sleep(12)
