@@ -37,3 +37,18 @@ int main(int argc, char **argv) {
 		})
 	}
 }
+
+// BenchmarkFirstAnswer forks a shell and a Python, whose redirected pages each restore writes, and runs a first command.
+func BenchmarkFirstAnswer(b *testing.B) {
+	y := newYard(b)
+	parent := y.create(b, nil)
+	parent.sh("(python3 -c 'import time; open(\"/ready\", \"w\"); time.sleep(9999)'; :) &>/dev/null & until [ -e /ready ]; do sleep 0.01; done")
+	root := parent.snapshot()
+	for b.Loop() {
+		child := y.start(b, root, Options{Child: true})
+		child.sh("cat /etc/hostname")
+		b.StopTimer()
+		child.Destroy()
+		b.StartTimer()
+	}
+}
