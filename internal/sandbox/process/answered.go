@@ -102,7 +102,7 @@ func (s *Sandbox) giveStubs(n *notice) (restarted bool) {
 		}
 		resumeTransfers(threads)
 		p := &frozenProcess{pid: threads[0].TID, threads: threads}
-		_, _, err = stubs.Redirect(&patient{frozenProcess: p, budget: searcher.budget}, code, stubs.Options{Edition: s.edition(), Disk: disk})
+		_, _, err = stubs.Redirect(&patient{frozenProcess: p, budget: searcher.budget}, code, disk, s.edition())
 		return err
 	})
 	if err != nil {

@@ -126,6 +126,11 @@ func (s *searcher) codeOf(dir string) (code []stubs.Code, err error) {
 		return nil, fmt.Errorf("%smaps: %w: %w", dir, tracee.ErrGone, err)
 	}
 	defer unix.Close(maps)
+	return s.codeIn(dir, maps)
+}
+
+// codeIn is codeOf for a caller that has the process's maps open.
+func (s *searcher) codeIn(dir string, maps int) (code []stubs.Code, err error) {
 	s.sandbox.mu.Lock()
 	bases := s.sandbox.bases
 	s.sandbox.mu.Unlock()
@@ -170,25 +175,26 @@ func continues(a, b stubs.Code) bool {
 
 // findingsOf takes a link in /proc to a mapped file.
 func (s *searcher) findingsOf(link string) (*stubs.Findings, error) {
+	var st unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, link, 0, unix.STATX_BASIC_STATS, &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG {
+		if found := s.sandbox.searched.get(stampOf(&st)); found != nil && stubs.Edition(found.Edition) >= s.sandbox.edition() {
+			return found, nil
+		}
+	}
+	if s.onlyRecalls {
+		return nil, errNotSearched
+	}
 	// The process may be running, and map another file there at any time.
 	fd, err := unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w: %w", link, tracee.ErrGone, err)
 	}
 	defer unix.Close(fd)
-	var st unix.Statx_t
 	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, &st); err != nil {
 		return nil, fmt.Errorf("%s: %w", link, err)
 	}
 	if st.Mode&unix.S_IFMT != unix.S_IFREG {
 		return new(stubs.Findings), nil
-	}
-	key := stampOf(&st)
-	if found := s.sandbox.searched.get(key); found != nil && stubs.Edition(found.Edition) >= s.sandbox.edition() {
-		return found, nil
-	}
-	if s.onlyRecalls {
-		return nil, errNotSearched
 	}
 	found, err := s.search(fmt.Sprintf("/proc/self/fd/%d", fd), &st)
 	if errors.Is(err, stubs.ErrTooMuchCode) {
@@ -196,7 +202,7 @@ func (s *searcher) findingsOf(link string) (*stubs.Findings, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("searching a program's code: %w", err)
 	}
-	s.sandbox.searched.add(key, found)
+	s.sandbox.searched.add(stampOf(&st), found)
 	return found, nil
 }
 

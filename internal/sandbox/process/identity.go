@@ -40,6 +40,9 @@ func (s *Sandbox) SetDisk(disk Disk) {
 }
 
 func (s *Sandbox) mountedDisk() (stubs.Disk, error) {
+	if known := s.mounted.Load(); known != nil {
+		return *known, nil
+	}
 	var root unix.Stat_t
 	if err := unix.Stat(tracee.Path(s.init, "root"), &root); err != nil {
 		return stubs.Disk{}, fmt.Errorf("the sandbox's root: %w", err)
@@ -47,6 +50,7 @@ func (s *Sandbox) mountedDisk() (stubs.Disk, error) {
 	disk := stubs.Disk{Device: root.Dev, HighestInode: math.MaxUint32}
 	if s.disk != nil {
 		disk.HighestInode = uint32(s.disk.Tree.MaxIno())
+		s.mounted.Store(&disk)
 	}
 	return disk, nil
 }
@@ -71,7 +75,13 @@ func (c *capture) installStubs() error {
 		}
 		patient := &patient{frozenProcess: p, budget: searcher.budget}
 		patient.undoDetour(&c.sandbox.detours)
-		obstacle, err := patient.redirect(code, stubs.Options{Edition: c.sandbox.edition(), Disk: disk})
+		if p.threads[0].Regs.Fs_base == 0 { // it has yet to begin, and the call with which it does must come from its own code
+			for i, c := range code {
+				code[i].Findings = &stubs.Findings{Sites: c.Sites, Obstacle: c.Obstacle}
+			}
+		}
+		var obstacle *stubs.Obstacle
+		p.stubs, obstacle, err = stubs.Redirect(patient, code, disk, c.sandbox.edition())
 		if err = cmp.Or(err, patient.moveClockReaders()); err != nil {
 			return fmt.Errorf("redirecting the calls of process %d: %w", p.pid, err)
 		}
@@ -82,27 +92,6 @@ func (c *capture) installStubs() error {
 	}
 	c.state.Searched = c.sandbox.searched.save()
 	return nil
-}
-
-// redirect leaves room for what a program that has yet to begin will get when it does (starting.go). Each of its files has
-// pages of its own, as only some are to show constant numbers, and the call with which it begins stays where it is.
-func (p *patient) redirect(code []stubs.Code, options stubs.Options) (first *stubs.Obstacle, err error) {
-	together := max(len(code), 1)
-	if options.Edition == stubs.Second && p.threads[0].Regs.Fs_base == 0 {
-		together = 1
-		for i, c := range code {
-			code[i].Findings = &stubs.Findings{Sites: c.Sites, Obstacle: c.Obstacle}
-		}
-	}
-	p.stubs = nil
-	for part := range slices.Chunk(code, together) {
-		pages, obstacle, err := stubs.Redirect(p, part, options)
-		if err != nil {
-			return nil, err
-		}
-		p.stubs, first = append(p.stubs, pages...), cmp.Or(first, obstacle)
-	}
-	return first, nil
 }
 
 // emulatorEntry recognises a program such as Valgrind, which loads another by hand and runs a translation of it: it
@@ -185,13 +174,9 @@ func (p *patient) MapPage(size, near, syscallAt uint64) (uint64, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	p.taken = withMapping(p.taken, address, size)
+	i, _ := slices.BinarySearchFunc(p.taken, address, func(m tracee.Mapping, address uint64) int { return cmp.Compare(m.Start, address) })
+	p.taken = slices.Insert(p.taken, i, tracee.Mapping{Range: span{Start: address, End: address + size}})
 	return address, nil
-}
-
-func withMapping(taken []tracee.Mapping, address, size uint64) []tracee.Mapping {
-	i, _ := slices.BinarySearchFunc(taken, address, func(m tracee.Mapping, address uint64) int { return cmp.Compare(m.Start, address) })
-	return slices.Insert(taken, i, tracee.Mapping{Range: span{Start: address, End: address + size}})
 }
 
 // roomNear returns free memory within reach of an address, with a free page on either side so that no neighbour joins it.

@@ -19,6 +19,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +28,7 @@ import (
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"golang.org/x/sys/unix"
@@ -114,6 +117,7 @@ type Sandbox struct {
 	filling   sync.Map   // the threads whose files are being filled, or just were
 	scanning  sync.Mutex // keeps holdOn to one processor, however many threads copy
 	disk      *Disk
+	mounted   atomic.Pointer[stubs.Disk] // see mountedDisk
 	searched  searchedFiles
 	// A notice can cost the daemon as much as its process has mappings, and every thread can send one.
 	// So a sandbox's calls are planned one at a time, and it is prepared for one debugger at a time.
@@ -158,12 +162,14 @@ type fileID struct{ dev, inode uint64 }
 // sandboxes finds the Sandbox of a pid namespace, for notices and copy-ups.
 var sandboxes sync.Map
 
+// namespaceOf reads the link, since following it makes an inode each time.
 func namespaceOf(pid int) (uint64, error) {
-	var stat unix.Stat_t
-	if err := unix.Stat(tracee.Path(pid, "ns/pid"), &stat); err != nil {
+	var link [32]byte
+	n, err := unix.Readlink(tracee.Path(pid, "ns/pid"), link[:])
+	if err != nil {
 		return 0, fmt.Errorf("pid namespace of %d: %w", pid, err)
 	}
-	return stat.Ino, nil
+	return strconv.ParseUint(strings.Trim(string(link[:n]), "pid:[]"), 10, 64)
 }
 
 // Open returns the Sandbox under an init. Open each init once, and Close it when it has died.

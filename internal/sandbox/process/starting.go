@@ -30,17 +30,11 @@ func (s *Sandbox) edition() stubs.Edition {
 	return stubs.First
 }
 
-// A write is bytes for a program's memory.
-type write struct {
-	address uint64
-	data    []byte
-}
-
 // A detour is what lies between the two notices.
 type detour struct {
 	call           call
 	code, original []byte
-	plan           []write
+	plan           []stubs.Write
 	weight         int
 }
 
@@ -119,17 +113,17 @@ func (s *Sandbox) answerStart(n *notice, searcher *searcher) bool {
 		return true
 	}
 	defer unix.Close(mem)
-	b := &beginner{tid: tid, mem: mem, ip: n.ip, pages: map[uint64]*draftPage{}}
+	b := memoryFile(mem)
 	if err = n.check(); err != nil {
 		return true
 	}
 	d := s.detours.take(tid)
 	if d == nil || !d.takeOut(b.read, b.write) {
-		if d, err = s.planStart(n, b, searcher); errors.Is(err, errNotSearched) {
+		if d, err = s.planStart(n, searcher); errors.Is(err, errNotSearched) {
 			return false
 		}
-		if d != nil && d.code != nil {
-			if s.detours.add(tid, d) && b.write(n.ip, d.code) == nil {
+		if d != nil {
+			if b.read(n.ip, d.original) == nil && s.detours.add(tid, d) && b.write(n.ip, d.code) == nil {
 				n.succeed(0) // the call is made at the second notice, so a capture can tell that the program has not begun
 				return true
 			}
@@ -137,7 +131,7 @@ func (s *Sandbox) answerStart(n *notice, searcher *searcher) bool {
 		}
 	}
 	for i := 0; d != nil && err == nil && i < len(d.plan); i++ {
-		err = b.write(d.plan[i].address, d.plan[i].data)
+		err = b.write(d.plan[i].Address, d.plan[i].Data)
 	}
 	if err != nil && n.check() == nil {
 		slog.Debug("a program starts without stubs", "thread", tid, "error", err)
@@ -185,56 +179,22 @@ func (s *Sandbox) answerStartInTurn(n *notice) {
 	}
 }
 
-// planStart returns nil for a call that is not a program's first.
-func (s *Sandbox) planStart(n *notice, b *beginner, searcher *searcher) (*detour, error) {
-	status, err := tracee.ReadFields(b.tid, "status")
-	if err != nil || status.Uint("Threads", 10) != 1 || status.Uint("SigCgt", 16) != 0 {
-		return nil, err
-	}
-	code, err := searcher.codeOf(tracee.Path(b.tid, ""))
-	i := slices.IndexFunc(code, func(c stubs.Code) bool { return c.Start < n.ip && n.ip < c.End })
-	if i < 0 { // the call comes from a stub
-		return nil, err
-	}
-	caller := code[i]
-	disk, err := s.mountedDisk()
-	if err != nil {
-		return nil, err
-	}
-	_, obstacle, err := stubs.Redirect(b, withoutLoader(code, caller), stubs.Options{Edition: stubs.Second, Disk: disk, Constant: true})
-	if obstacle != nil { // all of its code must agree
-		err = errors.New(obstacle.Why)
-	}
-	if err != nil {
-		return nil, err
-	}
-	d := &detour{call: call{nr: int(n.nr), args: n.args, ip: n.ip}, plan: b.plan()}
-	for _, w := range d.plan {
-		d.weight += cap(w.data)
-	}
-	if b.fresh == nil {
-		return d, nil
-	}
-	d.code = stubs.Detour(n.nr, n.args, b.fresh)
-	if d.original = make([]byte, len(d.code)); n.ip+uint64(len(d.code)) > caller.End {
-		return nil, errors.New("no room for a detour")
-	}
-	if err := b.read(n.ip, d.original); err != nil {
-		return nil, err
-	}
-	return d, nil
+// A memoryFile is an open /proc/PID/mem, which stays with one address space.
+type memoryFile int
+
+func (f memoryFile) read(address uint64, data []byte) error {
+	n, err := unix.Pread(int(f), data, int64(address))
+	return wholly(n == len(data), err)
 }
 
-// withoutLoader leaves out the file that makes the call if it has loaded a library. It has noted that library's real
-// numbers, and would load it a second time. A capture gives it stubs that keep them.
-func withoutLoader(code []stubs.Code, caller stubs.Code) []stubs.Code {
-	const programAndLoader = 2
-	files := map[*stubs.Findings]bool{}
-	for _, c := range code {
-		files[c.Findings] = true
+func (f memoryFile) write(address uint64, data []byte) error {
+	n, err := unix.Pwrite(int(f), data, int64(address))
+	return wholly(n == len(data), err)
+}
+
+func wholly(whole bool, err error) error {
+	if err == nil && !whole {
+		return unix.EIO
 	}
-	if len(files) <= programAndLoader {
-		return code
-	}
-	return slices.DeleteFunc(code, func(c stubs.Code) bool { return c.Findings == caller.Findings })
+	return err
 }

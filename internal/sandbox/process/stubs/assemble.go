@@ -64,6 +64,9 @@ type assembler struct {
 	code    []byte
 	tooFar  bool
 	edition Edition
+	// outward has the places in code that hold a distance to somewhere outside the page, if that is set.
+	page    *Page
+	outward []int
 }
 
 func (a *assembler) here() uint64 { return a.address + uint64(len(a.code)) }
@@ -73,13 +76,17 @@ func (a *assembler) emit(code ...byte) { a.code = append(a.code, code...) }
 // emitRelative emits an instruction that ends with the distance to an address.
 func (a *assembler) emitRelative(target uint64, opcode ...byte) {
 	a.emit(opcode...)
-	a.code = le.AppendUint32(a.code, a.distance(a.here()+4, target))
+	a.emit(0, 0, 0, 0)
+	a.putDistance(len(a.code)-4, a.here(), target)
 }
 
-func (a *assembler) distance(from, to uint64) uint32 {
+func (a *assembler) putDistance(at int, from, to uint64) {
 	distance := int64(to - from)
 	a.tooFar = a.tooFar || distance != int64(int32(distance))
-	return uint32(distance)
+	le.PutUint32(a.code[at:], uint32(distance))
+	if a.page != nil && !a.page.holds(to) {
+		a.outward = append(a.outward, at)
+	}
 }
 
 const (
@@ -134,8 +141,8 @@ func (a *assembler) emitCopy(code []byte, from uint64) error {
 			a.emitRelative(target, 0x0f, 0x80|condition&0x0f)
 		case in.relativeAt != 0:
 			a.emit(text...)
-			field := a.code[len(a.code)-len(text)+int(in.relativeAt):]
-			le.PutUint32(field, a.distance(a.here(), end+signed32(field)))
+			field := len(a.code) - len(text) + int(in.relativeAt)
+			a.putDistance(field, a.here(), end+signed32(a.code[field:]))
 		case in.movable, in.flow == stops:
 			a.emit(text...)
 		default:
@@ -157,7 +164,8 @@ func (a *assembler) emitCopy(code []byte, from uint64) error {
 //	       jmp to the call, for any other; or, if the jump to here has replaced it,
 //	       the call and the site's instructions after it
 type stub struct {
-	code []byte
+	code    []byte
+	outward []int // see assembler
 	// movedCall is the address of the copy of the call, if the original has been replaced; or of a sequel's copy.
 	movedCall uint64
 	// repeated are the stretches from an "again" to the end of its translation, for the calls that change nothing.
@@ -166,7 +174,7 @@ type stub struct {
 
 // assemble returns the stub at an address in a page, for a site whose code is at another.
 func assemble(site *Site, original uint64, page *Page, address uint64) (*stub, error) {
-	a := &assembler{address: address}
+	a := &assembler{address: address, page: page}
 	if site.Sequel != nil {
 		return a.sequelStub(site, original, page)
 	}
@@ -207,7 +215,7 @@ func assemble(site *Site, original uint64, page *Page, address uint64) (*stub, e
 		a.emitRelative(original+uint64(site.Call), jumpOpcode)
 	}
 	for _, end := range returns {
-		le.PutUint32(a.code[end-4:], a.distance(address+uint64(end), afterCall))
+		a.putDistance(end-4, address+uint64(end), afterCall)
 	}
 	return a.finish(s)
 }
@@ -216,7 +224,7 @@ func (a *assembler) finish(s *stub) (*stub, error) {
 	if a.tooFar {
 		return nil, errors.New("no room near enough to its code")
 	}
-	s.code = a.code
+	s.code, s.outward = a.code, a.outward
 	return s, nil
 }
 

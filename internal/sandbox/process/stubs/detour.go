@@ -2,9 +2,9 @@ package stubs
 
 import "golang.org/x/sys/unix"
 
-// Detour returns code to put in place of what follows a system call. It maps memory for pages of the second edition, and
+// Detour returns code to put in place of what follows a system call. It maps memory for the pages of templates, and
 // then makes that call again with the same arguments. It uses no stack, and changes no flag.
-func Detour(number uint32, args [6]uint64, pages []uint64) []byte {
+func Detour(number uint32, args [6]uint64, pages []Write) []byte {
 	a := &assembler{address: syscallLength}
 	load := func(args ...uint64) {
 		for i, value := range args {
@@ -12,9 +12,9 @@ func Detour(number uint32, args [6]uint64, pages []uint64) []byte {
 			a.emit(le.AppendUint64(opcode, value)...) // mov rdi, rsi, rdx, r10, r8 or r9, value
 		}
 	}
-	load(0, Second.size(), unix.PROT_READ|unix.PROT_EXEC, MapFlags, ^uint64(0), 0)
-	for _, address := range pages {
-		load(address)
+	load(0, 0, unix.PROT_READ|unix.PROT_EXEC, MapFlags, ^uint64(0), 0)
+	for _, page := range pages {
+		load(page.Address, wholePages(page.Data))
 		a.loadNumber(unix.SYS_MMAP)
 		a.emit(syscallOpcode...)
 	}

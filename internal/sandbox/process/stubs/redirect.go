@@ -42,23 +42,15 @@ type Obstacle struct {
 	Why  string
 }
 
-// Options say which stubs new sites get.
-type Options struct {
-	Edition Edition
-	Disk    Disk
-	// Constant is for code that has seen no file's numbers yet, and needs the second edition.
-	Constant bool
-}
-
 // Redirect gives a stub to every site that has none, and returns all pages that the process's sites lead to. If some
 // site cannot have one, it does what it can for the others, and returns the first obstacle too.
-func Redirect(process Process, code []Code, options Options) ([]*Page, *Obstacle, error) {
-	r := &redirection{process: process, Options: options, pages: map[uint64]*Page{}}
+func Redirect(process Process, code []Code, disk Disk, edition Edition) ([]*Page, *Obstacle, error) {
+	r := &redirection{process: process, disk: disk, edition: edition, pages: map[uint64]*Page{}}
 	var obstacle *Obstacle
 	sites := 0
 	for _, c := range code {
 		why := c.Obstacle
-		for _, site := range c.sitesWithin(options.Edition) {
+		for _, site := range c.sitesWithin(edition) {
 			if sites++; sites > maxProcessSites {
 				why = fmt.Sprintf("the process has over %d system calls that may be stat", maxProcessSites)
 				break
@@ -128,18 +120,14 @@ func (e *siteError) Error() string {
 
 type redirection struct {
 	process Process
-	Options
-	pages map[uint64]*Page
+	disk    Disk
+	edition Edition
+	pages   map[uint64]*Page
 	// fresh are the pages that have been mapped just now, with what they are to hold.
 	fresh  []*assembler
 	placed []placement
 	// edits are made before any jump leads to a stub.
-	edits []edit
-}
-
-type edit struct {
-	address uint64
-	code    []byte
+	edits []Write
 }
 
 // A placement is a site of the process and its stub.
@@ -182,7 +170,7 @@ func (r *redirection) plan(site *Site, c Code) error {
 			if err != nil {
 				return &siteError{site, err.Error()}
 			}
-			if uint64(len(text.code)+len(s.code)) < r.Edition.size() {
+			if uint64(len(text.code)+len(s.code)) < r.edition.size() {
 				r.placed = append(r.placed, placement{site, s, page, original, text.here(), true})
 				text.emit(s.code...)
 				return nil
@@ -191,22 +179,15 @@ func (r *redirection) plan(site *Site, c Code) error {
 		if isNew {
 			return &siteError{site, "its stub is too large"}
 		}
-		address, err := r.process.MapPage(r.Edition.size(), original, call)
+		address, err := r.process.MapPage(r.edition.size(), original, call)
 		if errors.Is(err, ErrNoRoom) {
 			return &siteError{site, err.Error()}
 		} else if err != nil {
 			return err
 		}
-		r.pages[address] = r.newPage(address)
-		r.fresh = append(r.fresh, &assembler{address: address, code: append(Header(r.pages[address], r.Disk, Used{}), r.Edition.sharedCode()...)})
+		r.pages[address] = &Page{Address: address, BirthDevice: r.disk.Device, HighestInode: r.disk.HighestInode, Edition: uint32(r.edition)}
+		r.fresh = append(r.fresh, &assembler{address: address, code: append(Header(r.pages[address], r.disk, Used{}), r.edition.sharedCode()...)})
 	}
-}
-
-func (r *redirection) newPage(address uint64) *Page {
-	if r.Constant {
-		return &Page{Address: address, BirthDevice: ConstantDevice, Edition: uint32(r.Edition)}
-	}
-	return &Page{Address: address, BirthDevice: r.Disk.Device, HighestInode: r.Disk.HighestInode, Edition: uint32(r.Edition)}
 }
 
 // recognise checks that a site which differs from its file leads to a stub of ours.
@@ -239,10 +220,6 @@ func (r *redirection) pageOf(stub uint64) *Page {
 			if !bytes.HasPrefix(header, []byte(edition.magic())) || !page.holds(stub) {
 				continue
 			}
-			if r.Constant && edition == Second { // a capture has met the program before it began
-				page = r.newPage(start)
-				r.edits = append(r.edits, edit{start, Header(page, r.Disk, Used{})[:usedAt]})
-			}
 			r.pages[start] = page
 			return page
 		}
@@ -273,7 +250,7 @@ func (r *redirection) apply() error {
 		return err
 	}
 	for _, e := range r.edits {
-		if err := r.process.WriteMemory(e.address, e.code); err != nil {
+		if err := r.process.WriteMemory(e.Address, e.Data); err != nil {
 			return err
 		}
 	}

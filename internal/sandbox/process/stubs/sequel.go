@@ -97,7 +97,7 @@ func (r *redirection) prepareSequel(site *Site, c Code, call uint64) error {
 	if !bytes.Equal(present, leavesFlag) && !bytes.Equal(present, leavesNumber) {
 		return &siteError{site, "its call has been changed, as by a debugger"}
 	}
-	r.edits = append(r.edits, edit{call - jumpLength, leavesNumber})
+	r.edits = append(r.edits, Write{call - jumpLength, leavesNumber})
 	return nil
 }
 

@@ -14,7 +14,7 @@
 // a child's earlier time in what a wait reports. A program gets it as it starts, before it has seen any number, and is then
 // shown constant ones, so that all processes of all generations agree.
 //
-// Search finds the sites of an ELF file. Redirect installs the stubs in a stopped process. A restore then writes
+// Search finds the sites of an ELF file. Redirect installs the stubs in a stopped process, and a Template in one that starts. A restore then writes
 // Header at the start of each Page, and nowhere else but in the vDSO.
 //
 // Invariants:
