@@ -47,5 +47,8 @@ func (s *Sandbox) attach(ctx context.Context, tree snapshot.Tree, size int64) (_
 			return nil, err
 		}
 	}
+	if s.topBitInodes {
+		return s.rt.disks.AttachWithTopBit(ctx, tree, size, s.users)
+	}
 	return s.rt.disks.AttachMapped(ctx, tree, size, s.users)
 }

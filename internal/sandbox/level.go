@@ -21,6 +21,16 @@ func (rt *Runtime) levelFor(state *State) level.Level {
 	return max(cluster, level.Level(state.Version))
 }
 
+// convertEarlier makes a state of level 2 of one with processes that 20b9ba7 saved, whatever the cluster's level.
+// Level 1 could not restore it before either, and refuses the sandbox's later saves by their needs.
+func convertEarlier(state *State) error {
+	converted, err := process.ConvertEarlier(state.Processes)
+	if converted != nil {
+		state.Version, state.Processes, state.TopBitInodes = uint32(level.Two), converted, true
+	}
+	return classify(err)
+}
+
 // CheckReadable fails with Incompatible if Start would refuse a save for its formats. Any other error says nothing of that.
 func (rt *Runtime) CheckReadable(ctx context.Context, root snapshot.Root) error {
 	manifest, done, err := rt.open(ctx, root)
@@ -29,6 +39,9 @@ func (rt *Runtime) CheckReadable(ctx context.Context, root snapshot.Root) error 
 		return classify(err)
 	}
 	state, err := decodeState(manifest.State)
+	if err == nil {
+		err = convertEarlier(state)
+	}
 	if err != nil {
 		return err
 	}

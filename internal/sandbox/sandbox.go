@@ -65,6 +65,8 @@ type Sandbox struct {
 	stalls   *stall.Meter
 	warnings []string
 	trial    bool // see Options
+	// topBitInodes is as in State.
+	topBitInodes bool
 	// limitKills counts the processes of the present run that watchLimit has killed.
 	limitKills atomic.Uint64
 	// waitingBodies is its part of the Runtime's.
@@ -171,6 +173,8 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	state, err := decodeState(manifest.State)
 	if opts.FilesOnly {
 		state, err = withoutProcesses(state), nil
+	} else if err == nil {
+		err = convertEarlier(state)
 	}
 	if err != nil {
 		return nil, err
@@ -186,6 +190,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
 	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
 	s.warnings, s.level = state.Warnings, rt.levelFor(state)
+	s.topBitInodes = state.TopBitInodes && len(state.Processes) > 0
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stuck, s.getStuck = context.WithCancel(context.Background())
 	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda

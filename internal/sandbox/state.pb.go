@@ -37,8 +37,10 @@ type State struct {
 	Disk        *DiskGrowth   `protobuf:"bytes,7,opt,name=disk,proto3" json:"disk,omitempty"`
 	Agenda      *Agenda       `protobuf:"bytes,8,opt,name=agenda,proto3" json:"agenda,omitempty"`
 	// What a pause could not keep as it was, for whoever resumes it.
-	Warnings      []string  `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	Room          *DiskRoom `protobuf:"bytes,31,opt,name=room,proto3" json:"room,omitempty"`
+	Warnings []string  `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Room     *DiskRoom `protobuf:"bytes,31,opt,name=room,proto3" json:"room,omitempty"`
+	// Its processes descend from a save of 20b9ba7, and know inherited files by numbers with the top bit set.
+	TopBitInodes  bool `protobuf:"varint,40,opt,name=top_bit_inodes,json=topBitInodes,proto3" json:"top_bit_inodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +143,13 @@ func (x *State) GetRoom() *DiskRoom {
 		return x.Room
 	}
 	return nil
+}
+
+func (x *State) GetTopBitInodes() bool {
+	if x != nil {
+		return x.TopBitInodes
+	}
+	return false
 }
 
 // Agenda is what the captured processes were about to do.
@@ -938,7 +947,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\x85\x03\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xab\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -950,7 +959,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x04disk\x18\a \x01(\v2\x1c.forkyard.sandbox.DiskGrowthR\x04disk\x120\n" +
 	"\x06agenda\x18\b \x01(\v2\x18.forkyard.sandbox.AgendaR\x06agenda\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12.\n" +
-	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\"\xf6\x01\n" +
+	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\x12$\n" +
+	"\x0etop_bit_inodes\x18( \x01(\bR\ftopBitInodes\"\xf6\x01\n" +
 	"\x06Agenda\x12\x15\n" +
 	"\x06due_ns\x18\x01 \x01(\x03R\x05dueNs\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\rR\bsessions\x12R\n" +

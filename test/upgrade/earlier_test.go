@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,14 +30,22 @@ tail -c 5000 work/sparse | sha256sum
 python3 -Bc 'import os; print(os.getxattr("work/random", "user.colour"))'`
 
 func TestSavesOf368b1f00(t *testing.T) {
-	testEarlierSaves(t, "368b1f00", "version 5 with the stubs of a build before")
+	testEarlierSaves(t, "368b1f00", counter, "version 5 with the stubs of a build before")
 }
-func TestSavesOf20b9ba7(t *testing.T) { testEarlierSaves(t, "20b9ba74", "process state of version 3") }
-func TestSavesOf82fd3f2(t *testing.T) { testEarlierSaves(t, "82fd3f2f", "process state of version 1") }
 
-// testEarlierSaves has a build from before the release save sandboxes, with processes and without. Those without must
-// open as they are. Those with are refused by name and left alone, and then their files open.
-func testEarlierSaves(t *testing.T, commit, name string) {
+func TestSavesOf82fd3f2(t *testing.T) {
+	testEarlierSaves(t, "82fd3f2f", counter, "process state of version 1")
+}
+
+// Most of this build's saves are converted. It saved a timer that had been stopped, as here, just as one that had been started.
+func TestSavesOf20b9ba7(t *testing.T) {
+	stopsTimer := strings.Replace(counter, "first = ", "import signal; signal.setitimer(signal.ITIMER_PROF, 0, 0.01)\nfirst = ", 1)
+	testEarlierSaves(t, "20b9ba74", stopsTimer, "version 3 does not say whether a timer")
+}
+
+// testEarlierSaves has a build from before the release save sandboxes, without processes and then with a server. Those without
+// must open as they are. The others are refused by name and left alone, and then their files open.
+func testEarlierSaves(t *testing.T, commit, server, name string) {
 	ctx := t.Context()
 	c := clustertest.StartBuild(t, buildOf(t, commit), "--hosts", "1", "--host-memory", "2GiB").AcceptInterrupted()
 	box, err := c.Create(ctx, "base", client.Options{Queue: patience})
@@ -47,7 +56,7 @@ func testEarlierSaves(t *testing.T, commit, name string) {
 	check(t, err)
 	idleBox := forkOne(t, idle, client.Options{})
 	check(t, idleBox.Pause(ctx))
-	sh(t, box, counter)
+	sh(t, box, server)
 	busy, err := box.Snapshot(ctx)
 	check(t, err)
 	expectCount(t, box, 1)
@@ -96,4 +105,28 @@ func testEarlierSaves(t *testing.T, commit, name string) {
 		check(t, rescued.Pause(ctx))
 		expectFiles(rescued)
 	}
+}
+
+func TestTheProcessesOf20b9ba7KeepTheirFilesNumbers(t *testing.T) {
+	c := startAs(t, "20b9ba74", "--hosts", "2")
+	box := startCounter(t, c.Client, "")
+	check(t, box.Pause(t.Context()))
+	expectCount(t, box, 1)
+	sharer, err := c.Create(t.Context(), "base", client.Options{Queue: patience})
+	check(t, err)
+	sh(t, sharer, `python3 -c 'import os, signal, socket
+os.setuid(1000); s = socket.create_server(("", 7000), reuse_port=True); open("/tmp/ready", "w"); signal.pause()' >/dev/null 2>&1 &
+until [ -e /tmp/ready ]; do sleep 0.01; done`)
+
+	restartAs(c, thisBuild)
+	if err := c.Sandbox(sharer.ID).Resume(t.Context()); api.KindOf(err) != api.Incompatible || !strings.Contains(err.Error(), "which user may share") {
+		t.Errorf("a save that lacks the owner of a shared port gave %v", err)
+	}
+	mover := &clustertest.Mover{Client: c.Client, Box: c.Sandbox(box.ID)}
+	check(t, mover.Box.Resume(t.Context(), client.Options{Queue: patience}))
+	for i, move := range []func(context.Context) error{mover.Snapshot, mover.Fork, mover.Park, mover.Offload, mover.Pause, mover.Fork} {
+		expectCount(t, mover.Box, i+2)
+		check(t, move(t.Context()))
+	}
+	expectCount(t, mover.Box, 8)
 }

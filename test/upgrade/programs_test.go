@@ -46,24 +46,7 @@ type journey struct {
 // Wherever a copy of one is let finish, each of its rounds must print what an undisturbed one does.
 func testPrograms(t *testing.T, list []programs.Program) {
 	c := startAs(t, release, "--hosts", "2")
-	installed := programs.Install(t, c, list)
-	var journeys []*journey
-	for _, p := range list {
-		journeys = append(journeys, &journey{Program: p})
-	}
-	stage := func(name string, step func(*journey, *testing.T)) {
-		passed := t.Run(name, func(t *testing.T) {
-			for _, j := range journeys {
-				t.Run(j.Script, func(t *testing.T) {
-					t.Parallel()
-					step(j, t)
-				})
-			}
-		})
-		if !passed {
-			t.FailNow()
-		}
-	}
+	installed, stage := prepare(t, c, list)
 	stage("released", func(j *journey, t *testing.T) { j.begin(t, c, installed) })
 
 	restartAs(c, thisBuild)
@@ -92,6 +75,28 @@ func testPrograms(t *testing.T, list []programs.Program) {
 		j.resume(t, c).Expect(j.want)
 	})
 	expectWhole(t, c.Client)
+}
+
+// prepare installs programs. stage takes a step of each one's journey, side by side, and ends the test if any fails.
+func prepare(t *testing.T, c *clustertest.Cluster, list []programs.Program) (_ *client.Snapshot, stage func(name string, step func(*journey, *testing.T))) {
+	installed := programs.Install(t, c, list)
+	var journeys []*journey
+	for _, p := range list {
+		journeys = append(journeys, &journey{Program: p})
+	}
+	return installed, func(name string, step func(*journey, *testing.T)) {
+		passed := t.Run(name, func(t *testing.T) {
+			for _, j := range journeys {
+				t.Run(j.Script, func(t *testing.T) {
+					t.Parallel()
+					step(j, t)
+				})
+			}
+		})
+		if !passed {
+			t.FailNow()
+		}
+	}
 }
 
 func (j *journey) begin(t *testing.T, c *clustertest.Cluster, installed *client.Snapshot) {
@@ -138,4 +143,23 @@ func (j *journey) finishFork(t *testing.T, c *clustertest.Cluster, snapshot *cli
 	r := j.in(t, c, forkOne(t, snapshot, client.Options{}))
 	r.Expect(j.want)
 	check(t, r.Box.Destroy(t.Context()))
+}
+
+func TestProgramsOf20b9ba7AreConverted(t *testing.T) {
+	c := startAs(t, "20b9ba74", "--hosts", "2")
+	installed, stage := prepare(t, c, []programs.Program{
+		{Script: "go"},
+		{Script: "redis", Packages: "redis-tools"},
+		{Script: "samefile", Packages: "musl nodejs"},
+		{Script: "sqlite"},
+		{Script: "tmux", Packages: "tmux vim"},
+	})
+	stage("saved", func(j *journey, t *testing.T) { j.begin(t, c, installed) })
+	restartAs(c, thisBuild)
+	stage("converted", func(j *journey, t *testing.T) {
+		j.finishFork(t, c, c.Snapshot(j.released))
+		j.travel(t, c)
+		j.resume(t, c).Expect(j.want)
+	})
+	expectWhole(t, c.Client)
 }

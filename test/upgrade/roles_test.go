@@ -166,20 +166,21 @@ func startMixed(t *testing.T) *mixed {
 	return m
 }
 
-// counter leaves a server that counts in its memory, and notices if a file that it holds seems to have been replaced.
+// counter leaves a server that counts in its memory, and notices if a file, its own or the image's, seems to have been replaced.
 // It also holds a directory whose parent has gone too, which only level 2 saves as that.
 const counter = `cat >/counter.py <<'END'
 import itertools, os, resource, socket
 listener, held = socket.create_server(("127.0.0.1", 7000)), open("/held", "w")
-identity = lambda s: (s.st_dev, s.st_ino)
-first = identity(os.stat("/held"))
+def numbers():
+    stats = os.stat("/held"), os.fstat(held.fileno()), os.stat("/etc/passwd")
+    return [(s.st_dev, s.st_ino) for s in stats], [e.inode() for d in ("/", "/etc") for e in os.scandir(d) if e.name in ("held", "passwd")]
+first = numbers()
 os.makedirs("/gone/inner"); inner = os.open("/gone/inner", os.O_RDONLY); os.removedirs("/gone/inner")
 open("/ready", "w").close()
 for n in itertools.count(1):
     with listener.accept()[0] as caller:
-        os.listdir("/"), os.times(), resource.getrusage(resource.RUSAGE_CHILDREN)
-        same = identity(os.stat("/held")) == identity(os.fstat(held.fileno())) == first
-        caller.sendall(b"%d\n" % n if same else b"replaced\n")
+        os.times(), resource.getrusage(resource.RUSAGE_CHILDREN)
+        caller.sendall(b"%d\n" % n if numbers() == first else b"replaced\n")
 END
 python3 /counter.py >/dev/null 2>&1 &
 until [ -e /ready ]; do sleep 0.01; done`

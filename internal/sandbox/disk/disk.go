@@ -71,6 +71,15 @@ func (p *Pool) Attach(ctx context.Context, tree snapshot.Tree, size int64) (*Dis
 // layers by the user namespace users, which must also map the host's root. Mounts
 // of the disk then show the host's ids. What is captured is the same.
 func (p *Pool) AttachMapped(ctx context.Context, tree snapshot.Tree, size int64, users *os.File) (*Disk, error) {
+	return p.attach(ctx, tree, size, users, false)
+}
+
+// AttachWithTopBit is AttachMapped for processes that know inherited files by inode numbers with bit 63 set, and not bit 62.
+func (p *Pool) AttachWithTopBit(ctx context.Context, tree snapshot.Tree, size int64, users *os.File) (*Disk, error) {
+	return p.attach(ctx, tree, size, users, true)
+}
+
+func (p *Pool) attach(ctx context.Context, tree snapshot.Tree, size int64, users *os.File, topBit bool) (*Disk, error) {
 	if size < MinSize || size > MaxSize {
 		return nil, fmt.Errorf("disk: size %d is not between %d and %d", size, MinSize, MaxSize)
 	}
@@ -84,13 +93,13 @@ func (p *Pool) AttachMapped(ctx context.Context, tree snapshot.Tree, size int64,
 	}
 	d.device = d.upper.device
 	failures().watch(d.upper.number, d)
-	if err := d.mount(users); err != nil {
+	if err := d.mount(users, topBit); err != nil {
 		return nil, errors.Join(fmt.Errorf("disk: mount overlay: %w", err), d.Close())
 	}
 	return d, nil
 }
 
-func (d *Disk) mount(users *os.File) error {
+func (d *Disk) mount(users *os.File, topBit bool) error {
 	// The overlay's root is the upper layer's.
 	if err := setAttributes(d.upper.path(upperDir), d.tree.Self()); err != nil {
 		return err
@@ -120,7 +129,9 @@ func (d *Disk) mount(users *os.File) error {
 	}
 	// Overlayfs puts the number of a layer's file system in the top bits of its inode numbers. With a third file system that
 	// leaves the sign bit clear for the second, and lazyfs is the second if its first layer comes first.
-	layers = slices.Insert(layers, 1, fdPath(d.pool.filler))
+	if !topBit {
+		layers = slices.Insert(layers, 1, fdPath(d.pool.filler))
+	}
 	d.overlay, err = mountDetached("overlay",
 		"source=overlay",
 		"lowerdir="+strings.Join(layers, ":"),

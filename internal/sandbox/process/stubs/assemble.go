@@ -40,7 +40,11 @@ func Header(page *Page, disk Disk, used Used) []byte {
 	if page.BirthDevice == ConstantDevice && disk.HighestInode != math.MaxUint32 {
 		taken = disk.HighestInode
 	}
-	return slices.Concat(le.AppendUint32(header, taken), used.encode(), used.encodeDescendants(edition))
+	header = slices.Concat(le.AppendUint32(header, taken), used.encode())
+	if page.ShortHeader {
+		return header
+	}
+	return append(header, used.encodeDescendants(edition)...)
 }
 
 // An answer says where a call leaves the numbers of files, or CPU times.

@@ -45,7 +45,7 @@ type Obstacle struct {
 // Redirect gives a stub to every site that has none, and returns all pages that the process's sites lead to. If some
 // site cannot have one, it does what it can for the others, and returns the first obstacle too.
 func Redirect(process Process, code []Code, disk Disk, edition Edition) ([]*Page, *Obstacle, error) {
-	r := &redirection{process: process, disk: disk, edition: edition, pages: map[uint64]*Page{}}
+	r := &redirection{process: process, disk: disk, edition: edition, pages: map[uint64]*Page{}, short: map[*Page][]byte{}}
 	var obstacle *Obstacle
 	sites := 0
 	for _, c := range code {
@@ -123,6 +123,7 @@ type redirection struct {
 	disk    Disk
 	edition Edition
 	pages   map[uint64]*Page
+	short   map[*Page][]byte // see readShort
 	// fresh are the pages that have been mapped just now, with what they are to hold.
 	fresh  []*assembler
 	placed []placement
@@ -201,7 +202,11 @@ func (r *redirection) recognise(site *Site, original uint64, present []byte) err
 	if page == nil {
 		return changed
 	}
-	r.placed = append(r.placed, placement{Site: site, page: page, original: original, address: address})
+	p := placement{Site: site, page: page, original: original, address: address}
+	if code := r.readShort(page); code != nil {
+		p.stub = &stub{repeated: p.repeatedIn(code)}
+	}
+	r.placed = append(r.placed, p)
 	return nil
 }
 

@@ -249,8 +249,10 @@ type Page struct {
 	// The disk's st_dev when the page was made.
 	BirthDevice uint64 `protobuf:"varint,2,opt,name=birth_device,json=birthDevice,proto3" json:"birth_device,omitempty"`
 	// Files with numbers up to this have been in the lower layer ever since then.
-	HighestInode  uint32 `protobuf:"varint,3,opt,name=highest_inode,json=highestInode,proto3" json:"highest_inode,omitempty"`
-	Edition       uint32 `protobuf:"varint,45,opt,name=edition,proto3" json:"edition,omitempty"`
+	HighestInode uint32 `protobuf:"varint,3,opt,name=highest_inode,json=highestInode,proto3" json:"highest_inode,omitempty"`
+	Edition      uint32 `protobuf:"varint,45,opt,name=edition,proto3" json:"edition,omitempty"`
+	// See HasShortHeader.
+	ShortHeader   bool `protobuf:"varint,40,opt,name=short_header,json=shortHeader,proto3" json:"short_header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +315,13 @@ func (x *Page) GetEdition() uint32 {
 	return 0
 }
 
+func (x *Page) GetShortHeader() bool {
+	if x != nil {
+		return x.ShortHeader
+	}
+	return false
+}
+
 var File_internal_sandbox_process_stubs_stubs_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_stubs_stubs_proto_rawDesc = "" +
@@ -335,12 +344,13 @@ const file_internal_sandbox_process_stubs_stubs_proto_rawDesc = "" +
 	"\vcall_offset\x18\x01 \x01(\x04R\n" +
 	"callOffset\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12 \n" +
-	"\vcancellable\x18\x03 \x01(\bR\vcancellable\"\x82\x01\n" +
+	"\vcancellable\x18\x03 \x01(\bR\vcancellable\"\xa5\x01\n" +
 	"\x04Page\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\x04R\aaddress\x12!\n" +
 	"\fbirth_device\x18\x02 \x01(\x04R\vbirthDevice\x12#\n" +
 	"\rhighest_inode\x18\x03 \x01(\rR\fhighestInode\x12\x18\n" +
-	"\aedition\x18- \x01(\rR\aeditionB=Z;github.com/forkyard/forkyard/internal/sandbox/process/stubsb\x06proto3"
+	"\aedition\x18- \x01(\rR\aedition\x12!\n" +
+	"\fshort_header\x18( \x01(\bR\vshortHeaderB=Z;github.com/forkyard/forkyard/internal/sandbox/process/stubsb\x06proto3"
 
 var (
 	file_internal_sandbox_process_stubs_stubs_proto_rawDescOnce sync.Once

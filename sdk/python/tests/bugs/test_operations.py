@@ -6,7 +6,9 @@ import shutil
 import signal
 import socket
 import struct
+import subprocess
 import time
+from pathlib import Path
 from unittest import mock
 from urllib.parse import urlsplit
 
@@ -86,14 +88,12 @@ def test_a_signal_to_every_process_of_a_cluster_is_not_scored(cluster):
 
 
 @pytest.fixture(scope="module")
-def older(tmp_path_factory):
+def older():
     """A build with an earlier version of process state, from this repository's history."""
-    source = tmp_path_factory.mktemp("older")
-    sh('git -C "$1" archive 20b9ba7 | tar -xC "$2"; make -sC "$2" build', BINARY.parents[1], source)
-    return source / "bin" / "forkyard"
+    script = Path(__file__).parents[4] / "scripts" / "released.sh"
+    return Path(subprocess.check_output([script, "20b9ba74"], text=True).strip()) / "bin" / "forkyard"
 
 
-@pytest.mark.bug("TO-3", "after an upgrade: Incompatible")
 def test_processes_survive_an_upgrade(cluster, older):
     with mock.patch.object(rig, "BINARY", older):
         box = keeper(cluster.start(), 1, 1)
@@ -103,7 +103,6 @@ def test_processes_survive_an_upgrade(cluster, older):
     expect("after an upgrade", verdict(cluster.start().sandbox(box.id).exec, ASK), total)
 
 
-@pytest.mark.bug("TO-3", "beside a host that can read it: Incompatible")
 def test_a_fork_goes_to_a_host_that_can_read_its_snapshot(cluster, older):
     with mock.patch.object(rig, "BINARY", older), keeper(cluster.start(), 1, 1) as box:
         snapshot = box.snapshot()
