@@ -179,7 +179,8 @@ os.makedirs("/gone/inner"); inner = os.open("/gone/inner", os.O_RDONLY); os.remo
 open("/ready", "w").close()
 for n in itertools.count(1):
     with listener.accept()[0] as caller:
-        os.times(), resource.getrusage(resource.RUSAGE_CHILDREN)
+        os.times(), resource.getrusage(resource.RUSAGE_CHILDREN), os.sched_getaffinity(0), os.sysconf("SC_PHYS_PAGES")
+        os.waitpid(os.fork() or os._exit(0), 0)
         caller.sendall(b"%d\n" % n if numbers() == first else b"replaced\n")
 END
 python3 /counter.py >/dev/null 2>&1 &
