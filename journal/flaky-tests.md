@@ -282,4 +282,4 @@ All four were faults of the system, and none of those tests has changed.
 | `AHostBelowTheLimitLosesTheSandbox` | Once | [A result outlived the loss of its sandbox](bug-result-outlives-a-loss.md). |
 
 ## Two failures of CI on b947dcb8, at a load of 100 to 160
-`CopiesAreDroppedInTime` and `gathered_transfers` failed. Both are [open bugs](bug-late-on-a-crowded-machine.md), and neither the tests nor the system has changed for them.
+`CopiesAreDroppedInTime` and `gathered_transfers` failed. Both were [the system's](bug-late-on-a-crowded-machine.md), and are fixed. The tests have not changed.

@@ -35,6 +35,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"PrioritiesReachTheKernel":    testPriorities,
 	"WorkersStayWithinTheLimit":   testForkedWorkersStayWithinTheLimit,
 	"CopiesAreDroppedInTime":      testCopiesAreDroppedBeforeTheyFillTheHost,
+	"CopiesWaitForALateOffload":   testCopiesWaitForALateOffload,
 	"CopiesOfARestoreDoNotCount":  testCopiesOfARestoreDoNotCount,
 	"AKillForCopiesIsALoss":       testAKillForCopiesIsALoss,
 	"AKillInACaptureIsALoss":      testAKillDuringACaptureIsALoss,

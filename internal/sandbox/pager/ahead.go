@@ -216,7 +216,7 @@ func (s *Space) loadWindow(ctx context.Context, p piece) error {
 		}
 	}
 	defer pager.aheadBytes.Add(-private)
-	if ahead := pager.aheadBytes.Add(private); private > 0 && (s.group.throttled.Load() || uint64(ahead) > pager.cfg.Room()) {
+	if ahead := pager.aheadBytes.Add(private); private > 0 && (s.group.throttle.Load() != nil || uint64(ahead) > pager.cfg.Room()) {
 		return errNoRoom
 	}
 	done := make(chan struct{})

@@ -24,8 +24,6 @@ const (
 	permanentPatience = 300 * time.Millisecond
 	// diskPatience is for the host's own disk. A range whose write it has failed gives EIO for good.
 	diskPatience = 30 * time.Second
-	// throttledFault is how long a fault waits under Throttle.
-	throttledFault = 5 * time.Millisecond
 	// maxTouched bounds the record of a process's first faults.
 	maxTouched = 128
 )
@@ -92,6 +90,7 @@ func (s *Space) answer(addr uint64) {
 		err := s.resolve(addr)
 		if err == nil {
 			s.staleSince = time.Time{}
+			g.answeredAt.Store(int64(time.Since(epoch)))
 		} else if errors.Is(err, errStale) {
 			s.noteStale(addr)
 		}
@@ -147,10 +146,10 @@ func (s *Space) resolve(addr uint64) error {
 	if s.uffd.isChanging() {
 		return errStale
 	}
-	if s.group.throttled.Load() {
-		time.Sleep(throttledFault)
+	s.group.awaitThrottle()
+	if s.group.stopping.Load() == 0 {
+		s.readAhead(addr)
 	}
-	s.readAhead(addr)
 	defer s.burst.end()
 	s.seenMu.Lock()
 	loading := s.stateAt(addr).loading

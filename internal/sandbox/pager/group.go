@@ -35,7 +35,7 @@ type Group struct {
 
 	offloadedBytes atomic.Uint64
 	overhead       overhead
-	throttled      atomic.Bool
+	pace
 	// sources is replaced, never changed.
 	sources         atomic.Pointer[[]*Source]
 	beforeDuplicate func(bytes uint64) (done func())
@@ -125,9 +125,6 @@ func (g *Group) InUse() bool {
 // have shared a page since a fork each get a copy of their own, which they would not be charged for without the pager.
 // done is called once the pages are installed. It must be named before any Space is attached.
 func (g *Group) BeforeDuplicate(f func(bytes uint64) (done func())) { g.beforeDuplicate = f }
-
-// Throttle has private pages given slowly, and none ahead of need, so that there is time for an offload.
-func (g *Group) Throttle(on bool) { g.throttled.Store(on) }
 
 // OffloadedBytes returns the size of the pages that are on local disk, or are kept as deltas.
 func (g *Group) OffloadedBytes() uint64 { return g.offloadedBytes.Load() }

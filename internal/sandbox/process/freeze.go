@@ -123,6 +123,7 @@ func (s *Sandbox) holdersQueueTime() time.Duration {
 // stopAll walks the tree until two walks agree. By then nothing runs that could change it.
 func (f *Frozen) stopAll(ctx context.Context) error {
 	f.stoppingAll = true
+	defer f.sandbox.memory.Stopping()()
 	same := func(a, b *frozenProcess) bool { return a.pid == b.pid && slices.Equal(a.threads, b.threads) }
 	ctx, cancel := context.WithTimeout(ctx, longestFreeze)
 	defer cancel()
@@ -161,13 +162,8 @@ func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 			return errUnsettled
 		}
 		for _, pid := range children {
-			one, cancel := context.WithTimeout(ctx, freezeTimeout)
-			var threads []*thread
-			err := f.borrowFromDebugger(one, pid)
-			if err == nil {
-				threads, err = f.stopProcess(one, pid)
-			}
-			if cancel(); err != nil && f.spares != nil && f.spares(pid) {
+			threads, err := f.stopOne(ctx, pid)
+			if err != nil && f.spares != nil && f.spares(pid) {
 				tids, _ := tracee.ListNumbers(pid, "task") // it may have gone
 				spared = append(spared, tids...)
 				continue
@@ -203,6 +199,23 @@ func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 		i++
 	}
 	return found, nil
+}
+
+// stopOne outlasts a pager that is slow but answers. A thread that copies to absent pages in a call needs them all
+// before it can stop, and seems to be running meanwhile: with a stop pending, the kernel retries its fault and never sleeps.
+func (f *Frozen) stopOne(ctx context.Context, pid int) (threads []*thread, err error) {
+	one, cancel := context.WithTimeout(ctx, freezeTimeout)
+	defer cancel()
+	if err := f.borrowFromDebugger(one, pid); err != nil {
+		return nil, err
+	}
+	threads, err = f.stopProcess(one, pid)
+	for errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && f.sandbox.memory.AnsweredWithin(freezeTimeout/2) {
+		more, cancel := context.WithTimeout(ctx, freezeTimeout/2)
+		threads, err = f.stopProcess(more, pid)
+		cancel()
+	}
+	return threads, err
 }
 
 // Thaw lets the sandbox run on. After Thaw or Kill, both do nothing.
