@@ -156,6 +156,9 @@ func (h *Host) saveFilesLocked(b *box, lost *api.Failure) error {
 		return err
 	}
 	defer capture.Release()
+	if capture.LeftOut != "" {
+		lost = &api.Failure{Kind: lost.Kind, Message: lost.Message + "; " + capture.LeftOut}
+	}
 	for {
 		err := h.publishFilesLocked(b, capture, lost)
 		switch failureOf(err).GetKind() {

@@ -23,6 +23,9 @@ func FailureOf(err error) *api.Failure {
 
 // Lost returns the error that calls to s get once its live state is gone.
 func (s *Sandbox) Lost(why string) error {
+	if s.Failed != nil { // which came first
+		why = s.Failed.Message
+	}
 	state := s.Saved.GetSnapshot()
 	if s.Saved.GetFilesOnly() {
 		state = "its last saved files, with no processes"

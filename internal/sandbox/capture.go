@@ -14,6 +14,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
+	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
@@ -41,6 +42,8 @@ type Capture struct {
 	LogicalBytes uint64
 	// OpenFileBytes is about what starting it writes to the host's disk.
 	OpenFileBytes uint64
+	// LeftOut says which files a capture of files alone had no room for, if any.
+	LeftOut string
 	// Trial says whether it has been restored once, or else why not.
 	Trial Trial
 
@@ -109,7 +112,7 @@ func (s *Sandbox) stop(ctx context.Context, p purpose) (*Capture, error) {
 	if err := s.acquire(ctx, wholeGate); err != nil {
 		return nil, s.explain(err)
 	}
-	c, err := s.capture(ctx, p)
+	c, err := s.captureRationed(ctx, p)
 	if err == nil && !p.filesOnly {
 		err = s.try(ctx, c, p)
 	}
@@ -150,6 +153,7 @@ type purpose struct {
 	optional bool // nobody asked for it, so calls must not be kept waiting for long
 	// filesOnly leaves out the processes of a sandbox that is parked.
 	filesOnly bool
+	allowance disk.Allowance // of such a capture
 	// confirm, if set, is told how long the frozen sandbox would have done nothing, and may call parking off.
 	confirm func(nextTimer time.Duration) bool
 }
@@ -162,6 +166,7 @@ type instant struct {
 	image    *process.Image
 	agenda   *Agenda
 	stopped  time.Duration
+	leftOut  string
 	// outline says that it is only for a trial, as its tree is an outline.
 	outline bool
 }
@@ -237,8 +242,11 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 		if p.filesOnly {
 			at.image, at.agenda = &process.Image{}, nil
 			at.commands.Commands = nil // but their keys stay, so that none runs twice
+			at.tree, at.leftOut, err = s.disk.Salvage(ctx, sink, p.allowance)
+		} else {
+			at.tree, err = s.disk.Capture(ctx, sink)
 		}
-		if at.tree, err = s.disk.Capture(ctx, sink); err != nil {
+		if err != nil {
 			return nil, err
 		}
 		return s.write(ctx, sink, at)
@@ -432,6 +440,9 @@ func (s *Sandbox) consume(ctx context.Context, sink pack.Sink, pending *process.
 
 func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
 	var warnings []string
+	if at.leftOut != "" {
+		warnings = append(warnings, at.leftOut)
+	}
 	if u := at.image.Untranslated; u != nil {
 		warnings = append(warnings, strings.ToValidUTF8(fmt.Sprintf("process %d (%s) was paused although %s", u.PID, u.Command, u.What), "?"))
 	}
@@ -455,7 +466,7 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 	scratch := s.rt.cfg.Scratch
 	scratch.Hold(root.Packs)
 	return &Capture{
-		Root: root, Stopped: at.stopped, Needs: at.image.Needs, LogicalBytes: uint64(manifest.DataBytes()),
+		Root: root, Stopped: at.stopped, LeftOut: at.leftOut, Needs: at.image.Needs, LogicalBytes: uint64(manifest.DataBytes()),
 		OpenFileBytes: uint64(at.image.Room.Own + at.image.Room.Inherited),
 		release:       sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated, trialRoom: trialRoomFor(at.image),
 	}, nil

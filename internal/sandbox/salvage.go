@@ -14,11 +14,14 @@ func withoutProcesses(state *State) *State {
 	if state == nil {
 		state, _ = decodeState(nil) // cannot fail
 	}
+	if len(state.Processes) > 0 { // else its warnings are of files
+		state.Warnings = nil
+	}
 	state.Processes, state.Room, state.Agenda = nil, nil, nil
 	if state.Commands != nil {
 		state.Commands.Commands, state.Commands.Marks = nil, nil // but their keys stay, so that none runs twice
 	}
-	state.Warnings = []string{"its processes could not be restored, so it has its files alone"}
+	state.Warnings = append(state.Warnings, "its processes could not be restored, so it has its files alone")
 	return state
 }
 
@@ -48,7 +51,16 @@ func (s *Sandbox) stopWithoutProcesses(ctx context.Context) (*Capture, error) {
 		return nil, err
 	}
 	s.dropProcesses()
-	return s.capture(ctx, purpose{files: true, leaves: true, filesOnly: true})
+	return s.captureRationed(ctx, purpose{files: true, leaves: true, filesOnly: true})
+}
+
+// captureRationed is capture, but one of files alone leaves out more and more of what it has no room for, until the rest fits.
+func (s *Sandbox) captureRationed(ctx context.Context, p purpose) (c *Capture, err error) {
+	for again := true; again; again = again && p.filesOnly {
+		c, err = s.capture(ctx, p)
+		p.allowance, again = p.allowance.After(err)
+	}
+	return c, err
 }
 
 // dropProcesses needs the whole gate.

@@ -42,7 +42,7 @@ const (
 var ErrTooManyNames = fmt.Errorf("new files have more than %d MiB of names and attributes", maxMetadata>>20)
 
 func (c *capture) spend(bytes int) error {
-	if c.metadata.Add(int64(bytes)) > maxMetadata {
+	if c.metadata.Add(int64(bytes)) > c.most {
 		return ErrTooManyNames
 	}
 	return budget.Spend(c.ctx, bytes)
@@ -87,6 +87,8 @@ type capture struct {
 	sink pack.Sink
 	// outline leaves out the contents of files.
 	outline bool
+	// salvage is nil unless it may leave out what there is no room for.
+	salvage *salvage
 
 	// relink has the lower directories with a name of an indexed file in or beneath them, and for each
 	// the names of its subdirectories that are such too.
@@ -94,7 +96,8 @@ type capture struct {
 	// reindexed says that some indexed file differs from the last capture's.
 	reindexed bool
 
-	metadata atomic.Int64 // counts against maxMetadata
+	metadata atomic.Int64 // counts against most
+	most     int64
 
 	nextMu sync.Mutex // guards next.inodes
 	next   *layer
@@ -106,16 +109,16 @@ type capture struct {
 // last Capture. The result reaches into the sink's packs, the attached tree's and
 // the last capture's. Chunks given to sink must be readable through Config.Chunks.
 func (d *Disk) Capture(ctx context.Context, sink pack.Sink) (snapshot.Tree, error) {
-	return d.capture(ctx, sink, false)
+	return d.capture(&capture{ctx: ctx, sink: sink})
 }
 
 // Outline is Capture without the reading: the files that have been written have their sizes, but mostly not their
 // contents. It is for trying a restore, and no later capture builds on it.
 func (d *Disk) Outline(ctx context.Context, sink pack.Sink) (snapshot.Tree, error) {
-	return d.capture(ctx, sink, true)
+	return d.capture(&capture{ctx: ctx, sink: sink, outline: true})
 }
 
-func (d *Disk) capture(ctx context.Context, sink pack.Sink, outline bool) (snapshot.Tree, error) {
+func (d *Disk) capture(c *capture) (snapshot.Tree, error) {
 	d.capturing.Lock()
 	defer d.capturing.Unlock()
 	d.reading.Store(true)
@@ -123,14 +126,14 @@ func (d *Disk) capture(ctx context.Context, sink pack.Sink, outline bool) (snaps
 	if d.upper == nil {
 		return snapshot.Tree{}, ErrClosed
 	}
-	c := &capture{Disk: d, sink: sink, outline: outline, next: &layer{inodes: make(map[uint64]*inode)}}
-	c.ctx, c.fail = context.WithCancelCause(ctx)
+	c.Disk, c.most, c.next = d, maxMetadata, &layer{inodes: make(map[uint64]*inode)}
+	c.ctx, c.fail = context.WithCancelCause(c.ctx)
 	defer c.fail(nil)
 	c.check(c.run())
 	if err := cmp.Or(d.Err(), context.Cause(c.ctx)); err != nil {
 		return snapshot.Tree{}, fmt.Errorf("disk: capture: %w", err)
 	}
-	if !outline {
+	if !c.outline {
 		c.next.packs, c.next.bytes = c.next.tree.Packs(), c.metadata.Load()
 		d.remember(c.next)
 	}
@@ -163,14 +166,20 @@ func (d *Disk) remember(next *layer) {
 }
 
 func (c *capture) run() (err error) {
-	if err := c.scanIndex(); err != nil {
-		return fmt.Errorf("hard links: %w", err)
+	top := &frame{upper: c.upper.mount, depth: -1}
+	if c.salvage.counts() {
+		err = c.beginSalvage(top)
+	} else if err = c.scanIndex(); err != nil {
+		err = fmt.Errorf("hard links: %w", err)
+	}
+	if err != nil {
+		return err
 	}
 	var st unix.Stat_t
 	if err := unix.Fstatat(c.upper.mount, upperDir, &st, 0); err != nil {
 		return err
 	}
-	if c.next.root, err = c.scanDir(&frame{upper: c.upper.mount, depth: -1}, upperDir, &st, c.last.root); err != nil {
+	if c.next.root, err = c.scanDir(top, upperDir, &st, c.last.root); err != nil {
 		return err
 	}
 	root, attached := c.next.root.entry, c.tree.Self()

@@ -67,17 +67,20 @@ func (p pathID) join(names string) pathID {
 // A frame is a directory being scanned. Every open is of one name relative to a
 // frame and follows no link, so nothing in the layer can lead outside it.
 type frame struct {
+	up     *frame
+	name   string
 	depth  int
 	upper  int
 	merged func() (int, error) // the same directory in the overlay, opened on first use
 	lower  lowerDir
+	share  int64 // of a salvage's allowance, for each subdirectory
 }
 
 const dirFlags = unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O_CLOEXEC
 
 // scanDir captures the directory name in parent. It returns old if nothing in or beneath it has changed.
 func (c *capture) scanDir(parent *frame, name string, st *unix.Stat_t, old *dirState) (*dirState, error) {
-	f := &frame{depth: parent.depth + 1}
+	f := &frame{up: parent, name: name, depth: parent.depth + 1}
 	if f.depth > MaxDepth {
 		return nil, ErrTooDeep
 	}
@@ -127,12 +130,14 @@ func (c *capture) scanDir(parent *frame, name string, st *unix.Stat_t, old *dirS
 // spendOnName comes before a name's file is read, so that a capture that cannot have the memory has not taken it.
 func (c *capture) spendOnName(name string) error { return c.spend(bytesPerName + len(name)) }
 
-func (c *capture) spendOnAttributes(e *snapshot.Entry) error {
+func (c *capture) spendOnAttributes(e *snapshot.Entry) error { return c.spend(attributeBytes(e)) }
+
+func attributeBytes(e *snapshot.Entry) int {
 	bytes := len(e.Link)
 	for key, value := range e.Xattrs {
 		bytes += bytesPerAttribute + len(key) + len(value)
 	}
-	return c.spend(bytes)
+	return bytes
 }
 
 // sameEntry compares locations too: a layer may keep only chunks that its tree reaches, since only those are held.
@@ -187,7 +192,12 @@ func (c *capture) listDir(parent, f *frame, name string, st *unix.Stat_t, old *d
 			d.lower, d.entry.Ino = lowerDir{at, below.Dir}, below.Ino
 		}
 	}
-	if d.children, err = c.readChildren(f.upper); err != nil {
+	if c.salvage.counts() {
+		d.children, err = c.chooseChildren(f, st)
+	} else {
+		d.children, err = c.readChildren(f.upper)
+	}
+	if err != nil {
 		return nil, err
 	}
 	for i := 0; old != nil && i < len(d.children); i++ {
@@ -204,28 +214,39 @@ func findChild(children []child, name string) (int, bool) {
 }
 
 // readChildren returns a directory's names, sorted, with their places.
-func (c *capture) readChildren(dir int) ([]child, error) {
+func (c *capture) readChildren(dir int) (children []child, err error) {
+	err = eachChild(dir, func(ch child) error {
+		children = append(children, ch)
+		return c.spendOnName(ch.name)
+	})
+	return sortChildren(children), err
+}
+
+// eachChild lists the rest of a directory. A child's place is as the listing has it.
+func eachChild(dir int, do func(child) error) error {
 	const offsetAt, lengthAt, nameAt = 8, 16, 19 // in a linux_dirent64
-	var children []child
 	buf := make([]byte, 8<<10)
 	for {
 		n, err := unix.ReadDirent(dir, buf)
 		if err != nil || n == 0 {
-			spreadPlaces(children)
-			slices.SortFunc(children, func(a, b child) int { return strings.Compare(a.name, b.name) })
-			return children, err
+			return err
 		}
 		for p := buf[:n]; len(p) > 0; p = p[binary.NativeEndian.Uint16(p[lengthAt:]):] {
 			name := unix.ByteSliceToString(p[nameAt:])
 			if name == "." || name == ".." {
 				continue
 			}
-			if err := c.spendOnName(name); err != nil {
-				return nil, err
+			if err := do(child{name: name, place: uint32(binary.NativeEndian.Uint64(p[offsetAt:]) >> 31)}); err != nil {
+				return err
 			}
-			children = append(children, child{name: name, place: uint32(binary.NativeEndian.Uint64(p[offsetAt:]) >> 31)})
 		}
 	}
+}
+
+func sortChildren(listed []child) []child {
+	spreadPlaces(listed)
+	slices.SortFunc(listed, func(a, b child) int { return strings.Compare(a.name, b.name) })
+	return listed
 }
 
 // spreadPlaces turns the offsets of a listing, which ext4 takes from hashes, into small numbers that rise strictly. It leaves
@@ -284,7 +305,10 @@ func (c *capture) scanChildren(f *frame, old []child) ([]child, error) {
 				} else {
 					now.file, err = c.scanFile(f, was.name, &st, was.file)
 				}
-				if err != nil {
+				if c.salvage.leavesOut(f, err) {
+					*now = child{}
+					return nil
+				} else if err != nil {
 					return err
 				}
 				return c.spendOnAttributes(now.entry())
@@ -296,7 +320,8 @@ func (c *capture) scanChildren(f *frame, old []child) ([]child, error) {
 			}
 		}
 	}
-	return children, c.wait(&group)
+	err := c.wait(&group)
+	return slices.DeleteFunc(children, func(ch child) bool { return ch.name == "" }), err
 }
 
 // merge stores the directory that children make of lower, and returns its link count too. It holds a page or two of lower at a time.
