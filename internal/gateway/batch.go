@@ -347,8 +347,7 @@ func (g *Gateway) pauseRound(ctx context.Context, req *api.BatchRequest, records
 	var others []*ledger.Sandbox
 	for _, record := range records {
 		// If this key has paused it before, whatever has happened since stands.
-		changes := record.Displaced || req.Hold && !record.OnHold
-		if !record.Paused() || record.PausedBy(req.Key) || !changes && g.ledger.AdmitRewrite(record) != nil {
+		if !record.Paused() || record.PausedBy(req.Key) {
 			others = append(others, record)
 			continue
 		}
@@ -373,6 +372,8 @@ func (g *Gateway) commitPauses(ctx context.Context, commits []ledger.Commit) (ou
 		record := commits[i].Put[0].(*ledger.Sandbox)
 		if errors.Is(err, ledger.ErrConflict) {
 			err = api.Errorf(api.Moved, "it keeps changing")
+		} else if errors.Is(err, ledger.ErrFull) { // there was only its key to write
+			err = nil
 		}
 		outcomes = append(outcomes, &api.Outcome{Id: record.ID, Generation: record.Generation, Failure: ledger.FailureOf(err)})
 	}

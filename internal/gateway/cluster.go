@@ -58,20 +58,26 @@ func (g *Gateway) Status(ctx context.Context, req *api.StatusRequest) (*api.Stat
 	res, hosts, err := g.statusFromEtcd(reading)
 	switch {
 	case err != nil && req.Partial:
-		return g.statusWithoutEtcd(), nil
+		res = g.statusWithoutEtcd()
+		g.noteFullEtcd(res) // one before 3.6 then refuses reads too
+		return res, nil
 	case err != nil:
 		return nil, err
 	case !req.Quick:
 		err = g.askForStatus(ctx, req, hosts, res)
 	}
 	res.Problems = append(problemsOf(res), res.Problems...)
-	if full := g.ledger.CheckSpace(); full != nil {
-		res.Problems = append(res.Problems, full.Error())
-	}
+	g.noteFullEtcd(res)
 	if lost := g.Ready(); lost != nil {
 		res.Problems = append(res.Problems, api.FailureOf(lost).Message)
 	}
 	return res, err
+}
+
+func (g *Gateway) noteFullEtcd(res *api.StatusResponse) {
+	if full := g.ledger.CheckSpace(); full != nil {
+		res.Problems = append(res.Problems, full.Error())
+	}
 }
 
 // statusFromEtcd also returns the incarnations, which come first in the response's hosts and in the same order.

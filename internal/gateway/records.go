@@ -163,7 +163,7 @@ func (g *Gateway) keepLost(ctx context.Context, target *api.Target) {
 
 // admitUpdate fails with ErrRepeated, and not with ErrFull, if an earlier try had room.
 func (g *Gateway) admitUpdate(ctx context.Context, record *ledger.Sandbox, req *api.UpdateRequest) error {
-	full := g.ledger.AdmitRewrite(record)
+	full := g.ledger.CheckRewrite(record)
 	if full == nil {
 		return nil
 	}
@@ -264,7 +264,7 @@ func (g *Gateway) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.
 	req.Target.Key = cmp.Or(req.Target.Key, newKey())
 	// If the record cannot be read, asking the host says why.
 	if record, err := g.ledger.GetSandbox(ctx, req.Target.Sandbox); err == nil && !record.Destroyed && !record.RolledBackBy(req.Target.Key) {
-		if err := g.ledger.AdmitRewrite(record); err != nil {
+		if err := g.ledger.CheckRewrite(record); err != nil {
 			return nil, err
 		}
 	}

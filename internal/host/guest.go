@@ -76,6 +76,11 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		began := time.Now()
 		// A retry starts nothing, and its command may be waiting for it.
 		if !in.HasStarted(req.Target.GetKey()) {
+			if req.Snapshot { // a refusal says that nothing has happened
+				if err := g.snapshotRefusal(); err != nil {
+					return err
+				}
+			}
 			var done func()
 			err := in.AwaitWith(ctx, &req.Stdin, func() (err error) {
 				done, err = g.governor.AdmitCommand(ctx, in.Sandbox)

@@ -187,6 +187,9 @@ func (h *Host) resume(ctx, unanswered context.Context, req *api.HostBatch, admit
 					next.NoteIdleCall(req.Key)
 					return ledger.Commit{}, nil
 				})
+				if errors.Is(err, ledger.ErrFull) { // it does without the key
+					err = nil
+				}
 			}
 			if err == nil {
 				h.governor.NoteResume(b.live.Load().Sandbox, req.Waited.AsDuration())
@@ -483,10 +486,10 @@ func (h *Host) Update(ctx context.Context, req *api.UpdateRequest) (*api.GuestRe
 		if errors.Is(err, ledger.ErrRepeated) {
 			err = nil
 		}
-		if err != nil || req.Network == nil {
+		if err != nil && !errors.Is(err, ledger.ErrFull) || req.Network == nil {
 			return err
 		}
-		return in.SetNetwork(h.life, b.record.Spec.GetNetwork())
+		return cmp.Or(err, in.SetNetwork(h.life, b.record.Spec.GetNetwork()))
 	})
 	return res, err
 }

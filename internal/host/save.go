@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -108,6 +109,11 @@ func setSaved(record *ledger.Sandbox, name string, root snapshot.Root, needs str
 	record.Saved = &api.Saved{Snapshot: name, Digest: root.Digest().String(), At: timestamppb.Now()}
 }
 
+// snapshotRefusal returns nil while the store and etcd have room for a snapshot.
+func (h *Host) snapshotRefusal() error {
+	return cmp.Or(h.storageRefusal(), h.ledger.CheckSpace())
+}
+
 // TakeSnapshot implements Host.
 func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (res *api.Snapshot, err error) {
 	began := time.Now()
@@ -116,7 +122,7 @@ func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (
 		if b.record.Line == id { // a retry
 			return ledger.ErrConflict
 		}
-		if err := h.storageRefusal(); err != nil {
+		if err := h.snapshotRefusal(); err != nil {
 			return err
 		}
 		snap := &ledger.Snapshot{ID: id, Sandbox: b.id, Home: h.self.ID, Created: began, Labels: map[string]string{}}

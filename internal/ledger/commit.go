@@ -56,7 +56,7 @@ type Commit struct {
 
 // Commit applies c, and then brings the Rev of the records in c.Put up to date.
 // It fails with a *DeadError, ErrUploadClosed, a *ConflictError, ErrOwned,
-// ErrInvalid, ErrUnavailable or ErrUnknown. The last two need ctx to end, so
+// ErrInvalid, ErrFull (space.go), ErrUnavailable or ErrUnknown. The last two need ctx to end, so
 // with a context that lasts as long as the incarnation the outcome is definite.
 func (l *Ledger) Commit(ctx context.Context, c Commit) error {
 	return l.CommitEach(ctx, []Commit{c})[0]
@@ -84,7 +84,12 @@ func (l *Ledger) CommitEach(ctx context.Context, commits []Commit) []error {
 	var which []int
 	for i, c := range commits {
 		ch, err := c.change()
+		var done func()
+		if err == nil {
+			done, err = l.admit(ctx, &c, ch)
+		}
 		if errs[i] = err; err == nil {
+			defer done()
 			changes, which = append(changes, ch), append(which, i)
 		}
 	}

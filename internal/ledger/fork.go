@@ -49,7 +49,7 @@ func (l *Ledger) Fork(ctx context.Context, key string, source Record, children [
 	for _, part := range f.parts {
 		bytes += int64(part.bytes)
 	}
-	done, err := l.space.claim(bytes, newRecords)
+	done, err := l.claimSpace(bytes, newRecords)
 	if err != nil {
 		return nil, false, err
 	}

@@ -122,9 +122,6 @@ func (l *Ledger) Prolong(ctx context.Context, ids []string, wanted func(*Sandbox
 		if len(records) == 0 {
 			return nil
 		}
-		if err := l.AdmitRewrite(records...); err != nil {
-			return err
-		}
 		commits := make([]Commit, len(records))
 		for i, s := range records {
 			s.RestartTTL()

@@ -29,6 +29,7 @@ import (
 // of all calls for as long as gRPC's keepalive takes to notice.
 type etcd struct {
 	conns   []*grpc.ClientConn
+	quotas  map[*grpc.ClientConn]*quotaGauge
 	current atomic.Uint32
 }
 
@@ -41,15 +42,16 @@ func Dial(endpoints []string, config *tls.Config) (Store, error) {
 	if len(endpoints) == 0 {
 		return nil, errors.New("no etcd endpoints")
 	}
-	e := new(etcd)
+	e := &etcd{quotas: map[*grpc.ClientConn]*quotaGauge{}}
 	for _, endpoint := range endpoints {
 		address, secure := strings.CutPrefix(endpoint, "https://")
 		address, plain := strings.CutPrefix(address, "http://")
+		address, secure = strings.TrimSuffix(address, "/"), secure || config != nil && !plain
 		transport := insecure.NewCredentials()
-		if secure || config != nil && !plain {
+		if secure {
 			transport = credentials.NewTLS(config)
 		}
-		conn, err := grpc.NewClient("passthrough:///"+strings.TrimSuffix(address, "/"),
+		conn, err := grpc.NewClient("passthrough:///"+address,
 			grpc.WithTransportCredentials(transport),
 			grpc.WithNoProxy(),
 			// Hosts must be heard again soon after an outage, however long it was.
@@ -62,7 +64,7 @@ func Dial(endpoints []string, config *tls.Config) (Store, error) {
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("etcd endpoint %s: %w", endpoint, err), e.Close())
 		}
-		e.conns = append(e.conns, conn)
+		e.conns, e.quotas[conn] = append(e.conns, conn), newQuotaGauge(address, secure, config)
 	}
 	e.current.Store(rand.Uint32N(uint32(len(e.conns))))
 	return e, nil
@@ -109,6 +111,9 @@ func (e *etcd) Space(ctx context.Context) (space Space, err error) {
 		if err == nil {
 			spent := slices.ContainsFunc(res.Errors, func(alarm string) bool { return strings.Contains(alarm, pb.AlarmType_NOSPACE.String()) })
 			space = Space{Used: res.DbSizeInUse, Quota: res.DbSizeQuota, Spent: spent}
+			if space.Quota == 0 {
+				space.Quota = e.quotas[conn].get(ctx)
+			}
 		}
 		return err
 	})

@@ -8,6 +8,7 @@ NEST = "import os\nos.chdir('/tmp')\nfor _ in range(2100): os.mkdir('d'); os.chd
 
 
 @pytest.mark.timeout(600)
+@pytest.mark.filterwarnings("ignore:.*left out")
 def test_a_shutdown_keeps_the_files_beside_directories_that_are_too_deep(cluster):
     box = cluster.start().create("base")
     box.write("/tmp/note", "work")
