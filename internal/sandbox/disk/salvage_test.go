@@ -19,7 +19,8 @@ func (b *box) salvage() (*box, string) {
 	ctx, done, err := budget.NewPool(512 << 10).Alone(b.host.t.Context())
 	check(err)
 	defer done()
-	for allowance, again := disk.Allowance(0), true; ; {
+	var again bool
+	for allowance := disk.Allowance(0); ; {
 		counted, account := budget.NewPool(512 << 10).Open(ctx)
 		tree, leftOut, err := b.Salvage(counted, b.host.Sink, allowance)
 		_ = account.Close()
