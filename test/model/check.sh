@@ -1,8 +1,8 @@
 #!/bin/bash
-# Checks the model of rules 1-5 exhaustively, and that each broken variant of it
-# fails. Needs spin and gcc.
+# Checks the models of rules 1-5 and of expiry exhaustively, and that each broken
+# variant of them fails. Needs spin and gcc.
 set -euo pipefail
-model=$(realpath "$(dirname "$0")/rules.pml")
+models=$(realpath "$(dirname "$0")")
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
@@ -14,15 +14,17 @@ verify() {
 	./pan -E -w24 -m100000 >report || true
 }
 
-verify -O2
-if ! grep -q 'errors: 0' report || grep -qi 'too small\|not completed' report; then
-	cat report
-	exit 1
-fi
-echo "ok      the rules hold in $(awk '/states, stored/ {print $1}' report) states"
+for model in "$models"/*.pml; do
+	verify -O2
+	if ! grep -q 'errors: 0' report || grep -qi 'too small\|not completed' report; then
+		cat report
+		exit 1
+	fi
+	echo "ok      $(basename "$model") holds in $(awk '/states, stored/ {print $1}' report) states"
 
-for bug in $(grep -o 'BUG_[A-Z_]\+' "$model" | sort -u); do
-	verify -O1 "-D$bug"
-	grep -q 'assertion violated' report || { echo "MISSED  $bug"; exit 1; }
-	echo "caught  $bug"
+	for bug in $(grep -o 'BUG_[A-Z_]\+' "$model" | sort -u); do
+		verify -O1 "-D$bug"
+		grep -q 'assertion violated' report || { echo "MISSED  $bug"; exit 1; }
+		echo "caught  $bug"
+	done
 done
