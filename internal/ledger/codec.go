@@ -138,7 +138,7 @@ func (s *Sandbox) encode() ([]byte, error) {
 	m := &recordpb.Sandbox{
 		Root: encodeRoot(s.Root), Needs: s.Needs, Spec: s.Spec, Labels: s.Labels,
 		Created: encodeTime(s.Created), Expires: encodeTime(s.Expires), TtlNs: int64(s.TTL),
-		Parent: s.Parent, Line: s.Line, Incarnation: string(s.Incarnation), Epoch: s.Epoch, Generation: s.Generation, AcceptedGeneration: s.acceptedGeneration,
+		Parent: s.Parent, Line: s.Line, Incarnation: string(s.Incarnation), Epoch: s.Epoch, Generation: s.Generation,
 		Failed: s.Failed, Destroyed: s.Destroyed, Displaced: s.Displaced, Saved: s.Saved, LastKey: s.LastKey,
 		PauseKey: s.PauseKey, ResumeKey: s.ResumeKey, OnHold: s.OnHold, IdleKeys: s.earlierKeys, Starting: s.Starting, OpenFileBytes: s.OpenFileBytes,
 		FromBackup: s.FromBackup, RunsOnRoot: slices.Equal(s.Running, s.Root.Packs),
@@ -168,7 +168,7 @@ func decodeSandbox(p kv.Pair) (*Sandbox, error) {
 	s := &Sandbox{
 		ID: strings.TrimPrefix(p.Key, sandboxPrefix), Root: root, Needs: m.Needs, Spec: m.Spec, Labels: m.Labels,
 		Created: decodeTime(m.Created), Expires: decodeTime(m.Expires), TTL: time.Duration(m.TtlNs),
-		Parent: m.Parent, Line: m.Line, Incarnation: IncarnationID(m.Incarnation), Epoch: m.Epoch, Generation: m.Generation, acceptedGeneration: m.AcceptedGeneration,
+		Parent: m.Parent, Line: m.Line, Incarnation: IncarnationID(m.Incarnation), Epoch: m.Epoch, Generation: m.Generation,
 		Failed: m.Failed, Destroyed: m.Destroyed, Displaced: m.Displaced, Saved: m.Saved, LastKey: m.LastKey, Running: running,
 		FromBackup: m.FromBackup, PauseKey: m.PauseKey, ResumeKey: m.ResumeKey, OnHold: m.OnHold, earlierKeys: m.IdleKeys, bytes: int64(len(p.Value)), Starting: m.Starting, OpenFileBytes: m.OpenFileBytes,
 	}

@@ -82,9 +82,6 @@ type Sandbox struct {
 	// earlierKeys stand for those before them, and for those of pauses and resumes that had nothing to do (repeats.go).
 	earlierKeys []string
 
-	// acceptedGeneration is only kept for api.Sandbox.
-	acceptedGeneration uint64
-
 	// Rev is the etcd revision at which the record was last written.
 	Rev int64
 	was *Sandbox
@@ -110,7 +107,7 @@ func (s *Sandbox) API(host Status) *api.Sandbox {
 	if !s.Paused() {
 		out.State, out.Host = api.Sandbox_LIVE, host.Name
 	}
-	if out.AcceptedGeneration = s.acceptedGeneration; s.TTL > 0 {
+	if s.TTL > 0 {
 		out.Ttl = durationpb.New(s.TTL)
 	}
 	out.Displaced = s.Paused() && s.Displaced && !s.OnHold && (s.Expires.IsZero() || time.Now().Before(s.Expires))
@@ -288,7 +285,6 @@ func (s *Sandbox) Update(req *api.UpdateRequest) {
 		s.TTL = req.Ttl.AsDuration()
 		s.RestartTTL()
 	}
-	s.acceptedGeneration = max(s.acceptedGeneration, req.AcceptedGeneration)
 	if req.Network != nil {
 		s.Spec = proto.CloneOf(s.Spec)
 		s.Spec.Network = req.Network

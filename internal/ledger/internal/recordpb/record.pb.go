@@ -130,20 +130,19 @@ type Sandbox struct {
 	Destroyed   bool                   `protobuf:"varint,14,opt,name=destroyed,proto3" json:"destroyed,omitempty"`
 	Saved       *api.Saved             `protobuf:"bytes,15,opt,name=saved,proto3" json:"saved,omitempty"`
 	// Running is the root's packs, so it is not stored again.
-	RunsOnRoot         bool     `protobuf:"varint,16,opt,name=runs_on_root,json=runsOnRoot,proto3" json:"runs_on_root,omitempty"`
-	Running            []byte   `protobuf:"bytes,17,opt,name=running,proto3" json:"running,omitempty"`
-	LastKey            string   `protobuf:"bytes,18,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
-	Displaced          bool     `protobuf:"varint,19,opt,name=displaced,proto3" json:"displaced,omitempty"`
-	PauseKey           string   `protobuf:"bytes,20,opt,name=pause_key,json=pauseKey,proto3" json:"pause_key,omitempty"`
-	ResumeKey          string   `protobuf:"bytes,21,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	OnHold             bool     `protobuf:"varint,30,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
-	IdleKeys           []string `protobuf:"bytes,71,rep,name=idle_keys,json=idleKeys,proto3" json:"idle_keys,omitempty"`
-	AcceptedGeneration uint64   `protobuf:"varint,81,opt,name=accepted_generation,json=acceptedGeneration,proto3" json:"accepted_generation,omitempty"`
-	Starting           bool     `protobuf:"varint,72,opt,name=starting,proto3" json:"starting,omitempty"`
-	OpenFileBytes      uint64   `protobuf:"varint,73,opt,name=open_file_bytes,json=openFileBytes,proto3" json:"open_file_bytes,omitempty"`
-	FromBackup         bool     `protobuf:"varint,74,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	RunsOnRoot    bool     `protobuf:"varint,16,opt,name=runs_on_root,json=runsOnRoot,proto3" json:"runs_on_root,omitempty"`
+	Running       []byte   `protobuf:"bytes,17,opt,name=running,proto3" json:"running,omitempty"`
+	LastKey       string   `protobuf:"bytes,18,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	Displaced     bool     `protobuf:"varint,19,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	PauseKey      string   `protobuf:"bytes,20,opt,name=pause_key,json=pauseKey,proto3" json:"pause_key,omitempty"`
+	ResumeKey     string   `protobuf:"bytes,21,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	OnHold        bool     `protobuf:"varint,30,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
+	IdleKeys      []string `protobuf:"bytes,71,rep,name=idle_keys,json=idleKeys,proto3" json:"idle_keys,omitempty"`
+	Starting      bool     `protobuf:"varint,72,opt,name=starting,proto3" json:"starting,omitempty"`
+	OpenFileBytes uint64   `protobuf:"varint,73,opt,name=open_file_bytes,json=openFileBytes,proto3" json:"open_file_bytes,omitempty"`
+	FromBackup    bool     `protobuf:"varint,74,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sandbox) Reset() {
@@ -335,13 +334,6 @@ func (x *Sandbox) GetIdleKeys() []string {
 		return x.IdleKeys
 	}
 	return nil
-}
-
-func (x *Sandbox) GetAcceptedGeneration() uint64 {
-	if x != nil {
-		return x.AcceptedGeneration
-	}
-	return 0
 }
 
 func (x *Sandbox) GetStarting() bool {
@@ -961,7 +953,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x14\n" +
 	"\x05packs\x18\x05 \x01(\fR\x05packs\x12\x12\n" +
-	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xb2\a\n" +
+	"\x04lead\x18\x06 \x01(\rR\x04lead\"\x87\a\n" +
 	"\aSandbox\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -990,15 +982,14 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\n" +
 	"resume_key\x18\x15 \x01(\tR\tresumeKey\x12\x17\n" +
 	"\aon_hold\x18\x1e \x01(\bR\x06onHold\x12\x1b\n" +
-	"\tidle_keys\x18G \x03(\tR\bidleKeys\x12/\n" +
-	"\x13accepted_generation\x18Q \x01(\x04R\x12acceptedGeneration\x12\x1a\n" +
+	"\tidle_keys\x18G \x03(\tR\bidleKeys\x12\x1a\n" +
 	"\bstarting\x18H \x01(\bR\bstarting\x12&\n" +
 	"\x0fopen_file_bytes\x18I \x01(\x04R\ropenFileBytes\x12\x1f\n" +
 	"\vfrom_backup\x18J \x01(\bR\n" +
 	"fromBackup\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\bQ\x10R\"\xae\x03\n" +
 	"\bSnapshot\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
