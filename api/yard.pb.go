@@ -908,8 +908,6 @@ type Sandbox struct {
 	OnHold bool `protobuf:"varint,20,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
 	// Its time to live, which starts afresh at a resume. Unset means for ever.
 	Ttl *durationpb.Duration `protobuf:"bytes,21,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	// The last that an Update has accepted, or zero.
-	AcceptedGeneration uint64 `protobuf:"varint,22,opt,name=accepted_generation,json=acceptedGeneration,proto3" json:"accepted_generation,omitempty"`
 	// It is paused though no client has asked for that, and its time to live has not run out.
 	Displaced bool `protobuf:"varint,23,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// Starts at 1; raised by each resume, asked for or not.
@@ -1037,13 +1035,6 @@ func (x *Sandbox) GetTtl() *durationpb.Duration {
 		return x.Ttl
 	}
 	return nil
-}
-
-func (x *Sandbox) GetAcceptedGeneration() uint64 {
-	if x != nil {
-		return x.AcceptedGeneration
-	}
-	return 0
 }
 
 func (x *Sandbox) GetDisplaced() bool {
@@ -1367,7 +1358,11 @@ type Target struct {
 	Key        string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// The host on which the client last saw it. It is only a hint, which saves the
 	// gateway a look at the ledger; a wrong one costs a detour.
-	Host          string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	Host string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	// A call that has waited a second for somebody else to resume the sandbox is INTERRUPTED.
+	// Off, as a rollout should outlast a preemption. Turn it on if the caller has a time limit that cannot stop. It gains no speed.
+	// See journal/e2b-refusals.md.
+	Impatient     bool `protobuf:"varint,70,opt,name=impatient,proto3" json:"impatient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1428,6 +1423,13 @@ func (x *Target) GetHost() string {
 		return x.Host
 	}
 	return ""
+}
+
+func (x *Target) GetImpatient() bool {
+	if x != nil {
+		return x.Impatient
+	}
+	return false
 }
 
 type GetRequest struct {
@@ -1888,12 +1890,10 @@ type UpdateRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// Counted from now; zero means for ever. Unset fields stay as they are.
-	Ttl     *durationpb.Duration `protobuf:"bytes,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	Network *Network             `protobuf:"bytes,3,opt,name=network,proto3" json:"network,omitempty"`
-	// For a client that cannot keep it, such as the E2B layer: the generation that its user knows of.
-	AcceptedGeneration uint64 `protobuf:"varint,4,opt,name=accepted_generation,json=acceptedGeneration,proto3" json:"accepted_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Ttl           *durationpb.Duration `protobuf:"bytes,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Network       *Network             `protobuf:"bytes,3,opt,name=network,proto3" json:"network,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateRequest) Reset() {
@@ -1947,13 +1947,6 @@ func (x *UpdateRequest) GetNetwork() *Network {
 	return nil
 }
 
-func (x *UpdateRequest) GetAcceptedGeneration() uint64 {
-	if x != nil {
-		return x.AcceptedGeneration
-	}
-	return 0
-}
-
 // BatchRequest names sandboxes by id, or by labels that must all match.
 type BatchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1982,7 +1975,11 @@ type BatchRequest struct {
 	// files, a higher generation and a warning. Its last acknowledged state stays as it is.
 	// Off, as losing processes must be the caller's choice. Turn it on after a resume has said Incompatible, to rescue the files. It gains no
 	// speed, so nothing was measured. See journal/trial-restore.md.
-	OrFilesOnly   bool `protobuf:"varint,36,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
+	OrFilesOnly bool `protobuf:"varint,36,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
+	// For Resume: do only what any call would. A hold stays, and so does a loss. The outcome of a held sandbox has no host.
+	// Off, as ending those is what Resume is for. Turn it on to get a sandbox ready for a client that has no say in either. It gains no
+	// speed. See journal/bug-e2b-connect-ends-hold.md.
+	AsACall       bool `protobuf:"varint,70,opt,name=as_a_call,json=asACall,proto3" json:"as_a_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2083,6 +2080,13 @@ func (x *BatchRequest) GetOffload() bool {
 func (x *BatchRequest) GetOrFilesOnly() bool {
 	if x != nil {
 		return x.OrFilesOnly
+	}
+	return false
+}
+
+func (x *BatchRequest) GetAsACall() bool {
+	if x != nil {
+		return x.AsACall
 	}
 	return false
 }
@@ -5820,7 +5824,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x12health_patience_ms\x18\x05 \x01(\rR\x10healthPatienceMs\x12\x14\n" +
 	"\x05shell\x18\x06 \x03(\tR\x05shell\x12 \n" +
 	"\fhas_on_build\x18\a \x01(\bR\n" +
-	"hasOnBuild\"\xde\x05\n" +
+	"hasOnBuild\"\xb3\x05\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.forkyard.v1.Sandbox.StateR\x05state\x12\x1e\n" +
@@ -5837,8 +5841,7 @@ const file_api_yard_proto_rawDesc = "" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12(\n" +
 	"\x05usage\x18\v \x01(\v2\x12.forkyard.v1.UsageR\x05usage\x12\x17\n" +
 	"\aon_hold\x18\x14 \x01(\bR\x06onHold\x12+\n" +
-	"\x03ttl\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12/\n" +
-	"\x13accepted_generation\x18\x16 \x01(\x04R\x12acceptedGeneration\x12\x1c\n" +
+	"\x03ttl\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1c\n" +
 	"\tdisplaced\x18\x17 \x01(\bR\tdisplaced\x12\x14\n" +
 	"\x05epoch\x18\x18 \x01(\x04R\x05epoch\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
@@ -5849,7 +5852,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04LIVE\x10\x01\x12\n" +
 	"\n" +
 	"\x06PAUSED\x10\x02\x12\b\n" +
-	"\x04LOST\x10\x03\"\xc4\x01\n" +
+	"\x04LOST\x10\x03J\x04\b\x16\x10\x17\"\xc4\x01\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\bR\x06parked\x12#\n" +
 	"\rprivate_bytes\x18\x02 \x01(\x04R\fprivateBytes\x12\x1d\n" +
@@ -5880,14 +5883,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12%\n" +
 	"\x04spec\x18\x03 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12#\n" +
-	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\"h\n" +
+	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\"\x86\x01\n" +
 	"\x06Target\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x12\n" +
-	"\x04host\x18\x04 \x01(\tR\x04host\"\x1c\n" +
+	"\x04host\x18\x04 \x01(\tR\x04host\x12\x1c\n" +
+	"\timpatient\x18F \x01(\bR\timpatient\"\x1c\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x87\x03\n" +
@@ -5923,12 +5927,11 @@ const file_api_yard_proto_rawDesc = "" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"i\n" +
 	"\x15ListSnapshotsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.forkyard.v1.SnapshotR\tsnapshots\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\xca\x01\n" +
+	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\x9f\x01\n" +
 	"\rUpdateRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12+\n" +
 	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12.\n" +
-	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12/\n" +
-	"\x13accepted_generation\x18\x04 \x01(\x04R\x12acceptedGeneration\"\xfc\x02\n" +
+	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetworkJ\x04\b\x04\x10\x05\"\x98\x03\n" +
 	"\fBatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12=\n" +
@@ -5939,7 +5942,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05avoid\x18\a \x03(\tR\x05avoid\x12\x12\n" +
 	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
 	"\aoffload\x18\x19 \x01(\bR\aoffload\x12\"\n" +
-	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x1a9\n" +
+	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x12\x1a\n" +
+	"\tas_a_call\x18F \x01(\bR\aasACall\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"h\n" +

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
 )
@@ -27,6 +28,8 @@ type Batch struct {
 	Avoid       []string
 	// OrFilesOnly is for Resume: a sandbox whose processes cannot be restored goes on with its files alone, and a warning.
 	OrFilesOnly bool
+	// AsACall is for Resume: a hold stays, and so does a loss.
+	AsACall bool
 	// Hold is for Pause: only Resume then ends it, and calls that would resume a sandbox wait for that.
 	Hold bool
 	// Offload is for Park: only written memory moves, and the processes run on. It is for testing programs under that.
@@ -144,7 +147,10 @@ func (c *Client) batch(ctx context.Context, method batchMethod, b Batch) ([]*api
 
 // follow repeats a batch until each of its outcomes is final.
 func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*api.Outcome, error) {
-	req := &api.BatchRequest{Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue), OrElsewhere: b.OrElsewhere, Avoid: b.Avoid, Hold: b.Hold, Offload: b.Offload, OrFilesOnly: b.OrFilesOnly}
+	req := &api.BatchRequest{
+		Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue), OrElsewhere: b.OrElsewhere, Avoid: b.Avoid,
+		Hold: b.Hold, Offload: b.Offload, OrFilesOnly: b.OrFilesOnly, AsACall: b.AsACall,
+	}
 	for _, s := range b.Sandboxes {
 		req.Ids = append(req.Ids, s.ID)
 	}
@@ -181,7 +187,8 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 			return err
 		}
 		// The stream was whole, so only the undecided need be asked about again.
-		req = &api.BatchRequest{Key: req.Key, Host: req.Host, Queue: req.Queue, OrElsewhere: req.OrElsewhere, Avoid: req.Avoid, Hold: req.Hold, OrFilesOnly: req.OrFilesOnly}
+		req = proto.CloneOf(req)
+		req.Ids, req.Labels = nil, nil
 		for _, o := range undecided.Failed {
 			req.Ids = append(req.Ids, o.Id)
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/forkyard/forkyard/api"
 )
@@ -21,6 +22,8 @@ type Sandbox struct {
 	// pausedIn is the generation that its last pause found.
 	pausedIn uint64
 	host     string
+	// impatient is as in api.Target.
+	impatient atomic.Bool
 }
 
 // Sandbox returns a handle, with no call.
@@ -47,8 +50,11 @@ func (s *Sandbox) Host() string {
 
 // Target opens one raw call to the sandbox, with a fresh key.
 func (s *Sandbox) Target() *api.Target {
-	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey(), Host: s.Host()}
+	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey(), Host: s.Host(), Impatient: s.impatient.Load()}
 }
+
+// BeImpatient makes the handle's calls fail with api.Interrupted once they have waited a second for somebody else to resume the sandbox.
+func (s *Sandbox) BeImpatient() { s.impatient.Store(true) }
 
 // observe notes the generation of an answer, if it is the handle's first.
 func (s *Sandbox) observe(generation uint64) {

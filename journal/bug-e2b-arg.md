@@ -1,5 +1,7 @@
 # Through E2B, a sample can read ARG values
 
+**Status.** Inspect is [refused by default](e2b-refusals.md). What follows is how it stood before.
+
 **Ids:** CL-14, KN-47. It is open. **Found by** the review of 20b9ba7.
 
 **How it shows.** Through E2B, an Inspect sample can read a Dockerfile's `ARG` values.

@@ -1,5 +1,7 @@
 # E2B's `Sandbox.connect` ended a hold
 
+**Status.** Fixed: `connect` resumes as a call does (`BatchRequest.as_a_call`), so the host looks for a hold in the commit that claims the sandbox. A call of its own would have waited for the hold to end. What follows is how it stood before.
+
 **Ids.** CL-18. It is open for a hold that begins during the call. **Found by** the review of 20b9ba7.
 
 **How it showed.** The usual way to get a handle resumed a sandbox that was paused with `hold`.

@@ -1,5 +1,7 @@
 # Through E2B, a fork after a loss went back in silence
 
+**Status.** Fixed: [a lost sandbox is gone for good](e2b-refusals.md). What follows is how it stood before.
+
 **Ids:** TK-13. An independent tester found it.
 
 **How it showed.** The parent's host died, and a supervisor resumed it. `fork()` and `create_snapshot()` of the old `Sandbox` object then gave children of the earlier state, with no error.

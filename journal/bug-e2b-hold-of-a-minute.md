@@ -1,5 +1,7 @@
 # Through E2B, a hold of over a minute is scored
 
+**Status.** Harbor and Inspect are [refused by default](e2b-refusals.md). What follows is how it stood before.
+
 **Ids:** GK-1. An independent tester found it. It is **open.**
 
 **How it shows.** A Harbor trial had 900 s and `strict.yaml`. It was held for 70 s between two commands, and was scored a valid 0. Under Inspect a scorer's command with `timeout=600` and `timeout_retry=False` raised `TimeoutError`, and the score was I. No timeout of either framework had passed.

@@ -1,5 +1,7 @@
 # Through E2B, Harbor scores what it should not
 
+**Status.** Harbor is [refused by default](e2b-refusals.md), and a short timeout is guarded against a hold. What follows is how it stood before.
+
 **Ids:** CL-13, KN-47. **Partly fixed.** **Found by** the review of 20b9ba7.
 
 **How it showed.** Through E2B, Harbor scored our faults as 0 unless it had `strict.yaml`, or if its agent caught the exception. It scores a task of several containers as 0.

@@ -1,5 +1,7 @@
 # Through E2B, a sandbox that died at its own memory limit was excused
 
+**Status.** Fixed. The guess below was wrong: the record had the reason, but the gateway looked at its dead host first. What follows is how it stood before.
+
 **Ids:** XK-1, ZK-4. An independent tester found it. **A part of it is open.** It came with the fixes for [a separate verifier](bug-separate-verifier-through-e2b.md) and [a lost sample](bug-lost-sample-through-e2b.md).
 
 **How it showed.** An agent filled shared memory until its init died. After `is_running`, or a call to a gateway that had not served it, its trial got no sandbox for its verifier, and so no reward in place of 0.

@@ -1,5 +1,7 @@
 # Through E2B, a separate verifier scored a trial that had met a fault
 
+**Status.** Harbor is [refused by default](e2b-refusals.md). What follows is how it stood before.
+
 **Ids:** UK-1. An independent tester found it. **Partly fixed.**
 
 **How it showed.** A task had `environment_mode = "separate"`, and its host stood still for 2 s, or died. Without `strict.yaml`, a correct solution got a valid reward of 0.

@@ -38,12 +38,16 @@ func gatewayCommand() *cobra.Command {
 	var f roleFlags
 	var plain bool
 	var forE2B e2b.Options
+	var rules callerFlags
 	cmd := f.command("gateway", "Run a gateway: the public API", func(ctx context.Context, keys *wire.Keys) (err error) {
+		config := gateway.Config{Dialer: wire.NewDialer(keys), E2B: forE2B}
+		if err := rules.apply(&config); err != nil {
+			return err
+		}
 		listener, err := f.listener()
 		if err != nil {
 			return err
 		}
-		config := gateway.Config{Dialer: wire.NewDialer(keys), E2B: forE2B}
 		var public *tls.Config
 		if keys != nil {
 			if config.APIKeys = keys.APIKeys; len(keys.APIKeys) == 0 {
@@ -86,6 +90,7 @@ func gatewayCommand() *cobra.Command {
 		return wire.ServePublic(life, listener, public, g.Handler())
 	})
 	f.add(cmd.Flags(), local.DefaultListen)
+	rules.add(cmd.Flags())
 	// Off, as API keys and sandboxes' data would cross the network in the clear. It saves the gateway its TLS, which was not measured. Turn
 	// it on behind a proxy that ends TLS. It has no journal entry.
 	cmd.Flags().BoolVar(&plain, "plain-http", false, "serve clients without TLS beyond loopback too, as behind a proxy that has it")

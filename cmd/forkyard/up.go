@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forkyard/forkyard/internal/doctor"
+	"github.com/forkyard/forkyard/internal/gateway"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/local"
 	"github.com/forkyard/forkyard/internal/sandbox"
@@ -20,6 +21,7 @@ func upCommand() *cobra.Command {
 	var memory, cache, capacity size
 	var wedgedAfter time.Duration
 	var egress egressFlags
+	var rules callerFlags
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole cluster on this machine",
@@ -31,7 +33,7 @@ storage; start again with the same DIR to have them back.`,
 			if config.Hosts < 1 || config.Hosts > 1000 {
 				return errors.New("--hosts must be between 1 and 1000")
 			}
-			if err := errors.Join(egress.apply(&sandbox.Config{}), doctor.Check()); err != nil {
+			if err := errors.Join(egress.apply(&sandbox.Config{}), rules.apply(&gateway.Config{}), doctor.Check()); err != nil {
 				return err
 			}
 			if memory == 0 {
@@ -43,6 +45,7 @@ storage; start again with the same DIR to have them back.`,
 			if cache != 0 {
 				config.HostFlags = append(config.HostFlags, "--cache", cache.String())
 			}
+			config.GatewayFlags = rules.args()
 			config.JanitorFlags = []string{"--capacity", capacity.String()}
 			ctx, stop := outliveTerminal(cmd.Context())
 			defer stop()
@@ -58,6 +61,7 @@ storage; start again with the same DIR to have them back.`,
 	flags.Var(&cache, "host-cache", "the most that each host's cached chunks may take of the disk (default 16GiB)")
 	flags.DurationVar(&wedgedAfter, "wedged-after", warden.DefaultWedgedAfter, wedgedUsage)
 	egress.add(flags)
+	rules.add(flags)
 	// Off by default: janitorCommand says why.
 	flags.Var(&capacity, "capacity", capacityUsage)
 	flags.StringVar(&config.Store, "store", "", storeUsage+" (default DIR/store)")

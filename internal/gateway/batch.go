@@ -68,7 +68,7 @@ func (g *Gateway) Park(ctx context.Context, req *api.BatchRequest, out *connect.
 // Resume implements Yard.
 func (g *Gateway) Resume(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
 	ctx = phase.Begin(ctx)
-	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.resumeRound, listedOnce, func(progress *api.Progress) error {
+	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.resumeRoundFor(req), listedOnce, func(progress *api.Progress) error {
 		for _, outcome := range progress.Outcomes {
 			outcome.Timing = phase.Report(ctx, outcome.Timing)
 		}

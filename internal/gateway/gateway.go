@@ -37,6 +37,10 @@ type Config struct {
 	// APIKeys are the keys that callers may use. With none, everybody is let in.
 	APIKeys []string
 	E2B     e2b.Options
+	// NoOpenEgress refuses open egress to all but the steps of builds. It is off, as E2B's clients ask for that by default, and expect it.
+	// Turn it on where no rollout may fetch its answers or send data out. It costs a read of etcd for a fork that inherits its network.
+	// See journal/e2b-refusals.md.
+	NoOpenEgress bool
 }
 
 // Gateway implements the Yard service.
@@ -51,6 +55,8 @@ type Gateway struct {
 	self    *client.Client
 	builder *builder.Builder
 	contact contact
+	// noOpenEgress is as in Config.
+	noOpenEgress bool
 	// wrongCluster is what watchCluster last found.
 	wrongCluster atomic.Bool
 	// routes remembers each sandbox's host, so that a call needs no etcd read.
@@ -83,6 +89,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		routes:  otter.Must(&otter.Options[string, *peer]{MaximumSize: maxRoutes}),
 		peers:   map[ledger.IncarnationID]*peer{},
 
+		noOpenEgress: config.NoOpenEgress,
 		reserveRound: api.ReservationLife / 2,
 	}
 	g.contact.set(nil)
@@ -107,7 +114,7 @@ func (g *Gateway) Handler() http.Handler {
 func (g *Gateway) handler(more ...connect.HandlerOption) http.Handler {
 	options := connect.WithHandlerOptions(wire.HandlerOptions(ledger.FailureOf), connect.WithHandlerOptions(more...))
 	mux := http.NewServeMux()
-	path, handler := apiconnect.NewYardHandler(g, options)
+	path, handler := apiconnect.NewYardHandler(g.yard(), options)
 	mux.Handle(path, g.guard(handler))
 	path, handler = apiconnect.NewGuestHandler(guest{g}, options)
 	mux.Handle(path, g.guard(handler))

@@ -116,14 +116,19 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 			if err != nil {
 				return err
 			}
-			if p = owner; p == nil && record.OnHold {
+			p = owner
+			awaitsOthers := p == nil && (record.OnHold || begun != nil && *begun && !record.Displaced)
+			if awaitsOthers && target.Impatient && time.Since(reached) > time.Second {
+				return api.Errorf(api.Interrupted, "the call was interrupted: sandbox %s has been paused for over a second", id)
+			}
+			if p == nil && record.OnHold {
 				if err := checkHold(ctx, id, reached, delay); err != nil {
 					return err
 				}
 				continue
 			}
 			if p == nil {
-				if begun == nil || !*begun || record.Displaced {
+				if !awaitsOthers {
 					outcome := g.resumeOne(ctx, record)
 					phase.Add(ctx, outcome.Timing)
 					if outcome.Failure != nil && outcome.Failure.Kind != api.Moved {
@@ -203,7 +208,7 @@ func (g *Gateway) locate(ctx context.Context, id string) (*ledger.Sandbox, *peer
 
 // follow is locate for a record that has just been read.
 func (g *Gateway) follow(ctx context.Context, record *ledger.Sandbox, owner ledger.Status) (_ *ledger.Sandbox, _ *peer, err error) {
-	if owner.State == ledger.Dead {
+	if owner.State == ledger.Dead && record.Failed == nil {
 		if g.sendAhead(record, owner); g.awaitFence(ctx, owner) {
 			record, owner, err = g.read(ctx, record.ID)
 		}
@@ -254,6 +259,8 @@ func (g *Gateway) hostOf(record *ledger.Sandbox, owner ledger.Status) (*peer, er
 		return nil, nil
 	case owner.State == ledger.Live:
 		return g.peer(owner), nil
+	case record.Failed != nil && !record.Destroyed: // it ended before its host did, perhaps by its own fault
+		return nil, record.Check(0)
 	case owner.State == ledger.Dead:
 		return nil, api.Errorf(api.Unavailable, "host %s has stopped answering, and its last term is being waited out", owner.Name)
 	case record.Destroyed:

@@ -35,8 +35,8 @@ type Config struct {
 	Etcd  []string
 	// Monitor gives each role a loopback port for metrics and profiles, which its log names.
 	Monitor bool
-	// HostFlags and JanitorFlags are added to those roles' own.
-	HostFlags, JanitorFlags []string
+	// These are added to the roles' own flags.
+	GatewayFlags, HostFlags, JanitorFlags []string
 }
 
 // DefaultListen is where a gateway listens unless told otherwise.
@@ -191,7 +191,7 @@ func roles(config Config, dir, keyDir string, orphan syscall.Signal) (services, 
 		return &role{name: name, env: env, orphan: syscall.SIGTERM, args: append(args, "--keys", keyDir, "--etcd", strings.Join(config.Etcd, ","))}
 	}
 	services = []*role{
-		newRole("gateway", "gateway", "--listen", config.Listen, "--plain-http"),
+		newRole("gateway", append([]string{"gateway", "--listen", config.Listen, "--plain-http"}, config.GatewayFlags...)...),
 		newRole("janitor", append([]string{"janitor", "--name", "janitor", "--listen", "127.0.0.1:0"}, config.JanitorFlags...)...),
 	}
 	for i := range config.Hosts {

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A request for a public port, or a signed URL of a late generation, has neither a key nor a token, and only a read of etcd can
+// A request for a public port has neither a key nor a token, and only a read of etcd can
 // show whether it is allowed. Hosts freeze when etcd is slow, so anybody could otherwise stop the cluster.
 const (
 	anonymousAtOnce        = 4

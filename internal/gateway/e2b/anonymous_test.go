@@ -15,19 +15,14 @@ import (
 )
 
 func TestDenialsOfStrangersDoNotShutOutAValidSignature(t *testing.T) {
-	h := &Handler{keys: []string{"other", "key"}, anonymous: newAnonymousChecks(), guests: otter.Must(&otter.Options[grant, *guestFacts]{})}
+	h := &Handler{keys: []string{"other", "key"}, anonymous: newAnonymousChecks(), guests: otter.Must(&otter.Options[string, *guestFacts]{})}
 	for range 2 * anonymousDenialBurst {
 		_, _ = h.anonymous.check(t.Context(), func() bool { return false })
 	}
-	fetch := func(g grant) (grant, error) {
-		sum := sha256.Sum256([]byte("/f:read::" + tokenUntil(h.expiries()[0], "key", forEnvd, g)))
-		query := url.Values{"path": {"/f"}, "signature": {"v1_" + base64.RawStdEncoding.EncodeToString(sum[:])}}
-		return h.authorize(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/files?"+query.Encode(), nil), "box")
-	}
-	for _, want := range []grant{{"box", 1}, {"box", 7}} {
-		if got, err := fetch(want); err != nil || got != want {
-			t.Errorf("a signature for %v gives %v, %v", want, got, err)
-		}
+	sum := sha256.Sum256([]byte("/f:read::" + tokenUntil(h.expiries()[0], "key", forEnvd, "box")))
+	query := url.Values{"path": {"/f"}, "signature": {"v1_" + base64.RawStdEncoding.EncodeToString(sum[:])}}
+	if got, err := h.authorize(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/files?"+query.Encode(), nil), "box"); got != "box" {
+		t.Errorf("a valid signature gives %q, %v", got, err)
 	}
 }
 

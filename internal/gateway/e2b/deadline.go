@@ -73,13 +73,18 @@ func (g *guest) guardDeadline(ctx context.Context, f *following) (context.Contex
 		abort(nil)
 	}
 	deadline, bounded := ctx.Deadline()
-	if !bounded || time.Until(deadline) < askAhead+leastExcuse {
+	if !bounded {
 		return guarded, end
 	}
-	timer := time.AfterFunc(time.Until(deadline)-askAhead, func() {
-		asking, cancel := context.WithDeadline(guarded, deadline.Add(-abortAhead))
+	left := time.Until(deadline)
+	ask, askAt, abortAt := g.excuse, left-askAhead, deadline.Add(-abortAhead)
+	if left < askAhead+leastExcuse {
+		ask, askAt, abortAt = g.excuseIfHeld, left/2, deadline.Add(-min(abortAhead, left/4))
+	}
+	timer := time.AfterFunc(askAt, func() {
+		asking, cancel := context.WithDeadline(guarded, abortAt)
 		defer cancel()
-		if excuse := g.excuse(asking, f); excuse != "" {
+		if excuse := ask(asking, f); excuse != "" {
 			<-asking.Done()
 			abort(api.Errorf(api.Interrupted, "the command was interrupted: its time is nearly up, but %s", excuse))
 		}
@@ -112,4 +117,12 @@ func (g *guest) excuse(ctx context.Context, f *following) string {
 		}
 	}
 	return "it has not started, is paused, or its host does not answer"
+}
+
+// excuseIfHeld is excuse for a timeout so short that a healthy host might not answer within it. Silence then proves nothing.
+func (g *guest) excuseIfHeld(ctx context.Context, _ *following) string {
+	if box, err := g.yard.Sandbox(g.box.ID).Get(ctx); err == nil && box.OnHold {
+		return "its sandbox is paused with a hold"
+	}
+	return ""
 }

@@ -58,6 +58,12 @@ type Options struct {
 	// program with no token, as verifiers does for a tool server. It gains no speed, so nothing was measured. It has no journal entry of
 	// its own; journal/e2b-layer.md has the tokens.
 	PublicPorts bool
+	// Risked are the frameworks that are served although their rewards can be wrong. There are none, as E2B's protocol drops a part of
+	// Harbor's and Inspect's tasks, and lets a pause use up any framework's time limits. Name one whose tasks and limits are known to be
+	// safe, if its own provider cannot be used. It gains no speed. See journal/e2b-refusals.md.
+	Risked []Framework
+	// Sizes are those that a sandbox's metadata may name.
+	Sizes map[string]Size
 }
 
 // Handler serves both of E2B's planes.
@@ -70,7 +76,7 @@ type Handler struct {
 	anonymous     *anonymousChecks
 	control, envd *http.ServeMux
 	// guests caches what never changes of the sandboxes lately served, and accounts their users and groups.
-	guests   *otter.Cache[grant, *guestFacts]
+	guests   *otter.Cache[string, *guestFacts]
 	accounts *otter.Cache[*guestFacts, *accounts]
 	// spoiltTrials has the ids of Harbor's trials that have lately met a fault. Other gateways do not learn of them.
 	spoiltTrials *otter.Cache[string, struct{}]
@@ -85,7 +91,7 @@ func New(ctx context.Context, config Config) *Handler {
 	h := &Handler{
 		life: ctx, yard: config.Client, keys: config.APIKeys, control: http.NewServeMux(), envd: http.NewServeMux(),
 		builder: config.Builder, options: config.Options, anonymous: newAnonymousChecks(),
-		guests: otter.Must(&otter.Options[grant, *guestFacts]{MaximumSize: 20_000}),
+		guests: otter.Must(&otter.Options[string, *guestFacts]{MaximumSize: 20_000}),
 		accounts: otter.Must(&otter.Options[*guestFacts, *accounts]{
 			MaximumWeight: maxCachedAccounts, Weigher: func(_ *guestFacts, a *accounts) uint32 { return a.bytes() },
 		}),
@@ -205,6 +211,8 @@ func writeError(w http.ResponseWriter, err error) {
 		switch failure.Kind {
 		case api.Refused:
 			w.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(failure.RetryAfter.AsDuration().Seconds())))))
+		case api.SandboxLost:
+			failed.message += afterALoss
 		case api.Unavailable:
 			// We have retried with our key. The SDK would retry with none, and might fork twice.
 			w.Header().Set("Should-Retry", "false")

@@ -28,15 +28,11 @@ type guestFacts struct {
 	tokens atomic.Pointer[[]string]
 	spec   *api.Spec
 	public bool
-	// isTrial says that Harbor, Inspect or verifiers has made it, and spoilt is set once that trial has met a fault.
-	isTrial bool
-	spoilt  atomic.Bool
+	// framework has made it for a trial, unless it is empty. spoilt is set once that trial has met a fault.
+	framework Framework
+	spoilt    atomic.Bool
 	// trialID is empty unless Harbor has made it.
 	trialID string
-	// reconnects says that its framework gets over a stream that is dropped.
-	reconnects bool
-	// isSample says that Inspect has made it, to which a sandbox that is gone is a timeout.
-	isSample bool
 }
 
 func (f *guestFacts) noteToken(token string) {
@@ -54,30 +50,27 @@ func (f *guestFacts) knownTokens() []string {
 }
 
 func factsOf(box *api.Sandbox) *guestFacts {
-	isVerifiers, isSample := box.Labels["runtime"] == "verifiers", box.Labels["created_by"] == "inspect-ai"
-	trialID := box.Labels[harborTrialID]
 	return &guestFacts{
-		public:     box.Labels[labelPublic] == "true",
-		spec:       &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
-		isTrial:    trialID != "" || harborTemplate.MatchString(box.Labels[labelTemplate]) || isSample || isVerifiers,
-		reconnects: isVerifiers, isSample: isSample, trialID: trialID,
+		public:    box.Labels[labelPublic] == "true",
+		spec:      &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
+		framework: frameworkOf(box.Labels), trialID: box.Labels[harborTrialID],
 	}
 }
 
-func (h *Handler) remember(g grant, box *api.Sandbox) *guestFacts {
-	facts, _ := h.guests.SetIfAbsent(g, factsOf(box))
+func (h *Handler) remember(box *api.Sandbox) *guestFacts {
+	facts, _ := h.guests.SetIfAbsent(box.Id, factsOf(box))
 	return facts
 }
 
-func (h *Handler) facts(ctx context.Context, g grant) (*guestFacts, error) {
-	if facts, ok := h.guests.GetIfPresent(g); ok {
+func (h *Handler) facts(ctx context.Context, id string) (*guestFacts, error) {
+	if facts, ok := h.guests.GetIfPresent(id); ok {
 		return facts, nil
 	}
-	box, err := h.find(ctx, g.sandbox)
+	box, err := h.find(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	return h.remember(g, box), nil
+	return h.remember(box), nil
 }
 
 // guest is one request's view of its sandbox.
@@ -99,20 +92,20 @@ func guestOf(ctx context.Context) *guest { return ctx.Value(guestKey{}).(*guest)
 
 func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 	id, _ := addressee(r)
-	granted, err := h.authorize(r, id)
+	id, err := h.authorize(r, id)
 	if err != nil {
 		return err
 	}
 	wire.Trust(r)
-	g := &guest{Handler: h, box: h.yard.SandboxAt(granted.sandbox, granted.generation), memory: answers.Open()}
+	g := &guest{Handler: h, box: h.sandbox(id), memory: answers.Open()}
 	defer g.memory.Close()
 	token := r.Header.Get("X-Access-Token")
-	if g.guestFacts, err = h.facts(r.Context(), granted); err != nil {
+	if g.guestFacts, err = h.facts(r.Context(), id); err != nil {
 		if api.KindOf(err) == api.NotFound && strings.HasPrefix(token, sampleMark) {
 			return unauthorized("the sandbox was ended, perhaps after a fault of the cluster, so its sample is not scored")
 		}
 		if api.KindOf(err) == api.SandboxLost { // how that is said depends on whose it is
-			if box, err := h.yard.Sandbox(granted.sandbox).Get(r.Context()); err == nil {
+			if box, err := h.yard.Sandbox(id).Get(r.Context()); err == nil {
 				g.guestFacts = factsOf(box)
 			}
 		}
@@ -121,13 +114,16 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	const spoilt = "it was ended after a fault of the cluster, so that its trial is not scored"
-	if g.spoilt.Load() && g.isSample {
+	if g.spoilt.Load() && g.framework == Inspect {
 		return unauthorized(spoilt)
 	} else if g.spoilt.Load() {
 		return gone(spoilt)
 	}
-	if _, valid := h.checkToken(forEnvd, granted.sandbox, token); valid && token != "" {
+	if token != "" && h.checkToken(forEnvd, id, token) {
 		g.noteToken(token)
+	}
+	if g.framework == Verifiers && !h.risks(Verifiers) {
+		g.box.BeImpatient()
 	}
 	if g.username, _, _ = r.BasicAuth(); r.URL.Path == "/files" {
 		g.username = r.URL.Query().Get("username")
@@ -141,9 +137,9 @@ func gone(why string) error {
 	return statusError{http.StatusBadGateway, "The sandbox was not found: " + why}
 }
 
-// hasGone is gone, but for one of Inspect's samples.
+// hasGone is gone, but for one of Inspect's samples, to which that is a timeout.
 func (g *guest) hasGone(why string) error {
-	if g.guestFacts == nil || !g.isSample {
+	if g.guestFacts == nil || g.framework != Inspect {
 		return gone(why)
 	}
 	g.spoilt.Store(true)
@@ -159,7 +155,7 @@ func (g *guest) explain(ctx context.Context, err error) error {
 		}
 	}
 	if failure := api.FailureOf(err); failure.GetKind() == api.SandboxLost {
-		return g.hasGone(failure.Message)
+		return g.hasGone(failure.Message + afterALoss)
 	}
 	return err
 }
@@ -182,8 +178,6 @@ func (g *guest) health(w http.ResponseWriter, r *http.Request) error {
 		return err
 	case isPaused(box):
 		return gone("it is paused")
-	case g.box.Generation() != 0 && box.Generation != g.box.Generation():
-		return gone("it has gone back to an earlier state; connect to it again")
 	}
 	return reply(w, http.StatusNoContent, nil)
 }

@@ -14,13 +14,63 @@ import (
 	"github.com/forkyard/forkyard/api"
 )
 
-// E2B's SDKs change a Dockerfile's meaning before we see it. This file recognises the
-// frameworks whose tasks were written for Docker, and keeps that from changing a reward.
+// E2B's SDKs change a Dockerfile's meaning before we see it, and keep their own time. This file recognises the frameworks
+// whose rewards that can change. It refuses them, or if the operator takes the risk, does what can be done for them.
 
-// dockerTaskTemplate matches the names that Harbor and Inspect give to a task's template.
-var dockerTaskTemplate = regexp.MustCompile(`^(harbor-[0-9a-f]{32}|inspect-[0-9a-f]{12})$`)
+// A Framework scores what its sandboxes do.
+type Framework string
 
-var harborTemplate = regexp.MustCompile(`^harbor-[0-9a-f]{32}\b`)
+// The frameworks that are known by their requests.
+const (
+	Harbor    Framework = "harbor"
+	Inspect   Framework = "inspect"
+	Verifiers Framework = "verifiers"
+)
+
+// Frameworks lists them all.
+var Frameworks = []Framework{Harbor, Inspect, Verifiers}
+
+// frameworkOf returns whose sandbox has those labels, or "".
+func frameworkOf(labels map[string]string) Framework {
+	switch {
+	case labels["created_by"] == "inspect-ai":
+		return Inspect
+	case labels["runtime"] == "verifiers":
+		return Verifiers
+	case labels[harborTrialID] != "" || labels["environment_name"] != "" && labels["session_id"] != "":
+		return Harbor
+	}
+	return builderOf(labels[labelTemplate])
+}
+
+// builderOf returns the framework that gives that name to a task's template, or "".
+func builderOf(template string) Framework {
+	if match := dockerTaskTemplate.FindStringSubmatch(template); match != nil {
+		return Framework(match[1] + match[2])
+	}
+	return ""
+}
+
+func (h *Handler) risks(f Framework) bool { return slices.Contains(h.options.Risked, f) }
+
+// refusals say why, and what to use instead. verifiers has nothing else to use, so only a rollout that a pause holds up is ended.
+var refusals = map[Framework]string{
+	Harbor: "Harbor's E2B provider drops a task's other containers and scores some faults of the cluster, so its rewards can be wrong. " +
+		"Use `-e forkyard.harbor:ForkyardEnvironment` (docs/harbor.md)",
+	Inspect: "Inspect's E2B provider shows a Dockerfile's ARG values to the sample and scores some faults of the cluster, so its scores " +
+		"can be wrong. Use `--sandbox forkyard` (docs/inspect.md)",
+}
+
+// admit refuses a template or a sandbox to a framework that has a provider of ours.
+func (h *Handler) admit(f Framework) error {
+	if why := refusals[f]; why != "" && !h.risks(f) {
+		return invalid("%s, or accept that with `forkyard gateway --e2b-allow %s`", why, f)
+	}
+	return nil
+}
+
+// dockerTaskTemplate matches the names that Harbor and Inspect give to a task's template, with any tag.
+var dockerTaskTemplate = regexp.MustCompile(`^(?:(harbor)-[0-9a-f]{32}|(inspect)-[0-9a-f]{12})(?::|$)`)
 
 // harborTrialID is the metadata that all the sandboxes of one attempt at a trial of Harbor's share.
 const harborTrialID = "harbor.context_id"
@@ -46,7 +96,7 @@ func (h *Handler) checkTrial(metadata map[string]string) error {
 // verifier cannot run is left without a reward. verifiers takes any exception for a dropped stream, and reads the exit code from a file.
 // Inspect runs the command again.
 func (g *guest) endSpoiltTrial(ctx context.Context, err error) {
-	if _, isClusters := errors.AsType[*connect.Error](err); !isClusters || g.guestFacts == nil || !g.isTrial || ctx.Err() != nil {
+	if _, isClusters := errors.AsType[*connect.Error](err); !isClusters || g.guestFacts == nil || g.framework == "" || ctx.Err() != nil {
 		return
 	}
 	switch api.KindOf(err) {
@@ -58,7 +108,8 @@ func (g *guest) endSpoiltTrial(ctx context.Context, err error) {
 	default:
 		return
 	}
-	if g.reconnects && g.stopping.Err() != nil || g.spoilt.Swap(true) {
+	reconnects := g.framework == Verifiers
+	if reconnects && g.stopping.Err() != nil || g.spoilt.Swap(true) {
 		return
 	}
 	slog.Warn("ending a framework's trial after a fault", "sandbox", g.box.ID, "error", err)

@@ -22,12 +22,11 @@ const trafficHeader = "E2b-Traffic-Access-Token"
 
 // isPublic reports whether a sandbox's ports need no token.
 func (h *Handler) isPublic(ctx context.Context, id string) (bool, error) {
-	anyGeneration := grant{sandbox: id}
-	if facts, known := h.guests.GetIfPresent(anyGeneration); known {
+	if facts, known := h.guests.GetIfPresent(id); known {
 		return facts.public, nil
 	}
 	return h.anonymous.check(ctx, func() bool {
-		facts, err := h.facts(ctx, anyGeneration)
+		facts, err := h.facts(ctx, id)
 		return err == nil && facts.public
 	})
 }
@@ -97,15 +96,10 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return invalid("%.20q is not a port", text)
 	}
-	granted, ok := h.checkToken(forTraffic, id, r.Header.Get(trafficHeader))
-	if !ok {
-		granted, ok = h.checkToken(forEnvd, id, r.Header.Get("X-Access-Token"))
-	}
-	if ok {
+	if h.checkToken(forTraffic, id, r.Header.Get(trafficHeader)) || h.checkToken(forEnvd, id, r.Header.Get("X-Access-Token")) {
 		wire.Trust(r)
 	} else {
 		// Unlike E2B we make a port public only on request: knowing an id must grant nothing.
-		granted = grant{sandbox: id}
 		public, err := h.isPublic(r.Context(), id)
 		if err != nil {
 			return err
@@ -114,7 +108,7 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 			return statusError{http.StatusForbidden, "send the sandbox's traffic access token in the header " + trafficHeader}
 		}
 	}
-	g := &guest{Handler: h, box: h.yard.SandboxAt(id, granted.generation)}
+	g := &guest{Handler: h, box: h.sandbox(id)}
 	var body upload
 	var answered atomic.Bool
 	wasCut := func() bool { return r.Context().Err() != nil && body.midway.Load() && !answered.Load() }

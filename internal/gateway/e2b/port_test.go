@@ -27,7 +27,7 @@ func TestAProxiedConnectionEndsOnlyIfNothingIsRead(t *testing.T) {
 }
 
 func TestOnlyOurSecretsAreKeptFromAPort(t *testing.T) {
-	h, token := &Handler{keys: []string{"key"}}, tokenUntil(1, "key", forEnvd, grant{"sb-1", 1})
+	h, token := &Handler{keys: []string{"key"}}, tokenUntil(1, "key", forEnvd, "sb-1")
 	for _, name := range []string{"X-Api-Key", "X-Access-Token", "Authorization"} {
 		for value, passes := range map[string]bool{"key": false, "Bearer key": false, "other,key": false, "bearer " + token: false, token: false, sampleMark + token: false, "the program's": true} {
 			header := http.Header{name: {"first", value}}

@@ -131,6 +131,9 @@ func (h *Handler) requestBuild(w http.ResponseWriter, r *http.Request) error {
 	if template == "" {
 		return invalid("the template has no name")
 	}
+	if err := h.admit(builderOf(template)); err != nil {
+		return err
+	}
 	id := uuid.NewString()
 	labels := buildKey(template, id)
 	labels[labelHelper] = "record of " + template

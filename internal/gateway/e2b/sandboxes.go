@@ -51,28 +51,6 @@ func lifetime(timeout seconds) time.Duration {
 	return max(time.Duration(*timeout)*time.Second, time.Millisecond) // to us, zero would mean for ever
 }
 
-type networkRules struct {
-	AllowOut, DenyOut   []string
-	AllowPublicTraffic  *bool
-	AllowInternetAccess *bool `json:"allow_internet_access"`
-	Rules, EgressProxy  map[string]any
-	MaskRequestHost     string
-	DNSServers          []string
-}
-
-func (n networkRules) network() (*api.Network, error) {
-	if len(n.Rules)+len(n.EgressProxy)+len(n.MaskRequestHost)+len(n.DNSServers) > 0 {
-		return nil, unsupported("network rules, egress proxies, DNS servers or masked hosts")
-	}
-	if slices.Contains(n.DenyOut, "0.0.0.0/0") || n.AllowInternetAccess != nil && !*n.AllowInternetAccess {
-		return &api.Network{Allow: n.AllowOut}, nil
-	}
-	if len(n.DenyOut) > 0 {
-		return nil, unsupported("denying single addresses (deny 0.0.0.0/0, and allow what is needed)")
-	}
-	return &api.Network{Open: true}, nil
-}
-
 // keyOf makes a request's Idempotency-Key ours.
 func keyOf(r *http.Request) string {
 	if key := r.Header.Get("Idempotency-Key"); key != "" {
@@ -133,8 +111,8 @@ func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
 	public := cmp.Or(req.Network.AllowPublicTraffic, &h.options.PublicPorts)
 	labels := metadata(req.Metadata)
 	labels[labelTemplate], labels[labelPublic] = imageName(template), strconv.FormatBool(*public)
-	limits := &api.Limits{Cpus: req.CPUCount, MemoryMb: req.MemoryMB}
-	if err := readLimits(req.Metadata, limits); err != nil {
+	limits, err := h.limitsFor(Size{req.CPUCount, req.MemoryMB}, req.Metadata)
+	if err = cmp.Or(err, h.admit(frameworkOf(labels))); err != nil {
 		return err
 	}
 	boxes, err := h.start(r.Context(), template, &api.ForkRequest{
@@ -179,27 +157,6 @@ func domainOf(r *http.Request) string {
 		host = "localhost" // every name beneath it is loopback too
 	}
 	return net.JoinHostPort(strings.TrimPrefix(host, "api."), port)
-}
-
-// readLimits takes from a sandbox's metadata the limits that E2B's SDKs have no argument for.
-func readLimits(metadata map[string]string, limits *api.Limits) error {
-	for key, limit := range map[string]*uint32{
-		"forkyard.cpus":       &limits.Cpus,
-		"forkyard.cpu_weight": &limits.CpuWeight,
-		"forkyard.open_files": &limits.OpenFiles,
-		"forkyard.processes":  &limits.Processes,
-	} {
-		text, given := metadata[key]
-		if !given {
-			continue
-		}
-		n, err := strconv.ParseUint(text, 10, 32)
-		if err != nil {
-			return api.Errorf(api.Invalid, "the metadata %s must be a whole number", key)
-		}
-		*limit = uint32(n)
-	}
-	return nil
 }
 
 func keepsMemory(memory *bool) error {
@@ -252,13 +209,13 @@ func summary(box *api.Sandbox) object {
 
 // describe is a sandbox with its tokens.
 func (h *Handler) describe(r *http.Request, box *api.Sandbox) object {
-	all, g := summary(box), grant{box.Id, box.Generation}
-	token, facts := h.token(r, forEnvd, g), h.remember(g, box)
-	if facts.isSample {
+	all := summary(box)
+	token, facts := h.token(r, forEnvd, box.Id), h.remember(box)
+	if facts.framework == Inspect {
 		token = sampleMark + token
 	}
 	facts.noteToken(token)
-	all["envdAccessToken"], all["trafficAccessToken"] = token, h.token(r, forTraffic, g)
+	all["envdAccessToken"], all["trafficAccessToken"] = token, h.token(r, forTraffic, box.Id)
 	// Without a domain the SDKs would give out addresses at E2B's own service.
 	all["domain"] = cmp.Or(h.options.Domain, domainOf(r))
 	all["allowInternetAccess"] = box.Spec.GetNetwork().GetOpen()
@@ -266,10 +223,27 @@ func (h *Handler) describe(r *http.Request, box *api.Sandbox) object {
 	return all
 }
 
-// ended reports whether a sandbox no longer exists as far as E2B is concerned, which has no word for "lost".
+// onlyGeneration is the one that E2B's clients see. They know nothing of generations, and a fork or a snapshot carries only an id.
+// So a sandbox that has been lost or rolled back is gone for good, as on E2B, and state cannot move backwards behind their backs.
+const onlyGeneration = 1
+
+func (h *Handler) sandbox(id string) *client.Sandbox { return h.yard.SandboxAt(id, onlyGeneration) }
+
+func isLost(box *api.Sandbox) bool {
+	return box.State == api.Sandbox_LOST || box.Generation != onlyGeneration
+}
+
+func errLost(id string) error {
+	return api.Errorf(api.SandboxLost, "sandbox %s has been lost or rolled back", id)
+}
+
+// afterALoss follows the message of one.
+const afterALoss = ". To E2B's clients it is gone for good; `forkyard resume ID` and then `forkyard fork ID` give what was saved a new id"
+
+// ended reports whether a sandbox no longer exists as far as E2B is concerned.
 func ended(box *api.Sandbox) bool {
 	expired := box.State == api.Sandbox_LIVE && box.Expires != nil && box.Expires.AsTime().Before(time.Now())
-	return box.State == api.Sandbox_LOST || expired && !box.Spec.GetPauseOnExpiry()
+	return isLost(box) || expired && !box.Spec.GetPauseOnExpiry()
 }
 
 // find reads a sandbox that has not ended.
@@ -278,8 +252,8 @@ func (h *Handler) find(ctx context.Context, id string) (*api.Sandbox, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case box.State == api.Sandbox_LOST:
-		return nil, api.Errorf(api.SandboxLost, "sandbox %s is lost; `forkyard resume` returns it to its last saved state", id)
+	case isLost(box):
+		return nil, errLost(id)
 	case ended(box):
 		return nil, api.Errorf(api.NotFound, "sandbox %s has reached its timeout", id)
 	}
@@ -292,7 +266,7 @@ func (h *Handler) open(r *http.Request, body any) (*api.Sandbox, *client.Sandbox
 		return nil, nil, err
 	}
 	box, err := h.find(r.Context(), r.PathValue("id"))
-	return box, h.yard.SandboxAt(box.GetId(), box.GetGeneration()), err
+	return box, h.sandbox(box.GetId()), err
 }
 
 func (h *Handler) info(w http.ResponseWriter, r *http.Request) error {
@@ -327,22 +301,10 @@ func needsLife(box *api.Sandbox, life time.Duration) bool {
 	return box.Expires != nil && time.Until(box.Expires.AsTime()) < life
 }
 
-// isAccepted is false from a loss or a rollback until the next connect.
-func isAccepted(box *api.Sandbox) bool { return box.Generation == max(box.AcceptedGeneration, 1) }
-
-// openToCopy is open for a fork or a snapshot. Those carry no token, and so no generation.
-func (h *Handler) openToCopy(r *http.Request, body any) (*api.Sandbox, error) {
-	box, _, err := h.open(r, body)
-	if err == nil && !isAccepted(box) {
-		err = api.Errorf(api.SandboxLost, "sandbox %s has gone back to an earlier state; connect to it again", box.Id)
-	}
-	return box, err
-}
-
 // takeSnapshot leaves a paused sandbox paused. A resume would start its timeout again, which would destroy it. A hold is waited out.
 func (h *Handler) takeSnapshot(ctx context.Context, box *api.Sandbox, labels map[string]string, ttl *durationpb.Duration) (*client.Snapshot, error) {
 	info, err := client.Call(ctx, h.yard, h.yard.Yard.TakeSnapshot, &api.TakeSnapshotRequest{
-		Target: h.yard.SandboxAt(box.Id, box.Generation).Target(), Labels: labels, Ttl: ttl, LastSaved: isPaused(box) && !box.OnHold,
+		Target: h.sandbox(box.Id).Target(), Labels: labels, Ttl: ttl, LastSaved: isPaused(box) && !box.OnHold,
 	})
 	if err != nil {
 		return nil, err
@@ -358,33 +320,32 @@ func (h *Handler) connect(w http.ResponseWriter, r *http.Request) error {
 		Timeout  seconds
 		Memory   *bool
 		MemoryMB uint64
+		CPUCount uint32
 	}
 	box, handle, err := h.open(r, &req)
 	if err = cmp.Or(err, keepsMemory(req.Memory)); err != nil {
 		return err
 	}
-	if req.MemoryMB != 0 && req.MemoryMB != box.Spec.GetLimits().GetMemoryMb() {
-		return unsupported("changing a sandbox's memory on resume")
+	if has := box.Spec.GetLimits(); cmp.Or(req.MemoryMB, has.GetMemoryMb()) != has.GetMemoryMb() || cmp.Or(req.CPUCount, has.GetCpus()) != has.GetCpus() {
+		return unsupported("changing a sandbox's memory or processors on resume")
 	}
-	status, life := http.StatusOK, lifetime(req.Timeout)
-	update := &api.UpdateRequest{Target: handle.Target()}
-	if needsLife(box, life) {
-		update.Ttl = durationpb.New(life)
-	}
-	if !isAccepted(box) {
-		update.AcceptedGeneration = box.Generation
-	}
-	if update.Ttl != nil || !isAccepted(box) {
-		// This comes first, or a sandbox that its timeout paused might be paused again at once.
-		if box, err = client.Call(r.Context(), h.yard, h.yard.Yard.Update, update); err != nil {
+	// This comes first, or a sandbox that its timeout paused might be paused again at once.
+	if life := lifetime(req.Timeout); needsLife(box, life) {
+		if box, err = h.expireIn(r.Context(), handle, life); err != nil {
 			return err
 		}
 	}
-	if box.State == api.Sandbox_PAUSED && !box.OnHold { // its calls wait for the end of a hold, as all do
-		if err := handle.Resume(r.Context(), client.Options{Queue: queueFor}); err != nil {
+	status := http.StatusOK
+	if box.State == api.Sandbox_PAUSED {
+		outcomes, err := h.yard.Resume(r.Context(), client.Batch{Sandboxes: []*client.Sandbox{handle}, Queue: queueFor, AsACall: true})
+		switch {
+		case err != nil:
 			return err
+		case outcomes[0].Generation != onlyGeneration:
+			return errLost(box.Id)
+		case outcomes[0].Host != "": // under a hold its calls wait, as all do
+			status, box.State = http.StatusCreated, api.Sandbox_LIVE
 		}
-		status, box.State, box.Generation = http.StatusCreated, api.Sandbox_LIVE, handle.Generation()
 	}
 	return reply(w, status, h.describe(r, box))
 }
@@ -394,22 +355,6 @@ func (h *Handler) setTimeout(w http.ResponseWriter, r *http.Request) error {
 	_, box, err := h.open(r, &req)
 	if err == nil {
 		_, err = h.expireIn(r.Context(), box, lifetime(req.Timeout))
-	}
-	if err != nil {
-		return err
-	}
-	return reply(w, http.StatusNoContent, nil)
-}
-
-func (h *Handler) setNetwork(w http.ResponseWriter, r *http.Request) error {
-	var req networkRules
-	_, box, err := h.open(r, &req)
-	if err != nil {
-		return err
-	}
-	network, err := req.network()
-	if err == nil {
-		_, err = client.Call(r.Context(), h.yard, h.yard.Yard.Update, &api.UpdateRequest{Target: box.Target(), Network: network})
 	}
 	if err != nil {
 		return err
@@ -437,7 +382,7 @@ func (h *Handler) fork(w http.ResponseWriter, r *http.Request) error {
 		Count   uint32
 		Timeout seconds
 	}{Count: 1}
-	box, err := h.openToCopy(r, &req)
+	box, _, err := h.open(r, &req)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (h *Handler) snapshot(w http.ResponseWriter, r *http.Request) error {
 		Name   string
 		Memory *bool
 	}
-	box, err := h.openToCopy(r, &req)
+	box, _, err := h.open(r, &req)
 	if err = cmp.Or(err, keepsMemory(req.Memory)); err != nil {
 		return err
 	}

@@ -17,14 +17,6 @@ import (
 	"github.com/forkyard/forkyard/api"
 )
 
-// A grant is the use of one generation of one sandbox. E2B's clients know
-// nothing of generations, but they do send their token with every call. So it
-// carries the generation, and state cannot move backwards behind their backs.
-type grant struct {
-	sandbox    string
-	generation uint64
-}
-
 // What a signature is good for.
 const (
 	forEnvd    = "envd"
@@ -56,7 +48,7 @@ func (h *Handler) verify(signature string, parts ...string) bool {
 // DefaultTokenLife outlasts a preemption over a weekend. Sandbox.connect gives a new token.
 const DefaultTokenLife = 7 * 24 * time.Hour
 
-// Tokens expire at multiples of a quarter of their life. A grant so has few valid tokens, and
+// Tokens expire at multiples of a quarter of their life. A sandbox so has few valid tokens, and
 // a signed URL, which holds only a hash over its token, can be checked against each of them.
 const tokensPerLife = 4
 
@@ -70,17 +62,17 @@ func (h *Handler) expiries() (times []int64) {
 	return times
 }
 
-func (h *Handler) token(r *http.Request, purpose string, g grant) string {
+func (h *Handler) token(r *http.Request, purpose, sandbox string) string {
 	key := r.Header.Get(api.KeyHeader)
 	if len(h.keys) == 0 {
 		key = ""
 	}
-	return tokenUntil(h.expiries()[0], key, purpose, g)
+	return tokenUntil(h.expiries()[0], key, purpose, sandbox)
 }
 
-func tokenUntil(expiry int64, key, purpose string, g grant) string {
-	claims := fmt.Sprintf("%d-%d", g.generation, expiry)
-	return claims + "." + signWith(key, []string{purpose, g.sandbox, claims})
+func tokenUntil(expiry int64, key, purpose, sandbox string) string {
+	claims := fmt.Sprintf("%d-%d", onlyGeneration, expiry)
+	return claims + "." + signWith(key, []string{purpose, sandbox, claims})
 }
 
 // sampleMark begins the envd token of one of Inspect's samples, as no record says so once that has been destroyed.
@@ -90,27 +82,23 @@ const sampleMark = "sample_"
 // tokenForm matches any token of ours, whatever its sandbox, purpose or age.
 var tokenForm = regexp.MustCompile(`^(` + sampleMark + `)?\d+-\d+\.[\w-]{43}$`)
 
-func (h *Handler) checkToken(purpose, sandbox, token string) (grant, bool) {
+func (h *Handler) checkToken(purpose, sandbox, token string) bool {
 	claims, signature, _ := strings.Cut(strings.TrimPrefix(token, sampleMark), ".")
-	g := grant{sandbox: sandbox}
-	var expiry int64
-	_, _ = fmt.Sscanf(claims, "%d-%d", &g.generation, &expiry) // what cannot be read has expired
-	return g, len(h.keys) == 0 || time.Now().Unix() < expiry && h.verify(signature, purpose, sandbox, claims)
+	_, until, _ := strings.Cut(claims, "-")
+	expiry, _ := strconv.ParseInt(until, 10, 64) // what cannot be read has expired
+	return len(h.keys) == 0 || time.Now().Unix() < expiry && h.verify(signature, purpose, sandbox, claims)
 }
 
 func unauthorized(message string) error { return statusError{http.StatusUnauthorized, message} }
 
-// guessedGenerations is how many generations a signature is tried against before etcd is asked. Strangers can use up the turns for that.
-const guessedGenerations = 32
-
-// authorize returns the grant behind a request to envd.
-func (h *Handler) authorize(r *http.Request, id string) (grant, error) {
-	if g, ok := h.checkToken(forEnvd, id, r.Header.Get("X-Access-Token")); ok && id != "" {
-		return g, nil
+// authorize returns the sandbox that a request to envd may use. It names that by id, unless it is for a signed URL.
+func (h *Handler) authorize(r *http.Request, id string) (string, error) {
+	if id != "" && h.checkToken(forEnvd, id, r.Header.Get("X-Access-Token")) {
+		return id, nil
 	}
 	query := r.URL.Query()
 	if r.URL.Path != "/files" || !query.Has("signature") {
-		return grant{}, unauthorized("the sandbox's access token is missing, wrong or expired; connect to the sandbox again")
+		return "", unauthorized("the sandbox's access token is missing, wrong or expired; connect to the sandbox again")
 	}
 
 	// A signed URL holds a hash over its token, not the token itself.
@@ -121,7 +109,7 @@ func (h *Handler) authorize(r *http.Request, id string) (grant, error) {
 	if query.Has("signature_expiration") {
 		at, _ := strconv.ParseInt(query.Get("signature_expiration"), 10, 64)
 		if expiry = fmt.Sprint(":", at); at < time.Now().Unix() {
-			return grant{}, unauthorized("signature is already expired")
+			return "", unauthorized("signature is already expired")
 		}
 	}
 	// The caller may be anybody, so the part whose length it chooses is hashed only once.
@@ -136,45 +124,40 @@ func (h *Handler) authorize(r *http.Request, id string) (grant, error) {
 		whole.Write([]byte(token + expiry))
 		return hmac.Equal(whole.Sum(nil), signature)
 	}
-	var granted grant
-	signedBy := func(g grant) bool {
-		granted = g
+	signedBy := func(sandbox string) bool {
 		keys := h.keys
 		if len(keys) == 0 {
 			keys = []string{""}
 		}
 		return slices.ContainsFunc(keys, func(key string) bool {
 			return slices.ContainsFunc(h.expiries(), func(at int64) bool {
-				token := tokenUntil(at, key, forEnvd, g)
+				token := tokenUntil(at, key, forEnvd, sandbox)
 				return matches(token) || matches(sampleMark+token)
 			})
 		})
 	}
-	// Under E2B_SANDBOX_URL it does not even name its sandbox. Only the last tokens that each was used with are tried.
-	var valid bool
+	var granted string
 	err := h.anonymous.inTurn(r.Context(), func() error {
-		for g, facts := range h.guests.All() {
-			if (id == "" || id == g.sandbox) && slices.ContainsFunc(facts.knownTokens(), matches) && signedBy(g) {
-				valid = true
+		if id != "" {
+			if signedBy(id) {
+				granted = id
+			}
+			return nil
+		}
+		// Under E2B_SANDBOX_URL it does not even name its sandbox. Only the last tokens that each was used with are tried.
+		for sandbox, facts := range h.guests.All() {
+			if slices.ContainsFunc(facts.knownTokens(), matches) && signedBy(sandbox) {
+				granted = sandbox
 				break
 			}
 		}
-		for generation := uint64(1); generation <= guessedGenerations && !valid && id != ""; generation++ {
-			valid = signedBy(grant{id, generation})
-		}
 		return nil
 	})
-	if err == nil && !valid && id != "" {
-		valid, err = h.anonymous.check(r.Context(), func() bool {
-			box, err := h.yard.Sandbox(id).Get(r.Context())
-			return err == nil && signedBy(grant{id, box.Generation})
-		})
-	}
 	switch {
-	case err != nil || valid:
+	case err != nil || granted != "":
 		return granted, err
 	case id != "":
-		return grant{}, unauthorized("invalid signature")
+		return "", unauthorized("invalid signature")
 	}
-	return grant{}, unauthorized("invalid signature, or this gateway has not served the sandbox lately: add the header E2b-Sandbox-Id")
+	return "", unauthorized("invalid signature, or this gateway has not served the sandbox lately: add the header E2b-Sandbox-Id")
 }

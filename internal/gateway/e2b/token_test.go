@@ -16,11 +16,11 @@ func TestATokenLastsAsLongAsItsClientsKey(t *testing.T) {
 	for key, lasts := range map[string]bool{"old": false, "new": true} {
 		r := &http.Request{Header: http.Header{}}
 		r.Header.Set(api.KeyHeader, key)
-		token := during.token(r, forEnvd, grant{"box", 1})
-		if _, ok := during.checkToken(forEnvd, "box", token); !ok {
+		token := during.token(r, forEnvd, "box")
+		if !during.checkToken(forEnvd, "box", token) {
 			t.Errorf("a token made with the %s key is refused while both are known", key)
 		}
-		if _, ok := after.checkToken(forEnvd, "box", token); ok != lasts {
+		if ok := after.checkToken(forEnvd, "box", token); ok != lasts {
 			t.Errorf("once the old key is gone, it is %t that a token made with the %s one is valid", ok, key)
 		}
 	}
@@ -37,7 +37,7 @@ func TestASignedURLHoldsWhoeverElseHasBeenGivenAToken(t *testing.T) {
 		signature := sha256.Sum256([]byte("/file:read::" + tokenFor("ours")))
 		tokenFor("theirs")
 		query := url.Values{"path": {"/file"}, "signature": {"v1_" + base64.RawStdEncoding.EncodeToString(signature[:])}}
-		if g, err := h.authorize(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/files?"+query.Encode(), nil), ""); err != nil || g.sandbox != box.Id {
+		if g, err := h.authorize(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/files?"+query.Encode(), nil), ""); err != nil || g != box.Id {
 			t.Errorf("with the keys %q it is granted %v: %v", keys, g, err)
 		}
 	}

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shlex
+import socket
 import subprocess
 import tempfile
 import time
@@ -12,7 +13,7 @@ from pathlib import Path
 import pytest
 from known_bugs import pytest_runtest_makereport  # noqa: F401
 
-from forkyard import AsyncClient
+from forkyard import AsyncClient, Client
 
 BINARY = Path(__file__).parents[3] / "bin" / "forkyard"
 GOROUTINES = Path(__file__).parents[3] / "scripts" / "goroutines.sh"
@@ -35,7 +36,8 @@ def cluster():
     with tempfile.TemporaryDirectory(prefix="forkyard-sdk-", dir="/var/tmp") as name:
         directory = Path(name)
         flags = ["--dir", directory, "--hosts", "2", "--host-memory", "4GiB", "--listen", "127.0.0.1:0"]
-        up = subprocess.Popen([BINARY, "up", *flags])
+        # What a gateway does without this is in test_e2b_defaults.py.
+        up = subprocess.Popen([BINARY, "up", *flags, "--e2b-allow", "harbor,inspect"])
         try:
             deadline = time.monotonic() + 600  # the first run on a machine builds the base image
             while not (directory / "env").exists():
@@ -64,3 +66,32 @@ async def yard(labels):
 @pytest.fixture
 async def box(yard, labels):
     return await yard.create("base", labels=labels)
+
+
+@pytest.fixture
+def gateway_flags():
+    """Those of the second gateway, in place of the first one's."""
+    return ["--e2b-allow=harbor,inspect"]
+
+
+@pytest.fixture
+def second_gateway(cluster, gateway_flags):
+    """Yields its URL."""
+    pid = (cluster / "gateway.pid").read_text().strip()
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    argv = [word for word in Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1] if "--e2b-allow" not in word]
+    with subprocess.Popen([*argv, "--listen", address, *gateway_flags]) as gateway:
+        try:
+            with Client(f"http://{address}") as yard:
+                yard.status(quick=True)
+            yield f"http://{address}"
+        finally:
+            gateway.terminate()
+
+
+@pytest.fixture
+def only_second_gateway(second_gateway, monkeypatch):
+    """Points every client at it."""
+    for name in "FORKYARD_URL", "E2B_API_URL", "E2B_SANDBOX_URL":
+        monkeypatch.setenv(name, second_gateway)

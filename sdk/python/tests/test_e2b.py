@@ -160,17 +160,21 @@ def test_a_sandbox_that_its_host_has_paused_counts_as_running(cluster, then, on_
             time.sleep(0.1)
 
 
-def test_state_never_goes_back_unnoticed(sandbox):
-    with Client() as yard, yard.sandbox(sandbox.sandbox_id).snapshot() as snap:
-        yard.sandbox(sandbox.sandbox_id).rollback(snap)
-    with pytest.raises(e2b.SandboxException, match="was not found"):
-        sandbox.commands.run("true")
-    for copy in (sandbox.fork, sandbox.create_snapshot):
-        with pytest.raises(e2b.SandboxException, match="earlier state|not found"):
-            copy()
-    connected = Sandbox.connect(sandbox.sandbox_id)
-    assert connected.commands.run("echo ok").stdout == "ok\n"
-    connected.fork()[0].kill()
+def test_state_never_goes_back_unnoticed(sandbox, labels):
+    with Client() as yard:
+        box = yard.sandbox(sandbox.sandbox_id)
+        sandbox.files.write("/tmp/saved", "")
+        with box.snapshot() as snap:
+            box.rollback(snap)
+        with pytest.raises(e2b.SandboxException, match="was not found.*gone for good"):
+            sandbox.commands.run("true")
+        for call in sandbox.connect, sandbox.fork, sandbox.create_snapshot, sandbox.get_info, sandbox.pause:
+            with pytest.raises((e2b.SandboxException, e2b.NotFoundException), match="gone for good|not found"):
+                call()
+        assert not sandbox.is_running() and Sandbox.list(SandboxQuery(metadata=labels)).next_items() == []
+        with box.snapshot() as snap, Sandbox.connect(snap.fork()[0].id) as again:
+            assert again.files.exists("/tmp/saved")
+            again.fork()[0].kill()
 
 
 def test_connecting_under_a_hold_shortens_no_life(sandbox):
@@ -391,26 +395,6 @@ def test_port_addresses_are_our_own(sandbox):
     assert sandbox.get_host(8000) == f"8000-{sandbox.sandbox_id}.localhost:{port}"
 
 
-@pytest.fixture
-def gateway_flags():
-    return []
-
-
-@pytest.fixture
-def second_gateway(cluster, gateway_flags):
-    pid = (cluster / "gateway.pid").read_text().strip()
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
-    argv = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
-    with subprocess.Popen([*argv, "--listen", address, *gateway_flags]) as gateway:
-        try:
-            with Client(f"http://{address}") as yard:
-                yard.status(quick=True)
-            yield f"http://{address}"
-        finally:
-            gateway.terminate()
-
-
 @pytest.mark.parametrize(
     ("metadata", "stays"),
     [
@@ -512,7 +496,6 @@ def test_a_death_at_a_trials_own_memory_limit_is_no_fault(labels, request, frame
 
 
 @pytest.mark.known
-@pytest.mark.bug("ZK-4", "SandboxLost")
 def test_a_death_at_its_own_memory_limit_is_remembered_when_its_host_dies(cluster, labels):
     with Client() as yard:
         box = yard.create("base", labels=labels, memory_mb=128)
@@ -521,9 +504,10 @@ def test_a_death_at_its_own_memory_limit_is_remembered_when_its_host_dies(cluste
         with pytest.raises(OutOfMemory):
             box.stat("/")
         os.kill(daemon_of(cluster, host), signal.SIGKILL)
-        time.sleep(12)  # for its term to end
-        with pytest.raises(OutOfMemory):
-            yard.sandbox(box.id).stat("/")
+        for wait in 0, 12:  # during its term, and after it
+            time.sleep(wait)
+            with pytest.raises(OutOfMemory):
+                yard.sandbox(box.id).stat("/")
 
 
 def test_any_gateway_answers(second_gateway):
@@ -554,7 +538,7 @@ def test_requests_without_a_key_cost_few_reads(second_gateway):
     for i in range(300):
         target = {"E2b-Sandbox-Id": f"a{i:019}"}
         assert fetch(second_gateway, **target, **{"E2b-Sandbox-Port": "80"})[0] in (403, 429)
-        assert fetch(second_gateway + "/files?path=a&signature=b", **target)[0] in (401, 429)
+        assert fetch(second_gateway + "/files?path=a&signature=b", **target)[0] == 401
     assert 0 < reads() <= 25 + 2 * (time.monotonic() - began)
 
     # They shut nobody out of a sandbox that the gateway knows.

@@ -260,7 +260,6 @@ def test_e2b_connect_leaves_a_hold(yard):
 
 
 @known
-@pytest.mark.bug("CL-18", "after a connect and a hold at once: live", sometimes=True)
 def test_e2b_connect_leaves_a_hold_that_begins_meanwhile(yard):
     box = yard.sandbox(Sandbox.create().sandbox_id)
     for attempt in range(200):

@@ -212,20 +212,6 @@ def test_an_outage_of_etcd_uses_up_no_time_to_live(cluster, client):
     assert theirs.commands.run("echo on").stdout == "on\n"
 
 
-@pytest.mark.bug("UK-14", "the scorer's call: done")
-def test_a_rollout_whose_caller_gave_up_during_a_hold_is_not_scored(yard):
-    theirs = Sandbox.create(metadata={"runtime": "verifiers"})
-    command = theirs.commands.run("sleep 3", background=True, timeout=0)
-    (box := yard.sandbox(theirs.sandbox_id)).pause(hold=True)
-    time.sleep(2)
-    command.disconnect()  # as when verifiers' own timeout passes
-    box.resume()
-    with contextlib.suppress(SandboxException):
-        theirs.files.exists("/answer")
-        expect("the scorer's call", "done", "an error")
-
-
-@pytest.mark.bug("TK-13", "the old object's fork: lacks the file")
 def test_e2b_does_not_fork_an_earlier_state_once_another_has_connected(yard):
     old = Sandbox.create()
     box = yard.sandbox(old.sandbox_id)
@@ -233,7 +219,8 @@ def test_e2b_does_not_fork_an_earlier_state_once_another_has_connected(yard):
     old.files.write("/tmp/prepared", "")
     control(old.fork()[0].files.exists("/tmp/prepared"), True)
     box.rollback(earlier)
-    Sandbox.connect(old.sandbox_id)
+    with contextlib.suppress(SandboxException):
+        Sandbox.connect(old.sandbox_id)
     with contextlib.suppress(SandboxException):  # an error would do
         has = old.fork()[0].files.exists("/tmp/prepared")
         expect("the old object's fork", "has the file" if has else "lacks the file", "has the file")

@@ -181,7 +181,6 @@ def test_later_answered_calls_are_not_interrupted(yard, padding, argument):
     expect("later calls that failed", verdict(box.exec, f"/later {argument}"), "0")
 
 
-@pytest.mark.bug("CL-13", "with a timeout of 2 s: TimeoutException")
 def test_e2b_does_not_call_a_hold_a_short_timeout(yard):
     def error_of(timeout):
         box = Sandbox.create()

@@ -241,3 +241,12 @@ def test_a_host_that_stands_still_is_not_scored(tmp_path, cluster, provider, fla
 
     trial = run_oracle(tmp_path, provider, stall, *flags)
     assert trial.reward is None and "interrupted" in trial.error
+
+
+@pytest.mark.parametrize("gateway_flags", [[]])
+def test_through_e2b_a_task_is_refused_by_default(tmp_path, only_second_gateway):
+    compose = "services: {web: {image: base, command: python3 -m http.server 8000}}"
+    task = write_task(tmp_path / "task", files={"docker-compose.yaml": compose}, check="curl -sf web:8000")
+    (trial,) = harbor_run(task, tmp_path / "jobs", "e2b", "-a", "oracle")
+    assert trial.reward is None and NATIVE in trial.error
+    assert not json.loads((trial.directory / "result.json").read_text())["exception_info"]["policy"]["has_valid_reward"]

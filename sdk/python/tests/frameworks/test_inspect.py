@@ -58,6 +58,16 @@ def test_e2b_refuses_a_cmd(tmp_path):
     assert log.status == "error" and "CMD or ENTRYPOINT" in log.error.message
 
 
+@pytest.mark.parametrize("gateway_flags", [[]])
+def test_through_e2b_a_task_is_refused_by_default(tmp_path, only_second_gateway):
+    (tmp_path / "Dockerfile").write_text("FROM base\nARG FLAG=hush\n")
+    task = Path(__file__).parents[2] / "examples/inspect/stamp.py"
+    (log,) = inspect_ai.eval(
+        os.path.relpath(task), sandbox=("e2b", str(tmp_path / "Dockerfile")), log_dir=str(tmp_path), display="none"
+    )
+    assert log.status == "error" and "--sandbox forkyard" in log.error.message
+
+
 async def test_compose(tmp_path):
     (tmp_path / "Dockerfile").write_text('FROM base\nARG A\nRUN echo $A >/a\nCMD ["python3", "-m", "http.server"]\n')
     service = """

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/builder"
+)
+
+// yard returns the Yard service under the operator's rules.
+func (g *Gateway) yard() apiconnect.YardHandler {
+	if g.noOpenEgress {
+		return listedEgressOnly{g}
+	}
+	return g
+}
+
+// listedEgressOnly gives no sandbox open egress, but for the steps of a build.
+//
+// It refuses, and does not narrow: a task whose downloads failed would be scored.
+type listedEgressOnly struct{ *Gateway }
+
+func (g listedEgressOnly) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResponse, error) {
+	if req.Labels[builder.LabelStep] != "" {
+		return g.Gateway.Fork(ctx, req)
+	}
+	network := req.Spec.GetNetwork()
+	if network == nil {
+		from, err := g.source(ctx, req)
+		if err != nil && api.KindOf(err) != api.NotFound { // an earlier try may have forked it
+			return nil, err
+		}
+		network = from.spec.GetNetwork()
+	}
+	if err := checkNotOpen(network); err != nil {
+		return nil, err
+	}
+	return g.Gateway.Fork(ctx, req)
+}
+
+func (g listedEgressOnly) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sandbox, error) {
+	if err := checkNotOpen(req.Network); err != nil {
+		return nil, err
+	}
+	return g.Gateway.Update(ctx, req)
+}
+
+func checkNotOpen(network *api.Network) error {
+	ranges, _, err := network.Parse()
+	if slices.ContainsFunc(ranges, func(r netip.Prefix) bool { return r.Bits() == 0 }) {
+		return invalid("this cluster forbids open egress: close the sandbox's network, or list what it needs. " +
+			"With E2B's SDKs that is allow_internet_access=False, and allow_out")
+	}
+	return err
+}

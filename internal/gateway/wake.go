@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+// resumeRoundFor returns the round that carries out a Resume.
+func (g *Gateway) resumeRoundFor(req *api.BatchRequest) round {
+	if req.AsACall {
+		return g.wakeRound
+	}
+	return g.resumeRound
+}
+
+// wakeRound resumes sandboxes as calls to them would. The host decides, as it claims each, that it is neither held nor lost.
+func (g *Gateway) wakeRound(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox, report report) {
+	deadline := time.Now().Add(req.Queue.AsDuration())
+	var all errgroup.Group
+	all.SetLimit(fanOut)
+	for _, record := range records {
+		all.Go(func() error {
+			report(g.wake(ctx, record.ID, deadline))
+			return nil
+		})
+	}
+	_ = all.Wait() // failures were reported
+}
+
+func (g *Gateway) wake(ctx context.Context, id string, deadline time.Time) *api.Outcome {
+	record, owner, err := g.locate(ctx, id)
+	if err == nil {
+		err = record.Check(0)
+	}
+	switch {
+	case err != nil:
+		return failed(id, err)
+	case owner != nil:
+		return &api.Outcome{Id: id, Generation: record.Generation, Host: owner.name}
+	case record.OnHold:
+		return &api.Outcome{Id: id, Generation: record.Generation}
+	}
+	return g.resumeGroup(ctx, []*ledger.Sandbox{record}, wish{}, "", false, deadline)[0]
+}

@@ -1,0 +1,51 @@
+# E2B: refuse what the protocol cannot carry
+
+**Problem.** Six bugs gave wrong rewards through E2B, and each had been studied and left, as the cause was in the client:
+
+| Bug | What the protocol drops |
+|---|---|
+| [TK-13](bug-e2b-fork-after-loss.md) | The generation: a fork carries only an id |
+| [CL-13](bug-harbor-through-e2b.md), [CL-14](bug-e2b-arg.md) | A task's compose file; whether a variable was an `ARG` |
+| CL-13, [UK-14](bug-own-timeouts-through-e2b.md), [GK-1](bug-e2b-hold-of-a-minute.md) | That the framework's own time limit has passed |
+| [UK-1](bug-separate-verifier-through-e2b.md) | That an exception was our fault |
+
+The documents warned of them, but the defaults scored them. A `size` in the metadata was dropped too: slime's `xl` got 2 GiB.
+
+## A lost sandbox
+| Option | Result |
+|---|---|
+| The generation in the token, and that of the last `connect` in the record | What we had. An old object could fork once anybody had connected. |
+| **E2B sees only generation 1** | Chosen. It is what E2B does. |
+
+That deleted a field of the record and two of the API, the search of 32 generations for a signed URL, and its read of etcd for a caller with no key.
+Tokens keep their form, so those of an earlier gateway stay valid. The cost: a rollback through our API ends a sandbox for E2B's clients, and a restore of etcd ends all of them. A fork gives a new id.
+
+## Harbor and Inspect
+A refusal of only the bad tasks is impossible: they send the same bytes as good ones. So both are refused, at the build and at the create, with the name of our provider.
+They are known by their templates' names and by their metadata. `--e2b-allow` brings back the old behaviour, and the marked tests run under it.
+
+## verifiers
+It has no provider of ours, so a refusal would leave its users nothing. Its tasks lose nothing on the way; only its timeouts are a risk, and it has none by default.
+
+| Option | Why not |
+|---|---|
+| End a rollout whose sandbox's epoch has risen | A drain or a full host raises that too, and costs a rollout next to no time. |
+| End one whose caller leaves a call during a pause | The timeout can pass later, between calls. |
+| Read the record once a second for each open call | 30,000 rollouts would be 30,000 reads a second. |
+| **The gateway interrupts a call that has waited a second for a pause** | Chosen. A pause costs a rollout time only while a call waits, and the gateway's loop is there already. |
+
+That is `Target.impatient`. The interruption ends the rollout's sandbox, as other faults do. The cost: by default a preemption with `hold` loses verifiers' rollouts that are under way, explicitly.
+
+## Timeouts under 2.5 s
+They were not guarded, as a healthy host may need longer than that to answer. Now the record is read at half time, and only a hold is an excuse.
+
+## What is left
+With no framework, the SDK raises `TimeoutException` when its gateway is killed or hangs, or its `request_timeout` passes. No server can speak then.
+
+## Sizes and egress
+- slime sends `md` unless told otherwise, so refusing every size until the operator defines one would have stopped it. There are four defaults. A key such as `batch/size` counts only beside `batch/image`.
+- `cpu_count` on a resume, `https_ports` and `expose_localhost_ports=False` were dropped in silence too, and are refused.
+- We first took `allow_out` alone for an allowlist that we ignored. It is not: on E2B it only makes exceptions to `deny_out`, and host names with no denial answer 400. We do the same.
+- `--no-open-egress` refuses, and does not close the network: a task whose downloads failed would be scored.
+
+**Tests.** [test_e2b_defaults.py](../sdk/python/tests/test_e2b_defaults.py), `test_state_never_goes_back_unnoticed`, and `test_through_e2b_a_task_is_refused_by_default` with Harbor and with Inspect.
