@@ -41,6 +41,7 @@ type Client struct {
 	caFile       string
 	patience     time.Duration
 	onRetry      func(error)
+	warn         warner
 	interceptors []connect.Interceptor
 
 	acceptsInterrupted bool
@@ -74,7 +75,7 @@ func WithInterceptor(i connect.Interceptor) Option {
 // New returns a client of the gateways in urls, which are separated by commas.
 // It makes no call.
 func New(urls, key string, options ...Option) (*Client, error) {
-	c := &Client{onRetry: func(error) {}}
+	c := &Client{onRetry: func(error) {}, warn: logWarning}
 	for _, option := range options {
 		option(c)
 	}
@@ -96,6 +97,7 @@ func New(urls, key string, options ...Option) (*Client, error) {
 	// The pool replaces this host with a gateway's. Compression costs more than it saves in a data centre.
 	const base = "http://gateway"
 	web, plain := &http.Client{Transport: c.pool}, connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithCodec(codec{}))
+	c.interceptors = append(c.interceptors, c.warn)
 	c.Yard = apiconnect.NewYardClient(web, base, plain, connect.WithInterceptors(c.interceptors...))
 	c.Guest = apiconnect.NewGuestClient(web, base, plain, connect.WithInterceptors(c.interceptors...))
 	return c, nil

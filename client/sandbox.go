@@ -150,7 +150,7 @@ func (s *Sandbox) PauseAndHold(ctx context.Context) error {
 // state, and leaves a live one as it is. Of the options it uses Host and Queue.
 // If etcd has been restored from a backup, or a Pause came after a loss, and no call has yet failed for that, the next one does. Resume again after that.
 // A raw call with Target does not count as that one.
-// Client.Resume also returns warnings about what the pause could not keep.
+// WithWarnings says where warnings about what the pause could not keep go.
 func (s *Sandbox) Resume(ctx context.Context, options ...Options) error {
 	return s.alone(ctx, s.client.Resume, only(options))
 }
@@ -164,6 +164,11 @@ func (s *Sandbox) Destroy(ctx context.Context) error {
 }
 
 func (s *Sandbox) alone(ctx context.Context, do func(context.Context, Batch) ([]*api.Outcome, error), o Options) error {
-	_, err := do(ctx, Batch{Sandboxes: []*Sandbox{s}, Host: o.Host, Queue: o.Queue})
+	outcomes, err := do(ctx, Batch{Sandboxes: []*Sandbox{s}, Host: o.Host, Queue: o.Queue})
+	for _, outcome := range outcomes {
+		for _, text := range outcome.Warnings {
+			s.client.warn(s.ID, text)
+		}
+	}
 	return err
 }

@@ -1,5 +1,7 @@
 # Faults were scored in Harbor's tasks of several steps, and under Inspect's `--score-on-error`
 
+**Status.** TK-16 is an explicit error: the provider refuses `--no-sandbox-cleanup`, and `FORKYARD_KEEP_SANDBOXES=1` keeps sandboxes after the check. Inspect passes that setting to no method that runs in time, so the provider reads it from its caller's frame; the pinned release's test guards that. What follows is how it stood before.
+
 **Ids:** TK-15, TK-16. An independent tester found it.
 
 **How it showed.** A fault in a task's second step left the trial the mean of the others, as a valid reward. A step's timeout that a pause had used up was scored as 0. With `--score-on-error`, Inspect scored a sample that a fault had failed.

@@ -1,5 +1,7 @@
 # A wait for the host uses up an agent's time, and that is scored
 
+**Status.** Fixed. During any call the provider already asked its gateway for a sign of life each second. It now asks `/reach/SANDBOX`, which the gateway answers once the sandbox's host has. That reads no record, a sandbox cannot slow it, and it covers listings, removals and input too. What follows is how it stood before.
+
 **Ids:** WK-9, WK-2. An independent tester found it. Part of it is **open.**
 
 **How it showed.** Under our Harbor provider an agent that needed 5 of its 25 s got a valid 0, when its host was cut from the gateway for 30 s during a command (WK-9). So it did after a cut of 9 s. Inspect's `time_limit` did the same.

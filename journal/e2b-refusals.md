@@ -23,6 +23,7 @@ Tokens keep their form, so those of an earlier gateway stay valid. The cost: a r
 ## Harbor and Inspect
 A refusal of only the bad tasks is impossible: they send the same bytes as good ones. So both are refused, at the build and at the create, with the name of our provider.
 They are known by their templates' names and by their metadata. `--e2b-allow` brings back the old behaviour, and the marked tests run under it.
+Harbor records the refusal as it does a failed build: an exception, and no reward. It has no policy for any exception of E2B's SDK, so we cannot also have it say `has_valid_reward: false`.
 
 ## verifiers
 It has no provider of ours, so a refusal would leave its users nothing. Its tasks lose nothing on the way; only its timeouts are a risk, and it has none by default.

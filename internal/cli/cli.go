@@ -122,7 +122,7 @@ func define(cmd *cobra.Command, run func(ctx context.Context, s *session, args [
 		cmd.SilenceUsage = true
 		s.in, s.out, s.err = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
 		started, told := time.Now(), make(chan struct{}, 1)
-		s.Client, err = client.FromEnv(client.WithPatience(patience), client.WithRetryHook(func(err error) {
+		s.Client, err = client.FromEnv(client.WithPatience(patience), client.WithWarnings(s.warn), client.WithRetryHook(func(err error) {
 			if time.Since(started) < time.Second {
 				return
 			}

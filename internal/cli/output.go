@@ -35,6 +35,8 @@ func terminal(stream any) (fd int, ok bool) {
 // remark tells a person something that a script has no use for.
 func (s *session) remark(format string, args ...any) { fmt.Fprintf(s.err, format+"\n", args...) }
 
+func (s *session) warn(sandbox, text string) { s.remark("warning: %s: %q", sandbox, text) }
+
 // print writes value as JSON if that was asked for, and else the rows as a table.
 func (s *session) print(value any, rows ...[]string) error {
 	if s.json {

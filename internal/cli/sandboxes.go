@@ -168,7 +168,7 @@ func (s *session) batch(ctx context.Context, call batchCall, doing, did string, 
 	bar.stop()
 	for _, outcome := range outcomes {
 		for _, warning := range outcome.Warnings {
-			_, _ = fmt.Fprintf(s.err, "warning: %s: %q\n", outcome.Id, warning)
+			s.warn(outcome.Id, warning)
 		}
 	}
 	if err != nil && !s.json {

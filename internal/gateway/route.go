@@ -131,6 +131,7 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 				if !awaitsOthers {
 					outcome := g.resumeOne(ctx, record)
 					phase.Add(ctx, outcome.Timing)
+					warnCaller(ctx, outcome)
 					if outcome.Failure != nil && outcome.Failure.Kind != api.Moved {
 						return outcome.Failure.Err()
 					}

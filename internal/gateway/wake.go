@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"context"
+	"net/url"
+	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api"
@@ -46,4 +49,19 @@ func (g *Gateway) wake(ctx context.Context, id string, deadline time.Time) *api.
 		return &api.Outcome{Id: id, Generation: record.Generation}
 	}
 	return g.resumeGroup(ctx, []*ledger.Sandbox{record}, wish{}, "", false, deadline)[0]
+}
+
+// Clients bound a response's headers.
+const mostWarnings, longestWarning = 16, 1000
+
+// warnCaller passes a resume's warnings on to the call that has caused it. A stream's headers may have gone by then.
+func warnCaller(ctx context.Context, outcome *api.Outcome) {
+	call, ok := connect.CallInfoForHandlerContext(ctx)
+	if !ok {
+		return
+	}
+	for _, text := range outcome.Warnings[:min(len(outcome.Warnings), mostWarnings)] {
+		text = strings.ToValidUTF8(text[:min(len(text), longestWarning)], "")
+		call.ResponseTrailer().Add(api.WarningTrailer, url.Values{outcome.Id: {text}}.Encode())
+	}
 }

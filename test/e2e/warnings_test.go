@@ -31,4 +31,22 @@ END
 		}
 	}
 	wantOutput(t, box, "pgrep -c odd", "1")
+
+	var told []string
+	listening := must(client.New(c.URL, c.Key, client.WithWarnings(func(id, text string) { told = append(told, id+": "+text) })))(t)
+	defer listening.Close()
+	same := listening.Sandbox(box.ID)
+	for name, resume := range map[string]func(){
+		"a resume":          func() { check(t, same.Resume(ctx)) },
+		"a command":         func() { must(same.Run(ctx, "true"))(t) },
+		"a file call":       func() { must(same.Stat(ctx, "/"))(t) },
+		"a call that fails": func() { _, _ = same.Stat(ctx, "/missing") },
+	} {
+		sh(t, box, "pkill odd; /odd >/dev/null 2>&1")
+		check(t, box.Pause(ctx))
+		told = nil
+		if resume(); len(told) != 1 || !strings.HasPrefix(told[0], box.ID) || !strings.Contains(told[0], "(odd)") {
+			t.Errorf("%s warns of %q", name, told)
+		}
+	}
 }

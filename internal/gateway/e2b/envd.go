@@ -101,7 +101,7 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 	defer g.memory.Close()
 	token := r.Header.Get("X-Access-Token")
 	if g.guestFacts, err = h.facts(r.Context(), id); err != nil {
-		if api.KindOf(err) == api.NotFound && strings.HasPrefix(token, sampleMark) {
+		if api.KindOf(err) == api.NotFound && strings.Contains(token, sampleMark+".") {
 			return unauthorized("the sandbox was ended, perhaps after a fault of the cluster, so its sample is not scored")
 		}
 		if api.KindOf(err) == api.SandboxLost { // how that is said depends on whose it is

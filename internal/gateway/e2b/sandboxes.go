@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -210,12 +211,13 @@ func summary(box *api.Sandbox) object {
 // describe is a sandbox with its tokens.
 func (h *Handler) describe(r *http.Request, box *api.Sandbox) object {
 	all := summary(box)
-	token, facts := h.token(r, forEnvd, box.Id), h.remember(box)
+	facts, mark := h.remember(box), ""
 	if facts.framework == Inspect {
-		token = sampleMark + token
+		mark = sampleMark
 	}
+	token := h.token(r, forEnvd, box.Id, mark)
 	facts.noteToken(token)
-	all["envdAccessToken"], all["trafficAccessToken"] = token, h.token(r, forTraffic, box.Id)
+	all["envdAccessToken"], all["trafficAccessToken"] = token, h.token(r, forTraffic, box.Id, "")
 	// Without a domain the SDKs would give out addresses at E2B's own service.
 	all["domain"] = cmp.Or(h.options.Domain, domainOf(r))
 	all["allowInternetAccess"] = box.Spec.GetNetwork().GetOpen()
@@ -345,6 +347,9 @@ func (h *Handler) connect(w http.ResponseWriter, r *http.Request) error {
 			return errLost(box.Id)
 		case outcomes[0].Host != "": // under a hold its calls wait, as all do
 			status, box.State = http.StatusCreated, api.Sandbox_LIVE
+		}
+		for _, text := range outcomes[0].Warnings { // the protocol has no place for them
+			slog.Warn(text, "sandbox", box.Id)
 		}
 	}
 	return reply(w, status, h.describe(r, box))

@@ -3,9 +3,11 @@ package e2b
 import (
 	"crypto/sha256"
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
@@ -16,7 +18,7 @@ func TestATokenLastsAsLongAsItsClientsKey(t *testing.T) {
 	for key, lasts := range map[string]bool{"old": false, "new": true} {
 		r := &http.Request{Header: http.Header{}}
 		r.Header.Set(api.KeyHeader, key)
-		token := during.token(r, forEnvd, "box")
+		token := during.token(r, forEnvd, "box", "")
 		if !during.checkToken(forEnvd, "box", token) {
 			t.Errorf("a token made with the %s key is refused while both are known", key)
 		}
@@ -40,5 +42,21 @@ func TestASignedURLHoldsWhoeverElseHasBeenGivenAToken(t *testing.T) {
 		if g, err := h.authorize(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/files?"+query.Encode(), nil), ""); err != nil || g != box.Id {
 			t.Errorf("with the keys %q it is granted %v: %v", keys, g, err)
 		}
+	}
+}
+
+// Gateways of both builds serve during an upgrade.
+func TestTokensKeepTheFormOfTheFirstRelease(t *testing.T) {
+	h := &Handler{keys: []string{"key"}}
+	expiry := h.expiries()[0]
+	claims := fmt.Sprintf("1-%d", expiry)
+	if !h.checkToken(forEnvd, "box", claims+"."+signWith("key", []string{forEnvd, "box", claims})) {
+		t.Error("its token is refused")
+	}
+	claims, signature, _ := strings.Cut(tokenUntil(expiry, "key", forEnvd, "box", sampleMark), ".")
+	var generation, until int64
+	_, err := fmt.Sscanf(claims, "%d-%d", &generation, &until)
+	if err != nil || generation != 1 || until != expiry || !h.verify(signature, forEnvd, "box", claims) {
+		t.Errorf("it would refuse a sample's claims, %q: %v", claims, err)
 	}
 }

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import ipaddress
+import itertools
 import json
 import os
 import random
@@ -12,9 +14,12 @@ import ssl
 import struct
 import sys
 import time
+import urllib.parse
 import uuid
+import warnings
 import weakref
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable
+from dataclasses import dataclass
 from typing import Any
 
 import aiohttp
@@ -48,6 +53,10 @@ VERY_SLOW = 24 * 3600.0
 
 #: What this process has of its parent's clients, kept so that it is never collected.
 _inherited: list[object] = []
+#: This process's transports that have a key, oldest first.
+opened: weakref.WeakValueDictionary[int, Transport] = weakref.WeakValueDictionary()
+_serials = itertools.count()
+_WARNING = "Forkyard-Warning"
 
 
 def new_key() -> str:
@@ -58,6 +67,43 @@ def new_key() -> str:
 def _frame(message: Message) -> bytes:
     body = json.dumps(message).encode()
     return _ENVELOPE.pack(0, len(body)) + body
+
+
+def warn(found: Iterable[tuple[str, str]]) -> None:
+    """Reports what pauses could not keep, given sandboxes' ids and texts. Equal texts make one warning."""
+    ids_by_text: dict[str, list[str]] = {}
+    for id, text in found:
+        ids_by_text.setdefault(text, []).append(id)
+    for text, ids in ids_by_text.items():
+        others = f" and {len(ids) - 1} more" if len(ids) > 1 else ""
+        warnings.warn(f"sandbox {ids[0]}{others}: {text}", RuntimeWarning, stacklevel=3)
+
+
+def _warn_of(trailers: Iterable[str]) -> None:
+    warn(pair for trailer in trailers for pair in urllib.parse.parse_qsl(trailer))
+
+
+def _crosses_network_in_clear(url: str) -> bool:
+    parts = urllib.parse.urlsplit(url)
+    host = parts.hostname or ""
+    try:
+        address = ipaddress.ip_address(host)
+    except ValueError:
+        is_local = f".{host}".endswith(".localhost")
+    else:
+        is_local = address.is_loopback or address.is_unspecified
+    return parts.scheme == "http" and not is_local
+
+
+@dataclass(frozen=True)
+class Settings:
+    """All that a client is made of, but for its key. AsyncClient describes them."""
+
+    urls: str
+    ca: str | None
+    plain_http: bool
+    patience: float
+    max_connections: int
 
 
 class Delays:
@@ -109,22 +155,30 @@ class Transport:
     #: Keys make that safe, and it is the only way to leave a gateway that hangs.
     silence = 60.0
 
-    def __init__(self, urls: str, api_key: str, ca: str | None, patience: float, max_connections: int) -> None:
-        self._urls = [url.strip().rstrip("/") for url in urls.split(",") if url.strip()]
+    def __init__(self, settings: Settings, api_key: str) -> None:
+        self.settings, self.api_key = settings, api_key
+        self._urls = [url.strip().rstrip("/") for url in settings.urls.split(",") if url.strip()]
         if not self._urls or not all(url.startswith(("http://", "https://")) for url in self._urls):
-            raise Invalid(f"FORKYARD_URL is {urls!r}: run `forkyard up`, and source the env file that it writes")
+            raise Invalid(
+                f"FORKYARD_URL is {settings.urls!r}: run `forkyard up`, and source the env file that it writes"
+            )
+        if api_key and not settings.plain_http and (url := next(filter(_crosses_network_in_clear, self._urls), "")):
+            raise Invalid(f"the API key would reach {url} in the clear: use https, or set FORKYARD_PLAIN_HTTP=1")
+        if api_key:
+            opened[next(_serials)] = self
         self._shunned_until = dict.fromkeys(self._urls, 0.0)
         self._turn = random.SystemRandom().randrange(len(self._urls))
         self._headers = {"X-API-Key": api_key, "Connect-Protocol-Version": "1", "Accept-Encoding": "identity"}
-        self._ssl = ssl.create_default_context(cafile=ca) if ca else True
-        self._patience = patience
-        self._max_connections = max_connections
+        self._ssl = self._trust()
         self._sessions: dict[str, aiohttp.ClientSession] = {}
         self._websockets: weakref.WeakSet[aiohttp.ClientWebSocketResponse] = weakref.WeakSet()
         self._pid = os.getpid()
         self._undoing: set[asyncio.Task[None]] = set()
-        #: If this is set, a call that is open asks once a second whether its gateway still answers.
+        #: If this is set, a call that is open asks once a second whether its gateway and its host still answer.
         self.delays: Delays | None = None
+
+    def _trust(self) -> ssl.SSLContext | bool:
+        return ssl.create_default_context(cafile=self.settings.ca) if self.settings.ca else True
 
     async def close(self) -> None:
         if self._undoing:
@@ -132,13 +186,13 @@ class Transport:
             for task in late:
                 task.cancel()
         self._disown_after_fork()
-        for opened in self._websockets:  # closing waits for what they have yet to send
-            _wait_for_reader(opened.get_extra_info("socket"), _USER_TIMEOUT_MS)
+        for websocket in self._websockets:  # closing waits for what they have yet to send
+            _wait_for_reader(websocket.get_extra_info("socket"), _USER_TIMEOUT_MS)
         while self._sessions:
             await self._sessions.popitem()[1].close()
 
     def attempts(self) -> Attempts:
-        return Attempts(self._patience, self.delays)
+        return Attempts(self.settings.patience, self.delays)
 
     async def call(self, method: str, request: Message, *, slow: float = 0, undo: str = "") -> Message:
         """Makes a unary call. It may be silent for `slow` seconds more than others.
@@ -149,7 +203,7 @@ class Transport:
         try:
             while True:
                 try:
-                    async with self._post(method, "application/json", body, slow) as response:
+                    async with self._post(method, "application/json", body, slow, _sandbox_of(request)) as response:
                         answer: Message = json.loads(await response.read())
                         return answer
                 except Unavailable as error:
@@ -185,7 +239,7 @@ class Transport:
     ) -> AsyncGenerator[Message, None]:
         """Makes one try at a streaming call. Only the caller knows how to carry on from the middle of it."""
         body = _frame(request) if isinstance(request, dict) else (_frame(message) async for message in request)
-        async with self._post(method, "application/connect+json", body, slow) as response:
+        async with self._post(method, "application/connect+json", body, slow, _sandbox_of(request)) as response:
             while True:
                 flags, size = _ENVELOPE.unpack(await response.content.readexactly(_ENVELOPE.size))
                 message = json.loads(await response.content.readexactly(size))
@@ -193,6 +247,7 @@ class Transport:
                     break
                 yield message
             await response.content.read()  # so that the connection can be used again
+        _warn_of(message.get("metadata", {}).get(_WARNING, ()))
         if "error" in message:
             raise _wire.error(message["error"])
 
@@ -206,10 +261,10 @@ class Transport:
     async def _try_websocket(self, path: str) -> aiohttp.ClientWebSocketResponse:
         url = self._pick()
         try:
-            opened = await self._open().ws_connect(url + path, max_msg_size=0)
-            _wait_for_reader(opened.get_extra_info("socket"), 0)
-            self._websockets.add(opened)
-            return opened
+            websocket = await self._open().ws_connect(url + path, max_msg_size=0)
+            _wait_for_reader(websocket.get_extra_info("socket"), 0)
+            self._websockets.add(websocket)
+            return websocket
         except _BROKEN as error:
             if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == 401:
                 raise Unauthenticated("the API key is missing or wrong; set FORKYARD_API_KEY") from error
@@ -217,9 +272,12 @@ class Transport:
             raise Unavailable(f"{url}: {error or type(error).__name__}") from error
 
     @contextlib.asynccontextmanager
-    async def _post(self, method: str, kind: str, body: Any, slow: float) -> AsyncIterator[aiohttp.ClientResponse]:
+    async def _post(
+        self, method: str, kind: str, body: Any, slow: float, sandbox: str
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
         url = self._pick()
-        timing = asyncio.create_task(self._time_gateway(url, self.delays)) if self.delays else None
+        probe = f"{url}/reach/{sandbox}" if sandbox else f"{url}/healthz"
+        timing = asyncio.create_task(self._time_answers(probe, self.delays)) if self.delays else None
         try:
             async with (
                 self._session_for(method, url, slow) as session,
@@ -233,6 +291,7 @@ class Transport:
                 # A gateway that has lost etcd says for how long to ask the others.
                 if (seconds := response.headers.get("Retry-After", "")).isdecimal():
                     self._shunned_until[url] = time.monotonic() + min(int(seconds), _SHUN_SECONDS)
+                _warn_of(response.headers.getall(f"Trailer-{_WARNING}", ()))
                 if response.status != 200:
                     raise await _refusal(response)
                 yield response
@@ -245,13 +304,13 @@ class Transport:
             if timing:
                 timing.cancel()
 
-    async def _time_gateway(self, url: str, delays: Delays) -> None:
+    async def _time_answers(self, probe: str, delays: Delays) -> None:
         while True:
             await asyncio.sleep(delays.PROMPT)
             asked = time.monotonic()
             try:
                 with contextlib.suppress(*_BROKEN):  # the call itself finds that out
-                    async with self._open("health").get(f"{url}/healthz") as response:
+                    async with self._open("health").get(probe) as response:
                         await response.read()
             finally:
                 delays.waited_since(asked)
@@ -295,7 +354,7 @@ class Transport:
     def _open(self, pool: str = "") -> aiohttp.ClientSession:
         self._disown_after_fork()
         if pool not in self._sessions:
-            most, few = self._max_connections, max(4, self._max_connections // 8)
+            most, few = self.settings.max_connections, max(4, self.settings.max_connections // 8)
             wanted = most + few * len(set(_POOLS.values()))
             limit = (few if pool else most) * _allow_connections(wanted) // wanted
             self._sessions[pool] = self._new_session(max(1, limit))
@@ -304,6 +363,10 @@ class Transport:
     def _new_session(self, limit: int) -> aiohttp.ClientSession:
         connector = aiohttp.TCPConnector(limit=limit, ssl=self._ssl, keepalive_timeout=60, socket_factory=_socket)
         return aiohttp.ClientSession(connector=connector, headers=self._headers)
+
+
+def _sandbox_of(request: Message | AsyncIterator[Message]) -> str:
+    return request.get("target", request).get("sandbox", "") if isinstance(request, dict) else ""
 
 
 async def _refusal(response: aiohttp.ClientResponse) -> Exception:

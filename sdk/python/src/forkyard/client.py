@@ -8,27 +8,33 @@ import weakref
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import aclosing
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 from . import _copy, _wire
-from ._transport import VERY_SLOW, Transport, new_key
+from ._shared import shared_transport
+from ._transport import VERY_SLOW, Settings, Transport, new_key, warn
 from ._wire import Message, decode, duration, present
 from .errors import ForkyardError, Invalid, NotFound, Unavailable
-from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot, Egress, Strings, egress, limits
+from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot, Egress, Strings, Uncopied, egress, limits
 from .types import Collected, Image, Outcome, SandboxInfo, SnapshotInfo, Status
 
 #: Called with how many sandboxes are done, and how many there are.
 OnProgress = Callable[[int, int], object]
 
 
-class AsyncClient:
+class AsyncClient(Uncopied):
     """A cluster, named by FORKYARD_URL (gateways, separated by commas), FORKYARD_API_KEY and FORKYARD_CA.
 
     Every call that changes something carries a key. While the cluster is unavailable the call is repeated with
     that key, for `patience` seconds, so nothing ever happens twice. Each call in flight takes a connection; the
     process's soft limit on open files is raised to fit `max_connections`, and further calls wait their turn.
 
+    The key is not sent to an `http://` URL beyond this machine, unless `plain_http` or FORKYARD_PLAIN_HTTP=1 says so.
+
     Leaving `async with` closes the connections, and leaves sandboxes as they are.
+
+    A client and its handles can be pickled, without the key. Where they are loaded they use that of a client of
+    the same gateways, or else FORKYARD_API_KEY, and need no closing.
     """
 
     def __init__(
@@ -37,14 +43,24 @@ class AsyncClient:
         api_key: str | None = None,
         *,
         ca: str | None = None,
+        # Off, as anybody on the way could read the key. Turn it on where the network itself is encrypted.
+        plain_http: bool = False,
         patience: float = 90,
         max_connections: int = 8192,
     ) -> None:
         url = url or os.environ.get("FORKYARD_URL", "")
         api_key = os.environ.get("FORKYARD_API_KEY", "") if api_key is None else api_key
-        self._transport = Transport(url, api_key, ca or os.environ.get("FORKYARD_CA"), patience, max_connections)
+        plain_http = plain_http or os.environ.get("FORKYARD_PLAIN_HTTP") == "1"
+        settings = Settings(url, ca or os.environ.get("FORKYARD_CA"), plain_http, patience, max_connections)
+        self._use(Transport(settings, api_key))
+
+    def _use(self, transport: Transport) -> None:
+        self._transport = transport
         # One handle for each sandbox, so that a resume reaches everyone who holds it.
         self._sandboxes: weakref.WeakValueDictionary[str, AsyncSandbox] = weakref.WeakValueDictionary()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickle, (self._transport.settings,)
 
     async def __aenter__(self) -> AsyncClient:
         return self
@@ -56,9 +72,17 @@ class AsyncClient:
         """Closes the connections."""
         await self._transport.close()
 
-    def sandbox(self, id: str) -> AsyncSandbox:
-        """Returns a handle, with no call."""
-        return self._sandboxes.setdefault(id, AsyncSandbox(self, id))
+    def sandbox(self, id: str, *, generation: int = 0) -> AsyncSandbox:
+        """Returns a handle, with no call.
+
+        An id alone accepts whatever state the sandbox is in at the first call, even if that has gone back meanwhile.
+        So give a worker the handle itself, or its `generation` too. Calls then raise SandboxLost in any other state.
+        """
+        handle = self._sandboxes.setdefault(id, AsyncSandbox(self, id))
+        if generation and handle.generation not in (0, generation):
+            return _over(self._transport).sandbox(id, generation=generation)
+        handle.generation = handle.generation or generation
+        return handle
 
     def snapshot(self, id: str) -> AsyncSnapshot:
         """Returns a handle, with no call."""
@@ -145,7 +169,7 @@ class AsyncClient:
 
         This client's handles accept that state, and show it by a higher `generation`. By `labels`, one that has
         not yet raised SandboxLost does so once first, as does any after a restore of etcd, which can undo a save.
-        Failures are as in `pause`.
+        Failures are as in `pause`. Whatever a pause could not keep as it was is reported as a `RuntimeWarning`.
         With `or_elsewhere`, any host but those in `avoid` may stand in for a `host` that refuses or is gone.
         With `or_files_only`, one whose processes cannot be restored goes on with its files alone, and a warning.
         """
@@ -324,6 +348,7 @@ class AsyncClient:
                     await attempts.failed(next(iter(undecided.values())))
             except Unavailable:
                 break
+        warn((id, text) for id, outcome in done.items() for text in outcome.warnings)
         if failures:
             id, first = next(iter(failures.items()))
             summary = f"{len(failures)} of {total} sandboxes failed; {id}: {first}" if total > 1 else str(first)
@@ -331,3 +356,14 @@ class AsyncClient:
             whole.failures = failures
             raise whole
         return list(done.values())
+
+
+def _over(transport: Transport) -> AsyncClient:
+    """Returns a client with handles of its own, on another's connections."""
+    client = AsyncClient.__new__(AsyncClient)
+    client._use(transport)
+    return client
+
+
+def _unpickle(settings: Settings) -> AsyncClient:
+    return _over(shared_transport(settings))

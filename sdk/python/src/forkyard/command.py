@@ -9,7 +9,7 @@ import signal
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 from . import _wire
 from ._wire import Message
@@ -44,6 +44,10 @@ class AsyncCommand:
 
     def __repr__(self) -> str:
         return f"<Command {self.id} in {self._sandbox.id}>"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy reads the output from its start."""
+        return AsyncCommand, (self._sandbox, self.id), {"pid": self.pid, "_generation": self._generation}
 
     async def __aiter__(self) -> AsyncIterator[Output]:
         async with aclosing(self._follow("Attach", {"command": self.id})) as pieces:

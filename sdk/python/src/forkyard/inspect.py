@@ -5,6 +5,7 @@ from __future__ import annotations
 import errno
 import math
 import os
+import traceback
 import uuid
 from collections.abc import Mapping
 from pathlib import Path
@@ -64,6 +65,11 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
     async def sample_init(
         cls, task_name: str, config: SandboxEnvironmentConfigType | None, metadata: dict[str, str]
     ) -> dict[str, SandboxEnvironment]:
+        if _skips_cleanup():
+            raise Unsupported(
+                "--no-sandbox-cleanup, under which a fault of the cluster could be scored. "
+                "Set FORKYARD_KEEP_SANDBOXES=1 to have each sample's sandbox paused and kept"
+            )
         variables = {f"SAMPLE_METADATA_{key.replace(' ', '_').upper()}": str(value) for key, value in metadata.items()}
         labels = {**_PROVIDER, "inspect.run": _RUN, "inspect.task": task_name}
         trial = Trial(_container(config, {**os.environ, **variables}), labels)
@@ -88,7 +94,7 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
                 if not interrupted:
                     await _fail_unless_fair(trial)
             finally:
-                await _stop(trial)
+                await _stop(trial, keep=os.environ.get("FORKYARD_KEEP_SANDBOXES") == "1")
 
     @classmethod
     async def cli_cleanup(cls, id: str | None) -> None:
@@ -141,6 +147,12 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
         return result.stdout_bytes.decode() if text else result.stdout_bytes
 
 
+def _skips_cleanup() -> bool:
+    """Inspect tells a provider only after its logs are written, so this looks at the caller that decides it."""
+    callers = (frame for frame, _ in traceback.walk_stack(None))
+    return any(f.f_code.co_name == "sandboxenv_context" and f.f_locals.get("cleanup") is False for f in callers)
+
+
 async def _fail_unless_fair(trial: Trial) -> None:
     """A scorer need not call the sandbox. So it falls to this to raise a fault, or a time limit that we used up."""
     events = transcript().events
@@ -161,9 +173,9 @@ async def _fail_unless_fair(trial: Trial) -> None:
             raise
 
 
-async def _stop(trial: Trial) -> None:
+async def _stop(trial: Trial, *, keep: bool = False) -> None:
     with anyio.move_on_after(60, shield=True):  # the sample may have been cancelled
-        await trial.stop()
+        await trial.stop(keep=keep)
 
 
 def _container(config: SandboxEnvironmentConfigType | None, variables: Mapping[str, str]) -> Container:

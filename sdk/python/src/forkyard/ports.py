@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 import aiohttp
 
 from . import _wire
-from .errors import ForkyardError, Unavailable
+from .errors import ForkyardError, SandboxLost, Unavailable
 
 if TYPE_CHECKING:
     from .sandbox import AsyncSandbox
@@ -67,7 +67,9 @@ class AsyncForward:
         task.add_done_callback(lambda _: writer.close())
 
     async def _relay(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        path = f"/dial/{self._sandbox.id}/{self._remote_port}?generation={self._sandbox.generation}"
+        box = self._sandbox
+        generation = max(box.generation, box._offered if box._lost_to_ports == box.generation else 0)
+        path = f"/dial/{box.id}/{self._remote_port}?generation={generation}"
         try:
             async with await self._sandbox._transport.websocket(path) as socket:
                 first = await socket.receive()
@@ -87,6 +89,8 @@ class AsyncForward:
                     writer.get_extra_info("socket").setsockopt(SOL_SOCKET, SO_LINGER, struct.pack("ii", 1, 0))
                     raise Unavailable("the connection to the sandbox was cut")
         except (ForkyardError, OSError) as error:
+            if isinstance(error, SandboxLost) and generation == box.generation:
+                box._lost_to_ports = generation
             self.error = error
             writer.transport.abort()
 

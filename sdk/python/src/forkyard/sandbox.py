@@ -5,11 +5,10 @@ from __future__ import annotations
 import base64
 import os
 import time
-import warnings
 from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from contextlib import aclosing, contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _copy, _wire
 from ._transport import new_key
@@ -33,11 +32,25 @@ _SAVE_SECONDS = 300
 _PROMPT_CALLS = ("Guest/MakeDir", "Guest/ReadFile", "Guest/Stat", "Guest/WriteFile")
 
 
-class AsyncSandbox:
-    """A sandbox. Any call to a paused one resumes it. Leaving `async with` destroys it.
+_Self = TypeVar("_Self")
+
+
+class Uncopied:
+    """A copy of it is itself. One that was made as a pickle is would lose its key, and miss a resume."""
+
+    def __copy__(self: _Self) -> _Self:
+        return self
+
+    def __deepcopy__(self: _Self, _: object) -> _Self:
+        return self
+
+
+class AsyncSandbox(Uncopied):
+    """A sandbox. Any call to a paused one resumes it, and warns as `resume` does. Leaving `async with` destroys it.
 
     The handle remembers the generation that it first saw, and only `resume` and `rollback` move that on.
     So state never goes backwards unnoticed: after a loss every call raises SandboxLost until `resume`.
+    A pickle of it keeps that generation.
     """
 
     def __init__(self, client: AsyncClient, id: str) -> None:
@@ -51,11 +64,16 @@ class AsyncSandbox:
         # The generation whose loss a call has raised, and a later one that waits for that.
         self._lost = 0
         self._offered = 0
+        # The same for connections through `forward`, whose failure the next call must not take as heard.
+        self._lost_to_ports = 0
         # The generation that this client's last pause found.
         self._paused_in = 0
 
     def __repr__(self) -> str:
         return f"<Sandbox {self.id}>"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickle_sandbox, (self._client, self.id, self.generation, self.host)
 
     async def __aenter__(self) -> AsyncSandbox:
         return self
@@ -245,9 +263,7 @@ class AsyncSandbox:
         Whatever the pause could not keep as it was is reported as a `RuntimeWarning`. So is the loss of its
         processes, which `or_files_only` accepts if they cannot be restored.
         """
-        for outcome in await self._client.resume(ids=[self.id], host=host, queue=queue, or_files_only=or_files_only):
-            for text in outcome.warnings:
-                warnings.warn(f"sandbox {self.id}: {text}", RuntimeWarning, stacklevel=2)
+        await self._client.resume(ids=[self.id], host=host, queue=queue, or_files_only=or_files_only)
 
     async def park(self) -> None:
         """Moves its memory to its host's disk until the next call. That is not a save."""
@@ -310,6 +326,12 @@ class AsyncSandbox:
             raise
 
 
+def _unpickle_sandbox(client: AsyncClient, id: str, generation: int, host: str) -> AsyncSandbox:
+    handle = client.sandbox(id, generation=generation)
+    handle.host = host
+    return handle
+
+
 class AsyncGroup(list[AsyncSandbox]):
     """The children of one fork: a list. Leaving `async with` destroys them all."""
 
@@ -321,7 +343,7 @@ class AsyncGroup(list[AsyncSandbox]):
             await self[0]._client.destroy(ids=[child.id for child in self])
 
 
-class AsyncSnapshot:
+class AsyncSnapshot(Uncopied):
     """A saved state. Leaving `async with` deletes it, which harms no descendant."""
 
     def __init__(self, client: AsyncClient, id: str) -> None:
@@ -331,6 +353,9 @@ class AsyncSnapshot:
 
     def __repr__(self) -> str:
         return f"<Snapshot {self.id}>"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return AsyncSnapshot, (self._client, self.id)
 
     async def __aenter__(self) -> AsyncSnapshot:
         return self
@@ -358,6 +383,9 @@ class AsyncSnapshot:
         queue: float | None = None,
     ) -> AsyncGroup:
         """Starts n sandboxes from exactly this state: all of them or none.
+
+        Programs that are running share their random state, so siblings draw the same numbers until they are seeded
+        again. /dev/urandom, and programs that start later, differ.
 
         They inherit whatever is not given; `AsyncClient.create` describes the arguments.
         """

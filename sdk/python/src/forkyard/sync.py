@@ -17,7 +17,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 from .client import AsyncClient
 from .command import AsyncCommand
 from .ports import AsyncForward
-from .sandbox import AsyncSandbox, AsyncSnapshot
+from .sandbox import AsyncSandbox, AsyncSnapshot, Uncopied
 from .types import Change, Output
 
 P = ParamSpec("P")
@@ -48,7 +48,7 @@ def _run(coroutine: Coroutine[Any, Any, T]) -> T:
         future.cancel()  # after Ctrl-C
 
 
-class _Twin(Generic[T]):
+class _Twin(Uncopied, Generic[T]):
     _inner: T
 
     def __repr__(self) -> str:
@@ -209,10 +209,13 @@ class Client(_Twin[AsyncClient]):
         api_key: str | None = None,
         *,
         ca: str | None = None,
+        plain_http: bool = False,
         patience: float = 90,
         max_connections: int = 8192,
     ) -> None:
-        self._inner = AsyncClient(url, api_key, ca=ca, patience=patience, max_connections=max_connections)
+        self._inner = AsyncClient(
+            url, api_key, ca=ca, plain_http=plain_http, patience=patience, max_connections=max_connections
+        )
         weakref.finalize(self, _abandon, self._inner, os.getpid())
 
     def __enter__(self) -> Client:
@@ -221,9 +224,9 @@ class Client(_Twin[AsyncClient]):
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def sandbox(self, id: str) -> Sandbox:
-        """Returns a handle, with no call."""
-        return Sandbox(self, self._inner.sandbox(id))
+    def sandbox(self, id: str, *, generation: int = 0) -> Sandbox:
+        """Returns a handle, with no call; see AsyncClient.sandbox."""
+        return Sandbox(self, self._inner.sandbox(id, generation=generation))
 
     def snapshot(self, id: str) -> Snapshot:
         """Returns a handle, with no call."""

@@ -86,7 +86,6 @@ def test_a_query_reaches_a_port_unchanged_through_e2b(yard, target):
 
 
 @pytest.mark.known
-@pytest.mark.bug("GK-6", r"three tries of forward: \['SandboxLost', 'SandboxLost', 'SandboxLost'\]")
 def test_every_call_tells_of_a_loss_only_once_after_a_resume_by_labels(cluster, labels):
     yard = cluster.start()
     saved = serve(yard.create("base")).snapshot()
@@ -107,6 +106,7 @@ def test_every_call_tells_of_a_loss_only_once_after_a_resume_by_labels(cluster, 
     control(tries(runs.exec, "true"), once)
     expect("three tries of commands", tries(lists.commands), once)
     expect("three tries of forward", tries(connect), once)
+    expect("then three tries of exec", tries(forwards.exec, "true"), once)  # nobody need read a forward's error
 
 
 @pytest.mark.timeout(400)

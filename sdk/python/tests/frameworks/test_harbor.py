@@ -249,4 +249,3 @@ def test_through_e2b_a_task_is_refused_by_default(tmp_path, only_second_gateway)
     task = write_task(tmp_path / "task", files={"docker-compose.yaml": compose}, check="curl -sf web:8000")
     (trial,) = harbor_run(task, tmp_path / "jobs", "e2b", "-a", "oracle")
     assert trial.reward is None and NATIVE in trial.error
-    assert not json.loads((trial.directory / "result.json").read_text())["exception_info"]["policy"]["has_valid_reward"]

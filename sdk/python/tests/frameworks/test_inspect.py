@@ -68,6 +68,16 @@ def test_through_e2b_a_task_is_refused_by_default(tmp_path, only_second_gateway)
     assert log.status == "error" and "--sandbox forkyard" in log.error.message
 
 
+def test_sandboxes_can_be_kept(tmp_path, monkeypatch):
+    monkeypatch.setenv("FORKYARD_KEEP_SANDBOXES", "1")
+    task = inspect_ai.Task([Sample(input="-")], sandbox="forkyard")
+    (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path), display="none")
+    with Client() as yard:
+        kept = yard.sandboxes(labels={"inspect.provider": "forkyard"})
+        yard.destroy([info.id for info in kept])
+    assert log.status == "success" and [info.state for info in kept] == ["paused"]
+
+
 async def test_compose(tmp_path):
     (tmp_path / "Dockerfile").write_text('FROM base\nARG A\nRUN echo $A >/a\nCMD ["python3", "-m", "http.server"]\n')
     service = """

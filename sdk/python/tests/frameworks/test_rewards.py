@@ -208,9 +208,7 @@ def test_inspects_own_time_limit_after_a_pause_is_not_scored(tmp_path, provider)
     assert (got := score(paused=8)) != "I", f"paused for 8 of its 10 s, the score is {got}"
 
 
-@pytest.mark.parametrize(
-    "cleanup", [True, pytest.param(False, marks=pytest.mark.bug("TK-16", "after a fault that was caught, 1 is scored"))]
-)
+@pytest.mark.parametrize("cleanup", [True, False])
 def test_a_fault_that_the_solver_has_caught_is_not_scored(tmp_path, cleanup):
     @solver
     def catch():
@@ -226,7 +224,8 @@ def test_a_fault_that_the_solver_has_caught_is_not_scored(tmp_path, cleanup):
     task = inspect_ai.Task([Sample(input="-", target="solved")], solver=catch(), scorer=includes(), sandbox="forkyard")
     options = {"display": "none", "fail_on_error": False, "sandbox_cleanup": cleanup}
     (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path), **options)
-    scored = sum(score.scored_samples for score in log.results.scores)
+    scored = sum(score.scored_samples for score in log.results.scores) if log.results else 0
+    assert cleanup or "FORKYARD_KEEP_SANDBOXES" in log.samples[0].error.message
     assert scored == 0, f"after a fault that was caught, {scored} is scored"
 
 
@@ -325,9 +324,7 @@ def link():
         yield link
 
 
-@pytest.mark.parametrize(
-    "seconds", [14, pytest.param(9, marks=pytest.mark.bug("WK-9", "with its host cut off, the reward is 0"))]
-)
+@pytest.mark.parametrize("seconds", [14, 9])
 def test_harbors_own_timeout_after_the_host_is_cut_from_the_gateway_is_not_scored(link, tmp_path, seconds):
     """The cut ends after the timeout, or before it."""
 

@@ -1,0 +1,56 @@
+"""Connections for handles that were unpickled, and so have no client for anybody to open or close."""
+
+from __future__ import annotations
+
+import asyncio
+import dataclasses
+import functools
+import os
+
+import aiohttp
+
+from ._transport import Settings, Transport, opened
+
+
+class SharedTransport(Transport):
+    """Keeps connections for each event loop, until that loop ends. A worker may well start one for each task."""
+
+    def __init__(self, settings: Settings) -> None:
+        super().__init__(settings, "")
+        self._by_loop: dict[asyncio.AbstractEventLoop, tuple[Transport, asyncio.Task[None]]] = {}
+
+    def _trust(self) -> bool:
+        """It makes no connection itself, and the pickled name of a file may mean nothing here."""
+        return True
+
+    async def close(self) -> None:
+        """Does nothing, as other handles may be using it."""
+
+    def _open(self, pool: str = "") -> aiohttp.ClientSession:
+        loop = asyncio.get_running_loop()
+        if loop not in self._by_loop:
+            transport = Transport(*self._credentials())
+            self._by_loop[loop] = transport, loop.create_task(self._close_at_end(transport))
+        return self._by_loop[loop][0]._open(pool)
+
+    def _new_session(self, limit: int) -> aiohttp.ClientSession:
+        return Transport(*self._credentials())._new_session(limit)
+
+    def _credentials(self) -> tuple[Settings, str]:
+        """Those of a client of the same gateways, if this process has one, and else the environment's."""
+        for other in reversed(list(opened.values())):
+            if other.settings.urls == self.settings.urls:
+                return dataclasses.replace(self.settings, ca=other.settings.ca), other.api_key
+        ca = os.environ.get("FORKYARD_CA", self.settings.ca)
+        return dataclasses.replace(self.settings, ca=ca), os.environ.get("FORKYARD_API_KEY", "")
+
+    async def _close_at_end(self, transport: Transport) -> None:
+        try:
+            await asyncio.Event().wait()
+        except asyncio.CancelledError:  # as asyncio.run ends
+            del self._by_loop[asyncio.get_running_loop()]
+            await transport.close()
+            raise
+
+
+shared_transport = functools.cache(SharedTransport)
