@@ -66,7 +66,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	}
 	j, err := s.rt.jails.Start(ctx, jail.Options{
 		Shown: shown, Stat: filepath.Join(s.rt.cfg.Files.StatDir(), procstat.MachineName(shown.CPUs)),
-		Root: int(root.Fd()), Owner: s.owner, Offsets: s.offsets, OnExit: s.commands.hearExits(),
+		Root: int(root.Fd()), Owner: s.owner, Offsets: s.clockOffsets(), OnExit: s.commands.hearExits(),
 		MemoryBytes: s.memoryLimit(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
 	if err != nil && s.trial && !isAny(err, unix.ENOTDIR, unix.EISDIR, unix.ELOOP) { // only those can come from its files
@@ -112,7 +112,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	r.processes.SetFreezer(j)
 	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten, Filler: s.disk, Copying: s.watchCopy})
 	r.processes.ShowMachine(process.Machine{
-		CPUs: shown.CPUs, MemoryBytes: shown.MemoryBytes, FreeBytes: shown.FreeBytes(), UptimeOffset: s.offsets.Boottime,
+		CPUs: shown.CPUs, MemoryBytes: shown.MemoryBytes, FreeBytes: shown.FreeBytes(), UptimeOffset: s.clockOffsets().Boottime,
 	})
 	var streams map[uint64]*os.File
 	if image != nil {
@@ -179,6 +179,7 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 		defer func() { _ = takeBack() }() // the restore has failed, unless that has been done
 	}
 	r.allowance.setHeadroom(headroomFor(min(limit, manyThreads)))
+	options.Rewound, options.Overran = s.noteRewind, s.noteOverrun
 	options.Unsharing = r.allowance.setUnshared
 	// A restore waits in the kernel, where no context reaches.
 	keepJail := context.AfterFunc(ctx, r.jail.Kill)

@@ -59,11 +59,13 @@ type Sandbox struct {
 	limits   *api.Limits
 	tree     snapshot.Tree // the files that it started with
 	origin   []pack.ID
-	offsets  jail.Clocks // from the host's clocks to the sandbox's
+	offsets  jail.Clocks // as of Start; see clockOffsets
 	commands *commands
 	stalls   *stall.Meter
 	warnings []string
 	trial    bool // see Options
+	// rewound is by how many nanoseconds its restore has put its clocks back.
+	rewound atomic.Int64
 	// limitKills counts the processes of the present run that watchLimit has killed.
 	limitKills atomic.Uint64
 	// waitingBodies is its part of the Runtime's.
@@ -307,9 +309,6 @@ func diskBytes(l *api.Limits) int64 { return min(int64(l.DiskMb<<20), disk.MaxSi
 
 // Warnings says what the pause that the sandbox was started from could not keep as it was.
 func (s *Sandbox) Warnings() []string { return s.warnings }
-
-// clocks reads the sandbox's clocks, which run on while it is parked.
-func (s *Sandbox) clocks() jail.Clocks { return jail.HostClocks().Add(s.offsets) }
 
 func (s *Sandbox) current() *run {
 	s.mu.Lock()

@@ -19,15 +19,18 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
-	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
 // RestoreOptions says where an Image's memory is to be found.
 type RestoreOptions struct {
 	Reader   snapshot.Reader
 	Occasion Occasion
-	// CapturedAt, if set, is the time on the sandbox's monotonic clock from which it has run for this restore. See postponeAlarms.
+	// CapturedAt, if set, is the time on the sandbox's monotonic clock from which it has run for this restore. See rewindClocks.
 	CapturedAt time.Duration
+	// Rewound, if set, is told by how much the sandbox's clocks have been put back.
+	Rewound func(by time.Duration)
+	// Overran, if set, is told for how long the clocks of a tree with bearers have run since they could last be put back.
+	Overran func(by time.Duration)
 	// OpenMark, as the sixth argument of an open, spares it the round trip to ServeCopyUp.
 	OpenMark uint64
 	// Spare, if set, is a mount of an empty disk with the sandbox's ids, and with room for Image.Room.Inherited.
@@ -215,6 +218,12 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.mapTemplates(init); err != nil {
 		return nil, fmt.Errorf("memory that processes share: %w", err)
 	}
+	early := r.hasBearers() // which are threads
+	if early {
+		if err := r.rewindClocks(warmed); err != nil {
+			return nil, err
+		}
+	}
 	// Leaders that are dead stand in for a little longer, as a socket may remember them.
 	last := len(steps)
 	for last > 0 && steps[last-1].kind == reap {
@@ -246,19 +255,20 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.leaveTableToKeeper(); err != nil {
 		return nil, err
 	}
+	if err := r.each(r.fillProcess); err != nil {
+		return nil, err
+	}
+	if !early {
+		if err := r.rewindClocks(warmed); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.each(r.loadProcess); err != nil {
 		return nil, err
 	}
 	external, err := r.files.Finish()
 	if err != nil {
 		return nil, err
-	}
-	awaitWarm := func() {
-		defer phase.Enter(r.ctx, phase.Fetch)()
-		<-warmed
-	}
-	if r.options.CapturedAt != 0 && slices.ContainsFunc(r.state.Processes, func(p *state.Process) bool { return slices.ContainsFunc(p.Timers, isAlarm) }) {
-		awaitWarm() // before they are set
 	}
 	if err := r.each(r.finishProcess); err != nil {
 		return external, err
@@ -276,7 +286,10 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := errors.Join(r.remember(), r.countUnshared()); err != nil {
 		return external, err
 	}
-	if awaitWarm(); r.options.Rebuilt != nil {
+	if early && r.options.Overran != nil {
+		r.options.Overran(r.elapsed())
+	}
+	if r.options.Rebuilt != nil {
 		return external, r.options.Rebuilt()
 	}
 	return external, nil
@@ -415,11 +428,19 @@ func (t *task) receive(files map[uint32]int) (map[uint32]int, error) {
 	return numbers, nil
 }
 
-// loadProcess gives a process its memory, descriptors and threads.
-func (r *restorer) loadProcess(p *state.Process, t *task) error {
+// fillProcess gives a process its memory, which may have to wait for the store.
+func (r *restorer) fillProcess(p *state.Process, t *task) error {
 	if err := r.loadMemory(p, t); err != nil {
 		return err
 	}
+	if err := t.flush(); err != nil {
+		return err
+	}
+	return r.pinPages(t.threads[0].TID, p)
+}
+
+// loadProcess gives a process its descriptors and threads.
+func (r *restorer) loadProcess(p *state.Process, t *task) error {
 	b := t.batch
 	r.files.Execute(b, p.Exe, func(exe int) { setLandmarks(b, p.Memory, exe) })
 	setLoginUID(b, p)
@@ -451,7 +472,7 @@ func (r *restorer) loadProcess(p *state.Process, t *task) error {
 		}
 	}
 	tid := t.threads[0].TID
-	return errors.Join(r.tellStubs(p, t), r.pinPages(tid, p), mendExitWords(tid, p), setOOMScore(tid, p))
+	return errors.Join(r.tellStubs(p, t), mendExitWords(tid, p), setOOMScore(tid, p))
 }
 
 func (r *restorer) isInitRoot(id fds.ID) bool {
@@ -466,7 +487,6 @@ func (r *restorer) finishProcess(p *state.Process, t *task) error {
 		pending |= signalSet(in.Pending)
 	}
 	ticking := r.takeTicks(p)
-	r.postponeAlarms(p)
 	for i, thread := range slices.Backward(t.threads) {
 		in, b := p.Threads[i], new(tracee.Batch)
 		thread.AvoidSignals(pending)

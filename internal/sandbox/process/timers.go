@@ -166,23 +166,6 @@ func (o offsets) untilTimer(timer *state.Timer) time.Duration {
 	return o.until(unix.CLOCK_MONOTONIC, timer.DeadlineNs)
 }
 
-// isAlarm reports whether a timer fires once, after a length of real time, as those of timeout(1) and alarm do.
-func isAlarm(timer *state.Timer) bool {
-	return timer.DeadlineNs != 0 && timer.IntervalNs == 0 && !timer.Wall && !isCPUClock(timer.Clock)
-}
-
-// postponeAlarms keeps a slow restore from counting against them. The clocks run meanwhile, as a time namespace cannot be
-// set once it has a process. Sleeps are left alone: they may be the very work that some other timeout is counting.
-func (r *restorer) postponeAlarms(p *state.Process) {
-	const tolerated = time.Second
-	lost := -r.clocks.until(unix.CLOCK_MONOTONIC, int64(r.options.CapturedAt))
-	for _, timer := range p.Timers {
-		if r.options.CapturedAt != 0 && lost > tolerated && isAlarm(timer) {
-			timer.DeadlineNs += int64(lost)
-		}
-	}
-}
-
 // canRepeatTick reports whether a timer can be set for the end of its last period, and so fire at once and keep its phase.
 func (r *restorer) canRepeatTick(timer *state.Timer) bool {
 	if !timer.Posix || timer.IntervalNs == 0 || timer.Notify == notifyNone || !timer.Wall && timer.Clock != unix.CLOCK_MONOTONIC {

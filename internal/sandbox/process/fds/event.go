@@ -199,10 +199,7 @@ func (r *Restorer) openEvents() {
 			r.keep(r.call(unix.SYS_INOTIFY_INIT1, 0), slot)
 		case *File_Timerfd:
 			r.keep(r.call(unix.SYS_TIMERFD_CREATE, kind.Timerfd.Clock, 0), slot)
-			r.borrow(slot, func(fd int) error {
-				_, err := kind.Timerfd.atOnce(r.initPID, func(now int64) error { return kind.Timerfd.start(fd, now) })
-				return err
-			})
+			r.startTimer(slot, kind.Timerfd)
 		}
 	}
 }

@@ -138,9 +138,7 @@ print(failed)"""
     "watchdog",
     [
         pytest.param('["timeout", "4", *job]', id="timer"),
-        pytest.param(
-            "job, timeout=4", id="clock", marks=pytest.mark.bug("TC-11", "after a pause: timed out", sometimes=True)
-        ),
+        pytest.param("job, timeout=4", id="clock"),
     ],
 )
 def test_a_slow_restore_fires_no_timeout(yard, watchdog):
@@ -151,13 +149,11 @@ except subprocess.TimeoutExpired: print("timed out")"""
     expect("after a pause", across_a_slow_restore(yard, program), "passed", "excused")
 
 
-@pytest.mark.bug("TC-11", "after a pause: 0$", sometimes=True)
 def test_a_slow_restore_keeps_timers_in_order(yard):
     program = 'print(subprocess.call(["timeout", "9", "sh", "-c", "(sleep 0.2; touch /ready) & sleep 9.3"]))'
     expect("after a pause", across_a_slow_restore(yard, program), "124", "excused")
 
 
-@pytest.mark.bug("TC-11", "after a pause: late$", sometimes=True)
 def test_a_slow_restore_makes_no_alarm_late(yard):
     program = """
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM]); signal.alarm(15); open("/ready", "w")
