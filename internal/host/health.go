@@ -28,7 +28,11 @@ func (h *Host) probeStore() {
 	}
 	for sleep(h.life, delay) {
 		if err := blob.Probe(h.life, h.config.Store); err != nil {
-			h.storeProblem.Store(new("it cannot reach the store"))
+			problem := "it cannot reach the store"
+			if code := blob.Refusal(err); code != "" {
+				problem += ", which answers " + code
+			}
+			h.storeProblem.Store(&problem)
 			delay = failingInterval
 			continue
 		}

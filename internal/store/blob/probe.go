@@ -24,6 +24,12 @@ func Probe(ctx context.Context, store Store) error {
 	return nil
 }
 
+// Refusal returns the store's own word for why it refused a call, such as ExpiredToken, or "" if err is no refusal.
+func Refusal(err error) string {
+	reply, _ := errors.AsType[minio.ErrorResponse](err)
+	return reply.Code
+}
+
 // IsDenied reports whether err is the store's answer that the caller may not do that.
 func IsDenied(err error) bool {
 	reply, _ := errors.AsType[minio.ErrorResponse](err)
