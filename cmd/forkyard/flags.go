@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	storeUsage    = "a directory, or s3://[KEY:SECRET@]HOST:PORT[,HOST:PORT]/BUCKET[?tls=0]"
+	storeUsage    = "a directory, or s3://[KEY:SECRET@]HOST:PORT[,HOST:PORT]/BUCKET[?tls=0&region=NAME&credentials=role|/FILE]"
 	capacityUsage = "how much the cluster may store, before replication (default: no limit)"
 )
 
@@ -294,5 +294,11 @@ func (f *roleFlags) openBoth(ctx context.Context, keys *wire.Keys) (*ledger.Ledg
 	if err != nil {
 		return nil, nil, err
 	}
-	return records, blob.Prefixed(store, records.ClusterID()), nil
+	store = blob.Prefixed(store, records.ClusterID())
+	if err := blob.CheckLifecycle(ctx, store); errors.Is(err, blob.ErrLifecycle) {
+		return nil, nil, errors.Join(err, records.Close())
+	} else if err != nil {
+		slog.Warn("make sure that no lifecycle rule deletes or archives the bucket's objects", "err", err)
+	}
+	return records, store, nil
 }

@@ -57,9 +57,10 @@ type Info struct {
 // Open opens a store, making its directory or bucket if need be. The forms of url are
 //
 //	/dir or file:///dir
-//	s3://[KEY:SECRET@]host:port[,host:port...]/bucket[?tls=0&region=NAME]
+//	s3://[KEY:SECRET@]host:port[,host:port...]/bucket[?tls=0&region=NAME&credentials=role|/FILE]
 //
-// Without a key, S3 credentials come from the AWS_* variables.
+// Credentials that expire come from the machine's or the pod's role, or from a file in AWS's form, and are renewed.
+// With neither those nor a key, they come from the AWS_* variables.
 func Open(ctx context.Context, url string) (Store, error) {
 	scheme, rest, found := strings.Cut(url, "://")
 	switch {

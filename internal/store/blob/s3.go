@@ -43,7 +43,9 @@ type s3Config struct {
 	hosts          []string
 	bucket, region string
 	tls            bool
-	credentials    *credentials.Credentials
+	// key is the URL's own, if it has one. source is its "credentials".
+	key    *credentials.Credentials
+	source string
 }
 
 // Hosts returns the servers that a store's URL names, if any.
@@ -57,14 +59,14 @@ func Hosts(url string) []string {
 
 // parseS3 reads what follows "s3://". Its errors never quote the URL, which holds a secret.
 func parseS3(rest string) (s3Config, error) {
-	cfg := s3Config{credentials: credentials.NewEnvAWS()}
+	var cfg s3Config
 	if at := strings.LastIndex(rest, "@"); at >= 0 {
 		key, secret, found := strings.Cut(rest[:at], ":")
 		secret, err := url.PathUnescape(secret)
 		if !found || err != nil {
 			return cfg, errors.New("the store's credentials must be KEY:SECRET, with any % written as %25")
 		}
-		cfg.credentials, rest = credentials.NewStaticV4(key, secret, ""), rest[at+1:]
+		cfg.key, rest = credentials.NewStaticV4(key, secret, ""), rest[at+1:]
 	}
 	rest, rawQuery, _ := strings.Cut(rest, "?")
 	hosts, bucket, _ := strings.Cut(rest, "/")
@@ -73,10 +75,14 @@ func parseS3(rest string) (s3Config, error) {
 	cfg.region = cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), "us-east-1")
 	tls := cmp.Or(query.Get("tls"), "1")
 	cfg.tls = tls == "1"
+	if cfg.source = query.Get("credentials"); cfg.source != "" && cfg.key != nil {
+		return cfg, errors.New("give the store's URL either KEY:SECRET@ or credentials=")
+	}
+	query.Del("credentials")
 	query.Del("region")
 	query.Del("tls")
 	if err != nil || len(query) > 0 || tls != "0" && tls != "1" || hosts == "" || cfg.bucket == "" || strings.Contains(cfg.bucket, "/") {
-		return cfg, errors.New("an S3 store is s3://[KEY:SECRET@]host:port[,host:port...]/bucket[?tls=0&region=NAME]")
+		return cfg, errors.New("an S3 store is s3://[KEY:SECRET@]host:port[,host:port...]/bucket[?tls=0&region=NAME&credentials=role|/FILE]")
 	}
 	return cfg, nil
 }
@@ -92,13 +98,17 @@ func openS3(ctx context.Context, rest string) (Store, error) {
 	}
 	transport.MaxIdleConnsPerHost = 64
 	transport.DialContext = newDialer().DialContext
+	keys, sender, err := cfg.authorize(ctx, checkListings{transport})
+	if err != nil {
+		return nil, err
+	}
 	s := &s3Store{
 		bucket: cfg.bucket, endpoints: &endpoints{}, window: sendWindow{size: firstWindow},
 		reads: newReadPace(), other: newPace(200 * time.Millisecond),
 	}
 	for _, host := range cfg.hosts {
 		client, err := minio.NewCore(host, &minio.Options{
-			Creds: cfg.credentials, Secure: cfg.tls, Region: cfg.region, Transport: checkListings{transport}, MaxRetries: 1,
+			Creds: keys, Secure: cfg.tls, Region: cfg.region, Transport: sender, MaxRetries: 1,
 		})
 		if err != nil {
 			return nil, fmt.Errorf("S3 endpoint: %w", err)

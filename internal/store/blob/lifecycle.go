@@ -1,0 +1,76 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/lifecycle"
+)
+
+// ErrLifecycle says that a bucket's own rules can take saved state away. A live pack may be of any age.
+var ErrLifecycle = errors.New("the bucket's lifecycle rules can destroy saved state")
+
+// instantClasses are the storage classes from which an object can still be read at once.
+var instantClasses = []string{"", "STANDARD", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR"}
+
+// CheckLifecycle returns ErrLifecycle if a rule of the store's bucket can delete or archive the store's objects.
+// Any other error says that the rules could not be read.
+func CheckLifecycle(ctx context.Context, store Store) error {
+	prefix := ""
+	if p, ok := store.(prefixed); ok {
+		store, prefix = p.store, p.prefix
+	}
+	s, ok := store.(*s3Store)
+	if !ok {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+	defer cancel()
+	config, err := call(ctx, s.endpoints, s.other, 0, func(ctx context.Context, c *minio.Core) (*lifecycle.Configuration, error) {
+		config, err := c.GetBucketLifecycle(ctx, s.bucket)
+		if code := errorCode(err); code == "NoSuchLifecycleConfiguration" || code == minio.NotImplemented {
+			return &lifecycle.Configuration{}, nil
+		}
+		if errors.As(err, new(xml.UnmarshalError)) { // some other document, which another try would bring again
+			err = fmt.Errorf("%w: %w", errRejected, err)
+		}
+		return config, err
+	})
+	if err != nil {
+		return fmt.Errorf("cannot read the lifecycle rules of bucket %s: %w", s.bucket, err)
+	}
+	for _, rule := range config.Rules {
+		if harm := harmOf(rule); harm != "" && covers(rule, prefix) {
+			return fmt.Errorf("%w: rule %q of %s %s; remove it, or give it a prefix outside %q", ErrLifecycle, rule.ID, s.bucket, harm, prefix)
+		}
+	}
+	return nil
+}
+
+// harmOf says what a rule does to current objects, if that loses them. Old versions are of objects that we have deleted.
+func harmOf(rule lifecycle.Rule) string {
+	switch {
+	case strings.EqualFold(rule.Status, "Disabled"):
+		return ""
+	case !strings.EqualFold(rule.Status, "Enabled"): // as Google Cloud Storage's are
+		return "is not in S3's form, and may delete objects"
+	case !rule.Expiration.IsDaysNull() || !rule.Expiration.IsDateNull() || !rule.AllVersionsExpiration.IsNull():
+		return "deletes objects by their age"
+	case !slices.Contains(instantClasses, rule.Transition.StorageClass):
+		return "moves objects to " + rule.Transition.StorageClass + ", where they cannot be read"
+	}
+	return ""
+}
+
+// covers reports whether a rule can choose an object beneath prefix. Ours have no tags.
+func covers(rule lifecycle.Rule, prefix string) bool {
+	filter := rule.RuleFilter
+	chosen := cmp.Or(rule.Prefix, filter.Prefix, filter.And.Prefix)
+	return filter.Tag.IsEmpty() && len(filter.And.Tags) == 0 && (strings.HasPrefix(prefix, chosen) || strings.HasPrefix(chosen, prefix))
+}
