@@ -75,6 +75,8 @@ type Janitor struct {
 	wrongStore atomic.Bool
 	// storeUnchecked says that checkStore has not succeeded since the janitor last registered.
 	storeUnchecked atomic.Bool
+	// lifecycleProblem is set while a rule of the bucket can destroy saved state.
+	lifecycleProblem atomic.Pointer[string]
 	// chunks returns a new reader for each job, which cannot hide damage in the store.
 	chunks func() (snapshot.Reader, error)
 	// doubt is cache.DoubtFor, but in tests.
@@ -132,6 +134,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	}
 	every("renewing", ledger.RenewInterval, 0, j.renew)
 	every("probing the store", probeInterval, 0, j.probeStore)
+	every("the bucket's rules", lifecycleInterval, 0, j.checkLifecycle)
 	failover := newFailover(j.ledger, j.members)
 	failover.renews = true
 	every("failover", failoverInterval, 0, func(ctx context.Context) error {
@@ -208,6 +211,9 @@ func (j *Janitor) load() *api.Load {
 	load := &api.Load{Stranded: j.stranded.Load(), StoreUnchecked: j.storeUnchecked.Load()}
 	if j.wrongStore.Load() {
 		load.Problems = []string{api.FailureOf(errWrongStore).Message}
+	}
+	if problem := j.lifecycleProblem.Load(); problem != nil {
+		load.Problems = append(load.Problems, *problem)
 	}
 	return load
 }

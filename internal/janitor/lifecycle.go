@@ -1,0 +1,24 @@
+package janitor
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/store/blob"
+)
+
+// lifecycleInterval is short beside a day, which is the least age at which a rule acts.
+const lifecycleInterval = time.Minute
+
+// checkLifecycle finds a rule that the bucket has been given since the roles started.
+func (j *Janitor) checkLifecycle(ctx context.Context) error {
+	switch err := blob.CheckLifecycle(ctx, j.store); {
+	case err == nil:
+		j.lifecycleProblem.Store(nil)
+	case errors.Is(err, blob.ErrLifecycle):
+		j.lifecycleProblem.Store(new(err.Error()))
+		return err
+	}
+	return nil // a key that may not read the rules was reported at the start
+}
