@@ -47,3 +47,8 @@ queue stopped every rollout that wanted to branch, and that time was added to it
 in that time. Now the preemption begins at the first instant with no fork under way, and holds nobody up meanwhile (87ae46e). It can come later than it did, so the
 report has `preemption_late_ms`. Beginning on time, and pausing once the forks are through, could wait for room that only the pause would free. The same check
 found that this hardly moves the group wait of an overloaded host (264 and 254 s, one run each).
+
+## An interrupted command fails the run
+The driver used to count an `Interrupted` command, check its answer, and go on. With a store that was throttled, `smoke` then passed with 174 of them, each a rollout that a trainer would have thrown away.
+Now any fails the run, and the report gives the first reasons. The job itself is as it was: the answer is still checked, and the rollout goes on.
+Runs that inject faults pass `--allow-interrupted`, and so do the tests that share a loaded machine, where a host can truly stand still for a second.

@@ -14,4 +14,4 @@ until [[ -s $dir/env ]]; do
 	sleep 0.2
 done
 source "$dir/env"
-bin/forkyard bench smoke
+bin/forkyard bench smoke --allow-interrupted

@@ -10,7 +10,7 @@ import (
 
 func TestSmokePassesAndLeavesNothing(t *testing.T) {
 	cluster := clustertest.Start(t, "--hosts", "2")
-	got, err := bench.Run(t.Context(), cluster.Client, bench.Config{Profile: "smoke", Seed: 1, Tasks: 1, Samples: 2})
+	got, err := bench.Run(t.Context(), cluster.Client, bench.Config{Profile: "smoke", Seed: 1, Tasks: 1, Samples: 2, AllowInterrupted: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -72,6 +72,9 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 	flags.register(cmd)
 	cmd.Flags().UintVar(&samples, "samples", samples, "samples to take with each kind of probe")
 	cmd.Flags().DurationVar(&config.Patience, "patience", 0, "how long a call may take, with queueing and retries (default 5m)")
+	// Off, as a trainer must throw an interrupted rollout away. Turn it on where faults are injected, or other work loads the machine.
+	// It gains no speed. See journal/benchmark.md.
+	cmd.Flags().BoolVar(&config.AllowInterrupted, "allow-interrupted", false, "pass although commands were interrupted, if their answers were right")
 	switch name {
 	case "smoke", "weight":
 		cmd.Flags().UintVar(&runs, "runs", 1, "pool this many runs, on consecutive seeds")
@@ -127,7 +130,7 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 	return cmd
 }
 
-// conclude merges reports and prints the result. It fails unless every rollout was right.
+// conclude merges reports and prints the result. It fails unless the run stands.
 func conclude(cmd *cobra.Command, reports []*report.Report, cut *report.Cut, asJSON bool) error {
 	all := reports[0]
 	for _, other := range reports[1:] {

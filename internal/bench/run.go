@@ -33,6 +33,8 @@ type Config struct {
 	Shard, Shards int
 	// FromScratch prepares every rollout anew, in place of forking.
 	FromScratch bool
+	// AllowInterrupted is for a cluster that is given faults. On a healthy one, an interrupted command fails the run.
+	AllowInterrupted bool
 	// Patience bounds each call, with its queueing and retries. Zero is five minutes.
 	Patience time.Duration
 	// OnFailure, if set, hears of every failure and wrong answer. The report keeps only the first few.
@@ -64,7 +66,7 @@ type run struct {
 // in the report; the error is for a run that could not begin.
 func Run(ctx context.Context, yard *client.Client, config Config) (*report.Report, error) {
 	r := &run{Config: config, yard: yard, report: report.New(config.Profile), preemption: newPreemption()}
-	r.Shards = max(1, r.Shards)
+	r.Shards, r.report.InterruptedAllowed = max(1, r.Shards), r.AllowInterrupted
 	if r.Patience == 0 {
 		r.Patience = 5 * time.Minute
 	}
@@ -233,6 +235,7 @@ func (r *run) callAs(ctx context.Context, box *client.Sandbox, call work.Call, k
 	})
 	if api.KindOf(err) == api.Interrupted { // its answer must be right all the same
 		r.report.Count(report.Interrupted, 1)
+		r.report.Interruption(api.FailureOf(err).Message)
 		err = api.Uninterrupted(err)
 	}
 	if err == nil {

@@ -111,7 +111,7 @@ func offend(t testing.TB, c *clustertest.Cluster) (stop func()) {
 }
 
 func smoke(t testing.TB, c *clustertest.Cluster, config bench.Config) *report.Report {
-	config.Profile = "smoke"
+	config.Profile, config.AllowInterrupted = "smoke", true
 	r := must(bench.Run(t.Context(), c.Client, config))(t)
 	if r.Conclude(nil); !r.OK || r.Counted(report.Correct) == 0 {
 		t.Fatalf("the smoke profile failed:\n%v", r)

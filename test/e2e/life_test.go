@@ -308,7 +308,7 @@ func TestStoppingSavesAndLeavesNothing(t *testing.T) {
 func TestSmoke(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--host-memory", "2GiB")
-	out, err := c.Command(t.Context(), "bench", "smoke").CombinedOutput()
+	out, err := c.Command(t.Context(), "bench", "smoke", "--allow-interrupted").CombinedOutput()
 	t.Logf("%s", out)
 	check(t, err)
 }

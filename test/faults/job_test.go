@@ -23,7 +23,7 @@ func TestMainJobUnderFaults(t *testing.T) {
 		done := make(chan struct{})
 		go func() {
 			defer close(done)
-			out, err := t.rig.Command(t.tb.Context(), "bench", "smoke", "--seed", strconv.FormatUint(*seed, 10)).CombinedOutput()
+			out, err := t.rig.Command(t.tb.Context(), "bench", "smoke", "--allow-interrupted", "--seed", strconv.FormatUint(*seed, 10)).CombinedOutput()
 			if t.tb.Logf("%s", out); err != nil {
 				t.tb.Errorf("the main job: %v", err)
 			}

@@ -86,6 +86,10 @@ type Report struct {
 	// Problems holds the first few failures and wrong answers.
 	Problems []string `json:"problems"`
 
+	// Interruptions holds the first few reasons for which commands were interrupted. Any fails the run, unless InterruptedAllowed.
+	Interruptions      []string `json:"interruptions,omitempty"`
+	InterruptedAllowed bool     `json:"interrupted_allowed,omitempty"`
+
 	// OK, Summary and Gates are filled in by Conclude.
 	OK      bool              `json:"ok"`
 	Summary map[string]Number `json:"summary"`
@@ -158,6 +162,16 @@ func (r *Report) Problem(text string, urgent bool) (kept bool) {
 	return kept
 }
 
+// Interruption keeps the reason for an interrupted command, if it is among the first few that differ.
+func (r *Report) Interruption(reason string) {
+	const most = 4
+	r.locked(func() {
+		if len(r.Interruptions) < most && !slices.Contains(r.Interruptions, reason) {
+			r.Interruptions = append(r.Interruptions, reason)
+		}
+	})
+}
+
 // Merge adds another driver's or another seed's report to r.
 func (r *Report) Merge(other *Report) error {
 	if other.Profile != r.Profile || other.Tasks != r.Tasks {
@@ -177,6 +191,10 @@ func (r *Report) Merge(other *Report) error {
 	}
 	for _, problem := range other.Problems {
 		r.Problem(problem, false)
+	}
+	r.InterruptedAllowed = r.InterruptedAllowed && other.InterruptedAllowed
+	for _, reason := range other.Interruptions {
+		r.Interruption(reason)
 	}
 	for name, n := range other.Counts {
 		r.Count(name, n)
@@ -203,7 +221,7 @@ func (r *Report) Conclude(cut *Cut) {
 	for _, h := range r.Times {
 		h.P50, h.P99, h.Max = h.quantile(0.5), h.quantile(0.99), h.quantile(1)
 	}
-	r.OK = r.Counts[Wrong]+r.Counts[Failed]+r.Counts[Errors] == 0
+	r.OK = r.Counts[Wrong]+r.Counts[Failed]+r.Counts[Errors] == 0 && (r.Counts[Interrupted] == 0 || r.InterruptedAllowed || cut != nil)
 	r.Summary = map[string]Number{}
 	if waits := r.waits(); len(waits) > 0 {
 		r.Summary[waitP50], r.Summary[waitP99] = Quantile(0.5, waits), Quantile(0.99, waits)

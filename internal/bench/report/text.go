@@ -68,6 +68,9 @@ func (r *Report) String() string {
 	for _, problem := range r.Problems {
 		line("problem: %s", problem)
 	}
+	for _, reason := range r.Interruptions {
+		line("interrupted: %s", reason)
+	}
 	line("%s", r.Outcome())
 	_ = w.Flush()
 	return text.String()
@@ -78,6 +81,8 @@ func (r *Report) Outcome() string {
 	switch {
 	case r.Counts[Wrong] > 0:
 		return fmt.Sprintf("VOID: %.0f wrong answers", r.Counts[Wrong])
+	case !r.OK && r.Counts[Failed]+r.Counts[Errors] == 0:
+		return fmt.Sprintf("FAILED: %.0f commands were interrupted, but no answer was wrong", r.Counts[Interrupted])
 	case !r.OK:
 		return fmt.Sprintf("FAILED: %.0f failed rollouts and %.0f other errors, but no wrong answer", r.Counts[Failed], r.Counts[Errors])
 	}

@@ -27,6 +27,7 @@ func (d *Driver) Bench(ctx context.Context, dial func(...client.Option) *client.
 	t := &tap{d: d, open: map[string]*exchange{}}
 	yard := dial(client.WithInterceptor(t))
 	defer yard.Close()
+	config.AllowInterrupted = true
 	config.Patience, config.OnFailure = d.Patience, func(err error) {
 		op := record.Op{Kind: record.Verdict, Error: api.KindOf(err).String(), Message: err.Error()}
 		if _, wrong := errors.AsType[*work.WrongError](err); wrong {
