@@ -39,6 +39,8 @@ def digest(report):
         line["from_scratch"] = True
     if report["problems"]:
         line["first_problem"] = report["problems"][0][:240]
+    if report.get("interruptions"):
+        line["interruptions"] = [reason[:160] for reason in report["interruptions"]]
     return line
 
 

@@ -14,8 +14,13 @@
 #   scripts/performance.sh runsc SEED
 #   scripts/performance.sh plot
 #
+# Whether the main job passes on this checkout, with DELAY_MS added to each request to the store. It fails on any Interrupted.
+#
+#   scripts/performance.sh check DELAY_MS [PROFILE [TASKS [SEED]]]
+#
 # STORE is "directory", "ceph", "ceph-in-ram", which has its OSDs on tmpfs, or "ceph-in-ram-once", which also keeps
-# one copy instead of three. A run is cut off after LIMIT seconds: 480, or 780 for density.
+# one copy instead of three. A run is cut off after LIMIT seconds: 480, or 780 for density and check.
+# DELAY_MS in the environment adds that to each request to Ceph, in any run.
 # A binary that is already at $WORK/COMMIT/forkyard is used as it is.
 set -euo pipefail
 repo=$(cd "$(dirname "$0")/.." && pwd)
@@ -94,9 +99,10 @@ try_admission() {
 }
 
 run() {
-	local commit=$1 store=$2 profile=$3 tasks=$4 seed=$5 flags=()
+	local commit=$1 store=$2 profile=$3 tasks=$4 seed=$5 flags=() delay=${DELAY_MS:-0} status=0
 	shift 5
 	local binary=$work/$commit/forkyard name=$work/$commit/$store-$profile-$tasks-$seed
+	((delay == 0)) || name=$work/$commit/$store+${delay}ms-$profile-$tasks-$seed
 	[[ $* != *--from-scratch* ]] || name=$work/$commit/scratch-$tasks-$seed
 	dir=$(mktemp -d "$work/run.XXXX")
 	trap stop_cluster EXIT
@@ -106,6 +112,13 @@ run() {
 		OSD_GIB=${OSD_GIB:-32} "$repo/deploy/ceph.sh" "$dir/ceph" up >&2
 		[[ $store != *-once ]] || keep_one_copy >&2
 		flags=(--store "$("$repo/deploy/ceph.sh" "$dir/ceph" url)")
+	fi
+	if ((delay > 0)); then
+		[[ $store != directory ]] || { echo "DELAY_MS needs Ceph" >&2 && exit 2; }
+		(cd "$repo" && go build -o "$dir/distant" ./scripts/distant)
+		mkfifo "$dir/url"
+		FORKYARD_STORE=${flags[1]} "$dir/distant" -delay "${delay}ms" >"$dir/url" &
+		read -r 'flags[1]' <"$dir/url"
 	fi
 	# Two caches of the default size do not fit the disk. The baseline has no such flag.
 	[[ $("$binary" up --help) != *--host-cache* ]] || flags+=(--host-cache "${HOST_CACHE:-8GiB}")
@@ -126,9 +139,19 @@ run() {
 	local bench=$!
 	# Just before the cut, which would cancel the calls that hang.
 	timeout $((${LIMIT:-480} - 5)) tail --pid $bench -s 0.2 -f /dev/null || "$repo/scripts/goroutines.sh" "$dir/yard" | tee "$name.goroutines" >&2
-	wait $bench || true
-	record "commit=$commit" "store=$store" "least_free_disk=$(sort -n "$name.disk" | awk 'NR == 1 { print $1 }')" \
+	wait $bench || status=$?
+	record "commit=$commit" "store=$store" "delay_ms=$delay" "least_free_disk=$(sort -n "$name.disk" | awk 'NR == 1 { print $1 }')" \
 		--log "$name.log" --admission "$name.admission" <"$name.json"
+	return $status
+}
+
+check() {
+	[[ -e $work/checkout ]] || { prepare && touch_memory; }
+	make -s -C "$repo" build
+	install -D "$driver" "$work/checkout/forkyard"
+	local profile=${2:-weight} tasks=47
+	[[ $profile == weight ]] || tasks=4
+	DELAY_MS=${1:?give a delay in ms} LIMIT=${LIMIT:-780} run checkout "${STORE:-ceph-in-ram}" "$profile" "${3:-$tasks}" "${4:-$SRANDOM}"
 }
 
 # Three copies of more than 47 tasks fit neither in memory nor on the disk. Probes would add the same CPU at every size.
@@ -180,6 +203,6 @@ prepare)
 	"$@"
 	touch_memory
 	;;
-all | steps | floor | run | pool | density | runsc | plot) "$@" ;;
-*) sed -n '2,19s/^# \?//p' "$0" >&2 && exit 2 ;;
+all | steps | check | floor | run | pool | density | runsc | plot) "$@" ;;
+*) sed -n '2,24s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac
