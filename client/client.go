@@ -21,7 +21,9 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"net/http"
+	"net/netip"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +47,7 @@ type Client struct {
 	interceptors []connect.Interceptor
 
 	acceptsInterrupted bool
+	plainHTTP          bool
 	// abandoning counts the forks that are being undone.
 	abandoning atomic.Int32
 }
@@ -54,6 +57,10 @@ type Option func(*Client)
 
 // WithCA trusts the certificates in a PEM file, in place of the system's.
 func WithCA(file string) Option { return func(c *Client) { c.caFile = file } }
+
+// PlainHTTP lets the key go to an http:// URL beyond this machine. It is off, as anybody on the way could read the key.
+// Turn it on where the network itself is encrypted. See journal/no-keys-in-the-clear.md.
+func PlainHTTP() Option { return func(c *Client) { c.plainHTTP = true } }
 
 // WithPatience ends a call that has been unavailable for d, even if its context goes on.
 func WithPatience(d time.Duration) Option { return func(c *Client) { c.patience = d } }
@@ -94,6 +101,11 @@ func New(urls, key string, options ...Option) (*Client, error) {
 	if c.pool, err = newPool(urls, key, config); err != nil {
 		return nil, err
 	}
+	for _, g := range c.pool.gateways {
+		if key != "" && !c.plainHTTP && g.url.Scheme == "http" && !isThisMachine(g.url.Hostname()) {
+			return nil, api.Errorf(api.Invalid, "the API key would reach %s in the clear: use https, or set FORKYARD_PLAIN_HTTP=1", g.url)
+		}
+	}
 	// The pool replaces this host with a gateway's. Compression costs more than it saves in a data centre.
 	const base = "http://gateway"
 	web, plain := &http.Client{Transport: c.pool}, connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithCodec(codec{}))
@@ -103,12 +115,22 @@ func New(urls, key string, options ...Option) (*Client, error) {
 	return c, nil
 }
 
-// FromEnv returns a client of the cluster named by FORKYARD_URL,
-// FORKYARD_API_KEY and, for a private authority, FORKYARD_CA.
+func isThisMachine(host string) bool {
+	if addr, err := netip.ParseAddr(host); err == nil {
+		return addr.IsLoopback() || addr.IsUnspecified()
+	}
+	return strings.HasSuffix("."+strings.ToLower(host), ".localhost")
+}
+
+// FromEnv returns a client of the cluster named by FORKYARD_URL, FORKYARD_API_KEY and, for a private authority, FORKYARD_CA.
+// FORKYARD_PLAIN_HTTP=1 stands for PlainHTTP.
 func FromEnv(options ...Option) (*Client, error) {
 	urls := os.Getenv("FORKYARD_URL")
 	if urls == "" {
 		return nil, errors.New("FORKYARD_URL is not set: start a cluster with `forkyard up`, and source the env file that it writes")
+	}
+	if os.Getenv("FORKYARD_PLAIN_HTTP") == "1" {
+		options = append([]Option{PlainHTTP()}, options...)
 	}
 	return New(urls, os.Getenv("FORKYARD_API_KEY"), append([]Option{WithCA(os.Getenv("FORKYARD_CA"))}, options...)...)
 }

@@ -7,7 +7,8 @@ kinds='mon|mgr|osd|rgw'
 root=$(realpath -m "${CEPH_ROOT:-${FORKYARD_CACHE:-$HOME/.cache/forkyard}/ceph}")
 export CEPH_ROOT=$root
 libs=$root/usr/lib/$(uname -m)-linux-gnu
-access=${S3_ACCESS_KEY:-forkyard} secret=${S3_SECRET_KEY:-forkyard-secret}
+access=${S3_ACCESS_KEY:-forkyard}
+[[ -z ${KEYS:-} ]] || KEYS=$(realpath "$KEYS")
 
 # Unpacks Ceph and all that it needs, but for the C library, which must be the machine's own.
 fetch() {
@@ -37,19 +38,86 @@ default_layout() {
 # Every machine derives the same id from the layout, so none has to hand it out.
 fsid() { join '' mon | md5sum | sed -E 's/(.{8})(.{4})(.{4})(.{4})(.{12}).*/\1-\2-\3-\4-\5/'; }
 
+# make_secrets OUT: one from which Ceph's own keys derive, and one for S3's clients.
+make_secrets() {
+	local name draft
+	draft=$(mktemp -d "$1.XXXX")
+	for name in ceph-secret s3-secret; do (umask 077 && od -An -N20 -tx1 /dev/urandom | tr -d ' \n' >"$draft/$name"); done
+	sync "$draft"/*
+	mv -T "$draft" "$1" 2>/dev/null || rm -r "$draft" # another has made them
+	[[ -s $1/s3-secret ]] || die "$1 exists already, and has no secrets"
+}
+
+# Sets $secrets to their directory, or to nothing for a cluster that lets anybody in. One that was made so stays so.
+find_secrets() {
+	secrets=${KEYS:-$dir/secrets}
+	if grep -qs 'auth_cluster_required = none' ceph.conf; then
+		secrets=
+	elif [[ -s $secrets/s3-secret ]]; then
+		return
+	elif grep -qs 'auth_cluster_required = cephx' ceph.conf; then
+		die "$secrets has no secrets: set KEYS as when this cluster was made"
+	elif insecure || exposed "$kinds"; then
+		secrets=
+	else
+		secrets=$dir/secrets
+		[[ -s $secrets/s3-secret ]] || make_secrets "$secrets"
+		return
+	fi
+	refuse_strangers "$kinds" "give every machine of a new cluster KEYS from '$(basename "$0") secrets'"
+}
+
+# key ENTITY: every machine derives the same, so none has to hand it out. The header says: AES, no date, 16 bytes.
+key() {
+	local bytes
+	bytes=$({ cat "$secrets/ceph-secret" && echo " $1"; } | sha256sum | cut -c1-32 | sed 's/../\\x&/g')
+	printf '%b' "\x01\0\0\0\0\0\0\0\0\0\x10\0$bytes" | base64
+}
+
+# keyring ENTITY...
+keyring() {
+	local entity
+	for entity; do
+		printf '[%s]\nkey = %s\n' "$entity" "$(key "$entity")"
+		printf 'caps %s = "allow *"\n' mon osd mgr
+	done
+}
+
+entity() {
+	case $1 in
+	rgw*) echo "client.$1" ;;
+	*) echo "${1:0:3}.${1:3}" ;;
+	esac
+}
+
+write_keyring() {
+	local name entities=(mon. client.admin)
+	[[ -s $secrets/ceph-secret ]] || die "$secrets has no ceph-secret"
+	for name in $(members 'mgr|osd|rgw'); do entities+=("$(entity "$name")"); done
+	(umask 077 && keyring "${entities[@]}" >"keyring.$$")
+	mv "keyring.$$" keyring
+}
+
 configure() {
-	local name domain=osd leaf=0
+	local name domain=osd leaf=0 auth=none keyring=/dev/null mode=crc
+	if [[ -n $secrets ]]; then
+		write_keyring
+		auth=cephx keyring=$dir/keyring
+		# Ceph's messages carry keys too, its own and S3's.
+		if exposed "$kinds"; then mode=secure; fi
+	fi
 	if (($(join '' osd | tr , '\n' | cut -d: -f1 | sort -u | wc -l) >= 3)); then domain=host leaf=1; fi
 	cat >"ceph.conf.$$" <<-CONF
 		[global]
 		fsid = $(fsid)
 		mon_host = $(join v2: mon)
 		ms_bind_msgr1 = false
-		ms_mon_client_mode = crc
-		auth_cluster_required = none
-		auth_service_required = none
-		auth_client_required = none
-		keyring = /dev/null
+		$(printf "ms_%s_mode = $mode\n" cluster service client mon_cluster mon_service mon_client)
+		auth_cluster_required = $auth
+		auth_service_required = $auth
+		auth_client_required = $auth
+		auth_allow_insecure_global_id_reclaim = false
+		keyring = $keyring
 		run_dir = $dir
 		admin_socket = ""
 		log_file = $dir/log/\$name.log
@@ -116,12 +184,31 @@ ceph_env() {
 ceph() { timeout 20 "${inside[@]}" python3 "$root/usr/bin/ceph" "$@"; }
 rgw_admin() { timeout 60 "${inside[@]}" radosgw-admin "$@"; }
 
-make_mon() { "${inside[@]}" ceph-mon --mkfs -i "${1#mon}" --monmap "$dir/$1/monmap"; }
+make_mon() {
+	local founders=()
+	if [[ -n $secrets ]]; then
+		keyring mon. client.admin >"$dir/$1/founders"
+		founders=(--keyring "$dir/$1/founders")
+	fi
+	"${inside[@]}" ceph-mon --mkfs -i "${1#mon}" --monmap "$dir/$1/monmap" "${founders[@]}"
+}
+
+# enrol NAME: tells the monitors the key of a manager or a gateway.
+enrol() { [[ -z $secrets ]] || keyring "$(entity "$1")" | ceph auth import -i -; }
+
+# new_osd UUID NAME
+new_osd() {
+	if [[ -z $secrets ]]; then
+		ceph osd new "$1" "${2#osd}"
+	else
+		echo "{\"cephx_secret\": \"$(key "$(entity "$2")")\"}" | ceph osd new "$1" "${2#osd}" -i -
+	fi
+}
 
 make_osd() {
 	local uuid
 	uuid=$(</proc/sys/kernel/random/uuid)
-	retry ceph osd new "$uuid" "${1#osd}"
+	retry new_osd "$uuid" "$1"
 	"${inside[@]}" ceph-osd -i "${1#osd}" --mkfs --osd-uuid "$uuid"
 }
 
@@ -153,7 +240,11 @@ format() {
 		make_mon "$1"
 		;;
 	osd*) make_osd "$1" ;;
-	rgw*) if [[ $1 == "$(members rgw | sed -n 1p)" ]]; then make_store; else retry ceph config-key exists forkyard/ready; fi ;;
+	mgr*) retry enrol "$1" ;;
+	rgw*)
+		retry enrol "$1"
+		if [[ $1 == "$(members rgw | sed -n 1p)" ]]; then make_store; else retry ceph config-key exists forkyard/ready; fi
+		;;
 	esac
 }
 
@@ -163,6 +254,7 @@ reformat() {
 	case $1 in
 	mon*) retry ceph mon getmap -o "$dir/$1/monmap" && make_mon "$1" ;;
 	osd*) retry retire_osd "$1" && make_osd "$1" ;;
+	mgr* | rgw*) retry enrol "$1" ;;
 	esac
 }
 
@@ -212,9 +304,20 @@ if [[ ${1:-} == fetch ]]; then
 	echo "$root"
 	exit
 fi
-(($# >= 2)) || die "usage: $0 fetch | DIR up|create|start|run|stop|replace|wait|url|cli [NAME...]"
+if [[ ${1:-} == secrets ]]; then
+	make_secrets "${2:?name a new directory for them}"
+	exit
+fi
+(($# >= 2)) || die "usage: $0 fetch | secrets OUT | DIR up|create|start|run|stop|replace|wait|url|cli [NAME...]"
 open_dir "$1"
 shift
+if [[ $1 == stop ]]; then
+	dispatch "$@"
+	exit
+fi
+find_secrets
+secret=${S3_SECRET_KEY:-forkyard-secret}
+[[ -n ${S3_SECRET_KEY:-} || -z $secrets ]] || secret=$(<"$secrets/s3-secret")
 if [[ $1 == url ]]; then
 	echo "s3://$access:$secret@$(join '' rgw)/${2:-forkyard}?tls=0"
 	exit

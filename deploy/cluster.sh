@@ -41,6 +41,8 @@ make_keys() {
 	"$forkyard" keygen "$1/authority" >/dev/null
 	for role in etcd gateway; do "$forkyard" keygen issue "$1/authority" "$1/$role" --role $role --names "$(addresses $role)" >/dev/null; done
 	for role in janitor host; do "$forkyard" keygen issue "$1/authority" "$1/$role" --role $role >/dev/null; done
+	"$here/ceph.sh" secrets "$1/storage"
+	for role in janitor host; do cp -p "$1/storage/s3-secret" "$1/$role"; done
 	mkdir -m 700 "$1/driver"
 	cp "$1"/authority/{ca.pem,api-keys} "$1/driver"
 }
@@ -90,11 +92,14 @@ bench() {
 
 (($# >= 3)) || die "usage: $0 MACHINES DIR up|start|stop|wait [ROLE...] | keys OUT | env | ready [IMAGE] | bench PROFILE --seed N [FLAG...]"
 mkdir -p "$2/log"
-# CLUSTER_KEYS, like KEYS in the other scripts, is off so that a trial needs no keys. It gains mutual TLS, whose cost was not measured. Set
-# it wherever anybody else can reach the machines. See journal/keys.md.
 dir=$(cd "$2" && pwd -P) keys=${CLUSTER_KEYS:+$(realpath -m "$CLUSTER_KEYS")} verb=$3
 write_layout "$1"
 shift 3
+if [[ -z $keys ]]; then
+	if starts "$verb"; then refuse_strangers '[a-z]+' "make them with 'keys' and set CLUSTER_KEYS"; fi
+	# All is on loopback, or that was asked for. Roles may each have a DIR of their own, and so could agree on no secret.
+	export INSECURE=1
+fi
 case $verb in
 up | start | wait | stop)
 	[[ -n $(kinds='[a-z]+' local_members) ]] || die "the list has none of this machine's addresses: $(hostname -I)"

@@ -98,6 +98,7 @@ etcd=$(realpath -m "$etcd")
 export ETCD=$etcd
 open_dir "$1"
 shift
+if [[ -z ${KEYS:-} ]] && starts "$1"; then refuse_strangers etcd "set KEYS"; fi
 case $1 in
 url) join $scheme etcd ;;
 *) dispatch "$@" ;;

@@ -64,4 +64,5 @@ await() {
 (($# >= 2)) || die "usage: $0 DIR up|start|run|stop|replace|wait [NAME...]"
 open_dir "$1"
 shift
+if [[ -z ${KEYS:-} ]] && starts "$1"; then refuse_strangers "$kinds" "set KEYS"; fi
 dispatch "$@"

@@ -33,6 +33,25 @@ join() {
 	for name in $(members "$2"); do echo "$1$(address "$name"):$(port "$name")"; done | paste -sd,
 }
 
+# Whether other machines can reach any daemon of these KINDS.
+exposed() {
+	local name
+	for name in $(members "$1"); do [[ $(address "$name") == 127.* ]] || return 0; done
+	return 1
+}
+
+# INSECURE is off, as anybody who reaches a daemon could then read and change everything. It saves making keys. Set it only for a trial on
+# a network that nobody else can reach. See journal/no-keys-in-the-clear.md.
+insecure() { [[ ${INSECURE:-} == 1 ]]; }
+
+# refuse_strangers KINDS ADVICE: for daemons that have no keys.
+refuse_strangers() {
+	insecure || ! exposed "$1" || die "without keys, anybody on the network could do anything: $2, or set INSECURE=1"
+}
+
+# starts VERB: whether it may start a daemon.
+starts() { [[ $1 =~ ^(create|start|up|replace|run|first-run)$ ]]; }
+
 # The members whose address belongs to this machine, or to this network namespace.
 local_members() {
 	local name mine

@@ -1,5 +1,7 @@
 # A comment among the API keys was a key
 
+**Status.** Fixed: a key has at least 32 characters of hex or base64. A gateway whose file has a shorter one does not start. What follows is how it stood before.
+
 **Ids:** TO-13. An independent tester found it. It is open for a note of one word.
 
 **How it showed.** A key whose line was commented out still worked, and so did `#`.

@@ -57,6 +57,9 @@ storage; start again with the same DIR to have them back.`,
 	flags.IntVar(&config.Hosts, "hosts", 3, "how many hosts to run")
 	flags.StringVar(&config.Dir, "dir", filepath.Join(home, ".local/state/forkyard"), "where everything is kept")
 	flags.StringVar(&config.Listen, "listen", "", "the gateway's address (default "+local.DefaultListen+", or a free port)")
+	// Off, as anybody on the way could read the API key. Turn it on where the network itself is encrypted, or in a container whose port
+	// only its own machine reaches. See journal/no-keys-in-the-clear.md.
+	flags.BoolVar(&config.PlainHTTP, "plain-http", false, "let --listen be beyond loopback, although the API key then crosses the network in the clear")
 	flags.Var(&memory, "host-memory", "each host's memory (default 8GiB, or an equal share of the machine's)")
 	flags.Var(&cache, "host-cache", "the most that each host's cached chunks may take of the disk (default 16GiB)")
 	flags.DurationVar(&wedgedAfter, "wedged-after", warden.DefaultWedgedAfter, wedgedUsage)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -30,6 +31,8 @@ type Config struct {
 	Hosts int
 	// Listen is the gateway's address. By default it is DefaultListen, or a free port.
 	Listen string
+	// PlainHTTP lets Listen be beyond loopback, where the API key crosses the network in the clear.
+	PlainHTTP bool
 	// Store and Etcd replace the directory store and the embedded etcd.
 	Store string
 	Etcd  []string
@@ -53,7 +56,7 @@ func Up(ctx context.Context, config Config, out io.Writer) error {
 			}
 			return errors.Join(err, context.Cause(starting))
 		}
-		if err := writeEnv(c.dir, c.url, c.key); err != nil {
+		if err := c.writeEnv(); err != nil {
 			return err
 		}
 		fmt.Fprintf(out, "Forkyard is up with %d hosts, and its console is at %s/console/. In another shell:\n\n    . %s\n\n", c.hosts, c.url, filepath.Join(c.dir, "env"))
@@ -65,7 +68,7 @@ func Up(ctx context.Context, config Config, out io.Writer) error {
 // Visit runs a cluster that has no image, for as long as visit takes. It gives up if a role dies.
 func Visit(ctx context.Context, config Config, visit func(context.Context, *client.Client) error) error {
 	return run(ctx, config, io.Discard, func(ctx context.Context, c cluster) error {
-		yard, err := client.New(c.url, c.key, client.AcceptInterrupted()) // a slow machine still works
+		yard, err := client.New(c.url, c.key, client.PlainHTTP(), client.AcceptInterrupted()) // a slow machine still works
 		if err != nil {
 			return err
 		}
@@ -84,10 +87,29 @@ func Visit(ctx context.Context, config Config, visit func(context.Context, *clie
 type cluster struct {
 	dir, url, key string
 	hosts         int
+	// exposed says that its URL is beyond loopback.
+	exposed bool
+}
+
+// checkListen reports whether the gateway would listen beyond loopback, and refuses that unless it was asked for by name.
+func (c Config) checkListen() (exposed bool, err error) {
+	at, err := net.ResolveTCPAddr("tcp", cmp.Or(c.Listen, DefaultListen))
+	if err != nil {
+		return false, err
+	}
+	if !at.IP.IsLoopback() && !c.PlainHTTP {
+		return false, fmt.Errorf("%s can be reached from other machines, and the API key would cross the network in the clear: "+
+			"use a tunnel or a proxy with TLS, run the roles with --keys (docs/operations.md), or give --plain-http", c.Listen)
+	}
+	return !at.IP.IsLoopback(), nil
 }
 
 // run starts the roles, and stops them when use returns. The context of use also ends when a role dies.
 func run(ctx context.Context, config Config, out io.Writer, use func(context.Context, cluster) error) (err error) {
+	exposed, err := config.checkListen()
+	if err != nil {
+		return err
+	}
 	dir, err := filepath.Abs(config.Dir)
 	if err != nil {
 		return err
@@ -155,7 +177,7 @@ func run(ctx context.Context, config Config, out io.Writer, use func(context.Con
 		}
 	}()
 
-	return use(starting, cluster{dir: dir, url: "http://" + config.Listen, key: keys.APIKeys[0], hosts: config.Hosts})
+	return use(starting, cluster{dir: dir, url: "http://" + config.Listen, key: keys.APIKeys[0], hosts: config.Hosts, exposed: exposed})
 }
 
 // claim makes dir ours, and removes what would make it look ready.
@@ -206,7 +228,7 @@ func roles(config Config, dir, keyDir string, orphan syscall.Signal) (services, 
 
 // furnish waits for the hosts, and gives a new cluster its base image.
 func (c cluster) furnish(ctx context.Context, out io.Writer) error {
-	yard, err := client.New(c.url, c.key)
+	yard, err := client.New(c.url, c.key, client.PlainHTTP())
 	if err != nil {
 		return err
 	}
@@ -261,17 +283,20 @@ func awaitRoles(ctx context.Context, yard *client.Client, hosts int) error {
 	}
 }
 
-func writeEnv(dir, url, key string) error {
+func (c cluster) writeEnv() error {
 	text := fmt.Sprintf(`export FORKYARD_URL=%[1]s
 export FORKYARD_API_KEY=%[2]s
 export E2B_API_URL=%[1]s
 export E2B_SANDBOX_URL=%[1]s
 export E2B_API_KEY=%[2]s
-`, url, key)
+`, c.url, c.key)
+	if c.exposed {
+		text += "export FORKYARD_PLAIN_HTTP=1\n"
+	}
 	// Whoever waits for the file must never read half of it.
-	draft := filepath.Join(dir, "env.new")
+	draft := filepath.Join(c.dir, "env.new")
 	if err := os.WriteFile(draft, []byte(text), 0o600); err != nil {
 		return err
 	}
-	return os.Rename(draft, filepath.Join(dir, "env"))
+	return os.Rename(draft, filepath.Join(c.dir, "env"))
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -80,12 +81,16 @@ func Load(dir string) (*Keys, error) {
 	return keys, nil
 }
 
+// apiKeyForm takes hex and base64, at a length that no note of one word has.
+var apiKeyForm = regexp.MustCompile(`^[\w+/=-]{32,}$`)
+
 // parseAPIKeys refuses what may be a comment, which must never pass for a key. Its error quotes nothing.
 func parseAPIKeys(file []byte) (keys []string, err error) {
 	for i, line := range strings.Split(string(file), "\n") {
 		words := strings.Fields(line)
-		if len(words) > 1 || strings.Contains(line, "#") {
-			return nil, fmt.Errorf("line %d is not one key; the file has no comments, so delete a key to revoke it", i+1)
+		if len(words) > 1 || len(words) == 1 && (!apiKeyForm.MatchString(words[0]) || strings.HasPrefix(words[0], "//")) {
+			return nil, fmt.Errorf("line %d is not one key of 32 or more letters and digits, as `forkyard keygen api-key` makes; "+
+				"the file has no comments, so delete a key to revoke it", i+1)
 		}
 		keys = append(keys, words...)
 	}

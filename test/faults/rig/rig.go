@@ -77,6 +77,7 @@ func Start(repo, binary, logs string) *Rig {
 	must(os.MkdirAll(logs, 0o755))
 	must(os.Symlink(logs, filepath.Join(r.Dir, "log")))
 	must(os.Setenv("OSD_MEMORY_MIB", "896"))
+	must(os.Setenv("INSECURE", "1")) // the rig's network is in a namespace of its own
 	run("sh", "-ec", "ip link set lo up; ip link add rig type bridge; ip link set rig up; ip address add dev rig "+ClientAddress+"/24")
 	r.Etcd, r.Stores = r.nodes("etcd", 3, 10), r.nodes("store", 4, 20)
 	r.Gateways, r.Janitors, r.Hosts = r.nodes("gateway", 2, 30), r.nodes("janitor", 2, 40), r.nodes("host", 4, 50)
