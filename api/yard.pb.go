@@ -5215,7 +5215,9 @@ type WriteFileRequest struct {
 	// Owner of what is created.
 	User string `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
 	// Unless keep is set, these replace the file's metadata.
-	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Metadata map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A file that exists gets that owner too. Off, as a write keeps a file's owner, like cp. E2B's writes turn it on.
+	Chown         bool `protobuf:"varint,70,opt,name=chown,proto3" json:"chown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5304,6 +5306,13 @@ func (x *WriteFileRequest) GetMetadata() map[string]string {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *WriteFileRequest) GetChown() bool {
+	if x != nil {
+		return x.Chown
+	}
+	return false
 }
 
 type PathRequest struct {
@@ -5635,9 +5644,11 @@ func (x *ListDirResponse) GetGeneration() uint64 {
 type DialRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Target and port come in the first message.
-	Target        *Target `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Port          uint32  `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
-	Data          []byte  `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Target *Target `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Port   uint32  `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
+	Data   []byte  `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// In the first message: the caller knows DialResponse.end. Without this the stream ends with the program's data.
+	HalfClose     bool `protobuf:"varint,70,opt,name=half_close,json=halfClose,proto3" json:"half_close,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5693,10 +5704,19 @@ func (x *DialRequest) GetData() []byte {
 	return nil
 }
 
+func (x *DialRequest) GetHalfClose() bool {
+	if x != nil {
+		return x.HalfClose
+	}
+	return false
+}
+
 // The first DialResponse is empty, and says that the port is connected.
 type DialResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The program sends no more. The stream goes on until the caller's data has ended, or none has come for a minute.
+	End           bool `protobuf:"varint,70,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5736,6 +5756,13 @@ func (x *DialResponse) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *DialResponse) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
 }
 
 var File_api_yard_proto protoreflect.FileDescriptor
@@ -6231,7 +6258,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\rR\bchecksum\"\xc1\x02\n" +
+	"\bchecksum\x18\x03 \x01(\rR\bchecksum\"\xd7\x02\n" +
 	"\x10WriteFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -6240,7 +6267,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04keep\x18\x05 \x01(\bR\x04keep\x12\x12\n" +
 	"\x04mode\x18\x06 \x01(\rR\x04mode\x12\x12\n" +
 	"\x04user\x18\a \x01(\tR\x04user\x12G\n" +
-	"\bmetadata\x18\b \x03(\v2+.forkyard.v1.WriteFileRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\b \x03(\v2+.forkyard.v1.WriteFileRequest.MetadataEntryR\bmetadata\x12\x14\n" +
+	"\x05chown\x18F \x01(\bR\x05chown\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
@@ -6273,13 +6301,16 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.FileInfoR\aentries\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"b\n" +
+	"generation\"\x81\x01\n" +
 	"\vDialRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\"\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1d\n" +
+	"\n" +
+	"half_close\x18F \x01(\bR\thalfClose\"4\n" +
 	"\fDialResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\x9a\x0e\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
+	"\x03end\x18F \x01(\bR\x03end2\x9a\x0e\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
 	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +

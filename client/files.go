@@ -65,6 +65,7 @@ func (s *Sandbox) Upload(ctx context.Context, path string, r io.Reader, mode uin
 type File struct {
 	Path, User string
 	Mode       uint32
+	Chown      bool
 	Metadata   map[string]string
 }
 
@@ -79,7 +80,7 @@ func (s *Sandbox) UploadFile(ctx context.Context, file File, r io.Reader) error 
 		if n > 0 || offset == 0 {
 			req := &api.WriteFileRequest{
 				Target: s.Target(), Path: file.Path, User: file.User, Mode: file.Mode, Metadata: file.Metadata,
-				Data: piece.Bytes(), Offset: offset, Keep: offset > 0,
+				Data: piece.Bytes(), Offset: offset, Keep: offset > 0, Chown: file.Chown,
 			}
 			if _, err := guestCall(ctx, s, s.client.Guest.WriteFile, req); err != nil {
 				return err

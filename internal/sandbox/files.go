@@ -193,6 +193,9 @@ func (s *Sandbox) WriteFile(ctx context.Context, req *api.WriteFileRequest) erro
 		if _, err = f.WriteAt(req.Data, int64(req.Offset)); err == nil && req.Mode != 0 {
 			err = unix.Fchmod(int(f.Fd()), req.Mode&0o7777)
 		}
+		if err == nil && req.Chown && !req.Keep {
+			err = f.Chown(int(root.ids.Outer(owner.uid)), int(root.ids.Outer(owner.gid)))
+		}
 		if err == nil && !req.Keep {
 			err = setMetadata(int(f.Fd()), req.Metadata)
 		}
