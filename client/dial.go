@@ -19,6 +19,8 @@ type Conn struct {
 	cancel context.CancelFunc
 	addr   net.Addr
 	unread []byte
+	// ended says that the program sends no more.
+	ended bool
 }
 
 // Dial connects to a port on the sandbox's loopback. The context bounds only the dialling.
@@ -41,7 +43,7 @@ func (s *Sandbox) dial(ctx context.Context, port uint16) (*Conn, error) {
 		return nil, err
 	}
 	conn := &Conn{stream: stream, cancel: cancel, addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(port)}}
-	_ = stream.Send(&api.DialRequest{Target: s.Target(), Port: uint32(port)}) // if it fails, Receive says why
+	_ = stream.Send(&api.DialRequest{Target: s.Target(), Port: uint32(port), HalfClose: true}) // if it fails, Receive says why
 	if _, err := stream.Receive(); err != nil {
 		s.noteLoss(err)
 		conn.Abort()
@@ -52,13 +54,16 @@ func (s *Sandbox) dial(ctx context.Context, port uint16) (*Conn, error) {
 
 func (c *Conn) Read(p []byte) (int, error) {
 	for len(c.unread) == 0 {
+		if c.ended {
+			return 0, io.EOF
+		}
 		res, err := c.stream.Receive()
 		if errors.Is(err, io.EOF) {
 			return 0, io.EOF
 		} else if err != nil {
 			return 0, err
 		}
-		c.unread = res.Data
+		c.unread, c.ended = res.Data, res.End
 	}
 	n := copy(p, c.unread)
 	c.unread = c.unread[n:]
@@ -78,6 +83,16 @@ func (c *Conn) Write(p []byte) (n int, err error) {
 
 // CloseWrite tells the other end that nothing more will be written.
 func (c *Conn) CloseWrite() error { return c.stream.CloseRequest() }
+
+// Wait is for after Read has returned io.EOF, when the program may still be reading. It returns once all that was
+// written before CloseWrite has been passed on, or nothing more can be.
+func (c *Conn) Wait() error {
+	_, err := c.stream.Receive()
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
 
 // closeGrace is how long the end of the data has to arrive.
 const closeGrace = time.Second

@@ -1,5 +1,7 @@
 # Copies changed other files, and a cut connection looked whole
 
+**Status.** Fixed: `DialResponse.end` passes the half-close on, to callers that ask for it, so old roles and clients end as they did. A host cannot tell that from a close, and a sandbox with a connection is never idle, so it ends the connection after a minute's silence. What follows is how it stood before.
+
 **Ids:** TK-6. An independent tester found it.
 
 **How it showed.** A second `forkyard cp` of a directory wrote through a link that the first had left, and one that failed emptied the local file. Its uploads dropped modes. Python's `download` stopped if a file went meanwhile. A pause ended a forwarded connection as if the server had finished.

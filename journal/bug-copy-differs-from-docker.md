@@ -1,5 +1,7 @@
 # Builds gave another image than Docker's, and one could spoil the cache
 
+**Status.** UK-4 is fixed. An image keeps its start command as its `CMD`. With `**` the pattern's directory is copied, as E2B's `copy.go` does, but in Harbor's and Inspect's templates. What follows is how it stood before.
+
 **Ids:** UK-4, UK-8, UK-13. An independent tester found them, from BuildKit's and E2B's source; neither was run. UK-4 and UK-8 are **partly fixed.**
 
 **How it showed.** A file that was edited while its `COPY` waited was cached under its old digest, for everybody (UK-13). A wildcard beneath a link matched nothing, `--chmod` missed a directory that `COPY` made, and it changed what `ADD`

@@ -1,5 +1,7 @@
 # A program took half of an upload to its port for the whole
 
+**Status.** BL-3 is fixed. Go's proxy shows a clean end of an upgraded client's data by `CloseWrite`, so a close without that is a reset. An upload counts as cut until its answer is whole. What follows is how it stood before.
+
 **Ids:** TC-7, BL-3. Independent testers found them.
 
 **How it showed.** A gateway died during an upload through a forwarded port. The program read a clean end after 1,000 of 2,000 bytes, and exited with 0.

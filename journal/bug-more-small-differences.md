@@ -1,5 +1,7 @@
 # More small differences of builds, copies and the E2B layer
 
+**Status.** WK-5 is fixed. E2B's own `copy.go` makes a directory for any wildcard, so we make a file only if the pattern and the destination have the same extension. A write gives the file to its user, and a name stays while an equal snapshot has it. What follows is how it stood before.
+
 **Ids:** WK-5, WK-6. An independent tester found it. Part of it is **open.**
 
 **How it showed.** Neither Docker nor E2B's service was run.

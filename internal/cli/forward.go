@@ -68,6 +68,8 @@ func relay(ctx context.Context, outer net.Conn, box *client.Sandbox, port uint16
 	}()
 	if _, err = io.Copy(outer, inner); err != nil {
 		_ = outer.(*net.TCPConn).SetLinger(0) // only a reset tells half of an answer from a whole one
+		return err
 	}
-	return err
+	_ = outer.(*net.TCPConn).CloseWrite() // if the client has gone, the other direction notices
+	return inner.Wait()
 }

@@ -19,6 +19,7 @@ const probeEvery = 3 * time.Second
 //
 // Our first message is a Failure in JSON, which is empty if the port is connected. All others
 // are binary and carry the connection's bytes. An empty one from the client ends what it sends.
+// If the query has `half_close`, we end ours so too, and the client may go on sending until we close.
 func (g *Gateway) serveDial(w http.ResponseWriter, r *http.Request) {
 	port, err := strconv.ParseUint(r.PathValue("port"), 10, 16)
 	if err != nil {
@@ -62,6 +63,11 @@ func (g *Gateway) serveDial(w http.ResponseWriter, r *http.Request) {
 	buffer := make([]byte, 32<<10)
 	for {
 		n, err := conn.Read(buffer)
+		if err == io.EOF && r.URL.Query().Has("half_close") {
+			if socket.WriteMessage(websocket.BinaryMessage, nil) != nil || conn.Wait() != nil {
+				return
+			}
+		}
 		if err == io.EOF {
 			_ = socket.WriteMessage(websocket.CloseMessage, websocket.FormatCloseMessage(websocket.CloseNormalClosure, ""))
 		}

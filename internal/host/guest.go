@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
-	"io"
 	"time"
 
 	"connectrpc.com/connect"
@@ -136,49 +135,6 @@ func (g guest) ReadFile(ctx context.Context, req *api.ReadFileRequest, out *conn
 			checksum = crc32.Update(checksum, crc32.IEEETable, data)
 			return out.Send(&api.ReadFileResponse{Data: data, Generation: in.began.Generation, Checksum: checksum})
 		})
-	})
-	return err
-}
-
-func (g guest) Dial(ctx context.Context, stream *connect.BidiStream[api.DialRequest, api.DialResponse]) error {
-	req, err := stream.Receive()
-	if err != nil {
-		return err
-	}
-	_, err = g.call(ctx, req.Target, func(in *instance) error {
-		conn, err := in.Dial(ctx, req.Port)
-		if err != nil {
-			return err
-		}
-		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-		go func() {
-			var err error
-			for req := req; err == nil; req, err = stream.Receive() {
-				if _, err := conn.Write(req.Data); err != nil {
-					return
-				}
-			}
-			if half, ok := conn.(interface{ CloseWrite() error }); ok && errors.Is(err, io.EOF) {
-				_ = half.CloseWrite() // the other direction reports any failure
-			} else {
-				_ = conn.Close()
-			}
-		}()
-		buffer := make([]byte, 32<<10)
-		for n := 0; ; {
-			if err := g.mayAnswer(ctx); err != nil {
-				return err
-			}
-			if err := stream.Send(&api.DialResponse{Data: buffer[:n]}); err != nil {
-				return err
-			}
-			if n, err = conn.Read(buffer); errors.Is(err, io.EOF) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-		}
 	})
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"strconv"
@@ -21,7 +20,6 @@ import (
 const (
 	waiting, building, ready, failed = "waiting", "building", "ready", "error"
 
-	readyTimeout = 10 * time.Minute
 	// The whole log is written each time that it grows, so it is kept small.
 	maxLogBytes = 1 << 20
 	maxLogLine  = 2000
@@ -62,6 +60,8 @@ type build struct {
 
 	layer builder.Layer
 	spec  *api.Spec // the user, directory and variables so far, and the image's limits
+	// start is the recipe's, or else that of the template which it is built on.
+	start startCommand
 	// noCache is set from the first step that is forced.
 	noCache bool
 	// args are build arguments: steps see them, and the image does not.
@@ -172,10 +172,14 @@ func (b *build) make(ctx context.Context) error {
 		b.spec.Env = nil
 	}
 	// A spec is set only by a fork, and the image must carry the one that the steps made.
-	b.spec.Network = &api.Network{Open: b.recipe.StartCmd != ""}
+	b.spec.Network = &api.Network{Open: b.start.script != ""}
+	if b.start != (startCommand{}) && b.start.user == "" {
+		b.start.user, b.start.workdir = b.spec.User, b.spec.Workdir
+		b.spec.Startup = b.start.keptIn(b.spec.Startup)
+	}
 	err = b.addLayer(ctx, builder.Step{
 		// Another version may not be able to restore the processes.
-		Identity: []any{"e2b start", version.String(), b.spec, b.recipe.StartCmd, b.recipe.ReadyCmd},
+		Identity: []any{"e2b start", version.String(), b.spec},
 		Spec:     b.spec, KeepProcesses: true,
 		Run: func(ctx context.Context, box *client.Sandbox) error {
 			if err := b.boot(ctx, box); err != nil {
@@ -235,41 +239,4 @@ func (b *build) baseTemplate(ctx context.Context, reference string) (*api.Image,
 		return nil, unsupported("building from a build's id (name one of its tags)")
 	}
 	return b.image(ctx, sources[0].image)
-}
-
-// boot runs the start command, and waits until the ready command succeeds.
-func (b *build) boot(ctx context.Context, box *client.Sandbox) error {
-	ctx, stop := context.WithTimeoutCause(ctx, readyTimeout, errors.New("the ready command did not succeed in time"))
-	defer stop()
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	if b.recipe.StartCmd != "" {
-		b.log("Starting %s", b.recipe.StartCmd)
-		start := b.shell(b.recipe.StartCmd, b.spec.User)
-		start.Background = true
-		start.Unlogged = true
-		start.MaxOutput = 1 << 62 // a server is not killed for its log
-		started, err := box.Exec(ctx, start, client.Output{})
-		if err != nil {
-			return err
-		}
-		go func() {
-			result, err := box.Attach(ctx, started.Command, client.Output{Stdout: b, Stderr: b})
-			if interruption := api.Verdict(result.Exit, nil); interruption != nil {
-				fail(interruption)
-			} else if err == nil && result.Exit.Code != 0 {
-				fail(fmt.Errorf("the start command failed with exit status %d", result.Exit.Code))
-			}
-		}()
-	}
-	for b.recipe.ReadyCmd != "" {
-		check := b.shell(b.recipe.ReadyCmd, b.spec.User)
-		check.Unlogged = true
-		result, err := box.Exec(ctx, check, client.Output{Stdout: b, Stderr: b})
-		if err = cmp.Or(err, api.Verdict(result.Exit, nil)); err != nil || result.Exit.Code == 0 {
-			return cmp.Or(context.Cause(ctx), err)
-		}
-		time.Sleep(250 * time.Millisecond)
-	}
-	return nil
 }

@@ -118,7 +118,7 @@ func (g *guest) receive(w http.ResponseWriter, r *http.Request) error {
 		if len(metadata) > 0 {
 			written[len(written)-1]["metadata"] = metadata
 		}
-		return g.box.UploadFile(r.Context(), client.File{Path: name, User: who.user, Metadata: metadata}, body)
+		return g.box.UploadFile(r.Context(), client.File{Path: name, User: who.user, Chown: true, Metadata: metadata}, body)
 	}
 
 	form, err := r.MultipartReader()

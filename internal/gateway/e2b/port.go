@@ -47,22 +47,50 @@ func (c impatientConn) CloseWrite() error {
 	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 }
 
-// An upload is a request's body, which notes whether there is more of it to come.
-type upload struct {
+// A body is that of a request or of an answer, and notes whether there is more of it to come.
+type body struct {
 	io.ReadCloser
 	midway atomic.Bool
 }
 
-func (u *upload) Read(p []byte) (int, error) {
-	n, err := u.ReadCloser.Read(p)
-	u.midway.Store(err != io.EOF)
+func (b *body) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.midway.Store(err != io.EOF)
 	return n, err
+}
+
+// An exchange is one request to a port, and its answer.
+type exchange struct {
+	client         context.Context
+	upload, answer body
+	// streaming says that the connection is upgraded, and that its client has not ended its data.
+	streaming atomic.Bool
+}
+
+func (e *exchange) noteAnswer(res *http.Response) error {
+	if res.StatusCode == http.StatusSwitchingProtocols {
+		e.streaming.Store(true)
+		return nil
+	}
+	e.answer.midway.Store(res.ContentLength != 0)
+	e.answer.ReadCloser, res.Body = res.Body, &e.answer
+	return nil
+}
+
+// wasCut reports whether the client has gone in the middle of what it sends. After a whole answer it may.
+func (e *exchange) wasCut() bool {
+	return e.streaming.Load() || e.client.Err() != nil && e.upload.midway.Load() && e.answer.midway.Load()
 }
 
 // requestConn ends with a reset if its request was cut, so that the program does not take a part for the whole.
 type requestConn struct {
 	*client.Conn
-	wasCut func() bool
+	*exchange
+}
+
+func (c requestConn) CloseWrite() error {
+	c.streaming.Store(false)
+	return c.Conn.CloseWrite()
 }
 
 func (c requestConn) Close() error {
@@ -109,15 +137,14 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	g := &guest{Handler: h, box: h.sandbox(id)}
-	var body upload
-	var answered atomic.Bool
-	wasCut := func() bool { return r.Context().Err() != nil && body.midway.Load() && !answered.Load() }
+	e := &exchange{client: r.Context()}
+	e.answer.midway.Store(true)
 	(&httputil.ReverseProxy{
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Scheme, p.Out.URL.Host = "http", "sandbox"
 			p.Out.URL.RawQuery = p.In.URL.RawQuery // ReverseProxy has dropped what Go would not parse
 			if p.Out.Body != nil {
-				body.ReadCloser, p.Out.Body = p.Out.Body, &body
+				e.upload.ReadCloser, p.Out.Body = p.Out.Body, &e.upload
 			}
 			h.removeSecrets(p.Out.Header)
 		},
@@ -127,13 +154,10 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 			if err != nil {
 				return nil, err
 			}
-			return impatientConn{requestConn{conn, wasCut}}, nil
+			return impatientConn{requestConn{conn, e}}, nil
 		}},
-		ModifyResponse: func(*http.Response) error {
-			answered.Store(true)
-			return nil
-		},
-		FlushInterval: -1,
+		ModifyResponse: e.noteAnswer,
+		FlushInterval:  -1,
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 			if explained, ok := g.explain(r.Context(), err).(statusError); ok { //nolint:errorlint // explain does not wrap
 				writeError(w, explained)

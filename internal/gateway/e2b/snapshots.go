@@ -88,10 +88,20 @@ func (h *Handler) deleteTemplate(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	image, err := h.image(ctx, name)
+	if err == nil && snap != nil {
+		var named []*api.Snapshot
+		named, err = h.yard.ListSnapshots(ctx, map[string]string{labelName: name})
+		isTwin := func(s *api.Snapshot) bool {
+			return s.Id != snap.Id && s.Digest == image.Digest && s.Labels[labelSource] == s.Sandbox
+		}
+		if slices.ContainsFunc(named, isTwin) {
+			image = nil // the name is as much that one's
+		}
+	}
 	switch {
 	case api.KindOf(err) == api.NotFound && len(doomed) > 0:
 		err = nil
-	case err == nil && (snap == nil || snap.Digest == image.Digest):
+	case err == nil && (snap == nil || snap.Digest == image.GetDigest()):
 		_, err = client.Call(ctx, h.yard, h.yard.Yard.DeleteImage, &api.GetRequest{Id: name})
 	}
 	for _, snap := range doomed {

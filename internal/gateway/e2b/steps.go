@@ -37,7 +37,7 @@ echo "$name:x:$id:" >>/etc/group
 echo "$name ALL=(ALL) NOPASSWD: ALL" >"/etc/sudoers.d/$name"`
 
 // copyScript copies what the pattern $2 matches in the archive $1 to $3, by Docker's rules, with owner $4 and mode $5.
-// With $6, one file that a wildcard matches takes the name $3, as in Docker. Templates that were written for E2B may expect a directory.
+// With $6, one file that a wildcard matches takes the name $3, as in Docker.
 const copyScript = `stage=$1.d; mkdir "$stage"; trap 'rm -rf "$1" "$stage"' EXIT
 tar -xf "$1" -C "$stage"; cd "$stage"
 case $4 in *:*) owner=$4 ;; *) owner=$4:$(id -g "$4" 2>/dev/null || echo "$4") ;; esac
@@ -59,12 +59,12 @@ for from in $hidden $pattern; do
 done
 [ -n "$found" ] || { echo "nothing matches $pattern" >&2; exit 1; }`
 
-// shell is a command of the user's. Without a working directory it starts at home, as E2B's do.
-func (b *build) shell(script, user string) *api.ExecRequest {
-	if b.spec.Workdir == "" {
+// shellIn is a command of the user's. Without a working directory it starts at home, as E2B's do.
+func (b *build) shellIn(workdir, script, user string) *api.ExecRequest {
+	if workdir == "" {
 		script = "cd 2>/dev/null\n" + script
 	}
-	return &api.ExecRequest{Script: script, User: user, Workdir: b.spec.Workdir, Env: b.variables()}
+	return &api.ExecRequest{Script: script, User: user, Workdir: workdir, Env: b.variables()}
 }
 
 // variables returns the environment of a step. Of an ENV and an ARG, the later wins.
@@ -115,6 +115,11 @@ func (b *build) prepare(ctx context.Context, base *api.Image) error {
 		Env: image.Env(base.Spec), User: cmp.Or(base.Spec.GetUser(), defaultUser), Workdir: base.Spec.GetWorkdir(),
 		Limits: builder.ImageLimits(base, &api.Limits{Cpus: b.request.CPUCount, MemoryMb: b.request.MemoryMB}),
 	}
+	b.start = startCommand{b.recipe.StartCmd, b.recipe.ReadyCmd, "", ""}
+	if b.start == (startCommand{}) && b.recipe.FromTemplate != "" {
+		b.start = startCommandOf(base.Spec)
+	}
+	b.spec.Startup = base.Spec.GetStartup()
 	return b.addUser(ctx, defaultUser)
 }
 
@@ -130,7 +135,7 @@ func (b *build) apply(ctx context.Context, s step) error {
 
 	switch strings.ToUpper(s.Type) {
 	case "RUN":
-		return b.runStep(ctx, "command '"+args[0]+"'", b.shell(args[0], cmp.Or(args[1], b.spec.User)), "")
+		return b.runStep(ctx, "command '"+args[0]+"'", b.shellIn(b.spec.Workdir, args[0], cmp.Or(args[1], b.spec.User)), "")
 	case "ENV", "ARG":
 		into := b.spec.Env
 		if strings.EqualFold(s.Type, "ARG") {
@@ -167,13 +172,27 @@ func (b *build) apply(ctx context.Context, s step) error {
 		if to = who.resolve(to); strings.HasSuffix(args[1], "/") || path.Base(args[1]) == "." {
 			to += "/"
 		}
-		asDocker := ""
-		if template, _, _ := b.request.names(); dockerTaskTemplate.MatchString(template) {
-			asDocker = "yes"
-		}
-		return b.runStep(ctx, "COPY", asRoot("COPY", copyScript, archiveFile, args[0], to, cmp.Or(args[2], b.spec.User), args[3], asDocker), s.FilesHash)
+		template, _, _ := b.request.names()
+		from, renames := copySource(args[0], to, builderOf(template) != "")
+		script := asRoot("COPY", copyScript, archiveFile, from, to, cmp.Or(args[2], b.spec.User), args[3], renames)
+		return b.runStep(ctx, "COPY", script, s.FilesHash)
 	}
 	return unsupported("the build step " + s.Type)
+}
+
+// copySource returns $2 and $6 of copyScript.
+//
+// E2B copies a pattern's directory, of which the SDK has sent only the matches. Docker copies each match, and to it ** is one level.
+// We cannot tell a Dockerfile from a template that was written for E2B, except for the frameworks' and by what makes sense.
+func copySource(pattern, to string, isDockers bool) (from, renames string) {
+	if !isDockers && strings.Contains(pattern, "**") {
+		dir, _ := path.Split(pattern[:strings.IndexAny(pattern, "*?[{")])
+		return cmp.Or(dir, "."), ""
+	}
+	if kind := path.Ext(pattern); isDockers || kind != "" && kind == path.Ext(to) {
+		renames = "yes"
+	}
+	return pattern, renames
 }
 
 // archiveFile is where a COPY step finds its upload.

@@ -69,7 +69,7 @@ class AsyncForward:
     async def _relay(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         box = self._sandbox
         generation = max(box.generation, box._offered if box._lost_to_ports == box.generation else 0)
-        path = f"/dial/{box.id}/{self._remote_port}?generation={generation}"
+        path = f"/dial/{box.id}/{self._remote_port}?generation={generation}&half_close"
         try:
             async with await self._sandbox._transport.websocket(path) as socket:
                 first = await socket.receive()
@@ -77,14 +77,18 @@ class AsyncForward:
                     raise Unavailable("the gateway has closed the connection")
                 if failure := json.loads(first.data):
                     raise _wire.failure(failure)
-                sending = asyncio.create_task(_send(reader, socket))
+                sending, is_whole = asyncio.create_task(_send(reader, socket)), False
                 try:
                     while (message := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
-                        writer.write(message.data)
-                        await writer.drain()
+                        if message.data:
+                            writer.write(message.data)
+                            await writer.drain()
+                        else:
+                            is_whole = True
+                            writer.write_eof()
                 finally:
                     sending.cancel()
-                if message.type is not aiohttp.WSMsgType.CLOSE:
+                if message.type is not aiohttp.WSMsgType.CLOSE and not is_whole:
                     # Only a reset tells half of an answer from a whole one.
                     writer.get_extra_info("socket").setsockopt(SOL_SOCKET, SO_LINGER, struct.pack("ii", 1, 0))
                     raise Unavailable("the connection to the sandbox was cut")

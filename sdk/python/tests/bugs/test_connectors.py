@@ -45,9 +45,7 @@ def test_a_built_image_gets_its_hosts_and_its_resolver(yard, tmp_path, step):
 
 
 @pytest.mark.known
-@pytest.mark.parametrize(
-    "name", ["harbor-" + "0" * 32, pytest.param("jar", marks=pytest.mark.bug("WK-5", "/app.jar is a: directory"))]
-)
+@pytest.mark.parametrize("name", ["harbor-" + "0" * 32, "jar"])
 def test_a_wildcard_that_matches_one_file_copies_a_file_through_e2b(yard, tmp_path, name):
     (tmp_path / "app-1.0.jar").write_text("jar")
 
@@ -70,7 +68,6 @@ def test_a_copy_to_a_dot_makes_a_directory_through_e2b(yard, tmp_path):
     expect("the copies", verdict(yard.create(name).exec, "cat /a/req.txt /b/req.txt"), "texttext")
 
 
-@pytest.mark.bug("WK-5", "its owner: root")
 def test_a_file_that_is_written_through_e2b_belongs_to_the_user(yard):
     sandbox = e2b.Sandbox.create()
     sandbox.commands.run("touch /opt/old", user="root")
@@ -83,14 +80,15 @@ def test_a_file_that_is_written_through_e2b_belongs_to_the_user(yard):
     expect("its owner", owner("/opt/old"), "user")
 
 
-@pytest.mark.bug("WK-5", "the name: NotFound")
 def test_deleting_an_older_e2b_snapshot_leaves_the_newer_ones_name(yard):
     sandbox = e2b.Sandbox.create()
     sandbox.pause()
-    older, _ = (sandbox.create_snapshot(name="twice") for _ in range(2))
+    older, newer = (sandbox.create_snapshot(name="twice") for _ in range(2))
     control(outcome(yard.create, "twice"), "done")
     e2b.Sandbox.delete_snapshot(older.snapshot_id)
     expect("the name", outcome(yard.create, "twice"), "done")
+    e2b.Sandbox.delete_snapshot(newer.snapshot_id)
+    expect("once both are gone", outcome(yard.create, "twice").partition(":")[0], "NotFound")
 
 
 def test_cp_changes_no_target_of_a_link_that_is_not_utf8(yard, tmp_path):

@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import struct
+import subprocess
 import time
 from unittest import mock
 from urllib.parse import urlsplit
@@ -169,7 +170,6 @@ def test_e2b_does_not_call_a_hung_gateway_a_timeout(cluster):
     expect("when its gateway hangs", got, "another")
 
 
-@pytest.mark.bug("UK-4", "in the template built on it: no server")
 def test_an_e2b_template_keeps_the_start_command_of_its_base(yard):
     def served(template, name):
         Template.build(template, name)
@@ -226,29 +226,44 @@ def test_e2b_does_not_fork_an_earlier_state_once_another_has_connected(yard):
         expect("the old object's fork", "has the file" if has else "lacks the file", "has the file")
 
 
-@pytest.mark.bug("TK-6", "after the server's shutdown: .*ConnectionResetError")
-def test_a_forwarded_client_can_send_after_its_server_has_shut_down(yard):
+@contextlib.contextmanager
+def forwarded(box, port, by):
+    """Yields the local port."""
+    if by == "the SDK":
+        with box.forward(port) as forward:
+            yield forward.port
+        return
+    with subprocess.Popen([BINARY, "forward", box.id, f"0:{port}"], stdout=subprocess.PIPE, text=True) as cli:
+        try:
+            yield int(cli.stdout.readline().rpartition(":")[2])
+        finally:
+            cli.terminate()
+
+
+@pytest.mark.parametrize("by", ["the SDK", "the command line"])
+def test_a_forwarded_client_can_send_after_its_server_has_shut_down(yard, by):
     server = """import socket
 listener = socket.create_server(("127.0.0.1", 8000)); open("/ready", "w")
 peer = listener.accept()[0]; peer.shutdown(socket.SHUT_WR)
-print(peer.recv(99))"""
+print(peer.makefile("rb").read())"""
     box = yard.create("base")
     command = box.start(["python3", "-c", server])
     until(lambda: outcome(box.stat, "/ready") == "done", "the server", every=0.05)
-    with box.forward(8000) as forward, socket.create_connection(("127.0.0.1", forward.port), 30) as client:
+    with forwarded(box, 8000, by) as port, socket.create_connection(("127.0.0.1", port), 30) as client:
         control(client.recv(1), b"")
         client.sendall(b"late")
+        client.shutdown(socket.SHUT_WR)
         expect("after the server's shutdown", verdict(command.wait), "b'late'")
 
 
-@pytest.mark.parametrize(
-    "upgraded", [False, pytest.param(True, marks=pytest.mark.bug("BL-3", "after its client's reset: a clean end"))]
-)
-def test_e2b_passes_on_the_reset_of_an_upload_to_a_port(yard, upgraded):
+@pytest.mark.parametrize("kind", ["plain", "answered", "upgraded"])
+def test_e2b_passes_on_the_reset_of_an_upload_to_a_port(yard, kind):
     server = """import socket
 listener = socket.create_server(("", 8000)); open("/tmp/ready", "w")
 peer = listener.accept()[0]
-if b"Upgrade" in peer.recv(4096):
+if b"/answered" in (head := peer.recv(4096)):
+    peer.sendall(b"HTTP/1.1 200 OK\\r\\nContent-Length: 9\\r\\n\\r\\npart")
+elif b"Upgrade" in head:
     peer.sendall(b"HTTP/1.1 101 Switching Protocols\\r\\nConnection: Upgrade\\r\\nUpgrade: x\\r\\n\\r\\n")
 try:
     while peer.recv(9999): open("/tmp/begun", "w")
@@ -260,12 +275,13 @@ except ConnectionResetError: print("a reset")"""
     until(lambda: box.files.exists("/tmp/ready"), "the server", every=0.05)
     headers = f"Host: {box.get_host(8000)}\r\ne2b-traffic-access-token: {box.traffic_access_token}"
     with socket.create_connection((gateway.hostname, gateway.port), 30) as client:
-        if upgraded:
+        if kind == "upgraded":
             client.sendall(f"GET / HTTP/1.1\r\n{headers}\r\nConnection: Upgrade\r\nUpgrade: x\r\n\r\n".encode())
             control(client.recv(12), b"HTTP/1.1 101")
             client.sendall(bytes(10000))
         else:
-            client.sendall(f"POST / HTTP/1.1\r\n{headers}\r\nContent-Length: 50000\r\n\r\n".encode() + bytes(10000))
+            head = f"POST /{kind} HTTP/1.1\r\n{headers}\r\nContent-Length: 50000\r\n\r\n"
+            client.sendall(head.encode() + bytes(10000))
         until(lambda: box.files.exists("/tmp/begun"), "the upload", every=0.05)
         client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     expect("after its client's reset", command.wait().stdout.strip(), "a reset")

@@ -70,7 +70,6 @@ def test_a_small_thing_is_as_in_the_parent(yard, name):
     same_after_a_fork(yard, f"{before}\nmidway()\nprint({after})", "True")
 
 
-@pytest.mark.bug("UK-4", "two levels down: left out")
 def test_two_stars_copy_from_any_depth_through_e2b(yard, tmp_path):
     (tmp_path / "src/a/b").mkdir(parents=True)
     for name in "src/a/near.py", "src/a/b/far.py":
@@ -78,7 +77,7 @@ def test_two_stars_copy_from_any_depth_through_e2b(yard, tmp_path):
     Template.build(Template(file_context_path=tmp_path).from_base_image().copy("src/**/*.py", "/all/"), "stars")
     found = Sandbox.create("stars").commands.run("find /all").stdout
     control("near.py" in found, True)
-    expect("two levels down", "copied" if "far.py" in found else "left out", "copied")
+    expect("two levels down", "copied" if "/all/a/b/far.py" in found else "left out", "copied")
 
 
 @pytest.mark.bug("UK-11", "after a pause: no answer")

@@ -1,0 +1,89 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+type dialStream = connect.BidiStream[api.DialRequest, api.DialResponse]
+
+// halfClosedFor is how long a connection stays once its program has ended its data and its caller is silent. The program has usually
+// closed it, which only a write would show, and a sandbox with a connection is never idle. Linux's tcp_fin_timeout is as long.
+const halfClosedFor = time.Minute
+
+func (g guest) Dial(ctx context.Context, stream *dialStream) error {
+	req, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	_, err = g.call(ctx, req.Target, func(in *instance) error {
+		conn, err := in.Dial(ctx, req.Port)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		passed := make(chan struct{}, 1)
+		go passToPort(conn, req, stream, passed)
+		if err := g.passFromPort(ctx, stream, conn); err != nil || !req.HalfClose {
+			return err
+		}
+		if err := stream.Send(&api.DialResponse{End: true}); err != nil {
+			return err
+		}
+		for more := true; more; {
+			select {
+			case _, more = <-passed:
+			case <-time.After(halfClosedFor):
+				more = false
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// passToPort copies what the caller sends. It signals passed for each piece, and closes it at the end.
+func passToPort(conn net.Conn, first *api.DialRequest, stream *dialStream, passed chan<- struct{}) {
+	defer close(passed)
+	var err error
+	for req := first; err == nil; req, err = stream.Receive() {
+		if _, err := conn.Write(req.Data); err != nil {
+			return
+		}
+		select {
+		case passed <- struct{}{}:
+		default:
+		}
+	}
+	if half, ok := conn.(interface{ CloseWrite() error }); ok && errors.Is(err, io.EOF) {
+		_ = half.CloseWrite() // the other direction reports any failure
+	} else {
+		_ = conn.Close()
+	}
+}
+
+// passFromPort copies what the program sends, after an empty message that says it is connected. It returns nil at the end of the data.
+func (g guest) passFromPort(ctx context.Context, stream *dialStream, conn net.Conn) (err error) {
+	buffer := make([]byte, 32<<10)
+	for n := 0; ; {
+		if err := g.mayAnswer(ctx); err != nil {
+			return err
+		}
+		if err := stream.Send(&api.DialResponse{Data: buffer[:n]}); err != nil {
+			return err
+		}
+		if n, err = conn.Read(buffer); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
