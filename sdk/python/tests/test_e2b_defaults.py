@@ -36,10 +36,10 @@ def test_a_framework_is_sent_to_our_provider(template, metadata, ours):
 def test_a_hold_ends_a_rollout_of_verifiers(begun):
     """Its own time limits would run on."""
     with Sandbox.create(metadata={"runtime": "verifiers"}) as theirs, Client() as yard:
-        command = theirs.commands.run("sleep 99", background=True, timeout=0) if begun else None
+        command = theirs.commands.run("sleep 99", background=True, timeout=30) if begun else None
         yard.pause([theirs.sandbox_id], hold=True)
-        with pytest.raises(e2b.SandboxException, match="was interrupted") as caught:
-            command.wait() if command else theirs.commands.run("true", timeout=0)
+        with pytest.raises(e2b.SandboxException, match="was interrupted.*paused for over a second") as caught:
+            command.wait() if command else theirs.commands.run("true", timeout=30)
         assert not isinstance(caught.value, e2b.TimeoutException | e2b.CommandExitException)
         assert theirs.sandbox_id not in [box.id for box in yard.sandboxes()]  # so no scorer can read it
 
