@@ -508,6 +508,9 @@ def test_a_death_at_its_own_memory_limit_is_remembered_when_its_host_dies(cluste
             time.sleep(wait)
             with pytest.raises(OutOfMemory):
                 yard.sandbox(box.id).stat("/")
+        box.destroy()
+        while live_hosts(yard) < 2:  # for the tests that follow
+            time.sleep(0.1)
 
 
 def test_any_gateway_answers(second_gateway):

@@ -38,8 +38,8 @@ class SharedTransport(Transport):
 
     def _credentials(self) -> tuple[Settings, str]:
         """Those of a client of the same gateways, if this process has one, and else the environment's."""
-        for other in reversed(list(opened.values())):
-            if other.settings.urls == self.settings.urls:
+        for reference in reversed(opened.valuerefs()):  # a list, which other threads cannot change
+            if (other := reference()) and other.settings.urls == self.settings.urls:
                 return dataclasses.replace(self.settings, ca=other.settings.ca), other.api_key
         ca = os.environ.get("FORKYARD_CA", self.settings.ca)
         return dataclasses.replace(self.settings, ca=ca), os.environ.get("FORKYARD_API_KEY", "")

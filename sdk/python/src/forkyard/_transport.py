@@ -79,6 +79,11 @@ def warn(found: Iterable[tuple[str, str]]) -> None:
         warnings.warn(f"sandbox {ids[0]}{others}: {text}", RuntimeWarning, stacklevel=3)
 
 
+def warn_if_untried(sandbox: str, snapshot: Message) -> None:
+    if why := snapshot.get("untried"):
+        warn([(sandbox, f"its snapshot {snapshot['id']} was not restored on trial, as {why}")])
+
+
 def _warn_of(trailers: Iterable[str]) -> None:
     warn(pair for trailer in trailers for pair in urllib.parse.parse_qsl(trailer))
 

@@ -12,6 +12,7 @@ from contextlib import aclosing
 from typing import TYPE_CHECKING, Any, Literal
 
 from . import _wire
+from ._transport import warn_if_untried
 from ._wire import Message
 from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, SandboxLost, Unavailable
 from .types import Output, Result
@@ -91,6 +92,7 @@ class AsyncCommand:
                 delays.abandoned.append(self.id)
             raise
         assert self._exit is not None
+        warn_if_untried(self._sandbox.id, self._exit.get("snapshot", {}))
         return self._result(self._exit)
 
     def _result(self, exit: Message) -> Result:

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _copy, _wire
-from ._transport import new_key
+from ._transport import new_key, warn_if_untried
 from ._wire import Message, decode, duration, present
 from .command import AsyncCommand, OnText
 from .errors import Invalid, SandboxLost, Unavailable
@@ -242,6 +242,7 @@ class AsyncSandbox(Uncopied):
     async def snapshot(self, *, labels: Strings | None = None, ttl: float | None = None) -> AsyncSnapshot:
         """Saves memory, processes and files, and returns once storage has acknowledged them. The sandbox runs on."""
         answer = await self._call("Yard/TakeSnapshot", _SAVE_SECONDS, labels=labels and dict(labels), ttl=duration(ttl))
+        warn_if_untried(self.id, answer)
         return AsyncSnapshot(self._client, answer["id"])
 
     async def rollback(self, snapshot: AsyncSnapshot | str) -> None:

@@ -17,6 +17,8 @@ class Saved:
     at: datetime | None
     #: Its host was stopping and could not capture its processes, so it has its files alone.
     files_only: bool = False
+    #: As in SnapshotInfo.
+    untried: str = ""
 
 
 @dataclass(frozen=True)
@@ -106,6 +108,8 @@ class SnapshotInfo:
     #: What taking it added to the store.
     new_bytes: int
     logical_bytes: int
+    #: Why it was not restored on trial before it was saved, so that a fork may raise Incompatible. It is usually empty.
+    untried: str = ""
 
 
 @dataclass(frozen=True)
