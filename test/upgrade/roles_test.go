@@ -169,7 +169,7 @@ func startMixed(t *testing.T) *mixed {
 // counter leaves a server that counts in its memory, and notices if a file, its own or the image's, seems to have been replaced.
 // It also holds a directory whose parent has gone too, which only level 2 saves as that.
 const counter = `cat >/counter.py <<'END'
-import itertools, os, resource, socket
+import ctypes, itertools, os, resource, socket
 listener, held = socket.create_server(("127.0.0.1", 7000)), open("/held", "w")
 def numbers():
     stats = os.stat("/held"), os.fstat(held.fileno()), os.stat("/etc/passwd")
@@ -181,6 +181,7 @@ for n in itertools.count(1):
     with listener.accept()[0] as caller:
         os.times(), resource.getrusage(resource.RUSAGE_CHILDREN), os.sched_getaffinity(0), os.sysconf("SC_PHYS_PAGES")
         os.waitpid(os.fork() or os._exit(0), 0)
+        assert ctypes.CDLL("/" * n + "usr/lib/x86_64-linux-gnu/libm.so.6")._handle == ctypes.CDLL("libm.so.6")._handle
         caller.sendall(b"%d\n" % n if numbers() == first else b"replaced\n")
 END
 python3 /counter.py >/dev/null 2>&1 &
