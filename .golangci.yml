@@ -173,6 +173,7 @@ linters:
             - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat
             - github.com/forkyard/forkyard/internal/wire/phase
+            - github.com/forkyard/forkyard/internal/store/blob
             - github.com/forkyard/forkyard/internal/store/chunk
             - github.com/forkyard/forkyard/internal/store/pack
             - github.com/forkyard/forkyard/internal/store/snapshot
