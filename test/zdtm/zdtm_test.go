@@ -30,7 +30,7 @@ var static = flag.String("static", "", "the directory test/zdtm/static of CRIU's
 // leastPassing tells a suite that has not really run.
 const leastPassing = 240
 
-// knownWrong compares a file's old numbers with those in /proc/self/fdinfo. It is expected to be wrong after a fork: KN-30.
+// knownWrong compares a file's numbers with those in /proc/self/fdinfo. It is expected to be wrong, if it passes when left alone: KN-30.
 const knownWrong = "file_locks01"
 
 // A move comes between a test's set-up and its check.
