@@ -24,6 +24,7 @@ type Disk struct {
 	Device uint64
 	// HighestInode is that of its lower layer. New files get higher numbers.
 	HighestInode uint32
+	Ctimes       []Ctime
 }
 
 // Header returns what the start of a page must hold while the process runs on a disk.
@@ -40,7 +41,11 @@ func Header(page *Page, disk Disk, used Used) []byte {
 	if page.BirthDevice == ConstantDevice && disk.HighestInode != math.MaxUint32 {
 		taken = disk.HighestInode
 	}
-	return slices.Concat(le.AppendUint32(header, taken), used.encode(), used.encodeDescendants(edition))
+	header = slices.Concat(le.AppendUint32(header, taken), used.encode(), used.encodeDescendants(edition))
+	if edition == Second {
+		copy(header[ctimesAt():], encodeCtimes(disk.Ctimes))
+	}
+	return header
 }
 
 // An answer says where a call leaves the numbers of files, or CPU times.
