@@ -53,8 +53,7 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 	}
 	status, _ := tracee.ReadFields(tid, "status") // empty if it was killed
 	signals := handledSignals(status)
-	before := s.ctimeBefore(up)
-	stopsAll := before != 0 || held != notHeld || unprepared != nil || signals == 0 && !up.Early && s.keepsRetrying(ino) || mayTick(signals, up.Size)
+	stopsAll := held != notHeld || unprepared != nil || signals == 0 && !up.Early && s.keepsRetrying(ino) || mayTick(signals, up.Size)
 	if !stopsAll && signals == 0 {
 		answer(0)
 		return
@@ -101,7 +100,6 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		if !stopsAll && f.shield(t) {
 			return nil
 		}
-		defer s.noteCtime(t, ino, before)
 		if err := f.copyUp(t, ino, held, unprepared); err != nil && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, errUnsettled) {
 			slog.Warn("cannot show a file's readers its new contents", "thread", tid, "error", err)
 		}

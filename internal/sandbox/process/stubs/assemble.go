@@ -24,7 +24,6 @@ type Disk struct {
 	Device uint64
 	// HighestInode is that of its lower layer. New files get higher numbers.
 	HighestInode uint32
-	Ctimes       []Ctime
 }
 
 // Header returns what the start of a page must hold while the process runs on a disk.
@@ -41,11 +40,7 @@ func Header(page *Page, disk Disk, used Used) []byte {
 	if page.BirthDevice == ConstantDevice && disk.HighestInode != math.MaxUint32 {
 		taken = disk.HighestInode
 	}
-	header = slices.Concat(le.AppendUint32(header, taken), used.encode(), used.encodeDescendants(edition))
-	if edition == Second {
-		copy(header[ctimesAt():], encodeCtimes(disk.Ctimes))
-	}
-	return header
+	return slices.Concat(le.AppendUint32(header, taken), used.encode(), used.encodeDescendants(edition))
 }
 
 // An answer says where a call leaves the numbers of files, or CPU times.

@@ -40,9 +40,7 @@ func (e Edition) descendants() int {
 	return MaxDescendants
 }
 
-func (e Edition) headerSize() int {
-	return descendantsAt + e.descendants()*descendantSize + 8 + int(e)*(MaxCtimes*ctimeSize+8)
-}
+func (e Edition) headerSize() int { return descendantsAt + e.descendants()*descendantSize + 8 }
 
 // sharedCode follows the header.
 func (e Edition) sharedCode() []byte {

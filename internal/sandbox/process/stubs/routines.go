@@ -69,9 +69,6 @@ func (a *assembler) dispatchRoutine(sequel uint64) (repeated []extent) {
 		} else {
 			repeated = append(repeated, a.callTranslated(call, 0)...)
 		}
-		if call.answer < entriesInRSI {
-			a.hideCopy(call.answer)
-		}
 		a.emit(made...)
 		next()
 	}
