@@ -16,11 +16,8 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-const (
-	formatVersion = 2
-	// stampingVersion is the first whose writers stamp shards. The one before is otherwise the same.
-	stampingVersion = 2
-)
+// formatVersion 1 is the same, but its writers did not stamp shards.
+const formatVersion = 2
 
 func marshal(m proto.Message) ([]byte, error) {
 	value, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte{formatVersion}, m)

@@ -42,7 +42,7 @@ type shard struct {
 	packs []heldPack
 	// resting has the records that no host runs on.
 	resting []kv.Pair
-	// unstamped is set if a record is from a version that did not stamp.
+	// unstamped is set if it has records and no stamp, as those of version 1 may.
 	unstamped bool
 }
 
@@ -67,7 +67,6 @@ func (s *shard) add(p kv.Pair) error {
 	if !pinned {
 		s.resting = append(s.resting, p)
 	}
-	s.unstamped = s.unstamped || p.Value[0] < stampingVersion
 	return nil
 }
 
@@ -97,7 +96,7 @@ func (r *RootReader) Read(ctx context.Context, rev int64, resting func(Record)) 
 	if err := r.ledger.scan(ctx, imagePrefix, roots.Rev, images.add); err != nil {
 		return nil, err
 	}
-	shards, err := r.shards(ctx, roots.Rev, images.unstamped)
+	shards, err := r.shards(ctx, roots.Rev)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +118,7 @@ func (r *RootReader) Read(ctx context.Context, rev int64, resting func(Record)) 
 }
 
 // shards returns them as they are at rev, in order.
-func (r *RootReader) shards(ctx context.Context, rev int64, unstamped bool) (all []*shard, err error) {
+func (r *RootReader) shards(ctx context.Context, rev int64) (all []*shard, err error) {
 	var last map[string]*shard
 	select {
 	case last = <-r.last:
@@ -131,7 +130,7 @@ func (r *RootReader) shards(ctx context.Context, rev int64, unstamped bool) (all
 	var changed []string
 	err = r.ledger.scan(ctx, stampPrefix, rev, func(p kv.Pair) error {
 		name := suffix(p.Key, stampPrefix, 0)
-		if s := last[name]; s != nil && s.stamp.Rev == p.Rev && slices.Equal(s.stamp.Value, p.Value) && !unstamped {
+		if s := last[name]; s != nil && s.stamp.Rev == p.Rev && slices.Equal(s.stamp.Value, p.Value) {
 			now[name] = s
 		} else {
 			now[name], changed = &shard{stamp: p}, append(changed, name)
@@ -141,7 +140,7 @@ func (r *RootReader) shards(ctx context.Context, rev int64, unstamped bool) (all
 	if err != nil {
 		return nil, err
 	}
-	if last == nil || unstamped {
+	if last == nil {
 		err = r.ledger.fillAll(ctx, rev, now)
 	} else {
 		err = r.ledger.fill(ctx, rev, now, changed)
@@ -149,10 +148,11 @@ func (r *RootReader) shards(ctx context.Context, rev int64, unstamped bool) (all
 	if err != nil {
 		return nil, err
 	}
+	unstamped := false
 	for _, name := range slices.Sorted(maps.Keys(now)) {
 		all, unstamped = append(all, now[name]), unstamped || now[name].unstamped
 	}
-	// An older version can write only where it finds a record that it can read.
+	// Only a read of everything finds a shard that has no stamp.
 	if last = now; unstamped {
 		last = nil
 	}

@@ -131,15 +131,17 @@ func TestRootReaderIsNotFooledByARestore(t *testing.T) {
 	}
 }
 
-func TestRootReaderReadsAllWhileAnOlderVersionCouldWrite(t *testing.T) {
+func TestRootReaderKeepsFindingRecordsOfVersionOne(t *testing.T) {
 	s := newShelved(t)
-	s.save(&Snapshot{ID: "abc0"})
-	s.compare()
-	for _, r := range []Record{&Image{Name: "old"}, &Snapshot{ID: "abc1"}, &Snapshot{ID: "abc1"}, &Snapshot{ID: "xyz"}} {
+	for _, r := range []Record{&Image{Name: "old"}, &Snapshot{ID: "abc1"}, &Snapshot{ID: "xyz"}} {
 		*RootOf(r) = rootIn(must(s.OpenUpload(t.Context(), s.host)))
 		value := must(r.encode())
-		value[0] = stampingVersion - 1
+		value[0] = 1
 		must(s.etcd.Txn(t.Context(), kv.Txn{Then: []kv.Op{kv.Put(r.key(), value)}}))
-		s.compare()
 	}
+	for _, id := range []string{"def0", "abc0", "xyz0", "def1"} { // which stamps their shards, one by one
+		s.compare()
+		s.save(&Snapshot{ID: id})
+	}
+	s.compare()
 }
