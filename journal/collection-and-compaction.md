@@ -73,8 +73,8 @@ one revision (rule 4). We weighed three ways, and built only the last.
   stamp, outside the guards, so that siblings still share a transaction. The collector reads the stamps at its revision, and then the shelves whose stamps differ.
 
 Comparing a stamp's revision is not enough, since a restored etcd gives the same revision to another write; so its value names the transaction.
-A binary that does not stamp would make this unsafe. Records therefore have a new version, which such a binary cannot read, and while any record of
-the old one is left, everything is read every time. `fsck` always reads everything, and so would notice a mistake here.
+A binary that does not stamp would make this unsafe. Records therefore have a new version, which such a binary cannot read, and while any shard
+has records and no stamp, everything is read every time. (At first that was so while any old record was left, for the sake of such a binary that still ran. No main had one, so that was deleted.) `fsck` always reads everything, and so would notice a mistake here.
 
 With 1,000,000 **simulated** records on 8 cores, one run: the first cycle took 45 s, one after 1,000 more forks of 16 took 2.9 s, and one after
 nothing 0.2 s. What remains is a read of up to 32,768 stamps, and one more put for each shelf in a transaction.

@@ -3,10 +3,13 @@ package upgrade
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -65,6 +68,52 @@ func freeze(t testing.TB, pid int) (thaw func()) {
 	return thaw
 }
 
+// keepBusy has counters on host0 be asked, paused and forked without a break. Once finish is called, each goes round twice more.
+func keepBusy(t *testing.T, yard *client.Client) (finish func()) {
+	var finishing atomic.Bool
+	var all sync.WaitGroup
+	for range 3 {
+		box := startCounter(t, yard, "host0")
+		all.Go(func() {
+			for n, left := 1, 2; left > 0; n++ {
+				if finishing.Load() {
+					left--
+				}
+				var err error
+				if box, err = countAndMove(t.Context(), box, n); err != nil {
+					t.Errorf("round %d: %v", n, err)
+					return
+				}
+			}
+		})
+	}
+	finish = func() {
+		finishing.Store(true)
+		all.Wait()
+	}
+	t.Cleanup(finish)
+	return finish
+}
+
+func countAndMove(ctx context.Context, box *client.Sandbox, want int) (*client.Sandbox, error) {
+	if res, err := box.Run(ctx, askCounter); err != nil || string(res.Stdout) != fmt.Sprintln(want) {
+		return nil, errors.Join(fmt.Errorf("the counter gave %+v", res), err)
+	}
+	here := client.Options{Host: "host0", Queue: patience}
+	if err := errors.Join(box.Pause(ctx), box.Resume(ctx, here)); err != nil {
+		return nil, err
+	}
+	snapshot, err := box.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	children, err := snapshot.Fork(ctx, 1, here)
+	if err != nil {
+		return nil, err
+	}
+	return children[0], box.Destroy(ctx)
+}
+
 func TestRaisingTheLevelShutsOutTheRelease(t *testing.T) {
 	m := startMixed(t)
 	sleeper := join(t, m.Cluster, "janitor", "dormant")
@@ -102,7 +151,9 @@ func TestRaisingTheLevelShutsOutTheRelease(t *testing.T) {
 
 	thawSleeper := freeze(t, sleeper.cmd.Process.Pid)
 	thawJanitor := freeze(t, m.PID("janitor")) // so that whatever is fenced or collected from here on is an old one's doing
+	finishLoad := keepBusy(t, m.Client)
 	raise(t, m.Cluster, "--force")
+	finishLoad()
 
 	// The gateway and the host that were running commit nothing.
 	for what, call := range map[string]func(context.Context) error{

@@ -187,6 +187,8 @@ END
 python3 /counter.py >/dev/null 2>&1 &
 until [ -e /ready ]; do sleep 0.01; done`
 
+const askCounter = "cat </dev/tcp/127.0.0.1/7000"
+
 func startCounter(t testing.TB, yard *client.Client, host string) *client.Sandbox {
 	t.Helper()
 	box, err := yard.Create(t.Context(), "base", client.Options{Host: host, Queue: patience})
@@ -197,7 +199,7 @@ func startCounter(t testing.TB, yard *client.Client, host string) *client.Sandbo
 
 func expectCount(t testing.TB, box *client.Sandbox, want int) {
 	t.Helper()
-	if got := sh(t, box, "cat </dev/tcp/127.0.0.1/7000"); got != fmt.Sprintln(want) {
+	if got := sh(t, box, askCounter); got != fmt.Sprintln(want) {
 		t.Fatalf("the counter says %q, not %d", got, want)
 	}
 }

@@ -382,6 +382,8 @@ class AsyncSnapshot(Uncopied):
         still_between_calls: bool | None = None,
         host: str | None = None,
         queue: float | None = None,
+        # Off by default: ForkRequest.or_files_only in api/yard.proto says why.
+        or_files_only: bool = False,
     ) -> AsyncGroup:
         """Starts n sandboxes from exactly this state: all of them or none.
 
@@ -389,6 +391,7 @@ class AsyncSnapshot(Uncopied):
         again. /dev/urandom, and programs that start later, differ.
 
         They inherit whatever is not given; `AsyncClient.create` describes the arguments.
+        With `or_files_only`, they start with the files alone if the processes cannot be restored.
         """
         spec = present(
             limits=limits(cpus, memory_mb, disk_mb, processes, cpu_weight, open_files),
@@ -396,7 +399,8 @@ class AsyncSnapshot(Uncopied):
             network=egress(network),
             stillBetweenCalls=still_between_calls,
         )
-        return await self._client._fork({"snapshot": self.id, "count": n}, spec, labels, ttl, host, queue)
+        source = present(snapshot=self.id, orFilesOnly=or_files_only or None) | {"count": n}
+        return await self._client._fork(source, spec, labels, ttl, host, queue)
 
     async def info(self) -> SnapshotInfo:
         """Reads the snapshot's record."""

@@ -1,0 +1,46 @@
+# The cluster's level
+
+## The problem
+Formats had versions, and nothing used them but a refusal after the claim ([TO-3](bug-upgrade-loses-processes.md)). A change that kept its version was worse. Comparing this tree with 4cffd5c6 found three:
+
+| Written since 4cffd5c6 | What 4cffd5c6 makes of it | Now |
+|---|---|---|
+| A removed directory's name with its removed parents | `Incompatible`, from a failed `mkdirat`. The test of mixed roles failed so. | Level 2 only |
+| `Pending.aborted` | A reset connection comes back as closed (read) | Level 2 only |
+| `Packet.to` | Dropped, which is what it did before | Any level |
+
+So builds must be able to run side by side, and to go back, until somebody says otherwise; and after that an old janitor must not collect by roots that it cannot read.
+
+## How code learns of it
+| Option | Verdict |
+|---|---|
+| Each feature asks the ledger when it is used, and adds its own bit to the save's needs | A level that rises between a capture's steps gives a save that is half of each, and whoever forgets the bit is not told. |
+| **A sandbox has one level for its life on a host, and every save is marked with it** | Chosen. A feature is one comparison. The cost is that a sandbox gets the new fixes only at its next resume. |
+
+The mark is a bit in the needs, which 4cffd5c6's gateways and hosts already refuse if they do not know it. Saves without processes had no needs at all, and a needs of that bit alone
+read as "a processor without AVX". `Compatible` now asks that only of needs that name a processor's feature.
+
+## Shutting out a build that knows of no level
+4cffd5c6 cannot be changed, so the bar is made of what it already checks. All its writes but renewals go through lanes, and it compares the cluster's id when it opens one, and before it reads roots.
+
+| Option | Why not, or what it adds |
+|---|---|
+| Refuse to raise while an old role is registered, and no more | A frozen janitor has been fenced and is on no list. It registers again when it wakes. Gateways never register. |
+| Write records of version 3 | 4cffd5c6 then refuses each new record, but can still fence, and commit over the old ones. Every record would have to be rewritten at once. |
+| Move the keys to a new prefix | Not atomic, and an old janitor would see no roots, and collect everything. |
+| Change the value of `fy/cluster` | **Used.** One that is running opens no lane, and its janitor exits. But one that starts later adopts the new value. |
+| End that value in `/.level-2` | **Used.** The late one puts it before every object's name, and its own store code refuses a part that begins with a dot. So it cannot delete. |
+| A member record that it cannot decode | **Used.** Its gateway and host do not start, its janitor sees nobody to fence and is never first, and no old gateway can ask it to collect. The key's name is the error message. |
+| Delete the old lanes | A late copy of the request that opened one would make it again, and the role would adopt it. |
+| Overwrite the old lanes | **Used.** Without this step, the test's old gateway deleted a snapshot and made a sandbox after the raise, and the old janitor ran on. |
+| Leave `fy/floor` set, which keeps 4cffd5c6 from registering | A restore of etcd needs that key, so new builds would need a second one, chosen by a level that they may not have heard of yet. |
+
+The order is: bar, close lanes, mark old members dead, and only then put `fy/level`. So no new format is written while an old role can write, and a raise that is cut short can be repeated.
+New roles say their level in their lanes, so theirs stay open, and no commit of theirs is left in doubt.
+
+**What is left.** A janitor of 4cffd5c6 that starts later can register, and write its `--capacity`, as any janitor does. New roles pass it over, and `status` names it. A sweep that had read its roots before
+the raise may finish its deletions. That is safe: a pack that no root reached then is never reached again. Builds from this one on read the number in `fy/cluster`, and stop with `ErrTooOld`.
+
+## Tests
+`test/upgrade` runs 4cffd5c6's real roles: running, frozen across the raise, and started after it. A first form of that test froze a host's daemon to have something to fence. Its warden killed it, as it should;
+the test now registers a member that never renews.
