@@ -26,6 +26,8 @@ const (
 var (
 	// Address is the jail's own, on every host.
 	Address = netip.MustParseAddr("172.17.0.2")
+	// Broadcast is that of its subnet.
+	Broadcast = netip.MustParseAddr("172.17.255.255")
 	// Gateway is where the default route points. Nothing answers there.
 	Gateway = netip.MustParseAddr("172.17.0.1")
 	// HardwareAddress is that of the device.

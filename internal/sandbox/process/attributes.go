@@ -95,16 +95,24 @@ func setSettings(b *tracee.Batch, settings []setting, values map[string]uint64) 
 }
 
 const (
-	resources  = 16 // RLIM_NLIMITS
+	resources = 16 // RLIM_NLIMITS
+	// lockFuture is 1, with MCL_ONFAULT if that was asked for too.
 	lockFuture = "lock future memory"
+	// coreFilter is one more than coredump_filter, unless that is init's.
+	coreFilter = "core filter"
 )
 
 // procNumbers are the attributes that only /proc shows.
-type procNumbers struct{ oomScore, loginUID int }
+type procNumbers struct {
+	oomScore, loginUID int
+	coreFilter         uint64
+}
 
 func readProcNumbers(pid int) (n procNumbers, err error) {
 	text, _ := tracee.ReadFile(pid, "loginuid") // only kernels with auditing have it
 	n.loginUID, _ = strconv.Atoi(text)
+	text, _ = tracee.ReadFile(pid, "coredump_filter") // nor has every kernel this
+	n.coreFilter, _ = strconv.ParseUint(strings.TrimSpace(text), 16, 32)
 	if text, err = tracee.ReadFile(pid, "oom_score_adj"); err == nil {
 		n.oomScore, err = strconv.Atoi(strings.TrimSpace(text))
 	}
@@ -140,8 +148,14 @@ func (c *capture) askAttributes(q *question, leader *thread, scratch *tracee.Scr
 	q.then(func() error {
 		if probe.Err() != nil {
 			out.Settings[lockFuture] = 1
+			if m, err := tracee.ReadSmapsAt(leader.TID, scratch.Addr); err == nil && m.Has("lf") {
+				out.Settings[lockFuture] |= unix.MCL_ONFAULT
+			}
 		}
 		n, err := readProcNumbers(leader.TID)
+		if n.coreFilter != c.initNumbers.coreFilter {
+			out.Settings[coreFilter] = n.coreFilter + 1
+		}
 		if n.oomScore != c.initNumbers.oomScore {
 			out.OomScoreAdj = new(int32(n.oomScore))
 		}
@@ -154,8 +168,8 @@ func (c *capture) askAttributes(q *question, leader *thread, scratch *tracee.Scr
 
 // setLimits appends the calls that lower init's limits to a program's. Where this host's are lower, they stand.
 func setLimits(b *tracee.Batch, in *state.Process, highest []uint64) {
-	if in.Settings[lockFuture] != 0 {
-		b.Call(unix.SYS_MLOCKALL, unix.MCL_FUTURE)
+	if how := in.Settings[lockFuture]; how != 0 {
+		b.Call(unix.SYS_MLOCKALL, unix.MCL_FUTURE|how&unix.MCL_ONFAULT)
 	}
 	for resource := range resources {
 		hard := min(in.Limits[2*resource+1], highest[resource])
@@ -163,8 +177,13 @@ func setLimits(b *tracee.Batch, in *state.Process, highest []uint64) {
 	}
 }
 
-// setOOMScore never gives a process shelter from the OOM killer.
-func setOOMScore(pid int, in *state.Process) error {
+// setProcNumbers never gives a process shelter from the OOM killer.
+func setProcNumbers(pid int, in *state.Process) error {
+	if filter := in.Settings[coreFilter]; filter != 0 {
+		if err := os.WriteFile(tracee.Path(pid, "coredump_filter"), []byte(strconv.FormatUint(filter-1, 10)), 0); err != nil {
+			return err
+		}
+	}
 	if in.OomScoreAdj == nil {
 		return nil
 	}

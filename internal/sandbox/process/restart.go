@@ -172,13 +172,14 @@ func prepareRestart(t *thread, known sleep, clock *schedClock) sleep {
 		r.Orig_rax, r.Rax, r.Rip = r.Rax, restartViaBlock, known.ip
 	}
 	c := callIn(r)
+	onSocket := r.Rax == interrupted && t.before.call.args == c.args && isSocketWait(t.before.wchan)
 	if r.Rax == interrupted && (failsWhenStopped[c.nr] || c.drainsTerminal()) && t.StopSignal == 0 {
 		r.Rax = restartNoHand
 	}
 	if r.Rax == interrupted && copiesUp[c.nr] || r.Rax == notPermitted && c.startsToTrace() {
 		r.Rax = restartAlways
 	}
-	if r.Rax == restartSys && t.status.Uint("Threads", 10) > 1 && c.meetsAnotherFile(t.TID) {
+	if (r.Rax == restartSys || onSocket) && t.status.Uint("Threads", 10) > 1 && c.meetsAnotherFile(t.TID) {
 		r.Rax = badDescriptor
 	}
 	finishConnect(t.Thread)
@@ -221,13 +222,22 @@ func prepareRestart(t *thread, known sleep, clock *schedClock) sleep {
 // one of those ends so. Its descriptor has been closed, then, and the number given out again. Standard streams are replaced on purpose.
 func (c call) meetsAnotherFile(tid int) bool {
 	number := int(int32(c.args[0]))
-	if number <= unix.Stderr || !slices.Contains([]int{unix.SYS_READ, unix.SYS_READV, unix.SYS_WRITE, unix.SYS_WRITEV}, c.nr) {
+	if number <= unix.Stderr || !c.takesAnyFile() {
 		return false
 	}
 	var stat unix.Statx_t
 	link := tracee.Path(tid, "fd/"+strconv.Itoa(number))
 	err := unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &stat)
 	return err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && isOnDisk(link)
+}
+
+func (c call) takesAnyFile() bool {
+	return slices.Contains([]int{unix.SYS_READ, unix.SYS_READV, unix.SYS_WRITE, unix.SYS_WRITEV}, c.nr)
+}
+
+// isSocketWait takes the kernel's function in which a thread slept. With a timeout such a wait ends in EINTR, as one for a file can.
+func isSocketWait(wchan string) bool {
+	return slices.ContainsFunc([]string{"sock_", "sk_", "__skb_", "unix_", "wait_woken"}, func(prefix string) bool { return strings.HasPrefix(wchan, prefix) })
 }
 
 // noteAsleepSince is for a thread that was stopped in a call.

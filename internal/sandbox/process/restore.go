@@ -451,7 +451,7 @@ func (r *restorer) loadProcess(p *state.Process, t *task) error {
 		}
 	}
 	tid := t.threads[0].TID
-	return errors.Join(r.tellStubs(p, t), r.pinPages(tid, p), mendExitWords(tid, p), setOOMScore(tid, p))
+	return errors.Join(r.tellStubs(p, t), r.pinPages(tid, p), mendExitWords(tid, p), setProcNumbers(tid, p))
 }
 
 func (r *restorer) isInitRoot(id fds.ID) bool {

@@ -118,6 +118,9 @@ func (st *stopper) interrupt(tid int) (*thread, error) {
 	if before.blocked && before.call.receives() {
 		before.addTimes(tid)
 	}
+	if before.blocked && before.call.takesAnyFile() {
+		before.wchan, _ = tracee.ReadFile(tid, "wchan") // empty if it has gone
+	}
 	st.sandbox.seizing.Lock()
 	traced, err := st.tracer.Interrupt(tid)
 	st.sandbox.seizing.Unlock()

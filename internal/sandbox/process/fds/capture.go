@@ -145,7 +145,7 @@ func (c *Capture) Finish() (*State, []snapshot.Blob, error) {
 	// These need to know every description.
 	for _, step := range []func() error{
 		c.checkSize, c.captureMemoryDir, c.copyUpWritten, c.refuseWrittenPrograms, c.refuseFullAttributes, c.measureRoom,
-		c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.linkTCP, c.finishTerminals,
+		c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.refuseSharedQueues, c.linkTCP, c.finishTerminals,
 		c.findAdjustments, c.refuseHiddenLocks, c.recountTimers, c.takeEvents,
 	} {
 		if err := step(); err != nil {

@@ -49,6 +49,8 @@ func (c *Capture) linkEpoll(d *description, epoll *Epoll) error {
 		watch.File = c.byInode[ino][at].id
 		epoll.Watches = append(epoll.Watches, &watch)
 	}
+	// Those that are ready come back in this order. The kernel's is that of its own addresses, which differs from run to run.
+	slices.SortStableFunc(epoll.Watches, func(a, b *Epoll_Watch) int { return cmp.Compare(a.Number, b.Number) })
 	return nil
 }
 

@@ -184,6 +184,7 @@ func (r *Restorer) makeGhost(ghost *Ghost) (slot int) {
 		}
 		r.call(unix.SYS_MKDIRAT, v.dir, name, 0o700)
 		slot = r.hold(r.call(unix.SYS_OPENAT, v.dir, name, unix.O_RDONLY))
+		r.dropACLs(slot)
 		r.setAttributes(slot, ghost.Attributes)
 		r.call(unix.SYS_UNLINKAT, v.dir, name, unix.AT_REMOVEDIR)
 		return slot
@@ -202,10 +203,17 @@ func (r *Restorer) makeGhost(ghost *Ghost) (slot int) {
 func (g *Ghost) inMemory() bool    { return len(g.Directory) == 0 }
 func (g *Ghost) isDirectory() bool { return g.Attributes.GetMode()&unix.S_IFMT == unix.S_IFDIR }
 
+// dropACLs takes away what a new file has inherited from a default ACL, which its directory may have got since.
+func (r *Restorer) dropACLs(slot int) {
+	r.call(unix.SYS_FREMOVEXATTR, slot, aclPrefix+"access").MayFail()
+	r.call(unix.SYS_FREMOVEXATTR, slot, aclPrefix+"default").MayFail()
+}
+
 func (r *Restorer) fillGhost(slot int, ghost *Ghost) {
 	if ghost.isDirectory() || ghost.Target != nil {
 		return
 	}
+	r.dropACLs(slot)
 	defer r.setAttributes(slot, ghost.Attributes)
 	r.call(unix.SYS_FTRUNCATE, slot, ghost.Size)
 	extents := r.extents(ghost.Blob)

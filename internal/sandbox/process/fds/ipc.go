@@ -221,15 +221,32 @@ func (r *Restorer) fillSegment(segment *Segment) {
 	r.call(unix.SYS_SHMDT, attached.Result())
 }
 
-// attach maps part of a segment. shmat can map only the whole, so that is done elsewhere, and the part moved.
-func attach(b *tracee.Batch, segment *Segment, mode uint32, addr, length uint64, prot int, offset uint64) {
-	const elsewhere = 0x2bad_0000_0000 // far from where the kernel puts anything
-	flags, size := 0, wholePages(segment.Size)
-	if mode == unix.O_RDONLY {
+// An attachment is a mapping of a segment, or of a piece of one.
+type attachment struct {
+	batch                *tracee.Batch
+	file                 ID
+	addr, length, offset uint64
+}
+
+// attach maps a piece by moving it out of a larger mapping, as shmat can map only the whole. shmdt detaches only what has
+// come of one shmat, so a piece that follows another is taken from a duplicate of that.
+func (r *Restorer) attach(a attachment, segment *Segment, prot int) {
+	const elsewhere = 0x2bad_0000_0000                                          // far from where the kernel puts anything
+	const moveThere, replace = unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED, 0o40000 // SHM_REMAP
+	b, last, flags, size := a.batch, r.attached, 0, wholePages(segment.Size)
+	if r.attached = a; r.file(a.file).Flags == unix.O_RDONLY {
 		flags = unix.SHM_RDONLY
 	}
-	b.Call(unix.SYS_SHMAT, segment.Object.GetId(), elsewhere, flags).Label("attaching shared memory")
-	b.Call(unix.SYS_MREMAP, elsewhere+offset, length, length, unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, addr)
+	defer b.Call(unix.SYS_MPROTECT, a.addr, a.length, prot)
+	switch {
+	case a.offset == 0 && a.length == size:
+		b.Call(unix.SYS_SHMAT, segment.Object.GetId(), a.addr, flags|replace).Label("attaching shared memory")
+		return
+	case last.batch == b && last.file == a.file && last.offset < a.offset && last.addr-last.offset == a.addr-a.offset:
+		b.Call(unix.SYS_MREMAP, last.addr, 0, size-last.offset, moveThere, elsewhere+last.offset).Label("attaching shared memory")
+	default:
+		b.Call(unix.SYS_SHMAT, segment.Object.GetId(), elsewhere, flags).Label("attaching shared memory")
+	}
+	b.Call(unix.SYS_MREMAP, elsewhere+a.offset, a.length, a.length, moveThere, a.addr)
 	b.Call(unix.SYS_MUNMAP, elsewhere, size)
-	b.Call(unix.SYS_MPROTECT, addr, length, prot)
 }

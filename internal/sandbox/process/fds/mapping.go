@@ -303,7 +303,7 @@ func (c *Capture) readOrEnd(pid int, addr uint64, page []byte) (ended bool, err 
 func (r *Restorer) Map(b *tracee.Batch, id ID, addr, length uint64, prot, flags int, offset uint64) {
 	if r.FD(id) >= 0 {
 		if kind, ok := r.file(id).Kind.(*File_Segment); ok {
-			attach(b, r.state.Segments[kind.Segment], r.file(id).Flags, addr, length, prot, offset)
+			r.attach(attachment{b, id, addr, length, offset}, r.state.Segments[kind.Segment], prot)
 			return
 		}
 	}

@@ -50,6 +50,7 @@ type Restorer struct {
 	slaves []int          // by terminal
 	last   []func()       // for Finish
 
+	attached         attachment // the latest
 	originals        map[originalKey]*Original
 	sharingListeners map[uint16]int // slots of those with SO_REUSEPORT, by port
 }

@@ -39,6 +39,12 @@ func (c *Capture) captureSocket(d *description, fd int) error {
 		return err
 	}
 	d.file.Uid, d.file.Gid = c.ids.inner(st.Uid, st.Gid)
+	// The kernel does not show whether a send has failed, and only then does it signal that there is room again.
+	if d.file.Flags&unix.O_ASYNC != 0 && ready(fd)&(unix.POLLOUT|unix.POLLHUP) == 0 {
+		if unsent, _ := ioctlInt(fd, unix.SIOCOUTQ); unsent > 0 {
+			return notNow("a socket with O_ASYNC that has no room to send")
+		}
+	}
 	inet := k.family == unix.AF_INET || k.family == unix.AF_INET6
 	switch {
 	case k.family == unix.AF_UNIX:
@@ -285,3 +291,12 @@ func attributesIn(p []byte) iter.Seq2[uint16, []byte] {
 }
 
 func align(n int) int { return (n + 3) &^ 3 }
+
+// lendOption turns an option on until restore, and reports whether it was on already. One that the socket cannot have is passed over.
+func lendOption(fd, level, name int) (was bool, restore func()) {
+	old, err := unix.GetsockoptInt(fd, level, name)
+	if err != nil || old != 0 || unix.SetsockoptInt(fd, level, name, 1) != nil {
+		return old != 0, func() {}
+	}
+	return false, func() { _ = unix.SetsockoptInt(fd, level, name, 0) } // it has just worked
+}

@@ -255,8 +255,10 @@ type State struct {
 	Zombies       []int32                `protobuf:"varint,22,rep,packed,name=zombies,proto3" json:"zombies,omitempty"` // their pids
 	// The attributes of the directory that holds memory_files, unless it is as a new sandbox has it.
 	MemoryDirectory *Attributes `protobuf:"bytes,43,opt,name=memory_directory,json=memoryDirectory,proto3" json:"memory_directory,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The mode of /dev/pts, unless it is as a new sandbox has it.
+	TerminalsMode *uint32 `protobuf:"varint,75,opt,name=terminals_mode,json=terminalsMode,proto3,oneof" json:"terminals_mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -378,6 +380,13 @@ func (x *State) GetMemoryDirectory() *Attributes {
 		return x.MemoryDirectory
 	}
 	return nil
+}
+
+func (x *State) GetTerminalsMode() uint32 {
+	if x != nil && x.TerminalsMode != nil {
+		return *x.TerminalsMode
+	}
+	return 0
 }
 
 // Table is one process's descriptors, in ascending order.
@@ -1657,7 +1666,9 @@ type Terminal struct {
 	Echo            []byte        `protobuf:"bytes,65,opt,name=echo,proto3" json:"echo,omitempty"` // of what has been typed since
 	MasterSuspended bool          `protobuf:"varint,66,opt,name=master_suspended,json=masterSuspended,proto3" json:"master_suspended,omitempty"`
 	// Its master has been closed. It keeps its number until its slaves are.
-	HungUp        bool `protobuf:"varint,67,opt,name=hung_up,json=hungUp,proto3" json:"hung_up,omitempty"`
+	HungUp bool `protobuf:"varint,67,opt,name=hung_up,json=hungUp,proto3" json:"hung_up,omitempty"`
+	// The last key was a ^V, so the next is literal.
+	Quoting       bool `protobuf:"varint,75,opt,name=quoting,proto3" json:"quoting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1807,6 +1818,13 @@ func (x *Terminal) GetMasterSuspended() bool {
 func (x *Terminal) GetHungUp() bool {
 	if x != nil {
 		return x.HungUp
+	}
+	return false
+}
+
+func (x *Terminal) GetQuoting() bool {
+	if x != nil {
+		return x.Quoting
 	}
 	return false
 }
@@ -2225,13 +2243,16 @@ func (x *Credentials) GetGroups() []uint32 {
 
 // Packet is a datagram, or a stretch of a stream.
 type Packet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"` // a sockaddr
-	Rights        []uint32               `protobuf:"varint,3,rep,packed,name=rights,proto3" json:"rights,omitempty"`
-	Credentials   *Credentials           `protobuf:"bytes,4,opt,name=credentials,proto3" json:"credentials,omitempty"`
-	To            []byte                 `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`           // the IPv4 sockaddr that it was sent to, if its UDP socket is bound to every address
-	Urgent        bool                   `protobuf:"varint,15,opt,name=urgent,proto3" json:"urgent,omitempty"` // it is the one byte that MSG_OOB reads
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Data        []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	From        []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"` // a sockaddr
+	Rights      []uint32               `protobuf:"varint,3,rep,packed,name=rights,proto3" json:"rights,omitempty"`
+	Credentials *Credentials           `protobuf:"bytes,4,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	To          []byte                 `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`           // the IPv4 sockaddr that it was sent to, if its UDP socket is bound to every address
+	Urgent      bool                   `protobuf:"varint,15,opt,name=urgent,proto3" json:"urgent,omitempty"` // it is the one byte that MSG_OOB reads
+	// Of a UDP datagram's IP header. A hop_limit of zero is not known.
+	HopLimit      uint32 `protobuf:"varint,75,opt,name=hop_limit,json=hopLimit,proto3" json:"hop_limit,omitempty"`
+	TrafficClass  uint32 `protobuf:"varint,76,opt,name=traffic_class,json=trafficClass,proto3" json:"traffic_class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2306,6 +2327,20 @@ func (x *Packet) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *Packet) GetHopLimit() uint32 {
+	if x != nil {
+		return x.HopLimit
+	}
+	return 0
+}
+
+func (x *Packet) GetTrafficClass() uint32 {
+	if x != nil {
+		return x.TrafficClass
+	}
+	return 0
 }
 
 type UnixSocket struct {
@@ -2511,7 +2546,9 @@ type TCPSocket struct {
 	Pending  []*TCPSocket_Pending `protobuf:"bytes,9,rep,name=pending,proto3" json:"pending,omitempty"`
 	Options  []*Option            `protobuf:"bytes,10,rep,name=options,proto3" json:"options,omitempty"`
 	// It is REFUSED, and the program has read the error.
-	Reported      bool `protobuf:"varint,25,opt,name=reported,proto3" json:"reported,omitempty"`
+	Reported bool `protobuf:"varint,25,opt,name=reported,proto3" json:"reported,omitempty"`
+	// It is REFUSED, and keeps a port that the program had bound.
+	Bound         bool `protobuf:"varint,75,opt,name=bound,proto3" json:"bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2647,6 +2684,13 @@ func (x *TCPSocket) GetOptions() []*Option {
 func (x *TCPSocket) GetReported() bool {
 	if x != nil {
 		return x.Reported
+	}
+	return false
+}
+
+func (x *TCPSocket) GetBound() bool {
+	if x != nil {
+		return x.Bound
 	}
 	return false
 }
@@ -3320,9 +3364,10 @@ type TCPSocket_Pending struct {
 	Local         []byte                 `protobuf:"bytes,2,opt,name=local,proto3" json:"local,omitempty"`
 	Remote        []byte                 `protobuf:"bytes,3,opt,name=remote,proto3" json:"remote,omitempty"`
 	UnreadBlob    uint32                 `protobuf:"varint,4,opt,name=unread_blob,json=unreadBlob,proto3" json:"unread_blob,omitempty"`
-	Finished      bool                   `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`   // the client has sent its FIN
-	Aborted       bool                   `protobuf:"varint,6,opt,name=aborted,proto3" json:"aborted,omitempty"`     // the client has closed with a reset
-	Inherited     []*Option              `protobuf:"bytes,56,rep,name=inherited,proto3" json:"inherited,omitempty"` // the listener's options when it came, where they have changed since
+	Finished      bool                   `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`                     // the client has sent its FIN
+	Aborted       bool                   `protobuf:"varint,6,opt,name=aborted,proto3" json:"aborted,omitempty"`                       // the client has closed with a reset
+	Inherited     []*Option              `protobuf:"bytes,56,rep,name=inherited,proto3" json:"inherited,omitempty"`                   // the listener's options when it came, where they have changed since
+	UrgentEnd     uint64                 `protobuf:"varint,75,opt,name=urgent_end,json=urgentEnd,proto3" json:"urgent_end,omitempty"` // unless zero, the byte before this offset in what is unread is urgent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3404,6 +3449,13 @@ func (x *TCPSocket_Pending) GetInherited() []*Option {
 		return x.Inherited
 	}
 	return nil
+}
+
+func (x *TCPSocket_Pending) GetUrgentEnd() uint64 {
+	if x != nil {
+		return x.UrgentEnd
+	}
+	return 0
 }
 
 // Reply has not been read. The request makes the kernel send it again.
@@ -3516,7 +3568,7 @@ var File_internal_sandbox_process_fds_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\x85\x05\n" +
+	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xc4\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.forkyard.fds.FileR\x05files\x12+\n" +
@@ -3533,7 +3585,9 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	" \x03(\v2\x1a.forkyard.fds.MessageQueueR\rmessageQueues\x12;\n" +
 	"\fmemory_files\x18\v \x03(\v2\x18.forkyard.fds.MemoryFileR\vmemoryFiles\x12\x18\n" +
 	"\azombies\x18\x16 \x03(\x05R\azombies\x12C\n" +
-	"\x10memory_directory\x18+ \x01(\v2\x18.forkyard.fds.AttributesR\x0fmemoryDirectory\"\x9b\x01\n" +
+	"\x10memory_directory\x18+ \x01(\v2\x18.forkyard.fds.AttributesR\x0fmemoryDirectory\x12*\n" +
+	"\x0eterminals_mode\x18K \x01(\rH\x00R\rterminalsMode\x88\x01\x01B\x11\n" +
+	"\x0f_terminals_mode\"\x9b\x01\n" +
 	"\x05Table\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12:\n" +
 	"\vdescriptors\x18\x02 \x03(\v2\x18.forkyard.fds.DescriptorR\vdescriptors\x12(\n" +
@@ -3645,7 +3699,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"attributes\x18\x05 \x01(\v2\x18.forkyard.fds.AttributesR\n" +
 	"attributes\x12\x17\n" +
 	"\ahung_up\x18\x06 \x01(\bR\x06hungUp\x12\x1a\n" +
-	"\bunlinked\x18\x11 \x01(\bR\bunlinked\"\xbe\x04\n" +
+	"\bunlinked\x18\x11 \x01(\bR\bunlinked\"\xd8\x04\n" +
 	"\bTerminal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +
 	"\atermios\x18\x02 \x01(\fR\atermios\x12\x16\n" +
@@ -3669,7 +3723,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x04flow\x18@ \x01(\x0e2\x1b.forkyard.fds.Terminal.FlowR\x04flow\x12\x12\n" +
 	"\x04echo\x18A \x01(\fR\x04echo\x12)\n" +
 	"\x10master_suspended\x18B \x01(\bR\x0fmasterSuspended\x12\x17\n" +
-	"\ahung_up\x18C \x01(\bR\x06hungUp\"/\n" +
+	"\ahung_up\x18C \x01(\bR\x06hungUp\x12\x18\n" +
+	"\aquoting\x18K \x01(\bR\aquoting\"/\n" +
 	"\x04Flow\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\v\n" +
 	"\aSTOPPED\x10\x01\x12\r\n" +
@@ -3717,14 +3772,16 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x04 \x03(\rR\x06groups\"\xad\x01\n" +
+	"\x06groups\x18\x04 \x03(\rR\x06groups\"\xef\x01\n" +
 	"\x06Packet\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x16\n" +
 	"\x06rights\x18\x03 \x03(\rR\x06rights\x12;\n" +
 	"\vcredentials\x18\x04 \x01(\v2\x19.forkyard.fds.CredentialsR\vcredentials\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\fR\x02to\x12\x16\n" +
-	"\x06urgent\x18\x0f \x01(\bR\x06urgent\"\xdd\x05\n" +
+	"\x06urgent\x18\x0f \x01(\bR\x06urgent\x12\x1b\n" +
+	"\thop_limit\x18K \x01(\rR\bhopLimit\x12#\n" +
+	"\rtraffic_class\x18L \x01(\rR\ftrafficClass\"\xdd\x05\n" +
 	"\n" +
 	"UnixSocket\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x124\n" +
@@ -3754,7 +3811,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x04IDLE\x10\x00\x12\r\n" +
 	"\tLISTENING\x10\x01\x12\r\n" +
 	"\tCONNECTED\x10\x02\x12\v\n" +
-	"\aPENDING\x10\x03\"\xbe\x06\n" +
+	"\aPENDING\x10\x03\"\xf3\x06\n" +
 	"\tTCPSocket\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x05R\x06family\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.forkyard.fds.TCPSocket.PhaseR\x05phase\x12\x14\n" +
@@ -3774,7 +3831,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\apending\x18\t \x03(\v2\x1f.forkyard.fds.TCPSocket.PendingR\apending\x12.\n" +
 	"\aoptions\x18\n" +
 	" \x03(\v2\x14.forkyard.fds.OptionR\aoptions\x12\x1a\n" +
-	"\breported\x18\x19 \x01(\bR\breported\x1a\xda\x01\n" +
+	"\breported\x18\x19 \x01(\bR\breported\x12\x14\n" +
+	"\x05bound\x18K \x01(\bR\x05bound\x1a\xf9\x01\n" +
 	"\aPending\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\rR\x06client\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\fR\x05local\x12\x16\n" +
@@ -3783,7 +3841,9 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"unreadBlob\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x18\n" +
 	"\aaborted\x18\x06 \x01(\bR\aaborted\x122\n" +
-	"\tinherited\x188 \x03(\v2\x14.forkyard.fds.OptionR\tinherited\"d\n" +
+	"\tinherited\x188 \x03(\v2\x14.forkyard.fds.OptionR\tinherited\x12\x1d\n" +
+	"\n" +
+	"urgent_end\x18K \x01(\x04R\turgentEnd\"d\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\r\n" +
 	"\tLISTENING\x10\x01\x12\r\n" +
@@ -3962,6 +4022,7 @@ func file_internal_sandbox_process_fds_state_proto_init() {
 	if File_internal_sandbox_process_fds_state_proto != nil {
 		return
 	}
+	file_internal_sandbox_process_fds_state_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_sandbox_process_fds_state_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_sandbox_process_fds_state_proto_msgTypes[5].OneofWrappers = []any{
 		(*File_Path)(nil),

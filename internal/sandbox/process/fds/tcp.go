@@ -90,6 +90,7 @@ func (c *Capture) captureTCP(d *description, fd int, k socketKind) (err error) {
 		s.Phase, s.SentFin = TCPSocket_CONNECTED, hasSentFin(info.State)
 		s.ReadShut = events&unix.POLLRDHUP != 0
 	}
+	s.Bound = s.Phase == TCPSocket_REFUSED && s.route.local.Port() != 0 && c.holdsPort(s)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package fds
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -85,6 +86,9 @@ func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSoc
 	if err != nil || !inside {
 		return err
 	}
+	if locked, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_LOCK_FILTER); locked != 0 { // that cannot be taken back for a connection
+		return notNow("a TCP listener with SO_LOCK_FILTER that has connections waiting")
+	}
 	type taken struct {
 		pending *TCPSocket_Pending
 		client  *tcpSocket
@@ -164,10 +168,9 @@ func (c *Capture) avoidTakenRoute(p *TCPSocket_Pending, family int32) {
 	}
 }
 
-// staysWithListener reports whether an option decides who can connect, or cannot be taken back.
+// staysWithListener reports whether an option is one that no connection inherits.
 func (o *Option) staysWithListener() bool {
-	return o.Level == unix.SOL_SOCKET && slices.Contains([]int32{unix.SO_REUSEPORT, unix.SO_BINDTODEVICE, unix.SO_LOCK_FILTER}, o.Name) ||
-		o.Level == unix.SOL_TCP && o.Name == unix.TCP_FASTOPEN
+	return o.Level == unix.SOL_TCP && o.Name == unix.TCP_FASTOPEN
 }
 
 func (o *Option) isFilter() bool {
@@ -275,13 +278,29 @@ func (c *Capture) pendingAreInside(s *tcpSocket, byRoute map[route]*tcpSocket) (
 }
 
 func takePending(p *TCPSocket_Pending, accepted int, client *tcpSocket) (data []byte, err error) {
+	if ready(accepted)&unix.POLLPRI != 0 {
+		data = takeUpToMark(accepted)
+		p.UrgentEnd = uint64(len(data)) + 1
+	}
 	if p.Aborted {
 		p.Finished = readsAsEnded(accepted)
 	} else if p.Finished = client == nil || client.SentFin; client == nil && !hasReceivedFin(accepted) {
 		err = pullRest(accepted)
 	}
-	data, _, failed := unread(accepted, client)
-	return data, errors.Join(err, failed)
+	rest, _, failed := unread(accepted, client)
+	return append(data, rest...), errors.Join(err, failed)
+}
+
+// takeUpToMark reads what comes before an urgent byte, and leaves that byte in the stream. No peek goes past it otherwise.
+func takeUpToMark(fd int) []byte {
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 0) // any socket takes either value
+	size, _ := ioctlInt(fd, unix.SIOCINQ)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1)
+	data := make([]byte, size)
+	if size > 0 {
+		size, _, _, _, _ = recvmsg(fd, data, nil, 0) // it is there
+	}
+	return data[:max(size, 0)]
 }
 
 // abort closes a socket with a reset.
@@ -312,6 +331,12 @@ func (p *TCPSocket_Pending) redial(fd int, family int32, data []byte) error {
 		return fmt.Errorf("connecting to %v: %w", r.remote, err)
 	}
 	defer widen(fd).set(fd)
+	if end := p.UrgentEnd; end > 0 && end <= uint64(len(data)) {
+		if err := cmp.Or(writeAll(fd, data[:end-1]), unix.Send(fd, data[end-1:end], unix.MSG_OOB|unix.MSG_NOSIGNAL)); err != nil {
+			return err
+		}
+		data = data[end:]
+	}
 	if err := writeAll(fd, data); err != nil || !p.Finished {
 		return err
 	}

@@ -89,6 +89,14 @@ func (r *Restorer) openTCP() {
 		r.call(unix.SYS_CONNECT, slot, s.Remote, len(s.Remote)).MayFail() // it is in progress
 	}, TCPSocket_CONNECTING)
 	each(func(slot int, s *TCPSocket) {
+		if s.Bound {
+			r.borrow(slot, func(fd int) error {
+				await(func() bool { return tcpInfo(fd).State == unix.BPF_TCP_CLOSE })
+				return inRepair(fd, func() error { return sockcall(unix.SYS_BIND, fd, s.Local) })
+			})
+		}
+	}, TCPSocket_REFUSED)
+	each(func(slot int, s *TCPSocket) {
 		if s.ReadShut {
 			r.shutdown(slot, shutReceive)
 		}

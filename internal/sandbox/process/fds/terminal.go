@@ -75,7 +75,12 @@ func (c *Capture) terminal(index uint32) *terminal {
 	return t
 }
 
+const terminalsDir, terminalsMode = "/dev/pts", 0o755
+
 func (c *Capture) finishTerminals() error {
+	if st, err := c.statInside(terminalsDir); err == nil && st.Mode&0o7777 != terminalsMode {
+		c.state.TerminalsMode = new(st.Mode & 0o7777)
+	}
 	if len(c.terminals) == 0 {
 		return nil
 	}
@@ -146,7 +151,27 @@ func (c *Capture) captureTerminal(t *terminal, master int) error {
 	}
 	exclusive, err := ioctlInt(slave, unix.TIOCGEXCL)
 	t.Exclusive = exclusive != 0
-	return errors.Join(err, t.saveQueues(master, slave))
+	return errors.Join(err, c.withoutSIGIO(t, func() error { return t.saveQueues(master, slave) }))
+}
+
+// withoutSIGIO keeps the filling of a terminal's queues from signalling its owners.
+func (c *Capture) withoutSIGIO(t *terminal, f func() error) (err error) {
+	for _, d := range c.all {
+		if end := d.file.GetTerminal(); end == nil || end.Terminal != t.position || end.HungUp || d.file.Flags&unix.O_ASYNC == 0 {
+			continue
+		}
+		set := func(flags uint32) error {
+			return d.borrow(func(fd int) error { _, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, int(flags)); return err })
+		}
+		if d.file.Owner.GetPid() == 0 {
+			continue // nobody is signalled, and setting the flag again would make us the owner
+		}
+		if err := set(d.file.Flags &^ unix.O_ASYNC); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, set(d.file.Flags)) }()
+	}
+	return f()
 }
 
 // spareHangup keeps the closing of a slave that only we have opened from looking like a hangup. An open that the lock
@@ -162,6 +187,9 @@ func spareHangup(master int) {
 // openTerminals makes the ptys with their old numbers. The kernel hands out the lowest free one, so the gaps are
 // held meanwhile.
 func (r *Restorer) openTerminals() {
+	if r.state.TerminalsMode != nil {
+		r.call(unix.SYS_CHMOD, terminalsDir, r.state.GetTerminalsMode())
+	}
 	r.slaves = make([]int, len(r.state.Terminals))
 	var masters []int // by index
 	for i, t := range r.state.Terminals {

@@ -2,6 +2,7 @@ package fds
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,7 +23,59 @@ const (
 	endOfFile, stopOutput, literalNext = 4, 19, 22 // ^D, ^S and ^V
 )
 
-func (t *Terminal) canonical() bool { return le.Uint32(t.Termios[localFlags:])&unix.ICANON != 0 }
+func (t *Terminal) has(flags int, flag uint32) bool { return le.Uint32(t.Termios[flags:])&flag != 0 }
+
+// canonical reports whether the line discipline edits lines. Under EXTPROC the master's side does.
+func (t *Terminal) canonical() bool {
+	return t.has(localFlags, unix.ICANON) && !t.has(localFlags, unix.EXTPROC)
+}
+
+// key is zero for a meaning that no key has.
+func (t *Terminal) key(meaning int) byte {
+	if (meaning == unix.VEOL2 || meaning == unix.VLNEXT) && !t.has(localFlags, unix.IEXTEN) {
+		return 0
+	}
+	return t.Termios[controlChars+meaning]
+}
+
+// capacity is how much the line discipline takes in before the rest must wait.
+func (t *Terminal) capacity() int {
+	if t.has(inputFlags, unix.PARMRK) {
+		return lineBuffer - 2
+	}
+	return lineBuffer
+}
+
+// ownEnd returns the VEOL or VEOL2 that stays at the end of its line, unless quiet needs that key.
+func (t *Terminal) ownEnd(meaning int) byte {
+	if key := t.key(meaning); key != endOfFile && key != literalNext {
+		return key
+	}
+	return 0
+}
+
+// needsEnd reports whether a line was ended by VEOF, which leaves no byte in it but takes one of the queue.
+func (t *Terminal) needsEnd(line []byte) bool {
+	return !endsIn(line, '\n', t.ownEnd(unix.VEOL), t.ownEnd(unix.VEOL2))
+}
+
+func endsIn(piece []byte, keys ...byte) bool {
+	return len(piece) > 0 && piece[len(piece)-1] != 0 && slices.Contains(keys, piece[len(piece)-1])
+}
+
+// lineEnds returns the keys that end a line when they are typed, newline aside.
+func (t *Terminal) lineEnds() (keys []byte) {
+	var enter byte
+	if t.has(inputFlags, unix.ICRNL) && !t.has(inputFlags, unix.IGNCR) {
+		enter = '\r'
+	}
+	for _, key := range []byte{enter, t.key(unix.VEOF), t.key(unix.VEOL), t.key(unix.VEOL2)} {
+		if key != 0 && key != '\n' && !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
 
 // setMode makes the terminal pass bytes as they are, but for what the flags and the special keys ask.
 func (t *Terminal) setMode(slave int, input, local uint32, keys map[int]byte) error {
@@ -39,17 +92,22 @@ func (t *Terminal) setMode(slave int, input, local uint32, keys map[int]byte) er
 	return ioctl(slave, unix.TCSETS2, mode)
 }
 
-// quiet sets a mode in which nothing is special, or only newline, ^D and ^V if it is canonical. Without IXON it undoes a ^S.
+// quiet sets a mode in which nothing is special, or only the ends of lines, ^D and ^V if it is canonical. Without IXON it undoes a ^S.
 func (t *Terminal) quiet(slave int, input uint32, canonical bool) error {
 	if !canonical {
 		return t.setMode(slave, input, 0, nil)
 	}
-	return t.setMode(slave, input, unix.ICANON|unix.IEXTEN, map[int]byte{unix.VEOF: endOfFile, unix.VLNEXT: literalNext})
+	return t.setMode(slave, input, unix.ICANON|unix.IEXTEN, map[int]byte{
+		unix.VEOF: endOfFile, unix.VLNEXT: literalNext, unix.VEOL: t.ownEnd(unix.VEOL), unix.VEOL2: t.ownEnd(unix.VEOL2),
+	})
 }
 
 func (t *Terminal) saveQueues(master, slave int) error {
 	if t.PacketMode && ready(master)&unix.POLLPRI != 0 {
 		return notNow("a terminal in packet mode whose status has not been read")
+	}
+	if edited, _ := ioctlInt(slave, unix.TIOCINQ); edited > 0 && t.canonical() && len(t.lineEnds()) > len(endMeanings) {
+		return notNow("a terminal with unread lines, and with different keys for VEOL and VEOL2")
 	}
 	return nonblocking(master, func() error {
 		return nonblocking(slave, func() (err error) {
@@ -69,6 +127,8 @@ func (t *Terminal) saveQueues(master, slave int) error {
 func (t *Terminal) drainQueues(master, slave int) (err error) {
 	if t.Output = slices.Concat(drain(master)...); isStopped(slave) {
 		t.Flow = Terminal_STOPPED
+	} else {
+		_, _ = unix.Write(slave, nil) // lets out an echo that had no room, while the mode is the program's
 	}
 	if t.canonical() {
 		if err := t.drainLines(slave); err != nil {
@@ -94,24 +154,66 @@ func (t *Terminal) drainQueues(master, slave int) (err error) {
 	return errors.Join(err, failed)
 }
 
-// drainLines leaves what follows the last line in Input. Reading lets in the input that was waiting, and the kernel drops
-// the end of a line that is longer than lineBuffer. So a return ends a line here too, and such pieces are joined again.
+// endMeanings are all the ways to have a key end a line. The last drops its key.
+var endMeanings = []int{unix.VEOL, unix.VEOL2, unix.VEOF}
+
+// drainLines leaves what follows the last line in Input. Reading lets in the input that was waiting, which must stay as it
+// was typed. So no key is obeyed, but those that would end a line still do: the kernel drops what one has beyond lineBuffer.
 func (t *Terminal) drainLines(slave int) error {
 	edited, err := ioctlInt(slave, unix.TIOCINQ)
 	if err != nil {
 		return err
 	}
-	keys := map[int]byte{unix.VEOF: endOfFile, unix.VLNEXT: literalNext, unix.VEOL: '\r'}
+	ends, keys := t.lineEnds(), map[int]byte{}
+	for i, key := range ends[:min(len(ends), len(endMeanings))] {
+		keys[endMeanings[i]] = key
+	}
 	if err := t.setMode(slave, 0, unix.ICANON|unix.IEXTEN, keys); err != nil {
 		return err
 	}
-	var taken int
+	room := t.capacity()
 	for _, piece := range drain(slave) {
-		t.Input = append(t.Input, piece...)
-		if taken += len(piece); taken <= edited || !bytes.HasSuffix(piece, []byte("\r")) {
-			t.Lines, t.Input = append(t.Lines, t.Input), nil
+		if edited -= len(piece); edited < 0 || t.Input != nil {
+			if key := keys[unix.VEOF]; key != 0 && !endsIn(piece, '\n', keys[unix.VEOL], keys[unix.VEOL2]) {
+				piece = append(piece, key)
+			}
+			if t.Input != nil || len(piece) > room {
+				t.Input = append(t.Input, piece...)
+				continue
+			}
+			piece = t.asLine(piece) // it had room, and the kernel was late to take it in
+		}
+		if t.Lines, room = append(t.Lines, piece), room-len(piece); t.needsEnd(piece) {
+			room--
 		}
 	}
+	return t.findQuoting(slave)
+}
+
+// asLine does to the end of a piece what the line discipline would have.
+func (t *Terminal) asLine(piece []byte) []byte {
+	switch last := len(piece) - 1; {
+	case endsIn(piece, '\r') && t.has(inputFlags, unix.ICRNL):
+		return append(piece[:last], '\n')
+	case endsIn(piece, t.key(unix.VEOF)):
+		return piece[:last]
+	}
+	return piece
+}
+
+// findQuoting types an end of file, which ends the last line unless a ^V waits for a key.
+func (t *Terminal) findQuoting(slave int) error {
+	if err := errors.Join(t.quiet(slave, 0, true), press(slave, endOfFile)); err != nil {
+		return err
+	}
+	rest := drain(slave)
+	if t.Quoting = rest == nil; t.Quoting {
+		if err := press(slave, endOfFile); err != nil {
+			return err
+		}
+		rest = [][]byte{bytes.TrimSuffix(slices.Concat(drain(slave)...), []byte{endOfFile})}
+	}
+	t.Input = append(t.Input, slices.Concat(rest...)...)
 	return nil
 }
 
@@ -146,7 +248,7 @@ func (t *Terminal) stop(slave int) (err error) {
 
 // needsFilling reports whether setting a new terminal's mode is not enough.
 func (t *Terminal) needsFilling() bool {
-	return len(t.Lines)+len(t.Input)+len(t.Output) > 0 || t.Flow != Terminal_RUNNING || t.MasterSuspended
+	return len(t.Lines)+len(t.Input)+len(t.Output) > 0 || t.Flow != Terminal_RUNNING || t.MasterSuspended || t.Quoting
 }
 
 // drain reads until it would have to wait. An empty piece is an end of file that was typed.
@@ -174,12 +276,15 @@ func (t *Terminal) fillQueues(master, slave int) error {
 		fillOutput(master, slave, t.Output), t.stop(slave), t.quiet(slave, unix.IXON, t.canonical()))
 
 	var overflow []byte
-	room := lineBuffer
+	room := t.capacity()
 	for i, piece := range append(slices.Clone(t.Lines), t.Input) {
-		isLine := i < len(t.Lines)
-		newline := isLine && len(piece) > 0 && piece[len(piece)-1] == '\n'
-		if isLine && !newline {
-			piece = append(slices.Clone(piece), endOfFile)
+		isLine := i < len(t.Lines) && t.canonical()
+		if isLine && t.needsEnd(piece) {
+			end := byte(endOfFile)
+			if len(piece) >= room { // it is typed in the program's mode
+				end = cmp.Or(t.key(unix.VEOF), end)
+			}
+			piece = append(slices.Clone(piece), end)
 		}
 		for j, key := range piece {
 			switch room--; {
@@ -191,6 +296,11 @@ func (t *Terminal) fillQueues(master, slave int) error {
 				err = press(slave, literalNext, key)
 			}
 		}
+	}
+	if t.Quoting && overflow != nil {
+		overflow = append(overflow, cmp.Or(t.key(unix.VLNEXT), literalNext))
+	} else if t.Quoting {
+		err = errors.Join(err, press(slave, literalNext))
 	}
 	if err = errors.Join(err, ioctl(slave, unix.TCSETS2, t.Termios), writePacked(master, overflow)); t.MasterSuspended {
 		err = errors.Join(err, setFlow(master, unix.TCOOFF))

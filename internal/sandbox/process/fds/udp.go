@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
@@ -35,6 +36,9 @@ func (c *Capture) captureUDP(d *description, fd int, k socketKind) (err error) {
 	}
 	if events&unix.POLLERR != 0 {
 		s.Refused = egress.IsLocal(parseAddress(s.Remote).Addr())
+	}
+	if events&(unix.POLLERR|unix.POLLIN) == unix.POLLERR && hasErrorQueue(fd) {
+		return notNow("a UDP socket with IP_RECVERR whose errors have not all been read")
 	}
 	if err := c.refuseEmpties(d, fd); err != nil || events&unix.POLLIN == 0 {
 		return err
@@ -70,17 +74,15 @@ func hasErrorQueue(fd int) bool {
 
 func (c *Capture) peekUDP(d *description, fd int) error {
 	s := d.file.GetUdp()
-	var control []byte
-	if parseAddress(s.Local).Addr().IsUnspecified() {
-		old, err := unix.GetsockoptInt(fd, unix.SOL_IP, unix.IP_RECVORIGDSTADDR)
-		if err := cmp.Or(err, unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_RECVORIGDSTADDR, 1)); err != nil {
-			return err
-		}
-		defer func() { _ = unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_RECVORIGDSTADDR, old) }() // it has just worked
-		control = make([]byte, 4096)
+	for _, option := range [][2]int{
+		{unix.SOL_IP, unix.IP_RECVORIGDSTADDR}, {unix.SOL_IP, unix.IP_RECVTTL}, {unix.SOL_IP, unix.IP_RECVTOS},
+		{unix.SOL_IPV6, unix.IPV6_RECVHOPLIMIT}, {unix.SOL_IPV6, unix.IPV6_RECVTCLASS},
+	} {
+		_, restore := lendOption(fd, option[0], option[1])
+		defer restore()
 	}
 	return withPeekOffset(fd, func(seek func(int) error) error {
-		buf := make([]byte, 64<<10)
+		buf, control := make([]byte, 64<<10), make([]byte, 4096)
 		for offset := 0; seek(peekOffset(s.Queue, offset)) == nil; {
 			n, from, got, _, err := recvmsg(fd, buf, control, unix.MSG_PEEK)
 			if err == unix.EAGAIN || err == nil && len(from) == 0 {
@@ -89,20 +91,70 @@ func (c *Capture) peekUDP(d *description, fd int) error {
 				return err
 			}
 			c.notePeeked(d, len(s.Queue), n)
-			s.Queue, offset = append(s.Queue, &Packet{Data: slices.Clone(buf[:n]), From: from, To: destination(got)}), offset+n
+			s.Queue, offset = append(s.Queue, s.datagrams(buf[:n], from, got)...), offset+n
 		}
 		return refuse("a UDP queue, on a kernel that cannot peek at one")
 	})
 }
 
-var loopbackBroadcast = netip.AddrFrom4([4]byte{127, 255, 255, 255})
-
-// destination returns the IPv4 address that a datagram was sent to, if its control messages tell.
-func destination(control []byte) []byte {
+// datagrams makes packets of one read and its control messages. Those that UDP_GRO has joined are parted, as any kernel may leave them.
+func (s *UDPSocket) datagrams(data, from, control []byte) (packets []*Packet) {
+	header, size := &Packet{From: from}, len(data)
 	parts, _ := unix.ParseSocketControlMessage(control) // it comes from the kernel
 	for _, part := range parts {
-		if part.Header.Level == unix.SOL_IP && part.Header.Type == unix.IP_ORIGDSTADDR {
-			return slices.Clone(part.Data)
+		switch [2]int32{part.Header.Level, part.Header.Type} {
+		case [2]int32{unix.SOL_IP, unix.IP_ORIGDSTADDR}:
+			if parseAddress(s.Local).Addr().IsUnspecified() {
+				header.To = part.Data
+			}
+		case [2]int32{unix.SOL_IP, unix.IP_TTL}, [2]int32{unix.SOL_IPV6, unix.IPV6_HOPLIMIT}:
+			header.HopLimit = uint32(part.Data[0])
+		case [2]int32{unix.SOL_IP, unix.IP_TOS}, [2]int32{unix.SOL_IPV6, unix.IPV6_TCLASS}:
+			header.TrafficClass = uint32(part.Data[0])
+		case [2]int32{unix.SOL_UDP, unix.UDP_GRO}:
+			size = max(int(le.Uint32(part.Data)), 1)
+		}
+	}
+	for ; packets == nil || len(data) > 0; data = data[min(size, len(data)):] {
+		packet := proto.CloneOf(header)
+		packet.Data = slices.Clone(data[:min(size, len(data))])
+		packets = append(packets, packet)
+	}
+	return packets
+}
+
+func isBroadcast(addr netip.Addr) bool {
+	return addr == egress.Broadcast || addr == netip.AddrFrom4([4]byte{127, 255, 255, 255}) || addr == netip.AddrFrom4([4]byte{255, 255, 255, 255})
+}
+
+// refuseSharedQueues is for sockets that share a port. A datagram can be steered to one of those only by sending it to the
+// address that a connect to its sender chooses, so it is refused if its socket would not take it there, or asks where it was sent.
+func (c *Capture) refuseSharedQueues() error {
+	sockets := map[uint16]int{}
+	for _, d := range c.all {
+		if s := d.file.GetUdp(); s.GetProtocol() == unix.IPPROTO_UDP {
+			sockets[parseAddress(s.Local).Port()]++
+		}
+	}
+	asks := func(o *Option) bool {
+		return o.Level == unix.SOL_IP && (o.Name == unix.IP_PKTINFO || o.Name == unix.IP_RECVORIGDSTADDR) ||
+			o.Level == unix.SOL_IPV6 && (o.Name == unix.IPV6_RECVPKTINFO || o.Name == unix.IPV6_2292PKTINFO)
+	}
+	moves := func(p *Packet) bool {
+		from := parseAddress(p.From).Addr()
+		if from.IsLoopback() {
+			from = loopback4
+		}
+		return p.To != nil && egress.IsLocal(from) && parseAddress(p.To).Addr() != from
+	}
+	for _, d := range c.all {
+		s := d.file.GetUdp()
+		local := parseAddress(s.GetLocal())
+		if len(s.GetQueue()) == 0 || sockets[local.Port()] < 2 {
+			continue
+		}
+		if isBroadcast(local.Addr()) || local.Addr().IsUnspecified() && slices.ContainsFunc(s.Options, asks) && slices.ContainsFunc(s.Queue, moves) {
+			return d.blame(notNow("an unread datagram to a broadcast or other address, on a UDP port that sockets share"))
 		}
 	}
 	return nil
@@ -202,6 +254,13 @@ func (r *Restorer) udpSocketsOn(port uint16) int {
 
 func (s *UDPSocket) fill(fd, initPID int, sharesPort bool) (err error) {
 	defer widen(fd).set(fd)
+	// It may have been bound to its device since.
+	if device, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX); device != 0 {
+		if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, 0); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, device)) }()
+	}
 	local := parseAddress(s.Local)
 	for _, packet := range s.Queue {
 		// Among those that share a port, the kernel prefers the one that is connected to the sender.
@@ -209,8 +268,11 @@ func (s *UDPSocket) fill(fd, initPID int, sharesPort bool) (err error) {
 		to := local
 		if steers {
 			to = parseAddress(sockname(unix.SYS_GETSOCKNAME, fd))
-		} else if asked := parseAddress(packet.To).Addr(); !sharesPort && egress.IsLocal(asked) && asked != loopbackBroadcast {
+		} else if asked := parseAddress(packet.To).Addr(); !sharesPort && (egress.IsLocal(asked) || isBroadcast(asked)) {
 			to = netip.AddrPortFrom(asked, local.Port())
+		}
+		if sharesPort && isBroadcast(to.Addr()) {
+			continue // the others would get it too; only an old save has such a one
 		}
 		if err = inject(initPID, int(s.Protocol), packet, to); steers {
 			err = errors.Join(err, sockcall(unix.SYS_CONNECT, fd, make([]byte, len(packet.From)))) // AF_UNSPEC disconnects
@@ -250,21 +312,24 @@ func inject(initPID, protocol int, packet *Packet, to netip.AddrPort) error {
 		return err
 	}
 	defer unix.Close(fd)
-	target := to.Addr()
+	target, hops := to.Addr(), cmp.Or(int(packet.HopLimit), -1) // the default
 	if family == unix.AF_INET {
-		err = unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_TRANSPARENT, 1)
+		err = errors.Join(unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_TRANSPARENT, 1), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BROADCAST, 1),
+			unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_TTL, hops), unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_TOS, int(packet.TrafficClass)))
 		if target.IsUnspecified() {
 			target = loopback4
 		}
 	} else {
-		if err = unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_TRANSPARENT, 1); protocol == unix.IPPROTO_UDP {
+		err = errors.Join(unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_TRANSPARENT, 1),
+			unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_UNICAST_HOPS, hops), unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_TCLASS, int(packet.TrafficClass)))
+		if protocol == unix.IPPROTO_UDP {
 			err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_CHECKSUM, checksumOffset))
 		}
 		if target.IsUnspecified() {
 			target = netip.IPv6Loopback()
 		}
 	}
-	if err != nil || !egress.IsLocal(target) {
+	if err != nil || !egress.IsLocal(target) && !isBroadcast(target) {
 		return err // what came by the way out is lost, as any datagram may be
 	}
 	var header []byte // the reply to a ping is read with its own

@@ -161,6 +161,9 @@ func (c *Capture) diagnoseUnix(s *unixSocket) error {
 
 // peekUnix saves the receive queue. If it is counted, size is all of it.
 func (c *Capture) peekUnix(s *unixSocket, fd, size int, counted bool, seek func(int) error) error {
+	// A message may have credentials that its receiver has yet to ask for.
+	asked, restore := lendOption(fd, unix.SOL_SOCKET, unix.SO_PASSCRED)
+	defer restore()
 	control := make([]byte, 4096)
 	peek := func(offset int, buf []byte) (m message, err error) {
 		if err := seek(offset); err != nil {
@@ -172,6 +175,9 @@ func (c *Capture) peekUnix(s *unixSocket, fd, size int, counted bool, seek func(
 		}
 		m = parseMessage(got)
 		m.size, m.from = n, sunPath(from)
+		if !asked && m.credentials != nil && m.credentials.Pid == 0 {
+			m.credentials = nil
+		}
 		if flags&unix.MSG_CTRUNC != 0 {
 			closeAll(m.rights)
 			return m, notNow("more descriptors in flight than the daemon can hold")
@@ -285,6 +291,10 @@ func (c *Capture) linkUnix() error {
 		}
 	}
 	for _, s := range c.unix {
+		isStrangers := func(p *Packet) bool { return !bytes.Equal(p.From, s.PeerName) }
+		if s.Type == unix.SOCK_DGRAM && s.Phase == UnixSocket_CONNECTED && slices.ContainsFunc(s.Queue, isStrangers) {
+			return s.blame(notNow("a Unix datagram from another sender than the one that its socket has connected to since"))
+		}
 		s.Bound = s.Name != nil && !c.inheritsName(s, byInode[s.peerInode])
 		if s.Bound && isPathName(s.Name) {
 			if err := s.borrow(func(fd int) error { return c.locateSocketFile(s, fd) }); err != nil {

@@ -14,6 +14,7 @@ import memorydir
 import objects
 import pipes
 import procfiles
+import queued
 import rare
 import reopening
 import sockets
@@ -21,9 +22,10 @@ import strays
 import terminals
 import waiting
 
+MODULES = files, leftovers, memorydir, objects, pipes, procfiles, queued, rare, reopening, sockets, strays, terminals, waiting
 CASES = {
     f"{module.__name__}.{name}": case
-    for module in (files, leftovers, memorydir, objects, pipes, procfiles, rare, reopening, sockets, strays, terminals, waiting)
+    for module in MODULES
     for name, case in vars(module).items()
     if name.startswith(("keeps_", "refuses_"))
 }
