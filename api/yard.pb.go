@@ -4238,7 +4238,9 @@ type Exit struct {
 	// How many of the sandbox's processes were killed at its memory limit while the command ran.
 	OomKills uint32 `protobuf:"varint,21,opt,name=oom_kills,json=oomKills,proto3" json:"oom_kills,omitempty"`
 	// A likely cause of its failure that its own output does not give, such as closed egress.
-	Hint          string `protobuf:"bytes,60,opt,name=hint,proto3" json:"hint,omitempty"`
+	Hint string `protobuf:"bytes,60,opt,name=hint,proto3" json:"hint,omitempty"`
+	// A filter that it left running, such as tee or sort, still had its output open, so more of that may have been to come.
+	OutputCut     bool `protobuf:"varint,75,opt,name=output_cut,json=outputCut,proto3" json:"output_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4320,6 +4322,13 @@ func (x *Exit) GetHint() string {
 		return x.Hint
 	}
 	return ""
+}
+
+func (x *Exit) GetOutputCut() bool {
+	if x != nil {
+		return x.OutputCut
+	}
+	return false
 }
 
 type CommandLog struct {
@@ -6142,7 +6151,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12#\n" +
 	"\rstdout_offset\x18) \x01(\x04R\fstdoutOffset\x12#\n" +
 	"\rstderr_offset\x18* \x01(\x04R\fstderrOffset\x12\x10\n" +
-	"\x03cut\x18+ \x01(\bR\x03cut\"\xf3\x01\n" +
+	"\x03cut\x18+ \x01(\bR\x03cut\"\x92\x02\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
@@ -6150,7 +6159,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06timing\x18\x04 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\x12.\n" +
 	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12\x1b\n" +
 	"\toom_kills\x18\x15 \x01(\rR\boomKills\x12\x12\n" +
-	"\x04hint\x18< \x01(\tR\x04hint\"m\n" +
+	"\x04hint\x18< \x01(\tR\x04hint\x12\x1d\n" +
+	"\n" +
+	"output_cut\x18K \x01(\bR\toutputCut\"m\n" +
 	"\n" +
 	"CommandLog\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.LogEntryR\aentries\x12\x18\n" +

@@ -83,7 +83,7 @@ func execCommand() *cobra.Command {
 		return cmp.Or(s.print(map[string]any{
 			"exit_code": status, "stdout": stdout.String(), "stderr": stderr.String(),
 			"stalled": quiet.exit.GetStalled().Total().Seconds(), "interrupted": interrupted, "oom_kills": quiet.exit.GetOomKills(),
-			"hint": quiet.exit.GetHint(),
+			"hint": quiet.exit.GetHint(), "output_cut": quiet.exit.GetOutputCut(),
 		}), err)
 	})
 }

@@ -347,7 +347,7 @@ func (t *commands) endLocked(c *command) {
 		c.Failure = t.sandbox.outOfMemory()
 	}
 	c.Exit.Hint = t.sandbox.hintFor(c.CommandState)
-	if c.filtered && c.lastCall {
+	if c.Exit.OutputCut = c.filtered && (!c.outputs[0].spent() || !c.outputs[1].spent()); c.Exit.OutputCut {
 		c.Exit.Hint = "Its output may be cut short: a process that it left running was still passing that on."
 	}
 	c.filtered = false

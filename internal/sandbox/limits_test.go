@@ -35,6 +35,8 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"PrioritiesReachTheKernel":    testPriorities,
 	"WorkersStayWithinTheLimit":   testForkedWorkersStayWithinTheLimit,
 	"CopiesAreDroppedInTime":      testCopiesAreDroppedBeforeTheyFillTheHost,
+	"SIGTERMFromOutsideIsALoss":   testSIGTERMFromOutsideIsALoss,
+	"CutOutputIsSaidToBe":         testCutOutputIsSaidToBe,
 	"CopiesWaitForALateOffload":   testCopiesWaitForALateOffload,
 	"CopiesOfARestoreDoNotCount":  testCopiesOfARestoreDoNotCount,
 	"AKillForCopiesIsALoss":       testAKillForCopiesIsALoss,

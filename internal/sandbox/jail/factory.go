@@ -159,7 +159,7 @@ func (f *Factory) startZygote() error {
 	}
 	defer closeAll(program)
 	// A signalfd reports the signals of whoever reads it, so all inits share one.
-	signals, err := unix.Signalfd(-1, &unix.Sigset_t{Val: [16]uint64{1 << (unix.SIGCHLD - 1)}}, unix.SFD_NONBLOCK|unix.SFD_CLOEXEC)
+	signals, err := unix.Signalfd(-1, &unix.Sigset_t{Val: [16]uint64{initSignals}}, unix.SFD_NONBLOCK|unix.SFD_CLOEXEC)
 	if err != nil {
 		return err
 	}
@@ -184,7 +184,7 @@ func (f *Factory) prepareZygote(ctx context.Context, notify func(int)) error {
 	for signal := 1; signal <= 64; signal++ {
 		t.call("reset signal", unix.SYS_RT_SIGACTION, signal, defaultAction, 0, 8).tolerate(unix.EINVAL)
 	}
-	t.call("block SIGCHLD", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, t.words(1<<(int(unix.SIGCHLD)-1)), 0, 8)
+	t.call("block signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, t.words(initSignals), 0, 8)
 	t.call("umask", unix.SYS_UMASK, 0)
 	t.setSlice(0)
 	t.call("set name", unix.SYS_PRCTL, unix.PR_SET_NAME, "init")

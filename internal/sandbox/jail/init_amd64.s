@@ -60,6 +60,17 @@ wait:
 	MOVL $128, DX
 	SYS(0) // read
 
+	// Whoever sends SIGTERM from outside is sending it to the programs too, and their deaths must not pass for their own.
+	// Such a signal has no code, no pid and a user that is not mapped. One whose details a program has had dropped has user 0.
+	CMPQ AX, $128
+	JNE  reap
+	CMPL siginfo(R12), $15
+	JNE  reap
+	CMPQ (siginfo+8)(R12), $0
+	JNE  reap
+	CMPL (siginfo+16)(R12), $0
+	JNE  exit
+
 reap:
 	MOVQ  $-1, DI
 	LEAQ  siginfo(R12), SI

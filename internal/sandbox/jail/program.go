@@ -23,6 +23,9 @@ const (
 	// Descriptors 0 to 2 are kept free, so that a command's land in place.
 	controlFD = 3
 	signalFD  = 4
+
+	// initSignals are those that init blocks, and reads from signalFD.
+	initSignals = 1<<(int(unix.SIGCHLD)-1) | 1<<(int(unix.SIGTERM)-1)
 )
 
 // Init's messages are a kind and two words.

@@ -126,6 +126,9 @@ func (g *Group) InUse() bool {
 // done is called once the pages are installed. It must be named before any Space is attached.
 func (g *Group) BeforeDuplicate(f func(bytes uint64) (done func())) { g.beforeDuplicate = f }
 
+// Fail ends the Group's sandbox, whose memory is no longer what its programs wrote.
+func (g *Group) Fail(err error) { g.fail(errors.Join(ErrDamaged, err)) }
+
 // OffloadedBytes returns the size of the pages that are on local disk, or are kept as deltas.
 func (g *Group) OffloadedBytes() uint64 { return g.offloadedBytes.Load() }
 

@@ -210,6 +210,9 @@ func (s *Sandbox) intervene(n *notice, planFor callPlanner) {
 		// After these the thread is gone, or had better try again: what another waits for, such as the store, will come.
 		passing := []error{tracee.ErrGone, unix.ESRCH, errUnsettled, context.DeadlineExceeded}
 		err = st.callFor(ctx, n, t, plan, planFor)
+		if errors.Is(err, errHalfConverted) && !errors.Is(err, tracee.ErrGone) && !errors.Is(err, unix.ESRCH) {
+			s.memory.Fail(err)
+		}
 		if err != nil && !slices.ContainsFunc(passing, func(e error) bool { return errors.Is(err, e) }) {
 			slog.Warn("cannot make a call on paged memory", "thread", n.tid, "error", err)
 			if t.Stopped() && t.Regs.Rax == restartAlways {
@@ -345,26 +348,48 @@ func (c *converter) copyAll(parts []tracee.Mapping, awaited func() bool) error {
 	return nil
 }
 
-// copy builds a copy aside and moves it into place, so that a failure leaves the original.
+// copy builds the area aside and moves it into place. A failure puts back what had left the original.
 func (c *converter) copy(m tracee.Mapping, aside uint64) {
 	if m.Size() > maxConverted { // it has changed since it was first looked at
 		c.err = unix.ENOMEM
 		return
 	}
 	defer c.reserve(aside, m.Size())()
-	if m.Prot&unix.PROT_READ == 0 { // reading past a protection cannot wait for the pager
-		c.call(unix.SYS_MPROTECT, m.Start, m.Size(), unix.PROT_READ)
+	if m.Prot&readWrite != readWrite { // going past a protection cannot wait for the pager, and putting back must not fail for it
+		c.call(unix.SYS_MPROTECT, m.Start, m.Size(), uint64(m.Prot|readWrite))
 		defer func() { _, _ = c.Syscall(c.ip, unix.SYS_MPROTECT, m.Start, m.Size(), uint64(m.Prot)) }()
 	}
-	if c.err == nil {
-		c.err = copyPages(c.TID, m.Range, aside)
-	}
+	left := c.shift(m.Range, aside)
 	if m.Prot != readWrite {
 		c.call(unix.SYS_MPROTECT, aside, m.Size(), uint64(m.Prot))
 	}
 	flags, _ := parseFlags(&m)
 	setFlags(c.call, span{Start: aside, End: aside + m.Size()}, flags)
-	c.call(unix.SYS_MREMAP, aside, m.Size(), m.Size(), moveTo, m.Start)
+	if c.call(unix.SYS_MREMAP, aside, m.Size(), m.Size(), moveTo, m.Start); c.err == nil || left == 0 {
+		return
+	}
+	back := &converter{Thread: c.Thread, ip: c.ip}
+	back.call(unix.SYS_MPROTECT, aside, m.Size(), readWrite)
+	if back.shift(span{Start: aside, End: aside + left}, m.Start); back.err != nil {
+		c.err = fmt.Errorf("%w: %w", errHalfConverted, errors.Join(c.err, back.err))
+	}
+}
+
+var errHalfConverted = errors.New("a process's memory could neither be made plain nor be put back")
+
+// shift copies pages, and discards all but the last few behind it, so that the memory limit need not have room for them twice.
+// It returns how many bytes at the start of from have been discarded.
+func (c *converter) shift(from span, addr uint64) (left uint64) {
+	const step = 8 << 20
+	runsIn := func(part span) bool { return part.Start < c.ip+2 && c.ip < part.End }
+	for at := from.Start; at < from.End && c.err == nil; at += step {
+		part := span{Start: at, End: min(at+step, from.End)}
+		if c.err = copyPages(c.TID, part, addr+at-from.Start); c.err == nil && part.End < from.End && !runsIn(part) {
+			_, _ = c.Syscall(c.ip, unix.SYS_MADVISE, at, step, unix.MADV_DONTNEED) // locked memory stays
+			left = part.End - from.Start
+		}
+	}
+	return left
 }
 
 // copyPages leaves out the pages of zeros.

@@ -284,6 +284,20 @@ static void wipe_among(int other_mappings, const char *step) {
 }
 
 static void wipe_of_many_mappings_case(void) { wipe_among(20000, "stop"); }
+// With nearly all the mappings that it may have, the host's copy cannot be moved into place, and must go back.
+static void failed_wipe_keeps_the_bytes_case(void) {
+	enum { PAGES = 5000, MOST = 1 << 21 };
+	char *a = area(PAGES, 1);
+	host("fork");
+	char *others = mmap(0, MOST * PAGE, PROT_NONE, FRESH | MAP_NORESERVE, -1, 0);
+	long made = 0, failures = 0;
+	while (made < MOST && !mprotect(others + made * PAGE, PAGE, PROT_READ))
+		made += 2;
+	for (; madvise(a, PAGES * PAGE, MADV_WIPEONFORK); failures++, made -= 2)
+		CHECK(holds(a, PAGES, 1) && failures < 9 && !mprotect(others + (made - 2) * PAGE, PAGE, PROT_NONE));
+	CHECK(holds(a, PAGES, 1) && failures > 0);
+}
+
 static void wipe_keeps_the_bytes_case(void) { wipe_among(0, "stop or blame"); }
 
 static pthread_barrier_t all_started;
@@ -533,7 +547,7 @@ MAIN(TEST(wipe_of_many_mappings))
 MAIN(TEST(paged_again), TEST(paged_again_beside_another), TEST(blocked_at_end_of_site), TEST(blocked_at_start_of_site),
 	TEST(file_cut_under_tracked_pages), TEST(reclaimed_then_paused), TEST(reclaimed_then_offloaded), TEST(tracked_mappings_move),
 	TEST(paged_mappings_move), TEST(lazily_freed), TEST(read_through_proc), TEST(lazily_freed_under_a_debugger), TEST(futex_words),
-	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice), TEST(wipe_keeps_the_bytes),
+	TEST(thread_clocks), TEST(cpu_limit), TEST(far_into_a_file), TEST(flood_of_advice), TEST(wipe_keeps_the_bytes), TEST(failed_wipe_keeps_the_bytes),
 	TEST(flood_of_discards), TEST(socket_timeout), TEST(stopped_in_the_vdso), TEST(robust_mutex_in_a_file),
 	TEST(blocked_ticks), TEST(ticking_timers_keep_their_deadlines), TEST(children_times), TEST(number_taken_by_a_file))
 #endif

@@ -99,6 +99,7 @@ def result(exit: Message, stdout: bytes, stderr: bytes) -> Result:
         stalled_by={name[:-2]: int(us) / 1e6 for name, us in stalled.items() if name.endswith("Us")},
         oom_kills=exit.get("oomKills", 0),
         hint=exit.get("hint", ""),
+        output_cut=exit.get("outputCut", False),
     )
 
 

@@ -7,6 +7,7 @@ import base64
 import codecs
 import signal
 import time
+import warnings
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing
 from typing import TYPE_CHECKING, Literal
@@ -90,6 +91,8 @@ class AsyncCommand:
         return self._result(self._exit)
 
     def _result(self, exit: Message) -> Result:
+        if exit.get("outputCut"):
+            warnings.warn(f"command {self.id}: {exit.get('hint')}", RuntimeWarning, stacklevel=2)
         return _wire.result(exit, bytes(self._output["stdout"]), bytes(self._output["stderr"]))
 
     def _received(self, stream: Literal["stdout", "stderr"]) -> int:

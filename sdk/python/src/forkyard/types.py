@@ -228,6 +228,8 @@ class Result:
     oom_kills: int = 0
     #: A likely cause of its failure that its own output does not give, such as closed egress.
     hint: str = ""
+    #: A filter that it left running, such as `tee` or `sort`, still had its output open: more may have been to come.
+    output_cut: bool = False
 
     @property
     def stalled(self) -> float:

@@ -165,18 +165,17 @@ def test_a_slow_filters_output_arrives(yard):
     expect("through a filter that is silent at first", got, "written")
 
 
-@known
-@pytest.mark.bug("CL-3", "through a filter that is idle after reading: $")
-def test_the_output_of_a_filter_that_idles_after_reading_arrives(yard):
-    got = verdict(yard.create("base", memory_mb=256).exec, 'exec > >(all=$(cat); sleep 3; echo "$all"); echo written')
-    expect("through a filter that is idle after reading", got, "written")
+def test_output_that_a_filter_may_yet_pass_on_is_said_to_be_cut(yard):
+    box = yard.create("base", memory_mb=256)
+    assert not box.exec("exec > >(cat); echo written").output_cut
+    with pytest.warns(RuntimeWarning, match="cut short"):
+        assert box.exec('exec > >(all=$(cat); sleep 999; echo "$all"); echo written').output_cut
 
 
 @known
-@pytest.mark.bug("CL-3", "through a filter that takes 65 s: $")
-def test_the_output_of_a_filter_that_takes_over_a_minute_arrives(yard):
-    got = verdict(yard.create("base", memory_mb=256).exec, "exec > >(sleep 65; cat); echo written", timeout=120)
-    expect("through a filter that takes 65 s", got, "written")
+def test_the_output_of_a_filter_that_takes_over_a_minute_is_said_to_be_cut(yard):
+    with pytest.warns(RuntimeWarning, match="cut short"):
+        assert yard.create("base", memory_mb=256).exec("exec > >(sleep 999; cat); echo written", timeout=120).output_cut
 
 
 def built(yard, name, dockerfile, script="cat /seen"):

@@ -65,7 +65,6 @@ def test_a_job_that_is_busy_while_its_host_is_shut_down_is_not_scored(cluster, h
     expect("after its host was shut down", got, "built", "excused")
 
 
-@pytest.mark.bug("TO-11", r"after a signal to every process: \[exit 143\]")
 def test_a_signal_to_every_process_of_a_cluster_is_not_scored(cluster):
     def descendants(pid):
         return [each for child in children(pid) for each in (*descendants(child), child)]

@@ -37,7 +37,6 @@ int main(int count, char **words) {
 }"""
 
 
-@pytest.mark.bug("GC-1", "the pause: Uncapturable: .*attaching shared memory")
 def test_a_program_under_thread_sanitizer_can_be_paused_with_a_segment(yard):
     def pause(flags, argument):
         with yard.create("base") as box:
@@ -83,7 +82,6 @@ print(seen == sorted(turns) or seen)"""
         expect("after a snapshot", finish(box, command), "True")
 
 
-@pytest.mark.bug("GC-3", "after a fork: False")
 @pytest.mark.parametrize("pair", ["socketpair", "tcp_pair"])
 def test_a_writer_gets_sigio_when_its_socket_has_room_again(yard, pair):
     body = f"""
@@ -97,10 +95,9 @@ yield
 for _ in range(9): drain(b.fileno()); time.sleep(.05)
 return bool(got)
 """
-    same(yard, body, "True", forks=1)
+    same(yard, body, "True", forks=1, rare=True)
 
 
-@pytest.mark.bug("GC-3", "after a snapshot: True")
 def test_a_snapshot_sends_no_sigio_for_a_terminal(yard):
     program = """master, slave = os.openpty(); os.write(master, b"line\\n"); time.sleep(.5)
 got = []; signal.signal(signal.SIGIO, lambda *_: got.append(1))
@@ -114,7 +111,7 @@ midway(); print(bool(got))"""
         expect("after a snapshot", finish(box, command), "False")
 
 
-@pytest.mark.parametrize("guard", [False, pytest.param(True, marks=pytest.mark.bug("GC-4", r"after a fork: \(0, 2\)"))])
+@pytest.mark.parametrize("guard", [False, True])
 def test_shmdt_detaches_all_of_a_segment(yard, guard):
     body = f"""
 libc.shmat.restype = ctypes.c_void_p; at = libc.shmat(libc.shmget(0, 3 * 4096, 0o600), None, 0)
@@ -168,8 +165,13 @@ def output(): return b"".join(time.sleep(.03) or drain(master) for _ in range(9)
 }
 
 
-@pytest.mark.bug("GC-5", "after a fork: False")
-@pytest.mark.parametrize("name", SMALL)
+STILL_DIFFER = ("a full Unix socket", "the column of a terminal")
+DIFFERS = pytest.mark.bug("GC-5", "after a fork: False")
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=DIFFERS) if name in STILL_DIFFER else name for name in SMALL]
+)
 def test_a_rare_answer_is_as_in_the_parent(yard, name):
     before, after = SMALL[name]
-    same(yard, f"{before}\nyield\nreturn {after}", "True", forks=1)
+    same(yard, f"{before}\nyield\nreturn {after}", "True", forks=1, rare=name == "the sender of a datagram")

@@ -227,7 +227,6 @@ os.close(os.open("fifo", os.O_WRONLY)); return e.poll(0)
     same(yard, body, "[]", rare=True)
 
 
-@pytest.mark.bug("UC-5", "after a fork: OutOfMemory")
 def test_wipe_on_fork_needs_no_more_memory_after_a_fork(yard):
     program = """
 area = mmap.mmap(-1, 190 << 20, mmap.MAP_PRIVATE)
@@ -437,7 +436,6 @@ print(errno.errorcode[ctypes.get_errno()])"""
     same_after_a_fork(yard, program, "EINTR")
 
 
-@pytest.mark.bug("CHK-15", "after a fork: 1$")
 def test_a_waiting_connection_does_not_take_its_listeners_later_reuseport(yard):
     body = """
 l = create_server(("127.0.0.1", 0)); a = create_connection(l.getsockname()); l.setsockopt(SOL_SOCKET, SO_REUSEPORT, 1)

@@ -63,8 +63,13 @@ start, pages = ctypes.byref(ctypes.c_char.from_buffer(area)), ctypes.create_stri
 }
 
 
-@pytest.mark.bug("UC-6", "after a fork: False")
-@pytest.mark.parametrize("name", SMALL)
+STILL_DIFFER = ("the id of a watch", "mincore", "an event too many")
+DIFFERS = pytest.mark.bug("UC-6", "after a fork: False")
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=DIFFERS) if name in STILL_DIFFER else name for name in SMALL]
+)
 def test_a_small_thing_is_as_in_the_parent(yard, name):
     before, after = SMALL[name]
     same_after_a_fork(yard, f"{before}\nmidway()\nprint({after})", "True")
@@ -138,7 +143,6 @@ print(max(seen))"""
     expect("at the end of the copy", mapped(late, "during"), "new")
 
 
-@pytest.mark.bug("UC-3", "after a fork: (8 keptkept|8 JUNKJUNK)$")
 @pytest.mark.parametrize("call", ["read", "write"])
 def test_a_call_on_a_closed_socket_with_a_timeout_leaves_the_next_file_alone(yard, call):
     program = f"""a, b = socket.socketpair(); junk = ctypes.create_string_buffer(b"JUNKJUNK")

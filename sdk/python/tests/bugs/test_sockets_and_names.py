@@ -69,18 +69,12 @@ return waits(client)""",
 }
 
 
-ERROR_DIFFERS = pytest.mark.bug("WC-2", "after a fork: 'EAGAIN'")
-
-
-@pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=ERROR_DIFFERS) if name.startswith("an error") else name for name in DATAGRAMS]
-)
+@pytest.mark.parametrize("name", DATAGRAMS)
 def test_what_waits_in_a_udp_socket_is_as_in_the_parent(yard, name):
     body, want = DATAGRAMS[name]
-    same(yard, UDP + body, want, forks=1)
+    same(yard, UDP + body, want, forks=1, rare=name.startswith("an error"))
 
 
-@pytest.mark.bug("ZC-4", "after a fork: 'EAGAIN'")
 def test_a_datagram_is_kept_if_its_socket_is_bound_to_a_device_later(yard):
     body = """server.bind(("", 999)); client.sendto(b"question", ("172.17.0.2", 999))
 select.select([server], [], []); server.setsockopt(SOL_SOCKET, SO_BINDTODEVICE, b"lo")
@@ -89,7 +83,6 @@ return waits(server)"""
     same(yard, UDP + body, "b'question'", forks=1)
 
 
-@pytest.mark.bug("ZC-6", "after a fork: ('EAGAIN'|refused: .*filling a UDP socket)")
 @pytest.mark.parametrize("address", ["172.17.255.255", "255.255.255.255", "127.255.255.255"])
 def test_a_socket_that_is_bound_to_a_broadcast_address_keeps_its_datagram(yard, address):
     body = f"""server.bind(("{address}", 999)); client.setsockopt(SOL_SOCKET, SO_BROADCAST, 1)
@@ -99,7 +92,6 @@ return waits(server)"""
     same(yard, UDP + body, "b'question'", forks=1)
 
 
-@pytest.mark.bug("ZC-5", "after a snapshot: before EAGAIN")
 def test_a_snapshot_leaves_what_follows_an_urgent_byte_on_a_waiting_connection(yard):
     program = """listener = socket.create_server(("127.0.0.1", 0))
 client = socket.create_connection(listener.getsockname())
@@ -230,8 +222,18 @@ a.connect_ex(l.getsockname()); b = l.accept()""",
 }
 
 
-@pytest.mark.bug("WC-7", "after a fork: False")
-@pytest.mark.parametrize("name", SMALL)
+STILL_DIFFER = (
+    "the size of a directory",
+    "a second connect",
+    "setpgid after an exec",
+    "a link that was removed from /dev",
+)
+DIFFERS = pytest.mark.bug("WC-7", "after a fork: False")
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=DIFFERS) if name in STILL_DIFFER else name for name in SMALL]
+)
 def test_a_small_answer_is_as_in_the_parent(yard, name):
     before, after = SMALL[name]
     same(yard, f"{before}\nyield\nreturn {after}", "True", forks=1)

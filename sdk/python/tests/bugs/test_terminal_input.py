@@ -18,9 +18,8 @@ while select.select([slave], [], [], 1)[0]: reads.append(os.read(slave, 9999))
 text = b"".join(reads); print({answer})"""
 
 
-def case(*values, name, bug=None, shows=None):
-    """A case with no bug is a control."""
-    return pytest.param(*values, id=name, marks=[pytest.mark.bug(bug, f"after a snapshot: {shows}")] if bug else [])
+def case(*values, name):
+    return pytest.param(*values, id=name)
 
 
 def same_after_a_snapshot(yard, want, **parts):
@@ -37,7 +36,7 @@ def same_after_a_snapshot(yard, want, **parts):
     "word",
     [
         case("abc", name="before the edge"),
-        case("abcd", name="at the edge", bug="GT-1", shows="4090 bytes"),
+        case("abcd", name="at the edge"),
         case("abcde", name="behind the edge"),
     ],
 )
@@ -50,8 +49,8 @@ def test_an_end_of_file_behind_a_literal_return_ends_its_line(yard, word):
     "lines",
     [
         case(300, name="300"),
-        case(400, name="400", bug="GT-2", shows="4000 bytes, [1-9]"),
-        case(1100, name="1100", bug="GT-2", shows=r"8\d{3} bytes"),
+        case(400, name="400"),
+        case(1100, name="1100"),
     ],
 )
 def test_lines_that_end_in_veol_are_read_as_they_were_typed(yard, lines):
@@ -60,7 +59,7 @@ def test_lines_that_end_in_veol_are_read_as_they_were_typed(yard, lines):
     same_after_a_snapshot(yard, f"{10 * lines} bytes, 0 ends of file", mode=mode, typed=typed, answer=answer)
 
 
-@pytest.mark.parametrize("lines", [case(0, name="first"), case(410, name="far behind", bug="GT-3", shows=r"b'b\\n'")])
+@pytest.mark.parametrize("lines", [case(0, name="first"), case(410, name="far behind")])
 def test_a_key_behind_a_literal_next_stays_literal(yard, lines):
     typed = rf'b"123456789\n" * {lines} + b"a\x16\x7fb\n"'
     same_after_a_snapshot(yard, r"b'a\x7fb\n'", mode="", typed=typed, answer="reads[-1]")
@@ -70,7 +69,7 @@ def test_a_key_behind_a_literal_next_stays_literal(yard, lines):
     ("mode", "typed"),
     [
         case("", r"abc\n", name="plain"),
-        case("modes[3] |= EXTPROC", "abc", name="EXTPROC", bug="GT-4", shows=r"b'abc\\x00'"),
+        case("modes[3] |= EXTPROC", "abc", name="EXTPROC"),
     ],
 )
 def test_unread_input_gains_no_byte(yard, mode, typed):
@@ -79,7 +78,7 @@ def test_unread_input_gains_no_byte(yard, mode, typed):
 
 @pytest.mark.parametrize(
     "mode",
-    [case("", name="plain"), case("modes[0] |= termios.PARMRK", name="PARMRK", bug="GT-4", shows="4998 of 5000")],
+    [case("", name="plain"), case("modes[0] |= termios.PARMRK", name="PARMRK")],
 )
 def test_unread_returns_all_become_newlines(yard, mode):
     answer = r'text.count(b"\n"), "of", len(text)'

@@ -30,12 +30,15 @@ def terminal(typed, edited, **keys):
 
 def keeps_keys_that_wait_behind_a_full_terminal():
     full = b"123456789\n" * 409
-    tail = b"a\x16\x7fb\x7f\rc\x16\nd;e\x16\x04f\x01\x01g\x04\n" + b"12345678\x01" * 500 + b"12345678;" * 500
-    lines = [b"a\x7f\n", b"c\nd;", b"e\x04f", b"", b"g\x04\n", *[b"12345678"] * 500, *[b"12345678;"] * 500]
-    slave = terminal(full + b"abcde\r" + tail, len(full), VEOF=b"\x01", VEOL=b";")
+    keys, edited = b"abcde\ra\x16\x7fb\x7f\rc\x16\nd;e\x16\x04f\x01\x01", [b"abcde\n", b"a\x7f\n", b"c\nd;", b"e\x04f", b""]
+    cases = {
+        terminal(full + keys + typed * 500, len(full), VEOF=b"\x01", VEOL=b";"): [line] * 500
+        for typed, line in ((b"12345678\x01", b"12345678"), (b"12345678;", b"12345678;"))
+    }
     yield
-    for line in [*full.splitlines(True), b"abcde\n", *lines]:
-        same(bool(select.select([slave], [], [], 5)[0]) and os.read(slave, 99), line)
+    for slave, rest in cases.items():
+        for line in full.splitlines(True) + edited + rest:
+            same(bool(select.select([slave], [], [], 5)[0]) and os.read(slave, 99), line)
 
 
 def refuses_lines_of_a_terminal_with_four_ends():
