@@ -171,8 +171,23 @@ func (t *Terminal) drainLines(slave int) error {
 	if err := t.setMode(slave, 0, unix.ICANON|unix.IEXTEN, keys); err != nil {
 		return err
 	}
+	var pieces [][]byte
 	room := t.capacity()
-	for _, piece := range drain(slave) {
+	if edited == room && keys[unix.VEOF] == 0 {
+		// Turning canonical makes one line of a full queue, as when a shell runs a command. Its last byte keeps the
+		// kernel from cutting what follows, which that shell will read raw.
+		first := make([]byte, room-1)
+		n, _ := unix.Read(slave, first) // it is there
+		if n == len(first) {
+			err := t.quiet(slave, 0, false)
+			all := slices.Concat(first, slices.Concat(drain(slave)...))
+			t.Lines, t.Input = [][]byte{all[:min(room, len(all))]}, all[min(room, len(all)):]
+			return err
+		} else if n > 0 {
+			pieces = [][]byte{first[:n]}
+		}
+	}
+	for _, piece := range append(pieces, drain(slave)...) {
 		if edited -= len(piece); edited < 0 || t.Input != nil {
 			if key := keys[unix.VEOF]; key != 0 && !endsIn(piece, '\n', keys[unix.VEOL], keys[unix.VEOL2]) {
 				piece = append(piece, key)
@@ -271,14 +286,16 @@ func (t *Terminal) fillQueues(master, slave int) error {
 	if !t.needsFilling() {
 		return ioctl(slave, unix.TCSETS2, t.Termios)
 	}
+	// A line that fills the queue is typed raw, and ended by the change of mode.
+	edits := t.canonical() && (len(t.Lines) == 0 || len(t.Lines[0]) != t.capacity())
 	typed := len(t.Input) + len(slices.Concat(t.Lines...))
 	err := errors.Join(t.quiet(slave, 0, false), stockSpares(slave, master, len(t.Output)), stockSpares(master, slave, typed),
-		fillOutput(master, slave, t.Output), t.stop(slave), t.quiet(slave, unix.IXON, t.canonical()))
+		fillOutput(master, slave, t.Output), t.stop(slave), t.quiet(slave, unix.IXON, edits))
 
 	var overflow []byte
 	room := t.capacity()
 	for i, piece := range append(slices.Clone(t.Lines), t.Input) {
-		isLine := i < len(t.Lines) && t.canonical()
+		isLine := i < len(t.Lines) && t.canonical() && (edits || i > 0)
 		if isLine && t.needsEnd(piece) {
 			end := byte(endOfFile)
 			if len(piece) >= room { // it is typed in the program's mode
@@ -290,14 +307,14 @@ func (t *Terminal) fillQueues(master, slave int) error {
 			switch room--; {
 			case room < 0 || err != nil:
 				overflow = append(overflow, key)
-			case !t.canonical() || isLine && j == len(piece)-1:
+			case !edits || isLine && j == len(piece)-1:
 				err = press(slave, key)
 			default:
 				err = press(slave, literalNext, key)
 			}
 		}
 	}
-	if t.Quoting && overflow != nil {
+	if t.Quoting && (overflow != nil || !edits) {
 		overflow = append(overflow, cmp.Or(t.key(unix.VLNEXT), literalNext))
 	} else if t.Quoting {
 		err = errors.Join(err, press(slave, literalNext))

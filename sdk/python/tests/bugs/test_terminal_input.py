@@ -83,3 +83,19 @@ def test_unread_input_gains_no_byte(yard, mode, typed):
 def test_unread_returns_all_become_newlines(yard, mode):
     answer = r'text.count(b"\n"), "of", len(text)'
     same_after_a_snapshot(yard, "5000 of 5000", mode=mode, typed=r'b"\r" * 5000', answer=answer)
+
+
+@pytest.mark.bug("GT-5", "after a snapshot: 4[01]\\d\\d bytes")
+def test_a_line_that_is_too_long_for_a_canonical_read_is_whole_for_a_raw_one(yard):
+    program = """import select, termios, tty
+master, slave = os.openpty(); modes = termios.tcgetattr(slave); modes[3] &= ~termios.ECHO
+termios.tcsetattr(slave, termios.TCSANOW, modes); os.write(master, b"short\\n" + b"x" * 6000); time.sleep(1); got = b""
+midway(); tty.setraw(slave, termios.TCSANOW)
+while select.select([slave], [], [], 1)[0]: got += os.read(slave, 9999)
+print(len(got), "bytes")"""
+    with yard.create("base") as box:
+        control(finish(box, begin(box, program)), "6006 bytes")
+    with yard.create("base") as box:
+        command = begin(box, program)
+        box.snapshot().delete()
+        expect("after a snapshot", finish(box, command), "6006 bytes")

@@ -7,11 +7,13 @@ import select
 import socket
 import struct
 import termios
+import tty
 from socket import AF_INET, AF_INET6, AF_UNIX, MSG_DONTWAIT, SOCK_DGRAM, SOL_IP, SOL_SOCKET
 
 from common import events, fails, same
 from rare import until
 from sockets import bound, dial, listener
+from terminals import read
 
 IP_PKTINFO, IP_RECVERR, IP_RECVTTL, SO_LOCK_FILTER, UDP_SEGMENT, UDP_GRO = 8, 11, 12, 44, 103, 104
 
@@ -39,6 +41,21 @@ def keeps_keys_that_wait_behind_a_full_terminal():
     for slave, rest in cases.items():
         for line in full.splitlines(True) + edited + rest:
             same(bool(select.select([slave], [], [], 5)[0]) and os.read(slave, 99), line)
+
+
+def keeps_a_long_line_that_was_pasted_before_a_shell_ran_a_command():
+    """A shell reads raw, and makes the terminal canonical while its command runs."""
+    master, slave = os.openpty()
+    canonical, typed = termios.tcgetattr(slave), b"0123456789" * 1100 + b"\r"
+    canonical[3] &= ~termios.ECHO
+    tty.setraw(slave)
+    same(os.write(master, typed), len(typed))
+    until(lambda: struct.unpack("i", fcntl.ioctl(slave, termios.FIONREAD, bytes(4)))[0] == 4095)
+    termios.tcsetattr(slave, termios.TCSANOW, canonical)
+    yield
+    tty.setraw(slave, termios.TCSANOW)
+    got = read(slave, len(typed))
+    same((len(got), got), (len(typed), typed))
 
 
 def refuses_lines_of_a_terminal_with_four_ends():
