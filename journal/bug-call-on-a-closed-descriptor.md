@@ -1,5 +1,7 @@
 # A blocked call moved to whatever had its descriptor's number
 
+**Status.** XC-3 is fixed, and its tests pass ([unread-input.md](unread-input.md)). The rest has no cure: [a-stop-ends-a-call.md](a-stop-ends-a-call.md). What follows is the record up to then.
+
 **Ids.** UC-3, XC-3. It is fixed for regular files of the disk, unless the call was on a socket with a timeout, and open for the rest. **Found by** an independent tester.
 
 **How it showed.** A thread waited in `read`, `write` or `accept`, and another closed that descriptor, as many test fixtures do to stop a server. Left alone, the thread sleeps on. After a snapshot, a fork or an offload

@@ -1,5 +1,7 @@
 # A process's child lost pages that its parent was freeing
 
+**Status.** What is left has no cure: [state-the-kernel-hides.md](state-the-kernel-hides.md). What follows is the record up to then.
+
 **Ids.** MEM-14. **Found by** the review of 20b9ba7.
 
 **How it showed.** One thread discarded restored memory with `MADV_DONTNEED` while another forked. Up to one child in six kept a piece's present page and read zeros from its absent ones.

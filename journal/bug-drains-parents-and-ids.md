@@ -1,5 +1,7 @@
 # `tcdrain` failed, `pread` was short, `..` led to the root, and ids came again
 
+**Status.** Some forms are fixed or refused by name ([unread-input.md](unread-input.md)), and the rest have no cure ([state-the-kernel-hides.md](state-the-kernel-hides.md)). What follows is the record up to then.
+
 **Ids.** UC-6, XC-2. The first three are fixed, and the rest is open. **Found by** an independent tester.
 
 **How it showed.**

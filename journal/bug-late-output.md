@@ -14,10 +14,11 @@ The exit status is part of the saved table, and a sandbox with such a command is
 **Test.** `TestCommandsEnd`: `OutputThroughTeeIsWhole` and `AnEndingOutlastsAPauseAndItsDeadline` failed without the fix. `ALeftoverThatNeverStopsEndsNoLater` holds it to its bounds.
 `AFilterThatHasYetToReadIsWaitedFor` is for `exec > >(sleep 3; cat)`, which gave nothing.
 
-**Still open.** A filter that has read all of its input, and then neither computes nor writes for two seconds, is cut short: `test_the_output_of_a_filter_that_idles_after_reading_arrives`
-in [test_clients.py](../sdk/python/tests/bugs/test_clients.py) is expected to fail, in `make known`. Two signs of a filter have been built, a closed input and an unread one, and each closed part of this.
+**What is left is reported.** A filter that has read all of its input, and then neither computes nor writes for two seconds, is cut short. Two signs of a filter have been built, a closed input and an unread one, and each closed part of this.
 What is left has the same state in the kernel as `python3 - <<EOF &` with a server in it: asleep, with an empty input that is closed, and our pipe as its output. Only the future differs.
-Waiting for both would hold each such command for a minute, and still cut a filter that takes longer.
+Waiting for both would hold each such command for a minute, and still cut a filter that takes longer. An error would fail every such start of a server.
+So whenever a filter still has the output open at the end, the exit has `output_cut` and a `hint`, and Python warns. `TestSandbox/CutOutputIsSaidToBe` and two tests in [test_clients.py](../sdk/python/tests/bugs/test_clients.py) check that.
+They replace two that asked for the output itself. E2B's protocol has no place for the field.
 
 **Cost.** `server &` without a redirection takes half a second longer, and two if the server is busy or keeps printing. What it prints meanwhile is in the result.
 `echo x | server &` looks like a filter, and takes up to a minute if the server keeps printing or never reads. A filter that takes longer is still cut short, and `hint` says so.
@@ -25,5 +26,3 @@ Waiting for both would hold each such command for a minute, and still cut a filt
 **Attempts to break it.** A reviewer who did not write the fix broke its first form: `exec > >(sort -n)` of 11 MB and a slow `while read` loop were cut at its bounds. Filters are the answer to that (`AFilterIsWaitedFor`).
 `tee | tee`, `setsid tee`, `gzip | gunzip` and a filter that is slow to start held. In a second try a filter on a named FIFO was cut, which is now fixed, and
 `exec > >(sleep 3; cat)` gave nothing, which is fixed too.
-
-**Also expected to fail,** under `make known`: `test_the_output_of_a_filter_that_takes_over_a_minute_arrives` in [test_clients.py](../sdk/python/tests/bugs/test_clients.py).

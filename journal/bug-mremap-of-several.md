@@ -1,5 +1,7 @@
 # An mremap of several mappings moved some
 
+**Status.** What is left is an explicit error, and stays. What follows is the record up to then.
+
 **Ids.** MEM-13. That the call fails on paged memory is open. **Found by** the review of 20b9ba7.
 
 **How it showed.** After a snapshot, an `mremap` of several mappings of a file moved some and then failed (Linux 6.17 and later). The test found the same for paged memory of two protections.

@@ -1,5 +1,7 @@
 # Sockets name another peer or address once theirs has gone
 
+**Status.** What is left has no cure: [state-the-kernel-hides.md](state-the-kernel-hides.md). What follows is the record up to then.
+
 **Ids.** CHK-13. The first of the three is open. **Found by** the authors' random test.
 
 **How it showed.** In the random test of descriptors (seeds 467093883, 467093884 and 467093888). After a fork:

@@ -1,5 +1,7 @@
 # A connection that waits to be accepted takes its listener's later options
 
+**Status.** Each form is fixed or refused by name, and its tests pass: [unread-input.md](unread-input.md). What follows is the record up to then.
+
 **Ids.** CHK-15. It is open for four options. The random test of descriptors found it.
 
 **How it showed.** In the random test of descriptors (seed 571054133). A listener's option was set while a TCP connection waited. After a fork, the accepted socket had the new value, where Linux gives it the old.

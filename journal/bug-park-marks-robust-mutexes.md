@@ -1,5 +1,7 @@
 # A park marked robust mutexes in files as left by the dead
 
+**Status.** What is left has no cure: [state-the-kernel-hides.md](state-the-kernel-hides.md). What follows is the record up to then.
+
 **Ids.** TC-3. That a park moves such a file's `mtime` is open. An independent tester found it.
 
 **How it showed.** A program held a robust mutex in a mapped file, or in `/dev/shm`, across a park. After the wake a second process could take the lock too, and the owner's unlock failed.

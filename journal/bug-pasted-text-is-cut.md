@@ -1,5 +1,7 @@
 # A capture cuts text that was pasted into a terminal
 
+**Status.** GT-1 to GT-4 are fixed too: [unread-input.md](unread-input.md). What follows is the record up to then.
+
 **Ids:** GC-6. An independent tester found it. It breaks P2, P5, P9 and P11.
 
 **How it showed.** A caller types 1,100 lines, 11,000 bytes in all, into a terminal whose program is busy. Each ends in `\r`, as the Enter key does. Left alone, the program later reads them all.

@@ -12,7 +12,9 @@
 
 **Cost.** `systemctl stop` of that scope pauses nothing, and takes five minutes; send SIGTERM to `up` instead.
 
-**Still open.** A unit of the operator's own with the default `KillMode`, or anything else that signals every process, does the same as before. A program's death looks the same whoever sent the signal.
-`test_a_signal_to_every_process_of_a_cluster_is_not_scored` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.
+**Any other sender.** A unit with the default `KillMode` still signals every process, and a program's death looks the same whoever sent the signal. But init gets it too. It now blocks `SIGTERM`, and exits if one comes with no pid,
+which only a sender outside has. The sandbox is then `SandboxLost`, goes back to its last save, and is not scored. A program can fill the queue of signals so that one of its own loses its details and has no pid either; that one has user 0, where the host's users are not mapped.
+`TestSandbox/SIGTERMFromOutsideIsALoss` tries that, and `test_a_signal_to_every_process_of_a_cluster_is_not_scored` in [test_operations.py](../sdk/python/tests/bugs/test_operations.py), which had failed, passes.
+A sender that signals the programs well before init, or never init, is not told from a program. systemd goes through a group's processes in one pass.
 
 **Attempts to break it.** Nobody independent is recorded as having tried the fix.

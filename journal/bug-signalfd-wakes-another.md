@@ -1,5 +1,7 @@
 # A signalfd in a shared epoll no longer wakes its process
 
+**Status.** What is left has no cure: [state-the-kernel-hides.md](state-the-kernel-hides.md). What follows is the record up to then.
+
 **Ids.** WC-6, ZC-3. It is fixed in part. **Found by** an independent tester.
 
 **How it showed.** A parent made an epoll and forked. The child added a signalfd and waited. After a fork or a park, its signal did not wake it.

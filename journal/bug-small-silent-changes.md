@@ -1,5 +1,7 @@
 # Small things change in silence
 
+**Status.** What is left has no cure: [state-the-kernel-hides.md](state-the-kernel-hides.md). What follows is the record up to then.
+
 **Ids.** ST-12. Eleven of its twelve are fixed, and one in part. **Found by** the review of 20b9ba7.
 
 **How it showed.** TCP data behind an urgent byte was lost. A process became dumpable. A UDP socket kept its address after a disconnect.

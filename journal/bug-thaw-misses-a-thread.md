@@ -1,5 +1,7 @@
 # A thaw could miss a thread, and nobody was told
 
+**Status.** What is left has no cure: [a-stop-ends-a-call.md](a-stop-ends-a-call.md). What follows is the record up to then.
+
 **Ids:** KN-26. It is open for a hold that the sandbox has brought on itself. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** After a hold for memory or disk, a thread that was traced or slow to stop saw a short write or `EINTR`.

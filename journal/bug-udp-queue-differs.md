@@ -1,5 +1,7 @@
 # What waits in a UDP socket comes back changed, or not at all
 
+**Status.** Each form is fixed or refused by name, and its tests pass: [unread-input.md](unread-input.md). What follows is the record up to then.
+
 **Ids.** WC-2, ZC-1, ZC-4, ZC-6. It is fixed in part. **Found by** an independent tester.
 
 **How it showed.** After a fork or a park:

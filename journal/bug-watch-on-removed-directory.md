@@ -1,5 +1,7 @@
 # A watch on a removed directory that was still in use kept a sandbox from being saved
 
+**Status.** What is left has no cure: [state-the-kernel-hides.md](state-the-kernel-hides.md). What follows is the record up to then.
+
 **Ids.** ST-9. The refusal is fixed. That the watch ends early is open. **Found by** the review of 20b9ba7.
 
 **How it showed.** A watcher watched `logs/`, a server had `logs/a` open, and `logs/` was removed. Every capture was refused until the

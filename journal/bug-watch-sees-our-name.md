@@ -1,5 +1,7 @@
 # A watch reports a name of ours for a file that was unlinked and replaced
 
+**Status.** What is left has no cure: [state-the-kernel-hides.md](state-the-kernel-hides.md). What follows is the record up to then.
+
 **Ids.** CHK-12. It is open. **Found by** the authors' random test.
 
 **How it showed.** In the random test of descriptors (seed 467093889). A file was open, unlinked, and its name taken by another, as when a log is replaced.

@@ -1,5 +1,7 @@
 # A watch in /sys refused every save, and a blocked timer's signals multiplied
 
+**Status.** What is left has no cure: [state-the-kernel-hides.md](state-the-kernel-hides.md). What follows is the record up to then.
+
 **Ids.** TC-6. Parts of it are open. An independent tester found both.
 
 **How it showed.** A sandbox could never be paused while a program had an inotify watch on something like `/sys/fs/cgroup/memory.max`, and the error named no process.

@@ -1,5 +1,7 @@
 # Whose kill it was is guessed
 
+**Status.** What is left has no cure: [state-the-kernel-hides.md](state-the-kernel-hides.md). What follows is the record up to then.
+
 **Ids:** KN-34. It is open. **Found** before 20b9ba7, whose review listed it.
 
 **How it shows.** A `kill -9` within 10 s of a kill at the memory limit is called `OutOfMemory`. A kill at a sandbox's own limit within 10 s of an overrun of its host is called a loss.

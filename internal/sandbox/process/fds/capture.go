@@ -144,7 +144,7 @@ func (c *Capture) Finish() (*State, []snapshot.Blob, error) {
 	}
 	// These need to know every description.
 	for _, step := range []func() error{
-		c.checkSize, c.captureMemoryDir, c.copyUpWritten, c.refuseWrittenPrograms, c.refuseFullAttributes, c.measureRoom,
+		c.checkSize, c.captureMemoryDir, c.captureDev, c.copyUpWritten, c.refuseWrittenPrograms, c.refuseFullAttributes, c.measureRoom,
 		c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.refuseSharedQueues, c.linkTCP, c.finishTerminals,
 		c.findAdjustments, c.refuseHiddenLocks, c.recountTimers, c.takeEvents,
 	} {

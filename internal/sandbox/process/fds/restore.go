@@ -84,6 +84,7 @@ func (r *Restorer) Begin(init Task) error {
 		return r.err
 	}
 	r.fillMemoryDir()
+	r.restoreDev()
 	r.openPaths()
 	r.openGhosts()
 	if err = r.flush(); errors.Is(err, unix.ENOSPC) {

@@ -257,6 +257,8 @@ type State struct {
 	MemoryDirectory *Attributes `protobuf:"bytes,43,opt,name=memory_directory,json=memoryDirectory,proto3" json:"memory_directory,omitempty"`
 	// The mode of /dev/pts, unless it is as a new sandbox has it.
 	TerminalsMode *uint32 `protobuf:"varint,75,opt,name=terminals_mode,json=terminalsMode,proto3,oneof" json:"terminals_mode,omitempty"`
+	// The links in /dev that a new jail makes, and that programs have removed.
+	RemovedLinks  []string `protobuf:"bytes,76,rep,name=removed_links,json=removedLinks,proto3" json:"removed_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *State) GetTerminalsMode() uint32 {
 		return *x.TerminalsMode
 	}
 	return 0
+}
+
+func (x *State) GetRemovedLinks() []string {
+	if x != nil {
+		return x.RemovedLinks
+	}
+	return nil
 }
 
 // Table is one process's descriptors, in ascending order.
@@ -3568,7 +3577,7 @@ var File_internal_sandbox_process_fds_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xc4\x05\n" +
+	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xe9\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.forkyard.fds.FileR\x05files\x12+\n" +
@@ -3586,7 +3595,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\fmemory_files\x18\v \x03(\v2\x18.forkyard.fds.MemoryFileR\vmemoryFiles\x12\x18\n" +
 	"\azombies\x18\x16 \x03(\x05R\azombies\x12C\n" +
 	"\x10memory_directory\x18+ \x01(\v2\x18.forkyard.fds.AttributesR\x0fmemoryDirectory\x12*\n" +
-	"\x0eterminals_mode\x18K \x01(\rH\x00R\rterminalsMode\x88\x01\x01B\x11\n" +
+	"\x0eterminals_mode\x18K \x01(\rH\x00R\rterminalsMode\x88\x01\x01\x12#\n" +
+	"\rremoved_links\x18L \x03(\tR\fremovedLinksB\x11\n" +
 	"\x0f_terminals_mode\"\x9b\x01\n" +
 	"\x05Table\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12:\n" +

@@ -75,12 +75,7 @@ func (c *Capture) terminal(index uint32) *terminal {
 	return t
 }
 
-const terminalsDir, terminalsMode = "/dev/pts", 0o755
-
 func (c *Capture) finishTerminals() error {
-	if st, err := c.statInside(terminalsDir); err == nil && st.Mode&0o7777 != terminalsMode {
-		c.state.TerminalsMode = new(st.Mode & 0o7777)
-	}
 	if len(c.terminals) == 0 {
 		return nil
 	}
@@ -187,9 +182,6 @@ func spareHangup(master int) {
 // openTerminals makes the ptys with their old numbers. The kernel hands out the lowest free one, so the gaps are
 // held meanwhile.
 func (r *Restorer) openTerminals() {
-	if r.state.TerminalsMode != nil {
-		r.call(unix.SYS_CHMOD, terminalsDir, r.state.GetTerminalsMode())
-	}
 	r.slaves = make([]int, len(r.state.Terminals))
 	var masters []int // by index
 	for i, t := range r.state.Terminals {

@@ -181,9 +181,10 @@ func (t *Terminal) drainLines(slave int) error {
 		if n == len(first) {
 			err := t.quiet(slave, 0, false)
 			all := slices.Concat(first, slices.Concat(drain(slave)...))
-			t.Lines, t.Input = [][]byte{all[:min(room, len(all))]}, all[min(room, len(all)):]
+			end := min(room, len(all))
+			t.Lines, t.Input = [][]byte{all[:end]}, bytes.TrimPrefix(all[end:], []byte{0}) // the mark of a VEOF that ended it
 			return err
-		} else if n > 0 {
+		} else if n >= 0 {
 			pieces = [][]byte{first[:n]}
 		}
 	}

@@ -173,9 +173,9 @@ def test_output_that_a_filter_may_yet_pass_on_is_said_to_be_cut(yard):
 
 
 @known
-def test_the_output_of_a_filter_that_takes_over_a_minute_is_said_to_be_cut(yard):
+def test_the_output_of_a_filter_that_outlasts_the_timeout_is_said_to_be_cut(yard):
     with pytest.warns(RuntimeWarning, match="cut short"):
-        assert yard.create("base", memory_mb=256).exec("exec > >(sleep 999; cat); echo written", timeout=120).output_cut
+        assert yard.create("base", memory_mb=256).exec("exec > >(sleep 999; cat); echo written", timeout=15).output_cut
 
 
 def built(yard, name, dockerfile, script="cat /seen"):

@@ -226,7 +226,6 @@ STILL_DIFFER = (
     "the size of a directory",
     "a second connect",
     "setpgid after an exec",
-    "a link that was removed from /dev",
 )
 DIFFERS = pytest.mark.bug("WC-7", "after a fork: False")
 
