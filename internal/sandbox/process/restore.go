@@ -475,7 +475,7 @@ func (r *restorer) loadProcess(p *state.Process, t *task) error {
 		}
 	}
 	tid := t.threads[0].TID
-	return errors.Join(r.tellStubs(p, t), mendExitWords(tid, p), setOOMScore(tid, p))
+	return errors.Join(r.tellStubs(p, t), mendExitWords(tid, p), setProcNumbers(tid, p))
 }
 
 func (r *restorer) isInitRoot(id fds.ID) bool {
