@@ -139,7 +139,7 @@ func (s *search) consider(offset uint64, _ []byte, text extent) {
 func (site *Site) end() uint64 { return site.Offset + uint64(len(site.Code)) }
 
 func (s *search) listingAround(offset uint64, text extent) *listing {
-	if l := s.latest; l != nil && l.wholeFunction && offset < l.end {
+	if l := s.latest; l != nil && l.wholeFunction && l.start <= offset && offset < l.end {
 		return l
 	}
 	around := extent{offset - min(surroundings, offset-text.start), min(offset+surroundings, text.end)}
