@@ -1,5 +1,7 @@
 # Calls that the host answers could be interrupted
 
+**Status.** Fixed from level 2 on, but for code that has no stubs: [stubs-at-exec.md](stubs-at-exec.md#what-is-left).
+
 **Ids.** KN-15. Part of it is open. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** Under a fast timer, some in 1,000 of `sched_getaffinity`, `mremap` and `sysinfo` failed with `EINTR`, and `sysconf` then returned garbage. This needed no fork.

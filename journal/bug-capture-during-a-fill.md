@@ -1,5 +1,7 @@
 # A capture failed while the host copied a large file up
 
+**Status.** GM-1 and GM-2 stay, as explicit errors: [stubs-at-exec.md](stubs-at-exec.md#what-is-left).
+
 **Ids:** CI-4, GB-1, GM-1, GM-2. The last two are open. **Found by** CI, in `TestSandbox/StopsDoNotInterruptCopyUps`.
 
 **How it showed.** A freeze failed with "python3 did not stop in time, waiting in request_wait_answer", which a snapshot or a pause reports as `Unavailable`. With twelve of those tests at once, one in 250 failed so.

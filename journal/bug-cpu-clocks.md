@@ -1,5 +1,7 @@
 # CPU clocks and limits began again
 
+**Status.** `wait4`, `waitid` and `times` are fixed from level 2 on. The rest has no cure: [stubs-at-exec.md](stubs-at-exec.md#what-is-left).
+
 **Ids.** KN-19. Part of it is open. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** A thread's CPU clock went backwards at a fork, a resume or a park. A judge's `RLIMIT_CPU` began again, and so did what `wait4` reports.

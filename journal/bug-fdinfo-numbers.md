@@ -1,5 +1,7 @@
 # fdinfo has other numbers than stat
 
+**Status.** No cure. From level 2 on the numbers of files differ even without a fork: [stubs-at-exec.md](stubs-at-exec.md#what-is-left).
+
 **Ids:** KN-30. It is open. **Found by** the authors, with ZDTM's `file_locks01`; the review of 20b9ba7 listed it.
 
 **How it shows.** `fdinfo` and `/proc/locks` have other numbers than `stat`. Pipes and sockets get new ones.

@@ -1,5 +1,7 @@
 # Under a limit on file size, a fork could not write to a larger inherited file
 
+**Status.** What is left has no cure: [stubs-at-exec.md](stubs-at-exec.md#what-is-left).
+
 **Ids.** TC-8. An independent tester found it. It is open under a debugger and through `/proc`, as is one trifle that came with it.
 
 **How it showed.** Under `ulimit -f`, as judges set, opening a larger inherited file for writing killed the process with `SIGXFSZ`, or gave `EFBIG`. SQLite then called its database read-only. It needed a fork or a resume.

@@ -1,5 +1,7 @@
 # A first write by the child of a `vfork` stopped its sandbox for good
 
+**Status.** What is left is an explicit error, or a limit of overlayfs: [stubs-at-exec.md](stubs-at-exec.md#what-is-left).
+
 **Ids.** UC-1. The hang is fixed; a file that is mapped is open. **Found by** an independent tester.
 
 **How it showed.** In a fork, `posix_spawn` redirected output into an inherited file that `tail -f` had open. It never returned, the whole sandbox stood still, the command was a `CommandTimeout`, and a pause was refused.

@@ -1,5 +1,7 @@
 # The first write to an inherited file failed with `EINTR` when a signal came
 
+**Status.** KN-6 and BL-8 are fixed from level 2 on, by stubs that make the call again: [stubs-at-exec.md](stubs-at-exec.md). The tests that are called expected failures below now pass.
+
 **Ids.** KN-6, BL-8. It is fixed for the thread that copies and for one that opens the file later in that copy. It is open for a traced thread, for the child of a `vfork` that has to wait at the gate,
 and for threads that begin to open one file at the same moment. **Found by** the authors; the review of 20b9ba7 listed it.
 

@@ -1,5 +1,7 @@
 # Some futex calls gave EFAULT
 
+**Status.** Offloaded memory is fixed from level 2 on. Inline assembly has no cure: [stubs-at-exec.md](stubs-at-exec.md#what-is-left).
+
 **Ids.** KN-22. Part of it is open. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** The private forms of `FUTEX_WAKE_OP` and of the priority futexes gave `EFAULT` on restored memory that the program had not touched.

@@ -1,5 +1,7 @@
 # Old and new processes see other inode numbers
 
+**Status.** Fixed from level 2 on, as every program is shown constant numbers: [stubs-at-exec.md](stubs-at-exec.md). The tests that are called expected failures below now pass.
+
 **Ids.** KN-18. Numbers above 2^63, and the number of `/`, are fixed. That old and new processes disagree is open.
 
 **Found by** the authors; the review of 20b9ba7 listed it. An independent tester found that it makes `fakeroot` forget owners.

@@ -1,5 +1,7 @@
 # A shared mapping kept old bytes if a `chmod` came before the first write
 
+**Status.** What is left has no cure: [stubs-at-exec.md](stubs-at-exec.md#what-is-left).
+
 **Ids.** KN-16, and the second half of DSK-10. It is open for a descriptor in flight, under a debugger, and after thousands of other changes.
 
 **Found by** the authors; the review of 20b9ba7 listed it.

@@ -1,5 +1,7 @@
 # /proc/PID/mem gave EIO
 
+**Status.** What is left has no cure: [stubs-at-exec.md](stubs-at-exec.md#what-is-left).
+
 **Ids.** KN-21, which was among the known issues of 20b9ba7. Part of it is open. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** `/proc/PID/mem` gave `EIO` for restored or offloaded memory, unless the reader had attached with `ptrace`.

@@ -1,5 +1,7 @@
 # A reader that came while the host copied a file up mapped the old bytes
 
+**Status.** What is left has no cure: [stubs-at-exec.md](stubs-at-exec.md#what-is-left).
+
 **Ids.** UC-2. Part of it is open. **Found by** an independent tester.
 
 **How it showed.** In a fork, one process opened an inherited database for writing, and another opened and mapped it during the copy. `pread` then gave the new bytes, and the mapping the old ones for good.

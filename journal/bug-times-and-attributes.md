@@ -1,5 +1,7 @@
 # Times and attributes change at a fork
 
+**Status.** What is left is a limit of overlayfs. Hiding the `ctime` with stubs was tried, and lost: [hidden-ctimes.md](hidden-ctimes.md).
+
 **Ids:** DSK-12. **Found by** the review of 20b9ba7. The attributes and the `mtime` are fixed. The `ctime` and `copy_file_range` are open.
 
 **How it shows.** Some `ctime`s and `mtime`s change, an `O_TMPFILE` loses its attributes, and `copy_file_range` gives `EXDEV`.
