@@ -1,5 +1,7 @@
 # A first write killed a reader, or failed under a debugger
 
+**Status.** A program's write now kills no reader, and is denied with `ETXTBSY` instead (`test_a_reader_at_its_limit_survives_a_first_write`): [stubs-at-exec.md](stubs-at-exec.md#what-is-left).
+
 **Ids.** KN-17. It is open where the debugger has the writer, or a process that maps the file, and for a reader at its hard limit on descriptors if the host
 lacks `CAP_SYS_RESOURCE`. **Found by** the authors; the review of 20b9ba7 listed it.
 

@@ -67,6 +67,6 @@ None of these is met by a packaged program that we know of. Each keeps its marke
 | KN-19 | `RUSAGE_THREAD`, the clocks of over thirty threads, absolute CPU timers, and a limit on CPU that is set later | No cure: the kernel cannot set a CPU time, and fires timers and limits by its own. Only answers can be corrected, in tables of a bounded size. |
 | KN-21 | `/proc/PID/mem` and core files lack absent pages | No cure: those faults may not wait for a userfaultfd. Bringing in all memory of a process that may dump core would help only if it had set its limit before the fork, and would make every such fork wait for all its pages. |
 | KN-16, UC-2 | A mapping through an older descriptor shows the old bytes | No cure: that is overlayfs, as under Docker. We renew the descriptors that we can reach. One in flight or in a traced process cannot be reached, and overlayfs says nothing when a copy ends. |
-| KN-17, UC-1 | `ETXTBSY` for a first write to a file that is mapped shared, under a debugger or in `posix_spawn` | An explicit error. Only its tracer can make calls in a traced process, and the parent of a `vfork` cannot stop. |
+| KN-17, UC-1 | `ETXTBSY` for a first write to a file that is mapped shared, under a debugger, in `posix_spawn`, or by a reader at its limits | An explicit error. Such a reader used to be killed; a trial of its renewal now comes before the copy, unless the writer is the API. Only its tracer can make calls in a traced process, and the parent of a `vfork` cannot stop. |
 | TC-8 | `SIGXFSZ` at a first write under a debugger; a zombie's bit for a core | No cure: the kernel holds the copy against the thread, whose call only its tracer can call off, and no call sets that bit. |
 | GM-1, GM-2 | A capture fails behind a fill of over 10 s | An explicit error, and the sandbox runs on. |

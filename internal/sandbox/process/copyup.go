@@ -31,7 +31,7 @@ type CopyUp struct {
 // A description that was opened before a copy-up reads the new bytes, but maps the old ones for good. So if anybody
 // has the file open or mapped, we call the copy off, stop the sandbox, make the thread's call for it, and give the
 // readers new descriptions (see reopen). If a debugger has the writer, or a reader with a shared mapping, and the file is
-// mapped, the call fails with ETXTBSY. A writer that is the child of a vfork is as one that a debugger has.
+// mapped, the call fails with ETXTBSY. So it does if such a reader is at its limits. A writer that is the child of a vfork is as one that a debugger has.
 // If nobody has the file, the thread is only kept from its own signals (see shield).
 //
 // This is no security check. A program that outruns it can see only its own old file.
@@ -204,7 +204,8 @@ func (f *Frozen) copyUp(t *thread, ino uint64, held hold, unprepared *os.File) e
 		}
 		var result uint64
 		var err error
-		if unstopped != nil && held == heldMapped {
+		refused := held == heldMapped && (unstopped != nil || f.hasCrampedReader(ino))
+		if refused {
 			err = &tracee.CallError{Errno: held.refusal()}
 		} else {
 			f.sandbox.ownCalls.Store(true)
@@ -216,12 +217,26 @@ func (f *Frozen) copyUp(t *thread, ino uint64, held hold, unprepared *os.File) e
 		} else if err != nil {
 			return err
 		}
-		t.Regs.Rax, t.sleep = result, sleep{}
+		if t.Regs.Rax, t.sleep = result, (sleep{}); refused {
+			return nil
+		}
 	}
 	if unstopped != nil {
 		return nil
 	}
 	return f.reopen(ino)
+}
+
+// hasCrampedReader reports whether a process that maps a file has too little address space or too few descriptors to be
+// given a new mapping, and so would be killed. It finds out by renewing nothing.
+func (f *Frozen) hasCrampedReader(ino uint64) bool {
+	return slices.ContainsFunc(f.processes, func(p *frozenProcess) bool {
+		if len(p.threads) == 0 || len(sharedReadOnly(p.pid, ".", ino)) == 0 {
+			return false
+		}
+		failed, ok := errors.AsType[*tracee.CallError]((&reader{frozenProcess: p}).renew())
+		return ok && (failed.Errno == unix.ENOMEM || failed.Errno == unix.EMFILE)
+	})
 }
 
 // isHostsTrouble reports whether threads did not stop because they wait for storage or memory. That passes, and

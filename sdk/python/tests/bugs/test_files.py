@@ -103,28 +103,22 @@ print(error_of(lambda: os.posix_spawn("/bin/true", ["true"], {}, file_actions=re
 
 
 @known
-@(known if MAY_RAISE_LIMITS else pytest.mark.bug("KN-17", r"after a fork: \[exit 137\]"))
-def test_a_reader_at_its_hard_limit_survives_a_first_write(yard):
-    program = """midway()
+@pytest.mark.parametrize("limit", ["RLIMIT_NOFILE, (3, 3)", "RLIMIT_AS, (size, size)"], ids=["descriptors", "memory"])
+def test_a_reader_at_its_limit_survives_a_first_write(yard, limit):
+    """It sees the write, or the writer is told that there was none."""
+    program = f"""midway()
 with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
-writer = subprocess.Popen("read x; printf new 1<>/data", shell=True, stdin=subprocess.PIPE, bufsize=0)
-resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
-writer.stdin.write(b"\\n"); writer.wait()
-print(view[:].decode())"""
-    same_after_a_fork(yard, OLD + program, "new")
-
-
-@known
-@pytest.mark.bug("KN-17", r"after a fork: \[exit 137\]")
-def test_a_reader_with_no_address_space_left_survives_a_first_write(yard):
-    program = """midway()
-with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
-writer = subprocess.Popen("read x; printf new 1<>/data", shell=True, stdin=subprocess.PIPE, bufsize=0)
+writer = subprocess.Popen("read x; printf new 2>&1 1<>/data", shell=True, stdin=subprocess.PIPE, bufsize=0)
 size = int(open("/proc/self/statm").read().split()[0]) << 12
-resource.setrlimit(resource.RLIMIT_AS, (size, size))
+resource.setrlimit(resource.{limit})
 writer.stdin.write(b"\\n"); writer.wait()
 print(view[:].decode())"""
-    same_after_a_fork(yard, OLD + program, "new")
+    with yard.create("base") as box:
+        command = begin(box, OLD + program)
+        (child,) = box.snapshot().fork()
+        control(finish(box, command), "new")
+    denied = [] if MAY_RAISE_LIMITS and "NOFILE" in limit else ["/bin/sh: 1: cannot create /data: Text file busy\nold"]
+    expect("after a fork", finish(child, command), "new", *denied)
 
 
 @known
