@@ -3,6 +3,7 @@ package upgrade
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -38,6 +39,7 @@ func TestOldAndNewRolesWorkTogether(t *testing.T) {
 		}
 	})
 
+	t.Run("command", func(t *testing.T) { testThisCommand(t, m) })
 	t.Run("placement", func(t *testing.T) { testPlacement(t, m) })
 
 	// A rollback to the other build's snapshot, and then a failover from the old host to the new.
@@ -98,4 +100,13 @@ func testPlacement(t *testing.T, m *mixed) {
 	child := forkOne(t, snapshot, client.Options{Host: "host0", OrFilesOnly: true})
 	sh(t, child, "test -e /counter.py")
 	check(t, child.Destroy(t.Context()))
+}
+
+// Clients may be upgraded before the cluster is, so what they have learnt must fall back on what the release knows.
+func testThisCommand(t *testing.T, m *mixed) {
+	binary, err := clustertest.Binary()
+	check(t, err)
+	for _, url := range []string{m.URL, "http://" + m.gateway.address} {
+		runCommands(t, binary, slices.Concat(m.Env, []string{"FORKYARD_URL=" + url}), "--host host1")
+	}
 }

@@ -50,18 +50,24 @@ func runReleasedTests(t *testing.T, files ...string) {
 
 func TestTheReleasedCommandWorks(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "2GiB")
-	const script = `cd "$(mktemp -d)"; echo hello >a
-		box=$(forkyard create base)
-		forkyard cp a $box:/a
-		forkyard exec $box -- sh -c 'echo again >>/a'
-		child=$(forkyard fork $(forkyard snapshot $box))
-		forkyard pause $child >/dev/null; forkyard resume $child >/dev/null
-		forkyard cp $child:/a b
-		forkyard status >/dev/null; forkyard ls | grep -q $child; forkyard rm $box $child >/dev/null; forkyard fsck >/dev/null
-		cat b`
-	cmd := exec.CommandContext(t.Context(), "bash", "-ec", `forkyard() { "$0" "$@"; }; `+script, buildOf(t, release))
-	cmd.Env = append(append(os.Environ(), c.Env...), "TMPDIR="+t.TempDir())
-	if out, err := cmd.CombinedOutput(); err != nil || !strings.HasSuffix(string(out), "hello\nagain\n") {
+	runCommands(t, buildOf(t, release), c.Env, "")
+}
+
+// runCommands takes a directory through a sandbox's life with a build's command. where has flags that place it.
+func runCommands(t *testing.T, binary string, env []string, where string) {
+	const script = `forkyard() { "$0" "$@"; }
+		mkdir -p in/deep; echo hello >in/deep/a; chmod 750 in/deep/a; ln -s deep/a in/link
+		box=$(forkyard create base $1)
+		forkyard cp in $box:/in
+		echo again | forkyard exec $box -- sh -c 'cat >>/in/link'
+		child=$(forkyard fork $(forkyard snapshot $box) $1)
+		forkyard pause $child >/dev/null; forkyard resume $child $1 >/dev/null
+		forkyard cp $child:/in out
+		forkyard status >/dev/null; forkyard ls | grep $child >/dev/null; forkyard rm $box $child >/dev/null
+		cat out/link; stat -c %a out/deep/a`
+	cmd := exec.CommandContext(t.Context(), "bash", "-ec", script, binary, where)
+	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), env...)
+	if out, err := cmd.CombinedOutput(); err != nil || !strings.HasSuffix(string(out), "hello\nagain\n750\n") {
 		t.Errorf("%v:\n%s", err, out)
 	}
 }
