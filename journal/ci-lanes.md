@@ -23,3 +23,4 @@ A fixed bug's test joins CI when its mark is removed, with no second marker to f
 | Failure | Cause |
 |---|---|
 | `TestOnlyTheDataOfASparseFileIsCopied`: `ENOSPC` | The system's. `openat2` with `RESOLVE_IN_ROOT` gives `EAGAIN` for a path with `..` if anything on the machine is renamed or mounted meanwhile. The file calls knew that, and the lookup of a file that is being copied up did not, so the holes were copied too. Beside a loop of renames it failed 3 of 3, and now 0 of 6. |
+| `TestMainJobUnderTheSchedule`: `Invalid`, "cannot run bash: input/output error" | The system's, and a wrong reward. The host's disk had just been filled, and had lost a write. File calls and results asked whether the disk was damaged, but a failed start did not, and blamed its caller. Now any failed start asks first, and an I/O error there is never `Invalid`. |

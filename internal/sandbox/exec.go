@@ -120,7 +120,12 @@ func (s *Sandbox) withCommand(ctx context.Context, id string, f func(context.Con
 // spawn does not heed the caller's context: a command has started or it has not.
 func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
 	entry := s.beginLogEntry(req)
-	defer func() { s.commands.logFailedStart(entry, err) }()
+	defer func() {
+		if err != nil { // a disk that has lost a write can fail it in any way
+			err = cmp.Or(s.checkDisk(), err)
+		}
+		s.commands.logFailedStart(entry, err)
+	}()
 	if err := s.commands.checkRoom(); err != nil {
 		return err
 	}
@@ -205,6 +210,8 @@ func (s *Sandbox) spawnError(r *run, name, dir string, err error) error {
 	case failed.What == jail.StepFork && failed.Errno == unix.EAGAIN && r.jail.Cgroup().Threads() >= uint64(s.limits.Processes)/2:
 		// Far below its own limit it has met the host's, and is refused.
 		return api.Errorf(api.LimitExceeded, "the sandbox has as many processes as it may")
+	case isAny(err, unix.EIO, unix.ENOTCONN, unix.ECONNABORTED, unix.ESTALE):
+		return api.Errorf(api.Unavailable, "cannot run %s, as its host could not read a file: %v", name, failed.Errno)
 	case failed.What == jail.StepChdir:
 		return api.Errorf(api.Invalid, "cannot work in %s: %v", dir, failed.Errno)
 	case failed.What == jail.StepExec && failed.Errno != unix.ENOMEM, failed.Errno == unix.E2BIG:
