@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -374,6 +375,8 @@ type HostBatch struct {
 	Displaces bool `protobuf:"varint,68,opt,name=displaces,proto3" json:"displaces,omitempty"`
 	// For Resume: what starting them all writes to the disk.
 	OpenFileBytes uint64 `protobuf:"varint,69,opt,name=open_file_bytes,json=openFileBytes,proto3" json:"open_file_bytes,omitempty"`
+	// For Overdue and Pause: the times to live that have run out, by id. A sandbox that has been renewed since is not paused.
+	Lives         map[string]*Life `protobuf:"bytes,65,rep,name=lives,proto3" json:"lives,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +495,65 @@ func (x *HostBatch) GetOpenFileBytes() uint64 {
 	return 0
 }
 
+func (x *HostBatch) GetLives() map[string]*Life {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
+type Life struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ttl           *durationpb.Duration   `protobuf:"bytes,1,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Expires       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expires,proto3" json:"expires,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Life) Reset() {
+	*x = Life{}
+	mi := &file_api_host_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Life) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Life) ProtoMessage() {}
+
+func (x *Life) ProtoReflect() protoreflect.Message {
+	mi := &file_api_host_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Life.ProtoReflect.Descriptor instead.
+func (*Life) Descriptor() ([]byte, []int) {
+	return file_api_host_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Life) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+func (x *Life) GetExpires() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Expires
+	}
+	return nil
+}
+
 type HostOutcomes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -501,7 +563,7 @@ type HostOutcomes struct {
 
 func (x *HostOutcomes) Reset() {
 	*x = HostOutcomes{}
-	mi := &file_api_host_proto_msgTypes[6]
+	mi := &file_api_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +575,7 @@ func (x *HostOutcomes) String() string {
 func (*HostOutcomes) ProtoMessage() {}
 
 func (x *HostOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[6]
+	mi := &file_api_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +588,7 @@ func (x *HostOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostOutcomes.ProtoReflect.Descriptor instead.
 func (*HostOutcomes) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{6}
+	return file_api_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HostOutcomes) GetOutcomes() []*Outcome {
@@ -540,7 +602,7 @@ var File_api_host_proto protoreflect.FileDescriptor
 
 const file_api_host_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/host.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\x1a\x1egoogle/protobuf/duration.proto\"\xff\x01\n" +
+	"\x0eapi/host.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xff\x01\n" +
 	"\x0eReserveRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12/\n" +
 	"\x05queue\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12\x1b\n" +
@@ -562,7 +624,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\x85\x03\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\x8b\x04\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -575,16 +637,25 @@ const file_api_host_proto_rawDesc = "" +
 	"\vincarnation\x18B \x01(\tR\vincarnation\x12\x1c\n" +
 	"\telsewhere\x18C \x01(\bR\telsewhere\x12\x1c\n" +
 	"\tdisplaces\x18D \x01(\bR\tdisplaces\x12&\n" +
-	"\x0fopen_file_bytes\x18E \x01(\x04R\ropenFileBytes\"F\n" +
+	"\x0fopen_file_bytes\x18E \x01(\x04R\ropenFileBytes\x127\n" +
+	"\x05lives\x18A \x03(\v2!.forkyard.v1.HostBatch.LivesEntryR\x05lives\x1aK\n" +
+	"\n" +
+	"LivesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.forkyard.v1.LifeR\x05value:\x028\x01\"i\n" +
+	"\x04Life\x12+\n" +
+	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x124\n" +
+	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"F\n" +
 	"\fHostOutcomes\x120\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x99\b\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\xd4\b\n" +
 	"\x04Host\x12D\n" +
 	"\aReserve\x12\x1b.forkyard.v1.ReserveRequest\x1a\x1c.forkyard.v1.ReserveResponse\x12=\n" +
 	"\x05Start\x12\x19.forkyard.v1.StartRequest\x1a\x19.forkyard.v1.HostOutcomes\x12;\n" +
 	"\x06Resume\x12\x16.forkyard.v1.HostBatch\x1a\x19.forkyard.v1.HostOutcomes\x126\n" +
 	"\x05Fetch\x12\x19.forkyard.v1.FetchRequest\x1a\x12.forkyard.v1.Empty\x12:\n" +
 	"\x05Pause\x12\x16.forkyard.v1.HostBatch\x1a\x19.forkyard.v1.HostOutcomes\x129\n" +
-	"\x04Park\x12\x16.forkyard.v1.HostBatch\x1a\x19.forkyard.v1.HostOutcomes\x12<\n" +
+	"\x04Park\x12\x16.forkyard.v1.HostBatch\x1a\x19.forkyard.v1.HostOutcomes\x129\n" +
+	"\aOverdue\x12\x16.forkyard.v1.HostBatch\x1a\x16.forkyard.v1.HostBatch\x12<\n" +
 	"\aDestroy\x12\x16.forkyard.v1.HostBatch\x1a\x19.forkyard.v1.HostOutcomes\x12G\n" +
 	"\fTakeSnapshot\x12 .forkyard.v1.TakeSnapshotRequest\x1a\x15.forkyard.v1.Snapshot\x12D\n" +
 	"\bRollback\x12\x1c.forkyard.v1.RollbackRequest\x1a\x1a.forkyard.v1.GuestResponse\x12@\n" +
@@ -609,76 +680,85 @@ func file_api_host_proto_rawDescGZIP() []byte {
 	return file_api_host_proto_rawDescData
 }
 
-var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_host_proto_goTypes = []any{
-	(*ReserveRequest)(nil),      // 0: forkyard.v1.ReserveRequest
-	(*ReserveResponse)(nil),     // 1: forkyard.v1.ReserveResponse
-	(*StartRequest)(nil),        // 2: forkyard.v1.StartRequest
-	(*FetchRequest)(nil),        // 3: forkyard.v1.FetchRequest
-	(*Eviction)(nil),            // 4: forkyard.v1.Eviction
-	(*HostBatch)(nil),           // 5: forkyard.v1.HostBatch
-	(*HostOutcomes)(nil),        // 6: forkyard.v1.HostOutcomes
-	(*durationpb.Duration)(nil), // 7: google.protobuf.Duration
-	(*Outcome)(nil),             // 8: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil), // 9: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),     // 10: forkyard.v1.RollbackRequest
-	(*UpdateRequest)(nil),       // 11: forkyard.v1.UpdateRequest
-	(*Target)(nil),              // 12: forkyard.v1.Target
-	(*GetRequest)(nil),          // 13: forkyard.v1.GetRequest
-	(*Empty)(nil),               // 14: forkyard.v1.Empty
-	(*ImportImageRequest)(nil),  // 15: forkyard.v1.ImportImageRequest
-	(*Snapshot)(nil),            // 16: forkyard.v1.Snapshot
-	(*GuestResponse)(nil),       // 17: forkyard.v1.GuestResponse
-	(*Usage)(nil),               // 18: forkyard.v1.Usage
-	(*CommandLog)(nil),          // 19: forkyard.v1.CommandLog
-	(*Load)(nil),                // 20: forkyard.v1.Load
-	(*Image)(nil),               // 21: forkyard.v1.Image
+	(*ReserveRequest)(nil),        // 0: forkyard.v1.ReserveRequest
+	(*ReserveResponse)(nil),       // 1: forkyard.v1.ReserveResponse
+	(*StartRequest)(nil),          // 2: forkyard.v1.StartRequest
+	(*FetchRequest)(nil),          // 3: forkyard.v1.FetchRequest
+	(*Eviction)(nil),              // 4: forkyard.v1.Eviction
+	(*HostBatch)(nil),             // 5: forkyard.v1.HostBatch
+	(*Life)(nil),                  // 6: forkyard.v1.Life
+	(*HostOutcomes)(nil),          // 7: forkyard.v1.HostOutcomes
+	nil,                           // 8: forkyard.v1.HostBatch.LivesEntry
+	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(*Outcome)(nil),               // 11: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),   // 12: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),       // 13: forkyard.v1.RollbackRequest
+	(*UpdateRequest)(nil),         // 14: forkyard.v1.UpdateRequest
+	(*Target)(nil),                // 15: forkyard.v1.Target
+	(*GetRequest)(nil),            // 16: forkyard.v1.GetRequest
+	(*Empty)(nil),                 // 17: forkyard.v1.Empty
+	(*ImportImageRequest)(nil),    // 18: forkyard.v1.ImportImageRequest
+	(*Snapshot)(nil),              // 19: forkyard.v1.Snapshot
+	(*GuestResponse)(nil),         // 20: forkyard.v1.GuestResponse
+	(*Usage)(nil),                 // 21: forkyard.v1.Usage
+	(*CommandLog)(nil),            // 22: forkyard.v1.CommandLog
+	(*Load)(nil),                  // 23: forkyard.v1.Load
+	(*Image)(nil),                 // 24: forkyard.v1.Image
 }
 var file_api_host_proto_depIdxs = []int32{
-	7,  // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
-	7,  // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
-	7,  // 2: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
-	7,  // 3: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
-	8,  // 4: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
-	0,  // 5: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
-	2,  // 6: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
-	5,  // 7: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
-	3,  // 8: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
-	5,  // 9: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
-	5,  // 10: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
-	5,  // 11: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
-	9,  // 12: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	10, // 13: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
-	11, // 14: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
-	12, // 15: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	13, // 16: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
-	13, // 17: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
-	14, // 18: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	4,  // 19: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
-	14, // 20: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
-	15, // 21: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	1,  // 22: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	6,  // 23: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	6,  // 24: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	14, // 25: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
-	6,  // 26: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	6,  // 27: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	6,  // 28: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	16, // 29: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	17, // 30: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	17, // 31: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	18, // 32: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	19, // 33: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
-	19, // 34: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
-	20, // 35: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	14, // 36: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	5,  // 37: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	21, // 38: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
-	22, // [22:39] is the sub-list for method output_type
-	5,  // [5:22] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	9,  // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
+	9,  // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
+	9,  // 2: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
+	9,  // 3: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
+	8,  // 4: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
+	9,  // 5: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
+	10, // 6: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
+	11, // 7: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
+	6,  // 8: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
+	0,  // 9: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
+	2,  // 10: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
+	5,  // 11: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
+	3,  // 12: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
+	5,  // 13: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
+	5,  // 14: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
+	5,  // 15: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
+	5,  // 16: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
+	12, // 17: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	13, // 18: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
+	14, // 19: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
+	15, // 20: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
+	16, // 21: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
+	16, // 22: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
+	17, // 23: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	4,  // 24: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	17, // 25: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
+	18, // 26: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	1,  // 27: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
+	7,  // 28: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	7,  // 29: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	17, // 30: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
+	7,  // 31: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	7,  // 32: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	5,  // 33: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
+	7,  // 34: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	19, // 35: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	20, // 36: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	20, // 37: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	21, // 38: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	22, // 39: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
+	22, // 40: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
+	23, // 41: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	17, // 42: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	5,  // 43: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	24, // 44: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	27, // [27:45] is the sub-list for method output_type
+	9,  // [9:27] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_host_proto_init() }
@@ -693,7 +773,7 @@ func file_api_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_host_proto_rawDesc), len(file_api_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

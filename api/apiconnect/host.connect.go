@@ -45,6 +45,8 @@ const (
 	HostPauseProcedure = "/forkyard.v1.Host/Pause"
 	// HostParkProcedure is the fully-qualified name of the Host's Park RPC.
 	HostParkProcedure = "/forkyard.v1.Host/Park"
+	// HostOverdueProcedure is the fully-qualified name of the Host's Overdue RPC.
+	HostOverdueProcedure = "/forkyard.v1.Host/Overdue"
 	// HostDestroyProcedure is the fully-qualified name of the Host's Destroy RPC.
 	HostDestroyProcedure = "/forkyard.v1.Host/Destroy"
 	// HostTakeSnapshotProcedure is the fully-qualified name of the Host's TakeSnapshot RPC.
@@ -83,6 +85,8 @@ type HostClient interface {
 	Fetch(context.Context, *api.FetchRequest) (*api.Empty, error)
 	Pause(context.Context, *api.HostBatch) (*api.HostOutcomes, error)
 	Park(context.Context, *api.HostBatch) (*api.HostOutcomes, error)
+	// Overdue returns those of the batch's lives that are over without the time for which their owners were kept waiting here.
+	Overdue(context.Context, *api.HostBatch) (*api.HostBatch, error)
 	// Destroy kills sandboxes and then deletes their records or tombstones.
 	Destroy(context.Context, *api.HostBatch) (*api.HostOutcomes, error)
 	TakeSnapshot(context.Context, *api.TakeSnapshotRequest) (*api.Snapshot, error)
@@ -144,6 +148,12 @@ func NewHostClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			httpClient,
 			baseURL+HostParkProcedure,
 			connect.WithSchema(hostMethods.ByName("Park")),
+			connect.WithClientOptions(opts...),
+		),
+		overdue: connect.NewClient[api.HostBatch, api.HostBatch](
+			httpClient,
+			baseURL+HostOverdueProcedure,
+			connect.WithSchema(hostMethods.ByName("Overdue")),
 			connect.WithClientOptions(opts...),
 		),
 		destroy: connect.NewClient[api.HostBatch, api.HostOutcomes](
@@ -223,6 +233,7 @@ type hostClient struct {
 	fetch        *connect.Client[api.FetchRequest, api.Empty]
 	pause        *connect.Client[api.HostBatch, api.HostOutcomes]
 	park         *connect.Client[api.HostBatch, api.HostOutcomes]
+	overdue      *connect.Client[api.HostBatch, api.HostBatch]
 	destroy      *connect.Client[api.HostBatch, api.HostOutcomes]
 	takeSnapshot *connect.Client[api.TakeSnapshotRequest, api.Snapshot]
 	rollback     *connect.Client[api.RollbackRequest, api.GuestResponse]
@@ -284,6 +295,15 @@ func (c *hostClient) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOu
 // Park calls forkyard.v1.Host.Park.
 func (c *hostClient) Park(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
 	response, err := c.park.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Overdue calls forkyard.v1.Host.Overdue.
+func (c *hostClient) Overdue(ctx context.Context, req *api.HostBatch) (*api.HostBatch, error) {
+	response, err := c.overdue.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -399,6 +419,8 @@ type HostHandler interface {
 	Fetch(context.Context, *api.FetchRequest) (*api.Empty, error)
 	Pause(context.Context, *api.HostBatch) (*api.HostOutcomes, error)
 	Park(context.Context, *api.HostBatch) (*api.HostOutcomes, error)
+	// Overdue returns those of the batch's lives that are over without the time for which their owners were kept waiting here.
+	Overdue(context.Context, *api.HostBatch) (*api.HostBatch, error)
 	// Destroy kills sandboxes and then deletes their records or tombstones.
 	Destroy(context.Context, *api.HostBatch) (*api.HostOutcomes, error)
 	TakeSnapshot(context.Context, *api.TakeSnapshotRequest) (*api.Snapshot, error)
@@ -456,6 +478,12 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 		HostParkProcedure,
 		svc.Park,
 		connect.WithSchema(hostMethods.ByName("Park")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostOverdueHandler := connect.NewUnaryHandlerSimple(
+		HostOverdueProcedure,
+		svc.Overdue,
+		connect.WithSchema(hostMethods.ByName("Overdue")),
 		connect.WithHandlerOptions(opts...),
 	)
 	hostDestroyHandler := connect.NewUnaryHandlerSimple(
@@ -538,6 +566,8 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 			hostPauseHandler.ServeHTTP(w, r)
 		case HostParkProcedure:
 			hostParkHandler.ServeHTTP(w, r)
+		case HostOverdueProcedure:
+			hostOverdueHandler.ServeHTTP(w, r)
 		case HostDestroyProcedure:
 			hostDestroyHandler.ServeHTTP(w, r)
 		case HostTakeSnapshotProcedure:
@@ -591,6 +621,10 @@ func (UnimplementedHostHandler) Pause(context.Context, *api.HostBatch) (*api.Hos
 
 func (UnimplementedHostHandler) Park(context.Context, *api.HostBatch) (*api.HostOutcomes, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.Park is not implemented"))
+}
+
+func (UnimplementedHostHandler) Overdue(context.Context, *api.HostBatch) (*api.HostBatch, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.Overdue is not implemented"))
 }
 
 func (UnimplementedHostHandler) Destroy(context.Context, *api.HostBatch) (*api.HostOutcomes, error) {

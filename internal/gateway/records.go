@@ -81,13 +81,12 @@ func listPage[R any](
 	return records, next, err
 }
 
-// Update implements Yard. It leaves a paused sandbox paused.
+// Update implements Yard. It leaves a paused sandbox paused. Only a change of network needs the host, and waits for its saves.
 func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sandbox, error) {
 	if err := cmp.Or(checkTarget(req.Target), checkDuration("ttl", req.Ttl, maxTTL), checkNetwork(req.Network)); err != nil {
 		return nil, err
 	}
-	req.Target.Key = cmp.Or(req.Target.Key, newKey()) // or a host that has been passed could apply it again, later
-	pastHost := false
+	req.Target.Key = cmp.Or(req.Target.Key, newKey()) // or a try that was given up could land over a later update
 	// A crashed daemon's successor says Moved until the daemon is marked dead.
 	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, longestWait(0)) {
 		if err := sleep(ctx, delay); err != nil {
@@ -97,9 +96,6 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 		if err != nil {
 			return nil, err
 		}
-		if req.Ttl != nil && record.API(owner).State == api.Sandbox_LOST {
-			g.keepLost(ctx, req.Target)
-		}
 		record, p, err := g.follow(ctx, record, owner)
 		if err == nil && record.Destroyed {
 			err = orNotFound(ledger.ErrNotFound, "sandbox", record.ID)
@@ -107,20 +103,18 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 		if err == nil {
 			err = record.Check(req.Target.Generation)
 		}
-		if err == nil {
-			err = g.admitUpdate(ctx, record, req)
-		}
 		switch {
 		case err != nil:
-		case p == nil || pastHost:
-			record.Update(req)
-			err = g.ledger.Commit(ctx, ledger.Commit{Once: ledger.OnceFor("update", req.Target), Put: []ledger.Record{record}})
-		case req.Ttl != nil && req.Network == nil && !record.Spec.GetPauseOnExpiry():
-			if pastHost, err = renewAtHost(ctx, p, record, req); pastHost {
-				continue
-			}
+		case p != nil && req.Network != nil:
+			err = p.do(ctx, func(ctx context.Context, p *peer) error {
+				_, err := p.host.Update(ctx, req)
+				return err
+			})
 		default:
-			err = updateAtHost(ctx, p, req)
+			if err = g.ledger.GiveWay(ctx, record); err == nil {
+				record.Update(req)
+				err = g.ledger.Commit(ctx, ledger.Commit{Once: ledger.OnceFor("update", req.Target), Put: []ledger.Record{record}})
+			}
 		}
 		if err == nil || errors.Is(err, ledger.ErrRepeated) {
 			return g.GetSandbox(ctx, &api.GetRequest{Id: record.ID})
@@ -129,49 +123,6 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 			return nil, err
 		}
 	}
-}
-
-func updateAtHost(ctx context.Context, p *peer, req *api.UpdateRequest) error {
-	return p.do(ctx, func(ctx context.Context, p *peer) error {
-		_, err := p.host.Update(ctx, req)
-		return err
-	})
-}
-
-// renewAtHost gives up on a host that is saving or silent, before the sandbox can expire. The gateway must then write the
-// record itself. It does so no sooner, since each such write spoils what the host is about to commit.
-func renewAtHost(ctx context.Context, p *peer, record *ledger.Sandbox, req *api.UpdateRequest) (gaveUp bool, err error) {
-	patience := 5 * time.Second
-	if !record.Expires.IsZero() {
-		patience = min(patience, time.Until(record.Expires)/4)
-	}
-	brief, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	err = updateAtHost(brief, p, req)
-	kind := api.KindOf(err)
-	return err != nil && (brief.Err() != nil || kind == api.Unavailable || kind == api.Moved), err
-}
-
-// keepLost gives a lost sandbox the time to live that it had, from now. Its owner's renewal is about to fail, and it needs time to resume it.
-func (g *Gateway) keepLost(ctx context.Context, target *api.Target) {
-	// If this fails, the loss is still what the caller must hear.
-	_ = g.ledger.Prolong(ctx, []string{target.Sandbox}, func(s *ledger.Sandbox) bool {
-		// Not at every try, which would spoil the claim of that resume.
-		return (target.Generation == 0 || target.Generation == s.Generation) && time.Until(s.Expires) < s.TTL/2
-	})
-}
-
-// admitUpdate fails with ErrRepeated, and not with ErrFull, if an earlier try had room.
-func (g *Gateway) admitUpdate(ctx context.Context, record *ledger.Sandbox, req *api.UpdateRequest) error {
-	full := g.ledger.CheckRewrite(record)
-	if full == nil {
-		return nil
-	}
-	spent, err := g.ledger.Spent(ctx, ledger.OnceFor("update", req.Target))
-	if spent {
-		return ledger.ErrRepeated
-	}
-	return cmp.Or(err, full)
 }
 
 // TakeSnapshot implements Yard.

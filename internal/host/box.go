@@ -22,8 +22,11 @@ import (
 type box struct {
 	id string
 	// lock is held for every change to the sandbox's life. Ordinary calls do not take it.
-	lock  chan struct{}
-	users int // guarded by Host.mu
+	lock chan struct{}
+	// users hold the lock or await it, and some have since usedSince. These and waits are guarded by Host.mu.
+	users     int
+	usedSince time.Time
+	waits     ledger.Waits
 
 	// live is nil unless the sandbox is here. It is written under lock.
 	live atomic.Pointer[instance]
@@ -50,14 +53,7 @@ func (h *Host) lock(ctx context.Context, ids ...string) ([]*box, error) {
 	defer phase.Enter(ctx, phase.Queue)()
 	boxes := make([]*box, 0, len(ids))
 	for _, id := range ids {
-		h.mu.Lock()
-		b := h.boxes[id]
-		if b == nil {
-			b = &box{id: id, lock: make(chan struct{}, 1)}
-			h.boxes[id] = b
-		}
-		b.users++
-		h.mu.Unlock()
+		b := h.enterBox(id)
 		if err := take(ctx, b.lock); err != nil {
 			h.leaveBox(b)
 			h.unlock(boxes...)
@@ -78,11 +74,27 @@ func (h *Host) unlock(boxes ...*box) {
 	}
 }
 
+func (h *Host) enterBox(id string) *box {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	b := h.boxes[id]
+	if b == nil {
+		b = &box{id: id, lock: make(chan struct{}, 1)}
+		h.boxes[id] = b
+	}
+	if b.users++; b.users == 1 {
+		b.usedSince = time.Now()
+	}
+	return b
+}
+
 func (h *Host) leaveBox(b *box) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if b.users--; b.users == 0 && b.live.Load() == nil {
 		delete(h.boxes, b.id)
+	} else if b.users == 0 && time.Since(b.usedSince) >= leastWait {
+		b.waits.Add(b.usedSince)
 	}
 }
 
@@ -296,7 +308,7 @@ func (h *Host) commitEach(commits []ledger.Commit) []error {
 // updateLocked commits a change to b's record, together with whatever else edit
 // returns. If somebody else has touched the record, it calls edit again.
 func (h *Host) updateLocked(b *box, edit func(next *ledger.Sandbox) (ledger.Commit, error)) error {
-	for {
+	for again := false; ; again = true {
 		if b.record == nil || b.record.Destroyed {
 			return api.Errorf(api.NotFound, "sandbox %q has been destroyed", b.id)
 		}
@@ -315,6 +327,11 @@ func (h *Host) updateLocked(b *box, edit func(next *ledger.Sandbox) (ledger.Comm
 		}
 		if !errors.As(err, &conflict) || conflict.Record != ledger.Record(&next) {
 			return err
+		}
+		if again { // the first conflict was with any renewal since the last commit
+			if err := h.ledger.Insist(h.life, h.self, b.id); err != nil {
+				return err
+			}
 		}
 		if err := h.rereadLocked(b); err != nil {
 			return err

@@ -124,8 +124,9 @@ type Host struct {
 	// load is the latest report; renewals must not wait to make one.
 	load atomic.Pointer[api.Load]
 
-	mu    sync.Mutex
-	boxes map[string]*box
+	mu      sync.Mutex
+	boxes   map[string]*box
+	outages ledger.Waits
 }
 
 // Run is the daemon's life. When ctx ends it pauses every sandbox to storage.
@@ -166,6 +167,7 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 	go h.openUploads()
 	go h.displace()
 	go h.guardStorage()
+	go h.noteOutages()
 	if blob.Replicated(config.Store) { // a directory is as near as the cache
 		go h.warmImages()
 	}

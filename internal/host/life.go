@@ -102,12 +102,10 @@ const leastSiblings = 2
 // Resume implements Host. If it is refused, it has claimed nothing.
 func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
 	ctx = phase.Begin(ctx)
-	// Not the caller's context: a start goes on without it, and the next try waits for that.
-	unanswered, answered := context.WithTimeout(h.life, resumeGrace)
-	defer answered()
+	defer h.attend(req.Ids)()
 	admitted := h.absent(req.Ids)
 	if len(admitted) < leastSiblings {
-		return h.resume(ctx, unanswered, req, admitted)
+		return h.resume(ctx, req, admitted)
 	}
 
 	// A batch that has waited already, for room or for a dead host's term, neither waits for others nor is waited for.
@@ -123,7 +121,7 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	if err := h.resuming.Acquire(ctx, n); err != nil {
 		return nil, err
 	}
-	res, err := h.resume(ctx, unanswered, req, admitted)
+	res, err := h.resume(ctx, req, admitted)
 	h.resuming.Release(n)
 	if err != nil {
 		return nil, err
@@ -149,8 +147,7 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 }
 
 // resume starts the sandboxes of req. admitted has those that are not running here yet.
-// Those that it claims do not expire until unanswered ends.
-func (h *Host) resume(ctx, unanswered context.Context, req *api.HostBatch, admitted map[string]bool) (*api.HostOutcomes, error) {
+func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[string]bool) (*api.HostOutcomes, error) {
 	if len(admitted) > 0 {
 		if err := h.unfit(req.Elsewhere); err != nil {
 			return nil, err
@@ -169,7 +166,6 @@ func (h *Host) resume(ctx, unanswered context.Context, req *api.HostBatch, admit
 	}
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
 		claimed := h.claimLocked(ctx, boxes, req, admitted)
-		h.keepAliveLocked(unanswered, claimed)
 		h.prefetchResumedLocked(claimed)
 		fit, done := h.whileFit(req.Elsewhere)
 		defer done()
@@ -208,30 +204,6 @@ func (h *Host) resume(ctx, unanswered context.Context, req *api.HostBatch, admit
 			return err
 		}), nil
 	})
-}
-
-// resumeGrace is the longest that a resume keeps its sandboxes from expiring.
-const resumeGrace = 10 * time.Minute
-
-// keepAliveLocked renews the claimed sandboxes in the background until ctx ends. A claim
-// starts the time to live, but the start then takes as long as the store does.
-func (h *Host) keepAliveLocked(ctx context.Context, claimed map[*box]error) {
-	byTTL := map[time.Duration][]string{}
-	for b, err := range claimed {
-		if err == nil && b.record.TTL > 0 {
-			byTTL[b.record.TTL] = append(byTTL[b.record.TTL], b.id)
-		}
-	}
-	for ttl, ids := range byTTL {
-		go func() {
-			for sleep(ctx, max(ttl/2, time.Second)) {
-				err := h.ledger.Prolong(ctx, ids, func(s *ledger.Sandbox) bool { return s.Incarnation == h.self.ID })
-				if err != nil && ctx.Err() == nil {
-					slog.Warn("cannot renew sandboxes that are being resumed", "count", len(ids), "error", err)
-				}
-			}
-		}()
-	}
 }
 
 // prefetchResumedLocked fetches whole the packs of many small siblings, images' aside.
@@ -474,6 +446,9 @@ func (h *Host) Update(ctx context.Context, req *api.UpdateRequest) (*api.GuestRe
 				return err
 			} else if spent {
 				return in.SetNetwork(h.life, b.record.Spec.GetNetwork())
+			}
+			if err := h.ledger.CheckRewrite(b.record); err != nil {
+				return err
 			}
 			if err := in.SetNetwork(ctx, req.Network.Common(b.record.Spec.GetNetwork())); err != nil {
 				return err

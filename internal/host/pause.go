@@ -41,16 +41,19 @@ type pause struct {
 	hold bool
 	// alone says that no other pause is competing for the last of the host's room.
 	alone bool
+	// lives has the times to live whose end it is for, if any.
+	lives map[string]*api.Life
 }
 
 // Pause implements Host.
 func (h *Host) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids, pause{key: req.Key, hold: req.Hold, displaces: req.Displaces})}, nil
+	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids, pause{key: req.Key, hold: req.Hold, displaces: req.Displaces, lives: req.Lives})}, nil
 }
 
 // pauseAll pauses sandboxes together. Those for which the host had no room then go one
 // at a time, smallest first, as each that leaves makes room for the next. Those that met damage get that second try too.
 func (h *Host) pauseAll(ctx context.Context, ids []string, how pause) []*api.Outcome {
+	defer h.attend(ids)()
 	outcomes := h.pauseGroups(ctx, ids, how)
 	var refused []int
 	sizes := map[int]uint64{}
@@ -205,6 +208,9 @@ func (h *Host) commitStoredLocked(saves []*stopped, up *upload, how pause) (left
 
 func (h *Host) commitPauseLocked(s *stopped, up *upload, how pause) {
 	s.err = h.updateLocked(s.box, func(next *ledger.Sandbox) (ledger.Commit, error) {
+		if err := how.checkDue(next); err != nil {
+			return ledger.Commit{}, err
+		}
 		if s.capture != nil { // else it never started, so its saved state is all that it has
 			setSaved(next, "", s.root, s.capture.Needs)
 			next.OpenFileBytes = s.capture.OpenFileBytes
@@ -267,8 +273,16 @@ func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *upload, wri
 	if in := b.live.Load(); in != nil && in.Err() != nil {
 		h.failLocked(b, in.Err())
 	}
+	if how.lives != nil { // gateways renew without the host
+		if err := h.rereadLocked(b); err != nil {
+			return err
+		}
+	}
 	in := b.live.Load()
 	if err := h.ownLocked(b); err != nil || in == nil {
+		return err
+	}
+	if err := how.checkDue(b.record); err != nil {
 		return err
 	}
 	weight := int64(min(max(in.CaptureBytes()+in.WakeBytes(), leastWriting), writingBytes/2))

@@ -21,7 +21,7 @@ const longestGap = 4 * failoverInterval
 // them, so it also asks etcd's revisions, timed on the monotonic clock, how old they
 // really are. Janitors hand those ages on, but the time for which none ran does not count:
 // no clock can tell a cluster that was off from one whose clocks were wrong. Nor does an outage of etcd,
-// in which nobody can renew or pause anything, or one of the store, for which saves and starts wait.
+// in which nobody can renew or pause anything.
 type clock struct {
 	members *ledger.Members
 	wall    func() time.Time
@@ -29,8 +29,6 @@ type clock struct {
 	mu     sync.Mutex
 	seen   []sighting // oldest first
 	thinAt int
-	// hostedSince is zero while no host takes sandboxes.
-	hostedSince time.Time
 }
 
 // A sighting says that etcd had got no further than rev at that time.
@@ -54,13 +52,6 @@ func (c *clock) note() {
 	if n := len(c.seen); n > 0 && rev < c.seen[n-1].rev { // etcd was restored
 		c.seen = nil
 	}
-	if !slices.ContainsFunc(c.members.List(), func(s ledger.Status) bool {
-		return s.Role == ledger.Host && s.State == ledger.Live && !s.Load.GetDraining()
-	}) {
-		c.hostedSince = time.Time{}
-	} else if c.hostedSince.IsZero() {
-		c.hostedSince = at
-	}
 	if rev != 0 {
 		if blind := c.blindLocked(at); blind > 0 {
 			for i := range c.seen {
@@ -73,13 +64,6 @@ func (c *clock) note() {
 		c.seen = thinned(c.seen, blur)
 		c.thinAt = 2 * len(c.seen)
 	}
-}
-
-// noteOutage is for when nobody can resume anything, whatever hosts there are.
-func (c *clock) noteOutage() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.hostedSince = time.Time{}
 }
 
 // blindLocked returns how much of the time from the last sighting until then does not count.
@@ -142,16 +126,6 @@ func (j *Janitor) handOnAges() func(context.Context) error {
 
 // Now implements ledger.Clock.
 func (c *clock) Now() time.Time { return c.wall() }
-
-// Hosted implements ledger.Clock.
-func (c *clock) Hosted() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.hostedSince.IsZero() {
-		return 0
-	}
-	return time.Since(c.hostedSince)
-}
 
 // IsLive implements ledger.Clock.
 func (c *clock) IsLive(incarnation string) bool {

@@ -59,13 +59,14 @@ type Config struct {
 
 // Janitor serves api.Janitor while Run runs.
 type Janitor struct {
-	config  Config
-	ledger  *ledger.Ledger
-	store   blob.Store
-	members *ledger.Members
-	roots   *ledger.RootReader
-	stock   stock
-	clock   *clock
+	config   Config
+	ledger   *ledger.Ledger
+	store    blob.Store
+	members  *ledger.Members
+	roots    *ledger.RootReader
+	stock    stock
+	clock    *clock
+	refusals refusals
 	// pausing has the incarnations that are being asked to pause expired sandboxes.
 	pausing sync.Map
 	self    atomic.Pointer[ledger.Incarnation]
@@ -136,15 +137,13 @@ func (j *Janitor) Run(parent context.Context) error {
 	failover.renews = true
 	every("failover", failoverInterval, 0, func(ctx context.Context) error {
 		err := failover.step(ctx)
-		// An etcd that takes no writes renews no life, and a store that is away keeps owners waiting in their calls.
-		if time.Since(failover.written) < lateAfter && !j.stranded.Load() {
+		if time.Since(failover.written) < lateAfter { // an etcd that takes no writes renews no life
 			j.clock.note()
-		} else {
-			j.clock.noteOutage()
 		}
 		return err
 	})
 	every("handing on ages", expiryInterval, 0, j.handOnAges())
+	every("watching etcd's room", expiryInterval, 0, j.noteRefusals)
 	every("expiry", expiryInterval, 0, j.ifFirst(j.expire))
 	every("tidying", tidyInterval, 0, j.ifFirst((&tidier{ledger: j.ledger, clock: j.clock}).step))
 	every("compacting history", historyInterval, 0, j.ifFirst((&history{ledger: j.ledger}).step))

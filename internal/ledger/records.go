@@ -77,6 +77,8 @@ type Sandbox struct {
 	Expires time.Time
 	// Starting says that its fork has not been answered, and that until then it has startGrace to live instead of TTL.
 	Starting bool
+	// lapsed says that its time to live ended while it was not running, and that Expires is LapsedLife after that.
+	lapsed bool
 	// These are the idempotency keys of its last rollback, pause and resume.
 	LastKey, PauseKey, ResumeKey string
 	// earlierKeys stand for those before them, and for those of pauses and resumes that had nothing to do (repeats.go).
@@ -135,7 +137,10 @@ func (s *Sandbox) mortal() bool {
 
 // life is how long before Expires that was set.
 func (s *Sandbox) life() time.Duration {
-	if s.Starting {
+	switch {
+	case s.lapsed:
+		return LapsedLife
+	case s.Starting:
 		return startGrace
 	}
 	return s.TTL
@@ -297,7 +302,7 @@ func (s *Sandbox) Update(req *api.UpdateRequest) {
 
 // RestartTTL counts the sandbox's time to live from now.
 func (s *Sandbox) RestartTTL() {
-	s.Expires, s.Starting = time.Time{}, false
+	s.Expires, s.Starting, s.lapsed = time.Time{}, false, false
 	if s.TTL > 0 {
 		s.Expires = time.Now().Add(s.TTL)
 	}

@@ -108,6 +108,13 @@ func (l *Ledger) measureSpace(ctx context.Context) {
 // CheckSpace fails with ErrFull while etcd has no room for new records. It never waits.
 func (l *Ledger) CheckSpace() error { return l.checkSpace(0, newRecords) }
 
+// Crowded reports whether etcd is so near two thirds of its quota, or beyond, that a gateway may be refusing renewals.
+func (l *Ledger) Crowded() bool {
+	l.space.mu.Lock()
+	defer l.space.mu.Unlock()
+	return l.checkSpaceLocked(l.space.seen.Quota/16, rewrites) != nil
+}
+
 // CheckRewrite fails with ErrFull unless etcd has room for one more version of each record, and for a pause after that.
 func (l *Ledger) CheckRewrite(records ...*Sandbox) error {
 	var bytes int64

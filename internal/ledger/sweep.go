@@ -13,17 +13,12 @@ import (
 // sweepPage is how many index entries a sweep takes at a time.
 const sweepPage = 2000
 
-// displacedGrace is the longest that a displaced or lost sandbox outlives its time once the cluster has hosts again.
-const displacedGrace = time.Hour
-
 // A Clock says which lifetimes are over. Their ends are by the wall clocks of other machines.
 type Clock interface {
 	// Now is the wall clock. Nothing that ends later is over.
 	Now() time.Time
 	// Over judges a lifetime that was written at rev.
 	Over(rev int64, life time.Duration, end time.Time) bool
-	// Hosted is for how long some host has been taking sandboxes, without a break.
-	Hosted() time.Duration
 	// IsLive reports whether the incarnation with that id was live when it was last looked at.
 	IsLive(incarnation string) bool
 }
@@ -62,81 +57,6 @@ func revisions(pairs []kv.Pair) map[string]int64 {
 		revs[p.Key] = p.Rev
 	}
 	return revs
-}
-
-// Expire deletes the snapshots and destroys the sandboxes whose time is up.
-// Those that asked to be paused instead it leaves as they are, and hands to pause.
-func (l *Ledger) Expire(ctx context.Context, clock Clock, pause func(*Sandbox)) error {
-	now := clock.Now()
-	// An index entry is written only when the end changes. One that is not on the page has just been.
-	over := func(page map[string]int64, prefix, id string, life time.Duration, end time.Time) bool {
-		rev, listed := page[prefix+timeKey(end)+id]
-		return listed && !end.IsZero() && clock.Over(rev, life, end)
-	}
-	err := l.eachPage(ctx, due(sandboxExpiryPrefix, now).Keys(), func(pairs []kv.Pair) error {
-		page := revisions(pairs)
-		_, err := l.destroyIf(ctx, suffixes(pairs, sandboxExpiryPrefix, timeLen), func(s *Sandbox) bool {
-			due := s.mortal() && over(page, sandboxExpiryPrefix, s.ID, s.life(), s.Expires)
-			needsHost := s.Paused() || s.Failed != nil || !clock.IsLive(string(s.Incarnation))
-			if needsHost && clock.Hosted() < min(s.TTL, displacedGrace) { // its owner has had no chance to use it
-				return false
-			}
-			if due && s.Spec.GetPauseOnExpiry() {
-				pause(s)
-				return false
-			}
-			return due
-		})
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return l.eachPage(ctx, due(snapshotExpiryPrefix, now).Keys(), func(pairs []kv.Pair) error {
-		records, err := getAll(ctx, l, snapshotPrefix, suffixes(pairs, snapshotExpiryPrefix, timeLen), decodeSnapshot)
-		if err != nil {
-			return err
-		}
-		var commits []Commit
-		page := revisions(pairs)
-		for _, s := range records {
-			if over(page, snapshotExpiryPrefix, s.ID, s.Expires.Sub(s.Created), s.Expires) {
-				commits = append(commits, Commit{Delete: []Record{s}})
-			}
-		}
-		return unlessConflict(l.CommitEach(ctx, commits))
-	})
-}
-
-// Prolong counts afresh the time to live of those sandboxes that are wanted. It is for
-// when the cluster keeps their owners waiting. It shortens no life, and ignores unknown ids.
-func (l *Ledger) Prolong(ctx context.Context, ids []string, wanted func(*Sandbox) bool) error {
-	for len(ids) > 0 {
-		records, err := l.GetSandboxes(ctx, ids)
-		if err != nil {
-			return err
-		}
-		records = slices.DeleteFunc(records, func(s *Sandbox) bool {
-			return s == nil || s.Destroyed || !s.mortal() || time.Until(s.Expires) >= s.TTL || !wanted(s)
-		})
-		if len(records) == 0 {
-			return nil
-		}
-		commits := make([]Commit, len(records))
-		for i, s := range records {
-			s.RestartTTL()
-			commits[i].Put = []Record{s}
-		}
-		ids = nil
-		for i, err := range l.CommitEach(ctx, commits) {
-			if errors.Is(err, ErrConflict) {
-				ids = append(ids, records[i].ID)
-			} else if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // Tombstones deletes those whose incarnation is fenced, and returns the ids of

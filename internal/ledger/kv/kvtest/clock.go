@@ -1,9 +1,6 @@
 package kvtest
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // At is a ledger.Clock that trusts all wall clocks, and stands still.
 type At time.Time
@@ -13,9 +10,6 @@ func (at At) Now() time.Time { return time.Time(at) }
 
 // Over implements ledger.Clock.
 func (at At) Over(_ int64, _ time.Duration, end time.Time) bool { return !end.After(at.Now()) }
-
-// Hosted implements ledger.Clock. There have always been hosts.
-func (At) Hosted() time.Duration { return math.MaxInt64 }
 
 // IsLive implements ledger.Clock.
 func (At) IsLive(string) bool { return true }

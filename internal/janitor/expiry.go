@@ -1,0 +1,152 @@
+package janitor
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+const (
+	// hostTimeout bounds one call to a host. What it leaves is asked for again.
+	hostTimeout  = 5 * time.Second
+	pauseTimeout = 5 * time.Minute
+	hostsAtOnce  = 128
+)
+
+// refusals are the times in which etcd was so full that renewals may have been refused.
+type refusals struct {
+	mu    sync.Mutex
+	waits ledger.Waits
+}
+
+// noteRefusals is for every janitor, as any may become the first.
+func (j *Janitor) noteRefusals(context.Context) error {
+	if j.ledger.Crowded() {
+		j.refusals.mu.Lock()
+		defer j.refusals.mu.Unlock()
+		j.refusals.waits.Add(time.Now().Add(-2 * expiryInterval))
+	}
+	return nil
+}
+
+// An expiry is one round of ending what is past its time to live (ledger/expiry.go).
+type expiry struct {
+	*Janitor
+	mu sync.Mutex
+	// silent hosts are not asked again in this round.
+	silent map[ledger.IncarnationID]bool
+	// sleepy has the sandboxes that have asked to be paused instead.
+	sleepy map[ledger.IncarnationID][]*ledger.Sandbox
+}
+
+// expire also reminds hosts of their tombstones.
+func (j *Janitor) expire(ctx context.Context) error {
+	e := &expiry{Janitor: j, silent: map[ledger.IncarnationID]bool{}, sleepy: map[ledger.IncarnationID][]*ledger.Sandbox{}}
+	if err := j.ledger.Expire(ctx, j.clock, func(overdue []*ledger.Sandbox) []*ledger.Sandbox { return e.judge(ctx, overdue) }); err != nil {
+		return err
+	}
+	waiting, err := j.ledger.Tombstones(ctx)
+	if err != nil {
+		return err
+	}
+	var calls errgroup.Group
+	calls.SetLimit(hostsAtOnce)
+	for id, sandboxes := range waiting {
+		calls.Go(func() error {
+			_, _ = askHost(ctx, j, id, "tombstones", apiconnect.HostClient.Destroy, &api.HostBatch{Ids: sandboxes}, hostTimeout)
+			return nil
+		})
+	}
+	for id, sandboxes := range e.sleepy {
+		calls.Go(func() error {
+			// A large pause outlasts this step, and would never end if each step began it anew.
+			if _, busy := j.pausing.LoadOrStore(id, true); !busy {
+				stop, done := context.WithTimeout(ctx, hostTimeout)
+				go func() {
+					defer done()
+					defer j.pausing.Delete(id)
+					_, _ = askHost(context.WithoutCancel(ctx), j, id, "pauses", apiconnect.HostClient.Pause, batchOf(sandboxes), pauseTimeout)
+				}()
+				<-stop.Done()
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+// judge returns those of the running sandboxes that are to be destroyed.
+func (e *expiry) judge(ctx context.Context, overdue []*ledger.Sandbox) (doomed []*ledger.Sandbox) {
+	byHost := map[ledger.IncarnationID][]*ledger.Sandbox{}
+	e.refusals.mu.Lock()
+	for _, s := range overdue {
+		if !e.silent[s.Incarnation] && ledger.HadItsTime(s.TTL, s.Expires, &e.refusals.waits) {
+			byHost[s.Incarnation] = append(byHost[s.Incarnation], s)
+		}
+	}
+	e.refusals.mu.Unlock()
+	var calls errgroup.Group
+	calls.SetLimit(hostsAtOnce)
+	for id, sandboxes := range byHost {
+		calls.Go(func() error {
+			asked := batchOf(sandboxes)
+			agreed, err := askHost(ctx, e.Janitor, id, "expiries", apiconnect.HostClient.Overdue, asked, hostTimeout)
+			if connect.CodeOf(err) == connect.CodeUnimplemented { // it is of an earlier release
+				agreed, err = asked, nil
+			}
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			e.silent[id] = err != nil
+			for _, s := range sandboxes {
+				switch {
+				case !slices.Contains(agreed.GetIds(), s.ID):
+				case s.Spec.GetPauseOnExpiry():
+					e.sleepy[id] = append(e.sleepy[id], s)
+				default:
+					doomed = append(doomed, s)
+				}
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // none fails
+	return doomed
+}
+
+func batchOf(overdue []*ledger.Sandbox) *api.HostBatch {
+	batch := &api.HostBatch{Lives: map[string]*api.Life{}}
+	for _, s := range overdue {
+		batch.Ids = append(batch.Ids, s.ID)
+		batch.Lives[s.ID] = &api.Life{Ttl: durationpb.New(s.TTL), Expires: timestamppb.New(s.Expires)}
+	}
+	return batch
+}
+
+// askHost returns nil for a host that is not live.
+func askHost[R any](
+	ctx context.Context, j *Janitor, id ledger.IncarnationID, what string,
+	call func(apiconnect.HostClient, context.Context, *api.HostBatch) (*R, error), batch *api.HostBatch, timeout time.Duration,
+) (*R, error) {
+	host, ok := j.members.Get(id)
+	if !ok || host.State != ledger.Live {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	res, err := call(j.config.Hosts(host.Address), ctx, batch)
+	if err != nil {
+		slog.Info("janitor: a host has not confirmed its "+what, "host", host.Name, "count", len(batch.Ids), "err", err)
+	}
+	return res, err
+}

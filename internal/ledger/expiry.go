@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+)
+
+// An expiry cannot be undone, so it needs evidence that the owner has let the life run out (journal/expiry.md, test/model/expiry.pml):
+//   - A renewal is one write by a gateway, which waits for no host and no store.
+//   - A sandbox that is running ends only once its host agrees, which does not count the time for which it kept the owner waiting.
+//   - One that is not running has no such witness. It lapses, and is removed a day later unless it is renewed or resumed.
+
+// LapsedLife is for how long a sandbox that is not running outlives its time to live.
+const LapsedLife = 24 * time.Hour
+
+// Expire deletes the snapshots whose time is up, and applies the rules above to sandboxes. It gives those that are running
+// and overdue to judge, a page at a time, and destroys those that it returns unless they have been renewed meanwhile.
+func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox) []*Sandbox) error {
+	now := clock.Now()
+	// An index entry is written only when the end changes. One that is not on the page has just been.
+	over := func(page map[string]int64, prefix, id string, life time.Duration, end time.Time) bool {
+		rev, listed := page[prefix+timeKey(end)+id]
+		return listed && !end.IsZero() && clock.Over(rev, life, end)
+	}
+	err := l.eachPage(ctx, due(sandboxExpiryPrefix, now).Keys(), func(pairs []kv.Pair) error {
+		records, err := l.GetSandboxes(ctx, suffixes(pairs, sandboxExpiryPrefix, timeLen))
+		if err != nil {
+			return err
+		}
+		page := revisions(pairs)
+		overdue := func(s *Sandbox) bool {
+			return s != nil && !s.Destroyed && s.mortal() && over(page, sandboxExpiryPrefix, s.ID, s.life(), s.Expires)
+		}
+		var running, ended []*Sandbox
+		var lapses []Commit
+		for _, s := range records {
+			switch {
+			case !overdue(s):
+			case !s.Paused() && s.Failed == nil && clock.IsLive(string(s.Incarnation)):
+				running = append(running, s)
+			case s.Spec.GetPauseOnExpiry(): // it is as good as paused
+			case s.lapsed:
+				ended = append(ended, s)
+			default:
+				s.Expires, s.lapsed, s.Starting = time.Now().Add(LapsedLife), true, false
+				lapses = append(lapses, Commit{Put: []Record{s}})
+			}
+		}
+		if len(running) > 0 {
+			ended = append(ended, judge(running)...)
+		}
+		return errors.Join(l.destroyUnchanged(ctx, ended), unlessConflict(slices.DeleteFunc(l.CommitEach(ctx, lapses), func(err error) bool {
+			return errors.Is(err, ErrFull) // it stays as it is until there is room
+		})))
+	})
+	if err != nil {
+		return err
+	}
+	return l.eachPage(ctx, due(snapshotExpiryPrefix, now).Keys(), func(pairs []kv.Pair) error {
+		records, err := getAll(ctx, l, snapshotPrefix, suffixes(pairs, snapshotExpiryPrefix, timeLen), decodeSnapshot)
+		if err != nil {
+			return err
+		}
+		var commits []Commit
+		page := revisions(pairs)
+		for _, s := range records {
+			if over(page, snapshotExpiryPrefix, s.ID, s.Expires.Sub(s.Created), s.Expires) {
+				commits = append(commits, Commit{Delete: []Record{s}})
+			}
+		}
+		return unlessConflict(l.CommitEach(ctx, commits))
+	})
+}
+
+// destroyUnchanged passes over a sandbox that has been written since it was read. It is judged again in the next round.
+func (l *Ledger) destroyUnchanged(ctx context.Context, records []*Sandbox) error {
+	ids, revs := make([]string, len(records)), map[string]int64{}
+	for i, s := range records {
+		ids[i], revs[s.ID] = s.ID, s.Rev
+	}
+	_, err := l.destroyIf(ctx, ids, func(s *Sandbox) bool { return s.Rev == revs[s.ID] })
+	return err
+}
+
+// Each renewal spoils whatever its sandbox's host is about to commit. So that many cannot keep a save from ever landing,
+// the host writes its entry in the index of owners again. While that is newer than the record, renewals give way.
+const longestGivingWay = 2 * time.Second
+
+// Insist asks the renewals of one of inc's sandboxes to wait for its next commit.
+func (l *Ledger) Insist(ctx context.Context, inc *Incarnation, id string) error {
+	key := ownerPrefix + string(inc.ID) + id
+	_, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(key)}, Then: []kv.Op{kv.Put(key, nil)}})
+	return err
+}
+
+// GiveWay waits a little if s's host has insisted. It fails with a *ConflictError once the record has changed.
+func (l *Ledger) GiveWay(ctx context.Context, s *Sandbox) error {
+	for began := time.Now(); !s.Paused() && time.Since(began) < longestGivingWay; {
+		res, err := l.read(ctx, kv.Get(s.key()).Keys(), kv.Get(ownerPrefix+string(s.Incarnation)+s.ID).Keys())
+		switch {
+		case err != nil:
+			return err
+		case res.Replies[0].One().Rev != s.Rev:
+			return &ConflictError{s}
+		case res.Replies[1].One().Rev <= s.Rev:
+			return nil
+		}
+		if err := sleep(ctx, longestGivingWay/40); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+)
+
+// Waits are the times in which the cluster has kept an owner from renewing. They do not count towards a life.
+// The zero value has none. It needs a lock of its user's.
+type Waits struct{ spans []span }
+
+type span struct{ from, until time.Time }
+
+// mostSpans bounds the memory. Beyond it the two nearest are joined, which only makes lives longer.
+const mostSpans = 64
+
+// Add notes a wait from then until now.
+func (w *Waits) Add(from time.Time) {
+	for len(w.spans) > 0 && !w.spans[len(w.spans)-1].until.Before(from) {
+		last := w.spans[len(w.spans)-1]
+		if w.spans = w.spans[:len(w.spans)-1]; last.from.Before(from) {
+			from = last.from
+		}
+	}
+	if w.spans = append(w.spans, span{from, time.Now()}); len(w.spans) <= mostSpans {
+		return
+	}
+	gap, nearest := func(i int) time.Duration { return w.spans[i].from.Sub(w.spans[i-1].until) }, 1
+	for i := 2; i < mostSpans/2; i++ { // of the older half, so that the present stays exact
+		if gap(i) < gap(nearest) {
+			nearest = i
+		}
+	}
+	w.spans[nearest-1].until = w.spans[nearest].until
+	w.spans = slices.Delete(w.spans, nearest, nearest+1)
+}
+
+// HadItsTime reports whether a life that a janitor has found overdue is so without the waits too.
+func HadItsTime(ttl time.Duration, expires time.Time, waits ...*Waits) bool {
+	now := time.Now()
+	overdue := min(max(0, now.Sub(expires)), 1<<61) // by wall clocks, but ttl has passed on any
+	began := now.Add(-ttl).Add(-overdue)
+	for _, w := range waits {
+		for _, s := range w.spans {
+			overdue -= max(0, min(s.until.Sub(s.from), s.until.Sub(began)))
+		}
+	}
+	return overdue >= 0
+}
