@@ -268,20 +268,17 @@ func (h *Handler) describe(r *http.Request, box *api.Sandbox) object {
 
 // ended reports whether a sandbox no longer exists as far as E2B is concerned, which has no word for "lost".
 func ended(box *api.Sandbox) bool {
-	expired := box.State == api.Sandbox_LIVE && box.Expires != nil && box.Expires.AsTime().Before(time.Now())
-	return box.State == api.Sandbox_LOST || expired && !box.Spec.GetPauseOnExpiry()
+	return box.State == api.Sandbox_LOST
 }
 
-// find reads a sandbox that has not ended.
-func (h *Handler) find(ctx context.Context, id string) (*api.Sandbox, error) {
+// findAtOnce is find for a call that may save a sandbox that is overdue.
+func (h *Handler) findAtOnce(ctx context.Context, id string) (*api.Sandbox, error) {
 	box, err := h.yard.Sandbox(id).Get(ctx)
 	switch {
 	case err != nil:
 		return nil, err
 	case box.State == api.Sandbox_LOST:
 		return nil, api.Errorf(api.SandboxLost, "sandbox %s is lost; `forkyard resume` returns it to its last saved state", id)
-	case ended(box):
-		return nil, api.Errorf(api.NotFound, "sandbox %s has reached its timeout", id)
 	}
 	return box, nil
 }
@@ -291,7 +288,7 @@ func (h *Handler) open(r *http.Request, body any) (*api.Sandbox, *client.Sandbox
 	if err := decode(r, body); err != nil {
 		return nil, nil, err
 	}
-	box, err := h.find(r.Context(), r.PathValue("id"))
+	box, err := h.findAtOnce(r.Context(), r.PathValue("id"))
 	return box, h.yard.SandboxAt(box.GetId(), box.GetGeneration()), err
 }
 
