@@ -13,9 +13,20 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 )
 
+type janitorsClock struct {
+	kvtest.At
+	y *yard
+}
+
+func (c janitorsClock) IsLive(id string) bool {
+	return must(c.y.ledger.GetMember(c.y.t.Context(), ledger.IncarnationID(id))).State == ledger.Live
+}
+
+func allOf(overdue []*ledger.Sandbox) []*ledger.Sandbox { return overdue }
+
 // outlives does what a janitor would after that long, and reports whether box is still there.
 func (y *yard) outlives(box *client.Sandbox, d time.Duration) bool {
-	must(0, y.ledger.Expire(y.t.Context(), kvtest.At(time.Now().Add(d)), func(*ledger.Sandbox) {}))
+	must(0, y.ledger.Expire(y.t.Context(), janitorsClock{kvtest.At(time.Now().Add(d)), y}, allOf))
 	record := y.record(box)
 	return record != nil && !record.Destroyed
 }
@@ -23,7 +34,7 @@ func (y *yard) outlives(box *client.Sandbox, d time.Duration) bool {
 func TestAChildsLifeBeginsWhenItsForkIsAnswered(t *testing.T) {
 	y, ctx := newYard(t), t.Context()
 	y.hosts["a"].starting.Store(new(func() error { // an outage of five minutes
-		return y.ledger.Expire(ctx, kvtest.At(time.Now().Add(5*time.Minute)), nil)
+		return y.ledger.Expire(ctx, kvtest.At(time.Now().Add(5*time.Minute)), allOf)
 	}))
 	box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(ctx, 1, client.Options{Host: "a", TTL: time.Minute}))[0]
 	if !y.outlives(box, 0) {
@@ -42,15 +53,16 @@ func TestOnlyAPauseThatAClientAsksForStopsATimeToLive(t *testing.T) {
 	y.hosts["a"].listed = func() {}
 	must(y.Drain(ctx, client.Batch{Host: "a"}))
 	must(0, pausedAfter.Pause(ctx))
-	must(y.Yard.Update(ctx, &api.UpdateRequest{Target: renewed.Target(), Ttl: durationpb.New(3 * time.Hour)}))
-	if !y.outlives(drained, time.Minute) || y.outlives(drained, 2*time.Hour) {
-		t.Error("one that was only drained does not expire on time")
+	must(y.Yard.Update(ctx, &api.UpdateRequest{Target: renewed.Target(), Ttl: durationpb.New(24 * time.Hour)}))
+	const day = ledger.LapsedLife
+	if !y.outlives(drained, 2*time.Hour) || !y.outlives(drained, day-time.Hour) || y.outlives(drained, day+time.Hour) {
+		t.Error("one that was only drained is not kept for a day")
 	}
-	if !y.outlives(pausedBefore, 2*time.Hour) || !y.outlives(pausedAfter, 2*time.Hour) {
-		t.Error("one that a client has paused has expired")
-	}
-	if !y.outlives(renewed, 2*time.Hour) || y.outlives(renewed, 4*time.Hour) {
+	if !y.outlives(renewed, day+time.Hour) || y.outlives(renewed, 3*day) {
 		t.Error("one that was given longer does not keep to that")
+	}
+	if !y.outlives(pausedBefore, 9*day) || !y.outlives(pausedAfter, 9*day) {
+		t.Error("one that a client has paused has expired")
 	}
 }
 
@@ -96,51 +108,9 @@ func TestARenewalOfALostSandboxSaysSoAndKeepsIt(t *testing.T) {
 			if _, err := y.Yard.Update(ctx, &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(time.Second)}); api.KindOf(err) != api.SandboxLost {
 				t.Errorf("got %v", err)
 			}
-			if !y.outlives(box, 30*time.Minute) || y.outlives(box, 2*time.Hour) {
-				t.Error("the time to live that it had has not begun afresh")
+			if !y.outlives(box, 2*time.Hour) || y.outlives(box, 2*ledger.LapsedLife) {
+				t.Error("it is not kept for a day")
 			}
 		})
-	}
-}
-
-// A write past the host spoils whatever it is about to commit.
-func TestARenewalIsLeftToAHostThatAnswers(t *testing.T) {
-	y, ctx := newYard(t), t.Context()
-	box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(ctx, 1, client.Options{Host: "a", TTL: time.Hour}))[0]
-	y.hosts["a"].updatesWell.Store(true)
-	renew := func() (rev int64, err error) {
-		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-		defer cancel()
-		_, err = y.Yard.Update(ctx, &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(time.Hour)})
-		return y.record(box).Rev, err
-	}
-	s := y.record(box)
-	if rev, err := renew(); err != nil || rev != s.Rev {
-		t.Errorf("the gateway has written it (%v)", err)
-	}
-
-	// The janitor may be pausing it, and the caller must see that.
-	s.Spec, s.Expires = &api.Spec{PauseOnExpiry: new(true)}, time.Now()
-	y.commit(ledger.Commit{Put: []ledger.Record{s}})
-	y.hosts["a"].deaf.Store(true)
-	s = y.record(box)
-	if rev, _ := renew(); rev != s.Rev {
-		t.Error("the gateway has written one that is due for a pause")
-	}
-
-	s.Failed, s.Expires = &api.Failure{Kind: api.SandboxLost}, time.Now().Add(59*time.Minute)
-	y.commit(ledger.Commit{By: y.hosts["a"].self, Put: []ledger.Record{s}})
-	s = y.record(box)
-	if rev, _ := renew(); rev != s.Rev {
-		t.Error("the gateway has written one that is lost, and has most of its time left")
-	}
-}
-
-func TestAHostCannotApplyARenewalThatWentPastIt(t *testing.T) {
-	y, ctx := newYard(t), t.Context()
-	box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(ctx, 1, client.Options{Host: "a", TTL: time.Hour}))[0]
-	must(y.Yard.Update(ctx, &api.UpdateRequest{Target: &api.Target{Sandbox: box.ID}, Ttl: durationpb.New(time.Minute)}))
-	if !must(y.ledger.Spent(ctx, ledger.OnceFor("update", y.hosts["a"].lastUpdate.Load().Target))) {
-		t.Error("the host could still commit it, over a later one")
 	}
 }

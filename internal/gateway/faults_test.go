@@ -38,12 +38,9 @@ func (c *clerk) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcom
 	})
 }
 
-// Update answers as the successor of a crashed daemon does, unless updatesWell is set. It writes nothing.
-func (c *clerk) Update(_ context.Context, req *api.UpdateRequest) (*api.GuestResponse, error) {
-	c.lastUpdate.Store(req)
-	if c.updates.Add(1); c.updatesWell.Load() {
-		return &api.GuestResponse{}, nil
-	}
+// Update answers as the successor of a crashed daemon does.
+func (c *clerk) Update(context.Context, *api.UpdateRequest) (*api.GuestResponse, error) {
+	c.updates.Add(1)
 	return nil, api.Errorf(api.Moved, "not here")
 }
 

@@ -68,9 +68,7 @@ type clerk struct {
 	// starting, if it is set, is taken by the next Start, which fails as it says.
 	starting atomic.Pointer[func() error]
 	// stranded says that it cannot reach the store. fetched has the sandboxes whose data it was told to read.
-	stranded    atomic.Bool
-	updatesWell atomic.Bool
-	lastUpdate  atomic.Pointer[api.UpdateRequest]
+	stranded atomic.Bool
 	// deaf says that it answers no request, and renews all the same.
 	deaf    atomic.Bool
 	fetched sync.Map

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,21 +18,19 @@ const leastWait = time.Second
 
 // Overdue implements Host.
 func (h *Host) Overdue(ctx context.Context, req *api.HostBatch) (*api.HostBatch, error) {
-	res := &api.HostBatch{}
+	return &api.HostBatch{Ids: h.overdue(req.Lives)}, h.mayAnswer(ctx)
+}
+
+func (h *Host) overdue(lives map[string]*api.Life) (ids []string) {
 	h.mu.Lock()
-	for id, life := range req.Lives {
-		waits := new(ledger.Waits)
-		if b := h.boxes[id]; b != nil && b.users > 0 {
-			continue
-		} else if b != nil {
-			waits = &b.waits
-		}
-		if ledger.HadItsTime(life.Ttl.AsDuration(), life.Expires.AsTime(), waits, &h.outages) {
-			res.Ids = append(res.Ids, id)
+	defer h.mu.Unlock()
+	for id, life := range lives {
+		b := cmp.Or(h.boxes[id], new(box))
+		if b.users == 0 && ledger.HadItsTime(life.Ttl.AsDuration(), life.Expires.AsTime(), &b.waits, &h.outages) {
+			ids = append(ids, id)
 		}
 	}
-	h.mu.Unlock()
-	return res, h.mayAnswer(ctx)
+	return ids
 }
 
 // noteOutages records when all sandboxes' calls may have been waiting.

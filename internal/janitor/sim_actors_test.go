@@ -321,6 +321,8 @@ type mute struct{ apiconnect.HostClient }
 
 func (mute) Destroy(context.Context, *api.HostBatch) (*api.HostOutcomes, error) { return nil, errFault }
 
+func (mute) Overdue(_ context.Context, req *api.HostBatch) (*api.HostBatch, error) { return req, nil }
+
 func runJanitor(p *process) {
 	j := must(New(Config{Ledger: p.ledger, Store: p.store, Hosts: func(string) apiconnect.HostClient { return mute{} }}))
 	j.chunks = func() (snapshot.Reader, error) { return direct{p.store}, nil }

@@ -55,20 +55,15 @@ func TestAJanitorWithoutTheStoreLeavesItsTasksToAnother(t *testing.T) {
 	})
 }
 
-// Calls wait for the store, so their callers can neither finish a pause nor go on to renew.
-func TestAnOutageOfTheStoreUsesUpNoLife(t *testing.T) {
+// A host knows whether the store has kept an owner waiting. That a janitor cannot reach it says nothing of that.
+func TestLivesEndWhileTheJanitorCannotReachTheStore(t *testing.T) {
 	runSkewed(t, func(t *testing.T, s *skewed) {
 		far := &farSide{bucket: s.bucket}
 		go newJanitor(t, s.etcd, far).Run(t.Context())
 		time.Sleep(3 * time.Second)
 		left := s.mortals("key")
 		far.cut.Store(true)
-		time.Sleep(2 * testLife)
-		far.cut.Store(false)
-		if time.Sleep(testLife - 30*time.Second); left() != 2 {
-			t.Errorf("only %d of 2 have lived their time", left())
-		}
-		if time.Sleep(time.Minute); left() != 0 {
+		if time.Sleep(testLife + 10*time.Second); left() != 0 {
 			t.Errorf("%d have outlived their time", left())
 		}
 	})

@@ -198,9 +198,7 @@ signal.sigwait([signal.SIGIO]); time.sleep(1.5)"""
     expect("after it has delayed its own start", got, "a timeout")
 
 
-@pytest.mark.parametrize(
-    "client", ["ours", pytest.param("e2b", marks=pytest.mark.bug("UO-6", "its renewal: .*NotFound"))]
-)
+@pytest.mark.parametrize("client", ["ours", "e2b"])
 def test_an_outage_of_etcd_uses_up_no_time_to_live(cluster, client):
     yard, theirs = cluster.start(), Sandbox.create(timeout=12)
     cluster.fence("host0", 10)

@@ -50,7 +50,6 @@ def add_distant_host(cluster, store, delay):
     cluster.add_host("--store", url(store), wrapper=wrapper)
 
 
-@pytest.mark.bug("ZO-3", "a pause among overlapping renewals: no answer")
 def test_a_slow_pause_ends_though_renewals_overlap(cluster):
     store = Endpoint({})
     yard = cluster.start("--store", url(store), memory="1GiB")

@@ -157,9 +157,7 @@ def test_a_restore_of_etcd_stops_a_collection(cluster, collection):
     expect("after the restore", f"{len(left - stored())} packs were deleted", "0 packs were deleted")
 
 
-@pytest.mark.parametrize(
-    "quota_mib", [8192, pytest.param(48, marks=pytest.mark.bug("GO-3", r"renewed all the time: \[.*NotFound"))]
-)
+@pytest.mark.parametrize("quota_mib", [8192, 48])
 def test_a_sandbox_does_not_expire_while_its_renewals_are_refused(cluster, quota_mib):
     """Large records and a small quota stand in for many records."""
     yard = cluster.start("--etcd", Etcd(cluster, quota_mib << 20).url)
