@@ -1,6 +1,6 @@
 # An outage of etcd destroyed sandboxes whose owners were renewing them
 
-**Ids:** UO-6, VO-1. Independent testers found them. **Partly fixed.**
+**Ids:** UO-6, VO-1. Independent testers found them. Fixed; what is called open below, by [one rule](expiry.md).
 
 **How it showed.** Sandboxes had 30 s to live, and were renewed every 5. etcd was away for 40 s. When it came back, the janitor destroyed up to all 16 before their owners' waiting renewals or pauses got through.
 

@@ -1,6 +1,6 @@
 # A sandbox expires while its resume or its save waits for the store
 
-**Ids:** WO-1, YO-4, ZO-1 to ZO-5. An independent tester found it. **A part of it is open.**
+**Ids:** WO-1, YO-4, ZO-1 to ZO-5. An independent tester found it. All are fixed by [one rule](expiry.md), which has replaced the fixes below and some of their tests.
 
 **How it showed.** Sandboxes had 20 s to live, and the store was away for 40 s.
 - One had been paused, and was resumed meanwhile. The resume succeeded when the store was back, and the next call was `NotFound`. Its acknowledged pause was gone.

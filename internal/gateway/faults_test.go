@@ -166,7 +166,7 @@ func TestUpdateRestsBetweenTries(t *testing.T) {
 	y := newYard(t)
 	box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(t.Context(), 1, client.Options{Host: "a"}))[0]
 	began := time.Now()
-	go y.Yard.Update(t.Context(), &api.UpdateRequest{Target: box.Target()})
+	go y.Yard.Update(t.Context(), &api.UpdateRequest{Target: box.Target(), Network: &api.Network{}})
 	await(func() bool { return y.hosts["a"].updates.Load() >= 10 })
 	if took := time.Since(began); took < 500*time.Millisecond { // a slow machine only makes it longer
 		t.Errorf("ten tries took %v", took)
