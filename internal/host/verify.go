@@ -113,21 +113,29 @@ func lookFor(ctx context.Context, store blob.Store, id pack.ID) error {
 	}
 }
 
-// checkRollback refuses a snapshot whose manifest is missing or damaged, or that checkStillStored would refuse, while the
-// sandbox still has its state. Every other error is left for the rollback itself to meet.
-func (h *Host) checkRollback(ctx context.Context, id string) error {
+// checkRollback refuses a snapshot that is damaged or does not restore, while b's sandbox still has its state. Every other
+// error is left for the rollback itself to meet.
+func (h *Host) checkRollback(ctx context.Context, b *box, id string) error {
 	snap, err := h.ledger.GetSnapshot(ctx, id)
-	if err != nil {
+	if err != nil || h.checkClass(snap.Needs) != nil {
 		return nil
 	}
 	if err = h.checkStillStored(ctx, snap.Root); err == nil {
 		_, err = snapshot.OpenGuarded(ctx, h.chunks, snap.Root, func() error { return errors.ErrUnsupported }) // a large state is not read twice
 	}
-	if api.KindOf(err) != api.Corrupt && !errors.Is(err, chunk.ErrCorrupt) && !errors.Is(err, blob.ErrNotFound) {
-		return nil
+	// It needs no trial of what it has itself started from.
+	if in := b.live.Load(); in != nil && !in.began.Root.Equal(snap.Root) && (err == nil || errors.Is(err, errors.ErrUnsupported)) {
+		if err = take(ctx, h.working); err == nil {
+			err = in.TryRollback(ctx, snap.Root)
+			<-h.working
+		}
+	}
+	failure := failureOf(err)
+	if kind := failure.GetKind(); kind != api.Corrupt && kind != api.Incompatible && kind != api.LimitExceeded {
+		return ctx.Err()
 	}
 	if now, err := h.ledger.GetSnapshot(ctx, id); err != nil || !now.Root.Equal(snap.Root) {
 		return nil // it has been compacted or deleted meanwhile
 	}
-	return api.Errorf(api.Corrupt, "snapshot %s cannot be read, so the sandbox is as it was: %s", id, api.FailureOf(err).Message)
+	return api.Errorf(failure.Kind, "snapshot %s cannot be restored, so the sandbox is as it was: %s", id, failure.Message)
 }

@@ -1,0 +1,18 @@
+package sandbox
+
+import (
+	"context"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// TryRollback restores root on trial, with the sandbox's limits, while the sandbox runs on. It fails only if root is
+// damaged or will not restore. Whatever else goes wrong can pass, and then a later start succeeds.
+func (s *Sandbox) TryRollback(ctx context.Context, root snapshot.Root) error {
+	err := s.restoreOnTrial(ctx, &Capture{Root: root}, purpose{runsOn: true})
+	if kind := api.KindOf(err); kind == api.Corrupt || kind == api.Incompatible || kind == api.LimitExceeded {
+		return err
+	}
+	return ctx.Err()
+}
