@@ -1,20 +1,14 @@
-//go:build known
-
 package gateway
 
 import (
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
 
 func TestNoCallFindsNothingInAnEtcdThatHasJustLostItsData(t *testing.T) {
-	if knownbug.Shows(t, "UO-3", `a listing gives 0 snapshots, and <nil>`) {
-		return
-	}
 	y, ctx := newYard(t), t.Context()
 	y.save(&ledger.Snapshot{ID: "s"})
 	if got := must(y.Yard.ListSnapshots(ctx, &api.ListRequest{})); len(got.Snapshots) != 1 {

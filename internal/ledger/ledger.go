@@ -45,9 +45,11 @@ type Ledger struct {
 
 	store   kv.Store
 	cluster string
-	level   atomic.Uint32
-	lanes   lanes
-	space   space
+	// clusterRev is the revision at which clusterKey was last seen to be ours.
+	clusterRev atomic.Int64
+	level      atomic.Uint32
+	lanes      lanes
+	space      space
 	// reading counts the records that a host is reading in bulk. It is nil for any other role.
 	reading atomic.Pointer[semaphore.Weighted]
 	// stampsSeen is the revision up to which Tidy has looked at the stamps.
@@ -82,6 +84,7 @@ func OpenStore(ctx context.Context, store kv.Store) (*Ledger, error) {
 	if err == nil {
 		found := res.Replies[len(res.Replies)-len(reads):]
 		l.cluster, _ = decodeCluster(found[0].One())
+		l.clusterRev.Store(found[0].One().Rev)
 		l.noteLevel(found[1].One())
 		err = l.checkCluster(found[0].One())
 	}
@@ -144,7 +147,17 @@ func (l *Ledger) retryWithin(ctx context.Context, txn kv.Txn, timeout func(try i
 
 // read runs at most kv.MaxOps reads at one revision.
 func (l *Ledger) read(ctx context.Context, ops ...kv.Op) (kv.Result, error) {
-	return l.retry(ctx, kv.Txn{Then: ops})
+	// An etcd that has lost its data must not pass for a cluster with nothing in it.
+	for {
+		res, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Unchanged(clusterKey, l.clusterRev.Load())}, Then: ops, Else: []kv.Op{kv.Get(clusterKey)}})
+		if err != nil || res.Succeeded {
+			return res, err
+		}
+		if err := l.checkCluster(res.Replies[0].One()); err != nil {
+			return kv.Result{}, err
+		}
+		l.clusterRev.Store(res.Replies[0].One().Rev) // the level has been raised
+	}
 }
 
 func (l *Ledger) readOne(ctx context.Context, op kv.Op) (kv.Reply, error) {
