@@ -128,10 +128,7 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 	if err := writer.Flush(); err != nil { // scratch does not count packs that are open
 		return nil, err
 	}
-	if err := h.awaitReserved(ctx); err != nil { // only now is its size known
-		return nil, err
-	}
-	up, err := h.newUpload(ctx, pack.NewSharedUploader)
+	up, err := h.newImportUpload(ctx) // only now is its size known
 	if err != nil {
 		return nil, err
 	}

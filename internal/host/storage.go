@@ -87,15 +87,7 @@ func (h *Host) storageRefusal() error {
 
 // awaitReserved returns nil once the store has room for all that is in scratch by now, beside the room for pauses.
 func (h *Host) awaitReserved(ctx context.Context) error {
-	began := time.Now()
-	storage, err := h.ledger.GetStorage(ctx)
-	if err != nil || storage.Capacity == 0 {
-		return err
-	}
-	if storage.Stored+h.written.Load() == 0 {
-		return nil // before the first image there is nothing to pause, and its size in scratch says little
-	}
-	for {
+	for began := time.Now(); ; {
 		if asOf := h.reservedAsOf.Load(); asOf != nil && asOf.After(began) {
 			return nil
 		}
