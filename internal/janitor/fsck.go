@@ -300,7 +300,8 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 	}
 	users := map[pack.ID][]string{}
 	var uncached []ledger.Commit
-	roots, readErr := j.ledger.ReadRoots(ctx, 0, func(r ledger.Record) {
+	var runners []*ledger.Sandbox
+	_, readErr := j.ledger.ReadRoots(ctx, 0, func(r ledger.Record) {
 		root := ledger.RootOf(r)
 		for _, id := range root.Packs {
 			if f.missing[id] || f.damaged[id] != nil {
@@ -308,6 +309,9 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 			}
 		}
 		bad := func(id pack.ID) bool { return f.missing[id] || f.damaged[id] != nil }
+		if s, ok := r.(*ledger.Sandbox); ok && slices.ContainsFunc(s.Running, bad) {
+			runners = append(runners, s)
+		}
 		if why := unreadable[root.Manifest]; slices.ContainsFunc(root.Packs, bad) || isDamage(why) {
 			uncached = append(uncached, uncache(r)...)
 		}
@@ -324,13 +328,21 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 		return err
 	}
 	_ = j.ledger.CommitEach(ctx, uncached) // or else the next fsck does
-	describe := func(id pack.ID) string {
-		if len(users[id]) == 0 {
-			return fmt.Sprintf("%v, which a host runs on", id)
+	// What a sandbox started from is needed only while it runs. One that is lost comes back from its saved state.
+	if err := j.members.Refresh(ctx); err != nil {
+		return err
+	}
+	for _, s := range runners {
+		for _, id := range s.Running {
+			if j.clock.IsLive(string(s.Incarnation)) && !slices.Contains(s.Root.Packs, id) {
+				users[id] = append(users[id], "running "+s.String())
+			}
 		}
+	}
+	describe := func(id pack.ID) string {
 		return fmt.Sprintf("%v, held by %s and %d more", id, users[id][0], len(users[id])-1)
 	}
-	for id := range roots.Packs {
+	for id := range users {
 		if f.missing[id] {
 			res.Missing = append(res.Missing, describe(id))
 		} else if why := f.damaged[id]; why != nil {

@@ -194,9 +194,7 @@ def test_a_janitor_with_the_wrong_store_does_not_lift_the_capacity(cluster, stor
     assert stored <= 700, f"{stored} MiB are stored, for a capacity of 700"
 
 
-@pytest.mark.parametrize(
-    "data", ["kept", pytest.param("replaced", marks=pytest.mark.bug("GO-5", "fsck: .*which a host runs on"))]
-)
+@pytest.mark.parametrize("data", ["kept", "replaced"])
 def test_fsck_after_a_restore_misses_nothing_of_a_sound_sandbox(cluster, data):
     etcd = Etcd(cluster)
     yard = cluster.start("--etcd", etcd.url)
