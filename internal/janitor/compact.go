@@ -22,7 +22,8 @@ const (
 	windowBytes = 8 << 30
 	// maxCompactions bounds the rounds of one Collect. Moving a chunk kills the
 	// nodes above it, so one round can leave a little for the next.
-	maxCompactions = 3
+	// Under a capacity each has only part of the room that the last has left.
+	maxCompactions, maxCrampedCompactions = 3, 32
 	// swapRounds bounds how often a swap is tried with other holders.
 	swapRounds = 8
 	// watchedPaused is how many paused sandboxes stand for all.
@@ -79,6 +80,9 @@ func (j *Janitor) compact(ctx context.Context, packs listing, before time.Time, 
 	c := &compaction{Janitor: j, self: j.self.Load(), reader: reader, stale: map[ledger.Record]bool{}}
 	if c.self == nil {
 		return 0, api.Errorf(api.Unavailable, "the janitor is starting")
+	}
+	if j.ever.by != c.self {
+		j.ever = written{by: c.self}
 	}
 	roots, err := j.roots.Read(ctx, 0, func(r ledger.Record) { c.records = append(c.records, r) })
 	if err != nil {
@@ -216,6 +220,13 @@ func (c *compaction) step(ctx context.Context, w window) error {
 	if err != nil {
 		return err
 	}
+	if len(p.move) == 0 {
+		return nil
+	}
+	if err := c.fit(ctx, &p, s); err != nil {
+		return err
+	}
+	defer c.settle(context.WithoutCancel(ctx))
 	moved := func(id pack.ID) bool { return p.move[id] }
 	moving := slices.DeleteFunc(touching(records, moved), func(r ledger.Record) bool { return c.stale[r] })
 
@@ -245,7 +256,7 @@ func (c *compaction) step(ctx context.Context, w window) error {
 		}
 		err = c.rewrite(ctx, rewriter, sink.Uploader, upload, group, records)
 		sink.Abort()
-		c.written += uint64(sink.Bytes())
+		c.written, c.ever.bytes = c.written+uint64(sink.Bytes()), c.ever.bytes+uint64(sink.Bytes())
 		if err := errors.Join(err, c.ledger.CloseUpload(ctx, c.self, upload)); err != nil {
 			return err
 		}

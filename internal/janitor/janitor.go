@@ -86,6 +86,7 @@ type Janitor struct {
 	parallelRoots int
 	// compacting is a lock that a caller can give up waiting for.
 	compacting chan struct{}
+	ever       written
 }
 
 var _ apiconnect.JanitorHandler = (*Janitor)(nil)
@@ -252,7 +253,7 @@ func (j *Janitor) Collect(ctx context.Context, _ *api.CollectRequest) (*api.Coll
 		if err != nil {
 			return nil, err
 		}
-		if round == maxCompactions {
+		if round == maxCrampedCompactions || round == maxCompactions && j.config.Capacity == 0 {
 			break
 		}
 		written, err := j.compactTogether(ctx, packs, time.Time{})

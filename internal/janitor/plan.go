@@ -55,6 +55,8 @@ func (w window) small(r ledger.Record) []pack.ID {
 // A plan says which packs to empty.
 type plan struct {
 	move map[pack.ID]bool
+	// order has the same packs, the most wasteful first.
+	order []pack.ID
 	// kept locates leaves in packs that stay, which need no second copy.
 	kept map[chunk.Hash]pack.Location
 }
@@ -89,10 +91,14 @@ func makePlan(w window, s *survey, records []ledger.Record) plan {
 		if left := float64(wasted) / float64(max(live, 1)); left <= negligibleWaste || left <= tolerableWaste && share(id) <= 0.5 {
 			break
 		}
-		p.move[id], wasted = true, wasted-waste[id]
+		p.move[id], p.order, wasted = true, append(p.order, id), wasted-waste[id]
 	}
 	if small, nodeBytes := scattered(w, s, records); float64(nodeBytes) <= max(gatherNodeBytes, tolerableWaste*float64(live)) {
-		maps.Copy(p.move, small)
+		for _, id := range w.packs {
+			if small[id] && !p.move[id] {
+				p.move[id], p.order = true, append(p.order, id)
+			}
+		}
 	}
 	maps.DeleteFunc(p.kept, func(_ chunk.Hash, at pack.Location) bool { return p.move[at.Pack] })
 	return p

@@ -201,16 +201,15 @@ def test_an_import_leaves_the_room_that_is_reserved_for_pauses(cluster, mib):
         expect("after an import, a pause", outcome(client.pause, [box.id]), "done")
 
 
-@pytest.mark.bug("WO-2", r"the first image has stored \d+ MiB, for a capacity of 50")
 def test_the_first_image_keeps_to_the_capacity(cluster):
-    cluster.start("--capacity", "50MiB")
+    flags = "--hosts", "1", "--host-memory", "1GiB", "--listen", "127.0.0.1:0", "--capacity", "50MiB"
+    up = cluster.cli("up", "--dir", cluster.dir, *flags, timeout=600)
+    assert up.returncode and "larger than the store's capacity" in up.stderr, up.stderr
     stored = sum(path.stat().st_size for path in (cluster.dir / "store").rglob("*") if path.is_file()) >> 20
     assert stored <= 50, f"the first image has stored {stored} MiB, for a capacity of 50"
 
 
-@pytest.mark.parametrize(
-    "removed", ["none", pytest.param("[0369]", marks=pytest.mark.bug("WO-5", "during a collection: past its capacity"))]
-)
+@pytest.mark.parametrize("removed", ["none", "[0369]"])
 def test_a_compaction_stays_within_the_capacity(cluster, removed):
     volume, capacity, used = cluster.volume("store", 1400), 1330 << 20, []
     box = cluster.start("--capacity", str(capacity)).create("base")
