@@ -6388,7 +6388,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\"\n" +
 	"\fDialResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xe9\x0e\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xa3\x0f\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
 	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +
@@ -6421,7 +6421,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"ForgetHost\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12D\n" +
 	"\aCollect\x12\x1b.forkyard.v1.CollectRequest\x1a\x1c.forkyard.v1.CollectResponse\x12;\n" +
-	"\x04Fsck\x12\x18.forkyard.v1.FsckRequest\x1a\x19.forkyard.v1.FsckResponse\x12M\n" +
+	"\x04Fsck\x12\x18.forkyard.v1.FsckRequest\x1a\x19.forkyard.v1.FsckResponse\x128\n" +
+	"\x0eDeclareRestore\x12\x12.forkyard.v1.Empty\x1a\x12.forkyard.v1.Empty\x12M\n" +
 	"\n" +
 	"RaiseLevel\x12\x1e.forkyard.v1.RaiseLevelRequest\x1a\x1f.forkyard.v1.RaiseLevelResponse2\xa2\a\n" +
 	"\x05Guest\x12:\n" +
@@ -6661,66 +6662,68 @@ var file_api_yard_proto_depIdxs = []int32{
 	16,  // 111: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
 	45,  // 112: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
 	47,  // 113: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	39,  // 114: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	50,  // 115: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	58,  // 116: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	59,  // 117: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	60,  // 118: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	61,  // 119: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	15,  // 120: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	64,  // 121: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	66,  // 122: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	67,  // 123: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	67,  // 124: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	67,  // 125: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	67,  // 126: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	68,  // 127: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	72,  // 128: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	19,  // 129: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	3,   // 130: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	11,  // 131: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	21,  // 132: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	11,  // 133: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	25,  // 134: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	25,  // 135: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	25,  // 136: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	25,  // 137: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	13,  // 138: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	11,  // 139: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	13,  // 140: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	22,  // 141: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	3,   // 142: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	30,  // 143: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	55,  // 144: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	14,  // 145: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	14,  // 146: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	14,  // 147: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	14,  // 148: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	36,  // 149: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	3,   // 150: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	38,  // 151: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	3,   // 152: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	25,  // 153: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	3,   // 154: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	46,  // 155: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	48,  // 156: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	40,  // 157: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	52,  // 158: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	52,  // 159: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	49,  // 160: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	49,  // 161: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	49,  // 162: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	63,  // 163: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	65,  // 164: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	49,  // 165: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	70,  // 166: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	71,  // 167: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	49,  // 168: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	49,  // 169: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	49,  // 170: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	73,  // 171: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	129, // [129:172] is the sub-list for method output_type
-	86,  // [86:129] is the sub-list for method input_type
+	3,   // 114: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.Empty
+	39,  // 115: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	50,  // 116: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	58,  // 117: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	59,  // 118: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	60,  // 119: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	61,  // 120: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	15,  // 121: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	64,  // 122: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	66,  // 123: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	67,  // 124: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	67,  // 125: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	67,  // 126: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	67,  // 127: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	68,  // 128: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	72,  // 129: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	19,  // 130: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	3,   // 131: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	11,  // 132: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	21,  // 133: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	11,  // 134: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	25,  // 135: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	25,  // 136: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	25,  // 137: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	25,  // 138: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	13,  // 139: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	11,  // 140: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	13,  // 141: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	22,  // 142: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	3,   // 143: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	30,  // 144: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	55,  // 145: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	14,  // 146: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	14,  // 147: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	14,  // 148: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	14,  // 149: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	36,  // 150: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	3,   // 151: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	38,  // 152: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	3,   // 153: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	25,  // 154: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	3,   // 155: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	46,  // 156: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	48,  // 157: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	3,   // 158: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	40,  // 159: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	52,  // 160: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	52,  // 161: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	49,  // 162: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	49,  // 163: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	49,  // 164: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	63,  // 165: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	65,  // 166: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	49,  // 167: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	70,  // 168: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	71,  // 169: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	49,  // 170: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	49,  // 171: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	49,  // 172: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	73,  // 173: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	130, // [130:174] is the sub-list for method output_type
+	86,  // [86:130] is the sub-list for method input_type
 	86,  // [86:86] is the sub-list for extension type_name
 	86,  // [86:86] is the sub-list for extension extendee
 	0,   // [0:86] is the sub-list for field type_name

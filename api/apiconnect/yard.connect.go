@@ -98,6 +98,8 @@ const (
 	YardCollectProcedure = "/forkyard.v1.Yard/Collect"
 	// YardFsckProcedure is the fully-qualified name of the Yard's Fsck RPC.
 	YardFsckProcedure = "/forkyard.v1.Yard/Fsck"
+	// YardDeclareRestoreProcedure is the fully-qualified name of the Yard's DeclareRestore RPC.
+	YardDeclareRestoreProcedure = "/forkyard.v1.Yard/DeclareRestore"
 	// YardRaiseLevelProcedure is the fully-qualified name of the Yard's RaiseLevel RPC.
 	YardRaiseLevelProcedure = "/forkyard.v1.Yard/RaiseLevel"
 	// GuestExecProcedure is the fully-qualified name of the Guest's Exec RPC.
@@ -181,6 +183,8 @@ type YardClient interface {
 	// Collect runs one whole cycle of expiry, compaction and collection.
 	Collect(context.Context, *api.CollectRequest) (*api.CollectResponse, error)
 	Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error)
+	// DeclareRestore says that etcd and the store have both been taken back to a backup. Every sandbox is then lost until it is resumed.
+	DeclareRestore(context.Context, *api.Empty) (*api.Empty, error)
 	// RaiseLevel turns on the formats of this gateway's build, and shuts older builds out of the cluster for good.
 	// It fails with INCOMPATIBLE while a role runs one. It does nothing if the level is at the top already.
 	RaiseLevel(context.Context, *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error)
@@ -365,6 +369,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("Fsck")),
 			connect.WithClientOptions(opts...),
 		),
+		declareRestore: connect.NewClient[api.Empty, api.Empty](
+			httpClient,
+			baseURL+YardDeclareRestoreProcedure,
+			connect.WithSchema(yardMethods.ByName("DeclareRestore")),
+			connect.WithClientOptions(opts...),
+		),
 		raiseLevel: connect.NewClient[api.RaiseLevelRequest, api.RaiseLevelResponse](
 			httpClient,
 			baseURL+YardRaiseLevelProcedure,
@@ -404,6 +414,7 @@ type yardClient struct {
 	forgetHost     *connect.Client[api.GetRequest, api.Empty]
 	collect        *connect.Client[api.CollectRequest, api.CollectResponse]
 	fsck           *connect.Client[api.FsckRequest, api.FsckResponse]
+	declareRestore *connect.Client[api.Empty, api.Empty]
 	raiseLevel     *connect.Client[api.RaiseLevelRequest, api.RaiseLevelResponse]
 }
 
@@ -627,6 +638,15 @@ func (c *yardClient) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckR
 	return nil, err
 }
 
+// DeclareRestore calls forkyard.v1.Yard.DeclareRestore.
+func (c *yardClient) DeclareRestore(ctx context.Context, req *api.Empty) (*api.Empty, error) {
+	response, err := c.declareRestore.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RaiseLevel calls forkyard.v1.Yard.RaiseLevel.
 func (c *yardClient) RaiseLevel(ctx context.Context, req *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error) {
 	response, err := c.raiseLevel.CallUnary(ctx, connect.NewRequest(req))
@@ -687,6 +707,8 @@ type YardHandler interface {
 	// Collect runs one whole cycle of expiry, compaction and collection.
 	Collect(context.Context, *api.CollectRequest) (*api.CollectResponse, error)
 	Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error)
+	// DeclareRestore says that etcd and the store have both been taken back to a backup. Every sandbox is then lost until it is resumed.
+	DeclareRestore(context.Context, *api.Empty) (*api.Empty, error)
 	// RaiseLevel turns on the formats of this gateway's build, and shuts older builds out of the cluster for good.
 	// It fails with INCOMPATIBLE while a role runs one. It does nothing if the level is at the top already.
 	RaiseLevel(context.Context, *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error)
@@ -867,6 +889,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(yardMethods.ByName("Fsck")),
 		connect.WithHandlerOptions(opts...),
 	)
+	yardDeclareRestoreHandler := connect.NewUnaryHandlerSimple(
+		YardDeclareRestoreProcedure,
+		svc.DeclareRestore,
+		connect.WithSchema(yardMethods.ByName("DeclareRestore")),
+		connect.WithHandlerOptions(opts...),
+	)
 	yardRaiseLevelHandler := connect.NewUnaryHandlerSimple(
 		YardRaiseLevelProcedure,
 		svc.RaiseLevel,
@@ -931,6 +959,8 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardCollectHandler.ServeHTTP(w, r)
 		case YardFsckProcedure:
 			yardFsckHandler.ServeHTTP(w, r)
+		case YardDeclareRestoreProcedure:
+			yardDeclareRestoreHandler.ServeHTTP(w, r)
 		case YardRaiseLevelProcedure:
 			yardRaiseLevelHandler.ServeHTTP(w, r)
 		default:
@@ -1052,6 +1082,10 @@ func (UnimplementedYardHandler) Collect(context.Context, *api.CollectRequest) (*
 
 func (UnimplementedYardHandler) Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.Fsck is not implemented"))
+}
+
+func (UnimplementedYardHandler) DeclareRestore(context.Context, *api.Empty) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.DeclareRestore is not implemented"))
 }
 
 func (UnimplementedYardHandler) RaiseLevel(context.Context, *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error) {

@@ -99,7 +99,13 @@ func fsckCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "fsck", Short: "Check that everything acknowledged is in storage, and intact", Args: cobra.NoArgs}
 	// Off by default: FsckRequest.quick in api/yard.proto says why.
 	cmd.Flags().BoolVar(&req.Quick, "quick", false, "check trees and that packs exist, without reading data")
+	restored := cmd.Flags().Bool("restored", false, "first declare that etcd and the store were both restored from a backup; every sandbox is then lost until it is resumed")
 	return define(cmd, func(ctx context.Context, s *session, _ []string) error {
+		if *restored {
+			if _, err := client.Call(ctx, s.Client, s.Yard.DeclareRestore, &api.Empty{}); err != nil {
+				return err
+			}
+		}
 		bar := s.progress("Checking", nil)
 		res, err := client.Call(ctx, s.Client, s.Yard.Fsck, req)
 		if bar.stop(); err != nil {

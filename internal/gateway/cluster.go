@@ -280,6 +280,11 @@ func (g *Gateway) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResp
 	return askJanitor(ctx, g, apiconnect.JanitorClient.Fsck, req)
 }
 
+// DeclareRestore implements Yard.
+func (g *Gateway) DeclareRestore(ctx context.Context, _ *api.Empty) (*api.Empty, error) {
+	return &api.Empty{}, g.ledger.DeclareRestore(ctx)
+}
+
 // Diff implements Yard.
 func (g *Gateway) Diff(ctx context.Context, req *api.DiffRequest, out *connect.ServerStream[api.DiffResponse]) error {
 	stream, err := askJanitor(ctx, g, apiconnect.JanitorClient.Diff, req)

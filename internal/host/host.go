@@ -168,6 +168,7 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 	go h.displace()
 	go h.guardStorage()
 	go h.noteOutages()
+	go h.keepWitnesses()
 	if blob.Replicated(config.Store) { // a directory is as near as the cache
 		go h.warmImages()
 	}

@@ -53,6 +53,7 @@ func (h *Host) leave() error {
 	}
 	h.die(nil)
 	h.retire()
+	h.keepWitness()
 	return err
 }
 

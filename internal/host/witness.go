@@ -29,6 +29,7 @@ type witnesses struct {
 	round   singleflight.Group
 	// last belongs to the round under way.
 	last string
+	own  ownWitness
 }
 
 // witness returns once a restore of etcd to before rev would be noticed. If ctx ends first, the work goes on.
@@ -90,6 +91,7 @@ func (h *Host) storeWitness() error {
 		go func() { _ = h.config.Store.Delete(h.life, last) }() // or else a janitor does
 	}
 	w.last = next.Name()
+	w.own.latest.Store(new(w.last))
 	w.covered.Store(rev)
 	return nil
 }
@@ -105,7 +107,7 @@ func (h *Host) checkStore(ctx, listing context.Context) error {
 			return err
 		}
 		names, listErr := blob.Names(listing, h.config.Store, ledger.MarkPrefix)
-		if err := cmp.Or(h.ledger.NoticeRestore(ctx, names), listErr); err != nil {
+		if err := cmp.Or(h.ledger.NoticeRestore(ctx, append(names, h.keptWitness())), listErr); err != nil {
 			return err
 		}
 		if _, top := ledger.MarkCounts(names); top >= before.Stored {

@@ -108,6 +108,15 @@ func (l *Ledger) NoticeRestore(ctx context.Context, names []string) error {
 	return l.declareRestored(ctx, max(latest.era, m.witness.era), kv.Unchanged(eraKey, m.eraRev))
 }
 
+// DeclareRestore is for an operator who has restored etcd together with the store, of which nothing may be left to tell.
+func (l *Ledger) DeclareRestore(ctx context.Context) error {
+	m, err := l.GetMark(ctx)
+	if err != nil {
+		return err
+	}
+	return l.declareRestored(ctx, m.witness.era, kv.Unchanged(eraKey, m.eraRev))
+}
+
 // declareRestored begins a later era than after, if the guard holds. That stops collection, voids every
 // incarnation, and so every upload, and raises every sandbox's generation.
 func (l *Ledger) declareRestored(ctx context.Context, after uint64, guard kv.Cmp) error {

@@ -303,8 +303,8 @@ def test_an_upload_does_not_go_through_a_sandboxs_link_to_a_directory(yard, tmp_
     expect("through a link, the tests' upload", run("ln -s /app /tests/expected"), "42")
 
 
-@pytest.mark.bug("UO-10", "after both were restored: 1")
-def test_a_backup_of_etcd_and_the_store_together_rolls_nothing_back_in_silence(cluster):
+@pytest.mark.parametrize("hosts", ["kept", "new"])
+def test_a_backup_of_etcd_and_the_store_together_rolls_nothing_back_in_silence(cluster, hosts):
     def restart(script):
         cluster.up.terminate()
         cluster.up.wait(120)
@@ -318,11 +318,12 @@ def test_a_backup_of_etcd_and_the_store_together_rolls_nothing_back_in_silence(c
     restart("cp -a etcd store ..")
     box.write("/step", "2")
     box.pause()
-    restart("rm -r etcd store; mv ../etcd ../store .")
+    restart("rm -r etcd store; mv ../etcd ../store ." + "; rm -r hosts" * (hosts == "new"))
+    if hosts == "new":  # nothing but the operator is left to tell
+        control(cluster.cli("fsck", "--restored").returncode, 0)
     expect("after both were restored", verdict(box.exec, "cat /step"), "excused")
 
 
-@pytest.mark.bug("UO-10", "after a rollback that failed: Corrupt")
 def test_a_rollback_to_damaged_memory_keeps_the_sandboxs_state(cluster):
     def packs():
         return {path for path in (cluster.dir / "store").rglob("*") if "packs" in path.parts and path.is_file()}
