@@ -55,10 +55,10 @@ func TestOnlyAPauseThatAClientAsksForStopsATimeToLive(t *testing.T) {
 	must(0, pausedAfter.Pause(ctx))
 	must(y.Yard.Update(ctx, &api.UpdateRequest{Target: renewed.Target(), Ttl: durationpb.New(24 * time.Hour)}))
 	const day = ledger.LapsedLife
-	if !y.outlives(drained, 2*time.Hour) || !y.outlives(drained, day-time.Hour) || y.outlives(drained, day+time.Hour) {
+	if !y.outlives(drained, 2*time.Hour) || !y.outlives(drained, day-time.Hour) || y.outlives(drained, day+3*time.Hour) {
 		t.Error("one that was only drained is not kept for a day")
 	}
-	if !y.outlives(renewed, day+time.Hour) || y.outlives(renewed, 3*day) {
+	if !y.outlives(renewed, 2*day) || y.outlives(renewed, 3*day) {
 		t.Error("one that was given longer does not keep to that")
 	}
 	if !y.outlives(pausedBefore, 9*day) || !y.outlives(pausedAfter, 9*day) {

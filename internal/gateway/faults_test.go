@@ -106,7 +106,7 @@ func TestAGatewayThatReachesNoHostSendsItsCallsAway(t *testing.T) {
 	for _, host := range y.hosts {
 		host.deaf.Store(true)
 	}
-	if _, err := y.Yard.Update(ctx, &api.UpdateRequest{Target: box.Target()}); api.KindOf(err) != api.Unavailable {
+	if _, err := y.Yard.Update(ctx, &api.UpdateRequest{Target: box.Target(), Network: &api.Network{}}); api.KindOf(err) != api.Unavailable {
 		t.Errorf("got %v", err)
 	}
 	y.hosts["a"].deaf.Store(false)

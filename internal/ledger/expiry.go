@@ -46,7 +46,7 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 			case s.lapsed:
 				ended = append(ended, s)
 			default:
-				s.Expires, s.lapsed, s.Starting = time.Now().Add(LapsedLife), true, false
+				s.Expires, s.lapsed, s.Starting = now.Add(LapsedLife), true, false
 				lapses = append(lapses, Commit{Put: []Record{s}})
 			}
 		}
