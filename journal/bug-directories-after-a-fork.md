@@ -17,3 +17,5 @@ the directory is first changed, and a restore changes it if a file in it is open
 **Cost.** None, as there is no fix.
 
 **Attempts to break it.** None, for the same reason.
+
+**Its ending: incurable.** The link count and the places are made by overlayfs in the kernel, and no call sets a `ctime`. The tests keep their marks.

@@ -21,3 +21,5 @@ program gets more room than it was promised. Only a disk that is stored as block
 No format has changed.
 
 **Attempts to break it.** Nobody else has tried a write with `O_DIRECT` on a full host.
+
+**Its ending: incurable on overlayfs.** No call lets user space hear of an unlink before ext4 judges the next write. So the promise is *at least* `disk_mb` of room, and the test keeps its mark.

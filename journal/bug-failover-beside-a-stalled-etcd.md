@@ -11,7 +11,8 @@ No snapshot, fork, pause, resume or removal succeeded in the first 9 s. Counted 
 **Cause.** It was not shown for that run. By reading: `janitor/failover.go` takes such a stall for an outage, and spares a silent host for as long again, or until the others have left it behind by 9 s.
 That count begins again whenever most hosts are late. The wait for the fence follows, and then transactions on an etcd that is still slow.
 
-**Fix.** None has been tried.
+**One try.** A janitor counts at most a second of silence for each look, and at 0.9 s a transaction its looks are 1.4 s apart. Counting the whole gap, up to 2.5 s, took the second test from 21.9 s to 20.4, and left the first at 21.2.
+It also gives a host up sooner just when etcd is slow to take its renewals, so it was not kept. What remains is 12.7 s of terms, and transactions that must follow one another: the look, the mark, the look that sees it, and the fence's three.
 
 **Test.** Two in [stalled_etcd_test.go](../internal/janitor/stalled_etcd_test.go) are **expected to fail**, under `make known`. They run a janitor on a fake clock, and count only as far as the fence. Neither comes near 32.9 s.
 

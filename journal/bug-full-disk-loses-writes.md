@@ -34,3 +34,8 @@ random and descending pages with `sync_file_range`, and files of five extents. N
 An independent tester reran the first case, which held, and tried to make ext4 print a message that would end a sandbox falsely. Three processes kept disks of
 32 and 128 MiB full for 16 s with random direct, buffered and mapped writes, `fallocate` in eight modes, truncations, attributes, flags and `FIEMAP`. Neither
 sandbox was ended, and their snapshots succeeded.
+
+**Its ending: an explicit error that no ordinary program meets.** Three more cures were weighed on paper.
+- A reserve for the worst order is a block for each level of the tree for each page, several times the limit. ext4 spreads its writes over the whole image, so any sandbox could take that much of its host's disk.
+- Denying the calls that write single pages back would have to include `O_DIRECT` and `fallocate`, which databases need.
+- Saving the other files as the sandbox ends, as [a salvage](salvage.md) does, needs to know which have lost pages. They read as zeros, and ext4 names them only in the kernel's log, at a limited rate. The last save is right, and so the sandbox goes back to that.

@@ -1,6 +1,6 @@
 # A gateway that faced an empty etcd stayed ready, and found nothing
 
-**Ids:** UO-3. An independent tester found it. **Partly fixed.**
+**Ids:** UO-3. An independent tester found it. It is fixed for roles that were running.
 
 **How it showed.** etcd lost its data and came back empty. The gateway answered `NotFound` for saved sandboxes, and a resume by label succeeded with none. One that had started meanwhile refused every write once the backup was restored, with `/readyz` 200.
 
@@ -12,8 +12,11 @@
 
 **Cost.** Those reads.
 
-**Still open.** A call in the first second after etcd's return can still find nothing. A gateway that starts on an empty etcd founds a new cluster, as it cannot know of another, and must be restarted after the restore.
-`TestNoCallFindsNothingInAnEtcdThatHasJustLostItsData` in [empty_etcd_test.go](../internal/gateway/empty_etcd_test.go) is expected to fail for the first, under `make known`. A cure would compare the id in every read, and has not been tried.
+**The first second.** A call just after etcd's return could still find nothing. Now every read of the ledger compares the revision of the cluster's key in its own transaction, and so takes no more round trips.
+`TestNoCallFindsNothingInAnEtcdThatHasJustLostItsData` failed before. Noticing that etcd's revision has fallen would have cost nothing, but misses one that has run on under a new cluster.
+
+**What cannot be told.** To a role that starts on it, an etcd that has lost its data is a new one, and several clusters may share a bucket. So it founds a cluster, which has another id and touches none of the old one's packs.
+Once the backup is restored it says that etcd holds another cluster, and must be restarted.
 
 **Attempts to break it.** An independent tester gave a running gateway an empty etcd. `/readyz` was 503, a read and a resume by label were `Unavailable`, and `status` said why.
 With the backup restored it was ready within a second, with no restart.

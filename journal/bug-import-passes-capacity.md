@@ -1,6 +1,6 @@
 # An import takes the room that is reserved for pauses
 
-**Ids:** WO-2. An independent tester found it. **A part of it is open.**
+**Ids:** WO-2. An independent tester found it. It is fixed.
 
 **How it showed.** The store's disk had 1,059 MiB, and `--capacity` was 900. Of that, 161 were stored and 256 reserved for a sandbox. An import of 838 MiB succeeded, and the sandbox's pause then failed for lack of space.
 Without the import it was paused. That breaks P45.
@@ -13,8 +13,8 @@ Without the import it was paused. That breaks P45.
 
 **Cost.** Only with `--capacity`: an import takes about half a second longer, and needs room for its size before compression.
 
-**Still open.** The first image in an empty store is let through, as there is nothing to pause yet. Holding it to the rule was tried. `forkyard up --capacity 200MiB` then did not start, although its base image takes 161 MiB in the store.
-`test_the_first_image_keeps_to_the_capacity` is expected to fail.
+**The first image** in an empty store was let through, as there is nothing to pause yet. Holding it to the same rule was tried. `forkyard up --capacity 200MiB` then did not start, although its base image takes 161 MiB in the store.
+Now its upload counts the compressed bytes, and is `Refused` before it passes the capacity (`host/first_image.go`). `up` then exits with that reason, which `test_the_first_image_keeps_to_the_capacity` requires; before, it stored 161 MiB of 50.
 
 **Attempts to break it.** An independent tester imported 120 MiB three times under a capacity of 600 MiB, twice with no wait between, and then 450 MiB. The last was `Refused`, and a create, a snapshot, a pause and a small import then worked; before the fix it took the store to 813 MiB.
 Imports at the same time, on several hosts or by a build were not tried.

@@ -16,3 +16,5 @@ freezing at all. Threads outside the runtime need cgo or assembly in the one pro
 **Cost.** None, as there is no fix.
 
 **Attempts to break it.** None, for the same reason.
+
+**Its ending: incurable.** Only the scheduler runs before a woken program, and user space can put no deadline there. A microVM has the same moment. The promise is about effects: the copy cannot answer, save or send. The test keeps its mark.

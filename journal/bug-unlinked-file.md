@@ -19,3 +19,5 @@ them fail with `EINTR` ([KN-15](bug-answered-calls.md)). Docker's overlay answer
 **Cost.** None, as there is no fix.
 
 **Attempts to break it.** None, for the same reason.
+
+**Its ending: incurable.** Overlayfs answers for a lower file from the lower layer, which siblings share and which hears of no unlink. Each way round changes what ordinary programs see. The test keeps its mark.
