@@ -122,9 +122,18 @@ func (s *Sandbox) Snapshot(ctx context.Context, options ...Options) (*Snapshot, 
 	return &Snapshot{ID: info.Id, Info: info, client: s.client}, nil
 }
 
-// Rollback replaces the sandbox's state with a snapshot's.
+// Rollback replaces the sandbox's state with a snapshot's. If that does not restore, nothing changes.
 func (s *Sandbox) Rollback(ctx context.Context, to *Snapshot) error {
-	info, err := Call(ctx, s.client, s.client.Yard.Rollback, &api.RollbackRequest{Target: s.Target(), Snapshot: to.ID})
+	return s.rollback(ctx, to, false)
+}
+
+// ForceRollback gives up the sandbox's state even then, so that a resume with OrFilesOnly gives the snapshot's files.
+func (s *Sandbox) ForceRollback(ctx context.Context, to *Snapshot) error {
+	return s.rollback(ctx, to, true)
+}
+
+func (s *Sandbox) rollback(ctx context.Context, to *Snapshot, force bool) error {
+	info, err := Call(ctx, s.client, s.client.Yard.Rollback, &api.RollbackRequest{Target: s.Target(), Snapshot: to.ID, Force: force})
 	if s.noteLoss(err); err == nil {
 		s.adopt(info.Generation, info.Host)
 	}

@@ -154,7 +154,7 @@ type YardClient interface {
 	Park(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error)
 	// TakeSnapshot returns once the snapshot is acknowledged by storage.
 	TakeSnapshot(context.Context, *api.TakeSnapshotRequest) (*api.Snapshot, error)
-	// Rollback replaces a sandbox's state with a snapshot's and raises its generation.
+	// Rollback replaces a sandbox's state with a snapshot's and raises its generation. If that does not restore, nothing changes.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Sandbox, error)
 	GetSnapshot(context.Context, *api.GetRequest) (*api.Snapshot, error)
 	ListSnapshots(context.Context, *api.ListRequest) (*api.ListSnapshotsResponse, error)
@@ -678,7 +678,7 @@ type YardHandler interface {
 	Park(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error
 	// TakeSnapshot returns once the snapshot is acknowledged by storage.
 	TakeSnapshot(context.Context, *api.TakeSnapshotRequest) (*api.Snapshot, error)
-	// Rollback replaces a sandbox's state with a snapshot's and raises its generation.
+	// Rollback replaces a sandbox's state with a snapshot's and raises its generation. If that does not restore, nothing changes.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Sandbox, error)
 	GetSnapshot(context.Context, *api.GetRequest) (*api.Snapshot, error)
 	ListSnapshots(context.Context, *api.ListRequest) (*api.ListSnapshotsResponse, error)

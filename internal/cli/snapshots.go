@@ -61,7 +61,7 @@ func (s *session) fork(ctx context.Context, id string, n int, o client.Options) 
 }
 
 func rollbackCommand() *cobra.Command {
-	return define(&cobra.Command{
+	cmd := &cobra.Command{
 		Use: "rollback ID SNAPSHOT", Short: "Replace a sandbox's state with a snapshot's",
 		Args: cobra.ExactArgs(2),
 		ValidArgsFunction: func(cmd *cobra.Command, args []string, prefix string) ([]string, cobra.ShellCompDirective) {
@@ -70,9 +70,16 @@ func rollbackCommand() *cobra.Command {
 			}
 			return complete(snapshotIDs)(cmd, args, prefix)
 		},
-	}, func(ctx context.Context, s *session, args []string) error {
+	}
+	// Off by default: RollbackRequest.force in api/yard.proto says why.
+	force := cmd.Flags().Bool("force", false, "give up its state even if the snapshot does not restore, so as to resume with that snapshot's files only")
+	return define(cmd, func(ctx context.Context, s *session, args []string) error {
 		box := s.Sandbox(args[0])
-		if err := box.Rollback(ctx, s.Snapshot(args[1])); err != nil {
+		rollback := box.Rollback
+		if *force {
+			rollback = box.ForceRollback
+		}
+		if err := rollback(ctx, s.Snapshot(args[1])); err != nil {
 			return err
 		}
 		return s.print(started(box))

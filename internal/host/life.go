@@ -405,7 +405,7 @@ func (h *Host) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Gue
 }
 
 func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequest) error {
-	if err := h.checkRollback(ctx, b, req.Snapshot); err != nil {
+	if err := h.checkRollback(ctx, b, req); err != nil {
 		return err
 	}
 	// From the commit on, the old instance's packs may be collected and its

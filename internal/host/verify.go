@@ -115,7 +115,8 @@ func lookFor(ctx context.Context, store blob.Store, id pack.ID) error {
 
 // checkRollback refuses a snapshot that is damaged or does not restore, while b's sandbox still has its state. Every other
 // error is left for the rollback itself to meet.
-func (h *Host) checkRollback(ctx context.Context, b *box, id string) error {
+func (h *Host) checkRollback(ctx context.Context, b *box, req *api.RollbackRequest) error {
+	id := req.Snapshot
 	snap, err := h.ledger.GetSnapshot(ctx, id)
 	if err != nil || h.checkClass(snap.Needs) != nil {
 		return nil
@@ -124,7 +125,7 @@ func (h *Host) checkRollback(ctx context.Context, b *box, id string) error {
 		_, err = snapshot.OpenGuarded(ctx, h.chunks, snap.Root, func() error { return errors.ErrUnsupported }) // a large state is not read twice
 	}
 	// It needs no trial of what it has itself started from.
-	if in := b.live.Load(); in != nil && !in.began.Root.Equal(snap.Root) && (err == nil || errors.Is(err, errors.ErrUnsupported)) {
+	if in := b.live.Load(); in != nil && !req.Force && !in.began.Root.Equal(snap.Root) && (err == nil || errors.Is(err, errors.ErrUnsupported)) {
 		if err = take(ctx, h.working); err == nil {
 			err = in.TryRollback(ctx, snap.Root)
 			<-h.working

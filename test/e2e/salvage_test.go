@@ -74,7 +74,13 @@ func TestProcessesThatCannotBeRestoredLeaveTheFiles(t *testing.T) {
 		crowded := must(c.Create(ctx, "base"))(t)
 		sh(t, crowded, "echo crowded >/file; for i in $(seq 20); do sleep 10000 >/dev/null 2>&1 & done")
 		box := must(c.Create(ctx, "base", client.Options{Spec: &api.Spec{Limits: &api.Limits{Processes: 16}}}))(t)
-		wantKind(t, "a rollback", box.Rollback(ctx, must(crowded.Snapshot(ctx))(t)), api.LimitExceeded)
+		snap := must(crowded.Snapshot(ctx))(t)
+		check(t, box.Write(ctx, "/root/own", []byte("kept")))
+		wantKind(t, "a rollback", box.Rollback(ctx, snap), api.LimitExceeded)
+		if got := must(box.Read(ctx, "/root/own"))(t); string(got) != "kept" {
+			t.Errorf("after a rollback that failed it has %q", got)
+		}
+		wantKind(t, "a forced rollback", box.ForceRollback(ctx, snap), api.LimitExceeded)
 		must(c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}, OrFilesOnly: true}))(t)
 		wantOutput(t, box, "cat /file", "crowded")
 	})

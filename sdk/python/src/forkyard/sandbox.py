@@ -226,9 +226,14 @@ class AsyncSandbox:
         answer = await self._call("Yard/TakeSnapshot", _SAVE_SECONDS, labels=labels and dict(labels), ttl=duration(ttl))
         return AsyncSnapshot(self._client, answer["id"])
 
-    async def rollback(self, snapshot: AsyncSnapshot | str) -> None:
-        """Replaces the sandbox's state with a snapshot's. It keeps its id."""
-        self._adopt(await self._call("Yard/Rollback", snapshot=getattr(snapshot, "id", snapshot)))
+    # `force` is off by default: RollbackRequest.force in api/yard.proto says why.
+    async def rollback(self, snapshot: AsyncSnapshot | str, *, force: bool = False) -> None:
+        """Replaces the sandbox's state with a snapshot's. It keeps its id.
+
+        If the snapshot does not restore, that is raised and nothing changes. With `force` the state is given up
+        all the same, and `resume(or_files_only=True)` then gives the snapshot's files.
+        """
+        self._adopt(await self._call("Yard/Rollback", snapshot=getattr(snapshot, "id", snapshot), force=force))
 
     # `hold` is off by default: BatchRequest.hold in api/yard.proto says why.
     async def pause(self, *, hold: bool = False) -> None:

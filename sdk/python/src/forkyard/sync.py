@@ -173,9 +173,9 @@ class Sandbox(_Twin[AsyncSandbox]):
         """Returns a handle on a command that was started before, with no call."""
         return Command(self._client, self._inner.command(id))
 
-    def rollback(self, snapshot: Snapshot | str) -> None:
-        """Replaces the sandbox's state with a snapshot's. It keeps its id."""
-        _run(self._inner.rollback(snapshot if isinstance(snapshot, str) else snapshot.id))
+    def rollback(self, snapshot: Snapshot | str, *, force: bool = False) -> None:
+        """Replaces the sandbox's state with a snapshot's. It keeps its id. See `AsyncSandbox.rollback`."""
+        _run(self._inner.rollback(snapshot if isinstance(snapshot, str) else snapshot.id, force=force))
 
     start = _wrapping(AsyncSandbox.start, lambda self, command: Command(self._client, command))
     snapshot = _wrapping(AsyncSandbox.snapshot, lambda self, snapshot: Snapshot(self._client, snapshot))
