@@ -37,3 +37,4 @@ The checks in gateways stay, to refuse before any work, and a host refuses a com
 An old etcd has its quota among its metrics, on the same port and behind the same certificates. Taking it for 2 GiB would have cost an operator with the advised 8 GiB three quarters of the room, and would not have saved one with less. So that is only the fallback.
 
 **Tests.** `TestSnapshotsAfterCommandsDoNotFillEtcd` failed before. `TestEveryCommitIsHeldToEtcdsQuota` and `TestAMembersQuotaIsReadFromItsMetrics` are new with the code.
+By hand, etcd 3.4.23 with a quota of 24 MiB refused snapshots at 8, also those after commands, and a bystander ran on.

@@ -35,5 +35,6 @@ A pause still fails as `Uncapturable`, and the sandbox runs on: its owner can re
 **A wrong guess.** That the reason would reach the client. A gateway answered "its host is gone" for any sandbox of a retired host, over what that host had recorded. The recorded reason now comes first.
 
 **Tests.** `test_a_shutdown_keeps_the_files_beside_directories_that_are_too_deep` failed before. `TestWhatCannotBeSavedCostsNoOtherFile` has the first, second and fourth rows, with a pool of 1 MiB. The third and fifth were not run.
+By hand, with 750,000 hard links of long names beside the work in one directory, on an overloaded machine: the shutdown took 95 s, left out 483,704 links, and kept the files from before and after them.
 
 **What is left.** In one directory with more ordinary files than its share, those of equal rank are kept in the order of the listing. A file that has lost some of its names keeps its old link count.
