@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/cpuclass"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -118,7 +119,7 @@ func lookFor(ctx context.Context, store blob.Store, id pack.ID) error {
 func (h *Host) checkRollback(ctx context.Context, b *box, req *api.RollbackRequest) error {
 	id := req.Snapshot
 	snap, err := h.ledger.GetSnapshot(ctx, id)
-	if err != nil || h.checkClass(snap.Needs) != nil {
+	if err != nil || cpuclass.Compatible(snap.Needs, h.self.Class) != nil {
 		return nil
 	}
 	if err = h.checkStillStored(ctx, snap.Root); err == nil {

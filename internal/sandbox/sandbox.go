@@ -60,11 +60,13 @@ type Sandbox struct {
 	limits   *api.Limits
 	tree     snapshot.Tree // the files that it started with
 	origin   []pack.ID
-	offsets  jail.Clocks // from the host's clocks to the sandbox's
+	offsets  jail.Clocks // as of Start; see clockOffsets
 	commands *commands
 	stalls   *stall.Meter
 	warnings []string
 	trial    bool // see Options
+	// rewound is by how many nanoseconds its restore has put its clocks back.
+	rewound atomic.Int64
 	// limitKills counts the processes of the present run that watchLimit has killed.
 	limitKills atomic.Uint64
 	// waitingBodies is its part of the Runtime's.
@@ -278,11 +280,15 @@ func decodeState(data []byte) (*State, error) {
 		return &State{MonotonicNs: int64(firstUptime), BoottimeNs: int64(firstUptime)}, nil
 	}
 	state := &State{}
-	if err := proto.Unmarshal(data, state); err != nil {
+	unknown, err := level.Unmarshal(data, state)
+	if err != nil {
 		return nil, api.Errorf(api.Corrupt, "the snapshot's state: %v", err)
 	}
 	if state.Version == 0 || level.Level(state.Version) > level.Top {
 		return nil, api.Errorf(api.Incompatible, "the snapshot's state has version %d, and this host reads 1 to %d", state.Version, level.Top)
+	}
+	if unknown != "" {
+		return nil, api.Errorf(api.Incompatible, "the snapshot needs a newer Forkyard, for %s", unknown)
 	}
 	for _, c := range state.Commands.GetCommands() {
 		if c.Info == nil || c.Stdout == nil || c.Stderr == nil || c.Stdin == nil || c.Exit == nil && c.Info.Pid < 2 {
@@ -308,9 +314,6 @@ func diskBytes(l *api.Limits) int64 { return min(int64(l.DiskMb<<20), disk.MaxSi
 
 // Warnings says what the pause that the sandbox was started from could not keep as it was.
 func (s *Sandbox) Warnings() []string { return s.warnings }
-
-// clocks reads the sandbox's clocks, which run on while it is parked.
-func (s *Sandbox) clocks() jail.Clocks { return jail.HostClocks().Add(s.offsets) }
 
 func (s *Sandbox) current() *run {
 	s.mu.Lock()

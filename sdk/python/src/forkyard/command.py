@@ -9,9 +9,10 @@ import signal
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 from . import _wire
+from ._transport import warn_if_untried
 from ._wire import Message
 from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, SandboxLost, Unavailable
 from .types import Output, Result
@@ -44,6 +45,10 @@ class AsyncCommand:
 
     def __repr__(self) -> str:
         return f"<Command {self.id} in {self._sandbox.id}>"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy reads the output from its start."""
+        return AsyncCommand, (self._sandbox, self.id), {"pid": self.pid, "_generation": self._generation}
 
     async def __aiter__(self) -> AsyncIterator[Output]:
         async with aclosing(self._follow("Attach", {"command": self.id})) as pieces:
@@ -87,6 +92,7 @@ class AsyncCommand:
                 delays.abandoned.append(self.id)
             raise
         assert self._exit is not None
+        warn_if_untried(self._sandbox.id, self._exit.get("snapshot", {}))
         return self._result(self._exit)
 
     def _result(self, exit: Message) -> Result:
