@@ -307,7 +307,7 @@ func (r *Restorer) borrow(slot int, f func(fd int) error) {
 }
 
 // slotPath is a path, in the sandbox, that leads to the file in a slot.
-func slotPath(slot int) string { return "/proc/self/fd/" + strconv.Itoa(slot) }
+func slotPath(slot int) string { return "/proc/thread-self/fd/" + strconv.Itoa(slot) } // init's /proc/self/fd is covered
 
 // setFlags sets the status flags. Until here, descriptions do not block, so that filling them cannot hang.
 func (r *Restorer) setFlags() {
