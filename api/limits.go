@@ -10,4 +10,5 @@ const (
 const (
 	DefaultMemoryMB = 2048
 	DefaultDiskMB   = 10240
+	DefaultProcesses = 4096
 )

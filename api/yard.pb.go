@@ -539,7 +539,7 @@ type Limits struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	MemoryMb  uint64                 `protobuf:"varint,1,opt,name=memory_mb,json=memoryMb,proto3" json:"memory_mb,omitempty"`    // 2048
 	DiskMb    uint64                 `protobuf:"varint,2,opt,name=disk_mb,json=diskMb,proto3" json:"disk_mb,omitempty"`          // 10240
-	Processes uint32                 `protobuf:"varint,3,opt,name=processes,proto3" json:"processes,omitempty"`                  // 1024, threads included
+	Processes uint32                 `protobuf:"varint,3,opt,name=processes,proto3" json:"processes,omitempty"`                  // 4096, threads included
 	CpuWeight uint32                 `protobuf:"varint,4,opt,name=cpu_weight,json=cpuWeight,proto3" json:"cpu_weight,omitempty"` // 100
 	OpenFiles uint32                 `protobuf:"varint,5,opt,name=open_files,json=openFiles,proto3" json:"open_files,omitempty"` // 4096, which a program may raise to 65536
 	// The processors that programs are shown, and size themselves by. It is no cap: idle cores are never withheld.
@@ -3799,7 +3799,11 @@ type ExecRequest struct {
 	// Leave it out of the command log, which descendants inherit.
 	// Off, as the log is how a rollout is explained afterwards. Turn it on for a command that shows a secret, as builds do. Nothing was
 	// measured. See journal/command-log.md.
-	Unlogged      bool `protobuf:"varint,60,opt,name=unlogged,proto3" json:"unlogged,omitempty"`
+	Unlogged bool `protobuf:"varint,60,opt,name=unlogged,proto3" json:"unlogged,omitempty"`
+	// For the argv `/bin/bash -l -c SCRIPT`: the script has the command's PATH, though /etc/profile has replaced it.
+	// Off, as a login shell loses PATH in a container too. The E2B layer turns it on, since E2B's SDKs run every command in one. Nothing was
+	// measured. See journal/as-a-container.md.
+	KeepPath      bool `protobuf:"varint,61,opt,name=keep_path,json=keepPath,proto3" json:"keep_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3956,6 +3960,13 @@ func (x *ExecRequest) GetBegun() bool {
 func (x *ExecRequest) GetUnlogged() bool {
 	if x != nil {
 		return x.Unlogged
+	}
+	return false
+}
+
+func (x *ExecRequest) GetKeepPath() bool {
+	if x != nil {
+		return x.KeepPath
 	}
 	return false
 }
@@ -6096,7 +6107,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rGuestResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\xfb\x04\n" +
+	"generation\"\x98\x05\n" +
 	"\vExecRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x16\n" +
 	"\x06script\x18\x02 \x01(\tR\x06script\x12\x12\n" +
@@ -6120,7 +6131,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"max_output\x18\x0f \x01(\x04R\tmaxOutput\x12\x10\n" +
 	"\x03tag\x18\x10 \x01(\tR\x03tag\x12\x14\n" +
 	"\x05begun\x18\x11 \x01(\bR\x05begun\x12\x1a\n" +
-	"\bunlogged\x18< \x01(\bR\bunlogged\x1a6\n" +
+	"\bunlogged\x18< \x01(\bR\bunlogged\x12\x1b\n" +
+	"\tkeep_path\x18= \x01(\bR\bkeepPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +

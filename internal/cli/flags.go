@@ -79,7 +79,7 @@ func startFlags(cmd *cobra.Command) func() client.Options {
 	flags.Uint32Var(&limits.Cpus, "cpus", 0, "the processors that its programs are shown (2 unless inherited)")
 	flags.Var((*megabytesFlag)(&limits.MemoryMb), "memory", "memory limit (2GiB unless inherited)")
 	flags.Var((*megabytesFlag)(&limits.DiskMb), "disk", "disk limit (10GiB unless inherited)")
-	flags.Uint32Var(&limits.Processes, "processes", 0, "limit on processes and threads (1024 unless inherited)")
+	flags.Uint32Var(&limits.Processes, "processes", 0, "limit on processes and threads (4096 unless inherited)")
 	flags.Uint32Var(&limits.CpuWeight, "cpu-weight", 0, "its share of a busy host, from 1 to 10000 (100 unless inherited)")
 	flags.Uint32Var(&limits.OpenFiles, "open-files", 0, "limit on each process's open files (4096 unless inherited)")
 	flags.Var(networkFlag{&spec.Network}, "network", networkUsage)

@@ -90,6 +90,8 @@ type command struct {
 	// awaited is until when output is kept for a caller that is not there.
 	awaited  time.Time
 	oomKills uint64 // the jail's count when the command began in it
+	// refusedForks is the jail's count of those, as last read before then.
+	refusedForks uint64
 	// timer is for its deadline, and then for its ending.
 	timer   *time.Timer
 	account *stall.Account // nil once it has ended

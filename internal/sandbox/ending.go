@@ -346,7 +346,7 @@ func (t *commands) endLocked(c *command) {
 	if c.Failure == nil && c.Exit.OomKills > 0 && c.Exit.Code == killedCode {
 		c.Failure = t.sandbox.outOfMemory()
 	}
-	c.Exit.Hint = t.sandbox.hintFor(c.CommandState)
+	c.Exit.Hint = t.hintForLocked(c)
 	if c.filtered && c.lastCall {
 		c.Exit.Hint = "Its output may be cut short: a process that it left running was still passing that on."
 	}

@@ -141,7 +141,7 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
 		Stdout:    &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: req.Stdin, Closing: !req.KeepStdin && req.Pty == nil},
 	})
 	t.mu.Lock()
-	c.oomKills = t.kills()
+	c.oomKills, c.refusedForks = t.kills(), t.forks.refused
 	t.mu.Unlock()
 	var theirs []int
 	if req.Pty != nil {
@@ -225,7 +225,7 @@ func (s *Sandbox) describe(req *api.ExecRequest) (jail.Command, error) {
 	if err != nil {
 		return jail.Command{}, err
 	}
-	env := map[string]string{"PATH": defaultPath, "HOME": u.home, "USER": u.name}
+	env := map[string]string{"PATH": defaultPath, "HOME": u.home, "USER": u.name, "HOSTNAME": jail.Hostname}
 	if req.Pty != nil {
 		env["TERM"] = "xterm-256color"
 	}
@@ -237,6 +237,9 @@ func (s *Sandbox) describe(req *api.ExecRequest) (jail.Command, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		program.Env = append(program.Env, name+"="+env[name])
+	}
+	if req.KeepPath {
+		program.Argv = keepingPath(req.Argv, env["PATH"])
 	}
 	switch {
 	case req.Script != "":

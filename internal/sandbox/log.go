@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -157,6 +158,14 @@ func (rt *Runtime) SavedLog(ctx context.Context, root snapshot.Root) (*api.Comma
 var downloadFailures = []string{
 	"failure in name resolution", "ould not resolve", "failure resolving", "Name or service not known", "EAI_AGAIN", "ENOTFOUND",
 	"No matching distribution found", "Network is unreachable", "Connection timed out", "dial tcp", "dns error", "UnknownHostException",
+}
+
+// hintForLocked explains a failure that a limit of the sandbox's may have caused.
+func (t *commands) hintForLocked(c *command) string {
+	if c.Exit.Code != 0 && t.forks.refused > c.refusedForks && !c.Exit.Stalled.GetInterrupted() {
+		return fmt.Sprintf("The sandbox has reached its limit of %d processes and threads. Raise it with `--processes`, or `processes=` in Python.", t.sandbox.limits.Processes)
+	}
+	return t.sandbox.hintFor(c.CommandState)
 }
 
 // hintFor explains a failure that looks like that of a download, if the sandbox's network may be why.

@@ -6,18 +6,17 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
-	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -31,6 +30,7 @@ type run struct {
 	memory     *pager.Group
 	limitLooks chan struct{} // see lookAtLimit
 	allowance  *allowance
+	gauge      *gauge
 	spare      atomic.Pointer[disk.Disk] // see attachSpare
 	// Scratch packs that it holds: those that its memory is paged from, and
 	// those that its next capture builds on.
@@ -63,9 +63,11 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	defer closeFile(root)
 	shown := jail.Machine{
 		CPUs: int(s.limits.Cpus), MemoryBytes: s.limits.MemoryMb << 20, Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
+		HasUsage: s.level >= level.Two,
 	}
+	gauge := newGauge(shown.MemoryBytes)
 	j, err := s.rt.jails.Start(ctx, jail.Options{
-		Shown: shown, Stat: filepath.Join(s.rt.cfg.Files.StatDir(), procstat.MachineName(shown.CPUs)),
+		Shown: shown, Live: s.liveFiles(gauge), InitStreams: s.level >= level.Two,
 		Root: int(root.Fd()), Owner: s.owner, Offsets: s.offsets, OnExit: s.commands.hearExits(),
 		MemoryBytes: s.memoryLimit(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
@@ -80,7 +82,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		return err
 	}
 	defer j.Excuse()()
-	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, limitLooks: make(chan struct{}, 1)}
+	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, gauge: gauge, limitLooks: make(chan struct{}, 1)}
 	r.memory = s.rt.pager.NewGroup(func(why error) { s.failMemory(r, why) })
 	r.memory.LimitOverhead(max(s.memoryLimit()/overheadShare, leastOverhead))
 	r.allowance = &allowance{sandbox: s, run: r}
@@ -111,8 +113,9 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	j.Network().OnFenceReset(func() { s.harm("its host could not reach etcd, and reset its outside connections") })
 	r.processes.SetFreezer(j)
 	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten, Filler: s.disk, Copying: s.watchCopy})
+	gauge.watch(r)
 	r.processes.ShowMachine(process.Machine{
-		CPUs: shown.CPUs, MemoryBytes: shown.MemoryBytes, FreeBytes: shown.FreeBytes(), UptimeOffset: s.offsets.Boottime,
+		CPUs: shown.CPUs, MemoryBytes: shown.MemoryBytes, Usage: gauge.usage, UptimeOffset: s.offsets.Boottime,
 	})
 	var streams map[uint64]*os.File
 	if image != nil {
@@ -195,6 +198,7 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 				return err
 			}
 		}
+		r.gauge.noteRestore()
 		r.allowance.setUnshared(r.processes.UnsharedBytes())
 		room, over := r.allowance.nearLimit()
 		if over > room && options.Occasion == process.Forking {
@@ -243,6 +247,7 @@ func (s *Sandbox) retire(r *run) {
 
 func (r *run) close() {
 	r.jail.Close()
+	gauges.Delete(r.gauge.id)
 	r.kills.Close()
 	if r.processes != nil {
 		r.processes.Close()

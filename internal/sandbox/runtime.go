@@ -173,6 +173,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	}
 	cfg.Files.OnCopyUp(func(up lazyfs.CopyUp, answer func(unix.Errno)) { process.ServeCopyUp(process.CopyUp(up), answer) })
 	cfg.Files.OnFill(process.ServeFill)
+	cfg.Files.OnUsage(usageText)
 	limit := cfg.Ceiling.Ceiling()
 	overruns, err := cfg.Ceiling.AllowOverrun(slack(limit))
 	if err != nil {

@@ -95,6 +95,7 @@ func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) 
 		Target: &api.Target{Key: key},
 		Argv:   append([]string{req.Process.Cmd}, req.Process.Args...), Env: req.Process.Envs, Workdir: who.resolve(req.Process.Cwd),
 		User: who.user, Tag: req.Tag, Pty: req.Pty.window(), KeepStdin: req.Pty != nil || req.Stdin == nil || *req.Stdin,
+		KeepPath: true,
 	}
 	// As in envd, the call's deadline is also the process's, whether or not the caller stays.
 	if deadline, ok := ctx.Deadline(); ok {

@@ -60,10 +60,12 @@ type Options struct {
 
 	MemoryBytes, Processes, CPUWeight uint64
 
-	// Shown is the size that programs are shown. The zero value shows the host's memory and processors.
+	// Shown is the size that programs are shown. The zero value shows the host's processors.
 	Shown Machine
-	// Stat, unless empty, is the path of a file to mount over /proc/stat. No other jail may be given the same.
-	Stat string
+	// Live has files to mount over some of /proc and /sys, such as "proc/stat". No other jail may be given the same.
+	Live map[string]string
+	// InitStreams covers /proc/1/fd with links to /dev/null, as images send their logs to the first process's output.
+	InitStreams bool
 
 	// OnExit hears of every child that init reaps, orphans included, in order.
 	// It must not wait for any call on the jail.
@@ -142,15 +144,17 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	t := j.factory.newTable()
 	t.showMachine(shown)
 	disk := t.pass(opts.Root)
-	if opts.Stat != "" {
-		stat, err := unix.OpenTree(unix.AT_FDCWD, opts.Stat, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	for path, source := range opts.Live {
+		file, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 		if err != nil {
-			return fmt.Errorf("open the jail's /proc/stat: %w", err)
+			return fmt.Errorf("open the jail's /%s: %w", path, err)
 		}
-		defer closeAll(stat)
-		passed := t.pass(stat)
-		t.privileged("attach /proc/stat", unix.SYS_MOVE_MOUNT, passed, "", unix.AT_FDCWD, "proc/stat", unix.MOVE_MOUNT_F_EMPTY_PATH)
-		t.call("close /proc/stat", unix.SYS_CLOSE, passed)
+		defer closeAll(file)
+		t.privileged("attach /"+path, unix.SYS_MOVE_MOUNT, t.pass(file), "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH)
+	}
+	t.call("close files", unix.SYS_CLOSE_RANGE, disk+1, controlFD-1, 0) // enterDisk opens the one after the disk's
+	if opts.InitStreams {
+		t.mount(ownDir+initStreamsDir, "proc/1/fd", "", unix.MS_BIND, "")
 	}
 	t.enterDisk(disk)
 	_, err := j.run(ctx, t, nil)

@@ -20,10 +20,9 @@ type Machine struct {
 	MemoryBytes uint64
 	Processes   uint64
 	CPUWeight   uint64
+	// HasUsage gives it the file MemoryCurrent.
+	HasUsage bool
 }
-
-// FreeBytes is the memory that is shown as free. It is constant, as the files are shared by all jails of a size.
-func (m Machine) FreeBytes() uint64 { return m.MemoryBytes / 16 * 15 }
 
 var hostMachine = sync.OnceValue(func() Machine {
 	var info unix.Sysinfo_t
@@ -35,7 +34,10 @@ var hostMachine = sync.OnceValue(func() Machine {
 const machinesDir = "machines"
 
 // machineMounts are the places in a jail that a Machine's files of the same path cover.
-var machineMounts = []string{"sys/fs/cgroup", cpuDir, "proc/meminfo", "proc/cpuinfo"}
+var machineMounts = []string{"sys/fs/cgroup", cpuDir, "proc/cpuinfo"}
+
+// MemoryCurrent is an empty file, to be covered by one of Options.Live.
+const MemoryCurrent = "sys/fs/cgroup/memory.current"
 
 const cpuDir = "sys/devices/system/cpu"
 
@@ -61,7 +63,7 @@ func newMachines() (*machines, error) {
 }
 
 func (m Machine) name() string {
-	return fmt.Sprintf("%d-%d-%d-%d", m.CPUs, m.MemoryBytes, m.Processes, m.CPUWeight)
+	return fmt.Sprintf("%d-%d-%d-%d-%t", m.CPUs, m.MemoryBytes, m.Processes, m.CPUWeight, m.HasUsage)
 }
 
 func (s *machines) dir(m Machine) string {
@@ -138,7 +140,10 @@ func writeTree(root string, files map[string]string) error {
 
 // files returns the text of each file, by its path in a jail.
 func (m Machine) files() map[string]string {
-	files := map[string]string{"proc/meminfo": m.meminfo(), "proc/cpuinfo": m.cpuinfo()}
+	files := map[string]string{"proc/cpuinfo": m.cpuinfo()}
+	if m.HasUsage {
+		files[MemoryCurrent] = ""
+	}
 	// The layout is cgroup v2's on every host, so that a move changes nothing.
 	const period = 100_000 // microseconds
 	for name, value := range map[string]any{
@@ -224,23 +229,6 @@ func (m Machine) cpuinfo() string {
 		}
 		text.WriteString("\n")
 	}
-	return text.String()
-}
-
-func (m Machine) meminfo() string {
-	var text strings.Builder
-	add := func(name string, bytes uint64) { fmt.Fprintf(&text, "%-15s %8d kB\n", name+":", bytes>>10) }
-	add("MemTotal", m.MemoryBytes)
-	add("MemFree", m.FreeBytes())
-	add("MemAvailable", m.FreeBytes())
-	for name := range strings.FieldsSeq(`Buffers Cached SwapCached Active Inactive Active(anon) Inactive(anon) Active(file) Inactive(file)
-		Unevictable Mlocked SwapTotal SwapFree Dirty Writeback AnonPages Mapped Shmem Slab SReclaimable SUnreclaim KernelStack PageTables`) {
-		add(name, 0)
-	}
-	add("CommitLimit", m.MemoryBytes)
-	add("Committed_AS", m.MemoryBytes-m.FreeBytes())
-	text.WriteString("HugePages_Total:       0\nHugePages_Free:        0\n")
-	add("Hugepagesize", 2<<20)
 	return text.String()
 }
 

@@ -21,6 +21,7 @@ import (
 //	/root          where its disk arrives
 //	/shared/sys    a jail's /sys: copies of the few files that programs read
 //	/shared/empty  covers directories
+//	/shared/fd     covers init's descriptors
 //
 // and /machines, which has what differs with a jail's limits (machine.go).
 //
@@ -41,7 +42,7 @@ var diskFiles = map[string]string{
 	"sys/block/vda/stat": strings.Repeat(" 0", 17),
 }
 
-const diskStats = "diskstats"
+const diskStats, initStreamsDir = "diskstats", "fd"
 
 // What /proc would tell anybody about the host. The rest of its secrets need the real root.
 var (
@@ -106,8 +107,11 @@ func fillTemplate(root string) error {
 		errs = append(errs, os.WriteFile(root+"dev/"+name, nil, 0o444))
 	}
 	shared := root + sharedDir
-	for _, dir := range []string{"sys/class/power_supply", "sys/fs/cgroup", cpuDir, "empty"} {
+	for _, dir := range []string{"sys/class/power_supply", "sys/fs/cgroup", cpuDir, "empty", initStreamsDir} {
 		errs = append(errs, os.MkdirAll(shared+dir, 0o755))
+	}
+	for _, stream := range []string{"/0", "/1", "/2"} {
+		errs = append(errs, os.Symlink("/dev/null", shared+initStreamsDir+stream))
 	}
 	for _, pattern := range sysFiles {
 		paths, _ := filepath.Glob(pattern) // the patterns are valid

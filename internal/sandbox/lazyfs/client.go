@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -27,6 +28,7 @@ type Client struct {
 	pinned   chan int // descriptors, oldest first
 	onCopyUp atomic.Pointer[func(CopyUp, func(unix.Errno))]
 	onFill   atomic.Pointer[func(int, uint64, snapshot.Blob) bool]
+	onUsage  atomic.Pointer[func(procstat.Usage) []byte]
 
 	detaching sync.RWMutex // read-locked by each Detach under way; after mu
 

@@ -33,6 +33,8 @@ type server struct {
 	// Pieces are warmed a few at a time: those that a program is on its way to, the rest, and those of small files.
 	wantedSlots, idleSlots, fileSlots chan struct{}
 
+	usageTexts sync.Map // of chan []byte, by token
+
 	lookups, listings, reads, readBytes, warmedBytes, retries atomic.Int64
 }
 
@@ -64,7 +66,7 @@ func Serve(ctx context.Context, devices []*os.File, control io.ReadWriteCloser, 
 			cancel(errors.New("lazyfs: unmounted"))
 		}()
 	}
-	stats, err := connectStats(devices[volumeCount])
+	stats, err := s.connectStats(devices[volumeCount])
 	if err != nil {
 		return fmt.Errorf("lazyfs: %w", err)
 	}
@@ -106,12 +108,12 @@ func (fs *filesystem) connect(device *os.File) error {
 	return err
 }
 
-func connectStats(device *os.File) (*fuse.Server, error) {
+func (s *server) connectStats(device *os.File) (*fuse.Server, error) {
 	fd, err := unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
-	return fuse.NewServer(procstat.New(), fmt.Sprint("/dev/fd/", fd), &fuse.MountOptions{
+	return fuse.NewServer(procstat.New(s.askUsage), fmt.Sprint("/dev/fd/", fd), &fuse.MountOptions{
 		MaxWrite:      snapshot.PageSize,
 		DisableSplice: true,
 		Logger:        slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
@@ -31,6 +32,8 @@ type Upcall struct {
 	Warm           *Warming // or say whether to go on with this
 	// Token, if set, is for Judged.
 	Token uint64
+	// Usage, if set, asks for that file's text instead. The token is then for Shown.
+	Usage *procstat.Usage
 }
 
 // A Warming is a range of a file that the server means to put into the page cache.
@@ -113,6 +116,8 @@ func (c *Client) runUpcalls() {
 			switch {
 			case e.Stuck != nil:
 				c.fail(e.Stuck)
+			case e.Usage != nil:
+				go c.showUsage(e)
 			case e.Pin != "":
 				go c.pin(e)
 			case e.CopyUp != nil:

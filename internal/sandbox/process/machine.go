@@ -2,6 +2,7 @@ package process
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,9 +19,16 @@ import (
 type Machine struct {
 	CPUs        int
 	MemoryBytes uint64
-	FreeBytes   uint64
+	// Usage measures it. It must wait for no program.
+	Usage func() Usage
 	// UptimeOffset is added to the host's time since it booted.
 	UptimeOffset time.Duration
+}
+
+// Usage is what a sandbox's programs are told that they use.
+type Usage struct {
+	MemoryBytes, Threads uint64
+	Loads [3]float64
 }
 
 // ShowMachine must be called before any program runs. Without it, programs are told of the host.
@@ -56,16 +64,16 @@ func (s *Sandbox) answerForMachine(n *notice) {
 	}
 }
 
-// sysinfo returns a struct sysinfo. The load and the number of threads are the host's, as in /proc/loadavg.
+// sysinfo returns a struct sysinfo.
 func (m *Machine) sysinfo() (info []byte) {
-	var host unix.Sysinfo_t
-	_ = unix.Sysinfo(&host) // cannot fail
+	const oneLoad = 1 << unix.SI_LOAD_SHIFT
+	used := m.Usage()
 	uptime := time.Duration(readClock(unix.CLOCK_BOOTTIME)) + m.UptimeOffset
 	for _, word := range []uint64{
-		uint64((uptime + time.Second - 1) / time.Second), host.Loads[0], host.Loads[1], host.Loads[2],
-		m.MemoryBytes, m.FreeBytes, 0, 0, // total, free, shared, buffers
+		uint64((uptime + time.Second - 1) / time.Second), uint64(used.Loads[0] * oneLoad), uint64(used.Loads[1] * oneLoad), uint64(used.Loads[2] * oneLoad),
+		m.MemoryBytes, m.MemoryBytes - used.MemoryBytes, 0, 0, // total, free, shared, buffers
 		0, 0, // total and free swap
-		uint64(host.Procs),
+		min(used.Threads, math.MaxUint16),
 		0, 0, // total and free high memory
 		1, // the unit
 	} {

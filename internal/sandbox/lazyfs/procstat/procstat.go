@@ -1,4 +1,5 @@
-// Package procstat serves /proc/PID/stat for restored processes, and /proc/stat for every sandbox (machine.go).
+// Package procstat serves /proc/PID/stat for restored processes, and for every sandbox /proc/stat (machine.go)
+// and the files that show what it uses (usage.go).
 //
 // The kernel cannot set a process's start time or CPU times. Programs take the pid and the start time together as a
 // process's identity, so after a restore Java and psutil would take their children for strangers. A restore therefore
@@ -8,7 +9,7 @@
 //
 // Invariants:
 //
-//   - A file's name says all about it, so the daemon tells the server nothing, and the server holds no descriptor.
+//   - A file's name says all about it, so the daemon tells the server nothing unasked, and the server holds no descriptor.
 //   - A reader learns no more than the real file would tell it, and no number from outside its pid namespace.
 //   - What the server holds is bounded by the number of mounts, however often a sandbox opens or reads them.
 //
@@ -62,6 +63,8 @@ type File struct {
 	// cpus makes it stand for /proc/stat instead.
 	cpus     int
 	instance uint64 // tells the files of that kind apart
+	// usage makes it stand for that instead.
+	usage Usage
 }
 
 const nameFormat = "%d-%d-%d-%d-%d-%d-%d"
@@ -74,6 +77,9 @@ func (f File) Name() string {
 func parseName(name string) (f File, ok bool) {
 	if _, err := fmt.Sscanf(name, machineFormat, &f.cpus, &f.instance); err == nil {
 		return f, f.cpus > 0
+	}
+	if _, err := fmt.Sscanf(name, usageFormat, &f.usage.Run, &f.usage.Kind); err == nil {
+		return f, f.usage.Run != 0
 	}
 	_, err := fmt.Sscanf(name, nameFormat, &f.Init, &f.PID, &f.Start, &f.CPU[0], &f.CPU[1], &f.CPU[2], &f.CPU[3])
 	return f, err == nil
@@ -112,7 +118,7 @@ func readStat(path string) (*stat, error) {
 func (s *stat) field(n int) *[]byte { return &s.fields[n-firstAfterName] }
 
 func (f File) hostPID() (int, error) {
-	if f.cpus > 0 {
+	if f.cpus > 0 || f.usage.Run != 0 {
 		return 0, nil
 	}
 	const fromNamespace = 0x8004b706 // NS_GET_PID_FROM_PIDNS
@@ -183,6 +189,7 @@ const (
 
 type server struct {
 	fuse.RawFileSystem
+	usage func(Usage) []byte
 	readers    chan struct{}
 	lastHandle atomic.Uint64
 	// texts has, by handle, what was last read from the start, so that a read in pieces sees one text.
@@ -201,8 +208,9 @@ type shownFile struct {
 }
 
 // New returns the file system, for a FUSE server.
-func New() fuse.RawFileSystem {
+func New(usage func(Usage) []byte) fuse.RawFileSystem {
 	return &server{
+		usage: usage,
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		readers:       make(chan struct{}, maxReaders),
 		texts:         otter.Must(&otter.Options[uint64, []byte]{MaximumSize: maxTexts}),
@@ -284,7 +292,9 @@ func (s *server) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.ReadRe
 		s.readers <- struct{}{}
 		defer func() { <-s.readers }()
 		var err error
-		if text, err = s.file(in.NodeId).text(int(in.Fh&(1<<pidBits-1)), in.Caller); err != nil {
+		if file := s.file(in.NodeId); file.usage.Run != 0 {
+			text = s.usage(file.usage)
+		} else if text, err = file.text(int(in.Fh&(1<<pidBits-1)), in.Caller); err != nil {
 			return nil, fuse.Status(unix.ESRCH)
 		}
 		if len(text) <= maxText {

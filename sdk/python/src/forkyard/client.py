@@ -91,7 +91,7 @@ class AsyncClient:
             labels: Inherited by its snapshots and their children.
             ttl: Seconds until it is destroyed, unless it is paused.
             cpus: The processors that its programs are shown, 2 by default. It may use more while they are idle.
-            memory_mb, disk_mb, processes: Ceilings, not reservations: 2,048, 10,240 and 1,024 by default.
+            memory_mb, disk_mb, processes: Ceilings, not reservations: 2,048, 10,240 and 4,096 by default.
             cpu_weight: Its share of a busy host, from 1 to 10,000; 100 by default.
             open_files: Each process's limit on open files, 4,096 by default.
             env, user, cwd: Defaults for its commands.

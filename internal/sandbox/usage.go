@@ -1,0 +1,170 @@
+package sandbox
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/level"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// Programs are shown the memory and the load of their own sandbox. See journal/as-a-container.md.
+
+// usageFiles are mounted in each jail. A procstat.Usage's Kind is a place in this list.
+var usageFiles = []struct {
+	path  string
+	since level.Level // a build of an earlier level could not open it again
+	text  func(*gauge) string
+}{
+	{"proc/meminfo", level.One, (*gauge).meminfo},
+	{"proc/loadavg", level.One, (*gauge).loadavg},
+	{jail.MemoryCurrent, level.Two, func(g *gauge) string { return fmt.Sprintln(g.memory(0)) }},
+}
+
+// A gauge measures one run for its programs. It is safe for concurrent use, and takes no lock of the sandbox's.
+type gauge struct {
+	id    uint64
+	total uint64 // of memory
+	run   *run   // set by watch
+
+	mu sync.Mutex
+	// inherited is the memory that the processes were restored with, and that their cgroup is not charged for.
+	// kept is the part of that which they may still have, as of keptAt.
+	inherited, kept uint64
+	keptAt          time.Time
+	// loads are the averages as of loadsAt, when it had used cpuMicros.
+	loads     [3]float64
+	loadsAt   time.Time
+	cpuMicros uint64
+}
+
+// gauges has those of all runs, by id.
+var gauges sync.Map
+
+func newGauge(total uint64) *gauge { return &gauge{id: cmp.Or(rand.Uint64(), 1), total: total} }
+
+// liveFiles returns what a jail is to mount from the file system of package procstat.
+func (s *Sandbox) liveFiles(g *gauge) map[string]string {
+	dir := s.rt.cfg.Files.StatDir()
+	files := map[string]string{"proc/stat": filepath.Join(dir, procstat.MachineName(int(s.limits.Cpus)))}
+	for kind, file := range usageFiles {
+		if s.level >= file.since {
+			files[file.path] = filepath.Join(dir, procstat.Usage{Run: g.id, Kind: kind}.Name())
+		}
+	}
+	return files
+}
+
+// watch has g answer for r, until r is closed.
+func (g *gauge) watch(r *run) {
+	g.run, g.loadsAt = r, time.Now()
+	gauges.Store(g.id, g)
+}
+
+func usageText(file procstat.Usage) []byte {
+	g, found := gauges.Load(file.Run)
+	if !found {
+		return nil
+	}
+	return []byte(usageFiles[file.Kind].text(g.(*gauge)))
+}
+
+// noteRestore comes before the programs run.
+func (g *gauge) noteRestore() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.inherited = g.run.processes.AbsentBytes()
+	g.kept, g.keptAt = g.inherited, time.Now()
+}
+
+// memory returns the bytes in use, without page cache. What is known of inherited memory may be as old as age.
+//
+// Nothing says cheaply which inherited pages have been freed, or written and so charged to the cgroup. But the
+// processes cannot hold more than they have mapped for writing.
+func (g *gauge) memory(age time.Duration) uint64 {
+	own := g.run.privateBytes() + g.run.memory.OffloadedBytes()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.inherited > 0 && time.Since(g.keptAt) >= age {
+		mapped := g.run.writableBytes()
+		g.inherited = min(g.inherited, mapped, g.run.processes.AbsentBytes())
+		g.kept, g.keptAt = min(g.inherited, mapped-min(mapped, own)), time.Now()
+	}
+	return min(own+g.kept, g.total)
+}
+
+// writableBytes sums the private mappings that its processes can write to.
+func (r *run) writableBytes() (bytes uint64) {
+	for _, pid := range r.jail.Cgroup().PIDs() {
+		status, _ := tracee.ReadFields(pid, "status") // one that has ended has none
+		bytes += (status.Uint("VmData", 10) + status.Uint("VmStk", 10)) << 10
+	}
+	return bytes
+}
+
+// load returns the processors that it has kept busy, averaged as the kernel does over 1, 5 and 15 minutes.
+// Threads that wait are left out, as it is the neighbours that make them wait.
+func (g *gauge) load() [3]float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	passed := time.Since(g.loadsAt)
+	if passed < time.Second {
+		return g.loads
+	}
+	used := max(g.run.jail.Cgroup().CPUMicros(), g.cpuMicros)
+	busy := float64(used-g.cpuMicros) / float64(passed.Microseconds())
+	for i, minutes := range []float64{1, 5, 15} {
+		g.loads[i] = busy + (g.loads[i]-busy)*math.Exp(-passed.Minutes()/minutes)
+	}
+	g.loadsAt, g.cpuMicros = g.loadsAt.Add(passed), used
+	return g.loads
+}
+
+// usage is for sysinfo, which every bash calls.
+func (g *gauge) usage() process.Usage {
+	return process.Usage{MemoryBytes: g.memory(time.Second), Loads: g.load(), Threads: g.run.jail.Cgroup().Threads()}
+}
+
+// loadavg counts the reader as running, though it waits for us. GNU make goes by that count.
+func (g *gauge) loadavg() string {
+	threads, running := g.run.jail.Cgroup().ThreadIDs(), 1
+	for _, thread := range threads {
+		if stat, _ := tracee.ReadFile(thread, "stat"); strings.HasPrefix(string(stat[strings.LastIndexByte(string(stat), ')')+1:]), " R") {
+			running++
+		}
+	}
+	var lastPID uint64
+	if len(threads) > 0 {
+		status, _ := tracee.ReadFields(threads[len(threads)-1], "status") // one that has ended gives zero
+		lastPID = status.Uint("NSpid", 10)
+	}
+	loads := g.load()
+	return fmt.Sprintf("%.2f %.2f %.2f %d/%d %d\n", loads[0], loads[1], loads[2], min(running, len(threads)), len(threads), lastPID)
+}
+
+func (g *gauge) meminfo() string {
+	var text strings.Builder
+	used := g.memory(0)
+	add := func(name string, bytes uint64) { fmt.Fprintf(&text, "%-15s %8d kB\n", name+":", bytes>>10) }
+	add("MemTotal", g.total)
+	add("MemFree", g.total-used)
+	add("MemAvailable", g.total-used)
+	for name := range strings.FieldsSeq(`Buffers Cached SwapCached Active Inactive Active(anon) Inactive(anon) Active(file) Inactive(file)
+		Unevictable Mlocked SwapTotal SwapFree Dirty Writeback AnonPages Mapped Shmem Slab SReclaimable SUnreclaim KernelStack PageTables`) {
+		add(name, 0)
+	}
+	add("CommitLimit", g.total)
+	add("Committed_AS", used)
+	text.WriteString("HugePages_Total:       0\nHugePages_Free:        0\n")
+	add("Hugepagesize", 2<<20)
+	return text.String()
+}
