@@ -147,3 +147,11 @@ func (c decodingConn) Receive(message any) error {
 
 // valid makes text fit for protobuf. Messages quote names that a sandbox chose, and one bad byte would spoil a whole reply.
 func valid(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
+
+// OlderRelease makes the error of a call that its server does not have Incompatible, and leaves any other as it is.
+func OlderRelease(err error) error {
+	if err == nil || connect.CodeOf(err) != connect.CodeUnimplemented {
+		return err
+	}
+	return Errorf(Incompatible, "a gateway or the sandbox's host runs an older release, which lacks this call: finish the upgrade, or use that release's client")
+}

@@ -8,7 +8,7 @@ const (
 
 // The limits of a sandbox that neither asks for others nor inherits them.
 const (
-	DefaultMemoryMB = 2048
-	DefaultDiskMB   = 10240
+	DefaultMemoryMB  = 2048
+	DefaultDiskMB    = 10240
 	DefaultProcesses = 4096
 )

@@ -235,6 +235,59 @@ func (Change_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_yard_proto_rawDescGZIP(), []int{28, 0}
 }
 
+// Links says what becomes of a link that is where a directory is needed, or at `path`.
+type WriteArchiveRequest_Links int32
+
+const (
+	// Those that came with the sandbox's image are followed. Any other is replaced; but one on the way to a directory
+	// at `path`, or to the parent of a file there, makes the call INVALID.
+	WriteArchiveRequest_LINKS_UNSPECIFIED WriteArchiveRequest_Links = 0
+	WriteArchiveRequest_FOLLOW            WriteArchiveRequest_Links = 1
+	// Those at and beneath `path` are replaced, and so is a directory that has a file's name.
+	WriteArchiveRequest_REPLACE WriteArchiveRequest_Links = 2
+)
+
+// Enum value maps for WriteArchiveRequest_Links.
+var (
+	WriteArchiveRequest_Links_name = map[int32]string{
+		0: "LINKS_UNSPECIFIED",
+		1: "FOLLOW",
+		2: "REPLACE",
+	}
+	WriteArchiveRequest_Links_value = map[string]int32{
+		"LINKS_UNSPECIFIED": 0,
+		"FOLLOW":            1,
+		"REPLACE":           2,
+	}
+)
+
+func (x WriteArchiveRequest_Links) Enum() *WriteArchiveRequest_Links {
+	p := new(WriteArchiveRequest_Links)
+	*p = x
+	return p
+}
+
+func (x WriteArchiveRequest_Links) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WriteArchiveRequest_Links) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_yard_proto_enumTypes[3].Descriptor()
+}
+
+func (WriteArchiveRequest_Links) Type() protoreflect.EnumType {
+	return &file_api_yard_proto_enumTypes[3]
+}
+
+func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
+func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{64, 0}
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -5169,8 +5222,10 @@ type ReadFileRequest struct {
 	// Send it even if a background job that a fault has harmed may have written it. Off, as that may be a wrong result. Turn
 	// it on if nothing is scored. Nothing was measured. See journal/bug-background-time.md.
 	AcceptInterrupted bool `protobuf:"varint,7,opt,name=accept_interrupted,json=acceptInterrupted,proto3" json:"accept_interrupted,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In place of a path that is not UTF-8.
+	RawPath       []byte `protobuf:"bytes,60,opt,name=raw_path,json=rawPath,proto3" json:"raw_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadFileRequest) Reset() {
@@ -5252,6 +5307,13 @@ func (x *ReadFileRequest) GetAcceptInterrupted() bool {
 	return false
 }
 
+func (x *ReadFileRequest) GetRawPath() []byte {
+	if x != nil {
+		return x.RawPath
+	}
+	return nil
+}
+
 type ReadFileResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It may be empty, as a sign of life.
@@ -5329,7 +5391,9 @@ type WriteFileRequest struct {
 	// Owner of what is created.
 	User string `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
 	// Unless keep is set, these replace the file's metadata.
-	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Metadata map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In place of a path that is not UTF-8.
+	RawPath       []byte `protobuf:"bytes,60,opt,name=raw_path,json=rawPath,proto3" json:"raw_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5420,18 +5484,120 @@ func (x *WriteFileRequest) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *WriteFileRequest) GetRawPath() []byte {
+	if x != nil {
+		return x.RawPath
+	}
+	return nil
+}
+
+// WriteArchiveRequest replaces whatever has an entry's name, but for a directory, and makes parents as needed. Modes,
+// times of modification, hard links, ACLs, capabilities and the attributes under "user." are kept.
+type WriteArchiveRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// Where the entry "." goes, with the others beneath it.
+	Path []byte `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	// A file's entry with the PAX record FORKYARD.offset carries on that file from there.
+	// Whatever is put in a directory changes its time, so send its entry again at the end.
+	Tar []byte `protobuf:"bytes,3,opt,name=tar,proto3" json:"tar,omitempty"`
+	// Owner of what is created.
+	User string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	// Each entry has the owner that it names, and a directory that exists takes its entry's owner and mode.
+	// Off, as a client's ids mean nothing in a sandbox; such a directory then takes only a mode other than 0755. Turn it on for files
+	// that come from another sandbox. Nothing was measured. See journal/copies.md.
+	KeepOwners    bool                      `protobuf:"varint,5,opt,name=keep_owners,json=keepOwners,proto3" json:"keep_owners,omitempty"`
+	Links         WriteArchiveRequest_Links `protobuf:"varint,6,opt,name=links,proto3,enum=forkyard.v1.WriteArchiveRequest_Links" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteArchiveRequest) Reset() {
+	*x = WriteArchiveRequest{}
+	mi := &file_api_yard_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteArchiveRequest) ProtoMessage() {}
+
+func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
+func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *WriteArchiveRequest) GetTarget() *Target {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *WriteArchiveRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *WriteArchiveRequest) GetTar() []byte {
+	if x != nil {
+		return x.Tar
+	}
+	return nil
+}
+
+func (x *WriteArchiveRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *WriteArchiveRequest) GetKeepOwners() bool {
+	if x != nil {
+		return x.KeepOwners
+	}
+	return false
+}
+
+func (x *WriteArchiveRequest) GetLinks() WriteArchiveRequest_Links {
+	if x != nil {
+		return x.Links
+	}
+	return WriteArchiveRequest_LINKS_UNSPECIFIED
+}
+
 type PathRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Path   string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	User   string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	// In place of a path that is not UTF-8.
+	RawPath       []byte `protobuf:"bytes,60,opt,name=raw_path,json=rawPath,proto3" json:"raw_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5443,7 +5609,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5456,7 +5622,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -5480,18 +5646,28 @@ func (x *PathRequest) GetUser() string {
 	return ""
 }
 
+func (x *PathRequest) GetRawPath() []byte {
+	if x != nil {
+		return x.RawPath
+	}
+	return nil
+}
+
 type MoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	From   string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To     string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	// In place of those that are not UTF-8.
+	RawFrom       []byte `protobuf:"bytes,60,opt,name=raw_from,json=rawFrom,proto3" json:"raw_from,omitempty"`
+	RawTo         []byte `protobuf:"bytes,61,opt,name=raw_to,json=rawTo,proto3" json:"raw_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5503,7 +5679,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5516,7 +5692,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -5540,6 +5716,20 @@ func (x *MoveRequest) GetTo() string {
 	return ""
 }
 
+func (x *MoveRequest) GetRawFrom() []byte {
+	if x != nil {
+		return x.RawFrom
+	}
+	return nil
+}
+
+func (x *MoveRequest) GetRawTo() []byte {
+	if x != nil {
+		return x.RawTo
+	}
+	return nil
+}
+
 type FileInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -5551,14 +5741,17 @@ type FileInfo struct {
 	Modified *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=modified,proto3" json:"modified,omitempty"`
 	Link     string                 `protobuf:"bytes,7,opt,name=link,proto3" json:"link,omitempty"`
 	// The extended attributes under "user.e2b.", without that prefix.
-	Metadata      map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Metadata map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Set for a name or a link that is not UTF-8, which then has U+FFFD above.
+	RawName       []byte `protobuf:"bytes,60,opt,name=raw_name,json=rawName,proto3" json:"raw_name,omitempty"`
+	RawLink       []byte `protobuf:"bytes,61,opt,name=raw_link,json=rawLink,proto3" json:"raw_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5570,7 +5763,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5583,7 +5776,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *FileInfo) GetName() string {
@@ -5642,6 +5835,20 @@ func (x *FileInfo) GetMetadata() map[string]string {
 	return nil
 }
 
+func (x *FileInfo) GetRawName() []byte {
+	if x != nil {
+		return x.RawName
+	}
+	return nil
+}
+
+func (x *FileInfo) GetRawLink() []byte {
+	if x != nil {
+		return x.RawLink
+	}
+	return nil
+}
+
 type StatResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Info          *FileInfo              `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
@@ -5652,7 +5859,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5664,7 +5871,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5677,7 +5884,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -5704,7 +5911,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5716,7 +5923,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5729,7 +5936,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -5758,7 +5965,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5770,7 +5977,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5783,7 +5990,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{69}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -5817,7 +6024,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5829,7 +6036,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5842,7 +6049,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{70}
+	return file_api_yard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -6338,7 +6545,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bcommands\x18\x01 \x03(\v2\x18.forkyard.v1.CommandInfoR\bcommands\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xe9\x01\n" +
+	"generation\"\x84\x02\n" +
 	"\x0fReadFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
@@ -6346,13 +6553,14 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x1a\n" +
 	"\breceived\x18\x05 \x01(\x04R\breceived\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\rR\bchecksum\x12-\n" +
-	"\x12accept_interrupted\x18\a \x01(\bR\x11acceptInterrupted\"b\n" +
+	"\x12accept_interrupted\x18\a \x01(\bR\x11acceptInterrupted\x12\x19\n" +
+	"\braw_path\x18< \x01(\fR\arawPath\"b\n" +
 	"\x10ReadFileResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\rR\bchecksum\"\xc1\x02\n" +
+	"\bchecksum\x18\x03 \x01(\rR\bchecksum\"\xdc\x02\n" +
 	"\x10WriteFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -6361,18 +6569,35 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04keep\x18\x05 \x01(\bR\x04keep\x12\x12\n" +
 	"\x04mode\x18\x06 \x01(\rR\x04mode\x12\x12\n" +
 	"\x04user\x18\a \x01(\tR\x04user\x12G\n" +
-	"\bmetadata\x18\b \x03(\v2+.forkyard.v1.WriteFileRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\b \x03(\v2+.forkyard.v1.WriteFileRequest.MetadataEntryR\bmetadata\x12\x19\n" +
+	"\braw_path\x18< \x01(\fR\arawPath\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x94\x02\n" +
+	"\x13WriteArchiveRequest\x12+\n" +
+	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x10\n" +
+	"\x03tar\x18\x03 \x01(\fR\x03tar\x12\x12\n" +
+	"\x04user\x18\x04 \x01(\tR\x04user\x12\x1f\n" +
+	"\vkeep_owners\x18\x05 \x01(\bR\n" +
+	"keepOwners\x12<\n" +
+	"\x05links\x18\x06 \x01(\x0e2&.forkyard.v1.WriteArchiveRequest.LinksR\x05links\"7\n" +
+	"\x05Links\x12\x15\n" +
+	"\x11LINKS_UNSPECIFIED\x10\x00\x12\n" +
+	"\n" +
+	"\x06FOLLOW\x10\x01\x12\v\n" +
+	"\aREPLACE\x10\x02\"}\n" +
 	"\vPathRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\tR\x04user\"^\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12\x19\n" +
+	"\braw_path\x18< \x01(\fR\arawPath\"\x90\x01\n" +
 	"\vMoveRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\"\xb4\x02\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12\x19\n" +
+	"\braw_from\x18< \x01(\fR\arawFrom\x12\x15\n" +
+	"\x06raw_to\x18= \x01(\fR\x05rawTo\"\xea\x02\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -6381,7 +6606,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03gid\x18\x05 \x01(\rR\x03gid\x126\n" +
 	"\bmodified\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bmodified\x12\x12\n" +
 	"\x04link\x18\a \x01(\tR\x04link\x12?\n" +
-	"\bmetadata\x18\b \x03(\v2#.forkyard.v1.FileInfo.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\b \x03(\v2#.forkyard.v1.FileInfo.MetadataEntryR\bmetadata\x12\x19\n" +
+	"\braw_name\x18< \x01(\fR\arawName\x12\x19\n" +
+	"\braw_link\x18= \x01(\fR\arawLink\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +
@@ -6435,7 +6662,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aCollect\x12\x1b.forkyard.v1.CollectRequest\x1a\x1c.forkyard.v1.CollectResponse\x12;\n" +
 	"\x04Fsck\x12\x18.forkyard.v1.FsckRequest\x1a\x19.forkyard.v1.FsckResponse\x12M\n" +
 	"\n" +
-	"RaiseLevel\x12\x1e.forkyard.v1.RaiseLevelRequest\x1a\x1f.forkyard.v1.RaiseLevelResponse2\xa2\a\n" +
+	"RaiseLevel\x12\x1e.forkyard.v1.RaiseLevelRequest\x1a\x1f.forkyard.v1.RaiseLevelResponse2\xba\b\n" +
 	"\x05Guest\x12:\n" +
 	"\x04Exec\x12\x18.forkyard.v1.ExecRequest\x1a\x16.forkyard.v1.ExecEvent0\x01\x12>\n" +
 	"\x06Attach\x12\x1a.forkyard.v1.AttachRequest\x1a\x16.forkyard.v1.ExecEvent0\x01\x12>\n" +
@@ -6444,7 +6671,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06Resize\x12\x1a.forkyard.v1.ResizeRequest\x1a\x1a.forkyard.v1.GuestResponse\x12F\n" +
 	"\fListCommands\x12\x13.forkyard.v1.Target\x1a!.forkyard.v1.ListCommandsResponse\x12I\n" +
 	"\bReadFile\x12\x1c.forkyard.v1.ReadFileRequest\x1a\x1d.forkyard.v1.ReadFileResponse0\x01\x12F\n" +
-	"\tWriteFile\x12\x1d.forkyard.v1.WriteFileRequest\x1a\x1a.forkyard.v1.GuestResponse\x12;\n" +
+	"\tWriteFile\x12\x1d.forkyard.v1.WriteFileRequest\x1a\x1a.forkyard.v1.GuestResponse\x12L\n" +
+	"\fWriteArchive\x12 .forkyard.v1.WriteArchiveRequest\x1a\x1a.forkyard.v1.GuestResponse\x12H\n" +
+	"\vReadArchive\x12\x18.forkyard.v1.PathRequest\x1a\x1d.forkyard.v1.ReadFileResponse0\x01\x12;\n" +
 	"\x04Stat\x12\x18.forkyard.v1.PathRequest\x1a\x19.forkyard.v1.StatResponse\x12A\n" +
 	"\aListDir\x12\x18.forkyard.v1.PathRequest\x1a\x1c.forkyard.v1.ListDirResponse\x12?\n" +
 	"\aMakeDir\x12\x18.forkyard.v1.PathRequest\x1a\x1a.forkyard.v1.GuestResponse\x12>\n" +
@@ -6464,278 +6693,286 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 	return file_api_yard_proto_rawDescData
 }
 
-var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_api_yard_proto_goTypes = []any{
-	(Failure_Kind)(0),             // 0: forkyard.v1.Failure.Kind
-	(Sandbox_State)(0),            // 1: forkyard.v1.Sandbox.State
-	(Change_Kind)(0),              // 2: forkyard.v1.Change.Kind
-	(*Empty)(nil),                 // 3: forkyard.v1.Empty
-	(*Failure)(nil),               // 4: forkyard.v1.Failure
-	(*Saved)(nil),                 // 5: forkyard.v1.Saved
-	(*Timing)(nil),                // 6: forkyard.v1.Timing
-	(*Limits)(nil),                // 7: forkyard.v1.Limits
-	(*Network)(nil),               // 8: forkyard.v1.Network
-	(*Spec)(nil),                  // 9: forkyard.v1.Spec
-	(*Startup)(nil),               // 10: forkyard.v1.Startup
-	(*Sandbox)(nil),               // 11: forkyard.v1.Sandbox
-	(*Usage)(nil),                 // 12: forkyard.v1.Usage
-	(*Snapshot)(nil),              // 13: forkyard.v1.Snapshot
-	(*Image)(nil),                 // 14: forkyard.v1.Image
-	(*Target)(nil),                // 15: forkyard.v1.Target
-	(*GetRequest)(nil),            // 16: forkyard.v1.GetRequest
-	(*ForkRequest)(nil),           // 17: forkyard.v1.ForkRequest
-	(*AbandonForkRequest)(nil),    // 18: forkyard.v1.AbandonForkRequest
-	(*ForkResponse)(nil),          // 19: forkyard.v1.ForkResponse
-	(*ListRequest)(nil),           // 20: forkyard.v1.ListRequest
-	(*ListSandboxesResponse)(nil), // 21: forkyard.v1.ListSandboxesResponse
-	(*ListSnapshotsResponse)(nil), // 22: forkyard.v1.ListSnapshotsResponse
-	(*UpdateRequest)(nil),         // 23: forkyard.v1.UpdateRequest
-	(*BatchRequest)(nil),          // 24: forkyard.v1.BatchRequest
-	(*Progress)(nil),              // 25: forkyard.v1.Progress
-	(*Outcome)(nil),               // 26: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),   // 27: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),       // 28: forkyard.v1.RollbackRequest
-	(*DiffRequest)(nil),           // 29: forkyard.v1.DiffRequest
-	(*DiffResponse)(nil),          // 30: forkyard.v1.DiffResponse
-	(*Change)(nil),                // 31: forkyard.v1.Change
-	(*ImportImageRequest)(nil),    // 32: forkyard.v1.ImportImageRequest
-	(*BuildImageRequest)(nil),     // 33: forkyard.v1.BuildImageRequest
-	(*NameImageRequest)(nil),      // 34: forkyard.v1.NameImageRequest
-	(*ListImagesRequest)(nil),     // 35: forkyard.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),    // 36: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),         // 37: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),        // 38: forkyard.v1.StatusResponse
-	(*RaiseLevelRequest)(nil),     // 39: forkyard.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),    // 40: forkyard.v1.RaiseLevelResponse
-	(*HostStatus)(nil),            // 41: forkyard.v1.HostStatus
-	(*Load)(nil),                  // 42: forkyard.v1.Load
-	(*EvictRequest)(nil),          // 43: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),          // 44: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),        // 45: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),       // 46: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),           // 47: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),          // 48: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),         // 49: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),           // 50: forkyard.v1.ExecRequest
-	(*Window)(nil),                // 51: forkyard.v1.Window
-	(*ExecEvent)(nil),             // 52: forkyard.v1.ExecEvent
-	(*Started)(nil),               // 53: forkyard.v1.Started
-	(*Exit)(nil),                  // 54: forkyard.v1.Exit
-	(*CommandLog)(nil),            // 55: forkyard.v1.CommandLog
-	(*LogEntry)(nil),              // 56: forkyard.v1.LogEntry
-	(*Stalled)(nil),               // 57: forkyard.v1.Stalled
-	(*AttachRequest)(nil),         // 58: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),          // 59: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),         // 60: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),         // 61: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),           // 62: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),  // 63: forkyard.v1.ListCommandsResponse
-	(*ReadFileRequest)(nil),       // 64: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),      // 65: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),      // 66: forkyard.v1.WriteFileRequest
-	(*PathRequest)(nil),           // 67: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),           // 68: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),              // 69: forkyard.v1.FileInfo
-	(*StatResponse)(nil),          // 70: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),       // 71: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),           // 72: forkyard.v1.DialRequest
-	(*DialResponse)(nil),          // 73: forkyard.v1.DialResponse
-	nil,                           // 74: forkyard.v1.Spec.EnvEntry
-	nil,                           // 75: forkyard.v1.Sandbox.LabelsEntry
-	nil,                           // 76: forkyard.v1.Snapshot.LabelsEntry
-	nil,                           // 77: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                           // 78: forkyard.v1.ListRequest.LabelsEntry
-	nil,                           // 79: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                           // 80: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                           // 81: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                           // 82: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                           // 83: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                           // 84: forkyard.v1.ExecRequest.EnvEntry
-	nil,                           // 85: forkyard.v1.CommandInfo.EnvEntry
-	nil,                           // 86: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                           // 87: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),   // 88: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 89: google.protobuf.Timestamp
+	(Failure_Kind)(0),              // 0: forkyard.v1.Failure.Kind
+	(Sandbox_State)(0),             // 1: forkyard.v1.Sandbox.State
+	(Change_Kind)(0),               // 2: forkyard.v1.Change.Kind
+	(WriteArchiveRequest_Links)(0), // 3: forkyard.v1.WriteArchiveRequest.Links
+	(*Empty)(nil),                  // 4: forkyard.v1.Empty
+	(*Failure)(nil),                // 5: forkyard.v1.Failure
+	(*Saved)(nil),                  // 6: forkyard.v1.Saved
+	(*Timing)(nil),                 // 7: forkyard.v1.Timing
+	(*Limits)(nil),                 // 8: forkyard.v1.Limits
+	(*Network)(nil),                // 9: forkyard.v1.Network
+	(*Spec)(nil),                   // 10: forkyard.v1.Spec
+	(*Startup)(nil),                // 11: forkyard.v1.Startup
+	(*Sandbox)(nil),                // 12: forkyard.v1.Sandbox
+	(*Usage)(nil),                  // 13: forkyard.v1.Usage
+	(*Snapshot)(nil),               // 14: forkyard.v1.Snapshot
+	(*Image)(nil),                  // 15: forkyard.v1.Image
+	(*Target)(nil),                 // 16: forkyard.v1.Target
+	(*GetRequest)(nil),             // 17: forkyard.v1.GetRequest
+	(*ForkRequest)(nil),            // 18: forkyard.v1.ForkRequest
+	(*AbandonForkRequest)(nil),     // 19: forkyard.v1.AbandonForkRequest
+	(*ForkResponse)(nil),           // 20: forkyard.v1.ForkResponse
+	(*ListRequest)(nil),            // 21: forkyard.v1.ListRequest
+	(*ListSandboxesResponse)(nil),  // 22: forkyard.v1.ListSandboxesResponse
+	(*ListSnapshotsResponse)(nil),  // 23: forkyard.v1.ListSnapshotsResponse
+	(*UpdateRequest)(nil),          // 24: forkyard.v1.UpdateRequest
+	(*BatchRequest)(nil),           // 25: forkyard.v1.BatchRequest
+	(*Progress)(nil),               // 26: forkyard.v1.Progress
+	(*Outcome)(nil),                // 27: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),    // 28: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),        // 29: forkyard.v1.RollbackRequest
+	(*DiffRequest)(nil),            // 30: forkyard.v1.DiffRequest
+	(*DiffResponse)(nil),           // 31: forkyard.v1.DiffResponse
+	(*Change)(nil),                 // 32: forkyard.v1.Change
+	(*ImportImageRequest)(nil),     // 33: forkyard.v1.ImportImageRequest
+	(*BuildImageRequest)(nil),      // 34: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),       // 35: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),      // 36: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),     // 37: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),          // 38: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),         // 39: forkyard.v1.StatusResponse
+	(*RaiseLevelRequest)(nil),      // 40: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),     // 41: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),             // 42: forkyard.v1.HostStatus
+	(*Load)(nil),                   // 43: forkyard.v1.Load
+	(*EvictRequest)(nil),           // 44: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),           // 45: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),         // 46: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),        // 47: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),            // 48: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),           // 49: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),          // 50: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),            // 51: forkyard.v1.ExecRequest
+	(*Window)(nil),                 // 52: forkyard.v1.Window
+	(*ExecEvent)(nil),              // 53: forkyard.v1.ExecEvent
+	(*Started)(nil),                // 54: forkyard.v1.Started
+	(*Exit)(nil),                   // 55: forkyard.v1.Exit
+	(*CommandLog)(nil),             // 56: forkyard.v1.CommandLog
+	(*LogEntry)(nil),               // 57: forkyard.v1.LogEntry
+	(*Stalled)(nil),                // 58: forkyard.v1.Stalled
+	(*AttachRequest)(nil),          // 59: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),           // 60: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),          // 61: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),          // 62: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),            // 63: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),   // 64: forkyard.v1.ListCommandsResponse
+	(*ReadFileRequest)(nil),        // 65: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),       // 66: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),       // 67: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),    // 68: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),            // 69: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),            // 70: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),               // 71: forkyard.v1.FileInfo
+	(*StatResponse)(nil),           // 72: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),        // 73: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),            // 74: forkyard.v1.DialRequest
+	(*DialResponse)(nil),           // 75: forkyard.v1.DialResponse
+	nil,                            // 76: forkyard.v1.Spec.EnvEntry
+	nil,                            // 77: forkyard.v1.Sandbox.LabelsEntry
+	nil,                            // 78: forkyard.v1.Snapshot.LabelsEntry
+	nil,                            // 79: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                            // 80: forkyard.v1.ListRequest.LabelsEntry
+	nil,                            // 81: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                            // 82: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                            // 83: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                            // 84: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                            // 85: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                            // 86: forkyard.v1.ExecRequest.EnvEntry
+	nil,                            // 87: forkyard.v1.CommandInfo.EnvEntry
+	nil,                            // 88: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                            // 89: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),    // 90: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 91: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	88,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
-	5,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
-	54,  // 3: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
-	4,   // 4: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	89,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
-	7,   // 6: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
-	8,   // 7: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	74,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
-	10,  // 9: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
+	90,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	6,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
+	55,  // 3: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	5,   // 4: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
+	91,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	8,   // 6: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
+	9,   // 7: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
+	76,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	11,  // 9: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
 	1,   // 10: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
-	9,   // 11: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	75,  // 12: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
-	5,   // 13: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	89,  // 14: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	89,  // 15: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
-	12,  // 16: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	88,  // 17: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
-	9,   // 18: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	76,  // 19: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	89,  // 20: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	89,  // 21: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
-	6,   // 22: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
-	9,   // 23: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	89,  // 24: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	9,   // 25: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	77,  // 26: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	88,  // 27: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	88,  // 28: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	11,  // 29: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	6,   // 30: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	78,  // 31: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	11,  // 32: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	13,  // 33: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	15,  // 34: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	88,  // 35: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	8,   // 36: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	79,  // 37: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	88,  // 38: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	26,  // 39: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	4,   // 40: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	6,   // 41: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	15,  // 42: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	80,  // 43: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	88,  // 44: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	15,  // 45: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	31,  // 46: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	10,  // 11: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	77,  // 12: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	6,   // 13: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	91,  // 14: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	91,  // 15: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	13,  // 16: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
+	90,  // 17: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	10,  // 18: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	78,  // 19: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	91,  // 20: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	91,  // 21: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	7,   // 22: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
+	10,  // 23: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
+	91,  // 24: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	10,  // 25: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	79,  // 26: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	90,  // 27: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	90,  // 28: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	12,  // 29: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	7,   // 30: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	80,  // 31: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	12,  // 32: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	14,  // 33: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	16,  // 34: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	90,  // 35: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	9,   // 36: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	81,  // 37: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	90,  // 38: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	27,  // 39: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	5,   // 40: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	7,   // 41: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	16,  // 42: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	82,  // 43: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	90,  // 44: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	16,  // 45: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	32,  // 46: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
 	2,   // 47: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	9,   // 48: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	81,  // 49: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	8,   // 50: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	14,  // 51: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	41,  // 52: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	82,  // 53: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	83,  // 54: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	42,  // 55: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	15,  // 56: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	84,  // 57: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	88,  // 58: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	51,  // 59: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	53,  // 60: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	54,  // 61: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	57,  // 62: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	13,  // 63: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	6,   // 64: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	57,  // 65: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	56,  // 66: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	89,  // 67: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	54,  // 68: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	15,  // 69: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	15,  // 70: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	15,  // 71: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	15,  // 72: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	51,  // 73: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	85,  // 74: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	62,  // 75: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	15,  // 76: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	15,  // 77: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	86,  // 78: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	15,  // 79: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	15,  // 80: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	89,  // 81: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	87,  // 82: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	69,  // 83: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	69,  // 84: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	15,  // 85: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	17,  // 86: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	18,  // 87: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	16,  // 88: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	20,  // 89: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	23,  // 90: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	24,  // 91: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	24,  // 92: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	24,  // 93: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	24,  // 94: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	27,  // 95: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	28,  // 96: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	16,  // 97: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	20,  // 98: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	16,  // 99: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	29,  // 100: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	16,  // 101: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	32,  // 102: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	33,  // 103: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	34,  // 104: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	16,  // 105: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	35,  // 106: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	16,  // 107: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	37,  // 108: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	43,  // 109: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	44,  // 110: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	16,  // 111: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	45,  // 112: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	47,  // 113: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	39,  // 114: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	50,  // 115: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	58,  // 116: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	59,  // 117: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	60,  // 118: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	61,  // 119: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	15,  // 120: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	64,  // 121: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	66,  // 122: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	67,  // 123: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	67,  // 124: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	67,  // 125: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	67,  // 126: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	68,  // 127: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	72,  // 128: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	19,  // 129: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	3,   // 130: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	11,  // 131: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	21,  // 132: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	11,  // 133: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	25,  // 134: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	25,  // 135: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	25,  // 136: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	25,  // 137: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	13,  // 138: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	11,  // 139: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	13,  // 140: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	22,  // 141: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	3,   // 142: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	30,  // 143: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	55,  // 144: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	14,  // 145: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	14,  // 146: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	14,  // 147: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	14,  // 148: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	36,  // 149: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	3,   // 150: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	38,  // 151: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	3,   // 152: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	25,  // 153: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	3,   // 154: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	46,  // 155: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	48,  // 156: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	40,  // 157: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	52,  // 158: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	52,  // 159: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	49,  // 160: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	49,  // 161: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	49,  // 162: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	63,  // 163: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	65,  // 164: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	49,  // 165: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	70,  // 166: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	71,  // 167: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	49,  // 168: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	49,  // 169: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	49,  // 170: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	73,  // 171: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	129, // [129:172] is the sub-list for method output_type
-	86,  // [86:129] is the sub-list for method input_type
-	86,  // [86:86] is the sub-list for extension type_name
-	86,  // [86:86] is the sub-list for extension extendee
-	0,   // [0:86] is the sub-list for field type_name
+	10,  // 48: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	83,  // 49: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	9,   // 50: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	15,  // 51: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	42,  // 52: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	84,  // 53: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	85,  // 54: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	43,  // 55: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	16,  // 56: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	86,  // 57: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	90,  // 58: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	52,  // 59: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	54,  // 60: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	55,  // 61: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	58,  // 62: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	14,  // 63: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	7,   // 64: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	58,  // 65: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	57,  // 66: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	91,  // 67: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	55,  // 68: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	16,  // 69: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	16,  // 70: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	16,  // 71: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	16,  // 72: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	52,  // 73: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	87,  // 74: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	63,  // 75: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	16,  // 76: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	16,  // 77: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	88,  // 78: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	16,  // 79: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 80: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	16,  // 81: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	16,  // 82: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	91,  // 83: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	89,  // 84: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	71,  // 85: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	71,  // 86: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	16,  // 87: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	18,  // 88: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	19,  // 89: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	17,  // 90: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	21,  // 91: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	24,  // 92: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	25,  // 93: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	25,  // 94: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	25,  // 95: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	25,  // 96: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	28,  // 97: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	29,  // 98: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	17,  // 99: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	21,  // 100: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	17,  // 101: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	30,  // 102: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	17,  // 103: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	33,  // 104: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	34,  // 105: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	35,  // 106: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	17,  // 107: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	36,  // 108: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	17,  // 109: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	38,  // 110: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	44,  // 111: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	45,  // 112: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	17,  // 113: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	46,  // 114: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	48,  // 115: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	40,  // 116: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	51,  // 117: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	59,  // 118: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	60,  // 119: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	61,  // 120: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	62,  // 121: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	16,  // 122: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	65,  // 123: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	67,  // 124: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	68,  // 125: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	69,  // 126: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	69,  // 127: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	69,  // 128: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	69,  // 129: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	69,  // 130: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	70,  // 131: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	74,  // 132: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	20,  // 133: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 134: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	12,  // 135: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	22,  // 136: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	12,  // 137: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	26,  // 138: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	26,  // 139: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	26,  // 140: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	26,  // 141: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	14,  // 142: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	12,  // 143: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	14,  // 144: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	23,  // 145: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 146: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	31,  // 147: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	56,  // 148: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	15,  // 149: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	15,  // 150: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	15,  // 151: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	15,  // 152: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	37,  // 153: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 154: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	39,  // 155: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 156: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	26,  // 157: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 158: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	47,  // 159: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	49,  // 160: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	41,  // 161: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	53,  // 162: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	53,  // 163: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	50,  // 164: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	50,  // 165: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	50,  // 166: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	64,  // 167: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	66,  // 168: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	50,  // 169: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	50,  // 170: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	66,  // 171: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	72,  // 172: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	73,  // 173: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	50,  // 174: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	50,  // 175: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	50,  // 176: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	75,  // 177: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	133, // [133:178] is the sub-list for method output_type
+	88,  // [88:133] is the sub-list for method input_type
+	88,  // [88:88] is the sub-list for extension type_name
+	88,  // [88:88] is the sub-list for extension extendee
+	0,   // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -6759,8 +6996,8 @@ func file_api_yard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   85,
+			NumEnums:      4,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -32,9 +32,10 @@ func (s *Sandbox) DownloadResult(ctx context.Context, path string, w io.Writer) 
 
 func (s *Sandbox) download(ctx context.Context, path string, w io.Writer, accept bool) error {
 	target, out, checksum := s.Target(), tap{to: w}, uint32(0)
+	path, raw := api.SplitPath(path)
 	err := s.client.retry(ctx, func(progressed func()) error {
 		stream, err := s.client.Guest.ReadFile(ctx, &api.ReadFileRequest{
-			Target: target, Path: path, Offset: out.offset, Received: out.offset, Checksum: checksum, AcceptInterrupted: accept,
+			Target: target, Path: path, RawPath: raw, Offset: out.offset, Received: out.offset, Checksum: checksum, AcceptInterrupted: accept,
 		})
 		if err != nil {
 			return err
@@ -70,6 +71,7 @@ type File struct {
 
 // UploadFile is Upload with an owner and metadata.
 func (s *Sandbox) UploadFile(ctx context.Context, file File, r io.Reader) error {
+	path, raw := api.SplitPath(file.Path)
 	for offset := uint64(0); ; {
 		var piece bytes.Buffer
 		n, err := io.CopyN(&piece, r, writeSize)
@@ -78,7 +80,7 @@ func (s *Sandbox) UploadFile(ctx context.Context, file File, r io.Reader) error 
 		}
 		if n > 0 || offset == 0 {
 			req := &api.WriteFileRequest{
-				Target: s.Target(), Path: file.Path, User: file.User, Mode: file.Mode, Metadata: file.Metadata,
+				Target: s.Target(), Path: path, RawPath: raw, User: file.User, Mode: file.Mode, Metadata: file.Metadata,
 				Data: piece.Bytes(), Offset: offset, Keep: offset > 0,
 			}
 			if _, err := guestCall(ctx, s, s.client.Guest.WriteFile, req); err != nil {
@@ -94,24 +96,39 @@ func (s *Sandbox) UploadFile(ctx context.Context, file File, r io.Reader) error 
 
 // Stat describes a path, without following a link.
 func (s *Sandbox) Stat(ctx context.Context, path string) (*api.FileInfo, error) {
-	res, err := guestCall(ctx, s, s.client.Guest.Stat, &api.PathRequest{Target: s.Target(), Path: path})
+	res, err := guestCall(ctx, s, s.client.Guest.Stat, s.pathRequest(path))
 	return res.GetInfo(), err
 }
 
 // ListDir describes what is in a directory.
 func (s *Sandbox) ListDir(ctx context.Context, path string) ([]*api.FileInfo, error) {
-	res, err := guestCall(ctx, s, s.client.Guest.ListDir, &api.PathRequest{Target: s.Target(), Path: path})
+	res, err := guestCall(ctx, s, s.client.Guest.ListDir, s.pathRequest(path))
 	return res.GetEntries(), err
 }
 
 // MakeDir creates a directory.
 func (s *Sandbox) MakeDir(ctx context.Context, path string) error {
-	_, err := guestCall(ctx, s, s.client.Guest.MakeDir, &api.PathRequest{Target: s.Target(), Path: path})
+	_, err := guestCall(ctx, s, s.client.Guest.MakeDir, s.pathRequest(path))
 	return err
 }
 
 // Remove deletes a file or a directory.
 func (s *Sandbox) Remove(ctx context.Context, path string) error {
-	_, err := guestCall(ctx, s, s.client.Guest.Remove, &api.PathRequest{Target: s.Target(), Path: path})
+	_, err := guestCall(ctx, s, s.client.Guest.Remove, s.pathRequest(path))
 	return err
+}
+
+// Move renames a file or a directory.
+func (s *Sandbox) Move(ctx context.Context, from, to string) error {
+	req := &api.MoveRequest{Target: s.Target()}
+	req.From, req.RawFrom = api.SplitPath(from)
+	req.To, req.RawTo = api.SplitPath(to)
+	_, err := guestCall(ctx, s, s.client.Guest.Move, req)
+	return err
+}
+
+func (s *Sandbox) pathRequest(path string) *api.PathRequest {
+	req := &api.PathRequest{Target: s.Target()}
+	req.Path, req.RawPath = api.SplitPath(path)
+	return req
 }

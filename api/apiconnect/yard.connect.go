@@ -116,6 +116,10 @@ const (
 	GuestReadFileProcedure = "/forkyard.v1.Guest/ReadFile"
 	// GuestWriteFileProcedure is the fully-qualified name of the Guest's WriteFile RPC.
 	GuestWriteFileProcedure = "/forkyard.v1.Guest/WriteFile"
+	// GuestWriteArchiveProcedure is the fully-qualified name of the Guest's WriteArchive RPC.
+	GuestWriteArchiveProcedure = "/forkyard.v1.Guest/WriteArchive"
+	// GuestReadArchiveProcedure is the fully-qualified name of the Guest's ReadArchive RPC.
+	GuestReadArchiveProcedure = "/forkyard.v1.Guest/ReadArchive"
 	// GuestStatProcedure is the fully-qualified name of the Guest's Stat RPC.
 	GuestStatProcedure = "/forkyard.v1.Guest/Stat"
 	// GuestListDirProcedure is the fully-qualified name of the Guest's ListDir RPC.
@@ -165,7 +169,7 @@ type YardClient interface {
 	ImportImage(context.Context) (*connect.ClientStreamForClientSimple[api.ImportImageRequest, api.Image], error)
 	// BuildImage builds a Dockerfile. Each step is cached, so a call that is repeated carries on where the last one stopped.
 	BuildImage(context.Context) (*connect.ClientStreamForClientSimple[api.BuildImageRequest, api.Image], error)
-	// NameImage publishes a snapshot, processes and all, under an image name.
+	// NameImage publishes a snapshot, processes and all, under an image name. Its sandboxes begin with an empty log.
 	NameImage(context.Context, *api.NameImageRequest) (*api.Image, error)
 	GetImage(context.Context, *api.GetRequest) (*api.Image, error)
 	ListImages(context.Context, *api.ListImagesRequest) (*api.ListImagesResponse, error)
@@ -671,7 +675,7 @@ type YardHandler interface {
 	ImportImage(context.Context, *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error)
 	// BuildImage builds a Dockerfile. Each step is cached, so a call that is repeated carries on where the last one stopped.
 	BuildImage(context.Context, *connect.ClientStream[api.BuildImageRequest]) (*api.Image, error)
-	// NameImage publishes a snapshot, processes and all, under an image name.
+	// NameImage publishes a snapshot, processes and all, under an image name. Its sandboxes begin with an empty log.
 	NameImage(context.Context, *api.NameImageRequest) (*api.Image, error)
 	GetImage(context.Context, *api.GetRequest) (*api.Image, error)
 	ListImages(context.Context, *api.ListImagesRequest) (*api.ListImagesResponse, error)
@@ -1071,6 +1075,11 @@ type GuestClient interface {
 	ReadFile(context.Context, *api.ReadFileRequest) (*connect.ServerStreamForClient[api.ReadFileResponse], error)
 	// WriteFile writes at most 8 MiB; larger files take several calls.
 	WriteFile(context.Context, *api.WriteFileRequest) (*api.GuestResponse, error)
+	// WriteArchive unpacks a tar of at most 8 MiB; larger trees and files take several calls.
+	WriteArchive(context.Context, *api.WriteArchiveRequest) (*api.GuestResponse, error)
+	// ReadArchive packs a file, as ".", or a directory and what is in it, but for /dev, /proc and /sys. It follows a link at
+	// the path only. One that is cut cannot be carried on, and is Interrupted.
+	ReadArchive(context.Context, *api.PathRequest) (*connect.ServerStreamForClient[api.ReadFileResponse], error)
 	Stat(context.Context, *api.PathRequest) (*api.StatResponse, error)
 	ListDir(context.Context, *api.PathRequest) (*api.ListDirResponse, error)
 	MakeDir(context.Context, *api.PathRequest) (*api.GuestResponse, error)
@@ -1140,6 +1149,18 @@ func NewGuestClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(guestMethods.ByName("WriteFile")),
 			connect.WithClientOptions(opts...),
 		),
+		writeArchive: connect.NewClient[api.WriteArchiveRequest, api.GuestResponse](
+			httpClient,
+			baseURL+GuestWriteArchiveProcedure,
+			connect.WithSchema(guestMethods.ByName("WriteArchive")),
+			connect.WithClientOptions(opts...),
+		),
+		readArchive: connect.NewClient[api.PathRequest, api.ReadFileResponse](
+			httpClient,
+			baseURL+GuestReadArchiveProcedure,
+			connect.WithSchema(guestMethods.ByName("ReadArchive")),
+			connect.WithClientOptions(opts...),
+		),
 		stat: connect.NewClient[api.PathRequest, api.StatResponse](
 			httpClient,
 			baseURL+GuestStatProcedure,
@@ -1189,6 +1210,8 @@ type guestClient struct {
 	listCommands *connect.Client[api.Target, api.ListCommandsResponse]
 	readFile     *connect.Client[api.ReadFileRequest, api.ReadFileResponse]
 	writeFile    *connect.Client[api.WriteFileRequest, api.GuestResponse]
+	writeArchive *connect.Client[api.WriteArchiveRequest, api.GuestResponse]
+	readArchive  *connect.Client[api.PathRequest, api.ReadFileResponse]
 	stat         *connect.Client[api.PathRequest, api.StatResponse]
 	listDir      *connect.Client[api.PathRequest, api.ListDirResponse]
 	makeDir      *connect.Client[api.PathRequest, api.GuestResponse]
@@ -1257,6 +1280,20 @@ func (c *guestClient) WriteFile(ctx context.Context, req *api.WriteFileRequest) 
 	return nil, err
 }
 
+// WriteArchive calls forkyard.v1.Guest.WriteArchive.
+func (c *guestClient) WriteArchive(ctx context.Context, req *api.WriteArchiveRequest) (*api.GuestResponse, error) {
+	response, err := c.writeArchive.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadArchive calls forkyard.v1.Guest.ReadArchive.
+func (c *guestClient) ReadArchive(ctx context.Context, req *api.PathRequest) (*connect.ServerStreamForClient[api.ReadFileResponse], error) {
+	return c.readArchive.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // Stat calls forkyard.v1.Guest.Stat.
 func (c *guestClient) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResponse, error) {
 	response, err := c.stat.CallUnary(ctx, connect.NewRequest(req))
@@ -1320,6 +1357,11 @@ type GuestHandler interface {
 	ReadFile(context.Context, *api.ReadFileRequest, *connect.ServerStream[api.ReadFileResponse]) error
 	// WriteFile writes at most 8 MiB; larger files take several calls.
 	WriteFile(context.Context, *api.WriteFileRequest) (*api.GuestResponse, error)
+	// WriteArchive unpacks a tar of at most 8 MiB; larger trees and files take several calls.
+	WriteArchive(context.Context, *api.WriteArchiveRequest) (*api.GuestResponse, error)
+	// ReadArchive packs a file, as ".", or a directory and what is in it, but for /dev, /proc and /sys. It follows a link at
+	// the path only. One that is cut cannot be carried on, and is Interrupted.
+	ReadArchive(context.Context, *api.PathRequest, *connect.ServerStream[api.ReadFileResponse]) error
 	Stat(context.Context, *api.PathRequest) (*api.StatResponse, error)
 	ListDir(context.Context, *api.PathRequest) (*api.ListDirResponse, error)
 	MakeDir(context.Context, *api.PathRequest) (*api.GuestResponse, error)
@@ -1385,6 +1427,18 @@ func NewGuestHandler(svc GuestHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(guestMethods.ByName("WriteFile")),
 		connect.WithHandlerOptions(opts...),
 	)
+	guestWriteArchiveHandler := connect.NewUnaryHandlerSimple(
+		GuestWriteArchiveProcedure,
+		svc.WriteArchive,
+		connect.WithSchema(guestMethods.ByName("WriteArchive")),
+		connect.WithHandlerOptions(opts...),
+	)
+	guestReadArchiveHandler := connect.NewServerStreamHandlerSimple(
+		GuestReadArchiveProcedure,
+		svc.ReadArchive,
+		connect.WithSchema(guestMethods.ByName("ReadArchive")),
+		connect.WithHandlerOptions(opts...),
+	)
 	guestStatHandler := connect.NewUnaryHandlerSimple(
 		GuestStatProcedure,
 		svc.Stat,
@@ -1439,6 +1493,10 @@ func NewGuestHandler(svc GuestHandler, opts ...connect.HandlerOption) (string, h
 			guestReadFileHandler.ServeHTTP(w, r)
 		case GuestWriteFileProcedure:
 			guestWriteFileHandler.ServeHTTP(w, r)
+		case GuestWriteArchiveProcedure:
+			guestWriteArchiveHandler.ServeHTTP(w, r)
+		case GuestReadArchiveProcedure:
+			guestReadArchiveHandler.ServeHTTP(w, r)
 		case GuestStatProcedure:
 			guestStatHandler.ServeHTTP(w, r)
 		case GuestListDirProcedure:
@@ -1490,6 +1548,14 @@ func (UnimplementedGuestHandler) ReadFile(context.Context, *api.ReadFileRequest,
 
 func (UnimplementedGuestHandler) WriteFile(context.Context, *api.WriteFileRequest) (*api.GuestResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Guest.WriteFile is not implemented"))
+}
+
+func (UnimplementedGuestHandler) WriteArchive(context.Context, *api.WriteArchiveRequest) (*api.GuestResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Guest.WriteArchive is not implemented"))
+}
+
+func (UnimplementedGuestHandler) ReadArchive(context.Context, *api.PathRequest, *connect.ServerStream[api.ReadFileResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Guest.ReadArchive is not implemented"))
 }
 
 func (UnimplementedGuestHandler) Stat(context.Context, *api.PathRequest) (*api.StatResponse, error) {

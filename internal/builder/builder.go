@@ -56,6 +56,9 @@ const (
 // Builder runs builds on one cluster. It is safe for concurrent use, and runs
 // a step that several of its builds need at the same time only once.
 type Builder struct {
+	// Registries may be set before its first use.
+	Registries image.Registries
+
 	yard *client.Client
 
 	mu sync.Mutex
@@ -165,9 +168,9 @@ func (b *Builder) run(ctx context.Context, parent Layer, step Step, key string) 
 	return made, err
 }
 
-// endProcessesScript fails to signal only once every other process is gone. Their shared memory goes with them, if the image has the tools.
+// endProcessesScript fails to signal only once every other process is gone. Their System V objects go with them, if the image has the tools.
 const endProcessesScript = `while kill -KILL -1 2>/dev/null; do :; done
-PATH=/usr/bin:/bin; exec 2>/dev/null; rm -rf /dev/shm/* /dev/shm/.[!.]*
+PATH=/usr/bin:/bin; exec 2>/dev/null
 ipcs | while read -r key id owner rest; do case $key in 0x*) setpriv --reuid "$owner" ipcrm -a || ipcrm -a;; esac; done; :`
 
 func runStep(ctx context.Context, box *client.Sandbox, step Step) error {
@@ -180,7 +183,23 @@ func runStep(ctx context.Context, box *client.Sandbox, step Step) error {
 	if step.KeepProcesses {
 		return nil
 	}
-	return Exec(ctx, box, &api.ExecRequest{Script: endProcessesScript, User: "0", Workdir: "/"}, step.Log)
+	return endProcesses(ctx, box, step.Log)
+}
+
+const sharedMemoryDir = "/dev/shm"
+
+// endProcesses also removes what they have shared.
+func endProcesses(ctx context.Context, box *client.Sandbox, log io.Writer) error {
+	if err := Exec(ctx, box, &api.ExecRequest{Script: endProcessesScript, User: "0", Workdir: "/"}, log); err != nil {
+		return err
+	}
+	entries, err := box.ListDir(ctx, sharedMemoryDir)
+	for _, e := range entries {
+		if name := sharedMemoryDir + "/" + e.ExactName(); name != asideDir && err == nil {
+			err = removeIfThere(ctx, box, name)
+		}
+	}
+	return err
 }
 
 // findCached returns the newest snapshot made under key that will outlast a build, or "".
@@ -321,9 +340,10 @@ func (b *Builder) Image(ctx context.Context, name string, login *image.Login, lo
 func (b *Builder) Pull(ctx context.Context, reference string, login *image.Login, log io.Writer) (*api.Image, error) {
 	fmt.Fprintln(log, "Pulling", reference)
 	return b.yard.ImportFrom(ctx, func() (*api.ImportImageRequest, io.ReadCloser, error) {
-		tar, spec, err := image.Pull(ctx, reference, login, StoredChains(ctx, b.yard))
-		if err != nil {
-			return nil, nil, api.Errorf(api.NotFound, "the cluster has no image %q, and %v", reference, err)
+		tar, spec, err := b.Registries.Pull(ctx, reference, login, StoredChains(ctx, b.yard))
+		if failure := api.FailureOf(err); err != nil {
+			failure.Message = fmt.Sprintf("the cluster has no image %q, and %s", reference, failure.Message)
+			return nil, nil, failure.Err()
 		}
 		return &api.ImportImageRequest{Name: reference, Spec: spec, Stacked: image.IsStacked(tar)}, tar, nil
 	})

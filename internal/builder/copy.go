@@ -13,18 +13,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 )
-
-// transferFile is where an archive lies in a sandbox on its way in or out.
-const transferFile = "/.forkyard-build.tar"
-
-// withXattrs are options of GNU's tar.
-var withXattrs = []string{"--xattrs", "--xattrs-include=*"}
 
 // A destination says where a COPY or an ADD puts its sources. It is part of the step's identity.
 type destination struct {
@@ -95,59 +88,18 @@ func (c *copier) extract(ctx context.Context, dir string, entries map[string]*en
 	if _, err := client.Call(ctx, c.yard, c.yard.Guest.MakeDir, &api.PathRequest{Target: c.box.Target(), Path: dir, User: user}); err != nil {
 		return err
 	}
-	if err := c.spareDirectories(ctx, dir, entries); err != nil {
-		return err
+	// The host makes the directories that are only implied, where they are missing.
+	listed := maps.Clone(entries)
+	maps.DeleteFunc(listed, func(_ string, e *entry) bool { return e.implied })
+	to := client.Place{Path: dir, User: user, KeepOwners: true, Links: api.WriteArchiveRequest_FOLLOW}
+	err := c.box.WriteArchive(ctx, to, func(add client.AddFunc) error { return c.addEntries(listed, keepOwners, add) })
+	if api.KindOf(err) == api.Incompatible {
+		return c.extractByTar(ctx, dir, entries, keepOwners)
 	}
-	if len(entries) == 0 {
-		return nil
-	}
-	archive, w := io.Pipe()
-	defer archive.Close()
-	go func() { w.CloseWithError(c.writeTar(w, entries, keepOwners)) }()
-	if err := c.box.UploadFile(ctx, client.File{Path: transferFile, User: "0"}, archive); err != nil {
-		return err
-	}
-	args := []string{"-xpf", transferFile, "-C", dir}
-	for _, e := range entries {
-		if e.xattrs != nil { // a tar that cannot keep them then says so
-			args = slices.Concat(withXattrs, args)
-			break
-		}
-	}
-	if err := runTar(ctx, c.box, c.log, args...); err != nil {
-		return err
-	}
-	return c.box.Remove(ctx, transferFile)
+	return err
 }
 
-// spareDirectories drops the entry of each directory whose place is taken by a link to a directory, such as /bin.
-// Docker copies through such a link, and tar would replace it. So it does of each that exists and is only implied.
-func (c *copier) spareDirectories(ctx context.Context, dir string, entries map[string]*entry) error {
-	exists := map[string]bool{".": true}
-	for _, name := range slices.Sorted(maps.Keys(entries)) {
-		if entries[name].header.Typeflag != tar.TypeDir || !exists[path.Dir(name)] {
-			continue
-		}
-		var err error
-		if exists[name], err = isDirectory(ctx, c.box, path.Join(dir, name)); err != nil {
-			return err
-		}
-		if !exists[name] {
-			continue
-		}
-		info, err := c.box.Stat(ctx, path.Join(dir, name))
-		if err != nil {
-			return err
-		}
-		if entries[name].implied || info.Mode&syscall.S_IFMT == syscall.S_IFLNK {
-			delete(entries, name)
-		}
-	}
-	return nil
-}
-
-func (c *copier) writeTar(w io.Writer, entries map[string]*entry, keepOwners bool) error {
-	archive := tar.NewWriter(w)
+func (c *copier) addEntries(entries map[string]*entry, keepOwners bool, add client.AddFunc) error {
 	firstName := map[*entry]string{}
 	for _, name := range slices.SortedFunc(maps.Keys(entries), compareByDirectory) {
 		e := entries[name]
@@ -167,35 +119,33 @@ func (c *copier) writeTar(w io.Writer, entries map[string]*entry, keepOwners boo
 		}
 		first, isHardLink := firstName[e]
 		if isHardLink {
-			header.Typeflag = tar.TypeLink
-			header.Linkname = first
-			header.Size = 0
+			header.Typeflag, header.Linkname = tar.TypeLink, first
+		} else {
+			firstName[e] = name
 		}
-		if err := archive.WriteHeader(header); err != nil {
-			return err
-		}
-		if isHardLink {
-			continue
-		}
-		firstName[e] = name
-		if err := e.writeTo(archive); err != nil {
+		if err := addEntry(add, header, e); err != nil {
 			return err
 		}
 	}
-	return archive.Close()
+	return nil
+}
+
+func addEntry(add client.AddFunc, header *tar.Header, e *entry) error {
+	if header.Typeflag != tar.TypeReg {
+		header.Size = 0
+		return add(header, nil)
+	}
+	content, err := e.open()
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return add(header, content)
 }
 
 // compareByDirectory puts what is in a directory right after it, as tar expects.
 func compareByDirectory(a, b string) int {
 	return slices.Compare(strings.Split(a, "/"), strings.Split(b, "/"))
-}
-
-// runTar runs the image's own tar, whatever the image has done to PATH.
-func runTar(ctx context.Context, box *client.Sandbox, log io.Writer, args ...string) error {
-	return Exec(ctx, box, &api.ExecRequest{
-		Argv: append([]string{"tar"}, args...), User: "0", Workdir: "/",
-		Env: map[string]string{"PATH": "/usr/local/bin:/usr/bin:/bin", "TAR_OPTIONS": ""},
-	}, log)
 }
 
 // followLinks returns a path that is no link itself, and may name nothing. It is not clean, as ".." may follow a link.
@@ -211,7 +161,7 @@ func followLinks(ctx context.Context, box *client.Sandbox, first string) (string
 			return name, err
 		}
 		dir, _ := path.Split(name)
-		if name = info.Link; !path.IsAbs(name) {
+		if name = cmp.Or(strings.TrimRight(info.ExactLink(), "/"), "/"); !path.IsAbs(name) {
 			name = dir + name
 		}
 	}
@@ -282,41 +232,20 @@ func (d *dockerBuild) fetchSources(ctx context.Context, box *client.Sandbox, pat
 }
 
 func (d *dockerBuild) fetchSource(ctx context.Context, box *client.Sandbox, name string) (source, error) {
-	if _, err := box.Stat(ctx, name); err != nil {
-		return source{}, err
-	}
-	isDir, err := isDirectory(ctx, box, name)
-	if err != nil {
-		return source{}, err
-	}
-	fetched := source{path: path.Base(name), name: path.Base(name), keepOwners: true}
-	args := []string{"-chf", transferFile, "-C", path.Dir(name), "./" + path.Base(name)}
-	if isDir {
-		fetched.path = "."
-		args = []string{"-cf", transferFile, "-C", name, "."}
-	}
-	if name == "/" {
-		args = append([]string{"--exclude=./proc", "--exclude=./sys", "--exclude=./dev", "--exclude=." + transferFile}, args...)
-	}
-	if err := runTar(ctx, box, io.Discard, slices.Concat(withXattrs, []string{"--version"})...); err == nil {
-		args = slices.Concat(withXattrs, args)
-	} else if api.KindOf(err) != api.Invalid {
-		return source{}, err
-	}
-	if err := runTar(ctx, box, d.Log, args...); err != nil {
-		return source{}, err
-	}
 	archive, w := io.Pipe()
 	defer archive.Close()
-	go func() { w.CloseWithError(box.Download(ctx, transferFile, w)) }()
-	if fetched.files, err = readTar(archive, d.Context.account, true); err != nil {
+	go func() { w.CloseWithError(box.ReadArchive(ctx, name, w)) }()
+	files, err := readTar(archive, d.Context.account, true)
+	if api.KindOf(err) == api.Incompatible {
+		return d.fetchByTar(ctx, box, name)
+	} else if err != nil {
 		return source{}, err
 	}
-	if fetched.entry() == nil {
-		fetched.files.Close()
-		return source{}, invalid("the stage's tar has left out %s", name)
+	if files.entries["."].implied {
+		files.Close()
+		return source{}, invalid("%s is a socket or a device", name)
 	}
-	return fetched, nil
+	return source{files: files, path: ".", name: path.Base(name), keepOwners: true}, nil
 }
 
 // glob returns the paths in a sandbox that match an absolute pattern. One without wildcards is returned as it is.
@@ -336,8 +265,8 @@ func glob(ctx context.Context, box *client.Sandbox, pattern string) ([]string, e
 			return nil, err
 		}
 		for _, e := range entries {
-			name := path.Join(dir, e.Name)
-			if matched, _ := path.Match(path.Base(pattern), e.Name); matched && name != transferFile {
+			name := path.Join(dir, e.ExactName())
+			if matched, _ := path.Match(path.Base(pattern), e.ExactName()); matched && name != transferFile {
 				matches, size = append(matches, name), size+bytesPerVariable+len(name)
 			}
 			if size > maxMatches {

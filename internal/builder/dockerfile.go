@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/image"
 )
 
@@ -83,7 +84,11 @@ func (b *Builder) Build(ctx context.Context, req Request) (Layer, error) {
 		Startup: last.startup,
 		Limits:  last.limits, Network: &api.Network{},
 	}
-	return b.Apply(ctx, last.layer, Step{Identity: []any{"configure", spec}, Spec: spec, Log: io.Discard})
+	configure := Step{Identity: []any{"configure", spec}, Spec: spec, Log: io.Discard}
+	if last.hasMounts {
+		configure.Run = func(ctx context.Context, box *client.Sandbox) error { return removeIfThere(ctx, box, asideDir) }
+	}
+	return b.Apply(ctx, last.layer, configure)
 }
 
 // parse reads the Dockerfile, and refuses what is unsupported before any step has run.
@@ -251,7 +256,7 @@ func (d *dockerBuild) stageOrImage(ctx context.Context, name string, index int) 
 		return d.buildStage(ctx, earlier)
 	}
 	if name == "scratch" {
-		return nil, unsupported("FROM scratch, as a stage needs sh and tar")
+		return nil, unsupported("FROM scratch, as a stage needs sh")
 	}
 	base, err := d.Image(ctx, name, nil, d.Log)
 	if err != nil {
@@ -303,7 +308,8 @@ func atLine(location []parser.Range, err error) error {
 	if len(location) == 0 || strings.HasPrefix(failure.Message, linePrefix) {
 		return err
 	}
-	return api.Errorf(failure.Kind, "%s%d: %s", linePrefix, location[0].Start.Line, failure.Message)
+	failure.Message = fmt.Sprintf("%s%d: %s", linePrefix, location[0].Start.Line, failure.Message)
+	return failure.Err()
 }
 
 func syntaxError(err error) error {

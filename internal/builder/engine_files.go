@@ -30,7 +30,7 @@ func keepingEngineFiles(run func(context.Context, *client.Sandbox) error) func(c
 			if now, found := after[name]; found && now == text {
 				continue
 			}
-			if err := box.Remove(ctx, name); err != nil && api.KindOf(err) != api.NotFound { // it may be a link
+			if err := removeIfThere(ctx, box, name); err != nil { // it may be a link
 				return err
 			}
 			if err := box.UploadFile(ctx, client.File{Path: name, User: "0"}, strings.NewReader(text)); err != nil {

@@ -62,7 +62,7 @@ type entry struct {
 	open func() (io.ReadCloser, error)
 	// implied is set for a directory that is only known from what is in it. It changes none that exists.
 	implied bool
-	// xattrs are PAX records, of what comes from another stage.
+	// xattrs are PAX records, of what comes from another stage or an archive.
 	xattrs map[string]string
 }
 
@@ -207,6 +207,10 @@ func (f *Files) ignoreFileOf(dockerfile string) string {
 		if isList && (owner == usual || !isUsual) && (first == "" || name < first) && isIt(owner) {
 			first = name
 		}
+	}
+	// A text that is no file of the context stands in for the usual one.
+	if first == "" && f.entries[usual+ignoreFile] != nil && !slices.ContainsFunc(slices.Collect(maps.Keys(f.entries)), isIt) {
+		return usual + ignoreFile
 	}
 	return cmp.Or(first, ignoreFile)
 }
@@ -368,7 +372,7 @@ func (e *entry) unpack(a *account) (files *Files, err error) {
 		return nil, err
 	}
 	err = e.decompress(a, func(plain io.Reader) (err error) {
-		files, err = readTar(plain, a, false)
+		files, err = readTar(plain, a, true)
 		return err
 	})
 	return files, err

@@ -35,6 +35,8 @@ type stage struct {
 	args variables // those that no later ENV has set
 	// hasOwnCmd is false while cmd is inherited. ENTRYPOINT drops an inherited one.
 	hasOwnCmd bool
+	// hasMounts says that the layer may have asideDir.
+	hasMounts bool
 }
 
 // scope returns the variables that an instruction sees. Of an ENV and an ARG, the later wins.
@@ -162,12 +164,9 @@ const scriptFile = "/.forkyard-build-script"
 var proxyArgs = []string{"HTTP_PROXY", "HTTPS_PROXY", "FTP_PROXY", "ALL_PROXY", "NO_PROXY"}
 
 func (s *stage) run(ctx context.Context, c *instructions.RunCommand) error {
-	var caches []string
-	for _, mount := range instructions.GetMounts(c) {
-		if mount.Type != instructions.MountTypeCache || mount.From != "" {
-			return unsupported("RUN --mount, except for an empty type=cache")
-		}
-		caches = append(caches, mount.Target)
+	mounts, err := s.mounts(ctx, c)
+	if err != nil {
+		return err
 	}
 	network := s.build.Network
 	if instructions.GetNetwork(c) == instructions.NetworkNone {
@@ -175,7 +174,7 @@ func (s *stage) run(ctx context.Context, c *instructions.RunCommand) error {
 	}
 	line, script := joinHereDocuments(c.ShellDependantCmdLine)
 	req := &api.ExecRequest{Argv: s.argv(line), User: cmp.Or(s.user, "0"), Workdir: s.absolute(""), Env: s.scope()}
-	identity := []any{"run", req.Argv, req.User, req.Workdir, s.scope(), script, caches, network}
+	identity := []any{"run", req.Argv, req.User, req.Workdir, s.scope(), script, mounts, network}
 	for name, value := range s.build.Args {
 		if _, set := req.Env[name]; !set && slices.Contains(proxyArgs, strings.ToUpper(name)) {
 			req.Env[name] = value
@@ -183,20 +182,32 @@ func (s *stage) run(ctx context.Context, c *instructions.RunCommand) error {
 	}
 
 	return s.step(ctx, identity, network, func(ctx context.Context, box *client.Sandbox) error {
-		if err := s.makeDirsIn(ctx, box, s.user, append([]string{req.Workdir}, caches...)); err != nil {
+		if err := s.makeDirsIn(ctx, box, s.user, []string{req.Workdir}); err != nil {
 			return err
 		}
-		if script == "" {
-			return Exec(ctx, box, req, s.build.Log)
-		}
-		if err := box.Upload(ctx, scriptFile, strings.NewReader(script), 0o755); err != nil {
-			return err
-		}
-		if err := Exec(ctx, box, req, s.build.Log); err != nil {
-			return err
-		}
-		return box.Remove(ctx, scriptFile)
+		return s.withMounts(ctx, box, mounts, func() error {
+			if len(mounts) > 0 { // one may cover it
+				if err := s.makeDirsIn(ctx, box, s.user, []string{req.Workdir}); err != nil {
+					return err
+				}
+			}
+			return s.runScript(ctx, box, req, script)
+		})
 	})
+}
+
+// runScript runs a command while scriptFile has that text, unless it is empty.
+func (s *stage) runScript(ctx context.Context, box *client.Sandbox, req *api.ExecRequest, script string) error {
+	if script == "" {
+		return Exec(ctx, box, req, s.build.Log)
+	}
+	if err := box.Upload(ctx, scriptFile, strings.NewReader(script), 0o755); err != nil {
+		return err
+	}
+	if err := Exec(ctx, box, req, s.build.Log); err != nil {
+		return err
+	}
+	return box.Remove(ctx, scriptFile)
 }
 
 // joinHereDocuments returns a command that needs no here-documents of the Dockerfile's, and the text of scriptFile if it runs that.
@@ -282,34 +293,41 @@ func (s *stage) copy(ctx context.Context, c *instructions.CopyCommand) error {
 	if err != nil {
 		return err
 	}
-	if c.From != "" {
-		return s.copyFromStage(ctx, c, to)
-	}
-	sources, digests, err := s.contextSources(c.SourcesAndDest)
+	identity, copyTo, err := s.sourceOf(ctx, c.From, c.SourcesAndDest)
 	if err != nil {
 		return err
 	}
-	return s.step(ctx, []any{"copy", digests, to}, &api.Network{}, func(ctx context.Context, box *client.Sandbox) error {
-		return cmp.Or(s.copyInto(ctx, box, sources, to), s.checkUnchanged(c.SourcesAndDest, digests))
-	})
+	return s.step(ctx, append(identity, to), &api.Network{}, func(ctx context.Context, box *client.Sandbox) error { return copyTo(ctx, box, to) })
 }
 
-func (s *stage) copyFromStage(ctx context.Context, c *instructions.CopyCommand, to destination) error {
-	if len(c.SourceContents) > 0 {
-		return unsupported("COPY --from with a here-document")
+type copyFunc func(context.Context, *client.Sandbox, destination) error
+
+// sourceOf returns what identifies some files of another stage or image, or else of the context, and how to copy them.
+func (s *stage) sourceOf(ctx context.Context, other string, named instructions.SourcesAndDest) (identity []any, _ copyFunc, _ error) {
+	if other != "" {
+		return s.sourceInStage(ctx, other, named)
 	}
-	from, err := s.build.copySource(ctx, c.From, s.index)
+	sources, digests, err := s.contextSources(named)
+	return []any{"copy", digests}, func(ctx context.Context, box *client.Sandbox, to destination) error {
+		return cmp.Or(s.copyInto(ctx, box, sources, to), s.checkUnchanged(named, digests))
+	}, err
+}
+
+func (s *stage) sourceInStage(ctx context.Context, name string, named instructions.SourcesAndDest) (identity []any, _ copyFunc, _ error) {
+	if len(named.SourceContents) > 0 {
+		return nil, nil, unsupported("COPY --from with a here-document")
+	}
+	from, err := s.build.copySource(ctx, name, s.index)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	identity := []any{"copy from", from.layer.identity(), c.SourcePaths, to}
-	return s.step(ctx, identity, &api.Network{}, func(ctx context.Context, box *client.Sandbox) error {
+	return []any{"copy from", from.layer.identity(), named.SourcePaths}, func(ctx context.Context, box *client.Sandbox, to destination) error {
 		options := client.Options{
 			Labels: map[string]string{LabelStep: "source"},
 			Spec:   &api.Spec{Limits: StepLimits(from.limits), Network: &api.Network{}},
 		}
 		return s.build.withSandbox(ctx, from.layer, options, func(other *client.Sandbox) error {
-			sources, err := s.build.fetchSources(ctx, other, c.SourcePaths)
+			sources, err := s.build.fetchSources(ctx, other, named.SourcePaths)
 			for _, fetched := range sources {
 				defer fetched.files.Close()
 			}
@@ -318,7 +336,7 @@ func (s *stage) copyFromStage(ctx context.Context, c *instructions.CopyCommand, 
 			}
 			return s.copyInto(ctx, box, sources, to)
 		})
-	})
+	}, nil
 }
 
 var remoteSource = regexp.MustCompile(`^([a-z]+://|git@)`)
@@ -337,7 +355,7 @@ func (s *stage) add(ctx context.Context, c *instructions.AddCommand) error {
 		return err
 	}
 	unpacks := c.Unpack == nil || *c.Unpack
-	return s.step(ctx, []any{"add", digests, to, unpacks}, &api.Network{}, func(ctx context.Context, box *client.Sandbox) error {
+	return s.step(ctx, []any{"add with attributes", digests, to, unpacks}, &api.Network{}, func(ctx context.Context, box *client.Sandbox) error {
 		sources := slices.Clone(sources) // a step that is interrupted is begun again
 		for i := 0; unpacks && i < len(sources); i++ {
 			contents, err := sources[i].entry().unpack(s.build.Context.account)

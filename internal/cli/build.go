@@ -11,6 +11,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/builder"
+	"github.com/forkyard/forkyard/internal/image"
 )
 
 func buildCommand() *cobra.Command {
@@ -23,7 +24,9 @@ func buildCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	var req builder.Request
+	var registries image.Registries
 	flags := cmd.Flags()
+	addRegistryFlag(cmd, &registries)
 	names := flags.StringArrayP("tag", "t", nil, "the image's name (repeatable)")
 	file := flags.StringP("file", "f", "", "the Dockerfile (DIR/Dockerfile by default)")
 	flags.Var((*pairsFlag)(&req.Args), "build-arg", "the value of an ARG (repeatable)")
@@ -47,6 +50,7 @@ func buildCommand() *cobra.Command {
 			return err
 		}
 		b := builder.New(s.Client)
+		b.Registries = registries
 		layer, err := b.Build(ctx, req)
 		if err != nil {
 			return err

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"archive/tar"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +14,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"unicode/utf8"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -66,17 +68,23 @@ func splitPlace(arg string) (id, path string) {
 	return id, path
 }
 
-// copier lists a tree, and then copies its files several at a time.
+// copier uploads a tree as one archive. To download one, it lists it, and then copies its files several at a time.
 type copier struct {
 	box   *client.Sandbox
 	bar   *progress
 	bytes int
 	jobs  []func(context.Context) error
+	// last sets the times of directories, which putting files in them changes.
+	last []func() error
 }
 
 func (c *copier) run(ctx context.Context) error {
 	c.bar.set(0, c.bytes)
-	return each(ctx, c.jobs, func(ctx context.Context, job func(context.Context) error) error { return job(ctx) })
+	err := each(ctx, c.jobs, func(ctx context.Context, job func(context.Context) error) error { return job(ctx) })
+	for ; err == nil && len(c.last) > 0; c.last = c.last[1:] {
+		err = c.last[0]()
+	}
+	return err
 }
 
 func (c *copier) upload(ctx context.Context, from, to string) error {
@@ -90,81 +98,54 @@ func (c *copier) upload(ctx context.Context, from, to string) error {
 	if from, err = filepath.EvalSymlinks(from); err != nil {
 		return err
 	}
-	var modes []func() error // a directory's may forbid writing in it, so they come last
-	err = filepath.Walk(from, func(local string, info fs.FileInfo, err error) error {
+	return c.box.WriteArchive(ctx, client.Place{Path: to}, func(add client.AddFunc) error {
+		return filepath.Walk(from, func(local string, info fs.FileInfo, err error) error {
+			if err != nil {
+				return err
+			}
+			below, _ := filepath.Rel(from, local)
+			return c.addLocal(add, below, local, info)
+		})
+	})
+}
+
+func (c *copier) addLocal(add client.AddFunc, name, local string, info fs.FileInfo) (err error) {
+	h := &tar.Header{Name: name, Mode: int64(info.Sys().(*syscall.Stat_t).Mode & 0o7777), ModTime: info.ModTime()}
+	var content io.Reader
+	switch {
+	case info.IsDir():
+		if h.Typeflag = tar.TypeDir; name == "." {
+			h.Mode = 0o755 // which changes no destination that exists
+		}
+	case info.Mode()&fs.ModeSymlink != 0:
+		h.Typeflag = tar.TypeSymlink
+		if h.Linkname, err = os.Readlink(local); err != nil {
+			return err
+		}
+	case info.Mode().IsRegular():
+		f, err := os.Open(local)
 		if err != nil {
 			return err
 		}
-		below, _ := filepath.Rel(from, local)
-		remote := path.Join(to, below)
-		mode := info.Sys().(*syscall.Stat_t).Mode & 0o7777
-		if info.IsDir() && mode != 0o755 && below != "." || info.Mode().IsRegular() && mode == 0 {
-			modes = append(modes, func() error { return c.asRoot(ctx, "chmod", "--", fmt.Sprintf("%o", mode), remote) })
+		defer f.Close()
+		h.Typeflag, h.Size, content = tar.TypeReg, info.Size(), io.TeeReader(f, c.bar)
+		if h.Size <= int64(os.Getpagesize()) { // the files of /proc and /sys do not know their sizes
+			data, err := io.ReadAll(content)
+			if err != nil {
+				return err
+			}
+			h.Size, content = int64(len(data)), bytes.NewReader(data)
 		}
-		switch {
-		case info.IsDir():
-			return c.box.MakeDir(ctx, remote)
-		case info.Mode()&fs.ModeSymlink != 0:
-			c.jobs = append(c.jobs, func(ctx context.Context) error { return c.uploadLink(ctx, local, remote) })
-		case info.Mode().IsRegular():
-			c.bytes += int(info.Size())
-			c.jobs = append(c.jobs, func(ctx context.Context) error {
-				f, err := os.Open(local)
-				if err != nil {
-					return err
-				}
-				defer f.Close()
-				if below != "." {
-					if err := c.freeName(ctx, remote); err != nil {
-						return err
-					}
-				}
-				return c.box.Upload(ctx, remote, io.TeeReader(f, c.bar), mode)
-			})
-		case below == ".":
-			return errSpecial(local)
-		}
+	case name == ".":
+		return errSpecial(local)
+	default:
 		return nil
-	})
-	if err == nil {
-		err = c.run(ctx)
 	}
-	for ; err == nil && len(modes) > 0; modes = modes[1:] {
-		err = modes[0]()
-	}
-	return err
+	return add(h, content)
 }
 
 // errSpecial is for a source that is asked for by name. Those in a directory are left out.
 func errSpecial(name string) error { return fmt.Errorf("%s is neither a file nor a directory", name) }
-
-// freeName removes anything but a directory. A write would go through a link.
-func (c *copier) freeName(ctx context.Context, remote string) error {
-	info, err := c.box.Stat(ctx, remote)
-	if err == nil && info.Mode&syscall.S_IFMT != syscall.S_IFDIR {
-		err = c.box.Remove(ctx, remote)
-	}
-	if api.KindOf(err) == api.NotFound {
-		return nil
-	}
-	return err
-}
-
-func (c *copier) uploadLink(ctx context.Context, local, remote string) error {
-	target, err := os.Readlink(local)
-	if err != nil {
-		return err
-	}
-	return c.asRoot(ctx, "ln", "-sfnT", "--", target, remote)
-}
-
-func (c *copier) asRoot(ctx context.Context, argv ...string) error {
-	result, err := c.box.Exec(ctx, &api.ExecRequest{Argv: argv, User: "0"}, client.Output{})
-	if err == nil && result.Exit.Code != 0 {
-		err = fmt.Errorf("%s: %q", strings.Join(argv, " "), result.Stderr)
-	}
-	return err
-}
 
 func (c *copier) download(ctx context.Context, from, to string) error {
 	info, err := c.box.Stat(ctx, from)
@@ -208,11 +189,8 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 	perm := fs.FileMode(info.Mode).Perm()
 	switch info.Mode & syscall.S_IFMT {
 	case syscall.S_IFLNK:
-		if strings.ContainsRune(info.Link, utf8.RuneError) { // which stands for any bytes that are not UTF-8
-			return fmt.Errorf("the target of the link %s is not UTF-8; copy a tar of it", remote)
-		}
 		_ = root.Remove(local)
-		return root.Symlink(info.Link, local)
+		return root.Symlink(info.ExactLink(), local)
 	case syscall.S_IFREG:
 		c.bytes += int(info.Size)
 		c.jobs = append(c.jobs, func(ctx context.Context) error {
@@ -225,7 +203,10 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 			if err := c.box.Download(ctx, remote, io.MultiWriter(f, c.bar)); err != nil {
 				return err // which ends the program
 			}
-			return f.Close()
+			if err := f.Close(); err != nil {
+				return err
+			}
+			return keepTime(root, local, info)
 		})
 	case syscall.S_IFDIR:
 		if _, err := root.Stat(local); err == nil && beneath { // a link that leads out is an error
@@ -234,15 +215,27 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 		if err := root.MkdirAll(local, perm|0o700); err != nil {
 			return err
 		}
+		c.last = append(c.last, func() error { return keepTime(root, local, info) })
 		entries, err := c.box.ListDir(ctx, remote)
 		if err != nil {
 			return err
 		}
 		for _, entry := range entries {
-			if err := c.list(ctx, root, path.Join(remote, entry.Name), filepath.Join(local, entry.Name), entry, true); err != nil {
+			if err := c.list(ctx, root, path.Join(remote, entry.ExactName()), filepath.Join(local, entry.ExactName()), entry, true); err != nil {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// keepTime leaves alone what is somebody else's, such as /tmp or /dev/null.
+func keepTime(root *os.Root, name string, info *api.FileInfo) error {
+	if local, err := root.Stat(name); err != nil || info.Modified == nil || !local.IsDir() && !local.Mode().IsRegular() {
+		return err
+	}
+	if err := root.Chtimes(name, time.Time{}, info.Modified.AsTime()); !errors.Is(err, fs.ErrPermission) {
+		return err
 	}
 	return nil
 }

@@ -18,14 +18,19 @@ import (
 func imageCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "image", Short: "Build, import, list and remove images", Args: cobra.NoArgs}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() } // without it, a mistyped command would succeed
-	cmd.AddCommand(buildCommand(), define(&cobra.Command{
+	importing := &cobra.Command{
 		Use: "import SOURCE [NAME]", Short: "Import an image from a registry, a tar or a directory",
 		Long: "Import an image, with its ENV, USER and WORKDIR, and print its name. The source is a registry's reference\n" +
 			"(read with the credentials of `docker login`), an OCI or docker tar, a tar or directory of a root file system,\n" +
 			"\"-\" for such a tar on stdin, or \"base\" to build the base image from Debian's packages.",
 		Example: "  forkyard image import python:3.12\n  forkyard image import ./task.tar task",
 		Args:    cobra.RangeArgs(1, 2),
-	}, importImage), define(&cobra.Command{
+	}
+	var registries image.Registries
+	addRegistryFlag(importing, &registries)
+	cmd.AddCommand(buildCommand(), define(importing, func(ctx context.Context, s *session, args []string) error {
+		return importImage(ctx, s, registries, args)
+	}), define(&cobra.Command{
 		Use: "publish SNAPSHOT NAME", Short: "Make an image of a snapshot or a sandbox, processes and all",
 		Args: cobra.ExactArgs(2), ValidArgsFunction: complete(snapshotIDs, sandboxIDs),
 	}, func(ctx context.Context, s *session, args []string) error {
@@ -63,7 +68,12 @@ func imageCommand() *cobra.Command {
 	return cmd
 }
 
-func importImage(ctx context.Context, s *session, args []string) error {
+func addRegistryFlag(cmd *cobra.Command, registries *image.Registries) {
+	// Off, as anybody on the way could read the login. Turn it on for a registry without TLS. See journal/registries.md.
+	cmd.Flags().StringSliceVar(&registries.Allowed, "allow-registry", nil, "http://HOST[:PORT] of a registry that may be sent its login without TLS")
+}
+
+func importImage(ctx context.Context, s *session, registries image.Registries, args []string) error {
 	source, name := args[0], args[len(args)-1]
 	if _, err := os.Stat(source); err == nil && len(args) == 1 {
 		absolute, _ := filepath.Abs(source)
@@ -76,7 +86,7 @@ func importImage(ctx context.Context, s *session, args []string) error {
 		if tries++; isStream && tries > 1 {
 			return nil, nil, api.Errorf(api.Unavailable, "the import was cut short, and a pipe cannot be read twice; import it again")
 		}
-		tar, spec, err := openImage(ctx, s, source)
+		tar, spec, err := openImage(ctx, s, registries, source)
 		bar.set(0, 0)
 		return &api.ImportImageRequest{Name: name, Spec: spec, Stacked: image.IsStacked(tar)}, struct {
 			io.Reader
@@ -89,7 +99,7 @@ func importImage(ctx context.Context, s *session, args []string) error {
 	return s.print(object(imported), row(imported.Name))
 }
 
-func openImage(ctx context.Context, s *session, source string) (tar io.ReadCloser, spec *api.Spec, err error) {
+func openImage(ctx context.Context, s *session, registries image.Registries, source string) (tar io.ReadCloser, spec *api.Spec, err error) {
 	switch source {
 	case "-":
 		return io.NopCloser(s.in), nil, nil
@@ -99,5 +109,5 @@ func openImage(ctx context.Context, s *session, source string) (tar io.ReadClose
 		}
 		return tar, spec, err
 	}
-	return image.Open(ctx, source, builder.StoredChains(ctx, s.Client))
+	return registries.Open(ctx, source, builder.StoredChains(ctx, s.Client))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -81,6 +82,15 @@ func rollbackCommand() *cobra.Command {
 
 var changeMarks = map[api.Change_Kind]string{api.Change_ADDED: "A", api.Change_REMOVED: "D", api.Change_MODIFIED: "M"}
 
+// checkNotReplaced fails if an image is newer than what was made from it. Nothing keeps the one that had its name.
+func (s *session) checkNotReplaced(ctx context.Context, name string, made *timestamppb.Timestamp, digest string) error {
+	now, err := client.Call(ctx, s.Client, s.Yard.GetImage, &api.GetRequest{Id: name})
+	if err == nil && now.Digest != digest && now.Created.AsTime().After(made.AsTime()) {
+		return api.Errorf(api.NotFound, "the image that it came from is gone, as %s has been made again since; name both sides", name)
+	}
+	return nil
+}
+
 func diffCommand() *cobra.Command {
 	return define(&cobra.Command{
 		Use: "diff [A] B", Short: "List the files that differ between two snapshots or sandboxes",
@@ -94,6 +104,9 @@ func diffCommand() *cobra.Command {
 				return err
 			}
 			origin := cmp.Or(found.sandbox.GetParent(), found.snapshot.GetParent(), found.sandbox.GetSpec().GetImage(), found.snapshot.GetSpec().GetImage())
+			if err := s.checkNotReplaced(ctx, origin, cmp.Or(found.sandbox.GetCreated(), found.snapshot.GetCreated()), found.sandbox.GetSaved().GetDigest()); err != nil {
+				return err
+			}
 			ids = []string{origin, ids[0]}
 		}
 		for i, id := range ids {

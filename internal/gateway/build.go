@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"strings"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -39,7 +40,8 @@ func (g *Gateway) BuildImage(ctx context.Context, in *connect.ClientStream[api.B
 	})
 	if err != nil {
 		failure := api.FailureOf(err)
-		return nil, api.Errorf(failure.Kind, "%s\n%s", failure.Message, log)
+		failure.Message += "\n" + strings.ToValidUTF8(log.String(), "\uFFFD")
+		return nil, failure.Err()
 	}
 	return g.builder.Publish(ctx, layer, req.Name)
 }

@@ -178,6 +178,7 @@ func startOptions(record *ledger.Sandbox) sandbox.Options {
 	// Only a pause saves a sandbox under no name. Any other state is also its
 	// relatives', and the calls made to it are not theirs.
 	options := sandbox.Options{ID: record.ID, Spec: record.Spec, Child: record.Saved.GetSnapshot() != ""}
+	options.FromImage = isAsItsImage(record)
 	if record.Displaced {
 		options.Displaced = time.Since(record.Saved.GetAt().AsTime())
 	}

@@ -30,6 +30,9 @@ func (h *Host) GetSavedLog(ctx context.Context, req *api.GetRequest) (*api.Comma
 		if err != nil {
 			return nil, err
 		}
+		if box, ok := record.(*ledger.Sandbox); ok && isAsItsImage(box) {
+			return &api.CommandLog{Saved: true}, nil
+		}
 		log, err := h.runtime.SavedLog(ctx, *ledger.RootOf(record))
 		if api.KindOf(err) != api.Corrupt {
 			return log, err
@@ -42,4 +45,9 @@ func (h *Host) GetSavedLog(ctx context.Context, req *api.GetRequest) (*api.Comma
 		return nil, err
 	}
 	return nil, api.Errorf(api.NotFound, "there is no sandbox or snapshot %q", req.Id)
+}
+
+// isAsItsImage reports whether a sandbox's saved state is still the image that it was made from.
+func isAsItsImage(record *ledger.Sandbox) bool {
+	return record.Parent == "" && record.Saved.GetSnapshot() != "" && record.Saved.Snapshot == record.Spec.GetImage()
 }

@@ -179,6 +179,11 @@ func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) erro
 			_, _, err := in.tree.parentOf(dir+"/file", true)
 			return err
 		}
+		if dir := h.PAXRecords[volumeRecord]; dir != "" {
+			if _, _, err := in.tree.parentOf(dir+"/file", true); api.KindOf(err) != api.Invalid { // a volume may name a file
+				return err
+			}
+		}
 		return nil
 	}
 	dir, name, err := in.tree.parentOf(h.Name, true)

@@ -3,7 +3,6 @@ package image
 import (
 	"archive/tar"
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/hex"
@@ -11,20 +10,15 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
-	"net/http"
-	"net/netip"
+	"path"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
-	"github.com/google/go-containerregistry/pkg/authn"
-	"github.com/google/go-containerregistry/pkg/name"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/layout"
-	"github.com/google/go-containerregistry/pkg/v1/remote"
 
 	"github.com/forkyard/forkyard/api"
 )
@@ -34,49 +28,12 @@ const (
 	// Records of global PAX headers. See Import.
 	layerRecord   = "FORKYARD.layer"
 	workdirRecord = "FORKYARD.workdir"
+	volumeRecord  = "FORKYARD.volume"
 	baseRecord    = "FORKYARD.base"
 	chainRecord   = "FORKYARD.chain"
 )
 
 var platform = v1.Platform{OS: "linux", Architecture: runtime.GOARCH}
-
-// Pull is Open for a registry's reference alone: it never reads a local image.
-// With no login it uses the credentials that docker or podman has stored.
-func Pull(ctx context.Context, reference string, login *Login, stored Stored) (io.ReadCloser, *api.Spec, error) {
-	ref, err := name.ParseReference(strings.TrimPrefix(reference, "docker://"))
-	if err != nil {
-		return nil, nil, fmt.Errorf("%q is neither a file nor an image reference: %w", reference, err)
-	}
-	auth := remote.WithAuthFromKeychain(authn.DefaultKeychain)
-	if login != nil {
-		auth = remote.WithAuth(login)
-	}
-	img, err := remote.Image(ref, remote.WithContext(ctx), remote.WithPlatform(platform), remote.WithTransport(transport()), auth)
-	if err != nil {
-		return nil, nil, fmt.Errorf("pulling %s: %w", ref, err)
-	}
-	const maxConfig = 8 << 20 // it is read whole
-	manifest, err := img.Manifest()
-	if err != nil {
-		return nil, nil, err
-	}
-	if size := manifest.Config.Size; size < 0 || size > maxConfig {
-		return nil, nil, fmt.Errorf("the image's configuration claims %d bytes", size)
-	}
-	return stackLayers(pulledImage{img, ctx}, false, stored, func() {})
-}
-
-// transport keeps a registry's redirects away from a cloud's metadata server.
-func transport() http.RoundTripper {
-	t := remote.DefaultTransport.(*http.Transport).Clone()
-	t.DialContext = (&net.Dialer{Timeout: 30 * time.Second, Control: func(_, address string, _ syscall.RawConn) error {
-		if to, _ := netip.ParseAddrPort(address); to.Addr().IsLinkLocalUnicast() {
-			return errors.New("a registry cannot be at a link-local address")
-		}
-		return nil
-	}}).DialContext
-	return t
-}
 
 func openLayout(dir string, stored Stored, done func()) (io.ReadCloser, *api.Spec, error) {
 	index, err := layout.ImageIndexFromPath(dir)
@@ -91,20 +48,27 @@ func openLayout(dir string, stored Stored, done func()) (io.ReadCloser, *api.Spe
 	return stackLayers(img, true, stored, done)
 }
 
-// pickImage returns an index's one image for this platform. Of variants for newer processors it takes the first.
-func pickImage(index v1.ImageIndex) (v1.Image, error) {
+// plainestImages returns an index's images for this platform, of the variant that asks least of a processor. There is at least one.
+func plainestImages(index v1.ImageIndex) ([]listedImage, error) {
 	found, err := listImages(index, 4)
 	if err != nil {
 		return nil, err
 	} else if len(found) == 0 {
-		return nil, errors.New("it holds no image for " + platform.String())
+		return nil, api.Errorf(api.NotFound, "it holds no image for %s", platform)
+	}
+	plainest := slices.MinFunc(found, func(a, b listedImage) int { return cmp.Compare(a.variant(), b.variant()) }).variant()
+	return slices.DeleteFunc(found, func(other listedImage) bool { return other.variant() != plainest }), nil
+}
+
+// pickImage returns a layout's one image for this platform.
+func pickImage(index v1.ImageIndex) (v1.Image, error) {
+	found, err := plainestImages(index)
+	if err != nil {
+		return nil, errors.New(api.FailureOf(err).Message)
 	}
 	first := found[0]
-	for _, other := range found {
-		isVariant := first.Platform != nil && other.Platform != nil && first.Platform.Variant != other.Platform.Variant
-		if other.Digest != first.Digest && !isVariant {
-			return nil, errors.New("it holds several images for " + platform.String() + ": save one by itself")
-		}
+	if slices.ContainsFunc(found, func(other listedImage) bool { return other.Digest != first.Digest }) {
+		return nil, errors.New("it holds several images for " + platform.String() + ": save one by itself")
 	}
 	img, err := first.index.Image(first.Digest)
 	if err != nil {
@@ -117,6 +81,8 @@ type listedImage struct {
 	v1.Descriptor
 	index v1.ImageIndex
 }
+
+func (l listedImage) variant() string { return cmp.Or(l.Platform, &platform).Variant }
 
 // listImages returns the images for this platform, at most depth indexes down.
 func listImages(index v1.ImageIndex, depth int) (found []listedImage, _ error) {
@@ -181,11 +147,31 @@ func stackLayers(img v1.Image, local bool, stored Stored, done func()) (io.ReadC
 	}
 	return stacked{pipeTar(func(w *tar.Writer) error {
 		defer done()
-		if err := copyLayers(w, layers, digests, local, stored); err != nil || spec.Workdir == "" {
+		err := copyLayers(w, layers, digests, local, stored)
+		if err == nil && spec.Workdir != "" {
+			err = writeRecord(w, workdirRecord, spec.Workdir)
+		}
+		if err != nil {
 			return err
 		}
-		return writeRecord(w, workdirRecord, spec.Workdir)
+		return writeVolumes(w, img)
 	})}, spec, nil
+}
+
+// providedPaths are made for each sandbox, and not as plain directories.
+var providedPaths = regexp.MustCompile(`^/(tmp|dev|proc|sys|etc/(hosts|hostname|resolv\.conf))(/|$)`)
+
+func writeVolumes(w *tar.Writer, img v1.Image) error {
+	file, err := img.ConfigFile()
+	if err != nil {
+		return err
+	}
+	for _, volume := range slices.Sorted(maps.Keys(file.Config.Volumes)) {
+		if volume = path.Join("/", volume); err == nil && !providedPaths.MatchString(volume) {
+			err = writeRecord(w, volumeRecord, volume)
+		}
+	}
+	return err
 }
 
 // layersOf also returns the digest that the configuration gives each layer. A layer's own DiffID may be computed from whatever bytes it has.
@@ -196,7 +182,7 @@ func layersOf(img v1.Image) ([]v1.Layer, []v1.Hash, error) {
 	}
 	layers, err := img.Layers()
 	if err == nil && len(layers) != len(config.RootFS.DiffIDs) {
-		err = fmt.Errorf("the image has %d layers, and its configuration names %d", len(layers), len(config.RootFS.DiffIDs))
+		err = api.Errorf(api.Invalid, "the image has %d layers, and its configuration names %d", len(layers), len(config.RootFS.DiffIDs))
 	}
 	return layers, config.RootFS.DiffIDs, err
 }
@@ -298,7 +284,7 @@ func specOf(img v1.Image) (*api.Spec, error) {
 		return nil, err
 	}
 	if file.Architecture != "" && file.Architecture != platform.Architecture {
-		return nil, fmt.Errorf("the image is for %s, not %s", file.Architecture, platform.Architecture)
+		return nil, api.Errorf(api.Invalid, "the image is for %s, not %s", file.Architecture, platform.Architecture)
 	}
 	spec := plainSpec()
 	spec.User, spec.Workdir = file.Config.User, file.Config.WorkingDir

@@ -29,16 +29,21 @@ import (
 //   - a directory that holds a root file system, or an OCI layout;
 //   - a tar of either, or one from `docker save`, plain or compressed by gzip or zstd;
 //   - a registry's reference, read with the credentials that docker or podman has stored.
-func Open(ctx context.Context, source string, stored Stored) (io.ReadCloser, *api.Spec, error) {
+func (r Registries) Open(ctx context.Context, source string, stored Stored) (io.ReadCloser, *api.Spec, error) {
 	info, err := os.Stat(source)
 	switch {
 	case err != nil && (strings.HasPrefix(source, "/") || strings.HasPrefix(source, ".") || strings.Contains(filepath.Ext(source), "tar")):
 		return nil, nil, err
 	case err != nil:
-		return Pull(ctx, source, nil, stored)
+		return r.Pull(ctx, source, nil, stored)
 	}
-	r, spec, err := openLocal(source, info, stored)
-	return r, spec, unusable(err)
+	local, spec, err := openLocal(source, info, stored)
+	return local, spec, unusable(err)
+}
+
+// Open is Registries.Open for the zero value.
+func Open(ctx context.Context, source string, stored Stored) (io.ReadCloser, *api.Spec, error) {
+	return Registries{}.Open(ctx, source, stored)
 }
 
 // unusable gives its kind to a failure to read a local image, which trying again will not cure.

@@ -441,6 +441,8 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 		Version:  uint32(s.level), Processes: at.image.State, Needs: at.image.Needs, Commands: at.commands, Agenda: at.agenda,
 		MonotonicNs: int64(at.clocks.Monotonic), BoottimeNs: int64(at.clocks.Boottime), Disk: s.growth.after(s.disk.Used(), at.tree),
 		Room: &DiskRoom{Own: at.image.Room.Own, Inherited: at.image.Room.Inherited, Free: at.image.Room.Free},
+
+		LeftImageUnixNs: s.leftImage.UnixNano(),
 	})
 	if err != nil {
 		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)

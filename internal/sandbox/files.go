@@ -38,22 +38,24 @@ func (s *Sandbox) onDisk(name string) (string, error) {
 		return "", api.Errorf(api.Invalid, "a path must have between 1 and %d bytes", unix.PathMax-1)
 	}
 	name = s.absolute(name)
-	beneath := func(dir string) bool { return strings.HasPrefix(path.Clean(name)+"/", dir+"/") }
-	if beneath("/proc") || beneath("/sys") || beneath("/dev") && !beneath("/dev/shm") {
-		return "", api.Errorf(api.Invalid, "%s is not on the sandbox's disk; use a command to reach it", name)
+	if isOffDisk(path.Clean(name)) {
+		return "", errOffDisk(name)
 	}
 	return name, nil
 }
 
-// fileCall runs f on an absolute path, once for each key that is not empty.
-func (s *Sandbox) fileCall(ctx context.Context, key, name string, f func(root rootFS, name string) error) error {
+// fileCall runs f on an absolute path, once for each key that is not empty. lastFlag is O_NOFOLLOW if f leaves a link at the end alone.
+func (s *Sandbox) fileCall(ctx context.Context, key, name string, lastFlag int, f func(root rootFS, name string) error) error {
 	name, err := s.onDisk(name)
 	if err != nil {
 		return err
 	}
 	return s.call(ctx, func(ctx context.Context) error {
 		return s.once(ctx, key, func(*run) error {
-			err := f(s.files(), name)
+			err := s.files().checkLinks(name, lastFlag)
+			if err == nil {
+				err = f(s.files(), name)
+			}
 			if errors.Is(err, unix.EIO) {
 				err = cmp.Or(s.findDamage(ctx, name), err)
 			}
@@ -118,7 +120,7 @@ func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send f
 	var f *os.File
 	var left uint64
 	defer func() { closeFile(f) }()
-	err := s.fileCall(ctx, "", req.Path, func(root rootFS, name string) (err error) {
+	err := s.fileCall(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root rootFS, name string) (err error) {
 		if f, err = root.openRegular(name, unix.O_RDONLY); err != nil {
 			return err
 		}
@@ -136,7 +138,7 @@ func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send f
 		for err == nil && left > 0 {
 			piece := make([]byte, min(left, readPiece))
 			var n int
-			err = s.fileCall(ctx, "", req.Path, func(rootFS, string) (err error) {
+			err = s.fileCall(ctx, "", api.JoinPath(req.Path, req.RawPath), unix.O_NOFOLLOW, func(rootFS, string) (err error) {
 				if n, err = f.ReadAt(piece, int64(at)); errors.Is(err, io.EOF) {
 					left, err = uint64(n), nil
 				}
@@ -158,7 +160,7 @@ func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send f
 		return send(nil)
 	})
 	if err == nil && checksum != req.Checksum {
-		err = api.Errorf(api.Interrupted, "the read of %s was cut, and the file has changed since; read it again", req.Path)
+		err = api.Errorf(api.Interrupted, "the read of %s was cut, and the file has changed since; read it again", api.JoinPath(req.Path, req.RawPath))
 	}
 	if err != nil {
 		return err
@@ -173,7 +175,7 @@ func (s *Sandbox) WriteFile(ctx context.Context, req *api.WriteFileRequest) erro
 	}
 	// The pieces of one large file may share a key.
 	key := keyOf("write at "+strconv.FormatUint(req.Offset, 10), req.Target)
-	return s.fileCall(ctx, key, req.Path, func(root rootFS, name string) error {
+	return s.fileCall(ctx, key, api.JoinPath(req.Path, req.RawPath), 0, func(root rootFS, name string) error {
 		owner, err := root.lookUpUser(cmp.Or(req.User, s.spec.User))
 		if err != nil {
 			return err
@@ -215,14 +217,14 @@ func (s *Sandbox) showReaders(ctx context.Context, f *os.File) error {
 // Stat describes a file, or a link itself.
 func (s *Sandbox) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResponse, error) {
 	res := &api.StatResponse{}
-	return res, s.fileCall(ctx, "", req.Path, func(root rootFS, name string) error {
+	return res, s.fileCall(ctx, "", api.JoinPath(req.Path, req.RawPath), unix.O_NOFOLLOW, func(root rootFS, name string) error {
 		fd, err := root.open(name, unix.O_PATH|unix.O_NOFOLLOW, 0)
 		if err != nil {
 			return err
 		}
 		defer closeAll(fd)
 		if res.Info, err = root.describeFile(fd, ""); err == nil {
-			res.Info.Name = path.Base(name)
+			res.Info.Name, res.Info.RawName = shownName(path.Base(name))
 		}
 		return err
 	})
@@ -234,27 +236,33 @@ func (root rootFS) describeFile(fd int, name string) (*api.FileInfo, error) {
 	if err := unix.Fstatat(fd, name, &st, unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH); err != nil {
 		return nil, err
 	}
-	// Protobuf strings must be UTF-8, and file names need not be.
 	info := &api.FileInfo{
-		Name: strings.ToValidUTF8(name, "\uFFFD"), Mode: st.Mode, Size: uint64(st.Size), Uid: root.ids.Inner(st.Uid), Gid: root.ids.Inner(st.Gid),
+		Mode: st.Mode, Size: uint64(st.Size), Uid: root.ids.Inner(st.Uid), Gid: root.ids.Inner(st.Gid),
 		Modified: timestamppb.New(time.Unix(st.Mtim.Unix())),
 	}
+	info.Name, info.RawName = shownName(name)
 	if st.Mode&unix.S_IFMT == unix.S_IFREG {
 		info.Metadata = metadataOf(fd, name)
 	}
 	if st.Mode&unix.S_IFMT == unix.S_IFLNK {
 		target := make([]byte, unix.PathMax)
 		if n, err := unix.Readlinkat(fd, name, target); err == nil {
-			info.Link = strings.ToValidUTF8(string(target[:n]), "\uFFFD")
+			info.Link, info.RawLink = shownName(string(target[:n]))
 		}
 	}
 	return info, nil
 }
 
+// shownName returns a name's two fields. Protobuf strings must be UTF-8, and file names need not be.
+func shownName(name string) (text string, raw []byte) {
+	_, raw = api.SplitPath(name)
+	return strings.ToValidUTF8(name, "\uFFFD"), raw
+}
+
 // ListDir describes a directory's entries, sorted by name.
 func (s *Sandbox) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListDirResponse, error) {
 	res := &api.ListDirResponse{}
-	return res, s.fileCall(ctx, "", req.Path, func(root rootFS, name string) error {
+	return res, s.fileCall(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root rootFS, name string) error {
 		fd, err := root.open(name, unix.O_RDONLY|unix.O_DIRECTORY, 0)
 		if err != nil {
 			return err
@@ -286,7 +294,7 @@ func (s *Sandbox) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListD
 
 // MakeDir makes a directory and its parents. One that exists is no error.
 func (s *Sandbox) MakeDir(ctx context.Context, req *api.PathRequest) error {
-	return s.fileCall(ctx, keyOf("mkdir", req.Target), req.Path, func(root rootFS, name string) error {
+	return s.fileCall(ctx, keyOf("mkdir", req.Target), api.JoinPath(req.Path, req.RawPath), 0, func(root rootFS, name string) error {
 		owner, err := root.lookUpUser(cmp.Or(req.User, s.spec.User))
 		if err != nil {
 			return err
@@ -297,18 +305,21 @@ func (s *Sandbox) MakeDir(ctx context.Context, req *api.PathRequest) error {
 
 // Remove removes a file, or a directory with all that is in it.
 func (s *Sandbox) Remove(ctx context.Context, req *api.PathRequest) error {
-	return s.fileCall(ctx, keyOf("remove", req.Target), req.Path, func(root rootFS, name string) error {
+	return s.fileCall(ctx, keyOf("remove", req.Target), api.JoinPath(req.Path, req.RawPath), unix.O_NOFOLLOW, func(root rootFS, name string) error {
 		return root.inParent(name, func(dir int, base string) error { return removeAll(dir, base, 0) })
 	})
 }
 
 // Move renames a file or directory, over any file at the new name.
 func (s *Sandbox) Move(ctx context.Context, req *api.MoveRequest) error {
-	to, err := s.onDisk(req.To)
+	to, err := s.onDisk(api.JoinPath(req.To, req.RawTo))
 	if err != nil {
 		return err
 	}
-	return s.fileCall(ctx, keyOf("move", req.Target), req.From, func(root rootFS, from string) error {
+	return s.fileCall(ctx, keyOf("move", req.Target), api.JoinPath(req.From, req.RawFrom), unix.O_NOFOLLOW, func(root rootFS, from string) error {
+		if err := root.checkLinks(to, unix.O_NOFOLLOW); err != nil {
+			return err
+		}
 		return root.inParent(from, func(fromDir int, fromBase string) error {
 			return fileError(from+" to "+to, root.inParent(to, func(toDir int, toBase string) error {
 				return unix.Renameat(fromDir, fromBase, toDir, toBase)

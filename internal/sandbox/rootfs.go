@@ -46,9 +46,13 @@ func (s *Sandbox) files() rootFS {
 }
 
 func (root rootFS) open(name string, flags int, mode uint32) (int, error) {
+	return root.openHow(name, flags, mode, 0)
+}
+
+func (root rootFS) openHow(name string, flags int, mode uint32, resolve uint64) (int, error) {
 	how := unix.OpenHow{
 		Flags: uint64(flags | unix.O_CLOEXEC), Mode: uint64(mode),
-		Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS | unix.RESOLVE_NO_XDEV,
+		Resolve: resolve | unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS | unix.RESOLVE_NO_XDEV,
 	}
 	// A rename or mount anywhere on the machine spoils a lookup that passes "..".
 	for tries := 0; ; tries++ {
@@ -66,6 +70,11 @@ func (root rootFS) openRegular(name string, flags int) (*os.File, error) {
 		return nil, err
 	}
 	defer closeAll(handle)
+	return reopenRegular(handle, name, flags)
+}
+
+// reopenRegular opens the file that an O_PATH descriptor stands for.
+func reopenRegular(handle int, name string, flags int) (*os.File, error) {
 	var st unix.Stat_t
 	if err := unix.Fstat(handle, &st); err != nil {
 		return nil, err

@@ -31,6 +31,8 @@ const (
 	wholeGate = 1 << 30
 	// firstUptime is where the clocks of a sandbox made from an image begin.
 	firstUptime = time.Hour
+	// levelOneProcesses is the default limit of the builds of that level, which could not fork a sandbox with more.
+	levelOneProcesses = 1024
 )
 
 // Options say how to start a sandbox.
@@ -43,6 +45,8 @@ type Options struct {
 	Child bool
 	// FilesOnly leaves out the state's processes and commands, for one that cannot be restored. Warnings says so.
 	FilesOnly bool
+	// FromImage is set if the state is an image's.
+	FromImage bool
 	// Displaced is how long ago its host paused it, if no client has asked for that.
 	Displaced time.Duration
 
@@ -52,19 +56,22 @@ type Options struct {
 
 // A Sandbox is resident or parked. It is safe for concurrent use.
 type Sandbox struct {
-	rt       *Runtime
-	id       string
-	level    level.Level
-	growth   *DiskGrowth // as of Start
-	spec     *api.Spec
-	limits   *api.Limits
-	tree     snapshot.Tree // the files that it started with
-	origin   []pack.ID
-	offsets  jail.Clocks // from the host's clocks to the sandbox's
-	commands *commands
-	stalls   *stall.Meter
-	warnings []string
-	trial    bool // see Options
+	rt     *Runtime
+	id     string
+	level  level.Level
+	growth *DiskGrowth // as of Start
+	spec   *api.Spec
+	limits *api.Limits
+	tree   snapshot.Tree // the files that it started with
+	origin []pack.ID
+	// leftImage is when it or an ancestor was started from an image.
+	leftImage time.Time
+	fromImage bool        // see Options
+	offsets   jail.Clocks // from the host's clocks to the sandbox's
+	commands  *commands
+	stalls    *stall.Meter
+	warnings  []string
+	trial     bool // see Options
 	// limitKills counts the processes of the present run that watchLimit has killed.
 	limitKills atomic.Uint64
 	// waitingBodies is its part of the Runtime's.
@@ -186,6 +193,10 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
 	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
 	s.warnings, s.level = state.Warnings, rt.levelFor(state)
+	if s.level < level.Two && spec.Limits.GetProcesses() == 0 {
+		s.limits.Processes = levelOneProcesses
+	}
+	s.leaveImage(state, opts.FromImage)
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stuck, s.getStuck = context.WithCancel(context.Background())
 	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda
@@ -258,6 +269,9 @@ func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapsh
 		if len(state.Processes) == 0 { // only its files were saved
 			image = nil
 		}
+		if s.fromImage {
+			_ = s.files().makeDirs(s.absolute(""), rootUser, 0o755) // or else its commands say what is wrong
+		}
 		if err := s.launch(ctx, image, options); err != nil {
 			return err
 		}
@@ -297,7 +311,7 @@ func withDefaults(l *api.Limits) *api.Limits {
 	return &api.Limits{
 		MemoryMb:  min(cmp.Or(l.GetMemoryMb(), 2048), mostMB),
 		DiskMb:    min(cmp.Or(l.GetDiskMb(), 10240), mostMB),
-		Processes: min(cmp.Or(l.GetProcesses(), 1024), 1<<21),
+		Processes: min(cmp.Or(l.GetProcesses(), api.DefaultProcesses), 1<<21),
 		Cpus:      min(cmp.Or(l.GetCpus(), api.DefaultCPUs), api.MaxCPUs),
 		CpuWeight: cmp.Or(l.GetCpuWeight(), 100),
 		OpenFiles: cmp.Or(l.GetOpenFiles(), 4096),

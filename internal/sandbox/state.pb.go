@@ -37,10 +37,12 @@ type State struct {
 	Disk        *DiskGrowth   `protobuf:"bytes,7,opt,name=disk,proto3" json:"disk,omitempty"`
 	Agenda      *Agenda       `protobuf:"bytes,8,opt,name=agenda,proto3" json:"agenda,omitempty"`
 	// What a pause could not keep as it was, for whoever resumes it.
-	Warnings      []string  `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	Room          *DiskRoom `protobuf:"bytes,31,opt,name=room,proto3" json:"room,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warnings []string  `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Room     *DiskRoom `protobuf:"bytes,31,opt,name=room,proto3" json:"room,omitempty"`
+	// When it or an ancestor was started from an image. What has changed since is not the image's own. A build may drop this.
+	LeftImageUnixNs int64 `protobuf:"varint,60,opt,name=left_image_unix_ns,json=leftImageUnixNs,proto3" json:"left_image_unix_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -141,6 +143,13 @@ func (x *State) GetRoom() *DiskRoom {
 		return x.Room
 	}
 	return nil
+}
+
+func (x *State) GetLeftImageUnixNs() int64 {
+	if x != nil {
+		return x.LeftImageUnixNs
+	}
+	return 0
 }
 
 // Agenda is what the captured processes were about to do.
@@ -938,7 +947,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\x85\x03\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xb2\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -950,7 +959,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x04disk\x18\a \x01(\v2\x1c.forkyard.sandbox.DiskGrowthR\x04disk\x120\n" +
 	"\x06agenda\x18\b \x01(\v2\x18.forkyard.sandbox.AgendaR\x06agenda\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12.\n" +
-	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\"\xf6\x01\n" +
+	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\x12+\n" +
+	"\x12left_image_unix_ns\x18< \x01(\x03R\x0fleftImageUnixNs\"\xf6\x01\n" +
 	"\x06Agenda\x12\x15\n" +
 	"\x06due_ns\x18\x01 \x01(\x03R\x05dueNs\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\rR\bsessions\x12R\n" +

@@ -28,7 +28,7 @@ type Machine struct {
 // Usage is what a sandbox's programs are told that they use.
 type Usage struct {
 	MemoryBytes, Threads uint64
-	Loads [3]float64
+	Loads                [3]float64
 }
 
 // ShowMachine must be called before any program runs. Without it, programs are told of the host.

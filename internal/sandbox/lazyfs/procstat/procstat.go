@@ -189,7 +189,7 @@ const (
 
 type server struct {
 	fuse.RawFileSystem
-	usage func(Usage) []byte
+	usage      func(Usage) []byte
 	readers    chan struct{}
 	lastHandle atomic.Uint64
 	// texts has, by handle, what was last read from the start, so that a read in pieces sees one text.
@@ -210,7 +210,7 @@ type shownFile struct {
 // New returns the file system, for a FUSE server.
 func New(usage func(Usage) []byte) fuse.RawFileSystem {
 	return &server{
-		usage: usage,
+		usage:         usage,
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		readers:       make(chan struct{}, maxReaders),
 		texts:         otter.Must(&otter.Options[uint64, []byte]{MaximumSize: maxTexts}),

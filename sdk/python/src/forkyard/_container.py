@@ -57,6 +57,9 @@ _QUEUE = 600
 _OWN_ERRORS = (AlreadyExists, CommandTimeout, Invalid, LimitExceeded, NotFound, OutOfMemory)
 _STDIN_PIECE = 4 << 20
 _KILLED, _CANNOT_RUN, _NO_PROGRAM = 137, 126, 127
+_JOB_BEGAN_NS = time.time_ns()
+#: Times that are a millisecond apart still differ, and a day takes under a tenth of a second.
+_PRESSED = 1_000_000
 
 #: Snapshots' ids, each with the time until which it may be used.
 _prepared: dict[str, tuple[str, float]] = {}
@@ -128,6 +131,8 @@ class Trial:
         self._delays = Delays()
         self._was_cancelled = False
         self._first_epoch = 0
+        #: When all its files had been made, in nanoseconds.
+        self._made_ns = 0
 
     async def start(
         self,
@@ -233,6 +238,7 @@ class Trial:
             argv = [*image.entrypoint, *(image.cmd if c.command is None else c.command)]
         else:
             argv = [*c.entrypoint, *(c.command or ())]
+        self._made_ns = int(info.saved.at.timestamp() * 1e9) if info.saved.at else 0
         own = Healthcheck(shlex.join(image.health_check), image.health_timeout_ms / 1e3, image.health_patience_ms / 1e3)
         checks = [check for check in (c.healthcheck or own, c.task_healthcheck) if check and check.script]
         return [] if _IDLING.fullmatch(" ".join(argv)) else argv, checks
@@ -291,6 +297,14 @@ class Trial:
             if is_fault(error):
                 self.fault = self.fault or error
             raise
+
+    def after_image(self, ns: int) -> int:
+        """Returns the time for an upload of a file that was modified then.
+
+        A verifier's image may be built after the agent's edits, which must not look older than what it was built with.
+        So this job's times from before then are pressed into the moment after it, in their order.
+        """
+        return self._made_ns + (ns - _JOB_BEGAN_NS) // _PRESSED if _JOB_BEGAN_NS <= ns < self._made_ns else ns
 
     def note_timeout(self) -> None:
         """Says that a time limit of the framework has passed. The next call checks whose fault that was."""

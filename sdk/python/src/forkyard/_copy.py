@@ -1,18 +1,22 @@
-"""Copies of files and directories, by the file calls. Only links and unusual directory modes need a shell."""
+"""Copies of files and directories, which run no program of the sandbox's."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
+import dataclasses
+import errno
+import itertools
 import os
 import posixpath
-import shlex
 import stat
 import tarfile
 import tempfile
 from collections.abc import Awaitable, Callable, Iterable, Iterator
+from datetime import datetime, timedelta, timezone
+from decimal import Decimal
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, TypeVar
+from typing import IO, TYPE_CHECKING, Literal, TypeVar
 
 from . import _wire
 from .errors import Invalid, NotFound
@@ -24,9 +28,11 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 _PARALLEL = 8
 _PIECE = 4 << 20
-_COMMANDS_AT_ONCE = 100
+_ENTRIES_AT_ONCE = 1024
 _NOT_UTF8 = "\ufffd"
 _Names = tuple[str, ...]  # a path beneath the top of a copy
+_Entry = tuple[tarfile.TarInfo, bytes]
+_EPOCH = datetime.fromtimestamp(0, timezone.utc)
 
 
 def archive(directory: str | os.PathLike[str] | None) -> IO[bytes]:
@@ -68,93 +74,97 @@ async def upload(
     source: Path,
     destination: str,
     *,
-    trusts_links: bool = True,
+    links: Literal["FOLLOW", "REPLACE"] | None = None,
     owner: str | None = None,
     public: bool = False,
+    retime: Callable[[int], int] = int,
 ) -> None:
-    """A link in the place of a directory is followed, as /bin must be, or else replaced.
+    """WriteArchiveRequest in api/yard.proto says what `links` does. `retime` changes times, which are in nanoseconds.
 
     With `public`, everybody may read and run what its owner may.
     """
 
-    def permissions(path: Path) -> int:
-        mode = stat.S_IMODE(path.stat().st_mode)
-        return mode | (mode & 0o500) >> 3 | (mode & 0o500) >> 6 if public else mode
+    def describe(name: str, found: os.stat_result) -> tarfile.TarInfo:
+        entry, mode = tarfile.TarInfo(name), stat.S_IMODE(found.st_mode)
+        entry.mode = mode | (mode & 0o500) >> 3 | (mode & 0o500) >> 6 if public else mode
+        entry.pax_headers = {"mtime": f"{Decimal(retime(found.st_mtime_ns)).scaleb(-9):f}"}
+        return entry
 
+    pieces = _pieces(_entries(source, describe))
+    path = _wire.encode(_wire.path_bytes(destination))
+    while piece := await asyncio.to_thread(lambda: _wire.encode(next(pieces, b""))):
+        await box._call("Guest/WriteArchive", path=path, tar=piece, user=owner, links=links)
+
+
+def _entries(source: Path, describe: Callable[[str, os.stat_result], tarfile.TarInfo]) -> Iterator[_Entry]:
+    """Yields a large file in parts. Directories come again at the end, as filling one changes its time."""
     if not source.is_dir():
-        return await _upload_file(box, source, destination, permissions(source), owner)
-    if not trusts_links:
-        await _free_name(box, destination)
-    await box._call("Guest/MakeDir", path=destination, user=owner)
-    files, commands = [], []
-    for local in await asyncio.to_thread(lambda: list(_tree(source))):
-        remote, mode = posixpath.join(destination, local.relative_to(source).as_posix()), local.lstat().st_mode
-        if stat.S_ISREG(mode):
-            files.append((local, remote, permissions(local)))
-        elif stat.S_ISLNK(mode):
-            commands.append(shlex.join(["ln", "-sfnT", "--", os.readlink(local), remote]))
-        elif stat.S_ISDIR(mode):
-            if not trusts_links:
-                await _free_name(box, remote)
-            await box._call("Guest/MakeDir", path=remote, user=owner)
-            if permissions(local) != 0o755:
-                commands.append(shlex.join(["chmod", "--", f"{permissions(local):o}", remote]))
-    await _each(files, lambda file: _replace_file(box, *file, owner))
-    for at in range(0, len(commands), _COMMANDS_AT_ONCE):
-        result = await box.exec(" && ".join(commands[at : at + _COMMANDS_AT_ONCE]), user="0", logged=False)
-        if result.exit_code != 0:
-            raise Invalid(f"copying {source}: {result.stderr.strip()}")
+        yield from _file_entries(source, describe(".", source.stat()))
+        return
+    top = describe(".", source.stat())
+    top.type, top.mode = tarfile.DIRTYPE, 0o755  # which changes no destination that exists
+    directories, tree = [top], list(_tree(source))
+    yield top, b""
+    for local in tree:
+        found = local.lstat()
+        entry = describe(_wire.path_text(os.fsencode("/".join(local.parts[len(source.parts) :]))), found)
+        if stat.S_ISREG(found.st_mode):
+            yield from _file_entries(local, entry)
+        elif stat.S_ISLNK(found.st_mode):
+            entry.type, entry.linkname = tarfile.SYMTYPE, _wire.path_text(os.readlink(bytes(local)))
+            yield entry, b""
+        elif stat.S_ISDIR(found.st_mode):
+            entry.type = tarfile.DIRTYPE
+            directories.append(entry)
+            yield entry, b""
+    for entry in reversed(directories):
+        yield entry, b""
 
 
-async def _free_name(box: AsyncSandbox, path: str) -> None:
-    """Removes anything but a directory. A write would go through a link, which the sandbox may have put there."""
-    with contextlib.suppress(NotFound):
-        if not stat.S_ISDIR((await box.stat(path)).mode):
-            await box.remove(path)
-
-
-async def _replace_file(box: AsyncSandbox, source: Path, destination: str, mode: int, owner: str | None) -> None:
-    await _free_name(box, destination)
-    await _upload_file(box, source, destination, mode, owner)
-
-
-async def _upload_file(box: AsyncSandbox, source: Path, destination: str, mode: int, owner: str | None) -> None:
-    offset = 0
+def _file_entries(source: Path, entry: tarfile.TarInfo) -> Iterator[_Entry]:
     with source.open("rb") as file:
-        while (data := await asyncio.to_thread(file.read, _PIECE)) or offset == 0:
-            piece = _wire.encode(data)
-            await box._call(
-                "Guest/WriteFile", path=destination, data=piece, offset=offset, keep=offset > 0, mode=mode, user=owner
-            )
+        for offset in itertools.count(0, _PIECE):
+            data = file.read(_PIECE)
+            if offset:
+                entry.pax_headers = {**entry.pax_headers, "FORKYARD.offset": str(offset)}
+            entry.size = len(data)
+            yield entry, data
             if len(data) < _PIECE:
-                break
-            offset += len(data)
-    if mode == 0:  # to WriteFile that means the default
-        result = await box.exec(["chmod", "--", "0", destination], user="0", logged=False)
-        if result.exit_code != 0:
-            raise Invalid(f"copying {source}: {result.stderr.strip()}")
+                return
+
+
+def _pieces(entries: Iterable[_Entry]) -> Iterator[bytes]:
+    """Yields whole archives that each fit one call."""
+    piece, count = bytearray(), 0
+    for entry, data in entries:
+        if count == _ENTRIES_AT_ONCE or piece and len(piece) + len(data) > _PIECE:
+            yield bytes(piece)
+            piece, count = bytearray(), 0
+        piece += entry.tobuf(tarfile.PAX_FORMAT, "utf-8") + data + bytes(-len(data) % tarfile.BLOCKSIZE)
+        count += 1
+    yield bytes(piece)
 
 
 async def download(box: AsyncSandbox, source: str, destination: Path) -> list[str]:
     """Trusts nothing in the sandbox: it writes only beneath destination, and leaves no link that leads out of it."""
-    mode = (await box.stat(source)).mode
-    if stat.S_ISLNK(mode):
+    info = await box.stat(source)
+    if stat.S_ISLNK(info.mode):
         try:
-            mode = (await box.stat(source + "/.")).mode
+            info = await box.stat(source + "/.")
         except Invalid:  # it leads to a file
-            mode = stat.S_IFREG | 0o644
-    if not stat.S_ISDIR(mode):
+            info = dataclasses.replace(info, mode=stat.S_IFREG | 0o644, modified=None)
+    if not stat.S_ISDIR(info.mode):
 
         def create() -> IO[bytes]:
             destination.parent.mkdir(parents=True, exist_ok=True)
             return destination.open("wb")
 
-        await _download_file(box, source, create, mode)
+        await _download_file(box, source, create, info)
         return []
     destination.mkdir(parents=True, exist_ok=True)
     top = os.open(destination, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        return await _Download(box, source, top).run()
+        return await _Download(box, source, top).run(info)
     finally:
         os.close(top)
 
@@ -171,8 +181,9 @@ class _Download:
         self._left_out: list[str] = []
         self._made: set[tuple[int, int]] = set()  # by device and inode
 
-    async def run(self) -> list[str]:
-        files: list[tuple[_Names, int]] = []
+    async def run(self, top: FileInfo) -> list[str]:
+        files: list[tuple[_Names, FileInfo]] = []
+        made: list[tuple[_Names, FileInfo]] = [((), top)]
         directories: list[_Names] = [()]
         while directories:
             parent = directories.pop()
@@ -185,14 +196,19 @@ class _Download:
                     if stat.S_ISDIR(entry.mode):
                         self._make_directory(path)
                         directories.append(path)
+                        made.append((path, entry))
                     elif stat.S_ISREG(entry.mode):
-                        files.append((path, entry.mode))
+                        files.append((path, entry))
                     elif stat.S_ISLNK(entry.mode) and _stays_inside(entry.link, len(parent)):
                         with self._replacing(path) as directory:
                             os.symlink(entry.link, entry.name, dir_fd=directory)
+                            _keep_time(entry, entry.name, dir_fd=directory, follow_symlinks=False)
                     else:
                         self._left_out.append(self._remote(path))
         await _each(files, lambda file: self._copy_file(*file))
+        for path, info in made:  # only now, as filling a directory changes its time
+            with self._opened(path) as directory:
+                _keep_time(info, directory)
         if self._left_out:  # it may be the whole directory that has gone, or the sandbox
             await self._box.stat(self._source)
         return self._left_out
@@ -201,7 +217,7 @@ class _Download:
         return posixpath.join(self._source, *path)
 
     async def _list(self, parent: _Names) -> list[FileInfo]:
-        """A listing has U+FFFD for bytes that are not UTF-8. Only a file that is really called so can be asked for."""
+        """An older host lists U+FFFD for bytes that are not UTF-8. Only a file that is so called can be asked for."""
         entries: dict[str, FileInfo] = {}
         for entry in await self._box.listdir(self._remote(parent)):
             name = entry.name
@@ -221,16 +237,28 @@ class _Download:
             yield
         except (FileExistsError, NotFound):
             self._left_out.append(self._remote(path))
+        except OSError as error:
+            if error.errno != errno.EILSEQ:  # as from a file system whose names must be UTF-8
+                raise
+            self._left_out.append(self._remote(path))
+
+    @contextlib.contextmanager
+    def _opened(self, path: _Names) -> Iterator[int]:
+        directory = os.dup(self._top)
+        try:
+            for name in path:
+                below = os.open(name, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=directory)
+                os.close(directory)
+                directory = below
+            yield directory
+        finally:
+            os.close(directory)
 
     @contextlib.contextmanager
     def _replacing(self, path: _Names, *, keep_directory: bool = False) -> Iterator[int]:
         """Yields the parent's descriptor, with the name free. FileExistsError says that this copy has used the name."""
-        directory, name = os.dup(self._top), path[-1]
-        try:
-            for above in path[:-1]:
-                below = os.open(above, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=directory)
-                os.close(directory)
-                directory = below
+        name = path[-1]
+        with self._opened(path[:-1]) as directory:
             with contextlib.suppress(FileNotFoundError):
                 old = os.lstat(name, dir_fd=directory)
                 if (old.st_dev, old.st_ino) in self._made:
@@ -240,20 +268,18 @@ class _Download:
             yield directory
             new = os.lstat(name, dir_fd=directory)
             self._made.add((new.st_dev, new.st_ino))
-        finally:
-            os.close(directory)
 
     def _make_directory(self, path: _Names) -> None:
         with self._replacing(path, keep_directory=True) as directory, contextlib.suppress(FileExistsError):
             os.mkdir(path[-1], dir_fd=directory)
 
-    async def _copy_file(self, path: _Names, mode: int) -> None:
+    async def _copy_file(self, path: _Names, info: FileInfo) -> None:
         def create() -> IO[bytes]:
             with self._replacing(path) as directory:
                 return open(os.open(path[-1], os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=directory), "wb")
 
         with self._or_leave_out(path):
-            await _download_file(self._box, self._remote(path), create, mode)
+            await _download_file(self._box, self._remote(path), create, info)
 
 
 def _stays_inside(target: str, depth: int) -> bool:
@@ -263,7 +289,7 @@ def _stays_inside(target: str, depth: int) -> bool:
     return not target.startswith("/") and _NOT_UTF8 not in target and ups <= depth and parts[:ups] == [".."] * ups
 
 
-async def _download_file(box: AsyncSandbox, source: str, create: Callable[[], IO[bytes]], mode: int) -> None:
+async def _download_file(box: AsyncSandbox, source: str, create: Callable[[], IO[bytes]], info: FileInfo) -> None:
     async with contextlib.aclosing(box._read_pieces(source)) as pieces:
         data = await anext(pieces, None)  # first, so that a missing file leaves nothing here
         with create() as file:
@@ -274,4 +300,13 @@ async def _download_file(box: AsyncSandbox, source: str, create: Callable[[], IO
                 else:
                     await asyncio.to_thread(file.write, data)
                 data = await anext(pieces, None)
-            os.fchmod(file.fileno(), mode & 0o755 | 0o600)
+            os.fchmod(file.fileno(), info.mode & 0o755 | 0o600)
+            file.flush()
+            _keep_time(info, file.fileno())
+
+
+def _keep_time(info: FileInfo, local: int | str, *, dir_fd: int | None = None, follow_symlinks: bool = True) -> None:
+    if info.modified:
+        ns = (info.modified - _EPOCH) // timedelta(microseconds=1) * 1000
+        with contextlib.suppress(PermissionError):  # it is somebody else's, as /tmp is
+            os.utime(local, ns=(ns, ns), dir_fd=dir_fd, follow_symlinks=follow_symlinks)

@@ -21,7 +21,7 @@ import aiohttp
 
 from . import _wire
 from ._wire import Message
-from .errors import ForkyardError, Invalid, Refused, Unauthenticated, Unavailable
+from .errors import ForkyardError, Incompatible, Invalid, Refused, Unauthenticated, Unavailable
 
 _ENVELOPE = struct.Struct(">BI")
 _END_OF_STREAM = 2
@@ -34,6 +34,7 @@ _USER_TIMEOUT_MS = 15_000
 _CHANGES = {
     "Yard/Rollback",
     *(f"Guest/{name}" for name in ("Input", "Signal", "Resize", "WriteFile", "MakeDir", "Remove", "Move")),
+    "Guest/WriteArchive",
 }
 #: Other calls may be waiting for these, with every connection, so each kind has a few of its own.
 _POOLS = {
@@ -312,6 +313,8 @@ async def _refusal(response: aiohttp.ClientResponse) -> Exception:
         message = json.loads(text)
         if isinstance(message, dict) and isinstance(message.get("code"), str):
             return _wire.error(message)
+    if text == "404 page not found\n":
+        return Incompatible(f"{response.url}: the gateway runs an older release, which lacks this call")
     # Something in front of the gateway answered.
     kind = {401: Unauthenticated, 403: Unauthenticated, 413: Invalid}.get(response.status, Unavailable)
     return kind(f"{response.url}: HTTP {response.status}: {text[:200].strip()}")

@@ -11,7 +11,7 @@ from types import UnionType
 from typing import Any, Literal, TypeVar, cast, get_args, get_origin, get_type_hints
 
 from . import errors
-from .types import Log, LogEntry, Result, Saved
+from .types import FileInfo, Log, LogEntry, Result, Saved
 
 T = TypeVar("T")
 Message = dict[str, Any]
@@ -44,6 +44,34 @@ _CODES = {
 
 def encode(data: bytes | str) -> str:
     return base64.b64encode(data.encode() if isinstance(data, str) else data).decode()
+
+
+def path_bytes(path: str) -> bytes:
+    """A path's bytes that are not UTF-8 are lone surrogates in its text, as in the `os` module."""
+    try:
+        return path.encode(errors="surrogateescape")
+    except UnicodeEncodeError as error:
+        raise errors.Invalid(f"{path!r} is not a path: {error}") from error
+
+
+def path_text(path: bytes) -> str:
+    return path.decode(errors="surrogateescape")
+
+
+def paths(**fields: str) -> Message:
+    """Returns the fields of a request for those paths. One that is not UTF-8 goes as bytes."""
+    message = {}
+    for name, path in fields.items():
+        if any("\ud800" <= letter <= "\udfff" for letter in path):
+            name, path = f"raw{name.title()}", encode(path_bytes(path))
+        message[name] = path
+    return message
+
+
+def file_info(message: Message) -> FileInfo:
+    """Converts a FileInfo."""
+    raw = {name: message.get(f"raw{name.title()}") for name in ("name", "link")}
+    return decode(FileInfo, message | {name: path_text(base64.b64decode(text)) for name, text in raw.items() if text})
 
 
 def duration(seconds: float | None) -> str | None:

@@ -234,18 +234,23 @@ class ForkyardEnvironment(BaseEnvironment):
 
     async def upload_file(self, source_path: Path | str, target_path: str) -> None:
         async with self._sandbox() as box:
-            await box.upload(source_path, target_path)
+            await self._upload(box, source_path, target_path)
 
     async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
         async with self._sandbox() as box:
             if target_dir.rstrip("/") != "/tests":
-                return await box.upload(source_dir, target_dir)
+                return await self._upload(box, source_dir, target_dir)
             # The agent may have left a link to its answer there. It must not own them, yet the verifier must read them.
             verifier = self._resolve_user(None)
             if verifier is None:
                 verifier = (await box.info()).spec.user
             is_root = str(verifier).partition(":")[0] in ("", "0", "root")
-            await _copy.upload(box, Path(source_dir), target_dir, trusts_links=False, owner="0", public=not is_root)
+            await _copy.upload(box, Path(source_dir), target_dir, links="REPLACE", owner="0", public=not is_root)
+
+    async def _upload(self, box: AsyncSandbox, source: Path | str, target: str) -> None:
+        """Follows links, as Docker does: an agent that made an upload fail would escape its score."""
+        retime = self._trial.after_image if self._trial else int
+        await _copy.upload(box, Path(source), target, links="FOLLOW", retime=retime)
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
         try:

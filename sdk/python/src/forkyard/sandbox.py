@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any
 
 from . import _copy, _wire
 from ._transport import new_key
-from ._wire import Message, decode, duration, present
+from ._wire import Message, decode, duration, paths, present
 from .command import AsyncCommand, OnText
 from .errors import Invalid, SandboxLost, Unavailable
 from .ports import AsyncForward
@@ -30,7 +30,7 @@ _WRITE_SIZE = 4 << 20
 # A host gives a save this long. Leaving sooner would cancel a large one at every try.
 _SAVE_SECONDS = 300
 #: A healthy cluster answers these at once. A sandbox can make the others slow, by a large tree or an unread pipe.
-_PROMPT_CALLS = ("Guest/MakeDir", "Guest/ReadFile", "Guest/Stat", "Guest/WriteFile")
+_PROMPT_CALLS = ("Guest/MakeDir", "Guest/ReadFile", "Guest/Stat", "Guest/WriteFile", "Guest/WriteArchive")
 
 
 class AsyncSandbox:
@@ -137,15 +137,16 @@ class AsyncSandbox:
     async def upload(self, source: str | os.PathLike[str], destination: str) -> None:
         """Copies a local file to that path, or what is in a local directory into that directory.
 
-        Modes and links are kept, and all belongs to the sandbox's default user.
+        Modes, times and links are kept, and all belongs to the sandbox's default user. A link that the sandbox has
+        made leads it nowhere: one on the way to the destination is `Invalid`, and any other is replaced.
         """
         await _copy.upload(self, Path(source), destination)
 
     async def download(self, source: str, destination: str | os.PathLike[str]) -> list[str]:
         """Copies a file to that local path, or what is in a directory into that local directory.
 
-        Returns the paths that it has left out: devices, pipes, sockets, links that may lead out of the directory,
-        names that are not UTF-8, and names that the local file system takes for one that it has just been given.
+        Times are kept. Returns the paths that it has left out: devices, pipes, sockets, links that may lead out of the
+        directory, and names that the local file system refuses, or takes for one that it has just been given.
         """
         return await _copy.download(self, source, Path(destination))
 
@@ -165,8 +166,8 @@ class AsyncSandbox:
             raise Invalid("an offset or a length cannot be negative; None reads to the end")
         done, checksum, target, attempts = 0, 0, self._target(), self._transport.attempts()
         while length is None or done < length:
-            request = present(target=target, path=path, offset=offset + done, length=length and length - done)
-            request |= {"received": done, "checksum": checksum}
+            request = present(target=target, offset=offset + done, length=length and length - done)
+            request |= {"received": done, "checksum": checksum} | paths(path=path)
             try:
                 with self._noting_loss(target):
                     async with aclosing(self._transport.stream("Guest/ReadFile", request)) as pieces:
@@ -190,28 +191,28 @@ class AsyncSandbox:
         for offset in range(0, len(data) or 1, _WRITE_SIZE):
             piece = _wire.encode(data[offset : offset + _WRITE_SIZE])
             await self._call(
-                "Guest/WriteFile", path=path, data=piece, offset=offset, keep=offset > 0, mode=mode, user=user
+                "Guest/WriteFile", data=piece, offset=offset, keep=offset > 0, mode=mode, user=user, **paths(path=path)
             )
 
     async def stat(self, path: str) -> FileInfo:
         """Describes a path, without following a link."""
-        return decode(FileInfo, (await self._call("Guest/Stat", path=path))["info"])
+        return _wire.file_info((await self._call("Guest/Stat", **paths(path=path)))["info"])
 
     async def listdir(self, path: str) -> list[FileInfo]:
-        """Describes what is in a directory."""
-        return [decode(FileInfo, entry) for entry in (await self._call("Guest/ListDir", path=path)).get("entries", ())]
+        """Describes what is in a directory. Names that are not UTF-8 are as in the `os` module, and can be read."""
+        return [_wire.file_info(entry) for entry in (await self._call("Guest/ListDir", **paths(path=path))).get("entries", ())]
 
     async def mkdir(self, path: str) -> None:
         """Creates a directory, and its parents as needed."""
-        await self._call("Guest/MakeDir", path=path)
+        await self._call("Guest/MakeDir", **paths(path=path))
 
     async def remove(self, path: str) -> None:
         """Deletes a file, or a directory and all in it."""
-        await self._call("Guest/Remove", path=path)
+        await self._call("Guest/Remove", **paths(path=path))
 
     async def move(self, source: str, destination: str) -> None:
         """Renames a file or a directory."""
-        await self._call("Guest/Move", **{"from": source, "to": destination})
+        await self._call("Guest/Move", **paths(**{"from": source, "to": destination}))
 
     async def info(self) -> SandboxInfo:
         """Reads the sandbox's record and what it now uses. This does not resume it."""

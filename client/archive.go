@@ -1,0 +1,120 @@
+package client
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// maxArchiveEntries keeps one call short, as no snapshot can begin during it.
+const maxArchiveEntries = 1024
+
+// Place says where an archive is unpacked, and how. api.WriteArchiveRequest describes the fields.
+type Place struct {
+	Path, User string
+	KeepOwners bool
+	Links      api.WriteArchiveRequest_Links
+}
+
+// An AddFunc adds an entry to an archive. Only a regular file has content.
+type AddFunc func(h *tar.Header, content io.Reader) error
+
+// WriteArchive unpacks the entries that fill adds, in their order. A host of an older release makes it Incompatible.
+func (s *Sandbox) WriteArchive(ctx context.Context, to Place, fill func(AddFunc) error) error {
+	w := &archiveWriter{send: func(piece []byte) error {
+		_, err := guestCall(ctx, s, s.client.Guest.WriteArchive, &api.WriteArchiveRequest{
+			Target: s.Target(), Path: []byte(to.Path), Tar: piece, User: to.User, KeepOwners: to.KeepOwners, Links: to.Links,
+		})
+		return api.OlderRelease(err)
+	}}
+	var dirs []tar.Header
+	err := fill(func(h *tar.Header, content io.Reader) error {
+		if h.Typeflag == tar.TypeDir {
+			dirs = append(dirs, *h)
+		}
+		return w.add(*h, content)
+	})
+	for _, dir := range slices.Backward(dirs) { // for their times
+		if err == nil {
+			err = w.add(dir, nil)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return w.flush()
+}
+
+// An archiveWriter cuts entries into whole archives that each fit one call.
+type archiveWriter struct {
+	send    func([]byte) error
+	piece   *bytes.Buffer
+	tar     *tar.Writer // nil while there is no piece
+	entries int
+}
+
+func (w *archiveWriter) add(h tar.Header, content io.Reader) error {
+	h.Format = tar.FormatPAX
+	for offset, size := int64(0), h.Size; offset == 0 || offset < size; offset += writeSize {
+		h.Size = min(size-offset, writeSize)
+		if w.tar != nil && (int64(w.piece.Len())+h.Size > writeSize || w.entries == maxArchiveEntries) {
+			if err := w.flush(); err != nil {
+				return err
+			}
+		}
+		if w.tar == nil {
+			w.piece, w.entries = &bytes.Buffer{}, 0
+			w.tar = tar.NewWriter(w.piece)
+		}
+		if offset > 0 {
+			records := map[string]string{}
+			maps.Copy(records, h.PAXRecords)
+			records[api.OffsetRecord], h.PAXRecords = strconv.FormatInt(offset, 10), records
+		}
+		w.entries++
+		if err := w.tar.WriteHeader(&h); err != nil {
+			return err
+		}
+		if _, err := io.CopyN(w.tar, content, h.Size); err != nil {
+			return api.Errorf(api.Invalid, "reading %s, which had %d bytes: %v", h.Name, size, err)
+		}
+	}
+	return nil
+}
+
+func (w *archiveWriter) flush() error {
+	if w.tar == nil {
+		return nil
+	}
+	if err := w.tar.Close(); err != nil {
+		return err
+	}
+	w.tar = nil
+	return w.send(w.piece.Bytes())
+}
+
+// ReadArchive writes a tar of a path to w, as Guest.ReadArchive describes. A host of an older release makes it Incompatible.
+func (s *Sandbox) ReadArchive(ctx context.Context, path string, w io.Writer) error {
+	out := tap{to: w}
+	err := s.client.retry(ctx, func(func()) error {
+		if out.offset > 0 {
+			return api.Errorf(api.Interrupted, "the read of %s was cut; read it again", path)
+		}
+		stream, err := s.client.Guest.ReadArchive(ctx, s.pathRequest(path))
+		if err != nil {
+			return err
+		}
+		return receive(stream, func(res *api.ReadFileResponse) error {
+			s.observe(res.Generation)
+			return out.write(res.Data)
+		})
+	})
+	s.noteLoss(err)
+	return api.OlderRelease(err)
+}

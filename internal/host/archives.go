@@ -1,0 +1,30 @@
+package host
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+func (g guest) WriteArchive(ctx context.Context, req *api.WriteArchiveRequest) (*api.GuestResponse, error) {
+	return g.change(ctx, req.Target, func(in *instance) error {
+		if err := in.AwaitWith(ctx, &req.Tar, func() error { return g.governor.AwaitRelease(ctx, in.Sandbox) }); err != nil {
+			return err
+		}
+		return in.WriteArchive(ctx, req)
+	})
+}
+
+func (g guest) ReadArchive(ctx context.Context, req *api.PathRequest, out *connect.ServerStream[api.ReadFileResponse]) error {
+	_, err := g.call(ctx, req.Target, func(in *instance) error {
+		return in.ReadArchive(ctx, req, func(data []byte) error {
+			if err := g.mayAnswer(ctx); err != nil {
+				return err
+			}
+			return out.Send(&api.ReadFileResponse{Data: data, Generation: in.began.Generation})
+		})
+	})
+	return err
+}

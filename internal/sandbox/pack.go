@@ -1,0 +1,173 @@
+package sandbox
+
+import (
+	"archive/tar"
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// maxPackedBytes bounds the names that one archive holds at once.
+const maxPackedBytes = 64 << 20
+
+// A packer holds the gate for one look or one piece at a time, and never while it sends.
+type packer struct {
+	sandbox *Sandbox
+	top     string // with no link in it
+	out     *tar.Writer
+	// firstNames has those of files with several, by inode.
+	firstNames map[uint64]string
+	held       int // the bytes of names
+}
+
+type sendWriter func([]byte) error
+
+func (send sendWriter) Write(p []byte) (int, error) { return len(p), send(slices.Clone(p)) }
+
+// ReadArchive sends a tar in pieces, which send may keep.
+func (s *Sandbox) ReadArchive(ctx context.Context, req *api.PathRequest, send func([]byte) error) error {
+	defer s.beginCall()()
+	pieces := bufio.NewWriterSize(sendWriter(send), readPiece)
+	p := &packer{sandbox: s, out: tar.NewWriter(pieces), firstNames: map[uint64]string{}}
+	err := s.fileCall(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root rootFS, name string) (err error) {
+		p.top, err = root.resolve(name, 0)
+		return err
+	})
+	if err == nil {
+		err = p.add(ctx, ".")
+	}
+	if err == nil {
+		err = p.out.Close()
+	}
+	if err != nil {
+		return err
+	}
+	return pieces.Flush()
+}
+
+func (p *packer) add(ctx context.Context, name string) error {
+	whole := path.Join(p.top, name)
+	if isOffDisk(whole) {
+		return nil
+	}
+	var h *tar.Header
+	var f *os.File
+	var children []string
+	defer func() { closeFile(f) }()
+	err := p.sandbox.fileCall(ctx, "", whole, unix.O_NOFOLLOW, func(root rootFS, _ string) (err error) {
+		if h, f, err = p.open(root, whole, name); err == nil && h != nil && h.Typeflag == tar.TypeDir {
+			children, err = p.list(f)
+			closeFile(f) // a deep tree would hold many
+			f = nil
+		}
+		return err
+	})
+	if err != nil || h == nil {
+		return err
+	}
+	if err := p.out.WriteHeader(h); err != nil {
+		return err
+	}
+	for left := h.Size; left > 0; left -= readPiece {
+		piece := make([]byte, min(left, readPiece))
+		err := p.sandbox.fileCall(ctx, "", whole, unix.O_NOFOLLOW, func(rootFS, string) error {
+			_, err := io.ReadFull(f, piece)
+			if isAny(err, io.EOF, io.ErrUnexpectedEOF) {
+				return api.Errorf(api.Interrupted, "%s has shrunk while it was being read", whole)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if _, err := p.out.Write(piece); err != nil {
+			return err
+		}
+	}
+	for _, child := range children {
+		if err := p.add(ctx, path.Join(name, child)); err != nil {
+			return err
+		}
+		p.held -= nameCost(child)
+	}
+	return nil
+}
+
+func nameCost(name string) int { return len(name) + 48 }
+
+func (p *packer) hold(name string) error {
+	if p.held += nameCost(name); p.held > maxPackedBytes {
+		return api.Errorf(api.LimitExceeded, "%s has too many names in its directories, or too many hard links; use a command to pack it", p.top)
+	}
+	return nil
+}
+
+func (p *packer) list(dir *os.File) (all []string, _ error) {
+	for {
+		names, err := dir.Readdirnames(1024)
+		if errors.Is(err, io.EOF) {
+			slices.Sort(all)
+			return all, nil
+		}
+		for _, name := range names {
+			err = errors.Join(err, p.hold(name))
+		}
+		if all = append(all, names...); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// open returns no header for a socket or a device, and a file only for a directory or for contents.
+func (p *packer) open(root rootFS, whole, name string) (h *tar.Header, f *os.File, err error) {
+	st, target, err := root.look(whole)
+	if err != nil {
+		return nil, nil, err
+	}
+	h = &tar.Header{
+		Name: name, Mode: int64(st.Mode & 0o7777), Uid: int(root.ids.Inner(st.Uid)), Gid: int(root.ids.Inner(st.Gid)),
+		ModTime: time.Unix(st.Mtim.Unix()), Format: tar.FormatPAX,
+	}
+	switch st.Mode & unix.S_IFMT {
+	case unix.S_IFLNK:
+		h.Typeflag, h.Linkname = tar.TypeSymlink, target
+	case unix.S_IFIFO:
+		h.Typeflag = tar.TypeFifo
+	case unix.S_IFDIR:
+		fd, err := root.openExact(whole, unix.O_RDONLY|unix.O_DIRECTORY)
+		if err != nil {
+			return nil, nil, err
+		}
+		h.Typeflag, f = tar.TypeDir, os.NewFile(uintptr(fd), whole)
+	case unix.S_IFREG:
+		if first, seen := p.firstNames[st.Ino]; seen {
+			h.Typeflag, h.Linkname = tar.TypeLink, first
+			break
+		}
+		if st.Nlink > 1 {
+			p.firstNames[st.Ino] = name
+			if err := p.hold(name); err != nil {
+				return nil, nil, err
+			}
+		}
+		if f, err = root.openRegular(whole, unix.O_RDONLY); err != nil {
+			return nil, nil, err
+		}
+		h.Typeflag, h.Size, err = tar.TypeReg, st.Size, p.sandbox.commands.checkRead(f)
+	default:
+		return nil, nil, nil
+	}
+	if f != nil && err == nil {
+		h.PAXRecords, err = root.xattrRecords(int(f.Fd()))
+	}
+	return h, f, err
+}
