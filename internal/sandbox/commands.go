@@ -85,7 +85,6 @@ type command struct {
 	pending *spool.Buffer
 	fed     uint64
 	feeding bool
-	midLine bool // its input so far ends in no control character; a save forgets this
 	readers map[*reader]bool
 	// awaited is until when output is kept for a caller that is not there.
 	awaited  time.Time

@@ -328,6 +328,15 @@ func resize(terminal *os.File, size *api.Window) (err error) {
 	return cmp.Or(closed, err)
 }
 
+// gathersLines is false for a terminal that passes each key on at once.
+func gathersLines(terminal *os.File) bool {
+	var modes *unix.Termios
+	if terminal != nil {
+		_ = control(terminal, func(fd uintptr) { modes, _ = unix.IoctlGetTermios(int(fd), unix.TCGETS) }) // a closed one gathers none
+	}
+	return modes != nil && modes.Lflag&unix.ICANON != 0
+}
+
 // Input queues bytes for a command's standard input, and waits if much is queued already.
 // Closing a terminal's input types control-D, and twice after part of a line, which the first only sends.
 func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
@@ -356,13 +365,14 @@ func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
 			}
 			c.pending.Append(req.Data)
 			if len(req.Data) > 0 {
-				c.midLine = req.Data[len(req.Data)-1] >= ' '
+				last := req.Data[len(req.Data)-1]
+				c.Stdin.MidLine = c.Info.Pty && (last >= ' ' || last == '\t') && gathersLines(c.input)
 			}
 			if req.Close && c.Info.Pty && !c.Stdin.Closing {
-				if c.pending.Append([]byte{endOfFile}); c.midLine {
+				if c.pending.Append([]byte{endOfFile}); c.Stdin.MidLine {
 					c.pending.Append([]byte{endOfFile})
 				}
-				c.midLine = false
+				c.Stdin.MidLine = false
 			} else if req.Close {
 				c.Stdin.Closing = true
 			}

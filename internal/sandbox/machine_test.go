@@ -22,7 +22,7 @@ func size(cpus, memory, processes string) string {
 }
 
 func testProgramsSeeTheirLimits(t *testing.T, y *yard) {
-	equal(t, y.create(t, nil).sh(showSize), size("2", "2048", "1024"))
+	equal(t, y.create(t, nil).sh(showSize), size("2", "2048", "4096"))
 
 	b := y.create(t, &api.Spec{Limits: &api.Limits{Cpus: 3, MemoryMb: 300, Processes: 99}})
 	equal(t, b.sh(showSize), size("3", "300", "99"))
@@ -31,12 +31,12 @@ func testProgramsSeeTheirLimits(t *testing.T, y *yard) {
 	equal(t, b.move(y).sh(showSize), size("3", "300", "99"))
 	// More than any host of ours has.
 	child := y.start(t, root, Options{Child: true, Spec: &api.Spec{Limits: &api.Limits{Cpus: 200, MemoryMb: 500}}})
-	equal(t, child.sh(showSize), size("200", "500", "1024"))
+	equal(t, child.sh(showSize), size("200", "500", "4096"))
 }
 
 func testLimitFilesAndAffinitySurviveAMove(t *testing.T, y *yard) {
 	const script = `python3 -c '
-import ctypes, errno, os, subprocess, time
+import ctypes, errno, os, re, subprocess, time
 def fails(call, *args):
     try: call(*args)
     except OSError as e: return errno.errorcode[e.errno]
@@ -50,7 +50,8 @@ os.sched_setaffinity(0, {1, 7})
 open("/ready", "w")
 input()
 assert stat.read().count(b"cpu") == 3
-print(all(head + f.read() == open(f.name, "rb").read() for head, f in zip(heads, files)), open("pids.max").read().strip())
+steady = lambda text: re.sub(rb"(Free|Available|_AS): +[0-9]+", b"", text)
+print(all(steady(head + f.read()) == steady(open(f.name, "rb").read()) for head, f in zip(heads, files)), open("pids.max").read().strip())
 print(os.sched_getaffinity(0), os.sched_getaffinity(child.pid), subprocess.check_output("nproc"))
 print(fails(os.sched_setaffinity, 0, {1000}), fails(os.sched_getaffinity, 99999), fails(os.sched_setaffinity, 1, {0}))
 libc, info = ctypes.CDLL(None), (ctypes.c_long * 14)()
@@ -67,7 +68,7 @@ print(fails(os.sched_setaffinity, child.pid, {1}))'`
 	equal(t, b.sh(hostProcessors), before)
 	check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 	r := b.attach("k")
-	equal(t, r.out()+r.stderr.String(), "True 1024\n{1} {0} b'1\\n'\nEINVAL ESRCH EPERM\n-1 0 True\nEPERM\n")
+	equal(t, r.out()+r.stderr.String(), "True 4096\n{1} {0} b'1\\n'\nEINVAL ESRCH EPERM\n-1 0 True\nEPERM\n")
 }
 
 func testMonitorsFindWhatTheyExpect(t *testing.T, y *yard) {

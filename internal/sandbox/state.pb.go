@@ -885,9 +885,11 @@ func (x *OutputState) GetUnwanted() uint64 {
 type InputState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero once it is closed. For a terminal it is the same as stdout's.
-	Stream        uint64 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Pending       []byte `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
-	Closing       bool   `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
+	Stream  uint64 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Pending []byte `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	Closing bool   `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
+	// A terminal holds part of a line, as far as its input shows. A build may drop this.
+	MidLine       bool `protobuf:"varint,60,opt,name=mid_line,json=midLine,proto3" json:"mid_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +941,13 @@ func (x *InputState) GetPending() []byte {
 func (x *InputState) GetClosing() bool {
 	if x != nil {
 		return x.Closing
+	}
+	return false
+}
+
+func (x *InputState) GetMidLine() bool {
+	if x != nil {
+		return x.MidLine
 	}
 	return false
 }
@@ -1033,12 +1042,13 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x1a\n" +
-	"\bunwanted\x18\x19 \x01(\x04R\bunwanted\"X\n" +
+	"\bunwanted\x18\x19 \x01(\x04R\bunwanted\"s\n" +
 	"\n" +
 	"InputState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x18\n" +
 	"\apending\x18\x02 \x01(\fR\apending\x12\x18\n" +
-	"\aclosing\x18\x03 \x01(\bR\aclosingB/Z-github.com/forkyard/forkyard/internal/sandboxb\x06proto3"
+	"\aclosing\x18\x03 \x01(\bR\aclosing\x12\x19\n" +
+	"\bmid_line\x18< \x01(\bR\amidLineB/Z-github.com/forkyard/forkyard/internal/sandboxb\x06proto3"
 
 var (
 	file_internal_sandbox_state_proto_rawDescOnce sync.Once

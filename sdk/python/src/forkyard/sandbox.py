@@ -200,7 +200,10 @@ class AsyncSandbox:
 
     async def listdir(self, path: str) -> list[FileInfo]:
         """Describes what is in a directory. Names that are not UTF-8 are as in the `os` module, and can be read."""
-        return [_wire.file_info(entry) for entry in (await self._call("Guest/ListDir", **paths(path=path))).get("entries", ())]
+        return [
+            _wire.file_info(entry)
+            for entry in (await self._call("Guest/ListDir", **paths(path=path))).get("entries", ())
+        ]
 
     async def mkdir(self, path: str) -> None:
         """Creates a directory, and its parents as needed."""

@@ -65,7 +65,6 @@ def test_chmod_leaves_what_add_unpacks_alone(yard, tmp_path):
     expect("their modes", got.replace("\n", " "), "755 644")
 
 
-@pytest.mark.bug("UK-8", r"its attributes: \[\]")
 def test_add_keeps_attributes(yard, tmp_path):
     (tmp_path / "f").touch()
     os.setxattr(tmp_path / "f", "user.a", b"1")
@@ -74,14 +73,12 @@ def test_add_keeps_attributes(yard, tmp_path):
     expect("its attributes", got, "['user.a']")
 
 
-@pytest.mark.bug("UK-8", "its first command: Invalid")
 def test_a_new_working_directory_is_made_for_a_built_image(yard):
     control(verdict(yard.create("base", cwd="/new").exec, "pwd"), "/new")
     yard.build_image("it", dockerfile="FROM base\nRUN true")
     expect("its first command", verdict(yard.create("it", cwd="/new").exec, "pwd"), "/new")
 
 
-@pytest.mark.bug("UK-7", "what it has changed: .*/version")
 def test_a_sandbox_is_compared_with_the_image_that_it_came_from(yard):
     yard.build_image("changing", dockerfile="FROM base\nRUN echo 1 >/version")
     box = yard.create("changing")
@@ -151,8 +148,6 @@ def test_a_copy_onto_a_link_to_a_device_replaces_it(yard, tmp_path):
     expect("the file", built(yard, tmp_path, "FROM base\nRUN ln -s /dev/null /log\nCOPY log /log", "cat /log"), "new")
 
 
-@pytest.mark.known
-@pytest.mark.bug("TK-3", "in the image: ..file")
 def test_a_name_with_two_dots_in_shared_memory_ends_with_its_step(yard, tmp_path):
     expect("in the image", built(yard, tmp_path, "FROM base\nRUN touch /dev/shm/..file", "ls -A /dev/shm"), "")
 
@@ -164,8 +159,6 @@ def test_a_segment_ends_with_its_step_in_an_image_without_ipcrm(yard, tmp_path):
     expect("in the image", built(yard, tmp_path, dockerfile, "echo $(ipcs -m | grep -c ^0x) segments"), "0 segments")
 
 
-@pytest.mark.known
-@pytest.mark.bug("TK-3", "was copied: solution")
 def test_a_dockerfile_that_is_given_as_text_has_its_ignore_file(yard, tmp_path):
     (tmp_path / "solution").touch()
     (tmp_path / "Dockerfile.dockerignore").write_text("solution\n")
@@ -173,8 +166,6 @@ def test_a_dockerfile_that_is_given_as_text_has_its_ignore_file(yard, tmp_path):
     expect("was copied", verdict(yard.create("it").exec, "ls /app | grep solution; :"), "")
 
 
-@pytest.mark.known
-@pytest.mark.bug("TK-3", "Invalid: Dockerfile line 3")
 def test_a_copy_onto_a_link_to_a_missing_directory_builds(yard, tmp_path):
     (tmp_path / "conf").write_text("new")
     built(yard, tmp_path, "FROM base\nRUN ln -s /x/ /conf\nCOPY conf /conf", "true")

@@ -140,7 +140,6 @@ def docker_archive(path, config):
     path.write_bytes(tar_of({"layer.tar": layer, "config.json": config.encode(), "manifest.json": manifest.encode()}))
 
 
-@pytest.mark.bug("WK-6", "its volume: NotFound")
 def test_an_imported_image_has_the_directories_of_its_volumes(yard, tmp_path):
     docker_archive(tmp_path / "image.tar", {"WorkingDir": "/work", "Volumes": {"/data": {}}})
     subprocess.run([BINARY, "image", "import", tmp_path / "image.tar", "it"], check=True)
@@ -149,7 +148,6 @@ def test_an_imported_image_has_the_directories_of_its_volumes(yard, tmp_path):
     expect("its volume", outcome(box.stat, "/data"), "done")
 
 
-@pytest.mark.bug("WK-6", "their owners: user root")
 def test_an_uploaded_link_belongs_to_the_default_user(yard, tmp_path):
     (tmp_path / "file").touch()
     (tmp_path / "link").symlink_to("file")
@@ -164,10 +162,10 @@ def test_a_copy_that_a_fault_has_interrupted_is_made_again(cluster, tmp_path, st
     yard = cluster.start()
     sh('cd "$1"; echo text >file; tar -cf x.tar file', tmp_path)
     (tmp_path / "Dockerfile").write_text(f"""FROM base
-RUN printf '#!/bin/sh\\ntouch /began; sleep 3; exec /bin/tar "$@"' >/usr/local/bin/tar; chmod +x /usr/local/bin/tar
+RUN printf '#!/bin/sh\\n[ -e /d ] || exit; touch /began; sleep 3' >/usr/bin/ipcs
 {step} x.tar /d/""")
     build = background(cluster.cli, "image", "build", tmp_path, "-t", "it")
-    until(lambda: any(outcome(yard.sandbox(b.id).stat, "/began") == "done" for b in yard.sandboxes()), "its tar")
+    until(lambda: any(outcome(yard.sandbox(b.id).stat, "/began") == "done" for b in yard.sandboxes()), "its step's end")
     with stopped(cluster.part("host0", "daemon")):
         time.sleep(2)
     log = build.result().stderr

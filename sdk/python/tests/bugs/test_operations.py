@@ -284,7 +284,6 @@ except ConnectionResetError: print("a reset")"""
     expect("after its client's reset", command.wait().stdout.strip(), "a reset")
 
 
-@pytest.mark.bug("BK-4", "through a link, the tests' upload: wrote the answer")
 @pytest.mark.parametrize("by", ["upload", "cp"])
 def test_an_upload_does_not_go_through_a_sandboxs_link_to_a_directory(yard, tmp_path, by):
     (tmp_path / "expected").mkdir()

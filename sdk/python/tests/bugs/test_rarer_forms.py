@@ -247,7 +247,6 @@ print("the same id" if libc.shmget(0, 4096, 0o1600) == removed else "another id"
     same_after_a_fork(yard, program, "another id")
 
 
-@pytest.mark.bug("UK-11", "cat of a link to /dev/null: ''")
 def test_a_file_call_and_a_command_agree_behind_a_link_into_dev(yard):
     box = yard.create("base")
     box.exec("ln -s /dev/null /null")

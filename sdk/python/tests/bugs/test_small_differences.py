@@ -81,7 +81,6 @@ def test_two_stars_copy_from_any_depth_through_e2b(yard, tmp_path):
     expect("two levels down", "copied" if "far.py" in found else "left out", "copied")
 
 
-@pytest.mark.bug("UK-11", "after a pause: no answer")
 def test_closing_a_terminal_ends_a_line_that_was_begun_before_a_pause(yard):
     def close(meanwhile):
         box = yard.create("base")
@@ -168,8 +167,8 @@ print(os.listdir(".."))"""
     ("first", "keys"),
     [
         ("read", "y\n"),
-        pytest.param("read -n1", "y", marks=pytest.mark.bug("UK-11", "readers that ended: 2")),
-        pytest.param("true", "y\t", marks=pytest.mark.bug("UK-11", "readers that ended: 0")),
+        ("read -n1", "y"),
+        ("true", "y\t"),
     ],
     ids=["a line", "a raw key", "a tab"],
 )

@@ -409,7 +409,6 @@ def test_inspect_scores_no_hold_of_over_a_minute_through_e2b(tmp_path):
     assert (got := score(70)) != "I", f"after a hold of 70 s, the score is {got}"
 
 
-@pytest.mark.bug("GK-2", "with our provider, the reward is 0")
 def test_a_separate_verifier_sees_which_artifact_is_newer(tmp_path):
     """The answer is an edit of a source file. The verifier builds it, as make does, if the program is older."""
     build = "echo wrong >main.c && touch $(seq -f object%g 20) && cp main.c program"
