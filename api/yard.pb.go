@@ -3963,7 +3963,11 @@ type ExecRequest struct {
 	// For the argv `/bin/bash -l -c SCRIPT`: the script has the command's PATH, though /etc/profile has replaced it.
 	// Off, as a login shell loses PATH in a container too. The E2B layer turns it on, since E2B's SDKs run every command in one. Nothing was
 	// measured. See journal/as-a-container.md.
-	KeepPath      bool `protobuf:"varint,61,opt,name=keep_path,json=keepPath,proto3" json:"keep_path,omitempty"`
+	KeepPath bool `protobuf:"varint,61,opt,name=keep_path,json=keepPath,proto3" json:"keep_path,omitempty"`
+	// First remove all the sandbox's System V objects.
+	// Off, as programs may be using them. Builds turn it on at the end of a step, whose image may have no ipcrm. Nothing was measured. See
+	// journal/build-mounts.md.
+	RemoveIpc     bool `protobuf:"varint,62,opt,name=remove_ipc,json=removeIpc,proto3" json:"remove_ipc,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4127,6 +4131,13 @@ func (x *ExecRequest) GetUnlogged() bool {
 func (x *ExecRequest) GetKeepPath() bool {
 	if x != nil {
 		return x.KeepPath
+	}
+	return false
+}
+
+func (x *ExecRequest) GetRemoveIpc() bool {
+	if x != nil {
+		return x.RemoveIpc
 	}
 	return false
 }
@@ -6427,7 +6438,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rGuestResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\x98\x05\n" +
+	"generation\"\xb7\x05\n" +
 	"\vExecRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x16\n" +
 	"\x06script\x18\x02 \x01(\tR\x06script\x12\x12\n" +
@@ -6452,7 +6463,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03tag\x18\x10 \x01(\tR\x03tag\x12\x14\n" +
 	"\x05begun\x18\x11 \x01(\bR\x05begun\x12\x1a\n" +
 	"\bunlogged\x18< \x01(\bR\bunlogged\x12\x1b\n" +
-	"\tkeep_path\x18= \x01(\bR\bkeepPath\x1a6\n" +
+	"\tkeep_path\x18= \x01(\bR\bkeepPath\x12\x1d\n" +
+	"\n" +
+	"remove_ipc\x18> \x01(\bR\tremoveIpc\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +

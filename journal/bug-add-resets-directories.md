@@ -1,5 +1,7 @@
 # `ADD` reset the directories that its archive did not list
 
+**Status.** All of TK-3 has since been fixed ([build-mounts.md](build-mounts.md)). A Dockerfile's text that is no file of the context takes `Dockerfile.dockerignore`.
+
 **Ids:** TK-3, BL-4. Independent testers found them. Four trifles of TK-3 are open.
 
 **How it showed.** After `ADD x.tgz /` of an archive with `tmp/data` and no `tmp/`, `/tmp` had the mode 0755. A home became root's, and a private directory was opened. `COPY` also cut times to whole seconds.

@@ -1,5 +1,7 @@
 # Our Harbor provider loses the times of artifacts
 
+**Status.** GK-2 has since been fixed: [copies.md](copies.md).
+
 **Ids:** GK-2. An independent tester found it. It is **open.**
 
 **How it shows.** A task had a separate verifier, and `/app` as its artifact. The agent edited `main.c`. The verifier built it again only if it was newer than `program`, as `make` does. It was not, so the old program was tested, and a right answer was scored a valid 0.

@@ -1,5 +1,7 @@
 # Builds gave another image than Docker's, and one could spoil the cache
 
+**Status.** UK-8 has since been fixed: `ADD` keeps attributes ([copies.md](copies.md)), and a start from any image makes its working directory.
+
 **Ids:** UK-4, UK-8, UK-13. An independent tester found them, from BuildKit's and E2B's source; neither was run. UK-4 and UK-8 are **partly fixed.**
 
 **How it showed.** A file that was edited while its `COPY` waited was cached under its old digest, for everybody (UK-13). A wildcard beneath a link matched nothing, `--chmod` missed a directory that `COPY` made, and it changed what `ADD`

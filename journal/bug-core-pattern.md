@@ -1,5 +1,7 @@
 # A core_pattern helper ran on a sandbox's bytes
 
+**Status.** A helper that is named after a host has started is now kept from every sandbox that starts, wakes or resumes from then on: the host replaces its zygote and its pooled jails. One that is running keeps its filter, which nothing can change from outside. That and the socket are what is left of KN-46; only root on the host can bring either about.
+
 **Ids:** KN-46. Part of it is open. **Found** before 20b9ba7, whose review listed it.
 
 **How it showed.** If the host's `core_pattern` named a helper, a sandbox could have it run as root on bytes of its choice.

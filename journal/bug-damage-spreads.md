@@ -1,5 +1,7 @@
 # Damage to one pack spread to strangers
 
+**Status.** TO-7 stays an explicit error. It needs damage in the store, and gives `Corrupt`, never a wrong byte. `--no-cache` or `forkyard fsck` ends it.
+
 **Ids:** TO-2, TO-7, TO-8, BC-1. An independent tester found them.
 
 **How it showed.** With one bit of one pack flipped, a compaction moved an intact snapshot onto that pack, and its own copy was then collected (TO-2). A new snapshot that had the same bytes in hand was acknowledged, and never

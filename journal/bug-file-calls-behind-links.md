@@ -1,5 +1,7 @@
 # File calls behind a link into `/dev`, and a terminal's input that did not end
 
+**Status.** Links into `/dev` are now refused ([copies.md](copies.md)). A begun line is saved, a tab counts as part of one, and a key that a raw terminal has passed on does not. What is left of UK-11 is a line that was erased, or begun before the terminal changed its mode. The kernel reports only whole lines (`TIOCINQ`), and takes input in by a work queue, so no host can know whether part of one is waiting.
+
 **Ids.** UK-11, its third and fourth parts. The third is open. **Found by** an independent tester.
 
 **How it showed.** With `/null` a link to `/dev/null`, `write` and then `read` gave the data, where `cat` gave nothing. And `cat` on a terminal waited for ever after `send("abc", close=True)`.

@@ -1,5 +1,7 @@
 # Imports differed from their images
 
+**Status.** BP-4 stays as it is. The refusal is explicit, and needs `tar --acls` with an `/etc/passwd` of over 1 MiB or behind a hard link. The changed number cannot be cured: the tar has only the name.
+
 **Ids:** RS-8. **Found by** the review of 20b9ba7; the ACLs as text and the long paths by a reviewer of the first fix.
 
 **How it showed.** An import dropped ACLs, took the first of several images, left a file in place that a device node had replaced, failed on a hard link to one, and took attributes that made their file unwritable.

@@ -1,5 +1,7 @@
 # More small differences of builds, copies and the E2B layer
 
+**Status.** WK-6 has since been fixed: uploaded links belong to the user ([copies.md](copies.md)), and an import makes a volume's directory, unless that names a file or something that each sandbox is given, such as `/tmp`.
+
 **Ids:** WK-5, WK-6. An independent tester found it. Part of it is **open.**
 
 **How it showed.** Neither Docker nor E2B's service was run.

@@ -1,5 +1,7 @@
 # Three things are shown otherwise than in a container
 
+**Status.** User space cannot cure the processors' numbers or `RLIMIT_NPROC`, for the reasons under Fix. Shared memory stays at zero, since a count that a fork changes would be a new difference. Memory in use and load are now the sandbox's own ([as-a-container.md](as-a-container.md)).
+
 **Ids:** PAR-1. It is open. **Found by** `make parity`.
 
 **How it shows.** `sched_getcpu`, `nproc --all` and `/proc/PID/stat` have the host's processors, where `sched_getaffinity` has the sandbox's. So six of psutil's tests fail that pass in a container.

@@ -1,5 +1,7 @@
 # Slips of the command line and of `upload`
 
+**Status.** UK-7 is now an explicit error: `forkyard diff ID` is `NotFound` if its image is newer than it. A snapshot with no parent that was taken after its image was replaced is still compared with the new one.
+
 **Ids:** UK-7, UK-11 (its first two parts). An independent tester found them. UK-7 is **partly fixed.**
 
 **How it showed.** `forkyard cp .. BOX:/task/in` overwrote files in `/task`. `cp` of a FIFO copied nothing, and `exec -d` dropped its stdin, though its help said otherwise. Python's `upload` left out what was in a directory that it could not read.

@@ -1,5 +1,7 @@
 # An upload wrote through the links that a sandbox had left
 
+**Status.** BK-4 has since been fixed: [copies.md](copies.md).
+
 **Ids:** TK-5, and BK-4, which is open without Harbor's provider. Independent testers found them.
 
 **How it showed.** Under Harbor, an agent that ran `ln -s /dev/null /tests/check.py` got 1 for an unsolved task. Hard links gave two uploaded files one content.

@@ -168,7 +168,7 @@ func (b *Builder) run(ctx context.Context, parent Layer, step Step, key string) 
 	return made, err
 }
 
-// endProcessesScript fails to signal only once every other process is gone. Their System V objects go with them, if the image has the tools.
+// endProcessesScript fails to signal only once every other process is gone. The rest is for a host of level 1, which ignores RemoveIpc.
 const endProcessesScript = `while kill -KILL -1 2>/dev/null; do :; done
 PATH=/usr/bin:/bin; exec 2>/dev/null
 ipcs | while read -r key id owner rest; do case $key in 0x*) setpriv --reuid "$owner" ipcrm -a || ipcrm -a;; esac; done; :`
@@ -190,7 +190,7 @@ const sharedMemoryDir = "/dev/shm"
 
 // endProcesses also removes what they have shared.
 func endProcesses(ctx context.Context, box *client.Sandbox, log io.Writer) error {
-	if err := Exec(ctx, box, &api.ExecRequest{Script: endProcessesScript, User: "0", Workdir: "/"}, log); err != nil {
+	if err := Exec(ctx, box, &api.ExecRequest{Script: endProcessesScript, User: "0", Workdir: "/", RemoveIpc: true}, log); err != nil {
 		return err
 	}
 	entries, err := box.ListDir(ctx, sharedMemoryDir)

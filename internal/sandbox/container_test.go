@@ -87,16 +87,17 @@ while True:
 	})
 	t.Run("LoadIsItsOwn", func(t *testing.T) {
 		b, neighbour := y.create(t, nil), y.create(t, nil)
-		const count = "cut -d' ' -f4 /proc/loadavg"
+		tasks := func(b box) string {
+			return b.must(&api.ExecRequest{Argv: []string{"cut", "-d ", "-f4", "/proc/loadavg"}}).out()
+		}
 		neighbour.sh("for i in 1 2; do while :; do :; done >/dev/null 2>&1 & done")
-		equal(t, b.must(&api.ExecRequest{Argv: []string{"cut", "-d ", "-f4", "/proc/loadavg"}}).out(), "1/2\n")
-		equal(t, neighbour.sh("exec "+count), "3/4\n")
+		// Init may not yet have gone back to sleep.
+		eventually(t, "it counts its own", func() bool { return tasks(b) == "1/2\n" && tasks(neighbour) == "3/4\n" })
 		neighbour.Destroy()
 
-		// As if all its CPU time had been spent in the last minute.
 		g := b.current().gauge
 		g.mu.Lock()
-		g.loads, g.cpuMicros, g.loadsAt = [3]float64{2, 2, 2}, 0, time.Now().Add(-time.Minute)
+		g.loads, g.cpuMicros, g.loadsAt = [3]float64{2, 2, 2}, g.run.jail.Cgroup().CPUMicros(), time.Now().Add(-time.Minute)
 		g.mu.Unlock()
 		if load := g.load(); math.Abs(load[0]-2/math.E) > 0.2 || load[2] < 1.8 || load[2] > 2 {
 			t.Errorf("after an idle minute a load of 2 has become %v", load)

@@ -129,6 +129,11 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
 	if err != nil {
 		return err
 	}
+	if req.RemoveIpc {
+		if err := r.jail.RemoveIPC(); err != nil {
+			return err
+		}
+	}
 	shown := req.Argv
 	if req.Script != "" {
 		shown = []string{"bash", "-c", req.Script}

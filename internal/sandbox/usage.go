@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/level"
@@ -27,7 +28,7 @@ var usageFiles = []struct {
 }{
 	{"proc/meminfo", level.One, (*gauge).meminfo},
 	{"proc/loadavg", level.One, (*gauge).loadavg},
-	{jail.MemoryCurrent, level.Two, func(g *gauge) string { return fmt.Sprintln(g.memory(0)) }},
+	{jail.MemoryCurrent, level.Two, func(g *gauge) string { return fmt.Sprintln(g.memory()) }},
 }
 
 // A gauge measures one run for its programs. It is safe for concurrent use, and takes no lock of the sandbox's.
@@ -36,11 +37,17 @@ type gauge struct {
 	total uint64 // of memory
 	run   *run   // set by watch
 
-	mu sync.Mutex
+	// kept is the part of inherited that the processes may still have.
+	kept atomic.Uint64
+
+	visiting sync.Mutex
 	// inherited is the memory that the processes were restored with, and that their cgroup is not charged for.
-	// kept is the part of that which they may still have, as of keptAt.
-	inherited, kept uint64
-	keptAt          time.Time
+	inherited uint64
+	// tasks is the end of /proc/loadavg.
+	tasks           string
+	keptAt, tasksAt time.Time
+
+	mu sync.Mutex
 	// loads are the averages as of loadsAt, when it had used cpuMicros.
 	loads     [3]float64
 	loadsAt   time.Time
@@ -80,26 +87,36 @@ func usageText(file procstat.Usage) []byte {
 
 // noteRestore comes before the programs run.
 func (g *gauge) noteRestore() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	g.visiting.Lock()
+	defer g.visiting.Unlock()
 	g.inherited = g.run.processes.AbsentBytes()
-	g.kept, g.keptAt = g.inherited, time.Now()
+	g.kept.Store(g.inherited)
 }
 
-// memory returns the bytes in use, without page cache. What is known of inherited memory may be as old as age.
+// memory returns the bytes in use, without page cache.
 //
 // Nothing says cheaply which inherited pages have been freed, or written and so charged to the cgroup. But the
 // processes cannot hold more than they have mapped for writing.
-func (g *gauge) memory(age time.Duration) uint64 {
+func (g *gauge) memory() uint64 {
 	own := g.run.privateBytes() + g.run.memory.OffloadedBytes()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.inherited > 0 && time.Since(g.keptAt) >= age {
+	g.visiting.Lock()
+	defer g.visiting.Unlock()
+	if g.inherited > 0 && g.isDue(&g.keptAt) {
 		mapped := g.run.writableBytes()
 		g.inherited = min(g.inherited, mapped, g.run.processes.AbsentBytes())
-		g.kept, g.keptAt = min(g.inherited, mapped-min(mapped, own)), time.Now()
+		g.kept.Store(min(g.inherited, mapped-min(mapped, own)))
 	}
-	return min(own+g.kept, g.total)
+	return min(own+g.kept.Load(), g.total)
+}
+
+// isDue paces the visits to all its threads, so that one with many cannot keep a core of ours busy. It needs visiting.
+func (g *gauge) isDue(last *time.Time) bool {
+	const few, restForEach = 64, 200 * time.Microsecond
+	if threads := g.run.jail.Cgroup().Threads(); threads > few && time.Since(*last) < time.Duration(threads)*restForEach {
+		return false
+	}
+	*last = time.Now()
+	return true
 }
 
 // writableBytes sums the private mappings that its processes can write to.
@@ -129,31 +146,43 @@ func (g *gauge) load() [3]float64 {
 	return g.loads
 }
 
-// usage is for sysinfo, which every bash calls.
+// usage is for sysinfo. Every bash calls that, and other sandboxes' calls may wait behind it, so it visits no process.
 func (g *gauge) usage() process.Usage {
-	return process.Usage{MemoryBytes: g.memory(time.Second), Loads: g.load(), Threads: g.run.jail.Cgroup().Threads()}
+	group := g.run.jail.Cgroup()
+	own := group.MemoryTotal()
+	if own > g.total/64 { // it is worth leaving the page cache out
+		own = g.run.privateBytes()
+	}
+	used := min(own+g.run.memory.OffloadedBytes()+g.kept.Load(), g.total)
+	return process.Usage{MemoryBytes: used, Loads: g.load(), Threads: group.Threads()}
 }
 
-// loadavg counts the reader as running, though it waits for us. GNU make goes by that count.
 func (g *gauge) loadavg() string {
-	threads, running := g.run.jail.Cgroup().ThreadIDs(), 1
+	g.visiting.Lock()
+	defer g.visiting.Unlock()
+	if g.isDue(&g.tasksAt) {
+		g.tasks = g.run.describeTasks()
+	}
+	loads := g.load()
+	return fmt.Sprintf("%.2f %.2f %.2f %s\n", loads[0], loads[1], loads[2], g.tasks)
+}
+
+// describeTasks counts the reader as running, though it waits for us. GNU make goes by that count.
+func (r *run) describeTasks() string {
+	threads, running, lastPID := r.jail.Cgroup().ThreadIDs(), 1, uint64(0)
 	for _, thread := range threads {
-		if stat, _ := tracee.ReadFile(thread, "stat"); strings.HasPrefix(string(stat[strings.LastIndexByte(string(stat), ')')+1:]), " R") {
+		status, _ := tracee.ReadFields(thread, "status") // one that has ended has none
+		lastPID = max(lastPID, status.Uint("NSpid", 10))
+		if strings.HasPrefix(status.Get("State"), "R") {
 			running++
 		}
 	}
-	var lastPID uint64
-	if len(threads) > 0 {
-		status, _ := tracee.ReadFields(threads[len(threads)-1], "status") // one that has ended gives zero
-		lastPID = status.Uint("NSpid", 10)
-	}
-	loads := g.load()
-	return fmt.Sprintf("%.2f %.2f %.2f %d/%d %d\n", loads[0], loads[1], loads[2], min(running, len(threads)), len(threads), lastPID)
+	return fmt.Sprintf("%d/%d %d", min(running, len(threads)), len(threads), lastPID)
 }
 
 func (g *gauge) meminfo() string {
 	var text strings.Builder
-	used := g.memory(0)
+	used := g.memory()
 	add := func(name string, bytes uint64) { fmt.Fprintf(&text, "%-15s %8d kB\n", name+":", bytes>>10) }
 	add("MemTotal", g.total)
 	add("MemFree", g.total-used)

@@ -57,7 +57,9 @@ type Factory struct {
 	zygote    *control
 	zygotePID int
 	machines  *machines // on the zygote's stage
-	closed    bool
+	// locksCores says that the zygote keeps the host's helper from its jails' core files.
+	locksCores bool
+	closed     bool
 
 	ready   chan *Jail
 	wanted  chan struct{} // one token for each jail that the pool lacks
@@ -127,9 +129,14 @@ func (f *Factory) liveZygote(ctx context.Context) (*control, *machines, error) {
 			slog.Warn("the zygote has died; starting another")
 			f.dismissZygoteLocked()
 		default:
-			return f.zygote, f.machines, nil
+			if f.locksCores || !hostTakesCores() {
+				return f.zygote, f.machines, nil
+			}
+			slog.Info("core_pattern now names a helper; starting a zygote that keeps sandboxes from it")
+			f.dismissZygoteLocked()
 		}
 	}
+	f.locksCores = hostTakesCores()
 	err := f.startZygote()
 	if err == nil {
 		err = f.prepareZygote(ctx, f.notify)
@@ -272,10 +279,13 @@ func (f *Factory) take(ctx context.Context) (*Jail, error) {
 	select {
 	case j := <-f.ready:
 		f.wanted <- struct{}{}
-		return j, nil
+		if j.locksCores || !hostTakesCores() {
+			return j, nil
+		}
+		go j.Close()
 	default:
-		return f.build(ctx, nil)
 	}
+	return f.build(ctx, nil)
 }
 
 // build makes a jail that lacks only its disk, limits and clocks.
@@ -392,6 +402,7 @@ func (f *Factory) forkInit(ctx context.Context, j *Jail) (err error) {
 	args := t.words(flags, 0, 0, 0, int(unix.SIGCHLD), 0, 0, 0, 0, 0, group)
 	t.fork("fork init", unix.SYS_CLONE3, args, len(args))
 	t.call("take control socket", unix.SYS_DUP3, socket, controlFD, unix.O_CLOEXEC)
+	j.locksCores = hostTakesCores() // first, so that the zygote does if this says so
 	zygote, machines, err := f.liveZygote(ctx)
 	if err != nil {
 		return err

@@ -86,6 +86,8 @@ type Jail struct {
 	machines *machines
 	shown    Machine // zero until its files are held
 	network  *egress.Network
+	// locksCores is as its zygote's, or false.
+	locksCores bool
 
 	life   context.Context // ends when the jail is killed
 	end    context.CancelFunc

@@ -57,26 +57,28 @@ func (j *Jail) Network() *egress.Network { return j.network }
 
 // inNetwork runs f on a thread that is in the jail's network namespace. The
 // sockets that f makes stay there.
-func (j *Jail) inNetwork(f func() error) error {
+func (j *Jail) inNetwork(f func() error) error { return j.inNamespace("net", unix.CLONE_NEWNET, f) }
+
+func (j *Jail) inNamespace(name string, kind int, f func() error) error {
 	raw, _ := j.pidfd.SyscallConn() // fails only for a nil file
 	done := make(chan error, 1)
 	go func() {
 		runtime.LockOSThread()
-		home, err := unix.Open("/proc/thread-self/ns/net", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		home, err := unix.Open("/proc/thread-self/ns/"+name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		if err == nil {
 			defer closeAll(home)
-			if raw.Control(func(fd uintptr) { err = unix.Setns(int(fd), unix.CLONE_NEWNET) }) != nil {
+			if raw.Control(func(fd uintptr) { err = unix.Setns(int(fd), kind) }) != nil {
 				err = ErrGone
 			}
 		}
 		if err != nil {
 			runtime.UnlockOSThread()
-			done <- fmt.Errorf("enter the jail's network: %w", err)
+			done <- fmt.Errorf("enter the jail's %s namespace: %w", name, err)
 			return
 		}
 		done <- f()
 		// A thread that cannot go home stays locked, and so ends with this goroutine.
-		if unix.Setns(home, unix.CLONE_NEWNET) == nil {
+		if unix.Setns(home, kind) == nil {
 			runtime.UnlockOSThread()
 		}
 	}()

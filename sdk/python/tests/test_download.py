@@ -6,7 +6,7 @@ import tempfile
 
 import pytest
 
-# A listing shows both b"\xff" and U+FFFD as U+FFFD.
+# As UTF-8 text, b"\xff" and U+FFFD are alike.
 TWINS = r"""
 import os
 real = "\ufffd".encode()
@@ -27,7 +27,8 @@ async def test_names_that_are_listed_alike_lead_nowhere(box, tmp_path):
     left_out = await box.download("/out", tmp_path / "trials/logs")
     assert (tmp_path / "marker").read_text() == "the caller's"
     assert (tmp_path / "trials/logs/\ufffd1/\ufffd2/\ufffdf").read_text() == "the sandbox's"
-    assert [path.rsplit("/", 1)[1] for path in left_out] == ["\ufffd1", "\ufffd2", "only \ufffd", "\ufffdf"]
+    assert left_out == [] and sorted(os.listdir(tmp_path / "trials/logs")) == ["\udcff1", "\ufffd1"]
+    assert os.readlink(tmp_path / "trials/logs/\ufffd1/\ufffd2/\udcfff") == "../../marker"
 
 
 async def test_a_link_that_appears_meanwhile_is_not_followed(box, tmp_path, monkeypatch):

@@ -152,8 +152,6 @@ def test_a_name_with_two_dots_in_shared_memory_ends_with_its_step(yard, tmp_path
     expect("in the image", built(yard, tmp_path, "FROM base\nRUN touch /dev/shm/..file", "ls -A /dev/shm"), "")
 
 
-@pytest.mark.known
-@pytest.mark.bug("TK-3", "in the image: 1 segments")
 def test_a_segment_ends_with_its_step_in_an_image_without_ipcrm(yard, tmp_path):
     dockerfile = "FROM base\nRUN rm /usr/bin/ipcrm; ipcmk -M 4096"
     expect("in the image", built(yard, tmp_path, dockerfile, "echo $(ipcs -m | grep -c ^0x) segments"), "0 segments")

@@ -38,7 +38,6 @@ def core_pattern(cluster, text):
     return pattern
 
 
-@pytest.mark.bug("KN-46", "its limit on core files: 0")
 def test_a_core_helper_that_is_set_after_the_start_is_kept_from_sandboxes(cluster):
     """The kernel starts the helper under any limit but 1."""
     program = "libc.setrlimit(resource.RLIMIT_CORE, bytes(16)); print(resource.getrlimit(resource.RLIMIT_CORE)[0])"

@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -421,3 +422,25 @@ def test_a_separate_verifier_sees_which_artifact_is_newer(tmp_path):
     )
     assert reward(task, "e2b", "-a", "oracle") == 1
     assert (got := reward(task, NATIVE, "-a", "oracle")) == 1, f"with our provider, the reward is {got}"
+
+
+@pytest.mark.parametrize(
+    ("artifact", "edit", "is_stale"),
+    [
+        ("/app/main.c", "echo right >/app/main.c", "[ main.c -nt program ]"),
+        ("/app", "mkdir /app/d; sleep 0.1; echo right >/app/main.c", "[ main.c -nt d ]"),
+    ],
+    ids=["than the verifier's own program", "than a directory"],
+)
+def test_a_separate_verifier_sees_that_an_edit_is_newer(tmp_path, artifact, edit, is_stale):
+    """The verifier's image is built only after the edit."""
+    task = write_task(
+        tmp_path / "task",
+        config=f'artifacts = ["{artifact}"]\n[verifier]\nenvironment_mode = "separate"\n',
+        dockerfile="FROM base\nRUN mkdir /app && echo wrong >/app/main.c\n",
+        solution=edit,
+        check=f"cd /app; if {is_stale}; then cp main.c program; fi; grep right program",
+    )
+    build = f"mkdir /app && echo wrong {uuid.uuid4()} | tee /app/main.c >/app/program"
+    (task / "tests/Dockerfile").write_text(f"FROM base\nRUN {build}\nCOPY --chmod=755 test.sh /tests/\n")
+    assert reward(task, NATIVE, "-a", "oracle") == 1
