@@ -12,12 +12,13 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/gateway"
 	"github.com/forkyard/forkyard/internal/gateway/e2b"
+	"github.com/forkyard/forkyard/internal/image"
 )
 
 // callerFlags are the operator's rules on what a gateway's callers may ask for.
 type callerFlags struct {
-	frameworks, sizes []string
-	noOpenEgress      bool
+	frameworks, sizes, registries []string
+	noOpenEgress                  bool
 }
 
 func (f *callerFlags) add(flags *pflag.FlagSet) {
@@ -26,13 +27,19 @@ func (f *callerFlags) add(flags *pflag.FlagSet) {
 		"accept wrong rewards through E2B: serve harbor or inspect, or let rollouts of verifiers wait out a pause")
 	flags.StringArrayVar(&f.sizes, "size", nil,
 		"add or change a size that E2B's metadata may name (default sm=1cpu,2GiB md=2cpu,4GiB lg=4cpu,8GiB xl=8cpu,16GiB)")
+	// None by default: gateway.Config.Registries says why.
+	flags.StringSliceVar(&f.registries, "allow-registry", nil,
+		"a registry at a private address that builds may pull from, as HOST[:PORT]; with http:// before it, it may be sent its login without TLS")
 	// Off by default: gateway.Config.NoOpenEgress says why.
 	flags.BoolVar(&f.noOpenEgress, "no-open-egress", false,
 		"refuse sandboxes whose egress is open, as that of E2B's is by default; lists of addresses and builds still work")
 }
 
 func (f *callerFlags) apply(config *gateway.Config) error {
-	config.NoOpenEgress = f.noOpenEgress
+	config.NoOpenEgress, config.Registries = f.noOpenEgress, f.registries
+	if err := (image.Registries{Allowed: f.registries}).Check(); err != nil {
+		return fmt.Errorf("--allow-registry: %w", err)
+	}
 	for _, name := range f.frameworks {
 		if !slices.Contains(e2b.Frameworks, e2b.Framework(name)) {
 			return fmt.Errorf("--e2b-allow: %q is none of %v", name, e2b.Frameworks)
@@ -72,6 +79,7 @@ func (f *callerFlags) args() (args []string) {
 	for _, name := range f.frameworks {
 		args = append(args, "--e2b-allow="+name)
 	}
+	args = append(args, "--allow-registry="+strings.Join(f.registries, ","))
 	for _, size := range f.sizes {
 		args = append(args, "--size="+size)
 	}

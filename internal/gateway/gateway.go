@@ -26,6 +26,7 @@ import (
 	"github.com/forkyard/forkyard/internal/builder"
 	"github.com/forkyard/forkyard/internal/gateway/console"
 	"github.com/forkyard/forkyard/internal/gateway/e2b"
+	"github.com/forkyard/forkyard/internal/image"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/wire"
 )
@@ -37,6 +38,9 @@ type Config struct {
 	// APIKeys are the keys that callers may use. With none, everybody is let in.
 	APIKeys []string
 	E2B     e2b.Options
+	// Registries may be at private addresses, as image.Registries.Allowed describes. There are none by default, as any caller could
+	// otherwise have the gateway send requests inside its network. Name those that builds need. See journal/registries.md.
+	Registries []string
 	// NoOpenEgress refuses open egress to all but the steps of builds. It is off, as E2B's clients ask for that by default, and expect it.
 	// Turn it on where no rollout may fetch its answers or send data out. It costs a read of etcd for a fork that inherits its network.
 	// See journal/e2b-refusals.md.
@@ -100,6 +104,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	if err := g.startE2B(ctx, config.APIKeys, config.E2B); err != nil {
 		return nil, err
 	}
+	g.builder.Registries = image.Registries{OnlyPublic: true, Allowed: config.Registries}
 	go g.buryDead(ctx)
 	go g.watchCluster(ctx)
 	go g.watchContact(ctx)
